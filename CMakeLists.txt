@@ -1,0 +1,39 @@
+cmake_minimum_required(VERSION 3.25)
+project(needlepoint VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+set(NEEDLEPOINT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
+if(NEEDLEPOINT_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${NEEDLEPOINT_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${NEEDLEPOINT_SANITIZE})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(ZLIB REQUIRED)
+find_package(GTest REQUIRED)
+
+enable_testing()
+include(cmake/Module.cmake)
+
+# A folder may depend only on folders before it in this list.
+foreach(folder base packet query config reference traffic pipeline dataflow planning messages net
+               store switch stream planner api sim cli)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
+    add_subdirectory(src/${folder})
+  endif()
+endforeach()

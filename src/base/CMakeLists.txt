@@ -1,0 +1,4 @@
+needlepoint_module(base
+  LIBRARIES absl::status absl::statusor absl::strings absl::time absl::flat_hash_map
+            absl::flat_hash_set absl::inlined_vector fmt::fmt spdlog::spdlog
+            nlohmann_json::nlohmann_json Boost::headers ZLIB::ZLIB Threads::Threads)

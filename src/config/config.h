@@ -1,0 +1,83 @@
+// What an operator sets in a config file.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "packet/packet.h"
+
+namespace needlepoint {
+
+// The [switch] table; `profile = "tofino1"` or "tofino2" there changes the defaults.
+struct SwitchLimits {
+  int64_t stages = 16;
+  int64_t stateful_per_stage = 8;
+  int64_t register_bits_per_stage = 8'000'000;  // Both banks together.
+  int64_t cell_bits = 128;
+  int64_t metadata_bits = 4'096;
+  int64_t parsed_field_bits = 512;
+  int64_t tables_per_stage = 16;
+  int64_t ternary_entries_per_stage = 12'288;
+  int64_t exact_entries_per_stage = 65'536;
+  int64_t entry_writes_per_second = 50'000;
+  int64_t register_read_bytes_per_second = 32'000'000;
+  int64_t mirrors_per_second = 100'000;  // From the data plane to the agent.
+  int64_t agent_memory_bytes = 256'000'000;
+};
+
+// The default, then the baselines, which are restrictions of the same planner.
+enum class Strategy : uint8_t {
+  kNeedlepoint,
+  kAllStream,
+  kFilterOnly,
+  kNoRefinement,
+  kFixedRefinement,
+  kSonata,
+  kSampling,
+};
+
+// The [levers] table: parts of the default strategy that can be turned off, to measure them.
+struct Levers {
+  bool share = true;
+  bool local_bounds = true;
+  bool standing_bounds = true;
+  bool pins = true;
+  bool sampled_distinct = true;
+  bool solver = true;  // Off: always plan greedily.
+  bool replan = true;
+};
+
+struct Config {
+  Nanos window_length = 3 * kSecond;
+  SwitchLimits limits;
+  int64_t stream_nodes = 4;
+  int64_t budget = 2'000'000;  // Tuples a second, whole cluster.
+  int64_t planner_nodes = 3;
+  int64_t store_nodes = 0;  // etcd members; 0 is one for `run` and `demo`, three for `up`.
+  Nanos retention = 3'600 * kSecond;
+  Strategy strategy = Strategy::kNeedlepoint;
+  Levers levers;
+  std::map<std::string, std::vector<std::string>> sites;    // Site to its switches.
+  std::map<std::string, std::vector<uint32_t>> core_ports;  // By switch.
+  std::vector<std::string> webhooks;
+  Nanos alert_start_hold = 0;
+  Nanos alert_end_hold = 6 * kSecond;
+};
+
+// Applies the file's settings over `base`. An unknown key is an error that suggests the right one,
+// except for the top-level keys in `foreign`, which belong to the caller.
+absl::StatusOr<Config> ParseConfig(std::string_view text, const std::string& path, Config base = {},
+                                   const std::vector<std::string>& foreign = {});
+
+// Text that ParseConfig reads back to the same settings.
+std::string FormatConfig(const Config& config);
+
+absl::StatusOr<Strategy> ParseStrategy(std::string_view name);
+
+// A switch that no site lists is its own site.
+Topology MakeTopology(const Config& config, const std::vector<std::string>& switch_names);
+
+}  // namespace needlepoint

@@ -1,0 +1,79 @@
+// Parsed packets, in batches.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "packet/field.h"
+
+namespace needlepoint {
+
+// Every header field of one packet, in one cache line.
+struct alignas(64) Packet {
+  std::array<uint32_t, kPacketWords> words;
+
+  constexpr bool Has(Field field) const { return (words[kPresentWord] & Info(field).present) != 0; }
+
+  // For Storage::kBits fields.
+  constexpr uint32_t Bits(Field field) const {
+    const FieldInfo& info = Info(field);
+    return (words[info.word] >> info.shift) & (~0U >> (32 - info.width));
+  }
+  constexpr void SetBits(Field field, uint32_t value) {
+    const FieldInfo& info = Info(field);
+    const uint32_t mask = (~0U >> (32 - info.width)) << info.shift;
+    words[info.word] = (words[info.word] & ~mask) | ((value << info.shift) & mask);
+  }
+
+  // For Storage::kAddress fields.
+  constexpr Prefix Address(Field field) const {
+    const uint32_t* w = &words[Info(field).word];
+    if ((words[kPresentWord] & kHasIpv6) == 0) return Prefix::V4(w[0]);
+    return Prefix::V6(uint64_t{w[0]} << 32 | w[1], uint64_t{w[2]} << 32 | w[3]);
+  }
+};
+
+// The names behind the `switch` and `site` fields.
+struct Topology {
+  struct Switch {
+    std::string name;
+    uint32_t site = 0;
+    std::vector<uint32_t> core_ports;  // Packets from these were counted where they entered.
+  };
+  std::vector<Switch> switches;
+  std::vector<std::string> sites;
+};
+
+// Packets that entered at one switch. Reused from call to call, so that nothing is allocated.
+struct PacketBatch {
+  static constexpr uint32_t kCapacity = 512;
+
+  struct Extent {
+    uint32_t offset;
+    uint32_t length;
+  };
+
+  uint32_t switch_index = 0;
+  uint32_t site_index = 0;
+  uint32_t size = 0;
+  std::array<Packet, kCapacity> packets;
+  std::array<Nanos, kCapacity> times;
+  std::array<Extent, kCapacity> payloads;  // Into `bytes`.
+  std::string bytes;
+
+  std::string_view Payload(uint32_t i) const {
+    return std::string_view(bytes).substr(payloads[i].offset, payloads[i].length);
+  }
+};
+
+// Any field that is not Storage::kOrigin, deep ones included. Absent if the packet lacks it.
+Value ReadField(Field field, const Packet& packet, std::string_view payload);
+
+// Any field of a batch's packet.
+Value ReadField(Field field, const PacketBatch& batch, uint32_t i, const Topology& topology);
+
+}  // namespace needlepoint

@@ -1,0 +1,48 @@
+// Where a switch's packets come from: a capture, a generator or an interface.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "packet/packet.h"
+
+namespace needlepoint {
+
+// Yields packets window after window; inside a window they need not be in time order.
+// Not thread-safe.
+class PacketSource {
+ public:
+  virtual ~PacketSource() = default;
+
+  // Discards the packets before `time`. Moves forward only, and is cheap over any distance.
+  virtual void SkipTo(Nanos time) = 0;
+
+  // Overwrites `batch` with the next packets from before `until`; size 0 means that none is left.
+  // When `until` is a window boundary, every packet before it has been yielded by then. Otherwise
+  // some may be held for a later call. Sets the batch's switch and site.
+  virtual absl::Status Read(Nanos until, PacketBatch& batch) = 0;
+
+  // Packets that reached the source but can never be read, such as an interface's drops.
+  virtual uint64_t Lost() { return 0; }
+};
+
+// Together the lanes hold one switch's packets. Each may be read by a thread of its own.
+using Lanes = std::vector<std::unique_ptr<PacketSource>>;
+
+// A whole network's packets. `open` is thread-safe, and starts afresh on each call.
+struct Traffic {
+  Topology topology;
+  Nanos window_length = 3 * kSecond;
+  Timeline timeline;
+  std::function<absl::StatusOr<Lanes>(uint32_t switch_index)> open;
+};
+
+// A uniform sample of a network's packets, to plan from.
+struct TrafficSample {
+  std::vector<std::unique_ptr<PacketBatch>> batches;
+  double windows = 0;  // How many windows' worth of packets it holds; below 1 for a large network.
+};
+
+}  // namespace needlepoint

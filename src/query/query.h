@@ -1,0 +1,107 @@
+// A type-checked query: a graph of steps over bags of rows. docs/language.md gives the meaning.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "packet/value.h"
+
+namespace needlepoint::query {
+
+// Numbers are stored in plans: append only.
+enum class Op : uint8_t {
+  kLiteral,  // literals[0]
+  kColumn,   // column
+  kOr,
+  kAnd,
+  kNot,  // An absent operand of these three is false.
+  kEqual,
+  kNotEqual,
+  kLess,
+  kLessEqual,
+  kGreater,
+  kGreaterEqual,  // Only numbers are ordered.
+  kIn,            // args[0] equals a member of `literals`, or lies inside one that is a prefix.
+  kContains,
+  kAdd,  // Arithmetic wraps around at 64 bits.
+  kSubtract,
+  kMultiply,
+  kDivide,
+  kModulo,
+  kBitAnd,
+  kNegate,
+  kPrefix,  // args[0] cut to literals[0] bits if IPv4, literals[1] if IPv6.
+  kLen,
+  kSuffix,  // The last literals[0] dot-separated labels of args[0]; all of it if it has fewer.
+};
+
+struct Expr {
+  Op op = Op::kLiteral;
+  Type type = Type::kNumber;
+  std::string column;
+  std::vector<Value> literals;
+  std::vector<Expr> args;
+  bool operator==(const Expr&) const = default;
+};
+
+struct Item {
+  std::string name;
+  Expr expr;
+};
+
+enum class Fold : uint8_t { kCount, kSum, kMin, kMax };
+
+struct Aggregate {
+  std::string name;
+  Fold fold = Fold::kCount;
+  Expr argument;  // The literal 1 for kCount.
+};
+
+struct Column {
+  std::string name;
+  Type type = Type::kNumber;
+  bool is_value = false;  // Computed from an aggregate, and not grouped or joined on since.
+};
+
+// kMap, kDistinct and kReduce drop a row for which an item or an argument comes out absent.
+// In a join, an absent value matches nothing.
+enum class StepKind : uint8_t {
+  kPackets,   // Every field is a column.
+  kPrevious,  // inputs[0], one window earlier.
+  kFilter,    // condition
+  kMap,       // items
+  kDistinct,  // items
+  kReduce,    // Columns: items, then aggregates.
+  kJoin,      // on. Columns: the left's, then the right's that are not joined on.
+  kLeftJoin,
+  kAntiJoin,
+  // The `limit` rows largest in column on[0], of those that have it. Ties go to the row that is
+  // smaller as a vector of Values.
+  kTop,
+  kLeaf,  // Only in what is left of a query after splitting: the rows of leaf number `limit`.
+};
+
+struct Step {
+  StepKind kind = StepKind::kPackets;
+  std::vector<uint32_t> inputs;  // Earlier steps.
+  std::vector<Column> columns;   // Of the output.
+  Expr condition;
+  std::vector<Item> items;
+  std::vector<Aggregate> aggregates;
+  std::vector<std::string> on;
+  int64_t limit = 0;
+};
+
+struct Query {
+  std::string name;
+  std::map<std::string, std::string> labels;
+  // The last is the output, and every other leads to it. Steps carry no source positions, so two
+  // queries mean the same if their steps and labels encode to the same bytes.
+  std::vector<Step> steps;
+  // The query's source with the constants and templates that it uses; compiles alone to this query.
+  std::string text;
+};
+
+}  // namespace needlepoint::query

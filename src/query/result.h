@@ -1,0 +1,63 @@
+// One query's answer for one window. docs/results.md gives the meaning.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "query/query.h"
+
+namespace needlepoint::query {
+
+using Row = std::vector<Value>;  // In the order of the columns.
+
+// Closed; no value is an open end.
+struct Range {
+  std::optional<int64_t> low;
+  std::optional<int64_t> high;
+};
+
+enum class Reason : uint8_t {
+  kRefining,
+  kOverflow,
+  kThrottled,
+  kCoarse,
+  kDeadline,
+  kSwitchMissing
+};
+
+struct Affected {
+  // By column name. A Prefix matches all that it contains.
+  std::map<std::string, std::variant<Value, Range>> keys;
+  Reason reason = Reason::kRefining;
+  std::map<std::string, Range> bounds;
+  std::vector<std::string> switches;  // With kSwitchMissing.
+};
+
+struct Result {
+  std::string query;
+  int64_t version = 1;
+  Window window = 0;
+  Nanos start = 0;
+  std::map<std::string, std::string> labels;
+  std::vector<Column> columns;
+  std::vector<Row> rows;
+  std::vector<Affected> affected;            // Empty means exact.
+  std::optional<std::vector<Row>> suspects;  // With a switch missing: the answer on the data seen.
+  std::vector<std::string> drained;
+};
+
+// One line of JSON, without the newline.
+std::string FormatResult(const Result& result);
+
+// Column types cannot be told from JSON, so the caller gives the query's output columns.
+absl::StatusOr<Result> ParseResult(std::string_view line, const std::vector<Column>& columns);
+
+// Whether the entry's keys match the row.
+bool Covers(const Affected& entry, const std::vector<Column>& columns, const Row& row);
+
+}  // namespace needlepoint::query

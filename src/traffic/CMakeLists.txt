@@ -1,0 +1,1 @@
+needlepoint_module(traffic USES query config)

@@ -1,6 +1,7 @@
 // Parsed packets, in batches.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
@@ -35,6 +36,15 @@ struct alignas(64) Packet {
     if ((words[kPresentWord] & kHasIpv6) == 0) return Prefix::V4(w[0]);
     return Prefix::V6(uint64_t{w[0]} << 32 | w[1], uint64_t{w[2]} << 32 | w[3]);
   }
+  constexpr void SetAddress(Field field, const Prefix& address) {
+    uint32_t* w = &words[Info(field).word];
+    w[0] = address.high >> 32;
+    w[1] = static_cast<uint32_t>(address.high);
+    w[2] = address.low >> 32;
+    w[3] = static_cast<uint32_t>(address.low);
+  }
+
+  bool operator==(const Packet&) const = default;
 };
 
 // The names behind the `switch` and `site` fields.
@@ -43,6 +53,10 @@ struct Topology {
     std::string name;
     uint32_t site = 0;
     std::vector<uint32_t> core_ports;  // Packets from these were counted where they entered.
+
+    bool Counts(const Packet& packet) const {
+      return std::ranges::find(core_ports, packet.Bits(Field::kInPort)) == core_ports.end();
+    }
   };
   std::vector<Switch> switches;
   std::vector<std::string> sites;
@@ -67,6 +81,19 @@ struct PacketBatch {
 
   std::string_view Payload(uint32_t i) const {
     return std::string_view(bytes).substr(payloads[i].offset, payloads[i].length);
+  }
+
+  bool Full() const { return size == kCapacity; }
+  void Clear() {
+    size = 0;
+    bytes.clear();
+  }
+  // Needs !Full().
+  void Add(Nanos time, const Packet& packet, std::string_view payload) {
+    packets[size] = packet;
+    times[size] = time;
+    payloads[size++] = {static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(payload.size())};
+    bytes.append(payload);
   }
 };
 

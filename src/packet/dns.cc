@@ -1,0 +1,125 @@
+#include "packet/dns.h"
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <string>
+
+#include "packet/bytes.h"
+#include "packet/protocols.h"
+
+namespace needlepoint {
+namespace {
+
+constexpr size_t kDnsHeaderBytes = 12;
+constexpr size_t kMaxNameBytes = 255;
+constexpr int kMaxPointers = 126;
+constexpr uint32_t kPointerMark = 0xc0;
+constexpr size_t kQuestionTailBytes = 4;  // Type and class.
+constexpr size_t kRecordTailBytes = 10;   // Those, the time to live and the data's length.
+constexpr uint32_t kTypeA = 1;
+constexpr uint32_t kClassInternet = 1;
+
+struct Name {
+  std::string text;
+  size_t end = 0;  // The offset of what follows it.
+};
+
+std::optional<Name> ReadName(std::string_view message, size_t at) {
+  Name name;
+  int pointers = 0;
+  while (at < message.size() && name.text.size() <= kMaxNameBytes) {
+    const uint32_t length = Load8(message, at++);
+    if (length == 0) {
+      if (pointers == 0) name.end = at;
+      return name;
+    }
+    if (length >= kPointerMark) {
+      if (at == message.size() || ++pointers > kMaxPointers) break;
+      if (pointers == 1) name.end = at + 1;
+      at = (length - kPointerMark) << 8 | Load8(message, at);
+    } else if ((length & kPointerMark) == 0) {
+      if (!name.text.empty()) name.text += '.';
+      name.text += message.substr(at, length);
+      at += length;
+    } else {
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Name> ReadQuestion(std::string_view message, size_t at) {
+  std::optional<Name> name = ReadName(message, at);
+  if (name && name->end + kQuestionTailBytes > message.size()) return std::nullopt;
+  return name;
+}
+
+// An update's first section names zones, which Wireshark reads as questions too.
+std::optional<Name> FirstQuestion(std::string_view message) {
+  if (message.size() < kDnsHeaderBytes || Load16(message, 4) == 0) return std::nullopt;
+  return ReadQuestion(message, kDnsHeaderBytes);
+}
+
+std::string Printable(std::string_view name) {
+  static constexpr std::string_view kNamedEscapes = "abtnvfr";  // For the bytes from '\a' on.
+  if (name.empty()) return "<Root>";
+  std::string text;
+  for (const unsigned char byte : name) {
+    if (byte >= ' ' && byte <= '~') {
+      text += static_cast<char>(byte);
+    } else if (byte >= '\a' && byte <= '\r') {
+      text += {'\\', kNamedEscapes[byte - '\a']};
+    } else {
+      text += fmt::format("\\{:03o}", byte);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+void ParseDnsHeader(std::string_view payload, Packet& packet) {
+  if (packet.Bits(Field::kUdpSrcPort) != kDnsPort && packet.Bits(Field::kUdpDstPort) != kDnsPort) {
+    return;
+  }
+  if (payload.size() < 8) return;  // Up to the count of answers.
+  packet.words[kPresentWord] |= kHasDns;
+  packet.SetBits(Field::kDnsResponse, Load8(payload, 2) >> 7);
+  packet.SetBits(Field::kDnsAnswers, Load16(payload, 6));
+}
+
+Value DnsQueryName(std::string_view message) {
+  const std::optional<Name> question = FirstQuestion(message);
+  return question ? Value(Printable(question->text)) : Value();
+}
+
+Value DnsQueryType(std::string_view message) {
+  const std::optional<Name> question = FirstQuestion(message);
+  return question ? Value(int64_t{Load16(message, question->end)}) : Value();
+}
+
+Value DnsFirstAddress(std::string_view message) {
+  if (message.size() < kDnsHeaderBytes) return {};
+  size_t at = kDnsHeaderBytes;
+  for (uint32_t left = Load16(message, 4); left > 0; --left) {
+    const std::optional<Name> question = ReadQuestion(message, at);
+    if (!question) return {};
+    at = question->end + kQuestionTailBytes;
+  }
+  for (uint32_t left = Load16(message, 6) + Load16(message, 8) + Load16(message, 10); left > 0;
+       --left) {
+    const std::optional<Name> owner = ReadName(message, at);
+    if (!owner || owner->end + kRecordTailBytes > message.size()) return {};
+    const size_t data = owner->end + kRecordTailBytes;
+    const uint32_t length = Load16(message, data - 2);
+    if (Load16(message, owner->end) == kTypeA &&
+        Load16(message, owner->end + 2) == kClassInternet && length > 0) {
+      return data + 4 <= message.size() ? Value(Prefix::V4(Load32(message, data))) : Value();
+    }
+    at = data + length;
+  }
+  return {};
+}
+
+}  // namespace needlepoint

@@ -1,0 +1,40 @@
+#include "packet/timeline.h"
+
+namespace needlepoint {
+
+Timeline ReplayTimeline(const std::set<Window>& occupied) {
+  Timeline timeline;
+  for (const Window window : occupied) {
+    if (timeline.stretches.empty() ||
+        window - timeline.stretches.back().last - 1 > kMaxEmptyWindows) {
+      timeline.stretches.push_back({window, window});
+    }
+    timeline.stretches.back().last = window;
+  }
+  return timeline;
+}
+
+int64_t CountWindows(const Timeline& timeline) {
+  int64_t count = 0;
+  for (const Timeline::Stretch& stretch : timeline.stretches) {
+    if (stretch.last == kNever) return kNever;
+    count += stretch.last - stretch.first + 1;
+  }
+  return count;
+}
+
+absl::Status ReadWindows(PacketSource& source, Timeline::Stretch windows, Nanos window_length,
+                         const std::function<void(const PacketBatch&)>& visit) {
+  const auto batch = std::make_unique<PacketBatch>();
+  source.SkipTo(windows.first * window_length);
+  for (Window window = windows.first; window <= windows.last; ++window) {
+    while (true) {
+      NP_RETURN_IF_ERROR(source.Read((window + 1) * window_length, *batch));
+      if (batch->size == 0) break;
+      visit(*batch);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace needlepoint

@@ -1,0 +1,101 @@
+// Answers one query for one window, by asking switches round after round until the bounds decide.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "config/config.h"
+#include "dataflow/split_query.h"
+#include "pipeline/readout.h"
+#include "query/result.h"
+
+namespace needlepoint::dataflow {
+
+// What the planner learns from a run.
+struct LeafUsage {
+  uint64_t tap = 0;
+  bool measured =
+      false;             // The next five come from summaries, which are not asked for every window.
+  uint64_t packets = 0;  // Unscaled, over all switches.
+  uint64_t cell_volume = 0;  // Of the threshold's measure, outside pins.
+  uint64_t busiest_packets = 0;
+  uint64_t busiest_spills_wanted = 0;
+  uint32_t busiest_entries_used = 0;
+  int64_t threshold = 0;       // The one in force; found at run time for `top`. 0 if none.
+  uint32_t crowded_cells = 0;  // Left in doubt by keys that could not be named.
+  uint32_t keys_in_doubt = 0;  // Named, but not settled.
+  uint32_t pins_wanted = 0;
+  std::vector<Prefix> crowded_prefixes;  // A few routes of regions with crowded cells.
+};
+
+struct Usage {
+  int64_t tuples = 0;
+  bool exact = false;  // Leaving missing switches aside.
+  bool throttled = false;
+  std::vector<LeafUsage> leaves;
+};
+
+// A query as it was laid out in one window. The pointers share ownership of the plan.
+struct Layout {
+  std::shared_ptr<const pipeline::Program> program;
+  std::shared_ptr<const SplitQuery> query;
+};
+
+// What one run leaves for the next run of the same version. It only saves tuples: a run with an
+// empty one is just as right.
+class Hints;
+
+struct RunSetup {
+  const Topology* topology = nullptr;  // Outlives the run.
+  Strategy strategy = Strategy::kNeedlepoint;
+  Levers levers;
+  Window window = 0;
+  // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline, and
+  // had no packets.
+  std::vector<Layout> layouts;
+  std::vector<bool> drained;  // By switch, or empty. What these do not report does not exist.
+  bool coarse = false;        // Admitted at coarser refinement.
+  std::shared_ptr<const Hints> hints;
+};
+
+struct Round {
+  std::vector<std::vector<pipeline::Ask>> asks;  // By switch; empty if there are none at all.
+  int64_t granted = 0;  // The most tuples that the sections can hold: each ask's limit, plus one.
+};
+
+struct Outcome {
+  query::Result result;                // The caller sets query, version, start and labels.
+  std::vector<pipeline::Focus> focus;  // For every switch, from window + 2, once committed.
+  Usage usage;
+  std::shared_ptr<const Hints> hints;
+};
+
+// No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that
+// does not, until Wanted is 0 or time or budget runs out; then Finish.
+class QueryRun {
+ public:
+  static std::unique_ptr<QueryRun> Create(RunSetup setup);
+  virtual ~QueryRun() = default;
+
+  // The grant that the next round would like; 0 when asking more cannot help. `budget` is all that
+  // the run may still spend: it does not begin what it cannot finish within that.
+  virtual int64_t Wanted(int64_t budget) = 0;
+
+  // The round that Wanted just priced, cut down to `grant` if need be, most useful parts first. A
+  // grant of under two tuples a switch may buy no asks.
+  virtual Round Next(int64_t grant) = 0;
+
+  // Sections' `ask` indexes are into `asks`. Safe on any sections, and at any time before Finish: a
+  // late answer brings a switch back.
+  virtual void Absorb(uint32_t switch_index, const std::vector<pipeline::Ask>& asks,
+                      const std::vector<pipeline::Section>& sections) = 0;
+
+  // The switch is asked no more. If it never answered, the result names it.
+  virtual void GiveUp(uint32_t switch_index) = 0;
+
+  // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline. The result has
+  // at most `max_rows` rows and as many affected entries; past that it is degraded.
+  virtual Outcome Finish(std::optional<query::Reason> stopped, size_t max_rows) = 0;
+};
+
+}  // namespace needlepoint::dataflow

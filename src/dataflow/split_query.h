@@ -1,0 +1,47 @@
+// A query after splitting: leaves that switches count, and the steps left for the stream side.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "pipeline/program.h"
+#include "query/query.h"
+
+namespace needlepoint::dataflow {
+
+// While no row of a leaf exceeds `value` in this measure, the query has no rows.
+struct Threshold {
+  uint8_t measure = 0;
+  int64_t value = 0;
+};
+
+// The network-wide rows of one view. Its step's columns are, by the table's kind:
+//   kReduce: the keys, then every measure; or with `bag`, only the keys, a row for each packet.
+//   kDistinct: the keys, then the number of distinct elements.
+//   kMirror: the carried fields.
+struct Leaf {
+  pipeline::TableKind kind = pipeline::TableKind::kReduce;
+  uint32_t key_count = 0;
+  bool bag = false;
+  int lag = 0;  // Read from this many windows back.
+
+  uint64_t view = 0;
+  uint64_t tap = 0;
+  // Set on the leaf that leads: switches keep quiet below their share of it, and other leaves are
+  // read only for the keys that it leaves in doubt.
+  std::optional<Threshold> threshold;
+};
+
+// A version of a query keeps its steps and its leaves' shapes for life; views change with layouts.
+struct SplitQuery {
+  std::vector<query::Step> steps;  // No kPackets or kPrevious, and one kLeaf for each leaf.
+  std::vector<Leaf> leaves;
+};
+
+// The largest value that proves the query empty when no row of the leaf exceeds it in `measure`
+// (0 for kDistinct), whatever the other leaves hold. Found by evaluation, so it holds for any
+// steps.
+std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure);
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,86 @@
+// What nodes say to each other. Any message may be lost, delayed, reordered or repeated.
+#pragma once
+
+#include <compare>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "dataflow/query_run.h"
+#include "pipeline/readout.h"
+
+namespace needlepoint::messages {
+
+enum class Role : uint8_t { kSwitch, kStream, kPlanner, kConductor };
+
+struct NodeId {
+  Role role = Role::kSwitch;
+  uint32_t index = 0;
+  auto operator<=>(const NodeId&) const = default;
+};
+
+// Stream node to switch. One that comes before `window` is sealed waits for that, until it expires.
+struct Pull {
+  uint64_t id = 0;
+  Window window = 0;  // The latest that is asked about.
+  Nanos sent = 0;
+  Nanos expires = 0;  // The grant lapses then, so no answer may leave later.
+  std::vector<pipeline::Ask> asks;
+};
+
+// One tuple, besides its sections.
+struct Report {
+  uint64_t id = 0;
+  Window window = 0;
+  Nanos clock = 0;           // The switch's, on sending.
+  Nanos counting_since = 0;  // Without a gap.
+  Window plan_from = 0;      // Of the plan that `window` ran under.
+  std::vector<pipeline::Section> sections;
+};
+
+// Stream node to switch, after a commit.
+struct Committed {
+  Window focus_from = 0;
+  std::vector<pipeline::Focus> focus;
+  Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
+};
+
+struct Ping {
+  Window window = 0;
+};
+struct Pong {
+  Window window = 0;
+};
+
+// Stream node to every planner, after its commits for a window.
+struct UsageReport {
+  struct Entry {
+    std::string query;
+    int64_t version = 0;
+    dataflow::Usage usage;
+    Nanos delay = 0;  // From the window's close to the commit.
+  };
+  Window window = 0;
+  std::vector<Entry> entries;
+  int64_t tuples = 0;  // All that the node took in since its last report.
+  int64_t tuple_bytes = 0;
+  std::map<int64_t, int64_t> tuples_by_tenth;  // The same, by tenth of a second of trace time.
+  int64_t peak_tuples_per_second = 0;          // Over any one-second span.
+};
+
+// An unpaced replay has a conductor in place of a clock. It lets switches run a window only once
+// the window two before is finished, and stream nodes only once every switch has sealed it.
+// Repeated until it is answered; a node that is already done answers again.
+struct Proceed {
+  Window window = 0;
+};
+struct Done {
+  Window window = 0;
+  int64_t packets = 0;  // From a switch: all that it has processed.
+  UsageReport usage;    // From a stream node.
+};
+
+using Message = std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done>;
+
+}  // namespace needlepoint::messages

@@ -1,0 +1,1 @@
+needlepoint_module(pipeline USES query config)

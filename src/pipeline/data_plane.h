@@ -1,0 +1,48 @@
+// The emulated pipeline: runs one program over one window's packets.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "config/config.h"
+#include "packet/packet.h"
+#include "pipeline/readout.h"
+
+namespace needlepoint::pipeline {
+
+// A sealed window: its registers and its spills. Not thread-safe.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  // Safe on any ask; one that makes no sense gets kUnknown. `ask.window` is not looked at.
+  virtual std::optional<Section> Answer(const Ask& ask) = 0;
+
+  // Makes every later answer kPartial.
+  virtual void MarkPartial() = 0;
+
+  virtual int64_t Bytes() const = 0;
+};
+
+// Call Begin, Process and Seal in turn for each window. Only Process may run on several threads at
+// once, each with a `worker` number of its own.
+class DataPlane {
+ public:
+  static std::unique_ptr<DataPlane> Create(const SwitchLimits& limits, Nanos window_length,
+                                           const Topology& topology, uint32_t switch_index,
+                                           int workers = 1);
+  virtual ~DataPlane() = default;
+
+  // Stages a program for the next Begin. Refuses one that breaks a limit, and keeps the old one.
+  virtual absl::Status Install(std::shared_ptr<const Program> program) = 0;
+
+  // Takes effect at the next Begin, as far as the rate of table writes allows.
+  virtual void Apply(const Focus& focus) = 0;
+
+  virtual void Begin(Window window) = 0;
+  virtual void Process(const PacketBatch& batch, int worker = 0) = 0;
+  virtual std::unique_ptr<Snapshot> Seal() = 0;
+};
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,52 @@
+// How operands are packed into keys, and keys hashed into cells.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/hash.h"
+#include "packet/packet.h"
+#include "pipeline/program.h"
+
+namespace needlepoint::pipeline {
+
+// A number takes one word and an address one or four; one of either version takes five, the first
+// being 1 for IPv6.
+constexpr uint32_t WordsOf(const Operand& operand) {
+  const FieldInfo& info = Info(operand.field);
+  if (info.type != Type::kAddress) return 1;
+  return info.present == kHasIp ? 5 : info.width / 32;
+}
+
+uint32_t WordsOf(std::span<const Operand> operands);
+
+// Needs a key of WordsOf(operands) words.
+std::vector<Value> UnpackKey(std::span<const Operand> operands, const Key& key,
+                             const Topology& topology);
+
+// The key of a packet that has all the fields.
+Key PackKey(std::span<const Operand> operands, const PacketBatch& batch, uint32_t i);
+
+// The low half picks the cell; the high half is free for other uses.
+inline uint64_t HashKey(std::span<const uint32_t> key, uint64_t secret) {
+  return HashWords(key, secret);
+}
+inline uint32_t CellOf(uint64_t key_hash, const Region& region) {
+  return Spread(static_cast<uint32_t>(key_hash), region.cells);
+}
+
+// Which key operand holds the table's route field, if it holds enough of it to tell the region.
+std::optional<uint32_t> RoutedKey(const Table& table);
+
+// Finds the longest route that contains an address. For use off the packet path.
+class Router {
+ public:
+  explicit Router(std::vector<Route> routes);
+  uint32_t RegionOf(const Prefix& address) const;
+
+ private:
+  std::vector<Route> routes_;      // Sorted.
+  std::vector<uint32_t> parents_;  // The next wider route of each, or kNoRegion.
+};
+
+}  // namespace needlepoint::pipeline

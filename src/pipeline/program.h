@@ -1,0 +1,144 @@
+// What a switch runs: tables that count packets in registers. It knows nothing of queries.
+//
+// A packet that matches a table is routed by address to one region of it, and counted there in one
+// place: its key's own counter if the key is pinned, or else the cell that the key hashes to. A
+// cell always has room. Besides its totals it holds one whole key, the incumbent, with what that
+// key has added since it was elected; a majority vote keeps the heaviest key in that seat. What a
+// cell cannot put under its incumbent's name is spilled to the agent, while the meter allows.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "packet/field.h"
+#include "query/query.h"
+
+namespace needlepoint::pipeline {
+
+// Passes if the packet has the field, and the field under `mask` is in one of `ranges` (for an
+// address, in one of `prefixes`). `negated` inverts the outcome, also for a missing field.
+struct Test {
+  struct Range {
+    uint32_t low = 0;
+    uint32_t high = ~0U;
+    auto operator<=>(const Range&) const = default;
+  };
+  Field field = Field::kFrameLen;
+  uint32_t mask = ~0U;
+  std::vector<Range> ranges;
+  std::vector<Prefix> prefixes;
+  bool negated = false;
+  auto operator<=>(const Test&) const = default;
+};
+using Rule = std::vector<Test>;   // All must pass.
+using Match = std::vector<Rule>;  // One must pass.
+
+// A field that is not deep: a number under `mask`, or an address cut to a prefix.
+struct Operand {
+  Field field = Field::kFrameLen;
+  uint32_t mask = ~0U;
+  uint8_t v4_bits = 32;
+  uint8_t v6_bits = 128;
+  auto operator<=>(const Operand&) const = default;
+};
+
+// Operands end to end; see key.h.
+using Key = absl::InlinedVector<uint32_t, 4>;
+
+struct Measure {
+  query::Fold fold = query::Fold::kCount;
+  Operand operand;    // Unused by kCount.
+  uint8_t bits = 32;  // Up to 62. The counter saturates, and says so.
+  auto operator<=>(const Measure&) const = default;
+};
+
+struct Region {
+  uint32_t cells = 1;
+  uint32_t pins = 0;         // Counters for pinned keys.
+  uint32_t spill_quota = 0;  // Records a window.
+  // kDistinct: only key-element pairs whose secret hash, new each window, falls in a share of
+  // 2^-sample_shift go on.
+  uint8_t sample_shift = 0;
+  // kDistinct: remembers whole pairs, so that a repeat is dropped. It may forget a pair, which then
+  // counts again; it never drops a new one. With 0 slots every packet counts.
+  uint32_t cache_slots = 0;
+  // Above 1, the packets of keys that are not pinned bypass the cache, all count, and only one in
+  // `thinning`, picked at random, is spilled.
+  uint32_t thinning = 1;
+  auto operator<=>(const Region&) const = default;
+};
+
+inline constexpr uint32_t kNoRegion = ~0U;
+
+struct Route {
+  Prefix prefix;
+  uint32_t region = kNoRegion;
+  auto operator<=>(const Route&) const = default;
+};
+
+enum class TableKind : uint8_t {
+  kReduce,    // Spills packets of other keys than the incumbent, and the counts of an ousted one.
+  kDistinct,  // Counts, and spills, each key-element pair that seems new.
+  kMirror,    // Counts and spills every packet. No keys; one cell a region.
+};
+
+// Where one of a table's register arrays lies. Arrays whose tables no packet can both match may
+// share a unit.
+struct Seat {
+  uint16_t stage = 0;
+  uint16_t unit = 0;
+};
+
+// A packet that lacks a field of `keys`, `measures` or `elements`, or the route field, is skipped.
+struct Table {
+  TableKind kind = TableKind::kReduce;
+  Match match;
+  std::vector<Operand> keys;
+  std::vector<Measure> measures;  // The first is the count; kDistinct and kMirror have no other.
+  std::vector<Operand> elements;  // kDistinct
+  // kDistinct with one numeric element: packets with one of these values are skipped, as nearly
+  // every key has them. Readers add their number to each upper bound.
+  std::vector<uint32_t> common_elements;
+  std::vector<Field> carried;  // kMirror: what the agent sends of each packet; may be deep.
+
+  // The longest matching route picks the region; with no match the packet is skipped. Without a
+  // route field there is one region.
+  std::optional<Field> route_field;
+  std::vector<Route> routes;
+  std::vector<Region> regions;
+
+  // If set, cells are prefixes of keys[zoom_key] rather than hashes, in a table of one region. A
+  // packet counts at the first of these ascending lengths whose prefix is not zoomed into. The
+  // first level's block and each zoomed prefix's block take their cells from the region's.
+  std::vector<uint8_t> zoom_levels;
+  uint8_t zoom_key = 0;
+
+  std::vector<Seat> seats;  // One for each array that the table needs, in order; see limits.h.
+};
+
+// The part of a table that one query reads.
+struct View {
+  // A hash of all that decides what the view counts and in which cells (not of seats or quotas), so
+  // that a switch on another program either answers it correctly or does not know it.
+  uint64_t id = 0;
+  uint64_t tap = 0;  // Owns pins and zooms. Stays the same when the table is laid out anew.
+  uint32_t table = 0;
+  // Several only if the table is a kMirror or its route field is among its keys, whole enough to
+  // tell the region.
+  std::vector<uint32_t> regions;
+  uint32_t pin_quota = 0;  // Keys, or zoomed prefixes.
+  // From training, most important first. They apply when a switch first sees the tap.
+  std::vector<Key> first_pins;
+  std::vector<Prefix> first_zooms;
+};
+
+struct Program {
+  uint64_t secret = 0;  // Seeds every hash. The same in all of a cluster's programs.
+  std::vector<Table> tables;
+  std::vector<View> views;
+};
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,37 @@
+// Everything that switches and stream nodes need for a stretch of windows.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "dataflow/split_query.h"
+
+namespace needlepoint::planning {
+
+struct PlannedQuery {
+  std::string name;
+  int64_t version = 1;
+  std::string text;  // Self-contained source.
+  std::map<std::string, std::string> labels;
+  // It has results for these windows. It is in the plans from its lookback before the first, so two
+  // versions can be in one plan; their windows do not overlap.
+  Window first_window = 0;
+  Window last_window = kNever;
+
+  dataflow::SplitQuery split;
+  uint32_t owner = 0;           // A stream node.
+  int64_t reservation = 0;      // Tuples a window that no other query can take.
+  int64_t expected_tuples = 0;  // A window.
+  bool coarse = false;
+};
+
+struct Plan {
+  Window from = 0;  // In force until the next plan's.
+  pipeline::Program program;
+  std::vector<PlannedQuery> queries;
+  std::vector<uint32_t> drained;  // Switches.
+};
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,64 @@
+// Decides how queries are split, laid out in the switches and spread over stream nodes.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "dataflow/query_run.h"
+#include "packet/source.h"
+#include "planning/plan.h"
+
+namespace needlepoint::planning {
+
+struct Change {
+  std::string name;
+  std::optional<query::Query> query;  // None removes it.
+  int64_t windows = 0;       // Above 0: expires after so many results, and may draw on the reserve.
+  int64_t last_version = 0;  // The highest that the name ever had.
+};
+
+struct Verdict {
+  enum class Kind : uint8_t { kAdmitted, kCoarse, kUnchanged, kRemoved, kRefused, kNotFound };
+  std::string name;
+  Kind kind = Kind::kAdmitted;
+  int64_t version = 0;
+  Window first_window = 0;  // For a removal, the first window without a result.
+  std::string why;          // Coarse or refused: the limit that it hit, and what would fit.
+};
+
+struct Decision {
+  Plan plan;
+  std::vector<Verdict> verdicts;  // One for each change.
+};
+
+// Holds only measurements, from training and from live usage: any planner can carry on from any
+// plan. No I/O. Thread-safe, so that a slow Replan can run beside Admit.
+class Planner {
+ public:
+  // `training` may be empty.
+  static std::unique_ptr<Planner> Create(const Config& config, const Topology& topology,
+                                         TrafficSample training);
+  virtual ~Planner() = default;
+
+  // The first plan. Nothing came before `from`, so queries that use `previous` answer at once.
+  virtual Decision Start(const std::vector<query::Query>& queries, Window from,
+                         uint64_t secret) = 0;
+
+  // Applies changes in order, quickly, to take effect at `from`, which is not before current.from.
+  // Takes nothing from a running query, and drops those that have ended.
+  virtual Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) = 0;
+
+  virtual void Observe(const std::string& name, int64_t version, Window window,
+                       const dataflow::Usage& usage) = 0;
+
+  // A better layout of the same queries, if live usage or freed room calls for one. The caller sets
+  // its `from`.
+  virtual std::optional<Plan> Replan(const Plan& current) = 0;
+
+  // The split, the stages, the levels and the expected tuples, for a person.
+  virtual std::string Explain(const Plan& plan, const PlannedQuery& query) = 0;
+};
+
+}  // namespace needlepoint::planning

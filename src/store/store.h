@@ -1,0 +1,82 @@
+// The part of etcd that roles use.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace needlepoint::store {
+
+using Revision = int64_t;
+
+inline constexpr size_t kMaxTxnOperations = 128;
+inline constexpr size_t kMaxTxnBytes = 1'400'000;
+
+// [first, end); one key if `end` is empty.
+struct KeyRange {
+  std::string first;
+  std::string end;
+};
+
+struct Entry {
+  std::string key;
+  std::string value;
+  Revision modified = 0;
+};
+
+// Must hold for every key in the range. With no key there, the revision counts as 0, and
+// kValueEquals fails.
+struct Condition {
+  enum class Kind : uint8_t { kModifiedEquals, kModifiedBefore, kValueEquals };
+  Kind kind = Kind::kModifiedEquals;
+  KeyRange range;
+  Revision revision = 0;
+  std::string value;
+};
+
+struct Operation {
+  enum class Kind : uint8_t { kGet, kPut, kDelete };
+  Kind kind = Kind::kGet;
+  KeyRange range;
+  std::string value;  // kPut
+  int64_t limit = 0;  // kGet; 0 is none.
+  bool keys_only = false;
+  bool descending = false;
+};
+
+struct Txn {
+  std::vector<Condition> conditions;
+  std::vector<Operation> then;
+  std::vector<Operation> otherwise;
+};
+
+struct TxnResult {
+  bool succeeded = false;
+  Revision revision = 0;
+  std::vector<std::vector<Entry>> entries;  // For each operation of the branch that ran.
+};
+
+struct Changes {
+  std::vector<Entry> puts;  // In the order of their commits; none if the wait timed out.
+  Revision through = 0;     // Nothing up to here is left out: pass it to the next Wait.
+};
+
+// Linearizable. Each callback runs once, within a few seconds, like an Environment's.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // After an error, the transaction may have been applied, or may still be.
+  virtual void Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) = 0;
+
+  // Waits for puts in the range after a revision. kOutOfRange: that revision is compacted away.
+  virtual void Wait(KeyRange range, Revision after,
+                    std::function<void(absl::StatusOr<Changes>)> done) = 0;
+
+  // Discards overwritten and deleted values from before the revision.
+  virtual void Compact(Revision revision, std::function<void(absl::Status)> done) = 0;
+};
+
+}  // namespace needlepoint::store

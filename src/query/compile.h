@@ -18,6 +18,9 @@ struct SourceFile {
 // A .npq file, or every one under a folder, in name order.
 absl::StatusOr<std::vector<SourceFile>> ReadSources(const std::filesystem::path& path);
 
+// The files of queries/, as built into the program.
+const std::vector<SourceFile>& StockSources();
+
 // The files share their constants and templates, and may use the stock templates.
 absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files);
 

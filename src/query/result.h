@@ -51,6 +51,14 @@ struct Result {
   std::vector<std::string> drained;
 };
 
+std::string_view ReasonName(Reason reason);
+
+// Text as results show it: valid UTF-8, in which \xHH stands for one byte.
+std::string EscapeText(std::string_view bytes);
+
+// A value as results show it, without quotes; "null" if absent.
+std::string FormatValue(const Value& value, Type type);
+
 // One line of JSON, without the newline.
 std::string FormatResult(const Result& result);
 

@@ -1,0 +1,13 @@
+// The likely fix for a misspelt name.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace needlepoint {
+
+// "did you mean `x`?" for the closest of `known`, or "" if none is close.
+std::string DidYouMean(std::string_view word, const std::vector<std::string>& known);
+
+}  // namespace needlepoint

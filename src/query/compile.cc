@@ -1,0 +1,230 @@
+#include "query/compile.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+
+#include "query/limits.h"
+#include "query/parser.h"
+#include "query/step_checker.h"
+#include "query/term_checker.h"
+
+namespace needlepoint::query {
+namespace {
+
+// Without a byte order mark or carriage returns.
+SourceFile Cleaned(const SourceFile& file) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  SourceFile clean{file.path, boost::replace_all_copy(file.text, "\r\n", "\n")};
+  std::ranges::replace(clean.text, '\r', '\n');
+  if (clean.text.starts_with(kByteOrderMark)) clean.text.erase(0, kByteOrderMark.size());
+  return clean;
+}
+
+const std::map<std::string_view, syntax::Template>& StockTemplates() {
+  static const auto templates = [] {
+    std::map<std::string_view, syntax::Template> by_name;
+    for (const SourceFile& file : StockSources()) {
+      absl::StatusOr<syntax::File> parsed = Parse(file);
+      NP_CHECK(parsed.ok());
+      for (syntax::Template& stock : parsed->templates) by_name.emplace(stock.name.Text(), stock);
+    }
+    return by_name;
+  }();
+  return templates;
+}
+
+absl::Status Redefined(const Span& name, const Span& first) {
+  return ErrorAt(name, fmt::format("`{}` is already defined at {}", name.Text(), Position(first)),
+                 "rename or remove one of them");
+}
+
+// A definition may be repeated word for word, so that queries' texts can be put together.
+template <typename Definition>
+absl::Status Define(const Definition& definition, const Definition*& slot) {
+  if (slot == nullptr) slot = &definition;
+  return slot->whole.Text() == definition.whole.Text() ? absl::OkStatus()
+                                                       : Redefined(definition.name, slot->name);
+}
+
+absl::StatusOr<Definitions> Gather(const std::vector<syntax::File>& files) {
+  Definitions definitions;
+  for (const syntax::File& file : files) {
+    for (const syntax::Constant& constant : file.constants) {
+      NP_RETURN_IF_ERROR(Define(constant, definitions.constants[constant.name.Text()].syntax));
+    }
+    for (const syntax::Template& pattern : file.templates) {
+      NP_RETURN_IF_ERROR(Define(pattern, definitions.templates[pattern.name.Text()]));
+    }
+  }
+  for (const auto& [name, stock] : StockTemplates()) definitions.templates.emplace(name, &stock);
+  for (const auto& [name, constant] : definitions.constants) {
+    Scope scope{definitions};
+    NP_RETURN_IF_ERROR(UseConstant(constant.syntax->name, scope).status());
+  }
+  return definitions;
+}
+
+absl::StatusOr<std::map<std::string, std::string>> CheckLabels(const syntax::Query& query,
+                                                               Scope& scope) {
+  std::map<std::string, std::string> labels;
+  for (const syntax::Item& label : query.labels) {
+    NP_ASSIGN_OR_RETURN(const Operand value, CheckConstant(label.term, scope));
+    if (value.is_set || value.expr.type != Type::kText) {
+      return ErrorAt(label.term.span, "a label's value is text", "put it in \"quotes\"");
+    }
+    if (!labels.emplace(label.name.Text(), std::get<std::string>(value.expr.literals[0])).second) {
+      return ErrorAt(label.name, "this label is given twice", "remove one");
+    }
+    if (labels.size() > kMaxLabels) {
+      return ErrorAt(label.name, fmt::format("a query may have at most {} labels", kMaxLabels),
+                     "leave some out");
+    }
+  }
+  return labels;
+}
+
+// The values that a query gives to a template's parameters, by name.
+absl::StatusOr<std::map<std::string_view, Operand>> CheckArguments(const syntax::Query& query,
+                                                                   const syntax::Template& pattern,
+                                                                   Scope& scope) {
+  std::vector<std::string> names;
+  for (const syntax::Parameter& parameter : pattern.parameters) {
+    if (std::ranges::count(names, parameter.name.Text()) > 0) {
+      return ErrorAt(parameter.name, "this parameter is declared twice", "rename or remove one");
+    }
+    names.emplace_back(parameter.name.Text());
+  }
+  const std::string usage =
+      fmt::format("the template is {}({})", pattern.name.Text(), fmt::join(names, ", "));
+  std::map<std::string_view, Operand> values;
+  for (const syntax::Argument& argument : query.arguments) {
+    if (argument.name && std::ranges::count(names, argument.name->Text()) == 0) {
+      return ErrorAt(*argument.name, fmt::format("unknown parameter `{}`", argument.name->Text()),
+                     Suggest(*argument.name, names, usage));
+    }
+    if (values.size() == names.size()) {
+      return ErrorAt(argument.term.span, "too many values for this template", usage);
+    }
+    const Span name = argument.name.value_or(pattern.parameters[values.size()].name);
+    NP_ASSIGN_OR_RETURN(Operand value, CheckConstant(argument.term, scope));
+    if (!values.emplace(name.Text(), std::move(value)).second) {
+      return ErrorAt(argument.term.span, fmt::format("`{}` is given twice", name.Text()), usage);
+    }
+  }
+  return values;
+}
+
+absl::StatusOr<std::vector<Step>> Instantiate(const syntax::Query& query,
+                                              const syntax::Template& pattern, Scope& scope) {
+  NP_ASSIGN_OR_RETURN(scope.parameters, CheckArguments(query, pattern, scope));
+  for (const syntax::Parameter& parameter : pattern.parameters) {
+    const std::string_view name = parameter.name.Text();
+    if (scope.parameters.contains(name)) continue;
+    if (!parameter.fallback) {
+      return ErrorAt(query.name, fmt::format("`{}` needs a value for `{}`", pattern.name.Text(), name),
+                     fmt::format("add `{} = ...` in the parentheses", name));
+    }
+    NP_ASSIGN_OR_RETURN(Operand value, CheckConstant(*parameter.fallback, scope));
+    scope.parameters.emplace(name, std::move(value));
+  }
+  absl::StatusOr<std::vector<Step>> steps = CheckBody(pattern.body, scope);
+  if (steps.ok()) return steps;
+  return BadInput("{}\n  in query `{}` at {}", std::string(steps.status().message()),
+                  query.name.Text(), Position(query.name));
+}
+
+absl::StatusOr<std::string> StandaloneText(const syntax::Query& query,
+                                           const syntax::Template* pattern, Scope& scope) {
+  std::vector<std::string_view> parts;
+  parts.reserve(scope.used_constants.size() + 2);
+  for (const std::string_view name : scope.used_constants) {
+    parts.push_back(scope.definitions.constants[name].syntax->whole.Text());
+  }
+  if (pattern != nullptr) {
+    const auto stock = StockTemplates().find(pattern->name.Text());
+    const bool is_stock = stock != StockTemplates().end() && &stock->second == pattern;
+    if (!is_stock) parts.push_back(pattern->whole.Text());
+  }
+  parts.push_back(query.whole.Text());
+  std::string text = fmt::format("{}\n", fmt::join(parts, "\n\n"));
+  if (text.size() > kMaxQueryBytes) {
+    return ErrorAt(query.name,
+                   fmt::format("a query, with its template and constants, may have at most {} bytes",
+                               kMaxQueryBytes),
+                   "split it");
+  }
+  NP_RETURN_IF_ERROR(scope.Charge(query.name, text.size() / kBytesPerTerm));
+  return text;
+}
+
+absl::StatusOr<Query> CheckQuery(const syntax::Query& written, Definitions& definitions) {
+  Scope scope{definitions};
+  Query query{std::string(written.name.Text())};
+  NP_ASSIGN_OR_RETURN(query.labels, CheckLabels(written, scope));
+  const syntax::Template* pattern = nullptr;
+  if (const std::optional<Span>& name = written.template_name) {
+    const auto found = definitions.templates.find(name->Text());
+    if (found == definitions.templates.end()) {
+      return ErrorAt(*name, fmt::format("unknown template `{}`", name->Text()),
+                     Suggest(*name, NamesIn(definitions.templates),
+                             "define it, or give the whole folder that holds its file"));
+    }
+    pattern = found->second;
+  }
+  NP_ASSIGN_OR_RETURN(query.steps, pattern == nullptr ? CheckBody(written.body, scope)
+                                                      : Instantiate(written, *pattern, scope));
+  NP_ASSIGN_OR_RETURN(query.text, StandaloneText(written, pattern, scope));
+  return query;
+}
+
+absl::Status CheckQueryNames(const std::vector<syntax::File>& files) {
+  std::map<std::string_view, Span> names;
+  for (const syntax::File& file : files) {
+    for (const syntax::Query& query : file.queries) {
+      const auto [first, is_new] = names.emplace(query.name.Text(), query.name);
+      if (!is_new) return Redefined(query.name, first->second);
+      if (names.size() > kMaxQueries) {
+        return ErrorAt(query.name, fmt::format("the files may hold at most {} queries", kMaxQueries),
+                       "add them in smaller batches");
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files) {
+  std::vector<SourceFile> clean;
+  clean.reserve(files.size());  // Spans point at the elements.
+  std::vector<syntax::File> parsed;
+  size_t bytes = 0;
+  for (const SourceFile& file : files) {
+    bytes += file.text.size();
+    NP_RETURN_IF_ERROR(CheckSourceSize(file.path, bytes));
+    NP_ASSIGN_OR_RETURN(parsed.emplace_back(), Parse(clean.emplace_back(Cleaned(file))));
+  }
+  NP_RETURN_IF_ERROR(CheckQueryNames(parsed));
+  NP_ASSIGN_OR_RETURN(Definitions definitions, Gather(parsed));
+  std::vector<Query> queries;
+  for (const syntax::File& file : parsed) {
+    for (const syntax::Query& query : file.queries) {
+      NP_ASSIGN_OR_RETURN(queries.emplace_back(), CheckQuery(query, definitions));
+    }
+  }
+  return queries;
+}
+
+int Lookback(const Query& query) {
+  std::vector<int> windows;
+  for (const Step& step : query.steps) {
+    int deepest = 0;
+    for (const uint32_t input : step.inputs) deepest = std::max(deepest, windows[input]);
+    windows.push_back(deepest + (step.kind == StepKind::kPrevious ? 1 : 0));
+  }
+  return windows.empty() ? 0 : windows.back();
+}
+
+}  // namespace needlepoint::query

@@ -1,0 +1,40 @@
+// The language's limits. docs/language.md states them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/wire.h"
+
+namespace needlepoint::query {
+
+inline constexpr size_t kMaxSourceBytes = 4 << 20;   // All files together.
+inline constexpr size_t kMaxQueryBytes = 256 << 10;  // With its template and constants.
+inline constexpr size_t kMaxQueries = 10'000;
+inline constexpr size_t kMaxNameBytes = 128;
+inline constexpr size_t kMaxTextBytes = 1'024;
+inline constexpr size_t kMaxLabels = 16;
+inline constexpr size_t kMaxSteps = 64;
+inline constexpr size_t kMaxListItems = 64;  // Columns, aggregates or parameters in one list.
+inline constexpr size_t kMaxSetMembers = 4'096;
+inline constexpr int kMaxExpressionDepth = 100;
+inline constexpr int kMaxConstantDepth = 8;  // Constants defined by other constants.
+inline constexpr int kMaxLookbackWindows = 8;
+inline constexpr int64_t kMaxTopRows = 10'000;
+
+// Templates and constants multiply their text, so what they expand to is limited too. A term is an
+// operator, a value, a column of a step, or kBytesPerTerm of text.
+inline constexpr size_t kMaxTermsPerQuery = 20'000;
+inline constexpr size_t kMaxTermsInAll = 4'000'000;
+inline constexpr size_t kBytesPerTerm = 64;
+
+static_assert(kMaxExpressionDepth * 2 < wire::kMaxDepth, "a compiled query must decode");
+static_assert(kMaxSetMembers + kMaxQueryBytes / kBytesPerTerm < kMaxTermsPerQuery);
+
+// `bytes` is the size of all files so far, up to and including `path`.
+inline absl::Status CheckSourceSize(const std::string& path, size_t bytes) {
+  if (bytes <= kMaxSourceBytes) return absl::OkStatus();
+  return BadInput("{}: query files may have at most {} bytes in all", path, kMaxSourceBytes);
+}
+
+}  // namespace needlepoint::query

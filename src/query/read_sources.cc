@@ -1,0 +1,49 @@
+#include <algorithm>
+
+#include "base/file.h"
+#include "query/compile.h"
+#include "query/limits.h"
+
+namespace needlepoint::query {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Skips hidden entries, such as .git and editors' lock files.
+absl::StatusOr<std::vector<fs::path>> FindQueryFiles(const fs::path& folder) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().string().starts_with('.')) {
+      entry.disable_recursion_pending();
+    } else if (std::error_code ignored;
+               entry->path().extension() == ".npq" && !entry->is_directory(ignored)) {
+      paths.push_back(entry->path());
+    }
+  }
+  if (error) return BadInput("{}: {}", folder.string(), error.message());
+  if (paths.empty()) return BadInput("{}: no .npq files in this folder", folder.string());
+  std::ranges::sort(paths);
+  return paths;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<SourceFile>> ReadSources(const fs::path& path) {
+  std::vector<fs::path> paths = {path};
+  if (std::error_code ignored; fs::is_directory(path, ignored)) {
+    NP_ASSIGN_OR_RETURN(paths, FindQueryFiles(path));
+  }
+  std::vector<SourceFile> files;
+  size_t bytes = 0;
+  for (const fs::path& file : paths) {
+    NP_ASSIGN_OR_RETURN(std::string text, ReadFile(file, kMaxSourceBytes));
+    bytes += text.size();
+    NP_RETURN_IF_ERROR(CheckSourceSize(file.string(), bytes));
+    files.push_back({file.string(), std::move(text)});
+  }
+  return files;
+}
+
+}  // namespace needlepoint::query

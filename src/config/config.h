@@ -67,6 +67,8 @@ struct Config {
   Nanos alert_end_hold = 6 * kSecond;
 };
 
+inline constexpr size_t kMaxConfigBytes = 1 << 20;
+
 // Applies the file's settings over `base`. An unknown key is an error that suggests the right one,
 // except for the top-level keys in `foreign`, which belong to the caller.
 absl::StatusOr<Config> ParseConfig(std::string_view text, const std::string& path, Config base = {},
@@ -76,6 +78,7 @@ absl::StatusOr<Config> ParseConfig(std::string_view text, const std::string& pat
 std::string FormatConfig(const Config& config);
 
 absl::StatusOr<Strategy> ParseStrategy(std::string_view name);
+std::string_view StrategyName(Strategy strategy);
 
 // A switch that no site lists is its own site.
 Topology MakeTopology(const Config& config, const std::vector<std::string>& switch_names);

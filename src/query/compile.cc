@@ -123,7 +123,8 @@ absl::StatusOr<std::vector<Step>> Instantiate(const syntax::Query& query,
     const std::string_view name = parameter.name.Text();
     if (scope.parameters.contains(name)) continue;
     if (!parameter.fallback) {
-      return ErrorAt(query.name, fmt::format("`{}` needs a value for `{}`", pattern.name.Text(), name),
+      return ErrorAt(query.name,
+                     fmt::format("`{}` needs a value for `{}`", pattern.name.Text(), name),
                      fmt::format("add `{} = ...` in the parentheses", name));
     }
     NP_ASSIGN_OR_RETURN(Operand value, CheckConstant(*parameter.fallback, scope));
@@ -150,10 +151,11 @@ absl::StatusOr<std::string> StandaloneText(const syntax::Query& query,
   parts.push_back(query.whole.Text());
   std::string text = fmt::format("{}\n", fmt::join(parts, "\n\n"));
   if (text.size() > kMaxQueryBytes) {
-    return ErrorAt(query.name,
-                   fmt::format("a query, with its template and constants, may have at most {} bytes",
-                               kMaxQueryBytes),
-                   "split it");
+    return ErrorAt(
+        query.name,
+        fmt::format("a query, with its template and constants, may have at most {} bytes",
+                    kMaxQueryBytes),
+        "split it");
   }
   NP_RETURN_IF_ERROR(scope.Charge(query.name, text.size() / kBytesPerTerm));
   return text;
@@ -186,7 +188,8 @@ absl::Status CheckQueryNames(const std::vector<syntax::File>& files) {
       const auto [first, is_new] = names.emplace(query.name.Text(), query.name);
       if (!is_new) return Redefined(query.name, first->second);
       if (names.size() > kMaxQueries) {
-        return ErrorAt(query.name, fmt::format("the files may hold at most {} queries", kMaxQueries),
+        return ErrorAt(query.name,
+                       fmt::format("the files may hold at most {} queries", kMaxQueries),
                        "add them in smaller batches");
       }
     }

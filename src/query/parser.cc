@@ -158,9 +158,9 @@ class Parser {
     }
     NP_ASSIGN_OR_RETURN(body.output, Pipeline());
     if (tokens_.Accept("}")) return body;
-    return tokens_.Unexpected("`|` or `}`", tokens_.At(";")
-                                                ? "remove it: the last pipeline takes no `;`"
-                                                : "put `|` before each step, and `}` after the last");
+    return tokens_.Unexpected("`|` or `}`",
+                              tokens_.At(";") ? "remove it: the last pipeline takes no `;`"
+                                              : "put `|` before each step, and `}` after the last");
   }
 
   absl::StatusOr<syntax::Pipeline> Pipeline() {
@@ -169,8 +169,10 @@ class Parser {
     while (tokens_.Accept("|")) {
       NP_ASSIGN_OR_RETURN(pipeline.steps.emplace_back(), Step());
     }
-    if (!pipeline.steps.empty() && StepWords().end() != std::ranges::find_if(
-            StepWords(), [&](const std::string& word) { return tokens_.At(word); })) {
+    if (!pipeline.steps.empty() &&
+        StepWords().end() != std::ranges::find_if(StepWords(), [&](const std::string& word) {
+          return tokens_.At(word);
+        })) {
       return tokens_.Unexpected("`|`", "put `|` before each step");
     }
     return pipeline;

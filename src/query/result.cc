@@ -15,8 +15,8 @@ using Json = nlohmann::ordered_json;
 using Columns = std::vector<Column>;
 
 // In the order of Reason.
-constexpr std::array<std::string_view, 6> kReasonNames = {
-    "refining", "overflow", "throttled", "coarse", "deadline", "switch_missing"};
+constexpr std::array<std::string_view, 6> kReasonNames = {"refining", "overflow", "throttled",
+                                                          "coarse",   "deadline", "switch_missing"};
 
 Json ValueJson(const Value& value, Type type) {
   if (IsAbsent(value)) return nullptr;
@@ -169,7 +169,8 @@ Result ReadResult(const Json& json, const Columns& columns) {
           "`start` is not a time");
   result.start = absl::ToUnixNanos(start);
   if (json.contains("labels")) {
-    for (const auto& [name, text] : ReadObject(json["labels"])) result.labels[name] = ReadText(text);
+    for (const auto& [name, text] : ReadObject(json["labels"]))
+      result.labels[name] = ReadText(text);
   }
   result.columns = columns;
   result.rows = ReadRows(json.at("rows"), columns);

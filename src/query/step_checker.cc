@@ -22,7 +22,8 @@ Step PacketsStep() {
 }
 
 bool ReadsValue(const Expr& expr, const Columns& columns) {
-  if (expr.op == Op::kColumn) return std::ranges::find(columns, expr.column, &Column::name)->is_value;
+  if (expr.op == Op::kColumn)
+    return std::ranges::find(columns, expr.column, &Column::name)->is_value;
   return std::ranges::any_of(expr.args, [&](const Expr& arg) { return ReadsValue(arg, columns); });
 }
 
@@ -174,9 +175,9 @@ class StepChecker {
       NP_ASSIGN_OR_RETURN(const Column ours, FindColumn(name, step.columns));
       const auto theirs = std::ranges::find(right, ours.name, &Column::name);
       if (theirs == right.end()) {
-        return ErrorAt(
-            name, fmt::format("`{}` has no column `{}`", written.right.name.Text(), ours.name),
-            fmt::format("give both sides that column, with `map {} = ...`", ours.name));
+        return ErrorAt(name,
+                       fmt::format("`{}` has no column `{}`", written.right.name.Text(), ours.name),
+                       fmt::format("give both sides that column, with `map {} = ...`", ours.name));
       }
       if (theirs->type != ours.type) {
         return ErrorAt(name,

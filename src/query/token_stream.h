@@ -38,7 +38,7 @@ class TokenStream {
     const Token& token = Peek();
     const std::string found = token.kind == TokenKind::kEnd ? "the end of the file"
                               : token.type == Type::kText   ? "a text"
-                                                            : fmt::format("`{}`", token.span.Text());
+                                                          : fmt::format("`{}`", token.span.Text());
     return ErrorAt(token.span, fmt::format("expected {}, found {}", wanted, found), fix);
   }
 

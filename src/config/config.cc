@@ -1,0 +1,336 @@
+#include "config/config.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+#include <variant>
+
+#include "base/suggest.h"
+
+namespace needlepoint {
+namespace {
+
+// In the order of Strategy.
+constexpr std::array<std::string_view, 7> kStrategyNames = {
+    "needlepoint",      "all-stream", "filter-only", "no-refinement",
+    "fixed-refinement", "sonata",     "sampling"};
+
+constexpr int64_t kBillion = 1'000'000'000;
+constexpr Nanos kHour = 3'600 * kSecond;
+constexpr int64_t kMaxPort = 65'535;
+
+struct Count {
+  int64_t* value;
+  int64_t low;
+  int64_t high;
+};
+struct Duration : Count {};
+using Urls = std::vector<std::string>;
+
+struct Setting {
+  std::string_view table;  // Empty at the top level.
+  std::string_view key;
+  std::variant<Count, Duration, bool*, Strategy*, Urls*> target;
+};
+
+// Every setting with a fixed name, for both reading and writing.
+std::vector<Setting> Settings(Config& c) {
+  SwitchLimits& s = c.limits;
+  return {
+      {"", "window", Duration{{&c.window_length, 10 * kMillisecond, 24 * kHour}}},
+      {"", "strategy", &c.strategy},
+      {"switch", "stages", Count{&s.stages, 1, 64}},
+      {"switch", "stateful_per_stage", Count{&s.stateful_per_stage, 0, 256}},
+      {"switch", "register_bits_per_stage", Count{&s.register_bits_per_stage, 0, 4 * kBillion}},
+      {"switch", "cell_bits", Count{&s.cell_bits, 32, 1'024}},
+      {"switch", "metadata_bits", Count{&s.metadata_bits, 0, 65'536}},
+      {"switch", "parsed_field_bits", Count{&s.parsed_field_bits, 0, 65'536}},
+      {"switch", "tables_per_stage", Count{&s.tables_per_stage, 1, 1'024}},
+      {"switch", "ternary_entries_per_stage", Count{&s.ternary_entries_per_stage, 0, 1 << 24}},
+      {"switch", "exact_entries_per_stage", Count{&s.exact_entries_per_stage, 0, 1 << 24}},
+      {"switch", "entry_writes_per_second", Count{&s.entry_writes_per_second, 1, kBillion}},
+      {"switch", "register_read_bytes_per_second",
+       Count{&s.register_read_bytes_per_second, 1, 1'000 * kBillion}},
+      {"switch", "mirrors_per_second", Count{&s.mirrors_per_second, 0, 10 * kBillion}},
+      {"switch", "agent_memory_bytes", Count{&s.agent_memory_bytes, 1, 1'000 * kBillion}},
+      {"stream", "nodes", Count{&c.stream_nodes, 1, 1'024}},
+      {"stream", "budget", Count{&c.budget, 1, 1'000 * kBillion}},
+      {"planner", "nodes", Count{&c.planner_nodes, 1, 9}},
+      {"store", "nodes", Count{&c.store_nodes, 0, 7}},
+      {"store", "retention", Duration{{&c.retention, kSecond, kHour * 24 * 365}}},
+      {"levers", "share", &c.levers.share},
+      {"levers", "local_bounds", &c.levers.local_bounds},
+      {"levers", "standing_bounds", &c.levers.standing_bounds},
+      {"levers", "pins", &c.levers.pins},
+      {"levers", "sampled_distinct", &c.levers.sampled_distinct},
+      {"levers", "solver", &c.levers.solver},
+      {"levers", "replan", &c.levers.replan},
+      {"alerts", "webhooks", &c.webhooks},
+      {"alerts", "start_hold", Duration{{&c.alert_start_hold, 0, 24 * kHour}}},
+      {"alerts", "end_hold", Duration{{&c.alert_end_hold, 0, 24 * kHour}}},
+  };
+}
+
+const std::map<std::string_view, SwitchLimits>& Profiles() {
+  static const std::map<std::string_view, SwitchLimits> profiles = {
+      {"default", {}},
+      {"tofino1",
+       {.stages = 12,
+        .stateful_per_stage = 4,
+        .register_bits_per_stage = 6'291'456,
+        .cell_bits = 64}},
+      {"tofino2",
+       {.stages = 20,
+        .stateful_per_stage = 4,
+        .register_bits_per_stage = 6'291'456,
+        .metadata_bits = 5'120}}};
+  return profiles;
+}
+
+std::string FormatDuration(Nanos duration) {
+  return absl::FormatDuration(absl::Nanoseconds(duration));
+}
+
+std::string Hint(std::string_view word, const std::vector<std::string>& known) {
+  const std::string suggestion = DidYouMean(word, known);
+  return suggestion.empty() ? fmt::format("use one of: {}", fmt::join(known, ", ")) : suggestion;
+}
+
+absl::Status ErrorAt(const toml::source_region& where, std::string_view problem) {
+  return BadInput("{}:{}:{}: {}", where.path ? *where.path : "", where.begin.line,
+                  where.begin.column, problem);
+}
+
+absl::Status Read(const toml::node& node, std::string_view key, const Count& count) {
+  const std::optional<int64_t> number = node.value_exact<int64_t>();
+  if (!number || *number < count.low || *number > count.high) {
+    return ErrorAt(node.source(), fmt::format("`{}` must be a whole number from {} to {}", key,
+                                              count.low, count.high));
+  }
+  *count.value = *number;
+  return absl::OkStatus();
+}
+
+absl::Status Read(const toml::node& node, std::string_view key, const Duration& duration) {
+  absl::Duration parsed;
+  if (!absl::ParseDuration(node.value_or(""), &parsed) ||
+      parsed < absl::Nanoseconds(duration.low) || parsed > absl::Nanoseconds(duration.high)) {
+    return ErrorAt(node.source(),
+                   fmt::format(R"(`{}` must be a duration such as "3s" or "500ms", from {} to {})",
+                               key, FormatDuration(duration.low), FormatDuration(duration.high)));
+  }
+  *duration.value = absl::ToInt64Nanoseconds(parsed);
+  return absl::OkStatus();
+}
+
+absl::Status Read(const toml::node& node, std::string_view key, bool* flag) {
+  if (!node.is_boolean()) {
+    return ErrorAt(node.source(), fmt::format("`{}` must be true or false", key));
+  }
+  *flag = node.value_or(false);
+  return absl::OkStatus();
+}
+
+absl::Status Read(const toml::node& node, std::string_view /*key*/, Strategy* strategy) {
+  const absl::StatusOr<Strategy> parsed = ParseStrategy(node.value_or(""));
+  if (!parsed.ok()) return ErrorAt(node.source(), std::string(parsed.status().message()));
+  *strategy = *parsed;
+  return absl::OkStatus();
+}
+
+template <typename T>
+absl::StatusOr<std::vector<T>> ReadList(const toml::node& node, std::string_view key,
+                                        std::string_view of, bool (*is_valid)(const T&)) {
+  const std::string problem = fmt::format("`{}` must be a list of {}", key, of);
+  if (!node.is_array()) return ErrorAt(node.source(), problem);
+  std::vector<T> list;
+  for (const toml::node& element : *node.as_array()) {
+    const std::optional<T> value = element.value_exact<T>();
+    if (!value || !is_valid(*value)) return ErrorAt(element.source(), problem);
+    list.push_back(*value);
+  }
+  return list;
+}
+
+absl::Status Read(const toml::node& node, std::string_view key, Urls* urls) {
+  NP_ASSIGN_OR_RETURN(*urls, ReadList<std::string>(
+                                 node, key, "http:// or https:// URLs", [](const std::string& url) {
+                                   return url.starts_with("http://") || url.starts_with("https://");
+                                 }));
+  return absl::OkStatus();
+}
+
+absl::Status ReadSites(const toml::table& table, Config& config) {
+  config.sites.clear();
+  std::set<std::string> placed;
+  for (const auto& [site, node] : table) {
+    NP_ASSIGN_OR_RETURN(auto switches, ReadList<std::string>(
+                                           node, site, "switch names",
+                                           [](const std::string& name) { return !name.empty(); }));
+    for (const std::string& name : switches) {
+      if (!placed.insert(name).second) {
+        return ErrorAt(node.source(), fmt::format("switch `{}` is listed twice in [sites]", name));
+      }
+    }
+    config.sites.emplace(site.str(), std::move(switches));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReadCorePorts(const toml::table& table, Config& config) {
+  for (const auto& [name, node] : table) {
+    NP_ASSIGN_OR_RETURN(
+        const auto ports,
+        ReadList<int64_t>(node, name, fmt::format("port numbers from 0 to {}", kMaxPort),
+                          [](const int64_t& port) { return 0 <= port && port <= kMaxPort; }));
+    config.core_ports[std::string(name.str())].assign(ports.begin(), ports.end());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReadProfile(const toml::node& node, SwitchLimits& limits) {
+  const std::string_view name = node.value_or("");
+  if (const auto profile = Profiles().find(name); profile != Profiles().end()) {
+    limits = profile->second;
+    return absl::OkStatus();
+  }
+  std::vector<std::string> known;
+  for (const auto& profile : Profiles()) known.emplace_back(profile.first);
+  return ErrorAt(node.source(), fmt::format("unknown profile `{}`; {}", name, Hint(name, known)));
+}
+
+// `known` holds the keys of this table that are not settings.
+absl::Status ReadSetting(std::string_view table, const toml::key& key, const toml::node& node,
+                         std::vector<std::string> known, Config& config) {
+  std::string_view home;
+  for (const Setting& setting : Settings(config)) {
+    if (setting.table == table && setting.key == key.str()) {
+      return std::visit([&](const auto& target) { return Read(node, key, target); },
+                        setting.target);
+    }
+    if (setting.table == table) known.emplace_back(setting.key);
+    if (setting.key == key.str() && home.empty())
+      home = setting.table.empty() ? "." : setting.table;
+  }
+  const std::string hint = home.empty()  ? Hint(key, known)
+                           : home == "." ? "put it at the top, before any [table]"
+                                         : fmt::format("put it under [{}]", home);
+  return ErrorAt(key.source(), fmt::format("unknown key `{}`; {}", key.str(), hint));
+}
+
+absl::Status ReadTable(std::string_view name, const toml::node& node, Config& config) {
+  const toml::table* table = node.as_table();
+  if (table == nullptr) {
+    return ErrorAt(node.source(), fmt::format("`{0}` must be a table: write [{0}]", name));
+  }
+  if (name == "sites") return ReadSites(*table, config);
+  if (name == "core_ports") return ReadCorePorts(*table, config);
+  std::vector<std::string> special;
+  if (name == "switch") {
+    special = {"profile"};
+    if (const toml::node* profile = table->get("profile")) {
+      NP_RETURN_IF_ERROR(ReadProfile(*profile, config.limits));
+    }
+  }
+  for (const auto& [key, value] : *table) {
+    if (std::ranges::count(special, key.str()) > 0) continue;
+    NP_RETURN_IF_ERROR(ReadSetting(name, key, value, special, config));
+  }
+  return absl::OkStatus();
+}
+
+template <typename T>
+toml::array ToToml(const std::vector<T>& list) {
+  toml::array array;
+  array.insert(array.end(), list.begin(), list.end());
+  return array;
+}
+toml::array ToToml(const Urls* urls) { return ToToml(*urls); }
+int64_t ToToml(const Count& count) { return *count.value; }
+std::string ToToml(const Duration& duration) { return FormatDuration(*duration.value); }
+bool ToToml(const bool* flag) { return *flag; }
+std::string_view ToToml(const Strategy* strategy) { return StrategyName(*strategy); }
+
+}  // namespace
+
+absl::StatusOr<Config> ParseConfig(std::string_view text, const std::string& path, Config base,
+                                   const std::vector<std::string>& foreign) {
+  if (text.size() > kMaxConfigBytes) {
+    return BadInput("{}: a config file may have at most {} bytes", path, kMaxConfigBytes);
+  }
+  toml::table root;
+  try {
+    root = toml::parse(text, path);
+  } catch (const toml::parse_error& error) {
+    return ErrorAt(error.source(), error.description());
+  }
+  std::set<std::string> tables = {"sites", "core_ports"};
+  for (const Setting& setting : Settings(base)) {
+    if (!setting.table.empty()) tables.emplace(setting.table);
+  }
+  std::vector<std::string> known = foreign;
+  known.insert(known.end(), tables.begin(), tables.end());
+  for (const auto& [key, node] : root) {
+    if (std::ranges::count(foreign, key.str()) > 0) continue;
+    NP_RETURN_IF_ERROR(tables.contains(std::string(key.str()))
+                           ? ReadTable(key, node, base)
+                           : ReadSetting("", key, node, known, base));
+  }
+  return base;
+}
+
+std::string FormatConfig(const Config& config) {
+  toml::table root;
+  const auto table = [&](std::string_view name) -> toml::table& {
+    return name.empty() ? root : *root.emplace<toml::table>(name).first->second.as_table();
+  };
+  Config copy = config;
+  for (const Setting& setting : Settings(copy)) {
+    std::visit(
+        [&](const auto& target) { table(setting.table).insert(setting.key, ToToml(target)); },
+        setting.target);
+  }
+  for (const auto& [site, switches] : config.sites) table("sites").insert(site, ToToml(switches));
+  for (const auto& [name, ports] : config.core_ports) {
+    table("core_ports").insert(name, ToToml(ports));
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+absl::StatusOr<Strategy> ParseStrategy(std::string_view name) {
+  const auto* found = std::ranges::find(kStrategyNames, name);
+  if (found != kStrategyNames.end()) return static_cast<Strategy>(found - kStrategyNames.begin());
+  return BadInput("unknown strategy `{}`; {}", name,
+                  Hint(name, {kStrategyNames.begin(), kStrategyNames.end()}));
+}
+
+std::string_view StrategyName(Strategy strategy) {
+  return kStrategyNames[static_cast<size_t>(strategy)];
+}
+
+Topology MakeTopology(const Config& config, const std::vector<std::string>& switch_names) {
+  std::map<std::string_view, std::string_view> site_of;
+  for (const auto& [site, switches] : config.sites) {
+    for (const std::string& name : switches) site_of[name] = site;
+  }
+  Topology topology;
+  std::map<std::string_view, uint32_t> site_index;
+  for (const std::string& name : switch_names) {
+    const std::string_view site = site_of.emplace(name, name).first->second;
+    const auto [index, is_new] = site_index.emplace(site, topology.sites.size());
+    if (is_new) topology.sites.emplace_back(site);
+    topology.switches.push_back({name, index->second});
+    if (const auto ports = config.core_ports.find(name); ports != config.core_ports.end()) {
+      topology.switches.back().core_ports = ports->second;
+    }
+  }
+  return topology;
+}
+
+}  // namespace needlepoint

@@ -1,0 +1,91 @@
+#include "config/config.h"
+
+#include <gmock/gmock.h>
+
+#include "base/wire.h"
+
+namespace needlepoint {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::string_view kFull = R"(window = "1.5s"
+strategy = "sonata"
+[switch]
+stages = 5
+profile = "tofino1"
+[stream]
+budget = 1_000
+[store]
+retention = "2h"
+[levers]
+pins = false
+[sites]
+ams = ["ams-1", "ams-2"]
+[core_ports]
+ams-1 = [3, 4]
+[alerts]
+webhooks = ["https://example.com/hook"]
+start_hold = "0s")";
+
+Config Parsed(std::string_view text) { return ParseConfig(text, "a.toml").value(); }
+std::string Error(std::string_view text) {
+  return std::string(ParseConfig(text, "a.toml").status().message());
+}
+
+TEST(Config, KeysOverrideTheProfileWhereverTheyStand) {
+  const Config config = Parsed(kFull);
+  EXPECT_EQ(config.limits.stages, 5);
+  EXPECT_EQ(config.limits.cell_bits, 64);
+  EXPECT_EQ(config.window_length, 1'500 * kMillisecond);
+  EXPECT_EQ(config.strategy, Strategy::kSonata);
+}
+
+TEST(Config, ReadsBackWhatItWrites) {
+  for (const Config& config : {Config{}, Parsed(kFull)}) {
+    EXPECT_EQ(wire::Encode(Parsed(FormatConfig(config))), wire::Encode(config));
+  }
+}
+
+TEST(Config, ReadsFilesAsWindowsSavesThem) {
+  EXPECT_EQ(Parsed("\xef\xbb\xbf[stream]\r\n\tnodes\t= 7").stream_nodes, 7);
+}
+
+TEST(Config, SuggestsTheRightKey) {
+  EXPECT_EQ(Error("[switch]\nstagse = 3"),
+            "a.toml:2:1: unknown key `stagse`; did you mean `stages`?");
+  EXPECT_THAT(Error("[steam]"), HasSubstr("did you mean `stream`?"));
+  EXPECT_THAT(Error("budget = 3"), HasSubstr("put it under [stream]"));
+  EXPECT_THAT(Error("[stream]\nwindow = \"3s\""), HasSubstr("put it at the top"));
+  EXPECT_THAT(Error("switch.profile = \"tofino\""), HasSubstr("did you mean `tofino1`?"));
+  EXPECT_THAT(Error("strategy = \"all_stream\""), HasSubstr("did you mean `all-stream`?"));
+}
+
+TEST(Config, RefusesValuesOfTheWrongKindOrSize) {
+  EXPECT_THAT(Error("window = 3"), HasSubstr("a duration such as"));
+  EXPECT_THAT(Error("window = \"0s\""), HasSubstr("from 10ms to 24h"));
+  EXPECT_THAT(Error("stream.nodes = 0"), HasSubstr("from 1 to 1024"));
+  EXPECT_THAT(Error("stream.nodes = 2.5"), HasSubstr("whole number"));
+  EXPECT_THAT(Error("stream = 2"), HasSubstr("write [stream]"));
+  EXPECT_THAT(Error("levers.pins = 1"), HasSubstr("true or false"));
+  EXPECT_THAT(Error("core_ports.a = [70000]"), HasSubstr("port numbers"));
+  EXPECT_THAT(Error("alerts.webhooks = [\"example.com\"]"), HasSubstr("URLs"));
+  EXPECT_THAT(Error("sites = {a = [\"x\"], b = [\"x\"]}"), HasSubstr("listed twice"));
+  EXPECT_THAT(Error("window = "), HasSubstr("a.toml:1:"));
+  EXPECT_THAT(Error(std::string(kMaxConfigBytes + 1, ' ')), HasSubstr("at most"));
+}
+
+TEST(Config, LeavesForeignKeysAndTheBaseAlone) {
+  EXPECT_EQ(ParseConfig("seed = 1", "a.toml", {.budget = 9}, {"seed"})->budget, 9);
+}
+
+TEST(Config, AnUnlistedSwitchIsItsOwnSite) {
+  const Topology topology = MakeTopology(Parsed(kFull), {"ams-1", "lon-1", "ams-2"});
+  EXPECT_THAT(topology.sites, ElementsAre("ams", "lon-1"));
+  EXPECT_EQ(topology.switches[2].site, 0);
+  EXPECT_THAT(topology.switches[0].core_ports, ElementsAre(3, 4));
+}
+
+}  // namespace
+}  // namespace needlepoint

@@ -1,0 +1,37 @@
+// The part of a plan that cannot be recomputed. It is stored as JSON, so that a release with
+// another binary layout can still read what operators asked for.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "planning/plan.h"
+
+namespace needlepoint::store {
+
+struct Catalog {
+  struct Query {
+    std::string name;
+    int64_t version = 1;
+    std::string text;
+    Window first_window = 0;
+    Window last_window = kNever;
+    bool operator==(const Query&) const = default;
+  };
+  std::vector<Query> queries;
+  std::map<std::string, int64_t> last_versions;  // The highest ever, also of removed queries.
+  std::vector<std::string> drained;              // Switch names.
+  bool operator==(const Catalog&) const = default;
+};
+
+// The plan's queries, with the versions that `last_versions` remembers from earlier plans.
+Catalog MakeCatalog(const planning::Plan& plan, const Topology& topology,
+                    std::map<std::string, int64_t> last_versions = {});
+
+std::string FormatCatalog(const Catalog& catalog);
+absl::StatusOr<Catalog> ParseCatalog(std::string_view text);
+
+}  // namespace needlepoint::store

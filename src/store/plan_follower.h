@@ -1,0 +1,72 @@
+// Keeps a node's view of the plan log up to date.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "store/plan_log.h"
+
+namespace needlepoint::store {
+
+// Loads the plans that start around now or later at once, and older ones when they are asked for.
+// Retries for as long as the store is away. Lives as long as its role.
+class PlanFollower {
+ public:
+  // `on_change` runs when a plan is published, replaced or loaded.
+  PlanFollower(Store& store, net::Environment& environment, PlanParts parts,
+               std::function<void()> on_change);
+
+  void Start();
+
+  // The plan in force in `window`. Null if there is none or it is not loaded yet; then it is
+  // fetched. Until a result for its first window is committed, a plan can still be replaced.
+  std::shared_ptr<const planning::Plan> At(Window window);
+
+  // Like At, but while that plan is being fetched, gives the latest earlier one that is loaded.
+  std::shared_ptr<const planning::Plan> LatestLoaded(Window window);
+
+  // Holds until a plan that starts at or before `window` is published, other than those seen so
+  // far. Take it together with At, and commit the result under it.
+  Condition Guard(Window window) const;
+
+  // Whether the log has been read at all.
+  bool Ready() const { return through_ > 0; }
+
+  // Where the oldest plan starts, and the first one after `window`; kNever if there is none.
+  Window FirstFrom() const;
+  Window NextFrom(Window window) const;
+
+  // Frees the plans that end before `window`. At can load them again.
+  void ForgetBefore(Window window);
+
+  // Reads the log now, such as after a Guard failed.
+  void Refresh();
+
+ private:
+  struct Slot {
+    PlanHead head;
+    std::shared_ptr<const planning::Plan> plan;  // Of a replaced head, unless `current`.
+    bool current = false;
+    bool wanted = false;
+  };
+
+  void List(std::function<void()> then);
+  void Follow();
+  bool Note(const Entry& entry, bool wanted);
+  void LoadNext();
+  void Loaded(const PlanHead& head, absl::StatusOr<StoredPlan> stored);
+
+  Store& store_;
+  net::Environment& environment_;
+  const PlanParts parts_;
+  const std::function<void()> on_change_;
+  std::map<Window, Slot> slots_;  // By `from`.
+  Revision through_ = 0;
+  int unlisted_ = 0;  // Heads seen since the last listing.
+  bool loading_ = false;
+  bool refreshing_ = false;
+};
+
+}  // namespace needlepoint::store

@@ -1,0 +1,154 @@
+#include "store/plan_log.h"
+
+#include "base/compress.h"
+#include "base/wire.h"
+#include "store/keys.h"
+#include "store/record.h"
+
+namespace needlepoint::store {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanHead, from, sequence, body, layout, program_bytes,
+                                   queries_bytes, catalog_bytes)
+
+namespace {
+
+constexpr const char* kHeadPrefix = "plans/head/";
+constexpr const char* kBodyPrefix = "plans/body/";
+constexpr const char* kProgramPart = "program/";
+constexpr const char* kQueriesPart = "queries/";
+constexpr const char* kCatalogPart = "catalog/";
+
+// Appends the part's chunks to the last transaction, or to new ones when that is full.
+void AddPart(const std::string& prefix, std::string_view bytes, std::vector<Txn>& body) {
+  const std::string packed = Compress(bytes);
+  for (size_t offset = 0; offset < packed.size(); offset += kPlanChunkBytes) {
+    if (body.empty() || body.back().then.size() == 2) body.emplace_back();
+    body.back().then.push_back(Put(prefix + Padded(static_cast<int64_t>(offset / kPlanChunkBytes)),
+                                   packed.substr(offset, kPlanChunkBytes)));
+  }
+}
+
+absl::StatusOr<std::string> JoinPart(const std::vector<Entry>& chunks, size_t size) {
+  if (chunks.empty()) return absl::NotFoundError("the plan was replaced while it was being read");
+  std::string packed;
+  for (const Entry& chunk : chunks) packed += chunk.value;
+  return Decompress(packed, size);
+}
+
+absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
+                                      const std::vector<std::vector<Entry>>& chunks) {
+  if (head.layout != kPlanLayoutVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("the plan for window {} has layout {}, but this release reads layout {}",
+                    head.from, head.layout, kPlanLayoutVersion));
+  }
+  planning::Plan plan;
+  StoredPlan stored;
+  if (parts >= PlanParts::kWhole) {
+    NP_ASSIGN_OR_RETURN(const std::string bytes, JoinPart(chunks[1], head.queries_bytes));
+    NP_ASSIGN_OR_RETURN(plan, wire::Decode<planning::Plan>(bytes));
+  }
+  if (parts == PlanParts::kWithCatalog) {
+    NP_ASSIGN_OR_RETURN(const std::string text, JoinPart(chunks[2], head.catalog_bytes));
+    NP_ASSIGN_OR_RETURN(stored.catalog, ParseCatalog(text));
+  }
+  NP_ASSIGN_OR_RETURN(const std::string bytes, JoinPart(chunks[0], head.program_bytes));
+  NP_ASSIGN_OR_RETURN(plan.program, wire::Decode<pipeline::Program>(bytes));
+  plan.from = head.from;
+  stored.plan = std::make_shared<const planning::Plan>(std::move(plan));
+  return stored;
+}
+
+std::string EncodeWithoutProgram(planning::Plan plan) {
+  plan.program = {};
+  return wire::Encode(plan);
+}
+
+}  // namespace
+
+KeyRange PlanHeads() { return PrefixRange(kHeadPrefix); }
+KeyRange PlanBodies() { return PrefixRange(kBodyPrefix); }
+std::string PlanHeadKey(Window from) { return kHeadPrefix + Padded(from); }
+KeyRange PlanBodiesBefore(int64_t sequence) {
+  return {kBodyPrefix, kBodyPrefix + Padded(sequence)};
+}
+
+absl::StatusOr<PlanHead> ParsePlanHead(const Entry& entry) {
+  NP_ASSIGN_OR_RETURN(PlanHead head, ParseRecord<PlanHead>(entry.value));
+  head.published = entry.modified;
+  return head;
+}
+
+void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head, PlanParts parts,
+              std::function<void(absl::StatusOr<StoredPlan>)> done) {
+  Txn read{.then = {Get(PrefixRange(head.body + kProgramPart))}};
+  if (parts >= PlanParts::kWhole) read.then.push_back(Get(PrefixRange(head.body + kQueriesPart)));
+  if (parts == PlanParts::kWithCatalog) {
+    read.then.push_back(Get(PrefixRange(head.body + kCatalogPart)));
+  }
+  store.Run(std::move(read),
+            [&environment, head, parts, done = std::move(done)](absl::StatusOr<TxnResult> result) {
+              if (!result.ok()) return done(result.status());
+              auto stored = std::make_shared<absl::StatusOr<StoredPlan>>();
+              environment.Offload(
+                  [stored, head, parts, chunks = std::move(result->entries)] {
+                    *stored = DecodePlan(head, parts, chunks);
+                  },
+                  [stored, done] { done(std::move(*stored)); });
+            });
+}
+
+Condition StillLatest(const PlanHead* base) {
+  return base ? UnchangedSince(PlanHeads(), base->published) : NoKeyIn(PlanHeads());
+}
+
+Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, const PlanHead* base,
+                        uint64_t id) {
+  NP_CHECK(base == nullptr || plan.from >= base->from);
+  const std::string program = wire::Encode(plan.program);
+  const std::string queries = EncodeWithoutProgram(plan);
+  const std::string catalog_text = FormatCatalog(catalog);
+
+  Publication publication;
+  PlanHead& head = publication.head;
+  head = {.from = plan.from,
+          .sequence = base ? base->sequence + 1 : 1,
+          .program_bytes = program.size(),
+          .queries_bytes = queries.size(),
+          .catalog_bytes = catalog_text.size()};
+  head.body = fmt::format("{}{}-{:016x}/", kBodyPrefix, Padded(head.sequence), id);
+  AddPart(head.body + kProgramPart, program, publication.body);
+  AddPart(head.body + kQueriesPart, queries, publication.body);
+  AddPart(head.body + kCatalogPart, catalog_text, publication.body);
+
+  const KeyRange later_results{"results/" + Padded(plan.from), PrefixRange("results/").end};
+  publication.commit = {.conditions = {StillLatest(base), NoKeyIn(later_results)},
+                        .then = {Put(PlanHeadKey(plan.from), FormatRecord(head))}};
+  if (base && base->from == plan.from) {
+    publication.commit.then.push_back(Delete(PrefixRange(base->body)));
+  }
+  return publication;
+}
+
+void Publish(Store& store, Publication publication,
+             std::function<void(absl::StatusOr<TxnResult>)> done) {
+  if (publication.body.empty()) return store.Run(std::move(publication.commit), std::move(done));
+  struct Progress {
+    size_t left;
+    absl::Status status;
+    Txn commit;
+    std::function<void(absl::StatusOr<TxnResult>)> done;
+  };
+  auto progress = std::make_shared<Progress>(
+      Progress{publication.body.size(), {}, std::move(publication.commit), std::move(done)});
+  for (Txn& txn : publication.body) {
+    store.Run(std::move(txn), [&store, progress](const absl::StatusOr<TxnResult>& result) {
+      progress->status.Update(result.status());
+      if (--progress->left > 0) return;
+      if (!progress->status.ok()) return progress->done(progress->status);
+      store.Run(std::move(progress->commit), std::move(progress->done));
+    });
+  }
+}
+
+}  // namespace needlepoint::store

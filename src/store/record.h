@@ -1,0 +1,39 @@
+// JSON records in the store. Each carries the version of its format.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace needlepoint::store {
+
+inline constexpr int kFormatVersion = 1;
+
+// T converts to a JSON object.
+template <typename T>
+std::string FormatRecord(const T& value) {
+  nlohmann::json json = value;
+  json["format"] = kFormatVersion;
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+// kFailedPrecondition if a newer release wrote it, kDataLoss if it is damaged.
+template <typename T>
+absl::StatusOr<T> ParseRecord(std::string_view text) {
+  try {
+    const nlohmann::json json = nlohmann::json::parse(text);
+    if (const int format = json.at("format"); format > kFormatVersion) {
+      return absl::FailedPreconditionError(
+          fmt::format("the store holds data of format {}, but this release reads up to format {}: "
+                      "upgrade this node",
+                      format, kFormatVersion));
+    }
+    return json.get<T>();
+  } catch (const nlohmann::json::exception& error) {
+    return absl::DataLossError(fmt::format("damaged record in the store: {}", error.what()));
+  }
+}
+
+}  // namespace needlepoint::store

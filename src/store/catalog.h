@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "packet/packet.h"
 #include "planning/plan.h"
 
 namespace needlepoint::store {

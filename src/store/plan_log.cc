@@ -4,6 +4,7 @@
 #include "base/wire.h"
 #include "store/keys.h"
 #include "store/record.h"
+#include "store/result_log.h"
 
 namespace needlepoint::store {
 
@@ -121,8 +122,7 @@ Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, cons
   AddPart(head.body + kQueriesPart, queries, publication.body);
   AddPart(head.body + kCatalogPart, catalog_text, publication.body);
 
-  const KeyRange later_results{"results/" + Padded(plan.from), PrefixRange("results/").end};
-  publication.commit = {.conditions = {StillLatest(base), NoKeyIn(later_results)},
+  publication.commit = {.conditions = {StillLatest(base), NoKeyIn(ResultsFrom(plan.from))},
                         .then = {Put(PlanHeadKey(plan.from), FormatRecord(head))}};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));

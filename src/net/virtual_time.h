@@ -1,0 +1,63 @@
+// Time that passes only when told to, for tests and the simulator.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "net/environment.h"
+
+namespace needlepoint::net {
+
+// Runs events in time order, and those of one instant in the order that they were added.
+class VirtualTime {
+ public:
+  explicit VirtualTime(Nanos start = 0) : now_(start) {}
+
+  Nanos Now() const { return now_; }
+  void After(Nanos delay, std::function<void()> event);
+
+  void RunUntil(Nanos time);
+  void RunFor(Nanos duration) { RunUntil(now_ + duration); }
+
+ private:
+  Nanos now_;
+  std::multimap<Nanos, std::function<void()>> events_;
+};
+
+// One node's view of a VirtualTime. Destroying it drops the node's pending callbacks.
+class VirtualEnvironment : public Environment {
+ public:
+  using Sender = std::function<void(messages::NodeId to, messages::Message message)>;
+
+  // `time` outlives this. Without a `sender`, messages are lost.
+  explicit VirtualEnvironment(VirtualTime& time, Sender sender = nullptr, uint64_t seed = 0)
+      : time_(time), sender_(std::move(sender)), seed_(seed) {}
+
+  Nanos Now() override { return time_.Now() + clock_error_; }
+  void After(Nanos delay, std::function<void()> callback) override;
+  void Send(messages::NodeId to, messages::Message message) override;
+  void Offload(std::function<void()> work, std::function<void()> done) override;
+  uint64_t Random() override;
+
+  void SetClockError(Nanos error) { clock_error_ = error; }
+
+  // Callbacks that fall due while the node is paused run, in order, when it resumes.
+  void Pause() { paused_ = true; }
+  void Resume();
+
+ private:
+  void Deliver(std::function<void()> callback);
+
+  VirtualTime& time_;
+  Sender sender_;
+  uint64_t seed_;
+  uint64_t draws_ = 0;
+  Nanos clock_error_ = 0;
+  bool paused_ = false;
+  std::vector<std::function<void()>> held_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace needlepoint::net

@@ -1,0 +1,178 @@
+#include "store/result_log.h"
+
+#include <absl/strings/numbers.h>
+
+#include <cstring>
+
+#include "base/compress.h"
+#include "base/wire.h"
+#include "store/keys.h"
+
+namespace needlepoint::store {
+namespace {
+
+constexpr char kFormatVersion = 1;
+constexpr size_t kCompressFromBytes = 400;
+constexpr size_t kWindowDigits = 20;
+
+constexpr const char* kResultPrefix = "results/";
+constexpr const char* kCursorPrefix = "cursors/";
+constexpr const char* kFloorKey = "floor";
+
+struct Record {
+  Nanos committed = 0;
+  PackedLine line;
+};
+
+template <typename T>
+std::string EncodeValue(const T& value) {
+  return kFormatVersion + wire::Encode(value);
+}
+
+template <typename T>
+absl::StatusOr<T> DecodeValue(const Entry& entry) {
+  if (!entry.value.starts_with(kFormatVersion)) {
+    return absl::DataLossError(
+        fmt::format("{} is in a format that this version cannot read", entry.key));
+  }
+  absl::StatusOr<T> value = wire::Decode<T>(std::string_view(entry.value).substr(1));
+  return value.ok() ? value : absl::DataLossError(fmt::format("{} is damaged", entry.key));
+}
+
+absl::StatusOr<std::string> Unpack(PackedLine packed) {
+  if (packed.inflated_bytes == 0) return std::move(packed.bytes);
+  return Decompress(packed.bytes, std::min(packed.inflated_bytes, kMaxResultLineBytes));
+}
+
+std::string CursorKey(const std::string& query) { return kCursorPrefix + query; }
+
+Condition CursorIs(const std::string& query, const Cursor& cursor) {
+  return {.kind = Condition::Kind::kValueEquals,
+          .range = {CursorKey(query)},
+          .value = EncodeValue(cursor)};
+}
+
+Condition FloorUnchanged(const Cursors& known) {
+  return UnchangedSince({kFloorKey}, known.revision);
+}
+
+Txn DeletionTxn(const Cursors& known, Window window) {
+  const Window floor = std::max(window, known.floor);
+  Txn txn{.conditions = {FloorUnchanged(known)},
+          .then = {Put(kFloorKey, EncodeValue(floor)),
+                   Delete({kResultPrefix, ResultsFrom(floor).first})}};
+  for (const auto& [query, cursor] : known.by_query) {
+    // The cursor of a running query may lie just under the floor.
+    if (cursor.last + 1 >= floor || txn.then.size() == kMaxTxnOperations) continue;
+    txn.conditions.push_back(CursorIs(query, cursor));
+    txn.then.push_back(Delete({CursorKey(query)}));
+  }
+  return txn;
+}
+
+}  // namespace
+
+absl::StatusOr<PackedLine> PackLine(std::string line) {
+  if (line.size() < kCompressFromBytes) return PackedLine{.bytes = std::move(line)};
+  if (line.size() <= kMaxResultLineBytes) {
+    PackedLine packed{line.size(), Compress(line)};
+    if (packed.bytes.size() <= kMaxResultBytes) return packed;
+  }
+  return OverLimit("a result of {} bytes is too large to store", line.size());
+}
+
+std::string ResultKey(Window window, std::string_view query) {
+  return fmt::format("{}{}/{}", kResultPrefix, Padded(window), query);
+}
+
+KeyRange ResultsFrom(Window window) {
+  return {ResultKey(window, ""), PrefixRange(kResultPrefix).end};
+}
+
+std::optional<ResultId> ParseResultKey(const std::string& key) {
+  const size_t name_start = std::strlen(kResultPrefix) + kWindowDigits + 1;
+  Window window = 0;
+  if (key.size() <= name_start ||
+      !absl::SimpleAtoi(key.substr(std::strlen(kResultPrefix), kWindowDigits), &window)) {
+    return std::nullopt;
+  }
+  return ResultId{window, key.substr(name_start)};
+}
+
+absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
+  NP_ASSIGN_OR_RETURN(Record record, DecodeValue<Record>(entry));
+  const std::optional<ResultId> id = ParseResultKey(entry.key);
+  absl::StatusOr<std::string> line = Unpack(std::move(record.line));
+  if (!id || !line.ok()) return absl::DataLossError(fmt::format("{} is damaged", entry.key));
+  return StoredResult{id->query, id->window, record.committed, entry.modified, *std::move(line)};
+}
+
+Operation FloorRead() { return Get({kFloorKey}); }
+
+absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found) {
+  return found.empty() ? 0 : DecodeValue<Window>(found.front());
+}
+
+std::vector<Operation> CursorReads() { return {FloorRead(), Get(PrefixRange(kCursorPrefix))}; }
+
+absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
+  Cursors cursors{.revision = result.revision};
+  NP_ASSIGN_OR_RETURN(cursors.floor, DecodeFloor(result.entries.at(0)));
+  for (const Entry& entry : result.entries.at(1)) {
+    NP_ASSIGN_OR_RETURN(cursors.by_query[entry.key.substr(std::strlen(kCursorPrefix))],
+                        DecodeValue<Cursor>(entry));
+  }
+  return cursors;
+}
+
+void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done) {
+  store.Run({.then = CursorReads()}, [done = std::move(done)](absl::StatusOr<TxnResult> result) {
+    done(result.ok() ? DecodeCursors(*result) : result.status());
+  });
+}
+
+Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
+                 std::span<const NewResult> results, Nanos now) {
+  NP_CHECK(!results.empty());
+  Cursor moved{results.front().window, results.back().window};
+  if (const auto old = known.by_query.find(query); old != known.by_query.end()) {
+    NP_CHECK(old->second.last < moved.first);
+    moved.first = old->second.first;
+    txn.conditions.push_back(CursorIs(query, old->second));
+  } else {
+    txn.conditions.push_back(NoKeyIn({CursorKey(query)}));
+    // Or else the cursor may have come and gone since it was read.
+    txn.conditions.push_back(FloorUnchanged(known));
+  }
+  for (const NewResult& result : results) {
+    txn.then.push_back(
+        Put(ResultKey(result.window, query), EncodeValue(Record{now, *result.line})));
+  }
+  txn.then.push_back(Put(CursorKey(query), EncodeValue(moved)));
+  return moved;
+}
+
+void ReadResult(Store& store, const std::string& query, Window window,
+                std::function<void(absl::StatusOr<StoredResult>)> done) {
+  store.Run({.then = {Get({ResultKey(window, query)})}}, [=, done = std::move(done)](
+                                                             absl::StatusOr<TxnResult> result) {
+    if (!result.ok()) return done(result.status());
+    const std::vector<Entry>& found = result->entries.at(0);
+    if (!found.empty()) return done(DecodeResult(found.front()));
+    done(absl::NotFoundError(fmt::format("{} has no result for window {}", query, window)));
+  });
+}
+
+void DeleteResultsBefore(Store& store, Window window,
+                         std::function<void(absl::StatusOr<Revision>)> done) {
+  ReadCursors(store, [&store, window, done = std::move(done)](absl::StatusOr<Cursors> known) {
+    if (!known.ok()) return done(known.status());
+    store.Run(DeletionTxn(*known, window), [done](absl::StatusOr<TxnResult> result) {
+      if (!result.ok()) return done(result.status());
+      if (!result->succeeded) return done(absl::AbortedError("the result log changed meanwhile"));
+      done(result->revision);
+    });
+  });
+}
+
+}  // namespace needlepoint::store

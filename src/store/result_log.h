@@ -1,0 +1,93 @@
+// Results in the store, and the cursors that give each query one result per window.
+//
+//   results/<window, 20 digits>/<query>   a result; written once
+//   cursors/<query>                       the first and the last window committed under that name
+//   floor                                 results before this window are deleted, and not owed
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+#include "store/store.h"
+
+namespace needlepoint::store {
+
+inline constexpr size_t kMaxResultBytes = 1'000'000;       // Packed.
+inline constexpr size_t kMaxResultLineBytes = 64'000'000;  // Unpacked.
+static_assert(kMaxResultBytes < kMaxTxnBytes);
+
+struct StoredResult {
+  std::string query;
+  Window window = 0;
+  Nanos committed = 0;    // On the committer's clock.
+  Revision revision = 0;  // Of the commit.
+  std::string line;       // JSON, without the newline.
+};
+
+// A JSON line as it is stored.
+struct PackedLine {
+  uint64_t inflated_bytes = 0;  // 0 if it is not compressed.
+  std::string bytes;
+};
+
+// kResourceExhausted past either limit above.
+absl::StatusOr<PackedLine> PackLine(std::string line);
+
+// Outlives versions and removals, so that a name that comes back carries on in window order.
+struct Cursor {
+  Window first = 0;
+  Window last = 0;
+  bool operator==(const Cursor&) const = default;
+};
+
+// The log at one revision.
+struct Cursors {
+  std::map<std::string, Cursor> by_query;
+  Window floor = 0;
+  Revision revision = 0;
+};
+
+struct ResultId {
+  Window window = 0;
+  std::string query;
+};
+
+// Every result of `window` and later ones.
+KeyRange ResultsFrom(Window window);
+std::string ResultKey(Window window, std::string_view query);
+std::optional<ResultId> ParseResultKey(const std::string& key);
+absl::StatusOr<StoredResult> DecodeResult(const Entry& entry);
+
+// Two reads that can start a transaction's branch, and what they found there.
+std::vector<Operation> CursorReads();
+absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result);
+Operation FloorRead();
+absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found);
+
+void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done);
+
+struct NewResult {
+  Window window = 0;
+  const PackedLine* line = nullptr;
+};
+
+// Makes `txn` put a query's next results, which ascend, provided that its cursor is still as in
+// `known`. Adds at most two conditions, and one operation more than there are results. Returns the
+// cursor that it leaves. The caller adds each window's plan guard.
+Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
+                 std::span<const NewResult> results, Nanos now);
+
+// kNotFound if there is none.
+void ReadResult(Store& store, const std::string& query, Window window,
+                std::function<void(absl::StatusOr<StoredResult>)> done);
+
+// Deletes the results of earlier windows, and some of the cursors that point only at those. The
+// space is free once the store is compacted past the revision that `done` gets.
+void DeleteResultsBefore(Store& store, Window window,
+                         std::function<void(absl::StatusOr<Revision>)> done);
+
+}  // namespace needlepoint::store

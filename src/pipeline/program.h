@@ -116,7 +116,7 @@ struct Table {
   std::vector<uint8_t> zoom_levels;
   uint8_t zoom_key = 0;
 
-  std::vector<Seat> seats;  // One for each array that the table needs, in order; see limits.h.
+  std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
 };
 
 // The part of a table that one query reads.

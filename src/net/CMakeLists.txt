@@ -1,1 +1,2 @@
-needlepoint_module(net USES messages)
+find_package(OpenSSL REQUIRED)
+needlepoint_module(net USES messages LIBRARIES OpenSSL::SSL)

@@ -1,0 +1,27 @@
+// How a command joins the program. Each has a file of its own, and a line here and in main.cc.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+
+namespace needlepoint::cli {
+
+// Carries a command's failure to main, which prints it and picks the exit status:
+// 2 for kInvalidArgument, 3 for kResourceExhausted, 1 for anything else.
+struct CommandFailure {
+  absl::Status status;
+};
+
+// `examples` is one command line a line. `action` runs if the user picks the command.
+CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                     const std::string& examples, std::function<absl::Status()> action);
+
+void AddCertsCommand(CLI::App& program);
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,54 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+
+namespace needlepoint::cli {
+namespace {
+
+enum ExitStatus { kDone = 0, kFailed = 1, kBadInput = 2, kRefused = 3 };
+
+// In the order of --help.
+constexpr std::array kCommands = {
+    AddCertsCommand,
+};
+
+ExitStatus Report(const absl::Status& status) {
+  fmt::print(stderr, "needlepoint: {}\n", std::string(status.message()));
+  if (absl::IsInvalidArgument(status)) return kBadInput;
+  return absl::IsResourceExhausted(status) ? kRefused : kFailed;
+}
+
+ExitStatus Main(int count, char** arguments) {
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_color_mt("needlepoint"));
+  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+
+  CLI::App program("Needlepoint answers standing queries over a whole network's packets.",
+                   "needlepoint");
+  program.set_version_flag("--version", NEEDLEPOINT_VERSION);
+  program.footer("`needlepoint COMMAND --help` shows a command's options, with examples.");
+  program.require_subcommand(0, 1);
+  for (const auto add : kCommands) add(program);
+  try {
+    program.parse(count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? kDone : kBadInput;
+  } catch (const CommandFailure& failure) {
+    return Report(failure.status);
+  } catch (const std::system_error& error) {
+    return Report(absl::UnavailableError(error.what()));
+  }
+  if (!program.get_subcommands().empty()) return kDone;
+  fmt::print(stderr, "{}", program.help());
+  return kBadInput;
+}
+
+}  // namespace
+}  // namespace needlepoint::cli
+
+int main(int count, char** arguments) { return needlepoint::cli::Main(count, arguments); }

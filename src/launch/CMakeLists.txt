@@ -1,0 +1,1 @@
+needlepoint_module(launch USES traffic store)

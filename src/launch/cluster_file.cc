@@ -1,0 +1,299 @@
+#include "launch/cluster_file.h"
+
+#include <absl/time/time.h>
+#include <toml++/toml.h>
+
+#include <set>
+#include <sstream>
+
+#include "base/file.h"
+#include "base/suggest.h"
+
+namespace needlepoint::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int64_t kMaxThreadsPerSwitch = 256;
+constexpr Nanos kMinElectionTimeout = 10 * kMillisecond;
+constexpr Nanos kMaxElectionTimeout = 50 * kSecond;  // etcd's own limit.
+
+// Values that are text in the file, and something else in a ClusterFile.
+struct Path {
+  std::string& value;
+};
+struct Duration {
+  Nanos& value;
+};
+struct Instant {
+  std::optional<Nanos>& value;
+};
+struct NodeLists {
+  ClusterFile& cluster;
+};
+
+// Each table's keys, for both reading and writing.
+void Fields(auto& field, SwitchNode& node) {
+  field("name", node.name);
+  field("address", node.address);
+  field("threads", node.threads);
+  field("capture", Path{node.capture});
+  field("interface", node.interface);
+}
+void Fields(auto& field, PlannerNode& node) {
+  field("address", node.address);
+  field("api", node.api);
+}
+void Fields(auto& field, EtcdNode& node) {
+  field("address", node.address);
+  field("peer", node.peer);
+  field("guard", node.guard);
+}
+void Fields(auto& field, Timeline::Stretch& stretch) {
+  field("first", stretch.first);
+  field("last", stretch.last);
+}
+void Fields(auto& field, InputOptions& inputs) {
+  field("queries", Path{inputs.queries});
+  field("train", Path{inputs.train});
+  field("scenario", Path{inputs.scenario});
+  field("windows", inputs.windows);
+  field("seed", inputs.seed);
+}
+void Fields(auto& field, NodeLists& nodes) {
+  field("switch", nodes.cluster.switches);
+  field("stream", nodes.cluster.streams);
+  field("planner", nodes.cluster.planners);
+  field("etcd", nodes.cluster.etcd);
+}
+void Fields(auto& field, ClusterFile& cluster) {
+  field("id", cluster.id);
+  field("speed", cluster.speed);
+  field("start", Instant{cluster.start});
+  field("credentials", Path{cluster.credentials});
+  field("election_timeout", Duration{cluster.election_timeout});
+  field("timeline", cluster.timeline.stretches);
+  field("inputs", cluster.inputs);
+  field("nodes", NodeLists{cluster});
+}
+
+struct Writer {
+  static std::string ToToml(const std::string& text) { return text; }
+  static int64_t ToToml(std::integral auto number) { return static_cast<int64_t>(number); }
+  static double ToToml(double number) { return number; }
+  static std::string ToToml(net::Address& address) { return address.ToString(); }
+  static std::string ToToml(Duration& duration) {
+    return absl::FormatDuration(absl::Nanoseconds(duration.value));
+  }
+  template <typename T>
+  static toml::array ToToml(std::vector<T>& list) {
+    toml::array array;
+    for (T& element : list) array.push_back(ToToml(element));
+    return array;
+  }
+  template <typename T>
+  requires std::is_aggregate_v<T>
+  static toml::table ToToml(T& value) {
+    Writer writer;
+    Fields(writer, value);
+    return std::move(writer.table);
+  }
+
+  void operator()(std::string_view key, auto&& value) { table.insert(key, ToToml(value)); }
+  void operator()(std::string_view key, std::string& text) {
+    if (!text.empty()) table.insert(key, text);
+  }
+  void operator()(std::string_view key, Path path) { (*this)(key, path.value); }
+  void operator()(std::string_view key, Instant instant) {
+    if (!instant.value) return;
+    table.insert(key, absl::FormatTime(absl::FromUnixNanos(*instant.value), absl::UTCTimeZone()));
+  }
+  template <typename T>
+  void operator()(std::string_view key, std::optional<T>& value) {
+    if (value) (*this)(key, *value);
+  }
+
+  toml::table table;
+};
+
+// Keeps the first error.
+class Reader {
+ public:
+  explicit Reader(fs::path file) : file_(std::move(file)) {}
+
+  const absl::Status& status() const { return status_; }
+
+  void Read(const toml::node& node, std::string& text) {
+    text = node.value_or("");
+    Expect(node.is_string(), node, "expected text in quotes");
+  }
+  template <std::integral T>
+  void Read(const toml::node& node, T& number) {
+    number = static_cast<T>(node.value_or(int64_t{0}));
+    Expect(node.is_integer(), node, "expected a whole number");
+  }
+  void Read(const toml::node& node, double& number) {
+    number = node.value_or(0.0);
+    Expect(node.is_number() && number >= 0, node, "expected a number that is not negative");
+  }
+  void Read(const toml::node& node, net::Address& address) {
+    const auto parsed = net::Address::Parse(node.value_or(""));
+    if (parsed.ok()) address = *parsed;
+    Expect(parsed.ok(), node, std::string(parsed.status().message()));
+  }
+  void Read(const toml::node& node, Path& path) {
+    Read(node, path.value);
+    if (!path.value.empty()) path.value = fs::absolute(file_).parent_path() / path.value;
+  }
+  void Read(const toml::node& node, Duration& duration) {
+    absl::Duration parsed;
+    Expect(absl::ParseDuration(node.value_or(""), &parsed), node,
+           R"(expected a duration such as "250ms")");
+    duration.value = absl::ToInt64Nanoseconds(parsed);
+  }
+  void Read(const toml::node& node, Instant& instant) {
+    absl::Time parsed;
+    Expect(absl::ParseTime(absl::RFC3339_full, node.value_or(""), &parsed, nullptr), node,
+           R"(expected a time such as "2030-01-31T12:00:00Z")");
+    instant.value = absl::ToUnixNanos(parsed);
+  }
+  template <typename T>
+  void Read(const toml::node& node, std::optional<T>& value) {
+    Read(node, value.emplace());
+  }
+  template <typename T>
+  void Read(const toml::node& node, std::vector<T>& list) {
+    if (!Expect(node.is_array(), node, "expected a list")) return;
+    for (const toml::node& element : *node.as_array()) Read(element, list.emplace_back());
+  }
+  template <typename T>
+  requires std::is_aggregate_v<T>
+  void Read(const toml::node& node, T& value) {
+    if (!Expect(node.is_table(), node, "expected a table")) return;
+    std::vector<std::string> known;
+    auto field = [&](std::string_view key, auto&& target) {
+      known.emplace_back(key);
+      if (const toml::node* found = node.as_table()->get(key)) Read(*found, target);
+    };
+    Fields(field, value);
+    for (const auto& [key, child] : *node.as_table()) {
+      if (std::ranges::count(known, key.str()) > 0) continue;
+      Expect(false, child, fmt::format("unknown key `{}` {}", key.str(), DidYouMean(key, known)));
+    }
+  }
+
+ private:
+  bool Expect(bool holds, const toml::node& node, std::string_view problem) {
+    if (!holds) {
+      status_.Update(BadInput("{}:{}: {}", file_.string(), node.source().begin.line, problem));
+    }
+    return holds;
+  }
+
+  const fs::path file_;
+  absl::Status status_;
+};
+
+absl::Status ValidateSwitches(const ClusterFile& cluster) {
+  std::set<std::string> names;
+  for (const SwitchNode& node : cluster.switches) {
+    if (node.name.empty() || !names.insert(node.name).second) {
+      return BadInput("each switch needs a name of its own, which '{}' is not", node.name);
+    }
+    if (node.threads < 1 || node.threads > kMaxThreadsPerSwitch) {
+      return BadInput("switch {} must have 1 to {} threads", node.name, kMaxThreadsPerSwitch);
+    }
+    if (!node.capture.empty() + !node.interface.empty() + !cluster.inputs.scenario.empty() != 1) {
+      return BadInput("switch {} needs one source: a capture, an interface or the scenario",
+                      node.name);
+    }
+    if (!node.interface.empty() && (cluster.speed != 1 || !cluster.timeline.stretches.empty())) {
+      return BadInput("switch {} reads an interface, so it needs speed 1 and no timeline",
+                      node.name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ClusterFile::Validate() const {
+  if (id.empty()) return BadInput("the cluster needs an id");
+  if (switches.empty() || streams.empty() || planners.empty() || etcd.empty()) {
+    return BadInput("the cluster needs a switch, a stream node, a planner and an etcd member");
+  }
+  if (speed == 0 && timeline.stretches.empty()) return BadInput("speed 0 needs a timeline");
+  if (election_timeout < kMinElectionTimeout || election_timeout > kMaxElectionTimeout) {
+    return BadInput("the election timeout must be from {}ms to {}s",
+                    kMinElectionTimeout / kMillisecond, kMaxElectionTimeout / kSecond);
+  }
+  std::set<std::string> seen;
+  for (const net::Address& address : AllAddresses()) {
+    if (address.port == 0) return BadInput("a node lacks one of its addresses");
+    if (!seen.insert(address.ToString()).second) {
+      return BadInput("two nodes have the address {}", address.ToString());
+    }
+    if (!address.IsLoopback() && credentials.empty()) {
+      return BadInput(
+          "{} is not on loopback, so the cluster needs credentials: see "
+          "`needlepoint certs`",
+          address.ToString());
+    }
+  }
+  return ValidateSwitches(*this);
+}
+
+Topology ClusterFile::MakeTopology() const {
+  std::vector<std::string> names;
+  for (const SwitchNode& node : switches) names.push_back(node.name);
+  return needlepoint::MakeTopology(config, names);
+}
+
+std::vector<net::Address> ClusterFile::ApiAddresses() const {
+  std::vector<net::Address> addresses;
+  for (const PlannerNode& node : planners) addresses.push_back(node.api);
+  return addresses;
+}
+
+std::vector<net::Address> ClusterFile::StoreAddresses() const {
+  std::vector<net::Address> addresses;
+  for (const EtcdNode& node : etcd) addresses.push_back(node.address);
+  return addresses;
+}
+
+std::vector<net::Address> ClusterFile::AllAddresses() const {
+  std::vector<net::Address> all = streams;
+  for (const SwitchNode& node : switches) all.push_back(node.address);
+  for (const PlannerNode& node : planners) all.insert(all.end(), {node.address, node.api});
+  for (const EtcdNode& node : etcd) all.insert(all.end(), {node.address, node.peer, node.guard});
+  return all;
+}
+
+absl::StatusOr<ClusterFile> ReadClusterFile(const fs::path& path) {
+  NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, kMaxConfigBytes));
+  ClusterFile cluster;
+  NP_ASSIGN_OR_RETURN(cluster.config, ParseConfig(text, path, {}, {"cluster"}));
+  const toml::table root = toml::parse(text);  // ParseConfig has checked the syntax.
+  if (!root.contains("cluster")) return BadInput("{} has no [cluster] table", path.string());
+  Reader reader(path);
+  reader.Read(*root.get("cluster"), cluster);
+  NP_RETURN_IF_ERROR(reader.status());
+  if (const absl::Status valid = cluster.Validate(); !valid.ok()) {
+    return BadInput("{}: {}", path.string(), std::string(valid.message()));
+  }
+  cluster.config.stream_nodes = std::ssize(cluster.streams);
+  cluster.config.planner_nodes = std::ssize(cluster.planners);
+  cluster.config.store_nodes = std::ssize(cluster.etcd);
+  return cluster;
+}
+
+absl::Status WriteClusterFile(ClusterFile cluster, const fs::path& path) {
+  NP_RETURN_IF_ERROR(cluster.Validate());
+  const toml::table root{{"cluster", Writer::ToToml(cluster)}};
+  std::ostringstream text;
+  text << FormatConfig(cluster.config) << '\n'
+       << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
+  return ReplaceFile(path, text.str());
+}
+
+}  // namespace needlepoint::launch

@@ -1,0 +1,37 @@
+#include "net/address.h"
+
+#include <absl/strings/numbers.h>
+
+#include <boost/asio/ip/address.hpp>
+
+namespace needlepoint::net {
+
+absl::StatusOr<Address> Address::Parse(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  uint32_t port = 0;
+  if (colon == std::string_view::npos || colon == 0 ||
+      !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port == 0 ||
+      port > UINT16_MAX) {
+    return BadInput("'{}' is not an address such as host:7000", text);
+  }
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return Address{std::string(host), static_cast<uint16_t>(port)};
+}
+
+std::string Address::ToString() const {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                             : fmt::format("[{}]:{}", host, port);
+}
+
+bool Address::IsLoopback() const {
+  boost::system::error_code not_an_ip;
+  return host == "localhost" || boost::asio::ip::make_address(host, not_an_ip).is_loopback();
+}
+
+std::string Address::ListenIp() const {
+  if (IsLoopback()) return host == "localhost" ? "127.0.0.1" : host;
+  return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+}
+
+}  // namespace needlepoint::net

@@ -1,0 +1,158 @@
+#include "net/credentials.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <boost/asio/ip/address.hpp>
+#include <memory>
+
+#include "base/file.h"
+
+namespace needlepoint::net {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kTokenBytes = 32;
+constexpr size_t kMaxTokenFileBytes = 4'096;
+constexpr int kAuthorityDays = 3'650;
+constexpr int kCertificateDays = 825;
+constexpr int kBackdatedDays = 2;  // For hosts whose clocks are behind.
+
+template <typename T, auto Free>
+using Owned = std::unique_ptr<T, std::integral_constant<decltype(Free), Free>>;
+using Buffer = Owned<BIO, BIO_free>;
+
+struct Identity {
+  Owned<EVP_PKEY, EVP_PKEY_free> key;
+  Owned<X509, X509_free> certificate;
+};
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+// Self-signed if there is no `issuer`.
+absl::StatusOr<Identity> Issue(const std::string& name, int days, const Extensions& extensions,
+                               const Identity* issuer) {
+  Identity made;
+  made.key.reset(EVP_EC_gen("P-256"));
+  made.certificate.reset(X509_new());
+  if (issuer == nullptr) issuer = &made;
+  X509* certificate = made.certificate.get();
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), std::stoull(RandomHex(7), {}, 16));
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatedDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr);
+  X509_set_pubkey(certificate, made.key.get());
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                             reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0);
+  X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
+  for (const auto& [id, value] : extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
+    if (!extension) return BadInput("cannot put '{}' in a certificate", value);
+    X509_add_ext(certificate, extension.get(), -1);
+  }
+  if (X509_sign(certificate, issuer->key.get(), EVP_sha256()) == 0) {
+    return absl::InternalError("cannot sign a certificate");
+  }
+  return made;
+}
+
+std::string_view Content(const Buffer& buffer) {
+  char* data = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(buffer.get(), &data));
+  return {data, size};
+}
+
+absl::Status Save(const Identity& identity, const fs::path& certificate, const fs::path& key) {
+  const Buffer key_text(BIO_new(BIO_s_mem()));
+  const Buffer certificate_text(BIO_new(BIO_s_mem()));
+  PEM_write_bio_PrivateKey(key_text.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
+                           nullptr);
+  PEM_write_bio_X509(certificate_text.get(), identity.certificate.get());
+  NP_RETURN_IF_ERROR(ReplaceFile(key, Content(key_text), Readers::kOwner));
+  return ReplaceFile(certificate, Content(certificate_text));
+}
+
+absl::StatusOr<Identity> FindOrMakeAuthority(const fs::path& folder) {
+  const fs::path certificate = folder / kAuthorityFile;
+  const fs::path key = folder / kAuthorityKeyFile;
+  if (!fs::exists(certificate)) {
+    NP_ASSIGN_OR_RETURN(Identity made,
+                        Issue("Needlepoint authority " + RandomHex(4), kAuthorityDays,
+                              {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                               {NID_key_usage, "critical,keyCertSign"},
+                               {NID_subject_key_identifier, "hash"}},
+                              nullptr));
+    NP_RETURN_IF_ERROR(Save(made, certificate, key));
+    return made;
+  }
+  const Buffer certificate_file(BIO_new_file(certificate.c_str(), "r"));
+  const Buffer key_file(BIO_new_file(key.c_str(), "r"));
+  Identity found;
+  if (certificate_file && key_file) {
+    found.certificate.reset(PEM_read_bio_X509(certificate_file.get(), nullptr, nullptr, nullptr));
+    found.key.reset(PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr));
+  }
+  if (!found.certificate || !found.key) {
+    return BadInput("cannot read the authority from {} and {}", certificate.string(), key.string());
+  }
+  return found;
+}
+
+absl::StatusOr<std::string> AlternativeNames(const std::vector<std::string>& hosts) {
+  // etcd's JSON gateway calls its own server on loopback.
+  std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
+  for (const std::string& host : hosts) {
+    boost::system::error_code not_an_ip;
+    boost::asio::ip::make_address(host, not_an_ip);
+    const bool is_name = !host.empty() && std::ranges::all_of(host, [](char c) {
+      return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_' || c == '*';
+    });
+    if (not_an_ip && !is_name) return BadInput("'{}' is not a host name or an address", host);
+    names += (not_an_ip ? ",DNS:" : ",IP:") + host;
+  }
+  return names;
+}
+
+}  // namespace
+
+std::string RandomHex(size_t bytes) {
+  std::string random(bytes, '\0');
+  NP_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(random.data()), static_cast<int>(bytes)));
+  return absl::BytesToHexString(random);
+}
+
+absl::StatusOr<std::string> ReadToken(const fs::path& file) {
+  NP_ASSIGN_OR_RETURN(std::string token, ReadFile(file, kMaxTokenFileBytes));
+  absl::StripAsciiWhitespace(&token);
+  if (token.empty()) return BadInput("{} holds no token", file.string());
+  return token;
+}
+
+absl::Status IssueCredentials(const fs::path& folder, const std::vector<std::string>& hosts) {
+  NP_ASSIGN_OR_RETURN(const std::string names, AlternativeNames(hosts));
+  NP_RETURN_IF_ERROR(MakeFolder(folder));
+  NP_ASSIGN_OR_RETURN(const Identity authority, FindOrMakeAuthority(folder));
+  NP_ASSIGN_OR_RETURN(const Identity node, Issue("Needlepoint node", kCertificateDays,
+                                                 {{NID_basic_constraints, "critical,CA:FALSE"},
+                                                  {NID_key_usage, "critical,digitalSignature"},
+                                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                                  {NID_authority_key_identifier, "keyid"},
+                                                  {NID_subject_alt_name, names}},
+                                                 &authority));
+  NP_RETURN_IF_ERROR(Save(node, folder / kCertificateFile, folder / kKeyFile));
+  for (const std::string_view name : {kReadTokenFile, kWriteTokenFile}) {
+    if (fs::exists(folder / name)) continue;
+    NP_RETURN_IF_ERROR(ReplaceFile(folder / name, RandomHex(kTokenBytes) + "\n", Readers::kOwner));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace needlepoint::net

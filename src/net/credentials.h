@@ -1,0 +1,32 @@
+// A cluster's certificates and API tokens, kept in one folder.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace needlepoint::net {
+
+// The files in the folder. Nodes need all but the authority's key. An API client needs only the
+// authority's certificate and one token.
+inline constexpr std::string_view kAuthorityFile = "ca.pem";
+inline constexpr std::string_view kAuthorityKeyFile = "ca-key.pem";
+inline constexpr std::string_view kCertificateFile = "node.pem";
+inline constexpr std::string_view kKeyFile = "node-key.pem";
+inline constexpr std::string_view kReadTokenFile = "read.token";
+inline constexpr std::string_view kWriteTokenFile = "write.token";
+
+// The token in a file, without the white space around it.
+absl::StatusOr<std::string> ReadToken(const std::filesystem::path& file);
+
+// Issues a node certificate that is valid for the hosts. An authority and tokens that are already
+// in the folder are kept, so that hosts can be added and certificates renewed.
+absl::Status IssueCredentials(const std::filesystem::path& folder,
+                              const std::vector<std::string>& hosts);
+
+// Unguessable text: twice as many hexadecimal digits as `bytes`.
+std::string RandomHex(size_t bytes);
+
+}  // namespace needlepoint::net

@@ -1,0 +1,223 @@
+#include "net/socket.h"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/connect.hpp>
+
+#include "net/credentials.h"
+
+namespace needlepoint::net {
+namespace {
+
+using asio::ip::tcp;
+using std::chrono::nanoseconds;
+
+constexpr Nanos kHandshakeTimeout = 10 * kSecond;
+constexpr size_t kMaxHandshakes = 4'096;
+constexpr Nanos kAcceptRetry = 100 * kMillisecond;
+constexpr int kKeepAliveProbes = 5;
+constexpr int kKeepAliveIdleSeconds = 10;
+constexpr int kKeepAliveIntervalSeconds = 2;
+static_assert((kKeepAliveIdleSeconds + kKeepAliveProbes * kKeepAliveIntervalSeconds) * kSecond ==
+              Socket::kSilenceLimit);
+
+void Tune(tcp::socket& socket) {
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(socket.native_handle(), level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  set(IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
+}
+
+class Dialer : public std::enable_shared_from_this<Dialer> {
+ public:
+  using Done = std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)>;
+
+  Dialer(asio::io_context& io, Address address, const Tls& tls, Done done)
+      : address_(std::move(address)),
+        socket_(std::make_shared<Socket>(tcp::socket(io), tls)),
+        resolver_(io),
+        timer_(io),
+        done_(std::move(done)) {}
+
+  void Start(Nanos timeout) {
+    timer_.expires_after(nanoseconds(timeout));
+    timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
+      if (!cancelled) self->Finish(asio::error::timed_out);
+    });
+    // Only names need the resolver, which costs a thread.
+    ErrorCode not_an_ip;
+    const asio::ip::address ip = asio::ip::make_address(address_.host, not_an_ip);
+    if (!not_an_ip) return Connect({{ip, address_.port}});
+    resolver_.async_resolve(
+        address_.host, std::to_string(address_.port), tcp::resolver::numeric_service,
+        [self = shared_from_this()](ErrorCode error, const tcp::resolver::results_type& found) {
+          if (error || !self->done_) return self->Finish(error);
+          self->Connect({found.begin(), found.end()});
+        });
+  }
+
+ private:
+  void Connect(const std::vector<tcp::endpoint>& endpoints) {
+    asio::async_connect(socket_->tcp(), endpoints,
+                        [self = shared_from_this()](ErrorCode error, const tcp::endpoint&) {
+                          if (error || !self->done_) return self->Finish(error);
+                          self->Handshake();
+                        });
+  }
+
+  void Handshake() {
+    Tune(socket_->tcp());
+    auto* secure = socket_->secure();
+    if (secure == nullptr) return Finish({});
+    secure->set_verify_callback(asio::ssl::host_name_verification(address_.host));
+    secure->async_handshake(asio::ssl::stream_base::client,
+                            [self = shared_from_this()](ErrorCode error) { self->Finish(error); });
+  }
+
+  void Finish(ErrorCode error) {
+    const Done done = std::exchange(done_, nullptr);
+    if (!done) return;
+    timer_.cancel();
+    if (!error) return done(socket_);
+    resolver_.cancel();
+    socket_->Close();
+    done(absl::UnavailableError(
+        fmt::format("cannot reach {}: {}", address_.ToString(), error.message())));
+  }
+
+  const Address address_;
+  const std::shared_ptr<Socket> socket_;
+  tcp::resolver resolver_;
+  asio::steady_timer timer_;
+  Done done_;
+};
+
+class TcpListener : public Listener, public std::enable_shared_from_this<TcpListener> {
+ public:
+  TcpListener(tcp::acceptor acceptor, Tls tls, Handler handler)
+      : acceptor_(std::move(acceptor)),
+        retry_(acceptor_.get_executor()),
+        tls_(std::move(tls)),
+        handler_(std::move(handler)) {}
+
+  uint16_t port() const override { return acceptor_.local_endpoint().port(); }
+
+  void Accept() {
+    acceptor_.async_accept([weak = weak_from_this()](ErrorCode error, tcp::socket socket) {
+      const auto self = weak.lock();
+      if (!self) return;
+      if (error) return self->AcceptLater();
+      self->Accept();
+      Tune(socket);
+      self->Handshake(std::make_shared<Socket>(std::move(socket), self->tls_));
+    });
+  }
+
+ private:
+  // Out of descriptors, most likely: trying again at once would spin.
+  void AcceptLater() {
+    retry_.expires_after(nanoseconds(kAcceptRetry));
+    retry_.async_wait([weak = weak_from_this()](ErrorCode) {
+      if (const auto self = weak.lock()) self->Accept();
+    });
+  }
+
+  void Handshake(const std::shared_ptr<Socket>& socket) {
+    if (!tls_) return handler_(socket);
+    if (handshakes_ == kMaxHandshakes) return;
+    ++handshakes_;
+    const auto timer = std::make_shared<asio::steady_timer>(socket->get_executor(),
+                                                            nanoseconds(kHandshakeTimeout));
+    timer->async_wait([socket](ErrorCode cancelled) {
+      if (!cancelled) socket->Close();
+    });
+    socket->secure()->async_handshake(asio::ssl::stream_base::server,
+                                      [weak = weak_from_this(), socket, timer](ErrorCode error) {
+                                        timer->cancel();
+                                        const auto self = weak.lock();
+                                        if (!self) return;
+                                        --self->handshakes_;
+                                        if (!error) self->handler_(socket);
+                                      });
+  }
+
+  tcp::acceptor acceptor_;
+  asio::steady_timer retry_;
+  const Tls tls_;
+  const Handler handler_;
+  size_t handshakes_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use) {
+  namespace ssl = asio::ssl;
+  if (credentials.empty()) return nullptr;
+  const auto tls = std::make_shared<ssl::context>(ssl::context::tls);
+  SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_mode(tls->native_handle(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_num_tickets(tls->native_handle(), 0);
+  tls->set_verify_mode(use == TlsUse::kApiServer
+                           ? ssl::verify_none
+                           : ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  std::filesystem::path file;
+  try {
+    tls->load_verify_file(file = credentials / kAuthorityFile);
+    if (use == TlsUse::kApiClient) return tls;
+    tls->use_certificate_chain_file(file = credentials / kCertificateFile);
+    tls->use_private_key_file(file = credentials / kKeyFile, ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    return BadInput("cannot use {}: {}; `needlepoint certs` makes credentials", file.string(),
+                    error.code().message());
+  }
+  return tls;
+}
+
+void Socket::Close() {
+  ErrorCode ignored;
+  tcp_.close(ignored);
+}
+
+void Socket::Abort() {
+  ErrorCode ignored;
+  tcp_.set_option(asio::socket_base::linger(true, 0), ignored);
+  Close();
+}
+
+bool Socket::Unacknowledged(Nanos duration) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(tcp_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return true;
+  // Two timeouts in a row, so that one lost packet on an idle connection is not a lost path.
+  return info.tcpi_retransmits >= 2 && info.tcpi_last_ack_recv * kMillisecond >= duration;
+}
+
+void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
+          std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done) {
+  std::make_shared<Dialer>(io, address, tls, std::move(done))->Start(timeout);
+}
+
+absl::StatusOr<std::shared_ptr<Listener>> Listener::Open(asio::io_context& io,
+                                                         const Address& address, Tls tls,
+                                                         Handler handler) {
+  if (!tls && !address.IsLoopback()) {
+    return BadInput("{} is not on loopback, so it needs credentials: see `needlepoint certs`",
+                    address.ToString());
+  }
+  try {
+    tcp::acceptor acceptor(io, {asio::ip::make_address(address.ListenIp()), address.port});
+    const auto listener =
+        std::make_shared<TcpListener>(std::move(acceptor), std::move(tls), std::move(handler));
+    listener->Accept();
+    return listener;
+  } catch (const boost::system::system_error& error) {
+    return absl::UnavailableError(
+        fmt::format("cannot listen on {}: {}", address.ToString(), error.code().message()));
+  }
+}
+
+}  // namespace needlepoint::net

@@ -1,0 +1,102 @@
+// TCP connections that are plain or TLS behind one type, for nodes, the store and the API.
+// Everything here belongs to the one thread that runs its io_context.
+#pragma once
+
+#include <utility>  // Boost 1.81's Asio needs it first.
+//
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "net/address.h"
+
+namespace needlepoint::net {
+
+namespace asio = boost::asio;
+using ErrorCode = boost::system::error_code;
+
+// Null means plain TCP.
+using Tls = std::shared_ptr<asio::ssl::context>;
+
+enum class TlsUse : uint8_t {
+  kMutual,     // Between nodes and to etcd: each end shows a certificate, and demands one.
+  kApiServer,  // Shows a certificate; clients prove themselves with tokens.
+  kApiClient,  // Needs only the authority's certificate.
+};
+
+// From a folder of credentials; null if its name is empty.
+absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use);
+
+// An AsyncReadStream and AsyncWriteStream. A peer that stays silent to the kernel's probes for
+// kSilenceLimit fails the operations in progress.
+class Socket {
+ public:
+  using executor_type = asio::any_io_executor;
+
+  static constexpr Nanos kSilenceLimit = 20 * kSecond;
+
+  Socket(asio::ip::tcp::socket tcp, Tls tls) : tcp_(std::move(tcp)), tls_(std::move(tls)) {
+    if (tls_) secure_.emplace(tcp_, *tls_);
+  }
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+
+  executor_type get_executor() { return tcp_.get_executor(); }
+
+  template <typename Buffers, typename Handler>
+  auto async_read_some(const Buffers& buffers, Handler&& handler) {
+    if (secure_) return secure_->async_read_some(buffers, std::forward<Handler>(handler));
+    return tcp_.async_read_some(buffers, std::forward<Handler>(handler));
+  }
+
+  template <typename Buffers, typename Handler>
+  auto async_write_some(const Buffers& buffers, Handler&& handler) {
+    if (secure_) return secure_->async_write_some(buffers, std::forward<Handler>(handler));
+    return tcp_.async_write_some(buffers, std::forward<Handler>(handler));
+  }
+
+  // Fails the operations in progress. What was already written is still delivered.
+  void Close();
+  // The same, but discards what the peer has not yet received.
+  void Abort();
+
+  // Whether the peer's kernel has left data unacknowledged for so long. A paused process still
+  // acknowledges; a lost path does not.
+  bool Unacknowledged(Nanos duration);
+
+  asio::ip::tcp::socket& tcp() { return tcp_; }
+  // Null on plain TCP.
+  asio::ssl::stream<asio::ip::tcp::socket&>* secure() { return secure_ ? &*secure_ : nullptr; }
+
+ private:
+  asio::ip::tcp::socket tcp_;
+  Tls tls_;
+  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> secure_;
+};
+
+// Connects, and with TLS checks that the certificate is the host's. `done` runs once, by `timeout`.
+void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
+          std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done);
+
+// Accepts connections until it is destroyed, and passes on those that finish their handshake.
+class Listener {
+ public:
+  using Handler = std::function<void(std::shared_ptr<Socket>)>;
+
+  // Refuses an address off loopback without TLS. Port 0 picks a free one.
+  static absl::StatusOr<std::shared_ptr<Listener>> Open(asio::io_context& io,
+                                                        const Address& address, Tls tls,
+                                                        Handler handler);
+  virtual ~Listener() = default;
+
+  virtual uint16_t port() const = 0;
+};
+
+}  // namespace needlepoint::net

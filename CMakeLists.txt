@@ -37,3 +37,4 @@ foreach(folder base packet query config reference traffic pipeline dataflow plan
     add_subdirectory(src/${folder})
   endif()
 endforeach()
+add_subdirectory(tests)

@@ -1,0 +1,66 @@
+# The targets install the Debian packages that they lack, as root or through sudo.
+
+BUILD ?= build
+# One job a core, but no more than one for each 1.5 GB of memory.
+JOBS ?= $(shell awk -v cores=$$(nproc) \
+  '/MemTotal/ { fit = int($$2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
+SANITIZERS ?= address,undefined
+FUZZ_SECONDS ?= 60
+
+comma := ,
+SANITIZED := $(BUILD)-$(subst $(comma),-,$(SANITIZERS))
+CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS)
+export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
+export PATH := $(PATH):$(abspath $(BUILD))
+
+.PHONY: all configure demo test sanitize fuzz lint format package bench clean
+
+all: configure
+	cmake --build $(BUILD)
+
+configure:
+	@packaging/install-packages build
+	@packaging/find-etcd $(BUILD)
+	@test -f $(BUILD)/build.ninja || cmake -B $(BUILD) -G Ninja
+
+demo: all
+	$(BUILD)/needlepoint demo
+
+test: configure
+	@packaging/install-packages test
+	cmake --build $(BUILD) --target all tests
+	$(CTEST) --test-dir $(BUILD)
+
+# The unit tests under sanitizers. ThreadSanitizer needs a fixed address space, hence setarch.
+sanitize: configure
+	@packaging/install-packages test
+	cmake -B $(SANITIZED) -G Ninja -DNEEDLEPOINT_SANITIZE=$(SANITIZERS)
+	cmake --build $(SANITIZED) --target tests
+	setarch -R $(CTEST) --test-dir $(SANITIZED) --label-regex unit
+
+fuzz: configure
+	@packaging/install-packages fuzz
+	CXX=clang++ cmake -B $(BUILD)-fuzz -G Ninja -DNEEDLEPOINT_SANITIZE=fuzzer-no-link,address,undefined
+	cmake --build $(BUILD)-fuzz --target fuzzers
+	cd $(BUILD)-fuzz && for fuzzer in *_fuzz; do \
+	  mkdir -p corpus/$$fuzzer && \
+	  ./$$fuzzer -max_total_time=$(FUZZ_SECONDS) corpus/$$fuzzer ../queries || exit 1; \
+	done
+
+lint: configure
+	@packaging/install-packages test lint
+	.ci/lint $(BUILD) $(JOBS)
+
+format:
+	git ls-files '*.h' '*.cc' | xargs clang-format -i
+
+package: all
+	@packaging/install-packages package
+	packaging/make-packages $(BUILD) dist
+
+bench: all
+	@packaging/install-packages bench
+	NEEDLEPOINT=$(abspath $(BUILD))/needlepoint /usr/bin/python3 bench/run.py $(ARGS)
+
+clean:
+	rm -rf $(BUILD) $(BUILD)-address-undefined $(BUILD)-thread $(BUILD)-fuzz dist

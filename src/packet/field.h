@@ -17,12 +17,14 @@ enum Presence : uint32_t {
   kHasIpv4 = 1U << 2,
   kHasIpv6 = 1U << 3,
   kHasTcpPorts = 1U << 4,
-  kHasTcp = 1U << 5,
+  kHasTcpFlags = 1U << 5,  // And the window.
   kHasUdpPorts = 1U << 6,
   kHasUdp = 1U << 7,
   kHasIcmp = 1U << 8,
   kHasIcmpv6 = 1U << 9,
   kHasDns = 1U << 10,
+  kHasTcpLen = 1U << 11,  // A first fragment has flags but no length.
+  kHasTcp = kHasTcpFlags | kHasTcpLen,
   kHasIp = kHasIpv4 | kHasIpv6,
 };
 
@@ -134,14 +136,14 @@ inline constexpr auto kFields = std::to_array<FieldInfo>({
   {"net.fragment",          Type::kNumber,  Storage::kBits,    kHasIp,       kNetWord, 28, 1, 1},
   {"tcp.srcport",           Type::kNumber,  Storage::kBits,    kHasTcpPorts, kPortsWord, 16, 16, 16},
   {"tcp.dstport",           Type::kNumber,  Storage::kBits,    kHasTcpPorts, kPortsWord, 0, 16, 16},
-  {"tcp.flags",             Type::kNumber,  Storage::kBits,    kHasTcp,      kIpLengthWord, 20, 12, 12},
-  {"tcp.flags.syn",         Type::kNumber,  Storage::kBits,    kHasTcp,      kIpLengthWord, 21, 1, 1},
-  {"tcp.flags.ack",         Type::kNumber,  Storage::kBits,    kHasTcp,      kIpLengthWord, 24, 1, 1},
-  {"tcp.flags.fin",         Type::kNumber,  Storage::kBits,    kHasTcp,      kIpLengthWord, 20, 1, 1},
-  {"tcp.flags.reset",       Type::kNumber,  Storage::kBits,    kHasTcp,      kIpLengthWord, 22, 1, 1},
-  {"tcp.flags.push",        Type::kNumber,  Storage::kBits,    kHasTcp,      kIpLengthWord, 23, 1, 1},
-  {"tcp.len",               Type::kNumber,  Storage::kBits,    kHasTcp,      kTransportLengthWord, 0, 20, 16},
-  {"tcp.window_size_value", Type::kNumber,  Storage::kBits,    kHasTcp,      kProtoWord, 16, 16, 16},
+  {"tcp.flags",             Type::kNumber,  Storage::kBits,    kHasTcpFlags, kIpLengthWord, 20, 12, 12},
+  {"tcp.flags.syn",         Type::kNumber,  Storage::kBits,    kHasTcpFlags, kIpLengthWord, 21, 1, 1},
+  {"tcp.flags.ack",         Type::kNumber,  Storage::kBits,    kHasTcpFlags, kIpLengthWord, 24, 1, 1},
+  {"tcp.flags.fin",         Type::kNumber,  Storage::kBits,    kHasTcpFlags, kIpLengthWord, 20, 1, 1},
+  {"tcp.flags.reset",       Type::kNumber,  Storage::kBits,    kHasTcpFlags, kIpLengthWord, 22, 1, 1},
+  {"tcp.flags.push",        Type::kNumber,  Storage::kBits,    kHasTcpFlags, kIpLengthWord, 23, 1, 1},
+  {"tcp.len",               Type::kNumber,  Storage::kBits,    kHasTcpLen,   kTransportLengthWord, 0, 20, 16},
+  {"tcp.window_size_value", Type::kNumber,  Storage::kBits,    kHasTcpFlags, kProtoWord, 16, 16, 16},
   {"udp.srcport",           Type::kNumber,  Storage::kBits,    kHasUdpPorts, kPortsWord, 16, 16, 16},
   {"udp.dstport",           Type::kNumber,  Storage::kBits,    kHasUdpPorts, kPortsWord, 0, 16, 16},
   {"udp.length",            Type::kNumber,  Storage::kBits,    kHasUdp,      kTransportLengthWord, 0, 20, 16},
@@ -153,7 +155,7 @@ inline constexpr auto kFields = std::to_array<FieldInfo>({
   {"dns.qry.name",          Type::kText,    Storage::kDeep,    kHasDns,      0, 0, 0, 0},
   {"dns.qry.type",          Type::kNumber,  Storage::kDeep,    kHasDns,      0, 0, 16, 0},
   {"dns.a",                 Type::kAddress, Storage::kDeep,    kHasDns,      0, 0, 32, 0},
-  {"payload",               Type::kText,    Storage::kDeep,    kHasTcp | kHasUdp, 0, 0, 0, 0},
+  {"payload",               Type::kText,    Storage::kDeep,    kHasTcpFlags | kHasUdp, 0, 0, 0, 0},
 });
 // clang-format on
 static_assert(kFields.size() == static_cast<size_t>(Field::kPayload) + 1);

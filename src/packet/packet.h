@@ -91,9 +91,13 @@ struct PacketBatch {
   // Needs !Full().
   void Add(Nanos time, const Packet& packet, std::string_view payload) {
     packets[size] = packet;
+    AddInPlace(time, payload);
+  }
+  // For a packet that was built in packets[size].
+  void AddInPlace(Nanos time, std::string_view payload) {
     times[size] = time;
     payloads[size++] = {static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(payload.size())};
-    bytes.append(payload);
+    if (!payload.empty()) bytes.append(payload);
   }
 };
 

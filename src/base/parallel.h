@@ -1,0 +1,38 @@
+// Spreading independent jobs over threads.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "base/status.h"
+
+namespace needlepoint {
+
+inline size_t CoreCount() { return std::max(1U, std::thread::hardware_concurrency()); }
+
+// Calls `absl::Status job(index, thread)` for each index below `count`, where `thread` is below
+// `threads` and belongs to one call at a time. A failure stops it; the lowest index's is returned.
+template <typename Job>
+absl::Status ParallelFor(size_t count, size_t threads, const Job& job) {
+  std::vector<absl::Status> outcomes(count);
+  std::atomic<size_t> next = 0;
+  const auto work = [&](size_t thread) {
+    for (size_t index = next++; index < count; index = next++) {
+      outcomes[index] = job(index, thread);
+      if (!outcomes[index].ok()) next = count;
+    }
+  };
+  {
+    std::vector<std::jthread> others;
+    for (size_t thread = 1; thread < std::min(threads, count); ++thread) {
+      others.emplace_back(work, thread);
+    }
+    work(0);
+  }
+  for (const absl::Status& outcome : outcomes) NP_RETURN_IF_ERROR(outcome);
+  return absl::OkStatus();
+}
+
+}  // namespace needlepoint

@@ -1,0 +1,146 @@
+#include "packet/capture_source.h"
+
+#include "packet/memory_source.h"
+#include "packet/timeline.h"
+
+namespace needlepoint {
+namespace {
+
+size_t HeldBytes(const MemoryPacket& held) { return sizeof(held) + held.payload.size(); }
+
+class CaptureSource : public PacketSource {
+ public:
+  CaptureSource(std::shared_ptr<const CaptureIndex> index, CaptureReader reader,
+                uint32_t switch_index, uint32_t site_index, size_t max_held_bytes)
+      : index_(std::move(index)),
+        reader_(std::move(reader)),
+        switch_index_(switch_index),
+        site_index_(site_index),
+        max_held_bytes_(max_held_bytes) {}
+
+  void SkipTo(Nanos time) override { from_ = std::max(from_, time); }
+
+  absl::Status Read(Nanos until, PacketBatch& batch) override {
+    batch.Clear();
+    batch.switch_index = switch_index_;
+    batch.site_index = site_index_;
+    const Nanos length = index_->window_length;
+    for (auto next = index_->windows.lower_bound(WindowOf(from_, length));
+         next != index_->windows.end() && next->first * length < until; ++next) {
+      const auto& [window, span] = *next;
+      const Nanos end = (window + 1) * length;
+      Enter(window, span);
+      NP_RETURN_IF_ERROR(ReadFile(span, std::min(until, end), end, batch));
+      if (until < end) break;
+      ReleaseHeld(window, batch);
+      if (batch.size > 0) break;
+      from_ = end;
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  void Enter(Window window, const CaptureIndex::Span& span) {
+    while (!held_.empty() && held_.begin()->first < window) Forget(held_.begin());
+    if (window >= first_unheld_ || reader_.offset() < span.start.offset) {
+      reader_.Seek(span.start);
+      first_unheld_ = kNever;
+    }
+  }
+
+  // Stops at a packet of this window that is not before `until`.
+  absl::Status ReadFile(const CaptureIndex::Span& span, Nanos until, Nanos end,
+                        PacketBatch& batch) {
+    CaptureReader::Record record;
+    for (; !batch.Full() && reader_.offset() <= span.last_offset; reader_.Advance()) {
+      if (!reader_.Peek(record)) {
+        NP_RETURN_IF_ERROR(reader_.status());
+        return BadInput("{} changed while it was being replayed", index_->path.string());
+      }
+      if (record.time < from_) continue;
+      if (record.time >= end) {
+        Hold(record);
+      } else if (record.time < until) {
+        AddFrame(record.time, record.frame, batch);
+      } else {
+        break;
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  void Hold(const CaptureReader::Record& record) {
+    const Window window = WindowOf(record.time, index_->window_length);
+    if (window >= first_unheld_) return;
+    MemoryPacket& held = held_[window].emplace_back(MemoryPacket{.time = record.time});
+    held.payload = ParseFrame(record.frame, held.packet);
+    held_bytes_ += HeldBytes(held);
+    while (held_bytes_ > max_held_bytes_) {
+      first_unheld_ = held_.rbegin()->first;
+      Forget(std::prev(held_.end()));
+    }
+  }
+
+  void ReleaseHeld(Window window, PacketBatch& batch) {
+    const auto found = held_.find(window);
+    if (found == held_.end()) return;
+    for (auto& packets = found->second; !batch.Full() && !packets.empty(); packets.pop_back()) {
+      const MemoryPacket& held = packets.back();
+      if (held.time >= from_) batch.Add(held.time, held.packet, held.payload);
+      held_bytes_ -= HeldBytes(held);
+    }
+  }
+
+  void Forget(std::map<Window, std::vector<MemoryPacket>>::iterator window) {
+    for (const MemoryPacket& held : window->second) held_bytes_ -= HeldBytes(held);
+    held_.erase(window);
+  }
+
+  const std::shared_ptr<const CaptureIndex> index_;
+  CaptureReader reader_;
+  const uint32_t switch_index_;
+  const uint32_t site_index_;
+  const size_t max_held_bytes_;
+
+  Nanos from_ = 0;  // Every earlier packet has been yielded or skipped.
+  std::map<Window, std::vector<MemoryPacket>> held_;
+  size_t held_bytes_ = 0;
+  Window first_unheld_ = kNever;  // From this window on, packets were passed over.
+};
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(const std::filesystem::path& path,
+                                                                 Nanos window_length) {
+  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(path));
+  const auto index = std::make_shared<CaptureIndex>(CaptureIndex{path, window_length, {}});
+  CaptureIndex::Span* span = nullptr;
+  Nanos start = 0;  // Of the window of `span`.
+  for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
+    if (span == nullptr || record.time < start || record.time - start >= window_length) {
+      const Window window = WindowOf(record.time, window_length);
+      start = window * window_length;
+      span = &index->windows.try_emplace(window, CaptureIndex::Span{reader.Tell()}).first->second;
+    }
+    span->last_offset = reader.offset();
+  }
+  NP_RETURN_IF_ERROR(reader.status());
+
+  const CaptureReader::Position* later = nullptr;
+  for (auto window = index->windows.rbegin(); window != index->windows.rend(); ++window) {
+    CaptureIndex::Span& earlier = window->second;
+    if (later != nullptr && later->offset < earlier.start.offset) earlier.start = *later;
+    later = &earlier.start;
+  }
+  return index;
+}
+
+absl::StatusOr<std::unique_ptr<PacketSource>> ReplayCapture(
+    std::shared_ptr<const CaptureIndex> index, uint32_t switch_index, uint32_t site_index,
+    size_t max_held_bytes) {
+  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index->path));
+  return std::make_unique<CaptureSource>(std::move(index), std::move(reader), switch_index,
+                                         site_index, max_held_bytes);
+}
+
+}  // namespace needlepoint

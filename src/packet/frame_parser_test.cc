@@ -1,0 +1,168 @@
+#include "packet/frame_parser.h"
+
+#include <gmock/gmock.h>
+
+#include "packet/frame_writer.h"
+#include "packet/make_packet.h"
+#include "packet/test_files.h"
+
+namespace needlepoint {
+namespace {
+
+const std::string kMacs = "020000000001 020000000002";
+const std::string kV4Addresses = "c0000201 c6336407";
+const std::string kV6Addresses =
+    "20010db8000000000000000000000001 20010db8000000000000000000000002";
+const std::string kSyn = "04d2 0050 00000000 00000000 50c2 2000 0000 0000";  // With ECN's bits.
+const std::string kIpv4Syn = "4500 002a 0000 0000 4006 0000" + kV4Addresses + kSyn + "6869";
+const std::string kIpv6Syn = "60000000 0016 06 40" + kV6Addresses + kSyn + "6869";
+
+struct Parsed {
+  explicit Parsed(const std::string& hex, Link link = Link::kRawIp, size_t snap_length = SIZE_MAX) {
+    const std::string bytes = Hex(hex);
+    const std::string captured = bytes.substr(0, snap_length);
+    payload = ParseFrame({link, captured, static_cast<uint32_t>(bytes.size())}, packet);
+  }
+  Value operator[](std::string_view field) const {
+    return ReadField(*FindField(field), packet, payload);
+  }
+  Packet packet;
+  std::string payload;
+};
+
+Value Address(std::string_view text) { return *ParsePrefix(text); }
+
+TEST(ParseFrame, ReadsTcpOverIpv4WithoutThePadding) {
+  const Parsed frame(kMacs + "0800" + kIpv4Syn + "00000000", Link::kEthernet);
+  EXPECT_EQ(frame["frame.len"], Value(60));
+  EXPECT_EQ(frame["ip.src"], Address("192.0.2.1"));
+  EXPECT_EQ(frame["net.dst"], Address("198.51.100.7"));
+  EXPECT_EQ(frame["ip.len"], Value(42));
+  EXPECT_EQ(frame["ip.ttl"], Value(64));
+  EXPECT_EQ(frame["tcp.srcport"], Value(1234));
+  EXPECT_EQ(frame["tcp.flags"], Value(0xc2));
+  EXPECT_EQ(frame["tcp.flags.syn"], Value(1));
+  EXPECT_EQ(frame["tcp.window_size_value"], Value(0x2000));
+  EXPECT_EQ(frame["tcp.len"], Value(2));
+  EXPECT_EQ(frame["payload"], Value("hi"));
+  for (const char* field : {"vlan.id", "ipv6.src", "udp.srcport", "icmp.type", "dns.a"}) {
+    EXPECT_TRUE(IsAbsent(frame[field])) << field;
+  }
+}
+
+TEST(ParseFrame, FindsIpBehindEveryLinkHeader) {
+  const std::vector<std::pair<Link, std::string>> frames = {
+      {Link::kLoopback, "02000000" + kIpv4Syn},
+      {Link::kLoopback, "0000001e" + kIpv6Syn},
+      {Link::kLinuxCooked, "0000 0001 0006 0200000000010000 0800" + kIpv4Syn},
+      {Link::kLinuxCooked2, "86dd 0000 00000001 0001 00 06 0200000000010000" + kIpv6Syn},
+      {Link::kEthernet, kMacs + "8847 00010040 00020140" + kIpv6Syn},
+      {Link::kEthernet, kMacs + "8100 0005 8847 00020140" + kIpv4Syn},
+      {Link::kEthernet, kMacs + "0032 aaaa03 000000 0800" + kIpv4Syn}};
+  for (const auto& [link, hex] : frames)
+    EXPECT_EQ(Parsed(hex, link)["payload"], Value("hi")) << hex;
+}
+
+TEST(ParseFrame, GivesTheOuterVlanAlsoWithoutIp) {
+  const Parsed frame(kMacs + "88a8 e07b 8100 0005 0806 0001", Link::kEthernet);
+  EXPECT_EQ(frame["vlan.id"], Value(123));
+  EXPECT_TRUE(IsAbsent(frame["net.src"]));
+}
+
+TEST(ParseFrame, SkipsIpv4OptionsAndIpv6ExtensionHeaders) {
+  EXPECT_EQ(Parsed("4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSyn)["tcp.len"],
+            Value(0));
+  const Parsed frame("60000000 0024 00 40" + kV6Addresses + "2c00 000000000000" +
+                     "0600 0000 00000001" + kSyn);
+  EXPECT_EQ(frame["ipv6.nxt"], Value(0));
+  EXPECT_EQ(frame["net.proto"], Value(6));
+  EXPECT_EQ(frame["net.len"], Value(76));
+  EXPECT_EQ(frame["net.fragment"], Value(0));
+  EXPECT_EQ(frame["tcp.dstport"], Value(80));
+}
+
+TEST(ParseFrame, OnlyTheFirstFragmentHasTransportFields) {
+  const Parsed first("4500 0028 0000 2000 4006 0000" + kV4Addresses + kSyn);
+  EXPECT_EQ(first["net.fragment"], Value(1));
+  EXPECT_EQ(first["tcp.flags.syn"], Value(1));
+  EXPECT_TRUE(IsAbsent(first["tcp.len"]));
+  for (const Parsed& last :
+       {Parsed("4500 0028 0000 00b9 4006 0000" + kV4Addresses + kSyn),
+        Parsed("60000000 001c 2c 40" + kV6Addresses + "0600 05c8 00000001" + kSyn)}) {
+    EXPECT_EQ(last["net.fragment"], Value(1));
+    EXPECT_EQ(last["net.proto"], Value(6));
+    EXPECT_TRUE(IsAbsent(last["tcp.srcport"]));
+  }
+}
+
+TEST(ParseFrame, DoesNotReadInsideIcmpErrorsOrTunnels) {
+  const Parsed error("4500 0046 0000 0000 4001 0000" + kV4Addresses + "0303 0000 00000000" +
+                     kIpv4Syn);
+  EXPECT_EQ(error["icmp.code"], Value(3));
+  EXPECT_TRUE(IsAbsent(error["tcp.srcport"]));
+  EXPECT_TRUE(
+      IsAbsent(Parsed("4500 0052 0000 0000 4029 0000" + kV4Addresses + kIpv6Syn)["ipv6.src"]));
+}
+
+TEST(ParseFrame, ACutPacketKeepsItsLengthsAndTheHeadersThatWereCaptured) {
+  EXPECT_EQ(Parsed(kIpv4Syn, Link::kRawIp, 41)["payload"], Value("h"));
+  EXPECT_EQ(Parsed(kIpv4Syn, Link::kRawIp, 36)["tcp.len"], Value(2));
+  EXPECT_TRUE(IsAbsent(Parsed(kIpv4Syn, Link::kRawIp, 35)["tcp.flags"]));
+  EXPECT_EQ(Parsed(kIpv4Syn, Link::kRawIp, 24)["tcp.dstport"], Value(80));
+  EXPECT_TRUE(IsAbsent(Parsed(kIpv4Syn, Link::kRawIp, 19)["ip.dst"]));
+}
+
+Value DnsField(const std::string& hex, std::string_view field) {
+  const std::string message = Hex(hex);
+  return ReadField(*FindField(field), MakeUdp({Prefix::V4(1), Prefix::V4(2), 53, 999}, message),
+                   message);
+}
+
+TEST(Dns, FollowsPointersToTheFirstAddress) {
+  const std::string answer =
+      "0001 8180 0001 0002 0000 0000 0161 026263 00 0001 0001"
+      "c00c 0005 0001 00000001 0002 c00e  c00e 0001 0001 00000001 0004 c0000209";
+  EXPECT_EQ(DnsField(answer, "dns.flags.response"), Value(1));
+  EXPECT_EQ(DnsField(answer, "dns.count.answers"), Value(2));
+  EXPECT_EQ(DnsField(answer, "dns.qry.name"), Value("a.bc"));
+  EXPECT_EQ(DnsField(answer, "dns.qry.type"), Value(1));
+  EXPECT_EQ(DnsField(answer, "dns.a"), Address("192.0.2.9"));
+}
+
+TEST(Dns, HandlesOddNames) {
+  const std::string header = "0001 0100 0001 0000 0000 0000";
+  EXPECT_EQ(DnsField(header + "00 0002 0001", "dns.qry.name"), Value("<Root>"));
+  EXPECT_EQ(DnsField(header + "03 410901 00 0001 0001", "dns.qry.name"), Value("A\\t\\001"));
+  EXPECT_TRUE(IsAbsent(DnsField(header + "c00c 0001 0001", "dns.qry.name")));
+  EXPECT_TRUE(IsAbsent(DnsField(header + "05 6162", "dns.qry.name")));
+}
+
+void ExpectRoundTrip(const Packet& packet, std::string_view payload) {
+  const std::string bytes = WriteFrame(packet, payload);
+  Packet parsed;
+  EXPECT_EQ(ParseFrame({Link::kEthernet, bytes, packet.Bits(Field::kFrameLen)}, parsed), payload);
+  EXPECT_EQ(parsed.words, packet.words);
+}
+
+TEST(WriteFrame, IsTheInverseOfParsing) {
+  for (const Flow& flow : {Flow{Prefix::V4(1), Prefix::V4(2), 53, 4},
+                           Flow{Prefix::V6(1, 2), Prefix::V6(3, 4), 5, 53}}) {
+    ExpectRoundTrip(MakeTcp(flow, 0x18, 1'000), "cut short");
+    ExpectRoundTrip(MakeUdp(flow, "twelve bytes"), "twelve bytes");
+  }
+  for (const std::string& hex : std::vector<std::string>{
+           "8100 0005 0800" + kIpv4Syn, "0806 0001",
+           "0800 4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSyn,
+           "0800 4500 0028 0000 20b9 4011 0000" + kV4Addresses + kSyn,
+           "0800 4500 001c 0000 0000 4001 0000" + kV4Addresses + "0800 0000 00000000",
+           "86dd 60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSyn,
+           "86dd 60000000 0010 2c 40" + kV6Addresses + "1100 0001 00000001 0001 0002 0800 0000",
+           "86dd 60000000 001c 2c 40" + kV6Addresses + "1100 05c8 00000001" + kSyn}) {
+    SCOPED_TRACE(hex);
+    const Parsed frame(kMacs + hex, Link::kEthernet);
+    ExpectRoundTrip(frame.packet, frame.payload);
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint

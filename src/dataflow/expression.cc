@@ -1,0 +1,186 @@
+#include "dataflow/expression.h"
+
+#include <algorithm>
+#include <array>
+
+namespace needlepoint::dataflow {
+namespace {
+
+using query::Op;
+
+Truth Decide(bool certainly, bool possibly) {
+  if (certainly) return Truth::kTrue;
+  return possibly ? Truth::kMaybe : Truth::kFalse;
+}
+
+Truth Not(Truth truth) { return Decide(truth == Truth::kFalse, truth == Truth::kMaybe); }
+
+Bound Spanning(const std::array<Wide, 4>& corners) {
+  const auto [low, high] = std::ranges::minmax(corners);
+  return Wrapped(low, high);
+}
+
+Bound Divide(const Bound& a, const Bound& b, Op op) {
+  const Wide low = a.low();
+  const Wide high = a.high();
+  if (b.IsSingle() && b.low() == 0) return {};
+  const bool by_zero = b.low() <= 0 && b.high() >= 0;
+  if (op == Op::kModulo) {
+    if (a.IsSingle() && b.IsSingle()) return Wrapped(low % b.low(), low % b.low());
+    const Wide reach = std::max(-Wide{b.low()}, Wide{b.high()}) - 1;
+    return Wrapped(std::clamp(low, -reach, Wide{0}), std::clamp(high, Wide{0}, reach))
+        .OrAbsent(by_zero);
+  }
+  if (b.low() < 0 && b.high() > 0) {
+    const Wide reach = std::max(-low, high);
+    return Wrapped(-reach, reach).OrAbsent();
+  }
+  const Wide least = b.low() == 0 ? 1 : b.low();
+  const Wide greatest = b.high() == 0 ? -1 : b.high();
+  return Spanning({low / least, low / greatest, high / least, high / greatest}).OrAbsent(by_zero);
+}
+
+Bound BitAnd(const Bound& a, const Bound& b) {
+  if (a.IsSingle() && b.IsSingle()) return Bound::Of(a.low() & b.low());
+  if (a.low() < 0 && b.low() < 0) return Bound::Any(Type::kNumber);
+  return Bound::Between(0, std::min(a.low() < 0 ? kHighest : a.high(),  //
+                                    b.low() < 0 ? kHighest : b.high()));
+}
+
+Bound Arithmetic(Op op, const Bound& a, const Bound& b) {
+  const Wide low = a.low();
+  const Wide high = a.high();
+  switch (op) {
+    case Op::kAdd:
+      return Wrapped(low + b.low(), high + b.high());
+    case Op::kSubtract:
+      return Wrapped(low - b.high(), high - b.low());
+    case Op::kMultiply:
+      return Spanning({low * b.low(), low * b.high(), high * b.low(), high * b.high()});
+    case Op::kBitAnd:
+      return BitAnd(a, b);
+    default:
+      return Divide(a, b, op);
+  }
+}
+
+std::string LastLabels(const std::string& name, int64_t count) {
+  for (size_t i = name.size(); i > 0; --i) {
+    if (name[i - 1] == '.' && --count == 0) return name.substr(i);
+  }
+  return name;
+}
+
+Bound Unary(const query::Expr& expr, const Bound& a) {
+  const auto literal = [&](size_t i) { return std::get<int64_t>(expr.literals[i]); };
+  if (expr.op == Op::kNegate) return Wrapped(-Wide{a.high()}, -Wide{a.low()});
+  if (expr.op == Op::kPrefix) {
+    if (a.enclosing() == nullptr) return Bound::Any(expr.type);
+    const auto bits = static_cast<int>(literal(a.enclosing()->v6 ? 1 : 0));
+    const Prefix cut = a.enclosing()->Truncated(bits);
+    return a.IsSingle() || cut.length == bits ? Bound::Of(cut) : Bound::Within(cut);
+  }
+  if (!a.IsSingle()) {
+    return expr.op == Op::kLen ? Bound::Between(0, kMaxPacketsPerWindow) : Bound::Any(expr.type);
+  }
+  const auto text = std::get<std::string>(a.value());
+  if (expr.op == Op::kLen) return Bound::Of(static_cast<int64_t>(text.size()));
+  return Bound::Of(LastLabels(text, literal(0)));
+}
+
+Truth IsIn(const Bound& a, const std::vector<Value>& members) {
+  Truth truth = Truth::kFalse;
+  for (const Value& member : members) {
+    const auto* prefix = std::get_if<Prefix>(&member);
+    if (prefix != nullptr && a.enclosing() != nullptr) {
+      truth = std::max(truth, Decide(prefix->Contains(*a.enclosing()),
+                                     !a.IsSingle() && a.enclosing()->Contains(*prefix)));
+    } else if (a.MayEqual(Bound::Of(member))) {
+      truth = std::max(truth, Decide(a.IsSingle(), true));
+    }
+  }
+  return truth;
+}
+
+Truth Compare(Op op, const Bound& a, const Bound& b) {
+  const bool single = a.IsSingle() && b.IsSingle();
+  switch (op) {
+    case Op::kEqual:
+      return Decide(single && a.MayEqual(b), a.MayEqual(b));
+    case Op::kNotEqual:
+      return Not(Compare(Op::kEqual, a, b));
+    case Op::kLess:
+      return Decide(a.high() < b.low(), a.low() < b.high());
+    case Op::kLessEqual:
+      return Not(Compare(Op::kLess, b, a));
+    case Op::kGreater:
+      return Compare(Op::kLess, b, a);
+    case Op::kGreaterEqual:
+      return Not(Compare(Op::kLess, a, b));
+    default:
+      if (!single) return Truth::kMaybe;
+      return Decide(std::get<std::string>(a.value()).find(std::get<std::string>(b.value())) !=
+                        std::string::npos,
+                    false);
+  }
+}
+
+// A comparison with an absent value is false.
+Truth Needing(const Bound& operand, Truth truth) {
+  return std::min(truth, Decide(!operand.MayBeAbsent(), operand.MayBePresent()));
+}
+
+bool IsCondition(Op op) { return op >= Op::kOr && op <= Op::kContains; }
+
+}  // namespace
+
+Bound Wrapped(Wide low, Wide high) {
+  if (low != high && (low < kLowest || high > kHighest)) return Bound::Any(Type::kNumber);
+  return Bound::Between(static_cast<int64_t>(low), static_cast<int64_t>(high));
+}
+
+Expression::Expression(const query::Expr& expr, const Relation& input) : expr_(&expr) {
+  if (expr.op == Op::kColumn) column_ = input.IndexOf(expr.column);
+  for (const query::Expr& arg : expr.args) args_.emplace_back(arg, input);
+}
+
+Bound Expression::Evaluate(const Row& row) const {
+  if (column_) return row.cells[*column_];
+  if (expr_->op == Op::kLiteral) return Bound::Of(expr_->literals[0]);
+  if (IsCondition(expr_->op)) {
+    const Truth truth = Test(row);
+    return Bound::Between(truth == Truth::kTrue ? 1 : 0, truth == Truth::kFalse ? 0 : 1);
+  }
+  const Bound a = args_[0].Evaluate(row);
+  if (!a.MayBePresent()) return {};
+  if (args_.size() == 1) return Unary(*expr_, a).OrAbsent(a.MayBeAbsent());
+  const Bound b = args_[1].Evaluate(row);
+  if (!b.MayBePresent()) return {};
+  return Arithmetic(expr_->op, a, b).OrAbsent(a.MayBeAbsent() || b.MayBeAbsent());
+}
+
+Truth Expression::Test(const Row& row) const {
+  const Op op = expr_->op;
+  if (!IsCondition(op)) {
+    const Bound number = Evaluate(row);
+    return Needing(number, Compare(Op::kNotEqual, number, Bound::Of(int64_t{0})));
+  }
+  if (op == Op::kNot) return Not(args_[0].Test(row));
+  if (op == Op::kAnd || op == Op::kOr) {
+    const Truth decisive = op == Op::kOr ? Truth::kTrue : Truth::kFalse;
+    Truth truth = Not(decisive);
+    for (const Expression& arg : args_) {
+      const Truth next = arg.Test(row);
+      if (next == decisive) return decisive;
+      if (next == Truth::kMaybe) truth = next;
+    }
+    return truth;
+  }
+  const Bound a = args_[0].Evaluate(row);
+  if (op == Op::kIn) return Needing(a, IsIn(a, expr_->literals));
+  const Bound b = args_[1].Evaluate(row);
+  if (!a.MayBePresent() || !b.MayBePresent()) return Truth::kFalse;
+  return Needing(a, Needing(b, Compare(op, a, b)));
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,34 @@
+// Expressions over bounds: the outcome holds every value that the true row could give.
+#pragma once
+
+#include <vector>
+
+#include "dataflow/relation.h"
+
+namespace needlepoint::dataflow {
+
+enum class Truth : uint8_t { kFalse, kMaybe, kTrue };
+
+// An expression tied to a relation's columns. `expr` must outlive it.
+class Expression {
+ public:
+  Expression(const query::Expr& expr, const Relation& input);
+
+  Bound Evaluate(const Row& row) const;
+  Truth Test(const Row& row) const;
+
+  // The input column, if that is all that the expression is.
+  std::optional<uint32_t> column() const { return column_; }
+
+ private:
+  const query::Expr* expr_;
+  std::optional<uint32_t> column_;
+  std::vector<Expression> args_;
+};
+
+__extension__ using Wide = __int128;
+
+// What a 64-bit number that wraps around can be, if its unwrapped value lies in [low, high].
+Bound Wrapped(Wide low, Wide high);
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,130 @@
+#include "dataflow/operators.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "dataflow/expression.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+using query::StepKind;
+
+// A row that is certainly absent is worth keeping only while it overrides one for "any other key".
+void DropAbsentRows(Relation& relation) {
+  const auto is_open = [&](const Row& row) {
+    return row.most > 0 && !std::ranges::all_of(*relation.key, [&](uint32_t column) {
+             return row.cells[column].IsPoint();
+           });
+  };
+  const bool overrides = relation.key && std::ranges::any_of(relation.rows, is_open);
+  std::erase_if(relation.rows, [&](const Row& row) {
+    return row.most == 0 && !(overrides && PointOf(row, *relation.key));
+  });
+}
+
+// Doubts pile up in aggregates and joins, and would otherwise be copied again by each later step.
+void TidyDoubts(Relation& relation) {
+  for (Row& row : relation.rows) {
+    if (row.doubts.empty()) continue;
+    if (row.most == 0 || row.IsExact()) row.doubts.clear();
+    std::ranges::sort(row.doubts);
+    row.doubts.erase(std::unique(row.doubts.begin(), row.doubts.end()), row.doubts.end());
+  }
+}
+
+std::optional<ColumnSet> KeyAfter(const Relation& input, std::span<const Expression> items) {
+  if (!input.key) return std::nullopt;
+  ColumnSet key;
+  for (const uint32_t column : *input.key) {
+    const auto kept = std::ranges::find(items, std::optional(column), &Expression::column);
+    if (kept == items.end()) return std::nullopt;
+    key.push_back(kept - items.begin());
+  }
+  return key;
+}
+
+}  // namespace
+
+Relation Filter(const query::Step& step, Relation input) {
+  const Expression condition(step.condition, input);
+  for (Row& row : input.rows) {
+    if (row.most == 0) continue;
+    const Truth truth = condition.Test(row);
+    if (truth != Truth::kTrue) row.fewest = 0;
+    if (truth == Truth::kFalse) row.most = 0;
+  }
+  return input;
+}
+
+Relation Project(const query::Step& step, const Relation& input) {
+  Relation output;
+  std::vector<Expression> expressions;
+  const auto add = [&](const std::string& name, const query::Expr& expr) {
+    output.columns.push_back({name, expr.type});
+    expressions.emplace_back(expr, input);
+  };
+  for (const query::Item& item : step.items) add(item.name, item.expr);
+  for (const query::Aggregate& aggregate : step.aggregates) add(aggregate.name, aggregate.argument);
+  output.key = KeyAfter(input, std::span(expressions).first(step.items.size()));
+
+  output.rows.reserve(input.rows.size());
+  for (const Row& row : input.rows) {
+    Row& mapped = output.rows.emplace_back(Row{{}, row.fewest, row.most, row.doubts});
+    mapped.cells.reserve(expressions.size());
+    for (const Expression& expression : expressions) {
+      const Bound cell = expression.Evaluate(row);
+      if (cell.MayBeAbsent()) mapped.fewest = 0;
+      if (!cell.MayBePresent()) mapped.most = 0;
+      mapped.cells.push_back(cell.Present());
+    }
+  }
+  return output;
+}
+
+Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves) {
+  std::vector<int> readers(steps.size());
+  for (const query::Step& step : steps) {
+    for (const uint32_t input : step.inputs) ++readers[input];
+  }
+  std::vector<Relation> outputs(steps.size());
+  const auto take = [&](uint32_t i) {
+    if (--readers[i] > 0) return outputs[i];
+    return std::move(outputs[i]);
+  };
+  for (size_t i = 0; i < steps.size(); ++i) {
+    const query::Step& step = steps[i];
+    Relation& output = outputs[i];
+    switch (step.kind) {
+      case StepKind::kLeaf:
+        output = std::move(leaves[step.limit]);
+        output.columns = step.columns;
+        break;
+      case StepKind::kFilter:
+        output = Filter(step, take(step.inputs[0]));
+        break;
+      case StepKind::kMap:
+        output = Project(step, take(step.inputs[0]));
+        break;
+      case StepKind::kDistinct:
+      case StepKind::kReduce:
+        output = Reduce(step, take(step.inputs[0]));
+        break;
+      case StepKind::kTop:
+        output = Top(step, take(step.inputs[0]));
+        break;
+      default:
+        NP_CHECK(step.inputs.size() == 2);
+        output = Join(step, take(step.inputs[0]), take(step.inputs[1]));
+    }
+    DropAbsentRows(output);
+    TidyDoubts(output);
+  }
+  Relation& answer = outputs.back();
+  NP_CHECK(answer.columns.size() == steps.back().columns.size());
+  answer.columns = steps.back().columns;
+  std::erase_if(answer.rows, [](const Row& row) { return row.most == 0; });
+  return std::move(answer);
+}
+
+}  // namespace needlepoint::dataflow

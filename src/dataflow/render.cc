@@ -1,0 +1,171 @@
+#include "dataflow/render.h"
+
+#include <algorithm>
+#include <map>
+
+namespace needlepoint::dataflow {
+namespace {
+
+// Wide entries are compared in pairs, so past this many they all get the same bounds.
+constexpr size_t kMaxComparedEntries = 512;
+
+// Ceilings stand in for "unknown", and are not shown as if they had been measured.
+query::Range RangeOf(const Bound& bound) {
+  query::Range range;
+  if (bound.IsSingle() || bound.low() > -kMaxPacketsPerWindow / 2) range.low = bound.low();
+  if (bound.IsSingle() || bound.high() < kMaxPacketsPerWindow) range.high = bound.high();
+  return range;
+}
+
+class Renderer {
+ public:
+  Renderer(const Relation& answer, const std::function<query::Reason(const Row&)>& reason_of,
+           size_t max_rows)
+      : answer_(answer), reason_of_(reason_of), max_rows_(max_rows) {
+    result_.columns = answer.columns;
+    for (uint32_t i = 0; i < answer.columns.size(); ++i) {
+      (answer.columns[i].is_value ? values_ : keys_).push_back(i);
+    }
+    for (const Row& row : answer.rows) {
+      if (std::optional<Point> point = PointOf(row, keys_)) {
+        points_[*std::move(point)].push_back(&row);
+      } else {
+        unnamed_.push_back(&row);
+        if (!row.IsExact()) wide_.push_back(Pattern(row));
+      }
+    }
+  }
+
+  query::Result Run() && {
+    for (const auto& [point, rows] : points_) RenderPoint(rows);
+    for (const Row* row : unnamed_) AddRows(*row, *row);
+    RenderWide();
+    if (overflowed_ || result_.affected.size() > max_rows_) CoverAll();
+    return std::move(result_);
+  }
+
+ private:
+  // What an entry for the row covers: it cannot say "absent", nor "either version".
+  Row Pattern(Row row) const {
+    for (const uint32_t key : keys_) {
+      if (row.cells[key].MayBeAbsent())
+        row.cells[key] = Bound::Any(answer_.columns[key].type).OrAbsent();
+    }
+    return row;
+  }
+
+  bool MayCover(const Row& pattern, const Row& row) const {
+    return std::ranges::all_of(keys_, [&](uint32_t key) {
+      return pattern.cells[key].MayBeAbsent() || IsOpen(pattern.cells[key]) ||
+             pattern.cells[key].MayEqual(row.cells[key]);
+    });
+  }
+
+  // A range with an open end is left out of an entry's keys, so it matches anything.
+  static bool IsOpen(const Bound& cell) {
+    if (!cell.IsNumber()) return !cell.IsSingle() && cell.enclosing() == nullptr;
+    const query::Range range = RangeOf(cell);
+    return !range.low || !range.high;
+  }
+
+  void WidenValues(Row& entry, const Row& row) const {
+    for (const uint32_t value : values_) entry.cells[value].Widen(row.cells[value]);
+  }
+
+  // A named key gets an entry of its own when a wider one covers it, since that one's bounds
+  // describe only the keys that could not be named.
+  void RenderPoint(const std::vector<const Row*>& rows) {
+    Row entry = Hull(rows);
+    const Row* cause = nullptr;
+    for (const Row& wide : wide_) {
+      if (values_.empty() || !MayCover(wide, entry)) continue;
+      cause = &wide;
+      if (answer_.IsKeyedWithin(keys_)) break;
+      WidenValues(entry, wide);
+    }
+    if (!std::ranges::all_of(rows, &Row::IsExact)) cause = &entry;
+    if (cause != nullptr) AddEntry(entry, reason_of_(*cause));
+    for (const Row* row : rows) AddRows(*row, cause != nullptr ? entry : *row);
+  }
+
+  void RenderWide() {
+    if (wide_.empty()) return;
+    const Row all = Hull(unnamed_);
+    const bool compare = unnamed_.size() <= kMaxComparedEntries;
+    for (Row& wide : wide_) {
+      const query::Reason reason = reason_of_(wide);
+      if (!compare) WidenValues(wide, all);
+      for (size_t i = 0; compare && i < unnamed_.size(); ++i) {
+        if (MayCover(wide, *unnamed_[i])) WidenValues(wide, *unnamed_[i]);
+      }
+      AddEntry(wide, reason);
+    }
+  }
+
+  void CoverAll() {
+    std::vector<const Row*> rows;
+    for (const Row& row : answer_.rows) rows.push_back(&row);
+    query::Reason reason = query::Reason::kOverflow;
+    for (const query::Affected& entry : result_.affected) reason = std::max(reason, entry.reason);
+    result_.affected.clear();
+    AddEntry(Pattern(Hull(rows)), reason);
+  }
+
+  void AddRows(const Row& row, const Row& bounds) {
+    if (row.fewest == 0) return;
+    query::Row out(row.cells.size());
+    for (const uint32_t key : keys_) {
+      if (!row.cells[key].IsExact()) return;
+      out[key] = row.cells[key].value();
+    }
+    for (const uint32_t value : values_) {
+      const Bound& cell = bounds.cells[value];
+      if (const auto low = RangeOf(cell).low; low && !cell.MayBeAbsent()) out[value] = *low;
+    }
+    const size_t room = max_rows_ - result_.rows.size();
+    overflowed_ |= static_cast<uint64_t>(row.fewest) > room;
+    result_.rows.insert(result_.rows.end(), std::min<uint64_t>(row.fewest, room), out);
+  }
+
+  void AddEntry(const Row& row, query::Reason reason) {
+    query::Affected& entry = result_.affected.emplace_back();
+    entry.reason = reason;
+    for (const uint32_t key : keys_) {
+      const Bound& cell = row.cells[key];
+      if (cell.MayBeAbsent() || IsOpen(cell)) continue;
+      auto& match = entry.keys[answer_.columns[key].name];
+      if (cell.IsSingle()) {
+        match = cell.value();
+      } else if (cell.IsNumber()) {
+        match = RangeOf(cell);
+      } else {
+        match = Value(*cell.enclosing());
+      }
+    }
+    for (const uint32_t value : values_) {
+      const Bound& cell = row.cells[value];
+      entry.bounds[answer_.columns[value].name] =
+          cell.MayBeAbsent() ? query::Range{} : RangeOf(cell);
+    }
+  }
+
+  const Relation& answer_;
+  const std::function<query::Reason(const Row&)>& reason_of_;
+  const size_t max_rows_;
+  ColumnSet keys_;
+  ColumnSet values_;
+  std::map<Point, std::vector<const Row*>> points_;  // Ordered, so that results read the same way.
+  std::vector<const Row*> unnamed_;
+  std::vector<Row> wide_;
+  bool overflowed_ = false;
+  query::Result result_;
+};
+
+}  // namespace
+
+query::Result Render(const Relation& answer,
+                     const std::function<query::Reason(const Row&)>& reason_of, size_t max_rows) {
+  return Renderer(answer, reason_of, max_rows).Run();
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,101 @@
+#include "reference/cells.h"
+
+#include "packet/bytes.h"
+
+namespace needlepoint::reference {
+namespace {
+
+// An encoding's first byte.
+enum Tag : char { kAbsentTag, kShortTag, kNumberTag, kIpv4Tag, kPrefixTag, kTextTag };
+
+void Put(uint64_t value, size_t count, std::string& bytes) {
+  AppendBig(bytes, value, static_cast<int>(count));
+}
+
+uint64_t Take(size_t count, std::string_view& bytes) {
+  uint64_t value = 0;
+  for (size_t i = 0; i < count; ++i) value = value << 8 | Load8(bytes, i);
+  bytes.remove_prefix(count);
+  return value;
+}
+
+}  // namespace
+
+Cells::Cells(Type type) : type(type) {
+  if (type == Type::kNumber) {
+    numbers.resize(kChunkRows);
+  } else if (type == Type::kText) {
+    texts.resize(kChunkRows);
+  } else {
+    prefixes.resize(kChunkRows);
+  }
+}
+
+Value Cells::Get(size_t row) const {
+  if (!present[row]) return {};
+  if (type == Type::kNumber) return numbers[row];
+  if (type == Type::kText) return texts[row];
+  return prefixes[row];
+}
+
+void Cells::Set(size_t row, Value value) {
+  present[row] = !IsAbsent(value);
+  if (!present[row]) return;
+  if (type == Type::kNumber) {
+    numbers[row] = std::get<int64_t>(value);
+  } else if (type == Type::kText) {
+    texts[row] = std::get<std::string>(std::move(value));
+  } else {
+    prefixes[row] = std::get<Prefix>(value);
+  }
+}
+
+void Cells::Encode(size_t row, std::string& bytes) const {
+  if (!present[row]) {
+    bytes += kAbsentTag;
+  } else if (type == Type::kNumber) {
+    const bool is_short = numbers[row] >= 0 && numbers[row] <= UINT16_MAX;
+    bytes += is_short ? kShortTag : kNumberTag;
+    Put(numbers[row], is_short ? 2 : 8, bytes);
+  } else if (type == Type::kText) {
+    bytes += kTextTag;
+    Put(texts[row].size(), 4, bytes);
+    bytes += texts[row];
+  } else if (const Prefix& prefix = prefixes[row]; !prefix.v6 && prefix.IsAddress()) {
+    bytes += kIpv4Tag;
+    Put(prefix.high >> 32, 4, bytes);
+  } else {
+    bytes += kPrefixTag;
+    Put(prefix.v6 ? 1 : 0, 1, bytes);
+    Put(prefix.length, 1, bytes);
+    Put(prefix.high, 8, bytes);
+    if (prefix.v6) Put(prefix.low, 8, bytes);
+  }
+}
+
+void Cells::Decode(size_t row, std::string_view& bytes) {
+  const auto tag = static_cast<Tag>(Take(1, bytes));
+  present[row] = tag != kAbsentTag;
+  if (tag == kShortTag || tag == kNumberTag) {
+    numbers[row] = static_cast<int64_t>(Take(tag == kShortTag ? 2 : 8, bytes));
+  } else if (tag == kTextTag) {
+    const size_t size = Take(4, bytes);
+    texts[row] = bytes.substr(0, size);
+    bytes.remove_prefix(size);
+  } else if (tag == kIpv4Tag) {
+    prefixes[row] = Prefix::V4(Take(4, bytes));
+  } else if (tag == kPrefixTag) {
+    Prefix& prefix = prefixes[row];
+    prefix.v6 = Take(1, bytes) != 0;
+    prefix.length = Take(1, bytes);
+    prefix.high = Take(8, bytes);
+    prefix.low = prefix.v6 ? Take(8, bytes) : 0;
+  }
+}
+
+void EncodeRow(const std::vector<const Cells*>& columns, size_t row, std::string& bytes) {
+  bytes.clear();
+  for (const Cells* column : columns) column->Encode(row, bytes);
+}
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,72 @@
+// Rows move through the reference evaluator in chunks, stored column by column.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "packet/packet.h"
+
+namespace needlepoint::reference {
+
+inline constexpr size_t kChunkRows = PacketBatch::kCapacity;
+
+// The numbers of the rows of a chunk that are still in play.
+class Selection {
+ public:
+  const uint16_t* begin() const { return rows_.data(); }
+  const uint16_t* end() const { return rows_.data() + size_; }
+  bool empty() const { return size_ == 0; }
+
+  void SelectFirst(size_t count) {
+    for (size_t row = 0; row < count; ++row) rows_[row] = row;
+    size_ = count;
+  }
+
+  // `from` may be this selection.
+  template <typename Predicate>
+  void SelectIf(const Selection& from, Predicate keep) {
+    size_t size = 0;
+    for (const uint16_t row : from) {
+      rows_[size] = row;
+      size += keep(row) ? 1 : 0;
+    }
+    size_ = size;
+  }
+
+ private:
+  std::array<uint16_t, kChunkRows> rows_;
+  size_t size_ = 0;
+};
+
+// One column of a chunk, by row number. Only the vector of its type is used.
+struct Cells {
+  explicit Cells(Type type);
+
+  bool IsTrue(size_t row) const { return present[row] & (numbers[row] != 0); }
+  void SetNumber(size_t row, int64_t number) {
+    present[row] = true;
+    numbers[row] = number;
+  }
+
+  Value Get(size_t row) const;
+  void Set(size_t row, Value value);
+
+  // A compact form for tables. Two values are equal just when their encodings are, and no
+  // encoding is the start of another. Decode moves `bytes` past the value.
+  void Encode(size_t row, std::string& bytes) const;
+  void Decode(size_t row, std::string_view& bytes);
+
+  Type type;
+  std::array<bool, kChunkRows> present = {};
+  std::vector<int64_t> numbers;
+  std::vector<Prefix> prefixes;
+  std::vector<std::string> texts;
+};
+
+// Replaces `bytes` with the encodings of one row of the columns.
+void EncodeRow(const std::vector<const Cells*>& columns, size_t row, std::string& bytes);
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,222 @@
+#include "reference/evaluator.h"
+
+#include <algorithm>
+#include <map>
+
+#include "packet/timeline.h"
+#include "query/compile.h"
+#include "reference/graph.h"
+#include "reference/operators.h"
+
+namespace needlepoint::reference {
+namespace {
+
+// Up to this many switches keep their sources open between windows; each may hold a file.
+constexpr size_t kMaxOpenSwitches = 256;
+constexpr size_t kMinRowsPerThread = 16'384;
+
+// Builds one thread's operators between a pass's source and its targets.
+class Wiring {
+ public:
+  Wiring(const Graph::Pass& pass, Operator& source) : built_{{pass.source.get(), &source}} {}
+
+  void Connect(const Node& target) {
+    Operator& input = Build(*target.inputs[0]);
+    input.AddConsumer(target.table->NewWriter(input.scope()));
+  }
+
+ private:
+  Operator& Build(const Node& node) {
+    if (const auto found = built_.find(&node); found != built_.end()) return *found->second;
+    Operator& input = Build(*node.inputs[0]);
+    const query::Step& step = *node.step;
+    std::unique_ptr<Operator> made;
+    if (step.kind == query::StepKind::kFilter) {
+      made = MakeFilter(step, input.scope());
+    } else if (step.kind == query::StepKind::kMap) {
+      made = MakeMap(step, input.scope());
+    } else {
+      made = MakeJoin(step, input.scope(), dynamic_cast<JoinIndex&>(*node.inputs[1]->table));
+    }
+    Operator& result = *(built_[&node] = made.get());
+    input.AddConsumer(std::move(made));
+    return result;
+  }
+
+  std::map<const Node*, Operator*> built_;
+};
+
+// A pass's operators, for each thread that gets any rows.
+template <typename Scan, typename Shape>
+class ThreadScans {
+ public:
+  ThreadScans(const Graph::Pass& pass, const Shape& shape, size_t threads)
+      : pass_(pass), shape_(shape), scans_(threads) {}
+
+  Scan& operator[](size_t thread) {
+    if (scans_[thread] == nullptr) {
+      scans_[thread] = std::make_unique<Scan>(shape_);
+      Wiring wiring(pass_, *scans_[thread]);
+      for (const NodePtr& target : pass_.targets) wiring.Connect(*target);
+    }
+    return *scans_[thread];
+  }
+
+  absl::Status Finish() {
+    std::erase(scans_, nullptr);
+    return ParallelFor(scans_.size(), scans_.size(), [&](size_t i, size_t /*thread*/) {
+      scans_[i]->Finish();
+      return absl::OkStatus();
+    });
+  }
+
+ private:
+  const Graph::Pass& pass_;
+  const Shape& shape_;
+  std::vector<std::unique_ptr<Scan>> scans_;
+};
+
+class Evaluator {
+ public:
+  Evaluator(const Traffic& traffic, const std::vector<Assignment>& assignments,
+            const EvaluationOptions& options)
+      : traffic_(traffic),
+        assignments_(assignments),
+        options_(options),
+        lanes_(traffic.topology.switches.size()) {}
+
+  absl::Status Run(const std::function<absl::Status(query::Result)>& deliver) {
+    int lookback = 0;
+    for (const Assignment& each : assignments_) {
+      lookback = std::max(lookback, query::Lookback(each.query));
+    }
+    Window unplanned = NextWindow(options_.windows.first);
+    for (Window window = unplanned; window != kNever; window = NextWindow(window + 1)) {
+      // Later windows are planned early, so that this one's pass also serves their `previous`.
+      for (; unplanned <= window + lookback; unplanned = NextWindow(unplanned + 1)) Plan(unplanned);
+      NP_RETURN_IF_ERROR(FillTables(window));
+      for (const Output& output : outputs_[window]) {
+        NP_RETURN_IF_ERROR(deliver(MakeResult(output, window)));
+      }
+      outputs_.erase(window);
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  struct Output {
+    const Assignment* assignment;
+    NodePtr node;
+  };
+
+  Window NextWindow(Window from) const {
+    const Window window = traffic_.timeline.AtOrAfter(from);
+    return window <= options_.windows.last ? window : kNever;
+  }
+
+  void Plan(Window window) {
+    for (const Assignment& each : assignments_) {
+      if (each.Answers(window))
+        outputs_[window].push_back({&each, graph_.AddOutput(each.query, window)});
+    }
+  }
+
+  absl::Status FillTables(Window window) {
+    for (auto passes = graph_.NextPasses(window); !passes.empty();
+         passes = graph_.NextPasses(window)) {
+      for (Graph::Pass& pass : passes) {
+        NP_RETURN_IF_ERROR(pass.source->table ? ScanTable(pass) : ScanPackets(pass));
+        for (const NodePtr& target : pass.targets) target->inputs.clear();
+        pass = {};
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status ScanTable(const Graph::Pass& pass) const {
+    const auto& table = dynamic_cast<const ScannableTable&>(*pass.source->table);
+    const size_t rows = table.size();
+    if (rows == 0) return absl::OkStatus();
+    const size_t threads = std::min(options_.threads, 1 + rows / kMinRowsPerThread);
+    ThreadScans<TableScan, std::vector<query::Column>> scans(pass, pass.source->step->columns,
+                                                             threads);
+    NP_RETURN_IF_ERROR(ParallelFor(table.parts(), threads, [&](size_t part, size_t thread) {
+      scans[thread].Feed(table, part);
+      return absl::OkStatus();
+    }));
+    return scans.Finish();
+  }
+
+  absl::Status ScanPackets(const Graph::Pass& pass) {
+    const Window window = pass.source->window;
+    if (!traffic_.timeline.Contains(window)) return absl::OkStatus();
+    if (window <= last_read_) {
+      for (Lanes& lanes : lanes_) lanes.clear();
+    }
+    last_read_ = window;
+
+    ThreadScans<PacketScan, Topology> scans(pass, traffic_.topology, options_.threads);
+    NP_RETURN_IF_ERROR(
+        ParallelFor(lanes_.size(), options_.threads, [&](size_t index, size_t thread) {
+          return ReadSwitch(index, window,
+                            [&](const PacketBatch& batch) { scans[thread].Feed(batch); });
+        }));
+    return scans.Finish();
+  }
+
+  absl::Status ReadSwitch(size_t index, Window window,
+                          const std::function<void(const PacketBatch&)>& visit) {
+    Lanes& lanes = lanes_[index];
+    if (lanes.empty()) {
+      NP_ASSIGN_OR_RETURN(lanes, traffic_.open(index));
+    }
+    for (const auto& lane : lanes) {
+      NP_RETURN_IF_ERROR(ReadWindows(*lane, {window, window}, traffic_.window_length, visit));
+    }
+    if (index >= kMaxOpenSwitches) lanes.clear();
+    return absl::OkStatus();
+  }
+
+  query::Result MakeResult(const Output& output, Window window) const {
+    const query::Query& query = output.assignment->query;
+    query::Result result = {.query = query.name,
+                            .version = output.assignment->version,
+                            .window = window,
+                            .start = window * traffic_.window_length,
+                            .labels = query.labels,
+                            .columns = query.steps.back().columns,
+                            .rows = dynamic_cast<const RowList&>(*output.node->table).rows()};
+    std::sort(result.rows.begin(), result.rows.end());
+    return result;
+  }
+
+  const Traffic& traffic_;
+  const std::vector<Assignment>& assignments_;
+  const EvaluationOptions options_;
+  Graph graph_;
+  std::map<Window, std::vector<Output>> outputs_;
+  std::vector<Lanes> lanes_;  // By switch; empty until opened.
+  Window last_read_ = kAllWindows.first;
+};
+
+}  // namespace
+
+absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& assignments,
+                      const EvaluationOptions& options,
+                      const std::function<absl::Status(query::Result)>& deliver) {
+  return Evaluator(traffic, assignments, options).Run(deliver);
+}
+
+absl::StatusOr<std::vector<query::Result>> EvaluateAll(const Traffic& traffic,
+                                                       const std::vector<query::Query>& queries) {
+  std::vector<Assignment> assignments;
+  for (const query::Query& query : queries) assignments.push_back({query});
+  std::vector<query::Result> results;
+  NP_RETURN_IF_ERROR(Evaluate(traffic, assignments, {.threads = 1}, [&](query::Result result) {
+    results.push_back(std::move(result));
+    return absl::OkStatus();
+  }));
+  return results;
+}
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,40 @@
+// The true answers to queries, computed in one process from every packet.
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <vector>
+
+#include "base/parallel.h"
+#include "packet/source.h"
+#include "query/result.h"
+
+namespace needlepoint::reference {
+
+inline constexpr Timeline::Stretch kAllWindows = {std::numeric_limits<Window>::min(), kNever};
+
+// One version of a query, and the windows that it answers. Its `previous` reaches before them.
+struct Assignment {
+  query::Query query;
+  int64_t version = 1;
+  Timeline::Stretch windows = kAllWindows;
+
+  bool Answers(Window window) const { return windows.first <= window && window <= windows.last; }
+};
+
+struct EvaluationOptions {
+  Timeline::Stretch windows = kAllWindows;  // Only these, of the traffic's timeline.
+  size_t threads = CoreCount();
+};
+
+// Delivers results window by window, in the order of `assignments`, with their rows sorted.
+// Stops at the first error, whether from reading packets or from `deliver`.
+absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& assignments,
+                      const EvaluationOptions& options,
+                      const std::function<absl::Status(query::Result)>& deliver);
+
+// Every query in every window, on the calling thread.
+absl::StatusOr<std::vector<query::Result>> EvaluateAll(const Traffic& traffic,
+                                                       const std::vector<query::Query>& queries);
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,310 @@
+#include "reference/expression.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "base/status.h"
+
+namespace needlepoint::reference {
+namespace {
+
+using query::Expr;
+using query::Op;
+
+// Applies `function(operands..., row, out)` to the rows that have every operand. The others are
+// absent, or false if `absent_is_false`.
+template <typename Function, typename... Operands>
+class Apply : public Expression {
+ public:
+  Apply(Type type, bool absent_is_false, Function function, Operands... operands)
+      : out_(type),
+        absent_is_false_(absent_is_false),
+        function_(function),
+        operands_(operands...) {}
+
+  const Cells& Read(const Selection& rows) override {
+    std::apply([&](const auto&... operand) { Fill(rows, operand->Read(rows)...); }, operands_);
+    return out_;
+  }
+
+ private:
+  void Fill(const Selection& rows, const auto&... cells) {
+    for (const size_t row : rows) {
+      out_.present[row] = (cells.present[row] && ...);
+      if (out_.present[row]) {
+        function_(cells..., row, out_);
+      } else if (absent_is_false_) {
+        out_.SetNumber(row, 0);
+      }
+    }
+  }
+
+  Cells out_;
+  const bool absent_is_false_;
+  const Function function_;
+  const std::tuple<Operands...> operands_;
+};
+
+template <typename Function, typename... Operands>
+ExpressionPtr Compute(Type type, Function function, Operands... operands) {
+  return std::make_shared<Apply<Function, Operands...>>(type, false, function, operands...);
+}
+
+template <typename Member, typename Predicate>
+ExpressionPtr Compare(Member member, Predicate holds, const std::vector<ExpressionPtr>& args) {
+  const auto function = [=](const Cells& a, const Cells& b, size_t row, Cells& out) {
+    out.numbers[row] = holds((a.*member)[row], (b.*member)[row]) ? 1 : 0;
+  };
+  return std::make_shared<Apply<decltype(function), ExpressionPtr, ExpressionPtr>>(
+      Type::kNumber, true, function, args[0], args[1]);
+}
+
+template <typename Predicate>
+ExpressionPtr CompareAny(Type type, Predicate holds, const std::vector<ExpressionPtr>& args) {
+  if (type == Type::kNumber) return Compare(&Cells::numbers, holds, args);
+  if (type == Type::kText) return Compare(&Cells::texts, holds, args);
+  return Compare(&Cells::prefixes, holds, args);
+}
+
+// Unsigned, so that it wraps around.
+template <typename Operation>
+ExpressionPtr Arithmetic(Operation operation, const std::vector<ExpressionPtr>& args) {
+  const auto function = [=](const Cells& a, const Cells& b, size_t row, Cells& out) {
+    out.numbers[row] = static_cast<int64_t>(
+        operation(static_cast<uint64_t>(a.numbers[row]), static_cast<uint64_t>(b.numbers[row])));
+  };
+  return Compute(Type::kNumber, function, args[0], args[1]);
+}
+
+// In 128 bits, where the smallest number can be divided by -1.
+template <typename Operation>
+ExpressionPtr Division(Operation operation, const std::vector<ExpressionPtr>& args) {
+  const auto function = [=](const Cells& a, const Cells& b, size_t row, Cells& out) {
+    out.present[row] = b.numbers[row] != 0;
+    if (!out.present[row]) return;
+    out.numbers[row] = static_cast<int64_t>(operation(__int128{a.numbers[row]}, b.numbers[row]));
+  };
+  return Compute(Type::kNumber, function, args[0], args[1]);
+}
+
+std::string_view LastLabels(std::string_view name, int64_t labels) {
+  if (labels <= 0) return {};
+  for (size_t i = name.size(); i > 0; --i) {
+    if (name[i - 1] == '.' && --labels == 0) return name.substr(i);
+  }
+  return name;
+}
+
+ExpressionPtr Unary(const Expr& expr, const ExpressionPtr& arg) {
+  const auto literal = [&](size_t i) { return std::get<int64_t>(expr.literals[i]); };
+  if (expr.op == Op::kNegate) {
+    const auto negate = [](const Cells& a, size_t row, Cells& out) {
+      out.numbers[row] = static_cast<int64_t>(-static_cast<uint64_t>(a.numbers[row]));
+    };
+    return Compute(expr.type, negate, arg);
+  }
+  if (expr.op == Op::kLen) {
+    const auto length = [](const Cells& a, size_t row, Cells& out) {
+      out.numbers[row] = std::ssize(a.texts[row]);
+    };
+    return Compute(expr.type, length, arg);
+  }
+  if (expr.op == Op::kSuffix) {
+    const auto suffix = [labels = literal(0)](const Cells& a, size_t row, Cells& out) {
+      out.texts[row] = LastLabels(a.texts[row], labels);
+    };
+    return Compute(expr.type, suffix, arg);
+  }
+  const auto cut = [v4 = literal(0), v6 = literal(1)](const Cells& a, size_t row, Cells& out) {
+    out.prefixes[row] = a.prefixes[row].Truncated(static_cast<int>(a.prefixes[row].v6 ? v6 : v4));
+  };
+  return Compute(expr.type, cut, arg);
+}
+
+// An expression that finds its true rows directly. It is never absent.
+class Condition : public Expression {
+ public:
+  const Cells& Read(const Selection& rows) final {
+    Selection passed;
+    Narrow(rows, passed);
+    for (const size_t row : rows) out_.SetNumber(row, 0);
+    for (const size_t row : passed) out_.numbers[row] = 1;
+    return out_;
+  }
+
+ private:
+  Cells out_{Type::kNumber};
+};
+
+class And : public Condition {
+ public:
+  explicit And(std::vector<ExpressionPtr> args) : args_(std::move(args)) {}
+  void Narrow(const Selection& rows, Selection& passed) override {
+    passed = rows;
+    for (const ExpressionPtr& arg : args_) arg->Narrow(passed, passed);
+  }
+
+ private:
+  const std::vector<ExpressionPtr> args_;
+};
+
+// True where none of its operands is. With one operand it is `not`.
+class Nor : public Condition {
+ public:
+  explicit Nor(std::vector<ExpressionPtr> args) : args_(std::move(args)) {}
+  void Narrow(const Selection& rows, Selection& passed) override {
+    passed = rows;
+    for (const ExpressionPtr& arg : args_) {
+      const Cells& cells = arg->Read(passed);
+      passed.SelectIf(passed, [&](size_t row) { return !cells.IsTrue(row); });
+    }
+  }
+
+ private:
+  const std::vector<ExpressionPtr> args_;
+};
+
+template <typename T>
+class InSet : public Condition {
+ public:
+  InSet(std::vector<T> Cells::*values, ExpressionPtr arg, const std::vector<Value>& members)
+      : values_(values), arg_(std::move(arg)) {
+    for (const Value& member : members) members_.insert(std::get<T>(member));
+  }
+  void Narrow(const Selection& rows, Selection& passed) override {
+    const Cells& cells = arg_->Read(rows);
+    passed.SelectIf(rows, [&](size_t row) {
+      return cells.present[row] && members_.contains((cells.*values_)[row]);
+    });
+  }
+
+ private:
+  std::vector<T> Cells::*const values_;
+  const ExpressionPtr arg_;
+  absl::flat_hash_set<T> members_;
+};
+
+class InPrefixes : public Condition {
+ public:
+  InPrefixes(ExpressionPtr arg, const std::vector<Value>& members) : arg_(std::move(arg)) {
+    for (const Value& value : members) {
+      const Prefix& member = members_.emplace_back(std::get<Prefix>(value));
+      const size_t blocks = size_t{1} << std::max(0, kBlockBits - member.length);
+      std::fill_n(&block_has_member_[Block(member)], blocks, true);
+    }
+  }
+  void Narrow(const Selection& rows, Selection& passed) override {
+    const Cells& cells = arg_->Read(rows);
+    passed.SelectIf(rows, [&](size_t row) {
+      return cells.present[row] & block_has_member_[Block(cells.prefixes[row])];
+    });
+    passed.SelectIf(passed, [&](size_t row) {
+      return std::ranges::any_of(
+          members_, [&](const Prefix& member) { return member.Contains(cells.prefixes[row]); });
+    });
+  }
+
+ private:
+  // Most addresses are far from every member, which their first bits show.
+  static constexpr int kBlockBits = 12;
+  static size_t Block(const Prefix& prefix) { return prefix.high >> (64 - kBlockBits); }
+
+  const ExpressionPtr arg_;
+  std::vector<Prefix> members_;
+  std::array<bool, 1 << kBlockBits> block_has_member_ = {};
+};
+
+ExpressionPtr Membership(const Expr& expr, const ExpressionPtr& arg) {
+  if (expr.args[0].type == Type::kNumber) {
+    return std::make_shared<InSet<int64_t>>(&Cells::numbers, arg, expr.literals);
+  }
+  if (expr.args[0].type == Type::kText) {
+    return std::make_shared<InSet<std::string>>(&Cells::texts, arg, expr.literals);
+  }
+  return std::make_shared<InPrefixes>(arg, expr.literals);
+}
+
+ExpressionPtr Literal(const Expr& expr) {
+  const auto column = std::make_shared<StoredColumn>(expr.type);
+  for (size_t row = 0; row < kChunkRows; ++row) column->cells.Set(row, expr.literals[0]);
+  return column;
+}
+
+bool ContainsBytes(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
+
+}  // namespace
+
+void Expression::Narrow(const Selection& rows, Selection& passed) {
+  const Cells& cells = Read(rows);
+  passed.SelectIf(rows, [&](size_t row) { return cells.IsTrue(row); });
+}
+
+ExpressionPtr Bind(const Expr& expr, const Scope& scope) {
+  std::vector<ExpressionPtr> args;
+  for (const Expr& arg : expr.args) args.push_back(Bind(arg, scope));
+  switch (expr.op) {
+    case Op::kLiteral:
+      return Literal(expr);
+    case Op::kColumn:
+      return scope.at(expr.column);
+    case Op::kOr:
+      return std::make_shared<Nor>(std::vector<ExpressionPtr>{std::make_shared<Nor>(args)});
+    case Op::kAnd:
+      return std::make_shared<And>(args);
+    case Op::kNot:
+      return std::make_shared<Nor>(args);
+    case Op::kEqual:
+      return CompareAny(expr.args[0].type, std::equal_to(), args);
+    case Op::kNotEqual:
+      return CompareAny(expr.args[0].type, std::not_equal_to(), args);
+    case Op::kLess:
+      return Compare(&Cells::numbers, std::less(), args);
+    case Op::kLessEqual:
+      return Compare(&Cells::numbers, std::less_equal(), args);
+    case Op::kGreater:
+      return Compare(&Cells::numbers, std::greater(), args);
+    case Op::kGreaterEqual:
+      return Compare(&Cells::numbers, std::greater_equal(), args);
+    case Op::kIn:
+      return Membership(expr, args[0]);
+    case Op::kContains:
+      return Compare(&Cells::texts, ContainsBytes, args);
+    case Op::kAdd:
+      return Arithmetic(std::plus(), args);
+    case Op::kSubtract:
+      return Arithmetic(std::minus(), args);
+    case Op::kMultiply:
+      return Arithmetic(std::multiplies(), args);
+    case Op::kBitAnd:
+      return Arithmetic(std::bit_and(), args);
+    case Op::kDivide:
+      return Division(std::divides(), args);
+    case Op::kModulo:
+      return Division(std::modulus(), args);
+    case Op::kNegate:
+    case Op::kPrefix:
+    case Op::kLen:
+    case Op::kSuffix:
+      return Unary(expr, args[0]);
+  }
+  NP_CHECK(false);
+}
+
+const std::vector<const Cells*>& ExpressionList::Read(const Selection& rows) {
+  cells_.clear();
+  for (const ExpressionPtr& expression : expressions_) cells_.push_back(&expression->Read(rows));
+  return cells_;
+}
+
+const std::vector<const Cells*>& ExpressionList::ReadComplete(Selection& rows) {
+  for (const Cells* cells : Read(rows)) {
+    rows.SelectIf(rows, [&](size_t row) { return cells->present[row]; });
+  }
+  return cells_;
+}
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,117 @@
+// Where rows come to rest: the steps that need all their input before they can give a row.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "query/result.h"
+#include "reference/expression.h"
+#include "reference/group_table.h"
+
+namespace needlepoint::reference {
+
+// Takes one thread's chunks.
+class Consumer {
+ public:
+  virtual ~Consumer() = default;
+  virtual void Push(const Selection& rows) = 0;
+  virtual void Finish() {}
+};
+
+// Any number of threads fill a table, each through a writer of its own. It may be read once they
+// have all finished. The steps given to a constructor must outlive the table.
+class Table {
+ public:
+  virtual ~Table() = default;
+  virtual std::unique_ptr<Consumer> NewWriter(const Scope& input) = 0;
+};
+
+// A table that later steps read from. Its parts may be scanned at the same time.
+class ScannableTable : public Table {
+ public:
+  virtual size_t parts() const = 0;
+  virtual size_t size() const = 0;
+
+  // Loads `columns` chunk by chunk, and calls `emit` with each chunk's number of rows.
+  virtual void Scan(size_t part, const std::vector<Cells*>& columns,
+                    const std::function<void(size_t)>& emit) const = 0;
+};
+
+// Enough that threads seldom wait for the same one.
+inline constexpr size_t kShards = 256;
+
+// For `distinct` and `reduce`.
+class Groups : public ScannableTable {
+ public:
+  explicit Groups(const query::Step& step) : step_(step) {}
+  std::unique_ptr<Consumer> NewWriter(const Scope& input) override;
+  size_t parts() const override { return kShards; }
+  size_t size() const override;
+  void Scan(size_t part, const std::vector<Cells*>& columns,
+            const std::function<void(size_t)>& emit) const override;
+
+ private:
+  class Writer;
+  struct Shard {
+    std::mutex mutex;
+    GroupTable table;
+  };
+
+  const query::Step& step_;
+  std::array<Shard, kShards> shards_;
+};
+
+// For `top`, and for a query's output.
+class RowList : public ScannableTable {
+ public:
+  // Keeps every row if `top` is null.
+  RowList(const std::vector<query::Column>& columns, const query::Step* top)
+      : columns_(columns), top_(top) {}
+  std::unique_ptr<Consumer> NewWriter(const Scope& input) override;
+  size_t parts() const override { return 1; }
+  size_t size() const override { return rows_.size(); }
+  void Scan(size_t part, const std::vector<Cells*>& columns,
+            const std::function<void(size_t)>& emit) const override;
+
+  const std::vector<query::Row>& rows() const { return rows_; }
+
+ private:
+  class Writer;
+  void KeepTop(std::vector<query::Row>& rows) const;
+
+  const std::vector<query::Column>& columns_;
+  const query::Step* const top_;
+  std::mutex mutex_;
+  std::vector<query::Row> rows_;
+};
+
+// The right side of a join.
+class JoinIndex : public Table {
+ public:
+  JoinIndex(const query::Step& join, const std::vector<query::Column>& right_columns);
+  std::unique_ptr<Consumer> NewWriter(const Scope& input) override;
+
+  // The columns that the join adds to a left row.
+  const std::vector<query::Column>& added() const { return added_; }
+
+  // The rows with this encoded key, end to end. Each is a filler byte, then the added columns.
+  std::string_view Find(std::string_view key) const;
+
+ private:
+  class Writer;
+  struct Shard {
+    std::mutex mutex;
+    absl::flat_hash_map<std::string, std::string> rows;
+  };
+
+  const query::Step& join_;
+  std::vector<query::Column> added_;
+  std::array<Shard, kShards> shards_;
+};
+
+}  // namespace needlepoint::reference

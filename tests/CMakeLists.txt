@@ -1,3 +1,5 @@
+add_subdirectory(property)
+
 # Each *_test.py drives the built program from outside. It starts a cluster, so it counts as
 # several of ctest's jobs.
 file(GLOB scripts CONFIGURE_DEPENDS *_test.py)

@@ -1,0 +1,1 @@
+needlepoint_module(property USES query config)

@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/wire.h"
+#include "property/random_query.h"
+#include "query/compile.h"
+#include "query/format.h"
+
+namespace needlepoint::property {
+namespace {
+
+void CollectOperators(const query::Expr& expr, std::set<query::Op>& seen) {
+  seen.insert(expr.op);
+  for (const query::Expr& arg : expr.args) CollectOperators(arg, seen);
+}
+
+std::vector<query::Query> ManyQueries() {
+  Dice dice(1);
+  std::vector<query::SourceFile> files;
+  for (const std::string& text : RandomQueries(1'000, dice)) files.push_back({"random", text});
+  return query::Compile(files).value();
+}
+
+TEST(RandomQueries, UseEveryStepAndOperator) {
+  std::set<query::StepKind> kinds;
+  std::set<query::Op> operators;
+  for (const query::Query& query : ManyQueries()) {
+    for (const query::Step& step : query.steps) {
+      kinds.insert(step.kind);
+      CollectOperators(step.condition, operators);
+    }
+  }
+  EXPECT_EQ(kinds.size(), static_cast<size_t>(query::StepKind::kTop) + 1);
+  EXPECT_EQ(operators.size(), static_cast<size_t>(query::Op::kSuffix) + 1);
+}
+
+TEST(RandomQueries, FormattedStepsCompileToThemselves) {
+  for (const query::Query& query : ManyQueries()) {
+    std::string lets;
+    for (size_t i = 0; i < query.steps.size(); ++i) {
+      const query::Step& step = query.steps[i];
+      const bool is_source = step.inputs.empty() || step.kind == query::StepKind::kPrevious;
+      lets += fmt::format("let #{} = {}{};\n", i,
+                          is_source ? "" : fmt::format("#{} | ", step.inputs[0]), FormatStep(step));
+    }
+    std::string text = fmt::format("query q {{ {} #{} }}", lets, query.steps.size() - 1);
+    std::ranges::replace(text, '#', 's');
+    const auto again = query::Compile({{"formatted", text}});
+    ASSERT_TRUE(again.ok()) << again.status();
+    ASSERT_TRUE(wire::Encode(again->front().steps) == wire::Encode(query.steps)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::property

@@ -1,0 +1,59 @@
+// Runs committed results through the alert rules, on the leading planner.
+//
+//   alerts/cursor          its position in the result log
+//   alerts/state/<query>   the query's open alerts
+//
+// Events, states and the cursor are written in one transaction that checks the cursor, so each
+// event is stored exactly once, however planners crash or overlap.
+#pragma once
+
+#include <deque>
+
+#include "planner/alerts.h"
+#include "planner/latest_plan.h"
+#include "planner/subscription.h"
+
+namespace needlepoint::planner {
+
+using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
+
+void ReadOpenAlerts(store::Store& store, Callback<OpenAlerts> done);
+
+class Alerter {
+ public:
+  Alerter(const Context& context, const LatestPlan& latest, Feed& results)
+      : context_(context), latest_(latest), results_(results) {}
+
+  // Call every beat. After a failure, the next call starts again from what the store holds.
+  void SetActive(bool active);
+
+ private:
+  // The writes of one transaction. Its results are of different queries, so no key comes twice.
+  struct Batch {
+    std::map<std::string, std::vector<store::Operation>> writes;
+    size_t bytes = 0;
+  };
+
+  absl::Status Load(const store::TxnResult& read);
+  void Pump();
+  bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
+           std::vector<std::string> events);
+  void EndRemoved(Batch& batch);
+  void Commit(Batch batch);
+  void Stop();
+
+  const Context& context_;
+  const LatestPlan& latest_;
+  Feed& results_;
+  bool active_ = false;
+  bool running_ = false;
+  std::shared_ptr<Subscription> subscription_;
+  std::deque<Delivery> pending_;
+  OpenAlerts open_;
+  std::map<std::string, Window> removed_;  // Queries with alerts, by the end of their results.
+  Position position_;
+  Window stored_low_ = 0;
+  store::Revision cursor_revision_ = 0;
+};
+
+}  // namespace needlepoint::planner

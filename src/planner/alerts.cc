@@ -1,0 +1,161 @@
+#include "planner/alerts.h"
+
+#include <absl/time/time.h>
+
+#include "base/wire.h"
+
+namespace needlepoint::planner {
+namespace {
+
+constexpr const char* kOverflowKey = "null";
+constexpr const char* kSwitchLabel = "alerts";
+
+std::string StartOf(const Config& config, Window window) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ",
+                          absl::FromUnixNanos(window * config.window_length), absl::UTCTimeZone());
+}
+
+bool Doubled(const std::string& before, const Json& now) {
+  const Json old = Json::parse(before, nullptr, false);
+  for (const auto& [column, value] : now.items()) {
+    if (!value.is_number() || !old.contains(column) || !old[column].is_number()) continue;
+    const double was = old[column];
+    if (was > 0 && value.get<double>() >= 2 * was) return true;
+  }
+  return false;
+}
+
+bool InDoubt(const ResultView& result, const std::string& key) {
+  return key == kOverflowKey ? !result.exact() : result.Covering(Json::parse(key)) != nullptr;
+}
+
+// One query's step over one window.
+class Step {
+ public:
+  Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts)
+      : config_(config), query_(query), window_(window), alerts_(alerts) {}
+
+  void Take(const ResultView& result) {
+    const std::map<std::string, Json> present = Present(result);
+    for (const auto& [key, values] : present) See(key, values);
+    for (auto entry = alerts_.by_key.begin(); entry != alerts_.by_key.end();) {
+      auto& [key, alert] = *entry;
+      const bool over = !present.contains(key) && Miss(key, alert, InDoubt(result, key));
+      entry = over ? alerts_.by_key.erase(entry) : std::next(entry);
+    }
+  }
+
+  void EndAll(std::string_view reason) {
+    for (auto& [key, alert] : alerts_.by_key) {
+      if (alert.started) Emit("end", key, alert, reason);
+    }
+    alerts_.by_key.clear();
+  }
+
+  std::vector<std::string> events;
+
+ private:
+  // Keys that already have an alert keep it; new ones get what room is left.
+  std::map<std::string, Json> Present(const ResultView& result) const {
+    size_t count = alerts_.by_key.size();
+    size_t bytes = 0;
+    for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
+    std::map<std::string, Json> present;
+    int64_t left_out = 0;
+    for (const Json& row : result.rows()) {
+      std::string key = result.KeyOf(row).dump();
+      if (!alerts_.by_key.contains(key) && !present.contains(key)) {
+        bytes += row.dump().size();
+        if (++count > kMaxAlertsPerQuery || bytes > kMaxAlertBytesPerQuery) {
+          ++left_out;
+          continue;
+        }
+      }
+      present.emplace(std::move(key), result.ValuesOf(row));
+    }
+    if (left_out > 0) present[kOverflowKey] = {{"rows_without_alert", left_out}};
+    return present;
+  }
+
+  void See(const std::string& key, const Json& values) {
+    Alert& alert = alerts_.by_key.try_emplace(key, Alert{.since = window_, .values = values.dump()})
+                       .first->second;
+    alert.absent_since = kNever;
+    const bool due = alert.started ? Doubled(alert.values, values) ||
+                                         Span(alert.announced) > kAlertReminderInterval
+                                   : Span(alert.since) >= config_.alert_start_hold;
+    if (!due) return;
+    alert.values = values.dump();
+    Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
+  }
+
+  // True if the alert is over.
+  bool Miss(const std::string& key, Alert& alert, bool in_doubt) {
+    if (in_doubt) {
+      alert.absent_since = kNever;
+      return false;
+    }
+    if (!alert.started) return true;
+    alert.absent_since = std::min(alert.absent_since, window_);
+    if (Span(alert.absent_since) < config_.alert_end_hold) return false;
+    Emit("end", key, alert, "cleared");
+    return true;
+  }
+
+  // From the start of `first` to the close of this window.
+  Nanos Span(Window first) const { return (window_ - first + 1) * config_.window_length; }
+
+  void Emit(std::string_view type, const std::string& key, Alert& alert,
+            std::string_view reason = {}) {
+    alert.announced = window_;
+    Json event = {{"event", type}, {"window", window_}, {"start", StartOf(config_, window_)}};
+    event.update(DescribeAlert(config_, query_, alerts_, key, alert));
+    if (!reason.empty()) event["reason"] = reason;
+    events.push_back(event.dump());
+  }
+
+  const Config& config_;
+  const std::string& query_;
+  const Window window_;
+  QueryAlerts& alerts_;
+};
+
+}  // namespace
+
+Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                   const std::string& key, const Alert& alert) {
+  return {{"id", fmt::format("{:016x}", wire::Fingerprint(query, key, alert.since))},
+          {"query", query},
+          {"version", alerts.version},
+          {"labels", Json::parse(alerts.labels)},
+          {"key", Json::parse(key)},
+          {"values", Json::parse(alert.values)},
+          {"since_window", alert.since},
+          {"since", StartOf(config, alert.since)}};
+}
+
+std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
+                                       Window window, const ResultView& result,
+                                       QueryAlerts& alerts) {
+  Step step(config, query, window, alerts);
+  const Json labels = result.json().value("labels", Json::object());
+  alerts.version = result.json().value("version", 0);
+  alerts.labels = labels.dump();
+  if (labels.value(kSwitchLabel, "") == "off") {
+    step.EndAll("turned_off");
+  } else {
+    step.Take(result);
+  }
+  if (alerts.by_key.empty()) alerts = {};
+  return std::move(step.events);
+}
+
+std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
+                                   QueryAlerts& alerts) {
+  Step step(config, query, window, alerts);
+  step.EndAll("query_removed");
+  alerts = {};
+  return std::move(step.events);
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,61 @@
+// One tail of a log in the store, shared by all of a planner's readers.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "planner/context.h"
+#include "planner/log.h"
+
+namespace needlepoint::planner {
+
+using SharedRecord = std::shared_ptr<const Record>;
+
+// Holds the newest records in memory. A reader that falls behind them reads the store instead, so
+// it holds up nobody.
+class Feed {
+ public:
+  static constexpr size_t kMaxRecentBytes = 32 << 20;
+  static constexpr int kMaxReadsAtOnce = 2;  // Of readers that are behind.
+
+  Feed(const Context& context, Log log) : context_(context), log_(std::move(log)) {}
+
+  void Start();
+
+  // Sees each record as it arrives. Some are missed while the store is away.
+  void Observe(std::function<void(const SharedRecord&)> observer) {
+    observers_.push_back(std::move(observer));
+  }
+
+ private:
+  friend class Subscription;
+
+  struct Mark {
+    store::Revision revision = 0;
+    Window settled = 0;
+  };
+
+  void Tail();
+  void Take(store::Changes changes);
+  void ReadMark();
+  void Wake();
+  void Read(store::Txn txn, Callback<store::TxnResult> done);
+
+  const Context& context_;
+  const Log log_;
+  std::vector<std::function<void(const SharedRecord&)>> observers_;
+
+  // All records committed in (start_, through_], by revision and then by key.
+  std::deque<SharedRecord> recent_;
+  size_t recent_bytes_ = 0;
+  store::Revision start_ = 0;
+  store::Revision through_ = 0;
+  Mark mark_;
+
+  std::vector<std::function<void()>> sleepers_;  // Woken by new records, and every beat.
+  std::deque<std::pair<store::Txn, Callback<store::TxnResult>>> waiting_reads_;
+  int reads_ = 0;
+};
+
+}  // namespace needlepoint::planner

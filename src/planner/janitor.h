@@ -1,0 +1,57 @@
+// The leader's housekeeping: deletes what nobody can still need, and compacts the store.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "planner/latest_plan.h"
+#include "planner/log.h"
+#include "store/result_log.h"
+
+namespace needlepoint::planner {
+
+// Results are deleted early rather than let them fill the store's quota.
+inline constexpr size_t kMaxRetainedBytes = size_t{2} << 30;
+inline constexpr Nanos kSweepInterval = 5 * kSecond;
+inline constexpr int kReceiptLifeSweeps = 120;
+
+class Janitor {
+ public:
+  Janitor(const Context& context, const LatestPlan& latest, size_t max_retained_bytes)
+      : context_(context), latest_(latest), max_retained_bytes_(max_retained_bytes) {}
+
+  // Counts a record towards the limit. Every planner does, so that it can take over.
+  void Weigh(const Record& record);
+
+  // Does nothing while a sweep is under way. Stops at the first failure; the next one catches up.
+  void Sweep();
+
+ private:
+  struct Survey {
+    store::Cursors cursors;
+    std::vector<store::PlanHead> heads;
+    Window settled = 0;  // Every result of an earlier window is committed.
+    Window alerted = 0;  // The same for events.
+    std::vector<store::Entry> receipts;
+  };
+
+  absl::Status Read(store::TxnResult result);
+  void Settle(int loads_left);
+  bool SettleUnder(const planning::Plan& plan, Window end);
+  void DeletePlans();
+  void DeleteReceipts();
+  void DeleteResults();
+  void DeleteUpTo(Window oldest, Window horizon, int deletions_left);
+  Window Horizon();
+  void Compact();
+  void Run(store::Txn txn, std::function<void()> then);
+
+  const Context& context_;
+  const LatestPlan& latest_;
+  const size_t max_retained_bytes_;
+  std::optional<Survey> survey_;  // Of the sweep under way.
+  std::map<Window, size_t> bytes_;
+  std::deque<store::Revision> sweeps_;  // Where the last few began.
+};
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,44 @@
+// A planner's copy of the newest plan, which every change builds on.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "planner/context.h"
+#include "store/plan_log.h"
+
+namespace needlepoint::planner {
+
+struct Snapshot {
+  store::PlanHead head;
+  std::shared_ptr<const planning::Plan> plan;
+  store::Catalog catalog;
+};
+using SharedSnapshot = std::shared_ptr<const Snapshot>;
+
+class LatestPlan {
+ public:
+  explicit LatestPlan(const Context& context) : context_(context) {}
+
+  // Gives a plan that holds every change acknowledged before the call, by any planner.
+  void Read(Callback<SharedSnapshot> done);
+
+  // The newest that was read or published here. Null at first.
+  const SharedSnapshot& Cached() const { return cached_; }
+
+  void Offer(SharedSnapshot snapshot);
+
+ private:
+  void ReadHead(int attempt);
+  void Finish(const absl::Status& status);
+
+  const Context& context_;
+  SharedSnapshot cached_;
+  std::vector<Callback<SharedSnapshot>> served_;   // By the read in progress.
+  std::vector<Callback<SharedSnapshot>> waiting_;  // Came after it began.
+};
+
+// The version of a query that is, or will be, the last one; null if the plan has none.
+const planning::PlannedQuery* FindQuery(const planning::Plan& plan, std::string_view name);
+
+}  // namespace needlepoint::planner

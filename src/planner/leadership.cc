@@ -1,0 +1,36 @@
+#include "planner/leadership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/keys.h"
+
+namespace needlepoint::planner {
+namespace {
+
+constexpr const char* kLeaderKey = "planners/leader";
+constexpr int kStillBeatsBeforeTakeover = 3;
+
+}  // namespace
+
+void Leadership::Beat() {
+  const std::string name = std::to_string(context_.index);
+  // A follower writes only a key that is absent, or that is still as it last saw it.
+  store::Condition may_write{.range = {kLeaderKey},
+                             .revision = still_beats_ >= kStillBeatsBeforeTakeover ? seen_ : 0};
+  if (leading_) may_write = {store::Condition::Kind::kValueEquals, {kLeaderKey}, 0, name};
+  store::Txn txn{{may_write}, {store::Put(kLeaderKey, name)}, {store::Get({kLeaderKey})}};
+  context_.store.Run(std::move(txn), [this, name](absl::StatusOr<store::TxnResult> result) {
+    context_.environment.After(kBeat, [this] { Beat(); });
+    store_reachable_ = result.ok();
+    if (!result.ok()) return;
+    const bool held = !result->succeeded && !result->entries[0].empty();
+    const bool leading = result->succeeded || (held && result->entries[0][0].value == name);
+    if (leading && !leading_) spdlog::info("planner {} leads", name);
+    leading_ = leading;
+    const store::Revision modified = held ? result->entries[0][0].modified : 0;
+    still_beats_ = held && modified == seen_ ? still_beats_ + 1 : 0;
+    seen_ = modified;
+  });
+}
+
+}  // namespace needlepoint::planner

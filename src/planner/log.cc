@@ -1,0 +1,98 @@
+#include "planner/log.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "planner/packed_record.h"
+#include "store/keys.h"
+
+namespace needlepoint::planner {
+namespace {
+
+struct EventLines {
+  std::vector<std::string> events;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventLines, events)
+
+struct Settled {
+  Window window = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settled, window)
+
+constexpr const char* kSettledPrefix = "settled/";
+
+}  // namespace
+
+std::string Log::Key(Window window, std::string_view query) const {
+  return fmt::format("{}/{}/{}", name_, store::Padded(window), query);
+}
+
+store::KeyRange Log::From(Window window) const {
+  return {Key(window, ""), store::PrefixRange(name_ + "/").end};
+}
+
+store::KeyRange Log::Before(Window window) const { return {name_ + "/", Key(window, "")}; }
+
+absl::StatusOr<Record> Log::DecodeKey(const store::Entry& entry) const {
+  const std::vector<std::string> parts = absl::StrSplit(entry.key, absl::MaxSplits('/', 2));
+  Record record{.revision = entry.modified, .stored_bytes = entry.key.size() + entry.value.size()};
+  if (parts.size() != 3 || parts[0] != name_ || !absl::SimpleAtoi(parts[1], &record.window)) {
+    return absl::DataLossError(fmt::format("stray key in the store: {}", entry.key));
+  }
+  record.query = parts[2];
+  return record;
+}
+
+absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
+  NP_ASSIGN_OR_RETURN(Record record, DecodeKey(entry));
+  if (name_ == Events().name_) {
+    NP_ASSIGN_OR_RETURN(EventLines lines, UnpackRecord<EventLines>(entry.value));
+    record.lines = std::move(lines.events);
+  } else {
+    NP_ASSIGN_OR_RETURN(store::StoredResult result, store::DecodeResult(entry));
+    record.committed = result.committed;
+    record.lines.push_back(std::move(result.line));
+  }
+  return record;
+}
+
+std::string Log::EncodeEvents(std::vector<std::string> lines) {
+  return PackRecord(EventLines{std::move(lines)});
+}
+
+store::Operation Log::ReadSettled() const { return store::Get({kSettledPrefix + name_}); }
+
+store::Operation Log::WriteSettled(Window window) const {
+  return store::Put(kSettledPrefix + name_, store::FormatRecord(Settled{window}));
+}
+
+// 0 claims nothing, so it is always safe.
+Window Log::DecodeSettled(const std::vector<store::Entry>& found) {
+  return found.empty() ? 0 : store::ParseRecord<Settled>(found[0].value).value_or(Settled{}).window;
+}
+
+size_t Position::LinesHad(const Record& record) const {
+  if (record.revision <= done) return record.lines.size();
+  if (record.revision > through) return record.window < low ? record.lines.size() : 0;
+  const auto order = std::tie(record.window, record.query) <=> std::tie(window, query);
+  return order < 0 ? record.lines.size() : order == 0 ? lines : 0;
+}
+
+std::string Position::ToString() const {
+  return fmt::format("{}-{}-{}-{}-{}-{}", low, done, through, window, lines, query);
+}
+
+absl::StatusOr<Position> Position::Parse(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('-', 5));
+  Position at;
+  if (parts.size() != 6 || !absl::SimpleAtoi(parts[0], &at.low) ||
+      !absl::SimpleAtoi(parts[1], &at.done) || !absl::SimpleAtoi(parts[2], &at.through) ||
+      !absl::SimpleAtoi(parts[3], &at.window) || !absl::SimpleAtoi(parts[4], &at.lines) ||
+      at.done > at.through) {
+    return BadInput("that is not the id of an event from this API");
+  }
+  at.query = parts[5];
+  return at;
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,72 @@
+// The two logs that clients follow, and a reader's position in one.
+//
+//   results/<window>/<query>   one result
+//   events/<window>/<query>    the alert events that the result caused
+//   settled/<log>              every record of an earlier window is in the log
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "store/store.h"
+
+namespace needlepoint::planner {
+
+struct Record {
+  store::Revision revision = 0;
+  Window window = 0;
+  std::string query;
+  Nanos committed = 0;             // For a result.
+  std::vector<std::string> lines;  // JSON.
+  size_t stored_bytes = 0;
+};
+
+class Log {
+ public:
+  static Log Results() { return Log("results"); }
+  static Log Events() { return Log("events"); }
+
+  std::string Key(Window window, std::string_view query) const;
+  store::KeyRange From(Window window) const;
+  store::KeyRange Before(Window window) const;
+
+  // Sets all but the lines, which cost more.
+  absl::StatusOr<Record> DecodeKey(const store::Entry& entry) const;
+  absl::StatusOr<Record> Decode(const store::Entry& entry) const;
+  static std::string EncodeEvents(std::vector<std::string> lines);
+
+  store::Operation ReadSettled() const;
+  store::Operation WriteSettled(Window window) const;
+  static Window DecodeSettled(const std::vector<store::Entry>& found);
+
+ private:
+  explicit Log(std::string name) : name_(std::move(name)) {}
+
+  std::string name_;
+};
+
+// What a reader has had. It means the same at every planner, and outlives compaction.
+//
+// It has had every record committed up to revision `done`. Of those committed after that and up to
+// `through`, it has had the ones before (window, query), and `lines` lines of that one.
+struct Position {
+  Window low = 0;  // No record that is committed after `through` and wanted lies below this window.
+  store::Revision done = 0;
+  store::Revision through = 0;
+  Window window = 0;
+  std::string query;
+  size_t lines = 0;
+
+  // The lowest window that the reader may still get a record of.
+  Window Oldest() const { return done < through ? std::min(low, window) : low; }
+
+  // How many of the record's lines the reader has had.
+  size_t LinesHad(const Record& record) const;
+
+  std::string ToString() const;
+  static absl::StatusOr<Position> Parse(const std::string& text);
+};
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,73 @@
+#include "planner/planner_node.h"
+
+namespace needlepoint::planner {
+
+PlannerNode::PlannerNode(net::Cluster cluster, uint32_t index, net::Environment& environment,
+                         store::Store& store, std::shared_ptr<planning::Planner> planner,
+                         size_t max_retained_bytes)
+    : context_{std::move(cluster), index, environment, store, std::move(planner)},
+      janitor_(context_, latest_, max_retained_bytes) {}
+
+void PlannerNode::Start() {
+  for (Feed* feed : {&results_, &events_}) {
+    feed->Observe([this](const SharedRecord& record) { janitor_.Weigh(*record); });
+    feed->Start();
+  }
+  leadership_.Start();
+  Beat();
+}
+
+void PlannerNode::Beat() {
+  // Keeps the copy warm, so that a change does not wait for it to load.
+  latest_.Read([this](const absl::StatusOr<SharedSnapshot>&) {
+    alerter_.SetActive(leadership_.Leading());
+    if (++beats_ % (kSweepInterval / kBeat) == 0 && leadership_.Leading()) janitor_.Sweep();
+    usage_.Trim(reported_);
+    context_.environment.After(kBeat, [this] { Beat(); });
+  });
+}
+
+void PlannerNode::Receive(messages::NodeId from, messages::Message message, size_t /*bytes*/) {
+  if (const auto* report = std::get_if<messages::UsageReport>(&message)) {
+    if (from.index < context_.cluster.config.stream_nodes) OnUsage(from.index, *report);
+  } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
+    OnProceed(from, proceed->window);
+  }
+}
+
+void PlannerNode::OnUsage(uint32_t node, const messages::UsageReport& report) {
+  usage_.Note(node, report);
+  calendar_.NoteReport(report.window);
+  for (const messages::UsageReport::Entry& entry : report.entries) {
+    context_.planner->Observe(entry.query, entry.version, report.window, entry.usage);
+  }
+  if (report.window <= reported_) return;
+  reported_ = report.window;
+  if (context_.cluster.unpaced) return;
+  // By then the other nodes have reported on the window too.
+  context_.environment.After(context_.WindowLength() / 3, [this] {
+    if (leadership_.Leading() && !replanner_.Busy()) replanner_.Run([] {});
+  });
+}
+
+void PlannerNode::OnProceed(messages::NodeId conductor, Window window) {
+  if (calendar_.Released(window))
+    return context_.environment.Send(conductor, messages::Done{window});
+  if (std::exchange(proceeding_, true)) return;
+  calendar_.Release(window - 1);  // The conductor need not mention every window.
+  // Not the leader, whom timing picks: a replay must come out the same every time.
+  if (context_.index != 0) return Release(conductor, window);
+  replanner_.Run([this, conductor, window] { Release(conductor, window); });
+}
+
+void PlannerNode::Release(messages::NodeId conductor, Window window) {
+  if (!scheduler_.Idle()) {
+    return context_.environment.After(kMillisecond,
+                                      [this, conductor, window] { Release(conductor, window); });
+  }
+  proceeding_ = false;
+  calendar_.Release(window);
+  context_.environment.Send(conductor, messages::Done{window});
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,71 @@
+#include "planner/request.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "planner/packed_record.h"
+#include "store/keys.h"
+
+namespace needlepoint::planner {
+namespace {
+
+constexpr const char* kReceiptPrefix = "requests/";
+
+struct Receipt {
+  uint64_t request = 0;
+  Window from = 0;
+  std::vector<planning::Verdict> verdicts;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, request, from, verdicts)
+
+uint64_t Fingerprint(const Request& request) {
+  uint64_t hash = wire::Fingerprint(request.prune, request.drain, request.undrain);
+  for (const planning::Change& change : request.changes) {
+    hash = wire::Fingerprint(hash, change.name, change.query ? change.query->text : "");
+  }
+  return hash;
+}
+
+}  // namespace
+
+std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name) {
+  const auto found = std::ranges::find(topology.switches, name, &Topology::Switch::name);
+  if (found == topology.switches.end()) return std::nullopt;
+  return found - topology.switches.begin();
+}
+
+absl::Status Validate(const Request& request, const Topology& topology) {
+  if (!request.dry_run && (request.id.empty() || request.id.size() > kMaxRequestIdBytes)) {
+    return BadInput("a request id has 1 to {} bytes", kMaxRequestIdBytes);
+  }
+  if (request.changes.size() > kMaxChangesPerRequest) {
+    return BadInput("{} changes in one request; the limit is {}", request.changes.size(),
+                    kMaxChangesPerRequest);
+  }
+  absl::flat_hash_set<std::string> names;
+  for (const planning::Change& change : request.changes) {
+    if (!names.insert(change.name).second) return BadInput("{} is named twice", change.name);
+  }
+  for (const auto* switches : {&request.drain, &request.undrain}) {
+    for (const std::string& name : *switches) {
+      if (!FindSwitch(topology, name)) return BadInput("there is no switch named '{}'", name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+store::KeyRange Receipts() { return store::PrefixRange(kReceiptPrefix); }
+store::KeyRange ReceiptKey(const Request& request) { return {kReceiptPrefix + request.id}; }
+
+std::string FormatReceipt(const Request& request, const Answer& answer) {
+  return PackRecord(Receipt{Fingerprint(request), answer.from, answer.verdicts});
+}
+
+absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt) {
+  NP_ASSIGN_OR_RETURN(Receipt parsed, UnpackRecord<Receipt>(receipt));
+  if (parsed.request != Fingerprint(request)) {
+    return BadInput("request id '{}' was already used for another change", request.id);
+  }
+  return Answer{parsed.from, std::move(parsed.verdicts)};
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,59 @@
+// What a client asks of the planners, and the receipt that makes asking twice harmless.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "planning/planner.h"
+#include "store/store.h"
+
+namespace needlepoint::planning {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Verdict::Kind, {{Verdict::Kind::kAdmitted, "admitted"},
+                                             {Verdict::Kind::kCoarse, "coarse"},
+                                             {Verdict::Kind::kUnchanged, "unchanged"},
+                                             {Verdict::Kind::kRemoved, "removed"},
+                                             {Verdict::Kind::kRefused, "refused"},
+                                             {Verdict::Kind::kNotFound, "not_found"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, name, kind, version, first_window, why)
+
+}  // namespace needlepoint::planning
+
+namespace needlepoint::planner {
+
+inline constexpr size_t kMaxChangesPerRequest = 4'000;
+inline constexpr size_t kMaxRequestIdBytes = 64;
+
+struct Request {
+  // Chosen by the client. A retry under the same id, at any planner, gets the first answer.
+  std::string id;
+  std::vector<planning::Change> changes;  // `last_version` is ignored.
+  bool prune = false;                     // Also removes every standing query that is not named.
+  std::vector<std::string> drain;         // Switch names.
+  std::vector<std::string> undrain;
+  bool dry_run = false;
+  // For replays: the first window with a result of the changes, or without one for a removal. They
+  // start later if they come too late for that.
+  std::optional<Window> window;
+};
+
+struct Answer {
+  Window from = 0;                          // When the switches change.
+  std::vector<planning::Verdict> verdicts;  // For each change, then for each pruned query.
+  std::vector<std::string> explanations;    // For each verdict of a dry run; empty if it has none.
+};
+
+absl::Status Validate(const Request& request, const Topology& topology);
+
+store::KeyRange Receipts();
+store::KeyRange ReceiptKey(const Request& request);
+std::string FormatReceipt(const Request& request, const Answer& answer);
+
+// Fails if the receipt is for another request with the same id.
+absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt);
+
+std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name);
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,135 @@
+#include "planner/result_view.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "packet/prefix.h"
+
+namespace needlepoint::planner {
+namespace {
+
+std::optional<Prefix> AsPrefix(const Json& value) {
+  return value.is_string() ? ParsePrefix(value.get_ref<const std::string&>()) : std::nullopt;
+}
+
+// A key that a person typed is text, whatever the column holds.
+std::optional<int64_t> AsNumber(const Json& value) {
+  int64_t number = 0;
+  if (value.is_number_integer()) return value.get<int64_t>();
+  if (value.is_string() && absl::SimpleAtoi(value.get<std::string>(), &number)) return number;
+  return std::nullopt;
+}
+
+bool Same(const Json& cell, const Json& value) {
+  if (cell.is_number()) return AsNumber(cell) == AsNumber(value);
+  if (cell.is_null()) return value.is_null() || value == "null";
+  const std::optional<Prefix> prefix = AsPrefix(cell);
+  return cell == value || (prefix && prefix == AsPrefix(value));
+}
+
+// `pattern` is a value, a prefix or a range; so is `inner` when two entries are compared.
+bool Holds(const Json& pattern, const Json& inner) {
+  if (pattern.is_array() && pattern.size() == 2) {
+    const bool is_range = inner.is_array() && inner.size() == 2;
+    const std::optional<int64_t> low = AsNumber(is_range ? inner[0] : inner);
+    const std::optional<int64_t> high = AsNumber(is_range ? inner[1] : inner);
+    return (pattern[0].is_null() || (low && pattern[0] <= *low)) &&
+           (pattern[1].is_null() || (high && pattern[1] >= *high));
+  }
+  const std::optional<Prefix> outer = AsPrefix(pattern);
+  const std::optional<Prefix> prefix = AsPrefix(inner);
+  return outer && prefix ? outer->Contains(*prefix) : Same(pattern, inner);
+}
+
+bool AllHold(const Json& patterns, const Json& key, bool if_missing) {
+  for (const auto& [column, pattern] : patterns.items()) {
+    if (!(key.contains(column) ? Holds(pattern, key[column]) : if_missing)) return false;
+  }
+  return true;
+}
+
+Json RowsWith(const Json& rows, const Json& key) {
+  Json found = Json::array();
+  for (const Json& row : rows) {
+    bool same = true;
+    for (const auto& [column, value] : key.items()) same &= Same(row.value(column, Json()), value);
+    if (same) found.push_back(row);
+  }
+  return found;
+}
+
+}  // namespace
+
+absl::StatusOr<ResultView> ResultView::Parse(const std::string& line) {
+  Json json = Json::parse(line, nullptr, false);
+  const auto all = [&](const char* name, const auto& test) {
+    return json.contains(name) && json[name].is_array() && std::ranges::all_of(json[name], test);
+  };
+  if (!all("keys", std::mem_fn(&Json::is_string)) || !all("rows", std::mem_fn(&Json::is_object)) ||
+      !all("affected", [](const Json& entry) { return entry.contains("keys"); })) {
+    return absl::DataLossError("a stored result is damaged");
+  }
+  return ResultView(std::move(json));
+}
+
+Json ResultView::KeyOf(const Json& row) const {
+  Json key = Json::object();
+  for (const std::string column : json_["keys"]) key[column] = row.value(column, Json());
+  return key;
+}
+
+Json ResultView::ValuesOf(const Json& row) const {
+  Json values = row;
+  for (const std::string column : json_["keys"]) values.erase(column);
+  return values;
+}
+
+const Json* ResultView::Covering(const Json& key) const {
+  const Json* narrowest = nullptr;
+  for (const Json& entry : json_["affected"]) {
+    if (!AllHold(entry["keys"], key, true)) continue;
+    if (!narrowest || AllHold((*narrowest)["keys"], entry["keys"], false)) narrowest = &entry;
+  }
+  return narrowest;
+}
+
+absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
+  const std::vector<std::string> columns = json_["keys"];
+  const int commas = std::max(0, static_cast<int>(columns.size()) - 1);
+  const std::vector<std::string> parts =
+      absl::StrSplit(text, absl::MaxSplits(',', commas), absl::SkipWhitespace());
+  Json key = Json::object();
+  for (size_t i = 0; i < parts.size() && i < columns.size(); ++i) {
+    const std::string part(absl::StripAsciiWhitespace(parts[i]));
+    const std::pair<std::string, std::string> named = absl::StrSplit(part, absl::MaxSplits('=', 1));
+    const bool has_name = named.first != part && std::ranges::count(columns, named.first) > 0;
+    key[has_name ? named.first : columns[i]] = has_name ? named.second : part;
+  }
+  if (key.size() != columns.size()) {
+    return BadInput("the key needs a value for each of: {}", absl::StrJoin(columns, ", "));
+  }
+  return key;
+}
+
+Json ResultView::Why(const Json& key) const {
+  Json rows = RowsWith(json_["rows"], key);
+  const Json* entry = Covering(key);
+  Json why = {{"query", json_.value("query", Json())},
+              {"version", json_.value("version", Json())},
+              {"window", json_.value("window", Json())},
+              {"key", key},
+              {"answer", !rows.empty() ? "present"
+                         : entry       ? "unknown"
+                                       : "absent"},
+              {"exact", entry == nullptr},
+              {"rows", std::move(rows)}};
+  if (entry) why["affected"] = *entry;
+  if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], key);
+  return why;
+}
+
+}  // namespace needlepoint::planner

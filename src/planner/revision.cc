@@ -1,0 +1,175 @@
+#include "planner/revision.h"
+
+#include <map>
+#include <set>
+
+#include "base/wire.h"
+#include "query/compile.h"
+
+namespace needlepoint::planner {
+namespace {
+
+using planning::Change;
+using planning::Plan;
+using planning::PlannedQuery;
+using planning::Verdict;
+
+bool Installs(const Verdict& verdict) {
+  return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
+}
+
+std::vector<Change> Expand(const Request& request, const Snapshot& base) {
+  std::vector<Change> changes = request.changes;
+  if (request.prune) {
+    std::set<std::string> named;
+    for (const Change& change : changes) named.insert(change.name);
+    for (const PlannedQuery& query : base.plan->queries) {
+      if (query.last_window == kNever && named.insert(query.name).second) {
+        changes.push_back({query.name});
+      }
+    }
+  }
+  for (Change& change : changes) {
+    const auto last = base.catalog.last_versions.find(change.name);
+    change.last_version = last == base.catalog.last_versions.end() ? 0 : last->second;
+  }
+  return changes;
+}
+
+std::vector<uint32_t> Drained(const Plan& plan, const std::vector<Request>& requests,
+                              const Topology& topology) {
+  std::set<uint32_t> drained(plan.drained.begin(), plan.drained.end());
+  for (const Request& request : requests) {
+    for (const std::string& name : request.drain) drained.insert(*FindSwitch(topology, name));
+    for (const std::string& name : request.undrain) drained.erase(*FindSwitch(topology, name));
+  }
+  return {drained.begin(), drained.end()};
+}
+
+void SkipWarmUp(planning::Decision& decision, Window first_window) {
+  for (Verdict& verdict : decision.verdicts) {
+    if (!Installs(verdict) || verdict.first_window <= first_window) continue;
+    verdict.first_window = first_window;
+    for (PlannedQuery& query : decision.plan.queries) {
+      if (query.name != verdict.name) continue;
+      if (query.version == verdict.version) {
+        query.first_window = first_window;
+      } else {
+        query.last_window = std::min(query.last_window, first_window - 1);
+      }
+    }
+  }
+}
+
+// Queries that expire get fresh names, which would pile up if they were remembered for good.
+store::Catalog NextCatalog(const Plan& plan, const Topology& topology, const Snapshot& base,
+                           const std::vector<Change>& changes) {
+  store::Catalog catalog = store::MakeCatalog(plan, topology, base.catalog.last_versions);
+  std::set<std::string> standing;
+  for (const Change& change : changes) {
+    if (change.query && change.windows == 0) standing.insert(change.name);
+  }
+  std::erase_if(catalog.last_versions, [&](const auto& entry) {
+    return !standing.contains(entry.first) && !base.catalog.last_versions.contains(entry.first);
+  });
+  return catalog;
+}
+
+using Versions = std::map<std::pair<std::string, int64_t>, const PlannedQuery*>;
+
+Versions VersionsFrom(const Plan& plan, Window from) {
+  Versions versions;
+  for (const PlannedQuery& query : plan.queries) {
+    if (query.last_window >= from) versions[{query.name, query.version}] = &query;
+  }
+  return versions;
+}
+
+void CopyWindows(const Versions& versions, Window from, Plan& plan) {
+  for (PlannedQuery& query : plan.queries) {
+    const auto found = versions.find({query.name, query.version});
+    query.last_window = found == versions.end() ? from - 1 : found->second->last_window;
+    if (found != versions.end()) query.first_window = found->second->first_window;
+  }
+}
+
+}  // namespace
+
+bool GoesAlone(const Request& request) {
+  return request.prune || request.dry_run || request.window;
+}
+
+int Lookback(const Request& request) {
+  int lookback = 0;
+  for (const Change& change : request.changes) {
+    if (change.query) lookback = std::max(lookback, query::Lookback(*change.query));
+  }
+  return lookback;
+}
+
+Revision Revise(planning::Planner& planner, const Topology& topology, const Snapshot& base,
+                const std::vector<Request>& requests, Window from, bool opening) {
+  std::vector<Change> changes;
+  std::vector<size_t> ends;
+  for (const Request& request : requests) {
+    std::ranges::move(Expand(request, base), std::back_inserter(changes));
+    ends.push_back(changes.size());
+  }
+  planning::Decision decision = planner.Admit(*base.plan, changes, from);
+  decision.plan.from = from;
+  decision.plan.drained = Drained(*base.plan, requests, topology);
+  if (opening && requests[0].window) SkipWarmUp(decision, std::max(from, *requests[0].window));
+
+  Revision revision{.answers = std::vector<Answer>(requests.size(), {from})};
+  bool changed = decision.plan.drained != base.plan->drained;
+  for (size_t i = 0, request = 0; i < changes.size(); ++i) {
+    while (i >= ends[request]) ++request;
+    const Verdict& verdict = decision.verdicts[i];
+    changed |= Installs(verdict) || verdict.kind == Verdict::Kind::kRemoved;
+    Answer& answer = revision.answers[request];
+    answer.verdicts.push_back(verdict);
+    if (!requests[request].dry_run) continue;
+    const bool runs = Installs(verdict) || verdict.kind == Verdict::Kind::kUnchanged;
+    const PlannedQuery* query = runs ? FindQuery(decision.plan, verdict.name) : nullptr;
+    answer.explanations.push_back(query ? planner.Explain(decision.plan, *query) : "");
+  }
+  if (changed && !requests[0].dry_run) {
+    revision.catalog = NextCatalog(decision.plan, topology, base, changes);
+    revision.plan = std::move(decision.plan);
+  }
+  return revision;
+}
+
+Revision Rebase(planning::Planner& planner, const Topology& topology, const Snapshot& base,
+                Plan layout, Window from) {
+  const Versions wanted = VersionsFrom(*base.plan, from);
+  CopyWindows(wanted, from, layout);
+  layout.from = std::min(layout.from, from);
+
+  const Versions laid_out = VersionsFrom(layout, from);
+  std::vector<Change> added;
+  for (const auto& [id, query] : wanted) {
+    if (laid_out.contains(id)) continue;
+    auto compiled = query::Compile({{query->name, query->text}});
+    if (!compiled.ok() || compiled->size() != 1) return {};
+    const int64_t windows = query->last_window == kNever ? 0 : query->last_window - from + 1;
+    added.push_back({query->name, std::move(compiled->front()), windows, query->version - 1});
+  }
+  Plan plan = planner.Admit(layout, added, from).plan;
+  CopyWindows(wanted, from, plan);
+  plan.from = from;
+  plan.drained = base.plan->drained;
+
+  const Versions kept = VersionsFrom(plan, from);
+  for (const auto& [id, query] : wanted) {
+    const auto found = kept.find(id);
+    if (found == kept.end() || (found->second->coarse && !query->coarse) ||
+        wire::Encode(found->second->split.steps) != wire::Encode(query->split.steps)) {
+      return {};
+    }
+  }
+  store::Catalog catalog = NextCatalog(plan, topology, base, {});
+  return {std::move(plan), std::move(catalog)};
+}
+
+}  // namespace needlepoint::planner

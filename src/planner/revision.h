@@ -1,0 +1,34 @@
+// Works out the next plan from the latest one. No I/O; slow enough to run off the role's thread.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "planner/latest_plan.h"
+#include "planner/request.h"
+
+namespace needlepoint::planner {
+
+struct Revision {
+  std::optional<planning::Plan> plan;  // None if nothing changes.
+  store::Catalog catalog;
+  std::vector<Answer> answers;  // For each request.
+};
+
+// Whether the request must be the only one in its revision.
+bool GoesAlone(const Request& request);
+
+// How many windows before its first result the request's queries must be installed.
+int Lookback(const Request& request);
+
+// The requests are valid, and no two name the same query. `opening` says that nothing came before
+// `from`, so that `previous` needs no warming up.
+Revision Revise(planning::Planner& planner, const Topology& topology, const Snapshot& base,
+                const std::vector<Request>& requests, Window from, bool opening);
+
+// Carries a new layout of an older plan's queries over to those of `base`. Gives no plan if a query
+// that was added meanwhile would fare worse under it.
+Revision Rebase(planning::Planner& planner, const Topology& topology, const Snapshot& base,
+                planning::Plan layout, Window from);
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,213 @@
+#include "planner/scheduler.h"
+
+#include <set>
+
+#include "store/keys.h"
+#include "store/result_log.h"
+
+namespace needlepoint::planner {
+namespace {
+
+constexpr size_t kMaxBatchRequests = 100;
+static_assert(kMaxBatchRequests + 2 <= store::kMaxTxnOperations);
+constexpr int kMaxAttempts = 16;
+constexpr Nanos kMaxBackoff = 40 * kMillisecond;
+// Later changes queue up behind a scheduled one.
+constexpr Window kMaxScheduleWindows = 100;
+
+}  // namespace
+
+void Scheduler::Submit(Request request, Callback<Answer> done) {
+  if (absl::Status valid = Validate(request, context_.cluster.topology); !valid.ok()) {
+    return context_.environment.After(0, [valid, done] { done(valid); });
+  }
+  Enqueue({.request = std::move(request), .done = std::move(done)});
+}
+
+void Scheduler::Relayout(planning::Plan layout, std::function<void(bool published)> done) {
+  Enqueue({.layout = std::make_shared<const planning::Plan>(std::move(layout)),
+           .done = [done](const absl::StatusOr<Answer>& answer) { done(answer.ok()); }});
+}
+
+void Scheduler::Enqueue(Job job) {
+  if (queue_.size() >= kMaxQueuedRequests) {
+    return context_.environment.After(0, [done = std::move(job.done)] {
+      done(absl::UnavailableError(fmt::format("{} changes are waiting", kMaxQueuedRequests)));
+    });
+  }
+  queue_.push_back(std::move(job));
+  if (!busy_) Begin();
+}
+
+void Scheduler::Begin() {
+  busy_ = !queue_.empty();
+  if (!busy_) return;
+  latest_.Read([this](absl::StatusOr<SharedSnapshot> base) {
+    if (!base.ok()) return FailAll(base.status());
+    TakeBatch();
+    if (batch_[0].layout || batch_[0].request.dry_run) return Prepare(*base);
+    ReadReceipts(*base);
+  });
+}
+
+void Scheduler::TakeBatch() {
+  std::set<std::string> ids;
+  std::set<std::string> names;
+  while (!queue_.empty() && batch_.size() < kMaxBatchRequests) {
+    const Request& request = queue_.front().request;
+    const bool alone = queue_.front().layout || GoesAlone(request);
+    bool fits = !alone && ids.insert(request.id).second;
+    for (const planning::Change& change : request.changes) fits &= names.insert(change.name).second;
+    if (!batch_.empty() && (!fits || names.size() > kMaxChangesPerRequest)) return;
+    batch_.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+    if (alone) return;
+  }
+}
+
+void Scheduler::ReadReceipts(const SharedSnapshot& base) {
+  store::Txn read;
+  for (const Job& job : batch_) read.then.push_back(store::Get(ReceiptKey(job.request)));
+  context_.store.Run(std::move(read), [this, base](absl::StatusOr<store::TxnResult> result) {
+    if (!result.ok()) return FailAll(result.status());
+    std::vector<Job> jobs = std::exchange(batch_, {});
+    for (size_t i = 0; i < jobs.size(); ++i) {
+      if (result->entries[i].empty()) {
+        batch_.push_back(std::move(jobs[i]));
+      } else {
+        jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));
+      }
+    }
+    batch_.empty() ? Finish({}) : Prepare(base);
+  });
+}
+
+absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
+  NP_RETURN_IF_ERROR(calendar_.CheckClock());
+  const Job& job = batch_[0];
+  const Window earliest = std::max(base.head.from, earliest_);
+  if (!job.request.window) {
+    // A new layout may rewrite every table, and switches write entries at a limited rate.
+    const Nanos lead = job.layout ? context_.WindowLength() : context_.WindowLength() / 3;
+    return std::max(earliest, calendar_.FirstOpen(lead + extra_lead_));
+  }
+  const Window wanted = std::max<Window>(*job.request.window, 0) - Lookback(job.request);
+  // A conductor holds the switches back until it has the answer.
+  if (context_.cluster.unpaced) return std::max(earliest, wanted);
+  const Window open = std::max(earliest, calendar_.FirstOpen(0));
+  if (wanted - open > kMaxScheduleWindows) {
+    return BadInput("a change can be scheduled at most {} windows ahead", kMaxScheduleWindows);
+  }
+  return std::max(open, wanted);
+}
+
+void Scheduler::Prepare(const SharedSnapshot& base) {
+  const absl::StatusOr<Window> from = ChooseFrom(*base);
+  if (!from.ok()) return FailBatch(from.status());
+  std::vector<Request> requests;
+  for (const Job& job : batch_) requests.push_back(job.request);
+  const auto work = [planner = context_.planner, topology = context_.cluster.topology, base,
+                     requests = std::move(requests), layout = batch_[0].layout, from = *from,
+                     opening = *from <= context_.cluster.timeline.AtOrAfter(0),
+                     id = context_.environment.Random()] {
+    auto prepared = std::make_shared<Prepared>();
+    Revision& revision = prepared->revision;
+    revision = layout ? Rebase(*planner, topology, *base, *layout, from)
+                      : Revise(*planner, topology, *base, requests, from, opening);
+    prepared->publication =
+        revision.plan ? store::PreparePlan(*revision.plan, revision.catalog, &base->head, id)
+                      : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
+    return prepared;
+  };
+  const Nanos began = context_.environment.Now();
+  context_.Compute(work, [this, began, from = *from](std::shared_ptr<Prepared> prepared) {
+    if (batch_[0].request.dry_run) return Finish(prepared->revision.answers);
+    const bool has_plan = prepared->revision.plan.has_value();
+    if (batch_[0].layout && !has_plan) return FailBatch(absl::AbortedError("overtaken"));
+    const bool scheduled = batch_[0].request.window.has_value();
+    if (has_plan && !scheduled && from < calendar_.FirstOpen(context_.WindowLength() / 6)) {
+      extra_lead_ = std::clamp<Nanos>(2 * (context_.environment.Now() - began), 0,
+                                      kMaxScheduleWindows * context_.WindowLength());
+      return Retry();
+    }
+    Commit(prepared);
+  });
+}
+
+void Scheduler::Commit(const std::shared_ptr<Prepared>& prepared) {
+  store::Txn& commit = prepared->publication.commit;
+  for (size_t i = 0; i < prepared->revision.answers.size(); ++i) {
+    const Request& request = batch_[i].request;
+    commit.conditions.push_back(store::NoKeyIn(ReceiptKey(request)));
+    commit.then.push_back(store::Put(ReceiptKey(request).first,
+                                     FormatReceipt(request, prepared->revision.answers[i])));
+  }
+  if (prepared->revision.plan) {
+    commit.otherwise = {store::GetLast(store::ResultsFrom(prepared->revision.plan->from))};
+    commit.otherwise[0].keys_only = true;
+  }
+  store::Publication publication{.body = std::move(prepared->publication.body),
+                                 .commit = std::move(commit)};
+  store::Publish(context_.store, std::move(publication),
+                 [this, prepared](absl::StatusOr<store::TxnResult> result) {
+                   Committed(*prepared, std::move(result));
+                 });
+}
+
+void Scheduler::Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> result) {
+  if (!result.ok()) return FailAll(result.status());
+  if (!result->succeeded) {
+    if (!result->entries.empty() && !result->entries[0].empty()) {
+      // Switches are already counting the window after the latest result.
+      earliest_ =
+          store::ParseResultKey(result->entries[0][0].key).value_or(store::ResultId{}).window + 3;
+    }
+    return Retry();
+  }
+  Revision& revision = prepared.revision;
+  if (revision.plan) {
+    prepared.publication.head.published = result->revision;
+    latest_.Offer(std::make_shared<const Snapshot>(
+        Snapshot{prepared.publication.head,
+                 std::make_shared<const planning::Plan>(std::move(*revision.plan)),
+                 std::move(revision.catalog)}));
+  }
+  revision.answers.resize(batch_.size());
+  Finish(revision.answers);
+}
+
+void Scheduler::Retry() {
+  if (++batch_[0].attempts >= kMaxAttempts) {
+    return FailBatch(absl::UnavailableError("other changes kept coming first"));
+  }
+  queue_.insert(queue_.begin(), std::make_move_iterator(batch_.begin()),
+                std::make_move_iterator(batch_.end()));
+  batch_.clear();
+  const auto backoff = static_cast<Nanos>(context_.environment.Random() % kMaxBackoff);
+  context_.environment.After(backoff, [this] { Begin(); });
+}
+
+void Scheduler::Finish(const std::vector<Answer>& answers) {
+  const std::vector<Job> jobs = std::exchange(batch_, {});
+  extra_lead_ = 0;
+  Begin();
+  for (size_t i = 0; i < jobs.size(); ++i) jobs[i].done(answers[i]);
+}
+
+void Scheduler::FailBatch(const absl::Status& status) {
+  const std::vector<Job> jobs = std::exchange(batch_, {});
+  extra_lead_ = 0;
+  Begin();
+  for (const Job& job : jobs) job.done(status);
+}
+
+// With the store away, each waiting job would only wait out a timeout of its own.
+void Scheduler::FailAll(const absl::Status& status) {
+  std::ranges::move(std::exchange(queue_, {}), std::back_inserter(batch_));
+  const bool lasting = absl::IsFailedPrecondition(status) || absl::IsDataLoss(status);
+  FailBatch(lasting ? status
+                    : absl::UnavailableError(fmt::format("the store did not confirm the change: {}",
+                                                         std::string(status.message()))));
+}
+
+}  // namespace needlepoint::planner

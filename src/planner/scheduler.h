@@ -1,0 +1,64 @@
+// Turns requests and new layouts into published plans. Any number of planners may run one at once:
+// each revision commits by compare-and-swap, and the loser of a race starts again.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "planner/calendar.h"
+#include "planner/revision.h"
+
+namespace needlepoint::planner {
+
+inline constexpr size_t kMaxQueuedRequests = 512;
+
+class Scheduler {
+ public:
+  Scheduler(const Context& context, LatestPlan& latest, const Calendar& calendar)
+      : context_(context), latest_(latest), calendar_(calendar) {}
+
+  // An answer means that the change is durable. After kUnavailable it may or may not have been
+  // made: ask again with the same id. Requests that wait together share one plan.
+  void Submit(Request request, Callback<Answer> done);
+
+  // Publishes a new layout of a recent plan's queries, unless later changes make it useless.
+  void Relayout(planning::Plan layout, std::function<void(bool published)> done);
+
+  bool Idle() const { return !busy_; }
+
+ private:
+  struct Job {
+    Request request;
+    std::shared_ptr<const planning::Plan> layout;  // In place of a request.
+    Callback<Answer> done;
+    int attempts = 0;
+  };
+  struct Prepared {
+    Revision revision;
+    store::Publication publication;  // With no plan, only the commit is set.
+  };
+
+  void Enqueue(Job job);
+  void Begin();
+  void TakeBatch();
+  void ReadReceipts(const SharedSnapshot& base);
+  void Prepare(const SharedSnapshot& base);
+  absl::StatusOr<Window> ChooseFrom(const Snapshot& base) const;
+  void Commit(const std::shared_ptr<Prepared>& prepared);
+  void Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> result);
+  void Retry();
+  void Finish(const std::vector<Answer>& answers);
+  void FailBatch(const absl::Status& status);
+  void FailAll(const absl::Status& status);
+
+  const Context& context_;
+  LatestPlan& latest_;
+  const Calendar& calendar_;
+  std::deque<Job> queue_;
+  std::vector<Job> batch_;
+  bool busy_ = false;
+  Nanos extra_lead_ = 0;  // For a batch that took too long to prepare.
+  Window earliest_ = 0;   // Past the results that a failed commit ran into.
+};
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,159 @@
+#include "planner/subscription.h"
+
+#include <algorithm>
+
+#include "store/result_log.h"
+
+namespace needlepoint::planner {
+namespace {
+
+constexpr int64_t kPageRecords = 128;
+// etcd visits every key of a range, whatever the limit, so a scan reads few windows at a time and
+// lengthens its stride over empty stretches.
+constexpr Window kSpanGrowth = 16;
+constexpr Window kOpenEndedSpan = 1'000;
+
+absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_entry) {
+  NP_ASSIGN_OR_RETURN(const Window floor, store::DecodeFloor(floor_entry));
+  if (needed >= floor) return absl::OkStatus();
+  return absl::OutOfRangeError(
+      fmt::format("window {} is past the retention; the oldest kept is {}", needed, floor));
+}
+
+absl::StatusOr<Position> StartOf(const Subscription::Options& options,
+                                 const store::TxnResult& read) {
+  NP_ASSIGN_OR_RETURN(const Window floor, store::DecodeFloor(read.entries[0]));
+  Position at{std::max(floor, Log::DecodeSettled(read.entries[1])), read.revision, read.revision};
+  if (options.position) {
+    at = *options.position;
+    if (at.through > read.revision) return BadInput("that event id is from another cluster");
+  } else if (options.from) {
+    at = {.low = std::max<Window>(*options.from, options.from_oldest ? floor : 0)};
+  }
+  NP_RETURN_IF_ERROR(CheckKept(at.Oldest(), read.entries[0]));
+  return at;
+}
+
+}  // namespace
+
+void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Subscription>> done) {
+  feed.context_.store.Run({.then = {store::FloorRead(), feed.log_.ReadSettled()}},
+                          [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
+                            if (!read.ok()) return done(read.status());
+                            const absl::StatusOr<Position> at = StartOf(options, *read);
+                            if (!at.ok()) return done(at.status());
+                            done(std::make_shared<Subscription>(feed, *at, options.queries));
+                          });
+}
+
+// A pass over several revisions goes in key order, which only the store can continue.
+bool Subscription::InRecent() const {
+  return feed_.through_ > 0 && at_.done >= feed_.start_ && at_.through <= at_.done + 1;
+}
+
+void Subscription::Next(Callback<Page> done) {
+  if (!InRecent() && at_.done < at_.through) return ContinueScan(done);
+  if (!InRecent() && feed_.through_ > 0) return BeginScan(done);
+  auto resume = [weak = weak_from_this(), done = std::move(done)] {
+    if (const auto self = weak.lock()) self->InRecent() ? self->FromRecent(done) : done(Page{});
+  };
+  if (InRecent() && at_.done < feed_.through_) {
+    feed_.context_.environment.After(0, std::move(resume));
+  } else {
+    feed_.sleepers_.push_back(std::move(resume));
+  }
+}
+
+void Subscription::FromRecent(const Callback<Page>& done) {
+  Page page;
+  const Position before = at_;
+  auto next = std::ranges::upper_bound(feed_.recent_, at_.done, {}, &Record::revision);
+  for (; next != feed_.recent_.end() && std::ssize(page) < kPageRecords; ++next) {
+    const size_t had = before.LinesHad(**next);
+    if (had >= (*next)->lines.size() || !Wants((*next)->query)) continue;
+    at_.through = (*next)->revision;
+    at_.done = at_.through - 1;
+    Deliver(*next, had, page);
+  }
+  if (next == feed_.recent_.end() && feed_.through_ >= at_.through) {
+    at_.through = feed_.through_;
+    EndPass();
+  }
+  if (at_.done >= feed_.mark_.revision) at_.low = std::max(at_.low, feed_.mark_.settled);
+  done(std::move(page));
+}
+
+void Subscription::BeginScan(const Callback<Page>& done) {
+  Read({.then = {feed_.log_.ReadSettled()}}, done, [this, done](const store::TxnResult& read) {
+    at_ = {.low = std::max(at_.low, Log::DecodeSettled(read.entries[0])),
+           .done = at_.done,
+           .through = read.revision,
+           .window = at_.low};
+    span_ = 1;
+    ContinueScan(done);
+  });
+}
+
+// Records are written once, so leaving out those committed after the pass began makes its pages
+// one snapshot.
+void Subscription::ContinueScan(const Callback<Page>& done) {
+  store::KeyRange range = feed_.log_.From(0);
+  range.first = feed_.log_.Key(at_.window, at_.query);
+  const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
+  const Window end = open ? kNever : at_.window + span_;
+  if (!open) range.end = feed_.log_.Key(end, "");
+  Read({.then = {store::FloorRead(), {.range = range, .limit = kPageRecords}}}, done,
+       [this, done, end](const store::TxnResult& read) { done(TakeScanned(read, end)); });
+}
+
+absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnResult& read,
+                                                             Window end) {
+  NP_RETURN_IF_ERROR(CheckKept(at_.window, read.entries[0]));
+  Page page;
+  for (const store::Entry& entry : read.entries[1]) {
+    NP_ASSIGN_OR_RETURN(Record record, feed_.log_.DecodeKey(entry));
+    if (record.revision <= at_.done || record.revision > at_.through || !Wants(record.query)) {
+      at_ = {at_.low, at_.done, at_.through, record.window, record.query};
+      continue;
+    }
+    NP_ASSIGN_OR_RETURN(record, feed_.log_.Decode(entry));
+    const size_t had = at_.LinesHad(record);
+    Deliver(std::make_shared<const Record>(std::move(record)), had, page);
+  }
+  if (std::ssize(read.entries[1]) == kPageRecords) {
+    span_ = 1;
+  } else if (end == kNever) {
+    EndPass();
+  } else {
+    at_ = {at_.low, at_.done, at_.through, end};
+    if (std::ssize(read.entries[1]) < kPageRecords / kSpanGrowth) span_ *= kSpanGrowth;
+  }
+  return page;
+}
+
+void Subscription::Read(store::Txn txn, const Callback<Page>& done,
+                        std::function<void(const store::TxnResult&)> then) {
+  feed_.Read(std::move(txn),
+             [weak = weak_from_this(), done, then](absl::StatusOr<store::TxnResult> read) {
+               const auto self = weak.lock();
+               if (!self) return;
+               if (read.ok()) return then(*read);
+               self->feed_.sleepers_.emplace_back([weak, done] {
+                 if (const auto awake = weak.lock()) done(Page{});
+               });
+             });
+}
+
+void Subscription::Deliver(const SharedRecord& record, size_t first_line, Page& page) {
+  at_.window = record->window;
+  at_.query = record->query;
+  at_.lines = first_line;
+  while (at_.lines < record->lines.size()) {
+    const size_t index = at_.lines++;
+    page.push_back({record, index, at_});
+  }
+}
+
+void Subscription::EndPass() { at_ = {at_.low, at_.through, at_.through}; }
+
+}  // namespace needlepoint::planner

@@ -10,6 +10,8 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# GCC 12 raises this falsely wherever an absl::InlinedVector is moved.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 
 set(NEEDLEPOINT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 if(NEEDLEPOINT_SANITIZE)

@@ -27,7 +27,7 @@ void DropAbsentRows(Relation& relation) {
 void TidyDoubts(Relation& relation) {
   for (Row& row : relation.rows) {
     if (row.doubts.empty()) continue;
-    if (row.most == 0 || row.IsExact()) row.doubts.clear();
+    if (row.most == 0) row.doubts.clear();
     std::ranges::sort(row.doubts);
     row.doubts.erase(std::unique(row.doubts.begin(), row.doubts.end()), row.doubts.end());
   }

@@ -18,7 +18,7 @@
 namespace needlepoint::dataflow {
 
 // The caller's numbers for the things that it could find out more about.
-using Doubts = absl::InlinedVector<uint32_t, 2>;
+using Doubts = absl::InlinedVector<uint64_t, 2>;
 
 struct Row {
   std::vector<Bound> cells;

@@ -1,0 +1,167 @@
+// What one window teaches the next: keys to pin, prefixes to zoom into, and standing bounds.
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/hash.h"
+#include "dataflow/keyed_reader.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+// Keys that have shown this part of the quiet bound are pinned, so that they are exact if they
+// cross.
+constexpr int64_t kPinDivisor = 8;
+
+// A standing bound is this many times what the cell held, so that drift seldom breaks it.
+constexpr double kStandingMargin = 2;
+constexpr double kLeastStandingMargin = 1.25;
+constexpr Window kShortestStandingWindows = 10;  // Up to thrice this, so that they expire apart.
+constexpr size_t kMaxStandingPerSwitch = 2'000;
+
+// An entry this small is over its cutoff by chance, and will not be again.
+constexpr uint64_t kLeastSteadyCount = 4;
+
+// The next window's k-th value may be lower than this one's.
+constexpr double kTopThresholdShare = 0.6;
+
+constexpr size_t kMaxCrowdedPrefixes = 8;
+
+template <typename T>
+std::vector<T> Largest(std::vector<std::pair<double, T>> scored, size_t count) {
+  std::ranges::sort(scored, std::greater());
+  std::vector<T> largest;
+  for (size_t i = 0; i < std::min(count, scored.size()); ++i)
+    largest.push_back(std::move(scored[i].second));
+  return largest;
+}
+
+}  // namespace
+
+std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const {
+  std::vector<std::pair<double, pipeline::Key>> candidates;
+  for (const KeyRecord& key : ledger_.keys()) {
+    if (key.cell == nullptr || map_.Zooms()) continue;
+    // A follower tracks only the keys that mattered; a reader with no threshold needs them all.
+    const bool near = !quiet_ || (key.weight > 1 &&
+                                  std::cmp_greater(key.weight, QuietIn(*key.cell) / kPinDivisor));
+    if (near)
+      candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), ShiftOf(*key.cell)),
+                              key.key);
+  }
+  return candidates;
+}
+
+pipeline::Focus KeyedReader::Focus() const {
+  pipeline::Focus focus{.tap = map_.view().tap,
+                        .pins = Largest(PinCandidates(), map_.view().pin_quota)};
+  if (!map_.Zooms()) return focus;
+
+  // A zoomed prefix counts nothing itself, so it lives on through what its parts count.
+  std::vector<double> totals(ledger_.cells().size());
+  for (const CellRecord& cell : ledger_.cells()) {
+    for (const auto& [s, at] : cell.at) {
+      totals[cell.index] += static_cast<double>(at.largest);
+      for (const CellRecord* parent : cell.parents)
+        totals[parent->index] += static_cast<double>(at.largest);
+    }
+  }
+  std::vector<std::pair<double, Prefix>> over;
+  for (const CellRecord& cell : ledger_.cells()) {
+    const bool is_last = cell.id.index == map_.table().zoom_levels.back();
+    if (!is_last && totals[cell.index] > static_cast<double>(std::max<int64_t>(QuietIn(cell), 0))) {
+      // The wider of two equal prefixes goes first, as the other needs it.
+      over.emplace_back(totals[cell.index] - cell.id.index / 256.0, cell.id.prefix);
+    }
+  }
+  focus.zooms = Largest(std::move(over), map_.view().pin_quota);
+  return focus;
+}
+
+// A cell that is often over one switch's cutoff, but far from the quiet bound, gets a higher cutoff
+// there, paid for from the part of the bound that cutoffs leave free.
+void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
+  struct Raise {
+    uint32_t s;
+    double level;  // What was listed; 0 for a standing bound that held.
+    ReaderHints::Standing standing;
+  };
+  std::map<uint32_t, std::vector<Raise>> raises;
+  for (uint32_t s = 0; s < switches(); ++s) {
+    for (const auto& [cell, standing] : standing_[s]) {
+      const auto at = cell->at.find(s);
+      const bool held =
+          at == cell->at.end() || at->second.largest << ShiftOf(*cell) <= standing.cutoff;
+      if (held && standing.expires > setup_.window) raises[cell->index].push_back({s, 0, standing});
+    }
+  }
+  uint64_t free = allowance_;
+  for (const uint64_t cutoff : cutoffs_) free -= std::min(free, cutoff);
+
+  for (const CellRecord& cell : ledger_.cells()) {
+    std::vector<Raise>& list = raises[cell.index];
+    const auto kept = static_cast<std::ptrdiff_t>(list.size());
+    for (const auto& [s, at] : cell.at) {
+      const uint64_t level = at.largest << ShiftOf(cell);
+      if (level <= cutoffs_[s] || at.largest < kLeastSteadyCount) continue;
+      if (std::any_of(list.begin(), list.begin() + kept,
+                      [s = s](const Raise& raise) { return raise.s == s; }))
+        continue;
+      const auto life =
+          static_cast<Window>(Mix(cell.index, setup_.window) % (2 * kShortestStandingWindows));
+      list.push_back({s,
+                      static_cast<double>(level),
+                      {cell.name, 0, setup_.window + kShortestStandingWindows + life}});
+    }
+    for (const double margin : {kStandingMargin, kLeastStandingMargin}) {
+      uint64_t needed = 0;
+      for (Raise& raise : list) {
+        if (raise.level > 0) raise.standing.cutoff = static_cast<uint64_t>(raise.level * margin);
+        needed += raise.standing.cutoff - cutoffs_[raise.s];
+      }
+      if (needed > free) continue;
+      for (Raise& raise : list) {
+        std::vector<ReaderHints::Standing>& standing = hints.switches[raise.s].standing;
+        if (standing.size() < kMaxStandingPerSwitch) standing.push_back(std::move(raise.standing));
+      }
+      break;
+    }
+  }
+}
+
+ReaderHints KeyedReader::Lessons() const {
+  ReaderHints hints{.switches = std::vector<ReaderHints::AtSwitch>(switches())};
+  for (uint32_t s = 0; s < switches(); ++s) {
+    ReaderHints::AtSwitch& at = hints.switches[s];
+    if (setup_.hints != nullptr) at.volume = setup_.hints->switches[s].volume;
+    if (const std::optional<Summary>& summary = summaries_[s]) at.volume = summary->cell_volume;
+    at.entries = ledger_.sources()[s].entries_scanned;
+  }
+  if (style_.top > 0)
+    hints.top_threshold =
+        static_cast<int64_t>(kTopThresholdShare * static_cast<double>(KthWeight()));
+  if (allowance_ > 0 && setup_.run->levers.standing_bounds) LearnStandingBounds(hints);
+  return hints;
+}
+
+void KeyedReader::Report(LeafUsage& usage) {
+  Reader::Report(usage);
+  usage.threshold = quiet_.value_or(0);
+  usage.pins_wanted = PinCandidates().size();
+  std::vector<uint64_t> doubts(unsettled_.begin(), unsettled_.end());
+  std::ranges::sort(doubts);
+  for (const uint64_t packed : doubts) {
+    const Doubt doubt = Doubt::Unpack(packed);
+    if (doubt.about == Doubt::About::kKey && ledger_.keys()[doubt.index].estimate.unseen[0] > 0)
+      ++usage.keys_in_doubt;
+    if (doubt.about != Doubt::About::kCell) continue;
+    ++usage.crowded_cells;
+    for (const Prefix& prefix : map_.PrefixesOf(ledger_.cells()[doubt.index].id.region)) {
+      std::vector<Prefix>& listed = usage.crowded_prefixes;
+      if (listed.size() < kMaxCrowdedPrefixes && std::ranges::count(listed, prefix) == 0)
+        listed.push_back(prefix);
+    }
+  }
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,107 @@
+// Reads a view of counters by key: a kReduce or kDistinct table.
+//
+// A leading reader has a quiet bound. Each switch gets a share of it as its cutoff, so their
+// silence together proves that nothing unmentioned can matter. A following reader starts with no
+// knowledge, and is asked about the keys that the leader leaves in doubt.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "dataflow/ledger.h"
+#include "dataflow/reader.h"
+
+namespace needlepoint::dataflow {
+
+struct ReadingStyle {
+  uint8_t measure = 0;
+  std::optional<int64_t> quiet;
+  int64_t top = 0;  // Above 0: the quiet bound is whatever leaves this many keys over it.
+  bool scans = false;
+  bool local_bounds = false;  // Otherwise a scan lists every entry.
+};
+
+class KeyedReader : public Reader {
+ public:
+  KeyedReader(const ReaderSetup& setup, const ReadingStyle& style);
+
+  // keyed_rows.cc
+  Relation Rows(const Leaf& leaf, Assume assume) override;
+
+  // keyed_remedies.cc
+  Proposal Propose(const Doubt& doubt) override;
+  void Pursue(const Proposal& proposal, RoundBuilder& round) override;
+
+  // keyed_scan.cc
+  void Widen();
+  // Whether the doubt is about unnamed keys that this reader cannot show to be under its bound.
+  bool IsCrowd(const Doubt& doubt) const;
+
+  // keyed_lessons.cc
+  void Report(LeafUsage& usage) override;
+  pipeline::Focus Focus() const;
+  ReaderHints Lessons() const;
+
+  bool Leads() const { return quiet_.has_value(); }
+  const pipeline::Key& KeyOf(const Doubt& doubt) const { return ledger_.keys()[doubt.index].key; }
+  bool Tracks(const pipeline::Key& key) const { return ledger_.Tracks(key); }
+  void Track(const pipeline::Key& key) { ledger_.Track(key); }
+  void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
+
+ private:
+  class RowMaker;
+
+  void Take(uint32_t switch_index, const pipeline::Ask& ask,
+            const pipeline::Section& section) override {
+    ledger_.Absorb(switch_index, ask, section);
+  }
+
+  // The largest count of samples in the cell's region that is within the quiet bound; -1 if none.
+  int64_t QuietIn(const CellRecord& cell) const { return quiet_by_shift_.at(ShiftOf(cell)); }
+  int ShiftOf(const CellRecord& cell) const { return map_.Shift(cell.id.region); }
+  int64_t Size(const Counts& counts) const { return static_cast<int64_t>(counts[style_.measure]); }
+  bool IsCrowded(const CellRecord& cell) const;
+
+  // keyed_scan.cc
+  void SetQuiet(std::optional<int64_t> quiet);
+  void Refresh();
+  int64_t KthWeight() const;
+  std::vector<uint64_t> Shares(uint64_t total, const std::vector<uint32_t>& among) const;
+  bool RemainderIsQuiet() const;
+  Proposal ProposeForRemainder(const Doubt& doubt) const;
+  bool NeedsScan(uint32_t s) const { return ledger_.sources()[s].cutoff > cutoffs_[s]; }
+  void Scan(RoundBuilder& round);
+  void ScanSwitch(uint32_t s, int64_t limit, const std::vector<const CellRecord*>& exempt,
+                  RoundBuilder& round);
+
+  // keyed_remedies.cc
+  Proposal ProposeForCell(const CellRecord& cell) const;
+  Proposal ProposeForKey(const KeyRecord& key) const;
+  std::vector<uint32_t> Unread(const CellRecord& cell) const;
+  std::vector<uint32_t> Unread(const KeyRecord& key) const;
+  std::vector<uint32_t> Holding(const KeyRecord& key) const;
+  bool WorthFetching(const CellRecord& cell) const;
+  std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,
+                                     const std::vector<uint32_t>& among) const;
+  void Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);
+  void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
+  void FetchCell(const CellRecord& cell, RoundBuilder& round);
+  void FetchKey(KeyRecord& key, RoundBuilder& round);
+
+  // keyed_lessons.cc
+  std::vector<std::pair<double, pipeline::Key>> PinCandidates() const;
+  void LearnStandingBounds(ReaderHints& hints) const;
+
+  ReadingStyle style_;
+  Ledger ledger_;
+  std::optional<int64_t> quiet_;
+  absl::flat_hash_map<int, int64_t> quiet_by_shift_;
+  uint64_t allowance_ = 0;         // The quiet bound in the units of cutoffs.
+  std::vector<double> weights_;    // Each switch's share of the traffic.
+  std::vector<uint64_t> cutoffs_;  // What a scan asks of each switch.
+  std::vector<std::vector<std::pair<const CellRecord*, ReaderHints::Standing>>> standing_;
+  bool seeks_top_ = false;
+  absl::flat_hash_set<uint64_t> unsettled_;
+};
+
+}  // namespace needlepoint::dataflow

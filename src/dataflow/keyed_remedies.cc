@@ -1,0 +1,224 @@
+// Settling one key or one cell: first by lower cutoffs, then by full readings, then by spills.
+#include <algorithm>
+
+#include "dataflow/keyed_reader.h"
+#include "dataflow/sampling.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+using pipeline::Fetch;
+
+constexpr int kMaxTightenings = 2;
+
+// Of the room left under the quiet bound, the part handed out as new cutoffs. The rest lets a few
+// switches exceed theirs without another round.
+constexpr double kTighteningShare = 0.75;
+
+// A key that has shown this much of the quiet bound will not be cleared by silence.
+constexpr double kHopelessShare = 0.7;
+
+// Elements are fetched in growing batches, as a few often decide. Up to kMaxKnownElements that are
+// already held are named in the fetch, so that no switch sends them again.
+constexpr int64_t kFirstElementBatch = 256;
+constexpr size_t kMaxKnownElements = 512;
+
+// A cell may have pinned keys besides its own entry.
+constexpr int64_t kEntriesPerCell = 2;
+
+}  // namespace
+
+std::vector<uint32_t> KeyedReader::Unread(const CellRecord& cell) const {
+  std::vector<uint32_t> unread;
+  for (const uint32_t s : askable_) {
+    if (!map_.Zooms() && ledger_.CutoffAt(cell, s) > 0) unread.push_back(s);
+  }
+  return unread;
+}
+
+// Where a probe could tell more.
+std::vector<uint32_t> KeyedReader::Unread(const KeyRecord& key) const {
+  std::vector<uint32_t> unread;
+  for (const uint32_t s : askable_) {
+    const auto found = key.at.find(s);
+    if (found != key.at.end() && (found->second.probed || found->second.cutoff == 0)) continue;
+    if (ledger_.UnseenAt(key, s)[0] == 0) continue;
+    // Of a listed cell's incumbent, only the number of its spills is still unknown.
+    const bool listed = found != key.at.end() && found->second.listed;
+    const auto in_cell = key.cell->at.find(s);
+    const bool spills_whole = in_cell != key.cell->at.end() && in_cell->second.spills.whole;
+    if (!listed || spills_whole || ledger_.IsDistinct()) unread.push_back(s);
+  }
+  return unread;
+}
+
+// Where there are spills of the key that would narrow its bounds, those with the most first.
+std::vector<uint32_t> KeyedReader::Holding(const KeyRecord& key) const {
+  std::vector<uint32_t> holding;
+  for (const uint32_t s : askable_) {
+    const auto found = key.at.find(s);
+    if (found == key.at.end()) continue;
+    const KeyRecord::AtSwitch& at = found->second;
+    if (at.spills.count > Ledger::SpillsAccounted(at) &&
+        (at.spills.whole || ledger_.IsDistinct())) {
+      holding.push_back(s);
+    }
+  }
+  std::ranges::stable_sort(holding, std::greater(),
+                           [&](uint32_t s) { return key.at.at(s).spills.Left(); });
+  return holding;
+}
+
+// Whether the cell would be cleared if all its spills were fetched.
+bool KeyedReader::WorthFetching(const CellRecord& cell) const {
+  int64_t left = 0;
+  int64_t lost = 0;
+  for (const auto& [s, at] : cell.at) {
+    if (at.rest.empty() || at.unexplained[0] == 0 || absent_[s]) continue;
+    const int64_t held = std::ranges::binary_search(askable_, s) ? at.spills.Left() : 0;
+    left += held;
+    if (!at.spills.whole) lost += std::max<int64_t>(1, Size(at.unexplained) - held);
+  }
+  return left > 0 && lost <= std::max<int64_t>(QuietIn(cell), 0);
+}
+
+Proposal KeyedReader::ProposeForCell(const CellRecord& cell) const {
+  const Doubt doubt = About(Doubt::About::kCell, cell.index);
+  if (!Unread(cell).empty()) {
+    const bool tighten = allowance_ > 0 && cell.tightenings < kMaxTightenings;
+    return {tighten ? Remedy::kTighten : Remedy::kRead, doubt};
+  }
+  return {WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone, doubt};
+}
+
+Proposal KeyedReader::ProposeForKey(const KeyRecord& key) const {
+  if (key.cell == nullptr || key.estimate.unseen[0] == 0) return {};
+  // With no threshold every key of the cell matters, and its spills settle them all at once.
+  if (!quiet_ && IsCrowded(*key.cell) && Unread(*key.cell).empty() && WorthFetching(*key.cell)) {
+    return ProposeForCell(*key.cell);
+  }
+  const Doubt doubt = About(Doubt::About::kKey, key.index);
+  const auto weight = static_cast<double>(key.weight);
+  if (!Unread(key).empty()) {
+    const bool tighten = allowance_ > 0 && key.tightenings < kMaxTightenings &&
+                         weight < kHopelessShare * static_cast<double>(QuietIn(*key.cell));
+    return {tighten ? Remedy::kTighten : Remedy::kRead, doubt, weight};
+  }
+  return {Holding(key).empty() ? Remedy::kNone : Remedy::kFetch, doubt, weight};
+}
+
+Proposal KeyedReader::Propose(const Doubt& doubt) {
+  if (doubt.about == Doubt::About::kCell) return ProposeForCell(ledger_.cells()[doubt.index]);
+  const bool unscanned = map_.table().keys.empty() && style_.scans &&
+                         std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); });
+  if (doubt.about == Doubt::About::kRemainder || unscanned) {
+    return ProposeForRemainder(About(Doubt::About::kRemainder));
+  }
+  return ProposeForKey(ledger_.keys()[doubt.index]);
+}
+
+std::vector<uint64_t> KeyedReader::LowerCutoffs(int64_t slack, int shift,
+                                                const std::vector<uint32_t>& among) const {
+  std::vector<uint64_t> cutoffs = Shares(
+      static_cast<uint64_t>(kTighteningShare * static_cast<double>(std::max<int64_t>(slack, 0))),
+      among);
+  for (uint64_t& cutoff : cutoffs) cutoff <<= shift;
+  return cutoffs;
+}
+
+void KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
+  const std::vector<uint32_t> unread = Unread(cell);
+  int64_t slack = tighten ? QuietIn(cell) : 0;
+  for (const auto& [s, at] : cell.at) {
+    if (!at.rest.empty()) slack -= Size(at.unexplained);
+  }
+  const std::vector<uint64_t> cutoffs = LowerCutoffs(slack, ShiftOf(cell), unread);
+  for (size_t i = 0; i < unread.size(); ++i) {
+    const uint32_t s = unread[i];
+    if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
+    pipeline::Ask* ask = round.Buy(s, blank_, kEntriesPerCell);
+    if (ask == nullptr) return;
+    if (ask->cell_cutoffs.empty()) {
+      for (const KeyRecord* key : ledger_.sources()[s].listed) ask->except.push_back(key->key);
+    }
+    ask->cell_cutoffs.push_back({cell.name, cutoffs[i]});
+  }
+  if (tighten && !round.rehearsal()) ++cell.tightenings;
+}
+
+void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
+  std::vector<uint32_t> unread = Unread(key);
+  int64_t slack = 0;
+  if (tighten) {
+    std::erase_if(unread, [&](uint32_t s) { return key.at.contains(s) && key.at.at(s).listed; });
+    slack = QuietIn(*key.cell) - Size(key.estimate.seen) - Size(key.estimate.unseen);
+    for (const uint32_t s : unread) slack += Size(ledger_.UnseenAt(key, s));
+    if (unread.empty()) return Probe(key, false, round);
+  }
+  const std::vector<uint64_t> cutoffs = LowerCutoffs(slack, ShiftOf(*key.cell), unread);
+  for (size_t i = 0; i < unread.size(); ++i) {
+    pipeline::Ask* ask = round.Buy(unread[i], blank_, 1);
+    if (ask == nullptr) return;
+    ask->probes.push_back({key.key, cutoffs[i]});
+  }
+  if (tighten && !round.rehearsal()) ++key.tightenings;
+}
+
+void KeyedReader::FetchCell(const CellRecord& cell, RoundBuilder& round) {
+  for (const uint32_t s : askable_) {
+    const auto found = cell.at.find(s);
+    if (found == cell.at.end() || found->second.spills.Left() == 0 ||
+        found->second.unexplained[0] == 0)
+      continue;
+    const Held& held = found->second.spills;
+    const int64_t limit = std::clamp<int64_t>(round.room() - 1, 1, held.Left());
+    pipeline::Ask* ask = round.Buy(s, blank_, limit);
+    if (ask == nullptr) return;
+    ask->fetches.push_back(
+        {Fetch::Of::kCell, cell.name, held.fetched, static_cast<uint32_t>(limit)});
+  }
+}
+
+void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
+  const auto held = std::ssize(key.elements);
+  int64_t batch = kHighest;
+  if (ledger_.IsDistinct() && (quiet_ || !style_.scans)) {
+    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, ShiftOf(*key.cell)) : 0;
+    const int64_t wanted =
+        held < proof ? (proof - held) * 9 / 8 + 16 : std::max(kFirstElementBatch, 2 * held);
+    batch = wanted << std::min(key.fetches, 16);
+  }
+  for (const uint32_t s : Holding(key)) {
+    const Held& spills = key.at.at(s).spills;
+    const int64_t limit = std::clamp<int64_t>(std::min(batch, round.room() - 1), 1, spills.Left());
+    pipeline::Ask* ask = round.Buy(s, blank_, limit);
+    if (ask == nullptr) return;
+    Fetch& fetch = ask->fetches.emplace_back(
+        Fetch{Fetch::Of::kKey, key.key, spills.fetched, static_cast<uint32_t>(limit)});
+    // With repeats left out, only a fetch of all that is left shows how far it got.
+    if (limit == spills.Left() && key.elements.size() <= kMaxKnownElements) {
+      fetch.known.assign(key.elements.begin(), key.elements.end());
+      std::ranges::sort(fetch.known);
+    }
+    batch -= limit;
+    if (batch <= 0) break;
+  }
+  if (!round.rehearsal()) ++key.fetches;
+}
+
+void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
+  const bool tighten = proposal.remedy == Remedy::kTighten;
+  if (proposal.remedy == Remedy::kScan) return Scan(round);
+  if (proposal.doubt.about == Doubt::About::kKey) {
+    KeyRecord& key = ledger_.keys()[proposal.doubt.index];
+    return proposal.remedy == Remedy::kFetch ? FetchKey(key, round) : Probe(key, tighten, round);
+  }
+  CellRecord& cell = ledger_.cells()[proposal.doubt.index];
+  if (proposal.remedy == Remedy::kFetch) return FetchCell(cell, round);
+  const int64_t before = round.granted();
+  Rescan(cell, tighten, round);
+  // A cell that lower cutoffs would not change must be read in full, or it would never settle.
+  if (tighten && round.granted() == before) Rescan(cell, false, round);
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,155 @@
+// A ledger's knowledge as a relation: a row for each key that matters, and rows for all the others.
+#include <algorithm>
+#include <map>
+
+#include "dataflow/keyed_reader.h"
+#include "dataflow/sampling.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+// In a crowded cell, a key with less than this part of the quiet bound is not worth a row.
+constexpr int64_t kBystanderDivisor = 4;
+
+}  // namespace
+
+bool KeyedReader::IsCrowded(const CellRecord& cell) const {
+  return style_.scans && cell.unnamed[0] > 0 && Size(cell.unnamed) > QuietIn(cell);
+}
+
+class KeyedReader::RowMaker {
+ public:
+  RowMaker(const KeyedReader& reader, const Leaf& leaf, bool blind)
+      : reader_(reader),
+        ledger_(reader.ledger_),
+        tally_(ledger_.tally()),
+        map_(reader.map_),
+        bag_(leaf.bag),
+        blind_(blind),
+        keyless_(map_.table().keys.empty()) {
+    if (!bag_) relation_.key = FirstColumns(map_.table().keys.size());
+  }
+
+  Relation Run() && {
+    for (const CellRecord& cell : ledger_.cells()) {
+      // A cell that is no worse than those never mentioned needs no row of its own.
+      if (!reader_.IsCrowded(cell)) continue;
+      if (cell.unnamed == ledger_.Unrecorded(reader_.ShiftOf(cell))) continue;
+      AddToCrowd(cell, cell.unnamed);
+    }
+    for (const KeyRecord& key : ledger_.keys()) AddKey(key);
+    if (keyless_) return std::move(relation_);
+    for (const auto& [region, crowd] : crowds_) {
+      if (blind_) break;
+      AddRows(map_.Patterns(crowd.cell->id),
+              Values({tally_.none(), crowd.most}, reader_.ShiftOf(*crowd.cell)), crowd.doubts);
+    }
+    AddRemainder();
+    return std::move(relation_);
+  }
+
+ private:
+  // The crowded cells of a region share a row, as users cannot tell them apart.
+  struct Crowd {
+    const CellRecord* cell = nullptr;
+    Counts most;
+    Doubts doubts;
+  };
+
+  void AddToCrowd(const CellRecord& cell, const Counts& most) {
+    Crowd& crowd = crowds_[map_.Zooms() ? cell.index : cell.id.region];
+    if (crowd.cell == nullptr) crowd = {&cell, most};
+    tally_.Loosen(crowd.most, most);
+    crowd.doubts.push_back(reader_.About(Doubt::About::kCell, cell.index).Pack());
+  }
+
+  std::vector<Bound> Values(Estimate estimate, int shift) const {
+    if (blind_) estimate.unseen = tally_.unknown();
+    std::vector<Bound> values;
+    for (size_t i = 0; i < estimate.seen.size(); ++i) values.push_back(tally_.BoundOf(estimate, i));
+    if (ledger_.IsDistinct()) {
+      const int64_t most =
+          MostElements(values[0].high(), shift) + std::ssize(map_.table().common_elements);
+      const int64_t fewest = FewestElements(static_cast<int64_t>(estimate.seen[0]), shift);
+      values[0] = Bound::Between(std::min(std::max<int64_t>(fewest, 1), most), most);
+    }
+    return values;
+  }
+
+  // Whether a row for other keys can stand for this one. If so, it now does.
+  bool Fold(const KeyRecord& key) {
+    if (!reader_.quiet_ || keyless_ || key.cell == nullptr) return false;
+    Counts most = key.estimate.seen;
+    tally_.Add(most, key.estimate.unseen);
+    const int64_t quiet = reader_.QuietIn(*key.cell);
+    if (reader_.Size(most) <= quiet) return true;
+    if (std::cmp_greater(key.weight, quiet / kBystanderDivisor)) return false;
+    const CellRecord* crowded = reader_.IsCrowded(*key.cell) ? key.cell : nullptr;
+    for (const CellRecord* parent : key.cell->parents) {
+      if (crowded == nullptr && reader_.IsCrowded(*parent)) crowded = parent;
+    }
+    if (crowded != nullptr) AddToCrowd(*crowded, most);
+    return crowded != nullptr;
+  }
+
+  void AddKey(const KeyRecord& key) {
+    if (Fold(key)) return;
+    Row& row = relation_.rows.emplace_back();
+    row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
+    const std::vector<Bound> values =
+        Values(key.estimate, key.cell != nullptr ? reader_.ShiftOf(*key.cell) : 0);
+    row.cells.reserve(map_.table().keys.size() + values.size());
+    for (Value& value : map_.Unpack(key.key)) row.cells.push_back(Bound::Of(std::move(value)));
+    const int64_t packets = key.cell != nullptr ? values[0].high() : 0;
+    if (bag_) {
+      row.fewest = key.occurs ? values[0].low() : 0;
+      row.most = packets;
+      return;
+    }
+    row.cells.insert(row.cells.end(), values.begin(), values.end());
+    row.most = packets > 0 ? 1 : 0;
+    row.fewest = key.occurs ? row.most : 0;
+  }
+
+  void AddRemainder() {
+    std::vector<Bound> values;
+    for (const int shift : map_.shifts()) {
+      Counts most = ledger_.Unrecorded(shift);
+      if (const int64_t quiet = reader_.quiet_by_shift_.at(shift); quiet >= 0) {
+        const int64_t size = std::max(reader_.Size(most), quiet);
+        most = tally_.unknown();
+        most[ledger_.measure()] = size;
+      }
+      const std::vector<Bound> these = Values({tally_.none(), most}, shift);
+      if (values.empty()) values = these;
+      for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
+    }
+    if (values.empty() || values[0].high() == 0) return;
+    AddRows(map_.Patterns(), values, {reader_.About(Doubt::About::kRemainder).Pack()});
+  }
+
+  void AddRows(std::vector<std::vector<Bound>> patterns, const std::vector<Bound>& values,
+               const Doubts& doubts) {
+    for (std::vector<Bound>& cells : patterns) {
+      if (!bag_) cells.insert(cells.end(), values.begin(), values.end());
+      relation_.rows.push_back({std::move(cells), 0, kMaxPacketsPerWindow, doubts});
+    }
+  }
+
+  const KeyedReader& reader_;
+  const Ledger& ledger_;
+  const Tally& tally_;
+  const ViewMap& map_;
+  const bool bag_;
+  const bool blind_;  // A switch is missing, so there are no upper bounds.
+  const bool keyless_;
+  std::map<uint32_t, Crowd> crowds_;
+  Relation relation_;
+};
+
+Relation KeyedReader::Rows(const Leaf& leaf, Assume assume) {
+  Refresh();
+  return RowMaker(*this, leaf, assume == Assume::kNothing && !Missing().empty()).Run();
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,205 @@
+// The first look at a view: splitting the quiet bound into local cutoffs, and listing what is over.
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "dataflow/keyed_reader.h"
+#include "dataflow/sampling.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+// Of the quiet bound, the part that goes into cutoffs. The rest is room for what switches do list,
+// and for standing bounds.
+constexpr double kCutoffShare = 0.75;
+
+// A cutoff of 0 lists everything, so a cutoff of 1 at every switch may take up to this much.
+constexpr double kMostCutoffShare = 0.95;
+
+// Traffic is lumpy, so part of the bound is spread evenly whatever each switch's load.
+constexpr double kEvenShare = 0.4;
+
+// Entries that a first scan makes room for beyond the last window's: at each switch, and in all.
+constexpr int64_t kSpareEntries = 6;
+constexpr int64_t kSpareEntriesInAll = 1'200;
+
+}  // namespace
+
+KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
+    : Reader(setup),
+      style_(style),
+      ledger_(map_, style.measure, switches()),
+      weights_(switches(), 1.0 / switches()),
+      standing_(switches()) {
+  blank_.measure = style.measure;
+  // With no key columns, "any other key" would be this one again.
+  if (map_.table().keys.empty()) ledger_.Track({});
+  const ReaderHints* hints = setup.hints;
+  if (hints != nullptr) {
+    double total = 0;
+    for (const ReaderHints::AtSwitch& at : hints->switches) total += static_cast<double>(at.volume);
+    for (uint32_t s = 0; s < switches() && total > 0; ++s) {
+      const double share = static_cast<double>(hints->switches[s].volume) / total;
+      weights_[s] = kEvenShare * weights_[s] + (1 - kEvenShare) * share;
+    }
+  }
+  const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
+  SetQuiet(knows_top ? hints->top_threshold : style.quiet);
+  seeks_top_ = style.top > 0 && !knows_top;
+
+  for (uint32_t s = 0; s < switches() && hints != nullptr && allowance_ > 0; ++s) {
+    // After a new layout two may name one cell, which would leave its cutoff unclear.
+    absl::flat_hash_set<const CellRecord*> cells;
+    for (const ReaderHints::Standing& standing : hints->switches[s].standing) {
+      const CellRecord* cell = ledger_.CellNamed(standing.cell);
+      if (cell != nullptr && standing.cutoff > cutoffs_[s] && cells.insert(cell).second) {
+        standing_[s].emplace_back(cell, standing);
+      }
+    }
+  }
+}
+
+// Rounds so that the shares add up to the total, however small it is.
+std::vector<uint64_t> KeyedReader::Shares(uint64_t total,
+                                          const std::vector<uint32_t>& among) const {
+  const uint64_t each = total >= among.size() ? 1 : 0;
+  const auto left = static_cast<double>(total - each * among.size());
+  double all = 0;
+  for (const uint32_t s : among) all += weights_[s];
+  std::vector<uint64_t> shares;
+  double weight = 0;
+  uint64_t given = 0;
+  for (const uint32_t s : among) {
+    weight += weights_[s];
+    const auto due = static_cast<uint64_t>(left * std::min(1.0, weight / all));
+    shares.push_back(each + due - given);
+    given = due;
+  }
+  return shares;
+}
+
+void KeyedReader::SetQuiet(std::optional<int64_t> quiet) {
+  quiet_ = quiet;
+  const auto common = std::ssize(map_.table().common_elements);
+  int64_t allowance = kHighest;
+  int coarsest = 0;
+  for (const int shift : map_.shifts()) {
+    const int64_t samples =
+        quiet && *quiet >= common ? SampledProvingAtMost(*quiet - common, shift) : -1;
+    quiet_by_shift_[shift] = samples;
+    allowance = std::min(allowance, std::max<int64_t>(samples, 0) << shift);
+    coarsest = std::max(coarsest, shift);
+  }
+  allowance_ = quiet && style_.local_bounds && !map_.Zooms() ? allowance : 0;
+
+  const auto samples = static_cast<double>(allowance_ >> coarsest);
+  auto total = static_cast<uint64_t>(samples * kCutoffShare);
+  if (total < switches())
+    total = std::min<uint64_t>(switches(), static_cast<uint64_t>(samples * kMostCutoffShare));
+  std::vector<uint32_t> all(switches());
+  std::iota(all.begin(), all.end(), 0);
+  cutoffs_ = Shares(total, all);
+  for (uint64_t& cutoff : cutoffs_) cutoff <<= coarsest;
+}
+
+int64_t KeyedReader::KthWeight() const {
+  std::vector<int64_t> weights;
+  for (const KeyRecord& key : ledger_.keys()) weights.push_back(static_cast<int64_t>(key.weight));
+  if (std::ssize(weights) < style_.top) return 0;
+  std::ranges::nth_element(weights, weights.begin() + style_.top - 1, std::greater());
+  return weights[style_.top - 1];
+}
+
+void KeyedReader::Refresh() {
+  ledger_.Settle(absent_);
+  const auto scanned = [&](uint32_t s) { return ledger_.sources()[s].scanned; };
+  if (seeks_top_ && std::ranges::all_of(askable_, scanned)) {
+    seeks_top_ = false;
+    if (const int64_t kth = KthWeight(); kth > 1) SetQuiet(kth - 1);
+  }
+}
+
+void KeyedReader::Widen() {
+  style_.scans = true;
+  for (auto& standing : standing_) standing.clear();
+  const int64_t lower = style_.top > 0 ? quiet_.value_or(0) / 4 : 0;
+  SetQuiet(lower > 0 ? std::optional(lower) : std::nullopt);
+}
+
+Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
+  if (!style_.scans) return {Remedy::kWiden, doubt};
+  if (std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); })) {
+    return {Remedy::kScan, doubt};
+  }
+  // The bound is proved and still the remainder matters, so the query uses more than its threshold.
+  return {RemainderIsQuiet() ? Remedy::kWiden : Remedy::kNone, doubt};
+}
+
+bool KeyedReader::RemainderIsQuiet() const {
+  return quiet_ && std::ranges::all_of(quiet_by_shift_, [&](const auto& quiet) {
+           return Size(ledger_.Unrecorded(quiet.first)) <= quiet.second;
+         });
+}
+
+bool KeyedReader::IsCrowd(const Doubt& doubt) const {
+  if (!quiet_ || doubt.about == Doubt::About::kKey) return false;
+  return doubt.about == Doubt::About::kCell || !RemainderIsQuiet();
+}
+
+void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
+                             const std::vector<const CellRecord*>& exempt, RoundBuilder& round) {
+  pipeline::Ask* ask =
+      round.Buy(s, blank_, std::min(limit, std::max<int64_t>(round.room() - 1, 1)));
+  if (ask == nullptr) return;
+  ask->cutoff = cutoffs_[s];
+  for (const KeyRecord* key : ledger_.sources()[s].listed) ask->except.push_back(key->key);
+  for (const CellRecord* cell : exempt)
+    ask->cell_cutoffs.push_back({cell->name, pipeline::kUnbounded});
+  if (!exempt.empty()) return;
+  for (const auto& [cell, standing] : standing_[s]) {
+    ask->cell_cutoffs.push_back({standing.cell, standing.cutoff});
+  }
+}
+
+void KeyedReader::Scan(RoundBuilder& round) {
+  const std::vector<Ledger::Source>& sources = ledger_.sources();
+  const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
+  const auto wanted = [&](uint32_t s) -> int64_t {
+    if (sources[s].more_entries > 0) return sources[s].more_entries;
+    return spare + (setup_.hints != nullptr ? setup_.hints->switches[s].entries * 3 / 2 : 0);
+  };
+  std::vector<uint32_t> due;
+  int64_t total = 0;
+  for (const uint32_t s : askable_) {
+    if (!NeedsScan(s)) continue;
+    due.push_back(s);
+    total += 1 + wanted(s);
+  }
+  const int64_t room = round.room();
+  if (total <= room) {
+    for (const uint32_t s : due) ScanSwitch(s, wanted(s), {}, round);
+    return;
+  }
+
+  // Not everything fits, as in a surge. Most of the grant goes to the switches that withhold the
+  // largest entries, as those name the most. The others may skip the cells that are known to be
+  // over the bound: what is left then fits, and clears every other cell.
+  std::vector<const CellRecord*> heavy;
+  for (const CellRecord& cell : ledger_.cells()) {
+    uint64_t listed = 0;
+    for (const auto& [s, at] : cell.at) listed += at.largest;
+    if (allowance_ > 0 && std::cmp_greater(listed, QuietIn(cell) / 4)) heavy.push_back(&cell);
+  }
+  std::ranges::stable_sort(due, std::greater(), [&](uint32_t s) { return sources[s].cutoff; });
+  for (size_t i = 0; i < due.size(); ++i) {
+    const uint32_t s = due[i];
+    if (sources[s].scanned && round.room() - wanted(s) > room / 4) {
+      ScanSwitch(s, wanted(s), {}, round);
+    } else {
+      const int64_t share = round.room() / static_cast<int64_t>(due.size() - i) - 1;
+      ScanSwitch(s, std::clamp<int64_t>(share, 1, wanted(s)), heavy, round);
+    }
+  }
+}
+
+}  // namespace needlepoint::dataflow

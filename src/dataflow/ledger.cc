@@ -1,0 +1,290 @@
+#include "dataflow/ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace needlepoint::dataflow {
+namespace {
+
+using pipeline::Fetch;
+using pipeline::Key;
+using pipeline::kUnbounded;
+
+// The record of whichever cell holds the key at this switch, if that cell has been read.
+template <typename Cell>
+auto* ReadCellAt(Cell& cell, uint32_t s) {
+  const auto read = [&](Cell& level) {
+    const auto found = level.at.find(s);
+    return found != level.at.end() && !found->second.rest.empty() ? &found->second : nullptr;
+  };
+  auto* at = read(cell);
+  for (size_t i = 0; at == nullptr && i < cell.parents.size(); ++i) at = read(*cell.parents[i]);
+  return at;
+}
+
+void Advance(Held& held, const Fetch& fetch) {
+  held.fetched = std::max(held.fetched, std::min(held.count, fetch.skip + fetch.limit));
+}
+
+}  // namespace
+
+Ledger::Ledger(const ViewMap& map, uint8_t measure, size_t switches)
+    : map_(map), measure_(measure), tally_(map.table().measures, measure), sources_(switches) {}
+
+CellRecord* Ledger::Record(const CellId& id, const Key& name) {
+  CellRecord*& cell = cell_of_[id];
+  if (cell == nullptr) {
+    const auto index = static_cast<uint32_t>(cells_.size());
+    cell = &cells_.emplace_back(CellRecord{.id = id, .name = name, .index = index});
+  }
+  return cell;
+}
+
+CellRecord* Ledger::CellNamed(const Key& key) {
+  settled_ = false;
+  CellRecord* finest = nullptr;
+  for (const CellId& id : map_.CellsOf(key)) {
+    CellRecord* cell = Record(id, key);
+    if (finest != nullptr && cell->parents.empty()) {
+      cell->parents = finest->parents;
+      cell->parents.push_back(finest);
+    }
+    finest = cell;
+  }
+  return finest;
+}
+
+KeyRecord& Ledger::Track(const Key& key) {
+  KeyRecord*& record = key_of_[key];
+  if (record == nullptr) {
+    const auto index = static_cast<uint32_t>(keys_.size());
+    record = &keys_.emplace_back(KeyRecord{.key = key, .index = index, .cell = CellNamed(key)});
+  }
+  return *record;
+}
+
+void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
+                    const pipeline::Section& section) {
+  settled_ = false;
+  AbsorbScan(switch_index, ask, section);
+  AbsorbProbes(switch_index, ask, section);
+  AbsorbSpills(switch_index, ask, section);
+}
+
+void Ledger::AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
+  Source& source = sources_[s];
+  for (const pipeline::Reading& entry : section.entries) AbsorbReading(s, entry, false);
+
+  const auto proved = [&](uint64_t asked) {
+    return section.more_entries > 0 ? std::max({asked, section.withheld, uint64_t{1}}) : asked;
+  };
+  absl::flat_hash_set<const CellRecord*> named;
+  for (const pipeline::Cutoff& cutoff : ask.cell_cutoffs) {
+    CellRecord* cell = CellNamed(cutoff.key);
+    if (cell == nullptr) continue;
+    named.insert(cell);
+    std::optional<uint64_t>& own = cell->at[s].cutoff;
+    if (!own) source.cells.push_back(cell);
+    own = std::min(own.value_or(source.cutoff), proved(cutoff.value));
+  }
+  if (ask.cutoff == kUnbounded) return;
+  source.cutoff = std::min(source.cutoff, proved(ask.cutoff));
+  source.more_entries = section.more_entries;
+  source.scanned = true;
+  source.entries_scanned += section.entries.size();
+  for (CellRecord* cell : source.cells) {
+    std::optional<uint64_t>& own = cell->at[s].cutoff;
+    if (!named.contains(cell)) own = std::min(own.value_or(kUnbounded), proved(ask.cutoff));
+  }
+}
+
+void Ledger::AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
+  for (const pipeline::Reading& reading : section.keys) AbsorbReading(s, reading, true);
+  for (size_t i = 0; i < std::min<size_t>(section.probes_done, ask.probes.size()); ++i) {
+    KeyRecord& key = Track(ask.probes[i].key);
+    if (key.cell == nullptr) continue;
+    key.cell->at[s];
+    KeyRecord::AtSwitch& at = key.at[s];
+    if (!at.probed) at.cutoff = std::min(at.cutoff, ask.probes[i].value);
+  }
+}
+
+void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool probed) {
+  KeyRecord& key = Track(reading.key);
+  if (key.cell == nullptr) return;
+  CellRecord* cell = key.cell;
+  for (CellRecord* parent : key.cell->parents) {
+    if (parent->id.index == reading.zoom_length) cell = parent;
+  }
+  CellRecord::AtSwitch& in_cell = cell->at[s];
+  KeyRecord::AtSwitch& at = key.at[s];
+  at.counted = tally_.Read(reading.counted);
+  const Counts rest = tally_.Read(reading.rest);
+  (reading.pinned ? at.pin_overflow : in_cell.rest) = rest;
+  cell->read = true;
+
+  if (probed || reading.pinned) {
+    at.probed = true;
+    at.spills = {reading.spills, at.spills.fetched, reading.whole};
+  } else {
+    in_cell.listed = true;
+    in_cell.spills = {reading.spills, in_cell.spills.fetched, reading.whole};
+  }
+  if ((probed && !reading.pinned) || std::exchange(at.listed, true)) return;
+  sources_[s].listed.push_back(&key);
+  if (!probed) in_cell.largest = std::max(in_cell.largest, at.counted[measure_] + rest[measure_]);
+}
+
+void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
+  for (const pipeline::Spill& spill : section.spills) {
+    KeyRecord& key = Track(spill.key);
+    if (key.cell == nullptr || !sources_[s].serials.insert(spill.serial).second) continue;
+    key.cell->at[s];
+    KeyRecord::AtSwitch& at = key.at[s];
+    ++at.spills_seen;
+    if (IsDistinct()) {
+      key.elements.insert(spill.element);
+    } else {
+      if (at.spilled.empty()) at.spilled = tally_.none();
+      tally_.Add(at.spilled, tally_.Read(spill.counts));
+    }
+  }
+  for (size_t i = 0; i < std::min<size_t>(section.fetches_done, ask.fetches.size()); ++i) {
+    const Fetch& fetch = ask.fetches[i];
+    KeyRecord& key = Track(fetch.key);
+    if (key.cell == nullptr) continue;
+    if (fetch.of == Fetch::Of::kKey) {
+      Advance(key.at[s].spills, fetch);
+    } else if (CellRecord::AtSwitch* at = ReadCellAt(*key.cell, s)) {
+      Advance(at->spills, fetch);
+    }
+  }
+}
+
+uint32_t Ledger::SpillsAccounted(const KeyRecord::AtSwitch& at) {
+  return std::max(at.spills_seen, at.spills.fetched);
+}
+
+uint64_t Ledger::CutoffAt(const CellRecord& cell, uint32_t switch_index) const {
+  const auto found = cell.at.find(switch_index);
+  const uint64_t general = sources_[switch_index].cutoff;
+  return found == cell.at.end() ? general : found->second.cutoff.value_or(general);
+}
+
+// The key may be an entry that was not listed, or hide in the rest of a cell that was.
+Counts Ledger::UnnamedAt(const CellRecord& cell, uint32_t switch_index) const {
+  Counts bound = tally_.Under(CutoffAt(cell, switch_index), map_.Shift(cell.id.region));
+  if (const auto* at = ReadCellAt(cell, switch_index)) tally_.Loosen(bound, at->unexplained);
+  return bound;
+}
+
+Counts Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index) const {
+  const auto found = key.at.find(switch_index);
+  if (found == key.at.end()) return UnnamedAt(*key.cell, switch_index);
+  const KeyRecord::AtSwitch& at = found->second;
+  if (at.counted.empty()) {
+    Counts bound = UnnamedAt(*key.cell, switch_index);
+    tally_.Tighten(bound, tally_.Under(at.cutoff, map_.Shift(key.cell->id.region)));
+    return bound;
+  }
+  const uint32_t accounted = SpillsAccounted(at);
+  if (at.spills.whole && accounted >= at.spills.count) return tally_.none();
+  Counts bound = at.pin_overflow;
+  if (bound.empty()) {
+    const auto* in_cell = ReadCellAt(*key.cell, switch_index);
+    bound = in_cell != nullptr ? in_cell->unexplained : tally_.unknown();
+  }
+  if (IsDistinct()) {
+    // What the switch counted are pairs that seemed new: only their spills show which were.
+    tally_.Add(bound, {at.counted[0] - std::min<uint64_t>(at.counted[0], accounted)});
+    if (at.spills.whole) tally_.Tighten(bound, {at.spills.count - accounted});
+  }
+  return bound;
+}
+
+// Takes the key's spills out of the rest of its cells.
+void Ledger::Explain(const KeyRecord& key) {
+  for (const auto& [s, at] : key.at) {
+    if (SpillsAccounted(at) == 0 || !at.pin_overflow.empty()) continue;
+    CellRecord::AtSwitch* in_cell = ReadCellAt(*key.cell, s);
+    if (in_cell == nullptr) continue;
+    if (!IsDistinct()) {
+      if (!at.spilled.empty()) tally_.Remove(in_cell->unexplained, at.spilled);
+    } else if (!at.counted.empty() || in_cell->listed) {
+      const uint64_t counted = at.counted.empty() ? 0 : at.counted[0];
+      tally_.Remove(in_cell->unexplained,
+                    {std::max<uint64_t>(SpillsAccounted(at), counted) - counted});
+    }
+  }
+}
+
+void Ledger::Count(Silence& silence, uint32_t s, int shift, int sign) const {
+  const uint64_t cutoff = sources_[s].cutoff;
+  if (cutoff == 0) return;
+  const auto bound = static_cast<int64_t>(std::min(cutoff >> shift, tally_.unknown()[measure_]));
+  if (bound == 0 && measure_ == 0) return;
+  silence.sum += Wide{sign} * bound;
+  silence.open += sign;
+}
+
+Counts Ledger::Total(const Silence& silence) const {
+  if (silence.open == 0) return tally_.none();
+  Counts total = tally_.unknown();
+  total[measure_] = static_cast<uint64_t>(std::min<Wide>(silence.sum, total[measure_]));
+  return total;
+}
+
+Counts Ledger::SumUnseen(const CellRecord& cell, const KeyRecord* key) const {
+  const int shift = map_.Shift(cell.id.region);
+  Silence silence = silences_.at(shift);
+  Counts total = tally_.none();
+  const auto add = [&](uint32_t s) {
+    if (absent_[s]) return;
+    Count(silence, s, shift, -1);
+    tally_.Add(total, key != nullptr ? UnseenAt(*key, s) : UnnamedAt(cell, s));
+  };
+  if (map_.Zooms()) {
+    for (uint32_t s = 0; s < sources_.size(); ++s) add(s);
+  } else {
+    for (const auto& [s, at] : cell.at) add(s);
+  }
+  tally_.Add(total, Total(silence));
+  return total;
+}
+
+void Ledger::SettleKey(KeyRecord& key) {
+  Counts named = tally_.none();
+  key.occurs = false;
+  for (const auto& [s, at] : key.at) {
+    if (!at.counted.empty()) tally_.Add(named, at.counted);
+    if (!at.spilled.empty()) tally_.Add(named, at.spilled);
+    key.occurs |= at.spills.count > 0 || at.spills_seen > 0;
+  }
+  key.occurs |= named[0] > 0;
+  key.estimate.seen = IsDistinct() ? Counts{key.elements.size()} : named;
+  key.weight = std::max(named[measure_], key.estimate.seen[measure_]);
+  key.estimate.unseen = key.cell != nullptr ? SumUnseen(*key.cell, &key) : tally_.none();
+}
+
+void Ledger::Settle(const std::vector<bool>& absent) {
+  if (settled_ && absent == absent_) return;
+  settled_ = true;
+  absent_ = absent;
+  for (const int shift : map_.shifts()) {
+    Silence& silence = silences_[shift] = {};
+    for (uint32_t s = 0; s < sources_.size(); ++s) {
+      if (!absent[s]) Count(silence, s, shift, 1);
+    }
+  }
+  for (CellRecord& cell : cells_) {
+    for (auto& [s, at] : cell.at) at.unexplained = at.rest;
+  }
+  for (const KeyRecord& key : keys_) Explain(key);
+  for (CellRecord& cell : cells_) {
+    // An unread level of a table that zooms is covered by the level above it.
+    cell.unnamed = cell.read || !map_.Zooms() ? SumUnseen(cell, nullptr) : tally_.none();
+  }
+  for (KeyRecord& key : keys_) SettleKey(key);
+}
+
+}  // namespace needlepoint::dataflow

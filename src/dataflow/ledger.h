@@ -1,0 +1,149 @@
+// All that the switches have said about one keyed view in one window, and all that their silence
+// has proved. It records facts and adds them up; what to ask next is decided elsewhere.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <vector>
+
+#include "dataflow/expression.h"
+#include "dataflow/tally.h"
+#include "dataflow/view_map.h"
+
+namespace needlepoint::dataflow {
+
+struct KeyRecord;
+
+// Spills that a switch holds for a cell or a key.
+struct Held {
+  uint32_t count = 0;
+  uint32_t fetched = 0;  // From the oldest on.
+  bool whole = false;
+  uint32_t Left() const { return count - std::min(count, fetched); }
+};
+
+struct CellRecord {
+  struct AtSwitch {
+    // No entry of the cell that was not listed is over this. Unset: the switch's own cutoff.
+    std::optional<uint64_t> cutoff;
+    Counts rest;           // Empty until it is read.
+    Counts unexplained;    // `rest`, less what is known to belong to named keys.
+    bool listed = false;   // Its incumbent is known.
+    uint64_t largest = 0;  // Of the listed entries, in the cutoffs' measure.
+    Held spills;
+  };
+  CellId id;
+  pipeline::Key name;
+  uint32_t index = 0;
+  absl::flat_hash_map<uint32_t, AtSwitch> at;
+  bool read = false;
+  std::vector<CellRecord*> parents;  // The wider cells of a table that zooms.
+  Counts unnamed;                    // The most that a key with no record can have.
+  int tightenings = 0;
+};
+
+struct KeyRecord {
+  struct AtSwitch {
+    uint64_t cutoff = pipeline::kUnbounded;  // A probe showed that the key is not over this.
+    Counts counted;                          // Empty until it is read.
+    Counts pin_overflow;                     // Not empty if the key is pinned.
+    Counts spilled;
+    uint32_t spills_seen = 0;
+    bool listed = false;
+    bool probed = false;
+
+    Held spills;  // Known once probed or pinned.
+  };
+  pipeline::Key key;
+  uint32_t index = 0;
+  CellRecord* cell = nullptr;  // The finest; none if the key lies outside the view.
+  absl::flat_hash_map<uint32_t, AtSwitch> at;
+  absl::flat_hash_set<pipeline::Key> elements;
+  Estimate estimate;    // In samples, if the region samples.
+  uint64_t weight = 0;  // What was counted under its name, in the cutoffs' measure.
+  bool occurs = false;  // It certainly has a packet.
+  int tightenings = 0;
+  int fetches = 0;
+};
+
+class Ledger {
+ public:
+  struct Source {
+    uint64_t cutoff = pipeline::kUnbounded;  // No entry that was not listed is over this.
+    uint32_t more_entries = 0;               // Cut off from the last scan.
+    uint32_t entries_scanned = 0;
+    bool scanned = false;
+    std::vector<CellRecord*> cells;  // Those with a cutoff of their own here.
+    std::vector<const KeyRecord*> listed;
+    absl::flat_hash_set<uint32_t> serials;
+  };
+
+  // `map` must outlive it.
+  Ledger(const ViewMap& map, uint8_t measure, size_t switches);
+
+  // `section` is empty if the switch left it out.
+  void Absorb(uint32_t switch_index, const pipeline::Ask& ask, const pipeline::Section& section);
+
+  KeyRecord& Track(const pipeline::Key& key);
+  bool Tracks(const pipeline::Key& key) const { return key_of_.contains(key); }
+  CellRecord* CellNamed(const pipeline::Key& key);
+
+  // Brings every estimate up to date. What an `absent` switch has not shown is taken not to exist.
+  void Settle(const std::vector<bool>& absent);
+
+  // The most that a key can have in a cell with no record.
+  Counts Unrecorded(int shift) const { return Total(silences_.at(shift)); }
+
+  // Of a key's spills at a switch, those that have been fetched or are known to be repeats.
+  static uint32_t SpillsAccounted(const KeyRecord::AtSwitch& at);
+
+  uint64_t CutoffAt(const CellRecord& cell, uint32_t switch_index) const;
+  Counts UnnamedAt(const CellRecord& cell, uint32_t switch_index) const;
+  Counts UnseenAt(const KeyRecord& key, uint32_t switch_index) const;
+
+  const ViewMap& map() const { return map_; }
+  const Tally& tally() const { return tally_; }
+  uint8_t measure() const { return measure_; }
+  bool IsDistinct() const { return map_.table().kind == pipeline::TableKind::kDistinct; }
+  const std::vector<Source>& sources() const { return sources_; }
+  std::deque<CellRecord>& cells() { return cells_; }
+  std::deque<KeyRecord>& keys() { return keys_; }
+  const std::deque<CellRecord>& cells() const { return cells_; }
+  const std::deque<KeyRecord>& keys() const { return keys_; }
+
+ private:
+  // The sum of some switches' cutoffs, in a form that lets one be taken out again.
+  struct Silence {
+    Wide sum = 0;
+    int64_t open = 0;  // Switches that may hide a packet.
+  };
+
+  void AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
+  void AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
+  void AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
+  void AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool probed);
+  CellRecord* Record(const CellId& id, const pipeline::Key& name);
+
+  void Explain(const KeyRecord& key);
+  void Count(Silence& silence, uint32_t s, int shift, int sign) const;
+  Counts Total(const Silence& silence) const;
+  void SettleKey(KeyRecord& key);
+  Counts SumUnseen(const CellRecord& cell, const KeyRecord* key) const;
+
+  const ViewMap& map_;
+  const uint8_t measure_;
+  const Tally tally_;
+  std::vector<Source> sources_;
+  std::deque<CellRecord> cells_;
+  std::deque<KeyRecord> keys_;
+  absl::flat_hash_map<CellId, CellRecord*> cell_of_;
+  absl::flat_hash_map<pipeline::Key, KeyRecord*> key_of_;
+
+  bool settled_ = false;
+  std::vector<bool> absent_;
+  absl::flat_hash_map<int, Silence> silences_;  // Of all present switches, by sample shift.
+};
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,23 @@
+// Drives a QueryRun against switches in the same process: for tests and for measuring tuples.
+#pragma once
+
+#include <functional>
+
+#include "dataflow/query_run.h"
+#include "pipeline/data_plane.h"
+
+namespace needlepoint::dataflow {
+
+// Null for a switch that does not answer.
+using SnapshotAt = std::function<pipeline::Snapshot*(uint32_t switch_index, Window window)>;
+
+struct LocalOutcome {
+  Outcome outcome;
+  int rounds = 0;
+};
+
+// Spends at most `budget` tuples, and grants at most `grant` of them in a round.
+LocalOutcome RunLocally(RunSetup setup, const SnapshotAt& snapshot_at, int64_t budget,
+                        int64_t grant, size_t max_rows = 1'000'000);
+
+}  // namespace needlepoint::dataflow

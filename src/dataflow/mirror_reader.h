@@ -1,0 +1,33 @@
+// Reads a view of mirrored packets.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "dataflow/reader.h"
+
+namespace needlepoint::dataflow {
+
+class MirrorReader : public Reader {
+ public:
+  // One that `follows` a leader is read only if the leader leaves a row in doubt.
+  MirrorReader(const ReaderSetup& setup, bool follows);
+
+  Relation Rows(const Leaf& leaf, Assume assume) override;
+  Proposal Propose(const Doubt& doubt) override;
+  void Pursue(const Proposal& proposal, RoundBuilder& round) override;
+
+  // What the packets that arrived suggest, if each stands for those that were thinned out.
+  Relation Extrapolate() const;
+
+ private:
+  void Take(uint32_t switch_index, const pipeline::Ask& ask,
+            const pipeline::Section& section) override;
+  Relation Fetched(int64_t weight) const;
+  bool HasMore(uint32_t s) const;
+
+  const bool follows_;
+  std::vector<uint32_t> fetched_;  // By switch.
+  absl::flat_hash_map<Point, int64_t, PointHash> packets_;
+};
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,202 @@
+#include "dataflow/query_run.h"
+
+#include <algorithm>
+#include <map>
+
+#include "dataflow/operators.h"
+#include "dataflow/reader_set.h"
+#include "dataflow/render.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+using query::Reason;
+
+class Run : public QueryRun {
+ public:
+  explicit Run(RunSetup setup)
+      : setup_(std::move(setup)),
+        query_(*setup_.layouts[0].query),
+        readers_(setup_),
+        asked_(setup_.topology->switches.size()),
+        heard_(asked_.size()),
+        given_up_(asked_.size()) {}
+
+  int64_t Wanted(int64_t budget) override {
+    Deliberate();
+    RoundBuilder round = Build(budget, true);
+    starved_ = round.forgone();
+    return round.granted();
+  }
+
+  Round Next(int64_t grant) override {
+    Deliberate();
+    Round round = Build(grant, false).Finish();
+    for (size_t s = 0; s < round.asks.size(); ++s) {
+      if (!round.asks[s].empty()) asked_[s] = true;
+    }
+    begun_ |= round.granted > 0;
+    answer_.reset();
+    return round;
+  }
+
+  void Absorb(uint32_t switch_index, const std::vector<pipeline::Ask>& asks,
+              const std::vector<pipeline::Section>& sections) override {
+    heard_[switch_index] = true;
+    given_up_[switch_index] = false;
+    answer_.reset();
+    std::vector<const pipeline::Section*> section_of(asks.size());
+    for (const pipeline::Section& section : sections) {
+      tuples_ += section.Tuples();
+      if (section.ask < asks.size()) section_of[section.ask] = &section;
+    }
+    for (size_t i = 0; i < asks.size(); ++i) {
+      for (const auto& reader : readers_.all()) {
+        if (reader->Reads(asks[i])) reader->Absorb(switch_index, asks[i], section_of[i]);
+      }
+    }
+  }
+
+  void GiveUp(uint32_t switch_index) override {
+    given_up_[switch_index] = true;
+    answer_.reset();
+  }
+
+  Outcome Finish(std::optional<Reason> stopped, size_t max_rows) override {
+    Deliberate();
+    if (!stopped && starved_) stopped = Reason::kThrottled;
+    if (proposals_.empty()) stopped.reset();
+    Outcome outcome;
+    outcome.usage = {.tuples = tuples_,
+                     .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
+                     .throttled = stopped == Reason::kThrottled};
+    outcome.result = Describe(stopped, max_rows);
+    outcome.result.window = setup_.window;
+    for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
+      if (setup_.drained[s]) outcome.result.drained.push_back(setup_.topology->switches[s].name);
+    }
+    readers_.Conclude(*answer_, outcome);
+    return outcome;
+  }
+
+ private:
+  Relation Answer(Assume assume) { return Evaluate(query_.steps, readers_.Leaves(assume)); }
+
+  // Evaluates what is known, and picks a remedy for each row that is not exact.
+  void Deliberate() {
+    if (answer_) return;
+    std::vector<bool> silent(asked_.size());
+    for (size_t s = 0; s < silent.size(); ++s)
+      silent[s] = !heard_[s] && (asked_[s] || given_up_[s]);
+    for (const auto& reader : readers_.all()) reader->SetReach(silent, given_up_);
+    do {
+      answer_ = Answer(Assume::kOnlyPresent);
+    } while (!ChooseRemedies());
+  }
+
+  // False if it changed a reader instead, so that the answer must be evaluated again.
+  bool ChooseRemedies() {
+    std::map<uint64_t, Proposal> offers;
+    std::map<uint64_t, Proposal> chosen;
+    bool changed = false;
+    for (const Row& row : answer_->rows) {
+      if (row.IsExact()) continue;
+      std::vector<const Proposal*> options;
+      Remedy first = Remedy::kNone;
+      for (const uint64_t packed : row.doubts) {
+        const auto [offer, is_new] = offers.try_emplace(packed);
+        if (is_new) offer->second = readers_.Propose(Doubt::Unpack(packed));
+        if (offer->second.remedy == Remedy::kWiden && readers_.HasCrowd(row)) continue;
+        options.push_back(&offer->second);
+        first = std::min(first, offer->second.remedy);
+      }
+      if (first >= Remedy::kRead && readers_.ShareKeys(row)) changed = true;
+      for (const Proposal* option : options) {
+        if (option->remedy == first && first != Remedy::kNone)
+          chosen[option->doubt.Pack()] = *option;
+      }
+    }
+    if (changed) return false;
+
+    proposals_.clear();
+    for (const auto& [packed, proposal] : chosen) proposals_.push_back(proposal);
+    std::ranges::stable_sort(proposals_, [](const Proposal& a, const Proposal& b) {
+      return a.remedy != b.remedy ? a.remedy < b.remedy : a.urgency > b.urgency;
+    });
+    if (proposals_.empty()) return true;
+    const Remedy cheapest = proposals_[0].remedy;
+    if (cheapest == Remedy::kWiden) {
+      readers_.Widen(proposals_[0].doubt);
+      return false;
+    }
+    // Until a scan is through, any other remedy would rest on cutoffs that are about to fall.
+    std::erase_if(proposals_, [&](const Proposal& proposal) {
+      return cheapest == Remedy::kScan ? proposal.remedy != cheapest
+                                       : proposal.remedy == Remedy::kWiden;
+    });
+    return true;
+  }
+
+  RoundBuilder Build(int64_t grant, bool rehearsal) {
+    RoundBuilder round(asked_.size(), grant, rehearsal);
+    for (const Proposal& proposal : proposals_) {
+      if (round.room() <= 0) {
+        round.Forgo();
+        break;
+      }
+      readers_.all()[proposal.doubt.reader]->Pursue(proposal, round);
+    }
+    if (begun_ || round.granted() == 0) return round;
+    for (const auto& reader : readers_.all()) reader->Summarize(round);
+    return round;
+  }
+
+  Reason Why(const Row& row, std::optional<Reason> stopped) const {
+    if (stopped) return *stopped;
+    for (size_t s = 0; s < heard_.size(); ++s) {
+      if (heard_[s] && given_up_[s]) return Reason::kDeadline;
+    }
+    if (setup_.coarse) return Reason::kCoarse;
+    return ReaderSet::HasOverflow(row) ? Reason::kOverflow : Reason::kRefining;
+  }
+
+  query::Result Describe(std::optional<Reason> stopped, size_t max_rows) {
+    const auto why = [&](const Row& row) { return Why(row, stopped); };
+    query::Result seen = Render(*answer_, why, max_rows);
+    std::vector<std::string> missing;
+    for (const uint32_t s : readers_.Missing())
+      missing.push_back(setup_.topology->switches[s].name);
+    if (setup_.strategy == Strategy::kSampling) {
+      return {
+          .columns = seen.columns,
+          .affected = {{.reason = Reason::kCoarse}},
+          .suspects = Render(Evaluate(query_.steps, readers_.Extrapolated()), why, max_rows).rows};
+    }
+    if (missing.empty()) return seen;
+    const auto blame = [](const Row&) { return Reason::kSwitchMissing; };
+    query::Result result = Render(Answer(Assume::kNothing), blame, max_rows);
+    for (query::Affected& entry : result.affected) entry.switches = missing;
+    if (!result.affected.empty()) result.suspects = std::move(seen.rows);
+    return result;
+  }
+
+  const RunSetup setup_;
+  const SplitQuery& query_;
+  ReaderSet readers_;
+  std::vector<bool> asked_;
+  std::vector<bool> heard_;
+  std::vector<bool> given_up_;
+  std::optional<Relation> answer_;  // On the switches that are present; unset when out of date.
+  std::vector<Proposal> proposals_;
+  int64_t tuples_ = 0;
+  bool begun_ = false;
+  bool starved_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<QueryRun> QueryRun::Create(RunSetup setup) {
+  return std::make_unique<Run>(std::move(setup));
+}
+
+}  // namespace needlepoint::dataflow

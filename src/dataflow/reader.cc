@@ -1,0 +1,79 @@
+#include "dataflow/reader.h"
+
+#include <algorithm>
+
+namespace needlepoint::dataflow {
+
+using State = pipeline::Section::State;
+
+Reader::Reader(const ReaderSetup& setup)
+    : setup_(setup),
+      map_(*setup.program, *setup.view, *setup.run->topology),
+      blank_{.view = setup.view->id, .window = setup.window},
+      absent_(setup.run->topology->switches.size()),
+      summaries_(absent_.size()),
+      states_(absent_.size()),
+      lost_(absent_.size()) {}
+
+bool Reader::Reads(const pipeline::Ask& ask) const {
+  return ask.view == blank_.view && ask.window == blank_.window;
+}
+
+void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
+                    const pipeline::Section* section) {
+  const pipeline::Section silence{.probes_done = static_cast<uint32_t>(ask.probes.size()),
+                                  .fetches_done = static_cast<uint32_t>(ask.fetches.size())};
+  const pipeline::Section& answer = section != nullptr ? *section : silence;
+  std::optional<State>& first = states_[switch_index];
+  if (!first) first = answer.state;
+  if (answer.state == State::kUnknown || answer.state != first) {
+    lost_[switch_index] = true;
+    return;
+  }
+  if (ask.summary && section != nullptr) {
+    summaries_[switch_index] = {answer.packets, answer.cell_volume, answer.spills_wanted,
+                                answer.entries_used, answer.spills_held};
+  }
+  Take(switch_index, ask, answer);
+}
+
+void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable) {
+  askable_.clear();
+  for (uint32_t s = 0; s < switches(); ++s) {
+    // Whatever part of the window a drained switch saw is all the traffic that it has.
+    absent_[s] = silent[s] || states_[s] == State::kUnknown ||
+                 (states_[s] == State::kPartial && !IsDrained(s));
+    if (!absent_[s] && !unreachable[s] && !lost_[s]) askable_.push_back(s);
+  }
+}
+
+std::vector<uint32_t> Reader::Missing() const {
+  std::vector<uint32_t> missing;
+  for (uint32_t s = 0; s < switches(); ++s) {
+    if (absent_[s] && !IsDrained(s)) missing.push_back(s);
+  }
+  return missing;
+}
+
+void Reader::Summarize(RoundBuilder& round) {
+  if (!setup_.summarize) return;
+  for (const uint32_t s : askable_) {
+    if (pipeline::Ask* ask = round.Buy(s, blank_, 0)) ask->summary = true;
+  }
+}
+
+void Reader::Report(LeafUsage& usage) {
+  usage.measured = !askable_.empty() && std::ranges::all_of(askable_, [&](uint32_t s) {
+    return summaries_[s].has_value();
+  });
+  for (const std::optional<Summary>& summary : summaries_) {
+    if (!summary) continue;
+    usage.packets += summary->packets;
+    usage.cell_volume += summary->cell_volume;
+    usage.busiest_packets = std::max(usage.busiest_packets, summary->packets);
+    usage.busiest_spills_wanted = std::max(usage.busiest_spills_wanted, summary->spills_wanted);
+    usage.busiest_entries_used = std::max(usage.busiest_entries_used, summary->entries_used);
+  }
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,144 @@
+// Reads one view in one window for a QueryRun: holds what is known, and knows what to ask next.
+#pragma once
+
+#include <vector>
+
+#include "dataflow/query_run.h"
+#include "dataflow/relation.h"
+#include "dataflow/round_builder.h"
+#include "dataflow/view_map.h"
+
+namespace needlepoint::dataflow {
+
+// Something in a reader that a row depends on.
+struct Doubt {
+  enum class About : uint8_t {
+    kKey,
+    kCell,       // The keys in it that have no name yet.
+    kRemainder,  // Whatever no switch has mentioned.
+  };
+  uint16_t reader = 0;
+  About about = About::kRemainder;
+  uint32_t index = 0;
+
+  uint64_t Pack() const {
+    return uint64_t{reader} << 40 | static_cast<uint64_t>(about) << 32 | index;
+  }
+  static Doubt Unpack(uint64_t bits) {
+    return {static_cast<uint16_t>(bits >> 40), static_cast<About>(static_cast<uint8_t>(bits >> 32)),
+            static_cast<uint32_t>(bits)};
+  }
+};
+
+// What can be done about a doubt, cheapest first. A row gets the first that any of its doubts
+// offers.
+enum class Remedy : uint8_t {
+  kScan,     // List the entries over each switch's share of the threshold.
+  kTighten,  // Ask again with lower cutoffs. Costs nothing if the switches stay silent.
+  kRead,     // Ask every switch for all that it has.
+  kFetch,    // Pull spills.
+  kWiden,    // Give up the threshold, or scan a view that was to be read by key.
+  kNone,
+};
+
+struct Proposal {
+  Remedy remedy = Remedy::kNone;
+  Doubt doubt;
+  double urgency = 0;  // Larger goes first when the budget is short.
+};
+
+// What a keyed reader leaves for the next window's.
+struct ReaderHints {
+  struct Standing {
+    pipeline::Key cell;
+    uint64_t cutoff = 0;
+    Window expires = 0;
+  };
+  struct AtSwitch {
+    uint64_t volume = 0;
+    uint32_t entries = 0;
+    std::vector<Standing> standing;
+  };
+  std::vector<AtSwitch> switches;
+  int64_t top_threshold = 0;
+};
+
+class Hints {
+ public:
+  std::vector<ReaderHints> readers;
+  bool exact = false;
+};
+
+// Which rows to give.
+enum class Assume : uint8_t {
+  kOnlyPresent,  // As if the switches that are absent had no traffic.
+  kNothing,
+};
+
+struct ReaderSetup {
+  const RunSetup* run = nullptr;
+  const pipeline::Program* program = nullptr;
+  const pipeline::View* view = nullptr;
+  uint16_t index = 0;
+  Window window = 0;
+  bool summarize = false;
+  const ReaderHints* hints = nullptr;
+};
+
+class Reader {
+ public:
+  explicit Reader(const ReaderSetup& setup);
+  virtual ~Reader() = default;
+
+  bool Reads(const pipeline::Ask& ask) const;
+  // `section` is null if the switch left it out.
+  void Absorb(uint32_t switch_index, const pipeline::Ask& ask, const pipeline::Section* section);
+
+  // `silent` switches have never answered the run; `unreachable` ones are asked no more.
+  void SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable);
+
+  // Switches whose packets cannot be bounded.
+  std::vector<uint32_t> Missing() const;
+
+  virtual Relation Rows(const Leaf& leaf, Assume assume) = 0;
+  virtual Proposal Propose(const Doubt& doubt) = 0;
+  virtual void Pursue(const Proposal& proposal, RoundBuilder& round) = 0;
+  virtual void Report(LeafUsage& usage);
+
+  // Asks for summaries where the round does not already.
+  void Summarize(RoundBuilder& round);
+
+  const ViewMap& map() const { return map_; }
+
+ protected:
+  virtual void Take(uint32_t switch_index, const pipeline::Ask& ask,
+                    const pipeline::Section& section) = 0;
+
+  uint32_t switches() const { return states_.size(); }
+  Doubt About(Doubt::About about, uint32_t index = 0) const { return {setup_.index, about, index}; }
+
+  struct Summary {
+    uint64_t packets = 0;
+    uint64_t cell_volume = 0;
+    uint64_t spills_wanted = 0;
+    uint32_t entries_used = 0;
+    uint32_t spills_held = 0;
+  };
+
+  const ReaderSetup setup_;
+  const ViewMap map_;
+  pipeline::Ask blank_;
+  std::vector<bool> absent_;
+  std::vector<uint32_t> askable_;
+  std::vector<std::optional<Summary>> summaries_;
+
+ private:
+  bool IsDrained(uint32_t s) const {
+    return s < setup_.run->drained.size() && setup_.run->drained[s];
+  }
+
+  std::vector<std::optional<pipeline::Section::State>> states_;
+  std::vector<bool> lost_;  // The switch no longer has the snapshot that it first answered from.
+};
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,227 @@
+#include "dataflow/reader_set.h"
+
+#include <algorithm>
+#include <set>
+
+#include "dataflow/mirror_reader.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+using query::StepKind;
+
+// Summaries cost a tuple a switch, so a query that is doing well asks only this often.
+constexpr uint64_t kSummaryPeriodWindows = 8;
+
+struct Lead {
+  uint32_t leaf = 0;
+  ReadingStyle style;
+};
+
+// The leaf whose count or sum a `top` step ranks by, if it is one's.
+std::optional<Lead> RankedLeaf(const SplitQuery& query, const query::Step& top) {
+  std::string column = top.on[0];
+  const query::Step* step = &query.steps[top.inputs[0]];
+  for (; step->kind != StepKind::kLeaf; step = &query.steps[step->inputs[0]]) {
+    if (step->kind == StepKind::kReduce || step->kind == StepKind::kDistinct) return std::nullopt;
+    if (step->kind != StepKind::kMap) continue;
+    const auto item = std::ranges::find(step->items, column, &query::Item::name);
+    if (item == step->items.end() || item->expr.op != query::Op::kColumn) return std::nullopt;
+    column = item->expr.column;
+  }
+  const Leaf& leaf = query.leaves[step->limit];
+  const auto index =
+      std::ranges::find(step->columns, column, &query::Column::name) - step->columns.begin();
+  if (leaf.kind == pipeline::TableKind::kMirror || index < leaf.key_count ||
+      index == std::ssize(step->columns)) {
+    return std::nullopt;
+  }
+  return Lead{static_cast<uint32_t>(step->limit),
+              {.measure = static_cast<uint8_t>(index - leaf.key_count), .top = top.limit}};
+}
+
+std::optional<Lead> FindLead(const SplitQuery& query, bool local_bounds) {
+  for (uint32_t i = 0; i < query.leaves.size(); ++i) {
+    if (const std::optional<Threshold>& threshold = query.leaves[i].threshold) {
+      return Lead{i, {.measure = threshold->measure, .quiet = threshold->value}};
+    }
+  }
+  const auto top = std::ranges::find(query.steps, StepKind::kTop, &query::Step::kind);
+  return top != query.steps.end() && local_bounds ? RankedLeaf(query, *top) : std::nullopt;
+}
+
+template <typename T>
+void Append(std::vector<T>& list, const std::vector<T>& more, size_t limit) {
+  std::set<T> present(list.begin(), list.end());
+  for (const T& item : more) {
+    if (list.size() < limit && present.insert(item).second) list.push_back(item);
+  }
+}
+
+}  // namespace
+
+ReaderSet::ReaderSet(const RunSetup& setup)
+    : setup_(setup),
+      query_(*setup.layouts[0].query),
+      reader_of_(query_.leaves.size()),
+      unplanned_(query_.leaves.size()) {
+  const bool local_bounds = setup.strategy == Strategy::kNeedlepoint && setup.levers.local_bounds;
+  std::optional<Lead> lead = FindLead(query_, local_bounds);
+  if (lead) {
+    lead->style.scans = true;
+    lead->style.local_bounds = local_bounds;
+    Open(lead->leaf, lead->style, false);
+  }
+  for (uint32_t leaf = 0; leaf < query_.leaves.size(); ++leaf) {
+    const bool follows = lead && local_bounds;
+    if (!lead || leaf != lead->leaf) Open(leaf, {.scans = !follows}, follows);
+  }
+}
+
+void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
+  const int lag = query_.leaves[leaf].lag;
+  const Layout& layout = setup_.layouts[lag];
+  if (layout.program == nullptr) return;
+  const std::vector<pipeline::View>& views = layout.program->views;
+  const auto view = layout.query == nullptr
+                        ? views.end()
+                        : std::ranges::find_if(views, [&](const pipeline::View& candidate) {
+                            return candidate.id == layout.query->leaves[leaf].view &&
+                                   candidate.tap == layout.query->leaves[leaf].tap;
+                          });
+  unplanned_[leaf] = view == views.end();
+  if (unplanned_[leaf]) return;
+  for (const auto& reader : readers_) {
+    if (reader->Reads({.view = view->id, .window = setup_.window - lag}))
+      reader_of_[leaf] = reader.get();
+  }
+  if (reader_of_[leaf] != nullptr) return;
+
+  const Hints* hints = setup_.hints.get();
+  const auto index = static_cast<uint16_t>(readers_.size());
+  const bool hinted =
+      hints != nullptr && index < hints->readers.size() && !hints->readers[index].switches.empty();
+  const ReaderSetup reader{.run = &setup_,
+                           .program = layout.program.get(),
+                           .view = &*view,
+                           .index = index,
+                           .window = setup_.window - lag,
+                           .summarize = hints == nullptr || !hints->exact ||
+                                        (view->tap + setup_.window) % kSummaryPeriodWindows == 0,
+                           .hints = hinted ? &hints->readers[index] : nullptr};
+  const pipeline::Table& table = layout.program->tables[view->table];
+  if (table.kind == pipeline::TableKind::kMirror) {
+    readers_.push_back(std::make_unique<MirrorReader>(reader, follows));
+  } else {
+    // A min or a max is not the sum of its parts, so it has no local cutoffs.
+    const bool adds = table.measures[style.measure].fold <= query::Fold::kSum;
+    readers_.push_back(
+        std::make_unique<KeyedReader>(reader, adds ? style : ReadingStyle{.scans = true}));
+  }
+  reader_of_[leaf] = readers_.back().get();
+}
+
+std::vector<Relation> ReaderSet::Leaves(Assume assume) {
+  std::vector<Relation> leaves(query_.leaves.size());
+  for (const query::Step& step : query_.steps) {
+    if (step.kind != StepKind::kLeaf) continue;
+    const auto leaf = static_cast<size_t>(step.limit);
+    if (reader_of_[leaf] != nullptr)
+      leaves[leaf] = reader_of_[leaf]->Rows(query_.leaves[leaf], assume);
+    if (unplanned_[leaf]) leaves[leaf].rows = {AnyRow(step.columns)};
+  }
+  return leaves;
+}
+
+std::vector<Relation> ReaderSet::Extrapolated() const {
+  std::vector<Relation> leaves;
+  for (const Reader* reader : reader_of_) {
+    const auto* mirror = dynamic_cast<const MirrorReader*>(reader);
+    leaves.push_back(mirror != nullptr ? mirror->Extrapolate() : Relation{});
+  }
+  return leaves;
+}
+
+std::vector<uint32_t> ReaderSet::Missing() const {
+  std::set<uint32_t> missing;
+  for (const auto& reader : readers_) {
+    for (const uint32_t s : reader->Missing()) missing.insert(s);
+  }
+  return {missing.begin(), missing.end()};
+}
+
+bool ReaderSet::ShareKeys(const Row& row) {
+  bool shared = false;
+  for (const uint64_t packed : row.doubts) {
+    const Doubt unknown = Doubt::Unpack(packed);
+    KeyedReader* to = unknown.about == Doubt::About::kRemainder ? Keyed(unknown.reader) : nullptr;
+    if (to == nullptr || to->Leads()) continue;
+    for (const uint64_t other : row.doubts) {
+      const Doubt known = Doubt::Unpack(other);
+      if (known.about != Doubt::About::kKey || known.reader == unknown.reader) continue;
+      const KeyedReader& from = *Keyed(known.reader);
+      if (from.map().table().keys != to->map().table().keys || to->Tracks(from.KeyOf(known)))
+        continue;
+      to->Track(from.KeyOf(known));
+      shared = true;
+    }
+  }
+  return shared;
+}
+
+bool ReaderSet::HasCrowd(const Row& row) const {
+  return std::ranges::any_of(row.doubts, [&](uint64_t packed) {
+    const Doubt doubt = Doubt::Unpack(packed);
+    const KeyedReader* reader = Keyed(doubt.reader);
+    return reader != nullptr && reader->IsCrowd(doubt);
+  });
+}
+
+bool ReaderSet::HasOverflow(const Row& row) {
+  return std::ranges::any_of(row.doubts, [](uint64_t packed) {
+    return Doubt::Unpack(packed).about != Doubt::About::kKey;
+  });
+}
+
+// Followers take the leader's pins and zooms, so that they are exact wherever it is.
+void ReaderSet::AddFocus(std::vector<pipeline::Focus>& all) const {
+  const KeyedReader* first = readers_.empty() ? nullptr : Keyed(0);
+  const pipeline::Focus led =
+      first != nullptr && first->Leads() ? first->Focus() : pipeline::Focus{};
+  for (size_t i = 0; i < readers_.size(); ++i) {
+    const KeyedReader* reader = Keyed(i);
+    if (reader == nullptr || reader->map().view().pin_quota == 0) continue;
+    const bool follows = first != nullptr && first->Leads() &&
+                         first->map().table().keys == reader->map().table().keys;
+    const pipeline::Focus wanted = follows ? led : reader->Focus();
+    auto focus = std::ranges::find(all, reader->map().view().tap, &pipeline::Focus::tap);
+    if (focus == all.end()) focus = all.insert(all.end(), {reader->map().view().tap});
+    Append(focus->pins, wanted.pins, reader->map().view().pin_quota);
+    Append(focus->zooms, wanted.zooms, reader->map().view().pin_quota);
+  }
+  std::erase_if(
+      all, [](const pipeline::Focus& focus) { return focus.pins.empty() && focus.zooms.empty(); });
+}
+
+void ReaderSet::Conclude(const Relation& answer, Outcome& outcome) {
+  for (const Row& row : answer.rows) {
+    if (row.IsExact()) continue;
+    for (const uint64_t packed : row.doubts) {
+      const Doubt doubt = Doubt::Unpack(packed);
+      if (KeyedReader* reader = Keyed(doubt.reader)) reader->NoteUnsettled(doubt);
+    }
+  }
+  AddFocus(outcome.focus);
+  for (size_t leaf = 0; leaf < reader_of_.size(); ++leaf) {
+    LeafUsage& usage = outcome.usage.leaves.emplace_back(LeafUsage{.tap = query_.leaves[leaf].tap});
+    if (reader_of_[leaf] != nullptr) reader_of_[leaf]->Report(usage);
+  }
+  auto hints = std::make_shared<Hints>();
+  hints->exact = outcome.usage.exact;
+  for (size_t i = 0; i < readers_.size(); ++i) {
+    hints->readers.push_back(Keyed(i) != nullptr ? Keyed(i)->Lessons() : ReaderHints{});
+  }
+  outcome.hints = std::move(hints);
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,53 @@
+// The readers behind one query's leaves, and what passes between them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "dataflow/keyed_reader.h"
+
+namespace needlepoint::dataflow {
+
+class ReaderSet {
+ public:
+  // `setup` must outlive it.
+  explicit ReaderSet(const RunSetup& setup);
+
+  const std::vector<std::unique_ptr<Reader>>& all() const { return readers_; }
+
+  std::vector<Relation> Leaves(Assume assume);
+  std::vector<Relation> Extrapolated() const;  // For the sampling baseline.
+  std::vector<uint32_t> Missing() const;
+
+  Proposal Propose(const Doubt& doubt) { return readers_[doubt.reader]->Propose(doubt); }
+  void Widen(const Doubt& doubt) { Keyed(doubt.reader)->Widen(); }
+
+  // Where the row joins one reader's key to another's remainder, has the other track that key.
+  // Returns whether any was new.
+  bool ShareKeys(const Row& row);
+
+  // Whether the row stems from a leader's crowded cell, which no other reader can clear up.
+  bool HasCrowd(const Row& row) const;
+
+  // Whether the row stems from packets that no switch could name.
+  static bool HasOverflow(const Row& row);
+
+  // Fills in the outcome's focus, hints and usage of leaves.
+  void Conclude(const Relation& answer, Outcome& outcome);
+
+ private:
+  void Open(uint32_t leaf, const ReadingStyle& style, bool follows);
+  KeyedReader* Keyed(size_t reader) const {
+    return dynamic_cast<KeyedReader*>(readers_[reader].get());
+  }
+  void AddFocus(std::vector<pipeline::Focus>& all) const;
+
+  const RunSetup& setup_;
+  const SplitQuery& query_;
+  std::vector<std::unique_ptr<Reader>> readers_;
+  // By leaf. None if its window had no packets. Leaves of one view and window share a reader.
+  std::vector<Reader*> reader_of_;
+  std::vector<bool> unplanned_;  // By leaf: its window ran without its view.
+};
+
+}  // namespace needlepoint::dataflow

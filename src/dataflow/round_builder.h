@@ -1,0 +1,55 @@
+// Gathers one round's asks within a grant of tuples.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "dataflow/query_run.h"
+
+namespace needlepoint::dataflow {
+
+class RoundBuilder {
+ public:
+  // A `rehearsal` only finds the price: readers must not remember having asked.
+  RoundBuilder(size_t switches, int64_t grant, bool rehearsal)
+      : switches_(switches), grant_(grant), rehearsal_(rehearsal) {}
+
+  // The switch's ask for the view and window of `blank`, with room for `records` more. Null if the
+  // grant does not stretch to it.
+  pipeline::Ask* Buy(uint32_t switch_index, const pipeline::Ask& blank, int64_t records) {
+    const std::tuple id(switch_index, blank.view, blank.window);
+    auto found = open_.find(id);
+    const int64_t price = records + (found == open_.end() ? 1 : 0);
+    if (price > room()) {
+      Forgo();
+      return nullptr;
+    }
+    round_.granted += price;
+    round_.asks.resize(switches_);
+    std::vector<pipeline::Ask>& asks = round_.asks[switch_index];
+    if (found == open_.end()) {
+      found = open_.emplace(id, asks.size()).first;
+      asks.push_back(blank);
+    }
+    asks[found->second].limit += static_cast<uint32_t>(records);
+    return &asks[found->second];
+  }
+
+  // Notes that something useful was left out for want of budget.
+  void Forgo() { forgone_ = true; }
+
+  int64_t room() const { return grant_ - round_.granted; }
+  int64_t granted() const { return round_.granted; }
+  bool rehearsal() const { return rehearsal_; }
+  bool forgone() const { return forgone_; }
+  Round Finish() && { return std::move(round_); }
+
+ private:
+  size_t switches_;
+  int64_t grant_;
+  bool rehearsal_;
+  bool forgone_ = false;
+  Round round_;
+  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, Window>, size_t> open_;
+};
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,59 @@
+#include "dataflow/sampling.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "dataflow/bound.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+bool IsPlausible(int64_t elements, int64_t sampled, int shift) {
+  const double mean = std::ldexp(static_cast<double>(elements), -shift);
+  const auto k = static_cast<double>(sampled);
+  return mean - k + (sampled > 0 ? k * std::log(k / mean) : 0) < kSamplingExponent;
+}
+
+// The first number in [low, high) that fails the test, which all before it pass; or `high`.
+int64_t FirstFailing(int64_t low, int64_t high, const auto& test) {
+  while (low < high) {
+    const int64_t middle = low + (high - low) / 2;
+    if (test(middle)) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
+}
+
+int64_t Scaled(int64_t sampled, int shift) {
+  return sampled > kMaxPacketsPerWindow >> shift ? kMaxPacketsPerWindow : sampled << shift;
+}
+
+}  // namespace
+
+int64_t FewestElements(int64_t sampled, int shift) {
+  if (shift == 0) return sampled;
+  return FirstFailing(sampled, Scaled(sampled, shift),
+                      [&](int64_t n) { return !IsPlausible(n, sampled, shift); });
+}
+
+int64_t MostElements(int64_t sampled, int shift) {
+  if (shift == 0) return sampled;
+  return FirstFailing(Scaled(sampled, shift), kMaxPacketsPerWindow,
+                      [&](int64_t n) { return IsPlausible(n, sampled, shift); });
+}
+
+int64_t SampledProvingAtMost(int64_t elements, int shift) {
+  return FirstFailing(0, (elements >> shift) + 1,
+                      [&](int64_t k) { return MostElements(k, shift) <= elements; }) -
+         1;
+}
+
+int64_t SampledProvingMoreThan(int64_t elements, int shift) {
+  return FirstFailing(elements >> shift, elements + 1,
+                      [&](int64_t k) { return FewestElements(k, shift) <= elements; });
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,86 @@
+#include "dataflow/tally.h"
+
+#include <algorithm>
+
+#include "dataflow/view_map.h"
+
+namespace needlepoint::dataflow {
+
+using query::Fold;
+
+Tally::Tally(const std::vector<pipeline::Measure>& measures, uint8_t cutoff_measure)
+    : cutoff_measure_(cutoff_measure) {
+  for (const pipeline::Measure& measure : measures) {
+    folds_.push_back(measure.fold);
+    if (measure.fold == Fold::kCount) {
+      ceilings_.push_back(kMaxPacketsPerWindow);
+    } else {
+      ceilings_.push_back(measure.fold == Fold::kSum ? kMaxSumPerWindow
+                                                     : AnyValueOf(measure.operand).high());
+    }
+    none_.push_back(measure.fold == Fold::kMin ? ceilings_.back() : 0);
+    unknown_.push_back(measure.fold == Fold::kMin ? 0 : ceilings_.back());
+  }
+}
+
+Counts Tally::Under(uint64_t cutoff, int shift) const {
+  if (cutoff == 0) return none_;
+  Counts bound = unknown_;
+  if (cutoff != pipeline::kUnbounded) {
+    bound[cutoff_measure_] = std::min(cutoff >> shift, bound[cutoff_measure_]);
+  }
+  return bound[0] == 0 ? none_ : bound;
+}
+
+Counts Tally::Read(const Counts& counts) const {
+  if (counts.size() != none_.size()) return none_;
+  Counts read = counts;
+  for (size_t i = 0; i < read.size(); ++i) {
+    if (Adds(i) && read[i] == pipeline::kUnbounded) return unknown_;
+    read[i] = std::min(read[i], ceilings_[i]);
+  }
+  return read[0] == 0 ? none_ : read;
+}
+
+void Tally::Add(Counts& total, const Counts& more) const {
+  for (size_t i = 0; i < total.size(); ++i) {
+    if (Adds(i)) {
+      total[i] = std::min(total[i] + more[i], ceilings_[i]);
+    } else {
+      total[i] =
+          folds_[i] == Fold::kMin ? std::min(total[i], more[i]) : std::max(total[i], more[i]);
+    }
+  }
+}
+
+void Tally::Remove(Counts& total, const Counts& part) const {
+  for (size_t i = 0; i < total.size(); ++i) {
+    if (Adds(i) && total[i] < ceilings_[i]) total[i] -= std::min(total[i], part[i]);
+  }
+  if (total[0] == 0) total = none_;
+}
+
+void Tally::Loosen(Counts& bound, const Counts& other) const {
+  for (size_t i = 0; i < bound.size(); ++i) {
+    bound[i] =
+        folds_[i] == Fold::kMin ? std::min(bound[i], other[i]) : std::max(bound[i], other[i]);
+  }
+}
+
+void Tally::Tighten(Counts& bound, const Counts& other) const {
+  for (size_t i = 0; i < bound.size(); ++i) {
+    bound[i] =
+        folds_[i] == Fold::kMin ? std::max(bound[i], other[i]) : std::min(bound[i], other[i]);
+  }
+}
+
+Bound Tally::BoundOf(const Estimate& estimate, size_t measure) const {
+  Counts most = estimate.seen;
+  Add(most, estimate.unseen);
+  const auto seen = static_cast<int64_t>(estimate.seen[measure]);
+  const auto all = static_cast<int64_t>(most[measure]);
+  if (folds_[measure] == Fold::kMin) return Bound::Between(all, seen);
+  return Bound::Between(measure == 0 ? std::min(std::max<int64_t>(seen, 1), all) : seen, all);
+}
+
+}  // namespace needlepoint::dataflow

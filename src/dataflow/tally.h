@@ -1,0 +1,51 @@
+// Arithmetic on a table's counters.
+#pragma once
+
+#include <vector>
+
+#include "dataflow/bound.h"
+#include "pipeline/readout.h"
+
+namespace needlepoint::dataflow {
+
+using pipeline::Counts;
+
+// A key's packets, in two parts. In either, a count of 0 means none at all.
+struct Estimate {
+  Counts seen;    // Certainly the key's.
+  Counts unseen;  // The most that may be its as well; for a min, the least.
+};
+
+// Counts and sums stop at their ceilings, which then mean "unknown".
+class Tally {
+ public:
+  Tally(const std::vector<pipeline::Measure>& measures, uint8_t cutoff_measure);
+
+  const Counts& none() const { return none_; }
+  const Counts& unknown() const { return unknown_; }
+
+  // What an entry can hold if it is not over `cutoff`, in a region that samples by `shift`.
+  Counts Under(uint64_t cutoff, int shift) const;
+
+  // A switch's reading, made safe to compute with.
+  Counts Read(const Counts& counts) const;
+
+  void Add(Counts& total, const Counts& more) const;
+  void Remove(Counts& total, const Counts& part) const;    // `part` is certainly within `total`.
+  void Loosen(Counts& bound, const Counts& other) const;   // To hold whichever is true.
+  void Tighten(Counts& bound, const Counts& other) const;  // Both are true.
+
+  // The measure's value, given that the key has a packet.
+  Bound BoundOf(const Estimate& estimate, size_t measure) const;
+
+ private:
+  bool Adds(size_t measure) const { return folds_[measure] <= query::Fold::kSum; }
+
+  absl::InlinedVector<query::Fold, 4> folds_;
+  uint8_t cutoff_measure_;
+  Counts none_;
+  Counts unknown_;
+  Counts ceilings_;
+};
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,105 @@
+#include "dataflow/view_map.h"
+
+#include <algorithm>
+
+namespace needlepoint::dataflow {
+namespace {
+
+// The same addresses in as few prefixes as possible.
+std::vector<Prefix> Merged(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  std::vector<Prefix> merged;
+  for (Prefix prefix : prefixes) {
+    if (!merged.empty() && merged.back().Contains(prefix)) continue;
+    while (!merged.empty() && prefix.length > 0 &&
+           merged.back() == prefix.Truncated(prefix.length - 1).Half(false)) {
+      prefix = prefix.Truncated(prefix.length - 1);
+      merged.pop_back();
+    }
+    merged.push_back(prefix);
+  }
+  return merged;
+}
+
+}  // namespace
+
+Bound AnyValueOf(const pipeline::Operand& operand) {
+  const FieldInfo& info = Info(operand.field);
+  if (info.type != Type::kNumber) return Bound::Any(info.type);
+  // Never a point, which would claim to be a key's own row.
+  return Bound::Between(0, std::max(1U, operand.mask & (~0U >> (32 - info.width))));
+}
+
+ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,
+                 const Topology& topology)
+    : view_(view),
+      table_(program.tables[view.table]),
+      topology_(topology),
+      secret_(program.secret),
+      routed_key_(pipeline::RoutedKey(table_)) {
+  for (const uint32_t region : view.regions) {
+    prefixes_[region];
+    if (std::ranges::find(shifts_, Shift(region)) == shifts_.end())
+      shifts_.push_back(Shift(region));
+  }
+  for (const pipeline::Route& route : table_.routes) {
+    if (const auto found = prefixes_.find(route.region); found != prefixes_.end()) {
+      found->second.push_back(route.prefix);
+    }
+  }
+}
+
+absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const {
+  if (view_.regions.empty() || key.size() != pipeline::WordsOf(table_.keys)) return {};
+  uint32_t region = view_.regions[0];
+  if (routed_key_) {
+    if (!router_) router_.emplace(table_.routes);
+    region = router_->RegionOf(std::get<Prefix>(Unpack(key)[*routed_key_]));
+    if (!prefixes_.contains(region)) return {};
+  }
+  if (!Zooms()) {
+    return {{region, pipeline::CellOf(pipeline::HashKey(key, secret_), table_.regions[region])}};
+  }
+  const auto address = std::get<Prefix>(Unpack(key)[table_.zoom_key]);
+  absl::InlinedVector<CellId, 1> cells;
+  for (const uint8_t length : table_.zoom_levels) {
+    cells.push_back({.region = region, .index = length, .prefix = address.Truncated(length)});
+  }
+  return cells;
+}
+
+std::vector<Value> ViewMap::Unpack(const pipeline::Key& key) const {
+  return pipeline::UnpackKey(table_.keys, key, topology_);
+}
+
+std::vector<Prefix> ViewMap::Scope() const {
+  std::vector<Prefix> all;
+  for (const auto& [region, prefixes] : prefixes_)
+    all.insert(all.end(), prefixes.begin(), prefixes.end());
+  return Merged(std::move(all));
+}
+
+std::vector<Prefix> ViewMap::PrefixesOf(uint32_t region) const {
+  return Merged(prefixes_.at(region));
+}
+
+std::vector<std::vector<Bound>> ViewMap::Patterns() const {
+  return PatternsWithin(routed_key_, Scope());
+}
+
+std::vector<std::vector<Bound>> ViewMap::Patterns(const CellId& cell) const {
+  if (Zooms()) return PatternsWithin(table_.zoom_key, {cell.prefix});
+  return PatternsWithin(routed_key_, PrefixesOf(cell.region));
+}
+
+std::vector<std::vector<Bound>> ViewMap::PatternsWithin(std::optional<uint32_t> column,
+                                                        const std::vector<Prefix>& prefixes) const {
+  std::vector<Bound> any;
+  for (const pipeline::Operand& operand : table_.keys) any.push_back(AnyValueOf(operand));
+  if (!column) return {any};
+  std::vector<std::vector<Bound>> patterns(prefixes.size(), any);
+  for (size_t i = 0; i < prefixes.size(); ++i) patterns[i][*column] = Bound::Within(prefixes[i]);
+  return patterns;
+}
+
+}  // namespace needlepoint::dataflow

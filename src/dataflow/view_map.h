@@ -1,0 +1,67 @@
+// Where keys fall in one view of a table, and how its parts are named to users.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "dataflow/bound.h"
+#include "pipeline/key.h"
+
+namespace needlepoint::dataflow {
+
+struct CellId {
+  uint32_t region = 0;
+  uint32_t index = 0;
+  Prefix prefix;  // In a table with zoom levels.
+
+  bool operator==(const CellId&) const = default;
+  template <typename H>
+  friend H AbslHashValue(H state, const CellId& id) {
+    return H::combine(std::move(state), id.region, id.index, id.prefix);
+  }
+};
+
+class ViewMap {
+ public:
+  // The arguments must outlive it.
+  ViewMap(const pipeline::Program& program, const pipeline::View& view, const Topology& topology);
+
+  const pipeline::View& view() const { return view_; }
+  const pipeline::Table& table() const { return table_; }
+  bool Zooms() const { return !table_.zoom_levels.empty(); }
+  int Shift(uint32_t region) const { return table_.regions[region].sample_shift; }
+  const std::vector<int>& shifts() const { return shifts_; }  // Those in use.
+
+  // The key's cell; one for each level if the table zooms; none if the key lies outside the view.
+  absl::InlinedVector<CellId, 1> CellsOf(const pipeline::Key& key) const;
+
+  std::vector<Value> Unpack(const pipeline::Key& key) const;
+
+  // The prefixes of the route field that hold the view's packets, or the region's.
+  std::vector<Prefix> Scope() const;
+  std::vector<Prefix> PrefixesOf(uint32_t region) const;
+
+  // Bounds on the key columns, which between them hold every key of the view, region or cell.
+  std::vector<std::vector<Bound>> Patterns() const;
+  std::vector<std::vector<Bound>> Patterns(const CellId& cell) const;
+
+ private:
+  std::vector<std::vector<Bound>> PatternsWithin(std::optional<uint32_t> column,
+                                                 const std::vector<Prefix>& prefixes) const;
+
+  const pipeline::View& view_;
+  const pipeline::Table& table_;
+  const Topology& topology_;
+  const uint64_t secret_;
+  const std::optional<uint32_t> routed_key_;
+  mutable std::optional<pipeline::Router> router_;               // Most runs never meet a key.
+  absl::flat_hash_map<uint32_t, std::vector<Prefix>> prefixes_;  // Of each of the view's regions.
+  std::vector<int> shifts_;
+};
+
+// Any value that the operand can take.
+Bound AnyValueOf(const pipeline::Operand& operand);
+
+}  // namespace needlepoint::dataflow

@@ -46,11 +46,14 @@ struct Committed {
   Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
 };
 
+// Between stream nodes; each counts as one tuple. A node that doubts its clock does not answer.
 struct Ping {
-  Window window = 0;
+  Nanos sent = 0;
 };
 struct Pong {
-  Window window = 0;
+  Nanos sent = 0;     // The ping's.
+  Nanos clock = 0;    // The answering node's.
+  bool able = false;  // It reaches the store and most switches.
 };
 
 // Stream node to every planner, after its commits for a window.

@@ -18,6 +18,7 @@ constexpr size_t kWindowDigits = 20;
 constexpr const char* kResultPrefix = "results/";
 constexpr const char* kCursorPrefix = "cursors/";
 constexpr const char* kFloorKey = "floor";
+constexpr const char* kSettledKey = "settled";
 
 struct Record {
   Nanos committed = 0;
@@ -107,13 +108,21 @@ absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
   return StoredResult{id->query, id->window, record.committed, entry.modified, *std::move(line)};
 }
 
+Operation CursorRead(const std::string& query) { return Get({CursorKey(query)}); }
+
+absl::StatusOr<Cursor> DecodeCursor(const Entry& entry) { return DecodeValue<Cursor>(entry); }
+
+Operation MarkSettled(Window window) { return Put(kSettledKey, EncodeValue(window)); }
+
 Operation FloorRead() { return Get({kFloorKey}); }
 
 absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found) {
   return found.empty() ? 0 : DecodeValue<Window>(found.front());
 }
 
-std::vector<Operation> CursorReads() { return {FloorRead(), Get(PrefixRange(kCursorPrefix))}; }
+std::vector<Operation> CursorReads() {
+  return {FloorRead(), Get(PrefixRange(kCursorPrefix)), Get({kSettledKey})};
+}
 
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
   Cursors cursors{.revision = result.revision};
@@ -121,6 +130,9 @@ absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
   for (const Entry& entry : result.entries.at(1)) {
     NP_ASSIGN_OR_RETURN(cursors.by_query[entry.key.substr(std::strlen(kCursorPrefix))],
                         DecodeValue<Cursor>(entry));
+  }
+  for (const Entry& entry : result.entries.at(2)) {
+    NP_ASSIGN_OR_RETURN(cursors.settled, DecodeValue<Window>(entry));
   }
   return cursors;
 }

@@ -3,6 +3,7 @@
 //   results/<window, 20 digits>/<query>   a result; written once
 //   cursors/<query>                       the first and the last window committed under that name
 //   floor                                 results before this window are deleted, and not owed
+//   settled                               every result before this window is committed
 #pragma once
 
 #include <map>
@@ -48,6 +49,7 @@ struct Cursor {
 struct Cursors {
   std::map<std::string, Cursor> by_query;
   Window floor = 0;
+  Window settled = 0;  // Lags, and may go back.
   Revision revision = 0;
 };
 
@@ -62,9 +64,11 @@ std::string ResultKey(Window window, std::string_view query);
 std::optional<ResultId> ParseResultKey(const std::string& key);
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry);
 
-// Two reads that can start a transaction's branch, and what they found there.
+// The reads that can start a transaction's branch, and what they found there.
 std::vector<Operation> CursorReads();
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result);
+Operation CursorRead(const std::string& query);
+absl::StatusOr<Cursor> DecodeCursor(const Entry& entry);
 Operation FloorRead();
 absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found);
 
@@ -80,6 +84,9 @@ struct NewResult {
 // cursor that it leaves. The caller adds each window's plan guard.
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
                  std::span<const NewResult> results, Nanos now);
+
+// Spares a new stream node the search of older plans for results that are still owed.
+Operation MarkSettled(Window window);
 
 // kNotFound if there is none.
 void ReadResult(Store& store, const std::string& query, Window window,

@@ -1,0 +1,88 @@
+#include "stream/node_clock.h"
+
+#include <spdlog/spdlog.h>
+
+namespace needlepoint::stream {
+namespace {
+
+// A clock that was right, and has not leapt since, outvotes one switch that is wrong.
+constexpr int kConfirmedVotes = 2;
+constexpr int kVoteLifeWindows = 2;
+
+}  // namespace
+
+NodeClock::NodeClock(net::Environment& environment, const Timing& timing, bool unpaced)
+    : environment_(environment),
+      timing_(timing),
+      unpaced_(unpaced),
+      now_at_tick_(environment.Now()) {}
+
+Nanos NodeClock::Awake() const {
+  const Nanos elapsed = std::clamp<Nanos>(environment_.Now() - now_at_tick_, 0, 2 * timing_.tick);
+  return awake_ = std::max(awake_, awake_at_tick_ + elapsed);
+}
+
+bool NodeClock::Leaping() const {
+  const Nanos elapsed = environment_.Now() - now_at_tick_;
+  return !unpaced_ && std::abs(elapsed - timing_.tick) > timing_.clock_tolerance;
+}
+
+bool NodeClock::Tick() {
+  const bool leapt = Leaping();
+  const Nanos now = environment_.Now();
+  awake_ = std::max(Awake(), awake_at_tick_ + timing_.tick);
+  const Nanos leap = (now - now_at_tick_) - (awake_ - awake_at_tick_);
+  now_at_tick_ = now;
+  awake_at_tick_ = awake_;
+  if (unpaced_) return false;
+
+  unconfirmed_leap_ += leap;
+  const bool lost = std::abs(unconfirmed_leap_) > std::max(timing_.window, kSecond);
+  if (lost) {
+    standing_ = Standing::kSuspect;
+    unconfirmed_leap_ = 0;
+    witnessed_ = 0;
+  }
+  const Nanos vote_life = kVoteLifeWindows * std::max(timing_.window, kSecond);
+  std::erase_if(votes_, [&](const auto& entry) {
+    const bool stale = lost || awake_ - entry.second.awake > vote_life;
+    if (stale) margin_ -= entry.second.agrees ? 1 : -1;
+    return stale;
+  });
+  return leapt;
+}
+
+bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading) {
+  if (unpaced_) return true;
+  const Nanos now = environment_.Now();
+  // Whatever transit and pauses took, the reading was made between then and now.
+  const bool agrees =
+      sent - timing_.clock_tolerance <= reading && reading <= now + timing_.clock_tolerance;
+  // An exchange that spans a step of this clock fits almost any reading.
+  const bool prompt = now >= sent && now - sent <= timing_.grant_life;
+  if (!prompt) return agrees;
+
+  if (const auto old = votes_.find(witness); old != votes_.end()) {
+    margin_ -= old->second.agrees ? 1 : -1;
+  }
+  votes_[witness] = {agrees, Awake()};
+  margin_ += agrees ? 1 : -1;
+  if (agrees && margin_ > 0) {
+    standing_ = Standing::kConfirmed;
+    unconfirmed_leap_ = 0;
+  } else if (standing_ != Standing::kSuspect && margin_ <= -kConfirmedVotes) {
+    spdlog::warn("this node's clock disagrees with the others', so it leaves results to them");
+    standing_ = Standing::kSuspect;
+  }
+  if (agrees) witnessed_ = std::max(witnessed_, reading);
+  return agrees;
+}
+
+bool NodeClock::Trusted() const {
+  if (!InDoubt()) return true;
+  // With nobody to ask, a new node believes its clock, or else dead switches would stop results.
+  return standing_ == Standing::kUnchecked && margin_ >= 0 &&
+         Awake() > timing_.grant_life + timing_.straggler_wait;
+}
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,68 @@
+// A stream node's sense of time, and how far it can be trusted.
+#pragma once
+
+#include <map>
+
+#include "net/environment.h"
+#include "stream/timing.h"
+
+namespace needlepoint::stream {
+
+class NodeClock {
+ public:
+  NodeClock(net::Environment& environment, const Timing& timing, bool unpaced);
+
+  // Call at least `timing.tick` apart. True if the node was paused or its clock stepped meanwhile.
+  bool Tick();
+
+  // Whether the next Tick will say so.
+  bool Leaping() const;
+
+  // Decides which windows have closed. Unpaced, it moves only by SkipTo.
+  Nanos Trace() const { return unpaced_ ? skipped_to_ : environment_.Now(); }
+  void SkipTo(Nanos time) { skipped_to_ = std::max(skipped_to_, time); }
+
+  // How long the node has been running, leaving out pauses and steps. It never goes back, and gains
+  // at most two ticks on real time.
+  Nanos Awake() const;
+
+  // The time that the budget is kept in.
+  Nanos Metered() const { return unpaced_ ? skipped_to_ : Awake(); }
+
+  // Notes another node's reading of the time, in answer to a message that left at `sent`. Returns
+  // whether it agrees with this node's.
+  bool Compare(messages::NodeId witness, Nanos sent, Nanos reading);
+
+  // Whether enough witnesses agree for the node to decide that a window has closed.
+  bool Trusted() const;
+
+  // Whether witnesses should be asked.
+  bool InDoubt() const { return !unpaced_ && standing_ != Standing::kConfirmed; }
+
+  // An agreeing witness has seen this time go by.
+  bool Witnessed(Nanos time) const { return unpaced_ || witnessed_ >= time; }
+
+ private:
+  enum class Standing : uint8_t { kUnchecked, kConfirmed, kSuspect };
+  struct Vote {
+    bool agrees = false;
+    Nanos awake = 0;
+  };
+
+  net::Environment& environment_;
+  const Timing& timing_;
+  const bool unpaced_;
+  Nanos skipped_to_ = 0;
+
+  Nanos now_at_tick_;
+  Nanos awake_at_tick_ = 0;
+  mutable Nanos awake_ = 0;
+
+  Standing standing_ = Standing::kUnchecked;
+  Nanos unconfirmed_leap_ = 0;  // What the clock has gained on Awake since a witness last agreed.
+  std::map<messages::NodeId, Vote> votes_;
+  int margin_ = 0;  // Votes for, less votes against.
+  Nanos witnessed_ = 0;
+};
+
+}  // namespace needlepoint::stream

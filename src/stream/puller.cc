@@ -1,0 +1,190 @@
+#include "stream/puller.h"
+
+#include <algorithm>
+
+namespace needlepoint::stream {
+namespace {
+
+// Without a clock to keep, a loaded machine may take this long to answer.
+constexpr Nanos kUnpacedPullLife = 10 * kSecond;
+// A pull is remembered for this many lives, so that a late answer can still be used.
+constexpr int kRememberedLives = 4;
+
+}  // namespace
+
+int64_t Errand::Cost() const {
+  int64_t cost = 0;
+  for (const pipeline::Ask& ask : asks) cost += int64_t{ask.limit} + 1;
+  return cost;
+}
+
+// Ids start at random, so that answers to an earlier process are not mistaken for this one's.
+Puller::Puller(const Context& context)
+    : context_(context),
+      links_(context.switches()),
+      next_id_(context.environment.Random() / 4 + 1) {}
+
+void Puller::Add(uint32_t switch_index, const std::shared_ptr<Errand>& errand) {
+  const int64_t most = std::max<int64_t>(context_.budget.share() - 1, 1);
+  if (errand->Cost() > most) {
+    errand->asks.resize(std::min<int64_t>(std::ssize(errand->asks), most));
+    for (pipeline::Ask& ask : errand->asks) {
+      ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(errand->asks) - 1);
+    }
+  }
+  links_[switch_index].errands.push_back(errand);
+}
+
+void Puller::Flush() {
+  bool room = true;
+  const uint32_t first = first_in_turn_;
+  for (uint32_t turn = 0; turn < links_.size(); ++turn) {
+    const uint32_t index = (first + turn) % links_.size();
+    Link& link = links_[index];
+    std::erase_if(link.errands, [](const auto& weak) {
+      const auto errand = weak.lock();
+      return !errand || errand->answered;
+    });
+    // A switch that found no room keeps its turn, or smaller pulls could pass it for ever.
+    if (room && !link.silent && !SendErrands(index)) {
+      room = false;
+      first_in_turn_ = index;
+    }
+  }
+  for (uint32_t index = 0; index < links_.size() && context_.budget.Available() > 0; ++index) {
+    if (NeedsProbe(links_[index])) Probe(index);
+  }
+}
+
+bool Puller::SendErrands(uint32_t switch_index) {
+  Sent sent{.switch_index = switch_index, .grant = 1};
+  std::vector<pipeline::Ask> asks;
+  bool all = true;
+  for (const auto& weak : links_[switch_index].errands) {
+    const auto errand = weak.lock();
+    if (errand->pull != 0) continue;
+    all = sent.grant + errand->Cost() <= context_.budget.Available();
+    if (!all) break;
+    sent.grant += errand->Cost();
+    sent.window = std::max(sent.window, errand->window);
+    sent.parts.push_back({errand, static_cast<uint32_t>(errand->asks.size())});
+    asks.insert(asks.end(), errand->asks.begin(), errand->asks.end());
+    errand->pull = next_id_;
+    if (!errand->first_sent) errand->first_sent = context_.clock.Awake();
+  }
+  if (!sent.parts.empty()) Send(std::move(sent), std::move(asks));
+  return all;
+}
+
+bool Puller::NeedsProbe(const Link& link) const {
+  const Nanos interval = context_.cluster.unpaced ? kSecond : context_.timing.probe_interval;
+  if (link.last_sent && context_.clock.Awake() - *link.last_sent < interval) return false;
+  return link.unanswered_since || context_.clock.InDoubt() ||
+         std::ranges::any_of(link.errands, [](const auto& e) { return e.lock()->pull != 0; });
+}
+
+// A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
+// Any other names no window, and so is answered whatever this node's clock says.
+void Puller::Probe(uint32_t switch_index) {
+  Sent probe{.switch_index = switch_index, .grant = 1};
+  for (const auto& weak : links_[switch_index].errands) {
+    probe.window = std::max(probe.window, weak.lock()->window);
+  }
+  Send(std::move(probe), {});
+}
+
+void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
+  sent.clock = context_.environment.Now();
+  sent.awake = context_.clock.Awake();
+  Link& link = links_[sent.switch_index];
+  link.last_sent = sent.awake;
+  if (!link.unanswered_since) link.unanswered_since = sent.awake;
+  const Nanos life = context_.cluster.unpaced ? kUnpacedPullLife : context_.timing.pull_life;
+  context_.budget.Grant(sent.grant);
+  context_.environment.Send(
+      {messages::Role::kSwitch, sent.switch_index},
+      messages::Pull{next_id_, sent.window, sent.clock, sent.clock + life, std::move(asks)});
+  sent_.emplace(next_id_++, std::move(sent));
+}
+
+void Puller::Tick() {
+  const Nanos awake = context_.clock.Awake();
+  const Nanos life = context_.timing.grant_life + (context_.cluster.unpaced ? kUnpacedPullLife : 0);
+  for (auto pull = sent_.begin(); pull != sent_.end() && awake - pull->second.awake > life;) {
+    context_.budget.Release(std::exchange(pull->second.grant, 0));
+    const bool forgotten = awake - pull->second.awake > kRememberedLives * life;
+    pull = forgotten ? sent_.erase(pull) : std::next(pull);
+  }
+  if (context_.cluster.unpaced) return;
+  for (Link& link : links_) {
+    link.silent =
+        link.unanswered_since && awake - *link.unanswered_since > context_.timing.silent_after;
+  }
+}
+
+void Puller::Receive(uint32_t switch_index, messages::Report report, size_t bytes) {
+  int64_t tuples = 1;
+  for (const pipeline::Section& section : report.sections) tuples += section.Tuples();
+  context_.budget.Receive(tuples, bytes);
+
+  const auto found = sent_.find(report.id);
+  if (found == sent_.end() || found->second.switch_index != switch_index) return;
+  const Sent sent = std::move(sent_.extract(found).mapped());
+  context_.budget.Release(sent.grant);
+  if (context_.budget.outstanding() == 0) context_.wake();
+  if (!context_.clock.Compare({messages::Role::kSwitch, switch_index}, sent.clock, report.clock)) {
+    return;
+  }
+  // A switch that answers only probes that name no window is still of no use.
+  Link& link = links_[switch_index];
+  if (sent.window > 0 || link.errands.empty()) {
+    link.unanswered_since.reset();
+    link.silent = false;
+  }
+  Deliver(sent, std::move(report.sections));
+  for (const auto& weak : link.errands) {
+    const auto errand = weak.lock();
+    if (errand && errand->pull < report.id && errand->window <= sent.window && sent.parts.empty()) {
+      errand->pull = 0;
+      context_.wake();
+    }
+  }
+}
+
+void Puller::Deliver(const Sent& sent, std::vector<pipeline::Section> sections) {
+  std::ranges::stable_sort(sections, {}, &pipeline::Section::ask);
+  auto section = sections.begin();
+  uint32_t first_ask = 0;
+  for (const Sent::Part& part : sent.parts) {
+    std::vector<pipeline::Section> own;
+    for (; section != sections.end() && section->ask < first_ask + part.asks; ++section) {
+      own.push_back(std::move(*section));
+      own.back().ask -= first_ask;
+    }
+    first_ask += part.asks;
+    const auto errand = part.errand.lock();
+    if (errand && !std::exchange(errand->answered, true)) errand->on_answer(own);
+  }
+}
+
+int64_t Puller::Backlog() const {
+  int64_t tuples = 0;
+  for (const Link& link : links_) {
+    if (link.silent) continue;
+    for (const auto& weak : link.errands) {
+      const auto errand = weak.lock();
+      if (errand && !errand->answered && errand->pull == 0) tuples += errand->Cost() + 1;
+    }
+  }
+  return tuples;
+}
+
+bool Puller::ReachesMostSwitches() const {
+  const Nanos long_ago = context_.clock.Awake() - context_.timing.straggler_wait;
+  const auto overdue = std::ranges::count_if(links_, [&](const Link& link) {
+    return link.unanswered_since && *link.unanswered_since < long_ago;
+  });
+  return 2 * overdue <= std::ssize(links_);
+}
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,84 @@
+// Carries asks to switches and answers back, within the budget, and notices silent switches.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "stream/context.h"
+
+namespace needlepoint::stream {
+
+// One round's asks of one switch. The puller keeps trying until it is answered or destroyed.
+struct Errand {
+  std::vector<pipeline::Ask> asks;
+  Window window = 0;
+  // Runs once, with `ask` indexes into `asks`. Must not destroy any errand.
+  std::function<void(const std::vector<pipeline::Section>&)> on_answer;
+
+  uint64_t pull = 0;                // The latest that carried it; 0 if it is waiting to be sent.
+  std::optional<Nanos> first_sent;  // In awake time.
+  bool answered = false;
+
+  int64_t Cost() const;  // The most tuples that the sections can hold.
+};
+
+// Asks are never repeated blindly, as that would double the load on a switch that is merely slow.
+// An overdue switch gets an empty pull, and asks are sent again once that overtakes them.
+class Puller {
+ public:
+  explicit Puller(const Context& context);
+
+  // Cuts the errand down, if need be, to what one grant can cover.
+  void Add(uint32_t switch_index, const std::shared_ptr<Errand>& errand);
+
+  // Sends one pull to each switch that needs one, as far as the budget allows.
+  void Flush();
+
+  // Frees lapsed grants, and marks silent switches.
+  void Tick();
+
+  void Receive(uint32_t switch_index, messages::Report report, size_t bytes);
+
+  // The tuples that errands not yet sent will need.
+  int64_t Backlog() const;
+
+  // It has not answered for so long that nobody should wait for it.
+  bool Silent(uint32_t switch_index) const { return links_[switch_index].silent; }
+
+  bool ReachesMostSwitches() const;
+
+ private:
+  struct Link {
+    std::vector<std::weak_ptr<Errand>> errands;
+    std::optional<Nanos> unanswered_since;  // In awake time, like the next.
+    std::optional<Nanos> last_sent;
+    bool silent = false;
+  };
+  struct Sent {
+    struct Part {
+      std::weak_ptr<Errand> errand;
+      uint32_t asks = 0;
+    };
+    uint32_t switch_index = 0;
+    Window window = 0;
+    Nanos clock = 0;
+    Nanos awake = 0;
+    int64_t grant = 0;  // 0 once it has lapsed.
+    std::vector<Part> parts;
+  };
+
+  bool SendErrands(uint32_t switch_index);
+  bool NeedsProbe(const Link& link) const;
+  void Probe(uint32_t switch_index);
+  void Send(Sent sent, std::vector<pipeline::Ask> asks);
+  static void Deliver(const Sent& sent, std::vector<pipeline::Section> sections);
+
+  const Context& context_;
+  std::vector<Link> links_;
+  std::map<uint64_t, Sent> sent_;
+  uint64_t next_id_;
+  uint32_t first_in_turn_ = 0;
+};
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,88 @@
+#include "stream/standby.h"
+
+namespace needlepoint::stream {
+
+int64_t Standby::MessagesPerSecond(const Timing& timing, int64_t nodes) {
+  return 2 * (nodes - 1) * (kSecond / timing.ping_interval + 1);
+}
+
+Standby::Standby(const Context& context, const Ledger& ledger)
+    : context_(context), ledger_(ledger), peers_(context.nodes()) {}
+
+bool Standby::ShouldRun(const Account& account, const Debt& debt, bool able) {
+  if (debt.rank == 0) return true;
+  if (context_.cluster.unpaced) return false;
+  const Timing& timing = context_.timing;
+  const Nanos now = context_.clock.Trace();
+  const Nanos close = timing.Close(debt.window);
+  const Nanos seen_open = ledger_.LastSeenOpen(debt);
+
+  // After an outage of the store every result is late, and the owners need time to catch up.
+  const Nanos stuck_since = std::max({close, ledger_.LastStoreTrouble(), account.others_moved});
+  const Nanos stuck_for = seen_open - stuck_since;
+  if (stuck_for >= timing.regardless + (debt.rank - 1) * timing.next_in_line) return true;
+
+  // Near successors do not wait for a store that is slow to say so, since they ping first.
+  const bool overdue =
+      debt.rank <= kNearRank
+          ? std::max(seen_open, now - timing.store_patience) >= close + timing.overdue
+          : stuck_for >= timing.overdue + (debt.rank - kNearRank) * timing.next_in_line;
+  if (!overdue && !account.last_was_ours) return false;
+  return PredecessorsYield(debt, able && now - ledger_.LastStoreTrouble() > timing.store_patience);
+}
+
+bool Standby::PredecessorsYield(const Debt& debt, bool outrank_unable) {
+  bool yield = true;
+  // All are pinged at once, so that two dead nodes take no longer than one.
+  for (uint32_t rank = 0; rank < debt.rank; ++rank) {
+    const Health health = Check(debt.succession.NodeAt(rank));
+    if (health == Health::kAble) return false;
+    yield &= health == Health::kSilent || (health == Health::kUnable && outrank_unable);
+  }
+  return yield;
+}
+
+bool Standby::OthersCannotHelp(const Debt& debt) {
+  bool helpless = true;
+  for (uint32_t rank = 0; rank < std::min(kNearRank + 1, context_.nodes()); ++rank) {
+    if (rank != debt.rank) helpless &= Check(debt.succession.NodeAt(rank)) == Health::kUnable;
+  }
+  return helpless;
+}
+
+Standby::Health Standby::Check(uint32_t node) {
+  const Timing& timing = context_.timing;
+  const Nanos awake = context_.clock.Awake();
+  Peer& peer = peers_[node];
+  if (!peer.pinged || awake - *peer.pinged >= timing.ping_interval) {
+    // A ping from long ago may just have been lost.
+    const bool resumed = peer.pinged && awake - *peer.pinged > 2 * timing.window;
+    if (!peer.unanswered_since || resumed) peer.unanswered_since = awake;
+    peer.pinged = awake;
+    context_.environment.Send({messages::Role::kStream, node},
+                              messages::Ping{context_.environment.Now()});
+  }
+  if (peer.unanswered_since && awake - *peer.unanswered_since >= timing.pong_wait) {
+    return Health::kSilent;
+  }
+  if (!peer.ponged || awake - *peer.ponged > timing.ping_interval + timing.pong_wait) {
+    return Health::kUnknown;
+  }
+  return peer.able ? Health::kAble : Health::kUnable;
+}
+
+void Standby::Receive(uint32_t node, const messages::Pong& pong) {
+  // A node with another idea of the time cannot be relied on to close windows.
+  if (!context_.clock.Compare({messages::Role::kStream, node}, pong.sent, pong.clock)) return;
+  Peer& peer = peers_[node];
+  peer.unanswered_since.reset();
+  peer.ponged = context_.clock.Awake();
+  peer.able = pong.able;
+  context_.wake();
+}
+
+void Standby::Reset() {
+  for (Peer& peer : peers_) peer = {.pinged = peer.pinged};
+}
+
+}  // namespace needlepoint::stream

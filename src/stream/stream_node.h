@@ -1,0 +1,50 @@
+// The stream role: answers queries from the switches' snapshots, and commits the results.
+#pragma once
+
+#include "net/environment.h"
+#include "store/store.h"
+#include "stream/runner.h"
+
+namespace needlepoint::stream {
+
+// Holds nothing that another node cannot rebuild from the store and the snapshots.
+class StreamNode : public net::Node {
+ public:
+  // `environment` and `store` outlive the node.
+  StreamNode(net::Cluster cluster, uint32_t index, net::Environment& environment,
+             store::Store& store, RunFactory make_run = dataflow::QueryRun::Create);
+
+  void Start() override;
+  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
+
+ private:
+  void Tick();
+  void Wake();
+  void StepPaced();
+  void StepUnpaced();
+  void Work(Window closed);
+  bool Able() const;
+  void Proceed(Window window);
+  void HoldForEarlierProcess();
+
+  const net::Cluster cluster_;
+  const Timing timing_;
+  NodeClock clock_;
+  TupleBudget budget_;
+  const Context context_;
+  Ledger ledger_;
+  Puller puller_;
+  Standby standby_;
+  Committer committer_;
+  Runner runner_;
+
+  bool waking_ = false;
+  int64_t held_for_earlier_process_ = 0;  // Tuples.
+
+  // Unpaced.
+  std::optional<Window> allowed_;
+  Window running_ = 0;
+  std::optional<messages::Done> done_;
+};
+
+}  // namespace needlepoint::stream

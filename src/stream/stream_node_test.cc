@@ -1,0 +1,191 @@
+#include "stream/stream_node.h"
+
+#include <gmock/gmock.h>
+
+#include "stream/test_rig.h"
+
+namespace needlepoint::stream {
+namespace {
+
+using testing::ElementsAre;
+using StreamNodeTest = Rig;
+
+constexpr Nanos kHour = 3'600 * kSecond;
+
+TEST_F(StreamNodeTest, CalmWindowsAreRunOnceByTheirOwner) {
+  Publish(kFirst, {Query("a", 0), Query("b", 1)});
+  Launch(4, 10);
+  ExpectExact("a", 10, 300 * kMillisecond);
+  ExpectExact("b", 10, 300 * kMillisecond);
+  EXPECT_EQ(hosts_[0].runs + hosts_[1].runs + hosts_[2].runs + hosts_[3].runs, 20);
+}
+
+TEST_F(StreamNodeTest, TwoDeathsAtAnyMomentCostNoExactResult) {
+  std::vector<planning::PlannedQuery> queries;
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) queries.push_back(Query(name, 0));
+  Publish(kFirst, queries);
+  Launch(4, 10);
+  for (int i = 0; i < 15; ++i) {
+    time_.RunUntil(Close(kFirst + 3 * i) + 100 * kMillisecond);
+    hosts_[0].process.reset();
+    time_.RunFor(i * 100 * kMillisecond);
+    hosts_[1].process.reset();
+    time_.RunFor(4 * kSecond);
+    Boot(0);
+    Boot(1);
+  }
+  for (const auto& query : queries) ExpectExact(query.name, 46, 3 * kSecond);
+}
+
+TEST_F(StreamNodeTest, TakeoverSticksUntilTheOwnerWakes) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(3, 4);
+  time_.RunUntil(Close(kFirst) + 100 * kMillisecond);
+  hosts_[0].process->environment->Pause();
+  time_.RunFor(4 * kWindow + kSecond);
+  hosts_[0].process->environment->Resume();
+  ExpectExact("a", 12, 2 * kSecond);
+  EXPECT_LT(Results("a")[2].delay, 300 * kMillisecond);
+  EXPECT_LE(hosts_[1].runs + hosts_[2].runs, 6);
+}
+
+TEST_F(StreamNodeTest, AnOwnerCutOffLeavesResultsToItsSuccessor) {
+  Publish(kFirst, {Query("a", 0), Query("b", 1)});
+  Launch(4, 5);
+  time_.RunFor(kWindow + kSecond);
+  hosts_[0].cut_from_switches = true;
+  hosts_[1].store_down = true;
+  ExpectExact("a", 8, 3 * kSecond);
+  ExpectExact("b", 8, 3 * kSecond);
+}
+
+TEST_F(StreamNodeTest, AStoreOutageWakesNoSuccessorAndLosesNoWindow) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(8, 4);
+  time_.RunFor(kWindow + kSecond);
+  for (Host& host : hosts_) host.store_down = true;
+  time_.RunFor(10 * kWindow);
+  for (Host& host : hosts_) host.store_down = false;
+  ExpectExact("a", 14, 10 * kWindow);
+  EXPECT_EQ(hosts_[0].runs, 14);
+  for (uint32_t index = 1; index < 8; ++index) EXPECT_EQ(hosts_[index].runs, 0);
+}
+
+TEST_F(StreamNodeTest, ALongBacklogClears) {
+  Publish(kFirst, {Query("a", 0)});
+  time_.RunFor(300 * kWindow);
+  Launch(2, 4);
+  ExpectExact("a", 315, kHour);
+  EXPECT_LT(Results("a").back().delay, kSecond);
+}
+
+TEST_F(StreamNodeTest, ASlowSwitchIsAwaitedAndADeadOneOnlyOnce) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(2, 5);
+  time_.RunFor(kSecond);
+  switches_[3].deaf_until = Close(kFirst) + 1'400 * kMillisecond;
+  ExpectExact("a", 1, 2'300 * kMillisecond);
+  switches_[3].deaf_until = Close(kFirst + 3) + kSecond;
+  time_.RunUntil(Close(kFirst + 5));
+  const std::vector<Delivery> results = Results("a");
+  EXPECT_FALSE(results[1].exact || results[2].exact || results[3].exact);
+  EXPECT_LT(results[1].delay, 2'600 * kMillisecond);
+  EXPECT_LT(results[2].delay, 300 * kMillisecond);
+  EXPECT_TRUE(results[4].exact);
+}
+
+TEST_F(StreamNodeTest, WrongOrDeadSwitchesStillLeaveResultsOnTime) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(2, 3);
+  time_.RunFor(kSecond);
+  switches_[0].clock_error = kHour;
+  time_.RunUntil(Close(kFirst + 2));
+  for (FakeSwitch& fake : switches_) fake.deaf_until = kNever;
+  time_.RunUntil(Close(kFirst + 8) - kSecond / 10);
+  ASSERT_EQ(Results("a").size(), 8);
+  for (const Delivery& result : Results("a")) {
+    EXPECT_FALSE(result.exact);
+    EXPECT_LT(result.delay, 3 * kSecond);
+  }
+}
+
+TEST_F(StreamNodeTest, ANodeWithAWrongClockCommitsNothing) {
+  Publish(kFirst, {Query("ahead", 0), Query("behind", 1)});
+  Launch(3, 3);
+  time_.RunFor(kWindow + kSecond);
+  hosts_[0].process->environment->SetClockError(5 * kHour);
+  hosts_[1].process->environment->SetClockError(-kHour / 10);
+  ExpectExact("ahead", 10, 3 * kSecond);
+  ExpectExact("behind", 10, 3 * kSecond);
+  EXPECT_EQ(Results("ahead").size(), 10);
+}
+
+TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
+  cluster_.config.budget = 2'000;
+  planning::PlannedQuery modest = Query("modest", 0, 60);
+  modest.reservation = 800;
+  Publish(kFirst, {Query("glutton", 0, 100'000), modest});
+  Launch(1, 10);
+  ExpectExact("modest", 5, kSecond);
+  EXPECT_FALSE(Results("glutton").back().exact);
+  EXPECT_LT(Results("glutton").back().delay, 2'600 * kMillisecond);
+
+  time_.RunUntil(Close(kFirst + 5) + 50 * kMillisecond);
+  Boot(0);
+  time_.RunUntil(Close(kFirst + 7) + 10 * kMillisecond);
+  hosts_[0].process->environment->Pause();
+  time_.RunFor(2 * kSecond);
+  hosts_[0].process->environment->Resume();
+  ExpectExact("modest", 12, 3 * kSecond);
+  EXPECT_LE(PeakIntake(0), 2'000);
+  EXPECT_GT(PeakIntake(0), 1'500);
+}
+
+TEST_F(StreamNodeTest, AShareBelowTheNumberOfSwitchesStillMakesProgress) {
+  cluster_.config.budget = 60;
+  Publish(kFirst + 1, {Query("a", 0, 1)});
+  Launch(1, 40);
+  time_.RunUntil(Close(kFirst + 6) - kSecond / 10);
+  ASSERT_EQ(Results("a").size(), 5);
+  EXPECT_TRUE(Results("a").back().exact);
+  EXPECT_LE(PeakIntake(0), 60);
+}
+
+TEST_F(StreamNodeTest, ANameThatMovesGoesAndComesBackKeepsItsOrder) {
+  planning::PlannedQuery again = Query("a", 2);
+  again.version = 2;
+  again.first_window = kFirst + 6;
+  Publish(kFirst, {Query("a", 0)});
+  Publish(kFirst + 1, {Query("a", 1)});
+  Publish(kFirst + 2, {});
+  Publish(kFirst + 5, {again});
+  time_.RunUntil(Close(kFirst + 7));
+  Launch(3, 2);
+  time_.RunUntil(Close(kFirst + 9) - kSecond);
+  std::vector<Window> windows;
+  for (const Delivery& result : Results("a")) windows.push_back(result.window - kFirst);
+  EXPECT_THAT(windows, ElementsAre(0, 1, 6, 7, 8));
+}
+
+TEST_F(StreamNodeTest, UnpacedRunsObeyTheBudgetAndCrossGaps) {
+  cluster_.unpaced = true;
+  cluster_.config.budget = 1'000;
+  cluster_.timeline.stretches = {{kFirst, kFirst + 1}, {9'000, 9'001}};
+  Publish(kFirst, {Query("fits", 0, 150), Query("glutton", 0, 100'000)});
+  Launch(1, 5);
+  switches_[2].deaf_until = time_.Now() + 20 * kSecond;
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    Post({messages::Role::kConductor}, 0, messages::Proceed{9'001}, 0);
+    time_.RunFor(60 * kSecond);
+  }
+  ASSERT_EQ(dones_.size(), 2);
+  EXPECT_EQ(dones_[0].usage.entries.size(), 8);
+  EXPECT_LE(dones_[0].usage.peak_tuples_per_second, 1'000);
+  EXPECT_LE(dones_[0].usage.tuples, 4 * 3 * 1'000);
+  ASSERT_EQ(Results("fits").size(), 4);
+  EXPECT_TRUE(Results("fits").back().exact);
+  EXPECT_FALSE(Results("glutton").back().exact);
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

@@ -1,0 +1,220 @@
+// Stream nodes on virtual time, with scripted switches and scripted runs.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "net/virtual_time.h"
+#include "store/keys.h"
+#include "store/memory_store.h"
+#include "stream/stream_node.h"
+
+namespace needlepoint::stream {
+
+// Needs `appetite` records from every switch, over three rounds or more.
+class ScriptedRun : public dataflow::QueryRun {
+ public:
+  ScriptedRun(size_t switches, int64_t appetite)
+      : round_size_((appetite + 2) / 3), needed_(switches, appetite), away_(switches) {}
+
+  int64_t Wanted(int64_t budget) override {
+    int64_t wanted = 0;
+    for (size_t i = 0; i < needed_.size(); ++i) {
+      if (needed_[i] > 0 && !away_[i]) wanted += 1 + std::min(needed_[i], round_size_);
+    }
+    return std::min(wanted, budget);
+  }
+  dataflow::Round Next(int64_t grant) override {
+    dataflow::Round round;
+    round.asks.resize(needed_.size());
+    int64_t askable = 0;
+    for (size_t i = 0; i < needed_.size(); ++i) askable += needed_[i] > 0 && !away_[i] ? 1 : 0;
+    for (size_t i = 0; i < needed_.size(); ++i) {
+      const int64_t limit = std::min({needed_[i], round_size_, grant / askable - 1});
+      if (limit > 0 && !away_[i]) round.asks[i] = {{.limit = static_cast<uint32_t>(limit)}};
+    }
+    return round;
+  }
+  void Absorb(uint32_t index, const std::vector<pipeline::Ask>& /*asks*/,
+              const std::vector<pipeline::Section>& sections) override {
+    needed_[index] -= std::ssize(sections.at(0).entries);
+    away_[index] = false;
+  }
+  void GiveUp(uint32_t index) override { away_[index] = true; }
+  dataflow::Outcome Finish(std::optional<query::Reason> stopped, size_t /*max_rows*/) override {
+    dataflow::Outcome outcome;
+    if (std::ranges::max(needed_) > 0) {
+      outcome.result.affected = {{.reason = stopped.value_or(query::Reason::kSwitchMissing)}};
+    }
+    return outcome;
+  }
+
+ private:
+  int64_t round_size_;
+  std::vector<int64_t> needed_;
+  std::vector<bool> away_;
+};
+
+// Refuses everything while `down` is set.
+class FallibleStore : public store::MemoryStore {
+ public:
+  FallibleStore(net::Environment& environment, store::MemoryDatabase& database, const bool& down)
+      : MemoryStore(environment, database), down_(down) {}
+  void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override {
+    if (!down_) return MemoryStore::Run(std::move(txn), std::move(done));
+    MemoryStore::Run({}, [done](const auto&) { done(absl::UnavailableError("no leader")); });
+  }
+
+ private:
+  const bool& down_;
+};
+
+class Rig : public testing::Test {
+ protected:
+  static constexpr Window kFirst = 1'000;
+  static constexpr Nanos kWindow = 3 * kSecond;
+  static constexpr Nanos kOneWay = 40 * kMillisecond;
+
+  struct Process {
+    std::unique_ptr<net::VirtualEnvironment> environment;
+    std::unique_ptr<FallibleStore> store;
+    std::unique_ptr<StreamNode> node;
+  };
+  struct Host {
+    std::unique_ptr<Process> process;
+    bool store_down = false;
+    bool cut_from_switches = false;
+    int runs = 0;
+    std::vector<std::pair<Nanos, int64_t>> intake;
+  };
+  struct FakeSwitch {
+    Nanos deaf_until = 0;
+    Nanos clock_error = 0;
+  };
+  struct Delivery {
+    Window window = 0;
+    bool exact = false;
+    Nanos delay = 0;
+  };
+
+  Rig() { cluster_.timeline.stretches = {{kFirst, kNever}}; }
+
+  static Nanos Close(Window window) { return (window + 1) * kWindow; }
+
+  // A run's appetite travels in its only leaf's view.
+  static planning::PlannedQuery Query(std::string name, uint32_t owner, uint64_t appetite = 3) {
+    return {.name = std::move(name), .split = {.leaves = {{.view = appetite}}}, .owner = owner};
+  }
+
+  void Publish(Window from, std::vector<planning::PlannedQuery> queries) {
+    const store::Publication publication = store::PreparePlan(
+        {.from = from, .queries = std::move(queries)}, {}, head_ ? &*head_ : nullptr, from);
+    for (const store::Txn& txn : publication.body) ASSERT_TRUE(database_.Apply(txn).ok());
+    ASSERT_TRUE(database_.Apply(publication.commit)->succeeded);
+    head_ = publication.head;
+    head_->published = database_.revision();
+  }
+
+  void Launch(uint32_t nodes, uint32_t switches) {
+    cluster_.config.stream_nodes = nodes;
+    cluster_.topology.switches.resize(switches);
+    switches_.resize(switches);
+    hosts_.resize(nodes);
+    for (uint32_t index = 0; index < nodes; ++index) Boot(index);
+  }
+
+  void Boot(uint32_t index) {
+    Host& host = hosts_[index];
+    host.process = std::make_unique<Process>();
+    auto& [environment, store, node] = *host.process;
+    environment = std::make_unique<net::VirtualEnvironment>(
+        time_, std::bind_front(&Rig::Route, this, index), time_.Now());
+    store = std::make_unique<FallibleStore>(*environment, database_, host.store_down);
+    node = std::make_unique<StreamNode>(
+        cluster_, index, *environment, *store, [this, &host](const dataflow::RunSetup& setup) {
+          ++host.runs;
+          return std::make_unique<ScriptedRun>(switches_.size(),
+                                               setup.layouts[0].query->leaves[0].view);
+        });
+    node->Start();
+  }
+
+  void Route(uint32_t from, messages::NodeId to, const messages::Message& message) {
+    if (to.role == messages::Role::kStream) {
+      Post({messages::Role::kStream, from}, to.index, message, 1);
+    } else if (const auto* done = std::get_if<messages::Done>(&message)) {
+      dones_.push_back(*done);
+    } else if (const auto* pull = std::get_if<messages::Pull>(&message)) {
+      const FakeSwitch& fake = switches_[to.index];
+      if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
+      const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
+      if (wait > pull->expires - pull->sent) return;
+      time_.After(std::max(wait, kOneWay), [=, this, pull = *pull] { Answer(to, from, pull); });
+    }
+  }
+
+  void Answer(messages::NodeId from, uint32_t to, const messages::Pull& pull) {
+    messages::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
+    int64_t tuples = 1;
+    for (uint32_t ask = 0; ask < pull.asks.size(); ++ask) {
+      report.sections.emplace_back(ask).entries.resize(pull.asks[ask].limit);
+      tuples += report.sections.back().Tuples();
+    }
+    Post(from, to, std::move(report), tuples);
+  }
+
+  void Post(messages::NodeId from, uint32_t to, messages::Message message, int64_t tuples) {
+    time_.After(kOneWay, [=, this] {
+      if (!hosts_[to].process) return;
+      hosts_[to].process->environment->After(0, [=, this] {
+        hosts_[to].intake.emplace_back(time_.Now(), tuples);
+        hosts_[to].process->node->Receive(from, message, 1);
+      });
+    });
+  }
+
+  std::vector<Delivery> Results(const std::string& query) {
+    std::vector<Delivery> results;
+    const auto stored = database_.Apply({.then = {store::Get(store::ResultsFrom(0))}});
+    for (const store::Entry& entry : stored->entries[0]) {
+      const store::StoredResult result = *store::DecodeResult(entry);
+      if (result.query != query) continue;
+      results.push_back({result.window, nlohmann::json::parse(result.line)["status"] == "exact",
+                         result.committed - Close(result.window)});
+    }
+    return results;
+  }
+
+  // Runs until `count` windows have had time to finish.
+  void ExpectExact(const std::string& query, int count, Nanos within) {
+    time_.RunUntil(Close(kFirst + count) - kSecond / 10);
+    const std::vector<Delivery> results = Results(query);
+    ASSERT_GE(results.size(), count);
+    for (int i = 0; i < count; ++i) {
+      EXPECT_EQ(results[i].window, kFirst + i);
+      EXPECT_TRUE(results[i].exact) << query << " " << i;
+      EXPECT_LE(results[i].delay, within) << query << " " << i;
+    }
+  }
+
+  int64_t PeakIntake(uint32_t index) {
+    SlidingSum second;
+    int64_t peak = 0;
+    for (const auto& [time, tuples] : hosts_[index].intake) {
+      second.Add(tuples, time + kSecond);
+      peak = std::max(peak, second.At(time));
+    }
+    return peak;
+  }
+
+  net::VirtualTime time_{kFirst * kWindow};
+  store::MemoryDatabase database_;
+  std::optional<store::PlanHead> head_;
+  net::Cluster cluster_;
+  std::vector<FakeSwitch> switches_;
+  std::vector<Host> hosts_;
+  std::vector<messages::Done> dones_;
+};
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,51 @@
+// Every delay and deadline of the stream role. The figures are for windows of 3 s.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace needlepoint::stream {
+
+struct Timing {
+  explicit Timing(Nanos window_length) : window(window_length) {}
+
+  Nanos Close(Window w) const { return (w + 1) * window; }
+
+  Nanos window;
+
+  // After a window's close, in proportion to the window.
+  Nanos finish = OfWindow(2'500);         // Runs end.
+  Nanos regardless = OfWindow(3'400);     // The first successor stops trusting a live owner.
+  Nanos next_in_line = OfWindow(900);     // And each further one, this much later.
+  Nanos last_resort = OfWindow(4'800);    // A result that lacks most switches is committed.
+  Nanos latest_finish = OfWindow(5'300);  // Late runs end, to commit within two windows.
+  Nanos shortest_run = OfWindow(1'000);   // That has a fair chance of being exact.
+
+  // These depend on the network: they shrink with shorter windows, but do not grow.
+  Nanos tick = std::max(Short(20), kMillisecond);
+  Nanos round_trip = Short(200);
+  Nanos probe_interval = Short(300);
+  Nanos straggler_wait = Short(600);
+  Nanos silent_after = Short(2'000);
+  Nanos overdue = Short(700);  // After the close.
+  Nanos poll_interval = Short(400);
+  Nanos ping_interval = std::max(Short(200), 20 * kMillisecond);
+  Nanos pong_wait = Short(450);
+  Nanos store_patience = Short(700);
+  Nanos store_retry = Short(100);
+  Nanos announce_delay = Short(600);
+  Nanos clock_tolerance = std::max(Short(250), 25 * kMillisecond);
+
+  Nanos pull_life = 800 * kMillisecond;
+  Nanos transit = 250 * kMillisecond;  // The longest that the budget assumes for one way.
+  Nanos grant_life = pull_life + clock_tolerance + transit;
+
+ private:
+  Nanos OfWindow(int64_t milliseconds) const { return window / 3'000 * milliseconds; }
+  Nanos Short(int64_t milliseconds) const {
+    return std::min(OfWindow(milliseconds), milliseconds * kMillisecond);
+  }
+};
+
+}  // namespace needlepoint::stream

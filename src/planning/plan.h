@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "dataflow/split_query.h"
+#include "planning/tap.h"
 
 namespace needlepoint::planning {
 
@@ -25,6 +26,12 @@ struct PlannedQuery {
   int64_t reservation = 0;      // Tuples a window that no other query can take.
   int64_t expected_tuples = 0;  // A window.
   bool coarse = false;
+
+  // For planners only.
+  uint64_t meaning = 0;    // A hash of its steps and labels.
+  bool expires = false;    // It may draw on the reserve.
+  uint8_t coarseness = 0;  // Above 0 if `coarse`; each step gives it a quarter of the room.
+  std::vector<Tap> taps;
 };
 
 struct Plan {
@@ -32,6 +39,7 @@ struct Plan {
   pipeline::Program program;
   std::vector<PlannedQuery> queries;
   std::vector<uint32_t> drained;  // Switches.
+  uint8_t thrift = 0;             // Each step cuts what taps get beyond their needs; see layout.h.
 };
 
 }  // namespace needlepoint::planning

@@ -1,0 +1,100 @@
+#include "planning/budget.h"
+
+#include <algorithm>
+#include <map>
+
+namespace needlepoint::planning {
+namespace {
+
+constexpr double kUsableWindowShare = 2.0 / 3;  // The rest absorbs failover and slow switches.
+constexpr double kReserveShare = 0.02;
+constexpr double kBusyNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
+constexpr double kImbalance = 1.25;
+
+std::vector<int64_t> WorkOfNodes(const std::vector<PlannedQuery>& queries, const Config& config) {
+  std::vector<int64_t> work(config.stream_nodes);
+  for (const PlannedQuery& query : queries) {
+    if (query.owner < work.size()) work[query.owner] += query.expected_tuples;
+  }
+  return work;
+}
+
+}  // namespace
+
+Capacity CapacityOf(const Config& config) {
+  const double seconds = kUsableWindowShare * static_cast<double>(config.window_length) / kSecond;
+  const auto nodes = static_cast<double>(config.stream_nodes);
+  const double node = static_cast<double>(config.budget) / nodes * seconds;
+  const double cluster = node * std::max(1.0, nodes - 1);
+  return {static_cast<int64_t>(node), static_cast<int64_t>(cluster),
+          static_cast<int64_t>(cluster * (1 - kReserveShare))};
+}
+
+absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config) {
+  const Capacity capacity = CapacityOf(config);
+  std::map<std::string_view, const PlannedQuery*> largest;  // Two versions never run at once.
+  for (const PlannedQuery& query : queries) {
+    if (query.reservation > capacity.node) {
+      return OverLimit("it needs {} tuples a window, and one stream node's share of budget is {}",
+                       query.reservation, capacity.node);
+    }
+    const PlannedQuery*& entry = largest[query.name];
+    if (entry == nullptr || entry->reservation < query.reservation) entry = &query;
+  }
+  int64_t all = 0;
+  int64_t standing = 0;
+  for (const auto& [name, query] : largest) {
+    all += query->reservation;
+    if (!query->expires) standing += query->reservation;
+  }
+  const int64_t excess = std::max(all - capacity.cluster, standing - capacity.standing);
+  if (excess <= 0) return absl::OkStatus();
+  const int64_t wanted = queries.back().reservation;
+  return OverLimit("it needs {} tuples a window, and {} are left of the stream budget", wanted,
+                   std::max<int64_t>(0, wanted - excess));
+}
+
+void AssignOwners(std::vector<PlannedQuery>& queries, const Config& config) {
+  std::vector<int64_t> work = WorkOfNodes(queries, config);
+  std::map<std::string_view, uint32_t> owners;
+  std::vector<PlannedQuery*> waiting;
+  for (PlannedQuery& query : queries) {
+    if (query.owner < work.size()) {
+      owners[query.name] = query.owner;
+    } else {
+      waiting.push_back(&query);
+    }
+  }
+  std::ranges::stable_sort(waiting, std::greater(), &PlannedQuery::expected_tuples);
+  for (PlannedQuery* query : waiting) {
+    const auto idlest = std::ranges::min_element(work) - work.begin();
+    query->owner = owners.try_emplace(query->name, idlest).first->second;
+    work[query->owner] += query->expected_tuples;
+  }
+}
+
+bool Rebalance(std::vector<PlannedQuery>& queries, const Config& config) {
+  std::vector<int64_t> work = WorkOfNodes(queries, config);
+  std::map<std::string_view, int> versions;
+  double mean = 0;
+  for (const PlannedQuery& query : queries) {
+    ++versions[query.name];
+    mean += static_cast<double>(query.expected_tuples) / static_cast<double>(work.size());
+  }
+  const double busy =
+      std::max(kImbalance * mean, kBusyNodeShare * static_cast<double>(CapacityOf(config).node));
+  bool moved = false;
+  for (PlannedQuery& query : queries) {
+    const auto idlest = std::ranges::min_element(work);
+    const bool helps = *idlest + query.expected_tuples <= static_cast<int64_t>(busy);
+    if (work[query.owner] <= static_cast<int64_t>(busy) || !helps || versions[query.name] > 1)
+      continue;
+    work[query.owner] -= query.expected_tuples;
+    *idlest += query.expected_tuples;
+    query.owner = idlest - work.begin();
+    moved = true;
+  }
+  return moved;
+}
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,30 @@
+// The stream cluster's side of admission: reservations of tuples, and which node runs what.
+#pragma once
+
+#include <vector>
+
+#include "config/config.h"
+#include "planning/plan.h"
+
+namespace needlepoint::planning {
+
+// Tuples a window that may be reserved.
+struct Capacity {
+  int64_t node = 0;
+  int64_t cluster = 0;   // With one node lost.
+  int64_t standing = 0;  // The cluster's, less a reserve for queries that expire.
+};
+Capacity CapacityOf(const Config& config);
+
+// kResourceExhausted names the limit, and what would fit.
+absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config);
+
+inline constexpr uint32_t kNoOwner = ~0U;
+
+// Gives each query without an owner the node with least work. A new version stays with the old.
+void AssignOwners(std::vector<PlannedQuery>& queries, const Config& config);
+
+// Moves a few queries off nodes with far more than their share. Returns whether any moved.
+bool Rebalance(std::vector<PlannedQuery>& queries, const Config& config);
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,258 @@
+#include "planning/candidates.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/wire.h"
+#include "planning/lineage.h"
+#include "planning/split.h"
+#include "planning/zooms.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::TableKind;
+
+constexpr double kHotShare = 0.1;
+constexpr size_t kCommonElements = 32;
+constexpr int64_t kThresholdPerCommonElement = 3;
+// A leader that spills costs more than one that does not, so it must be this much more selective.
+constexpr double kDistinctHandicap = 2;
+
+struct Method {
+  Depth depth = Depth::kAggregates;
+  int zoom_step_bits = 0;  // 0 counts whole keys.
+};
+
+std::vector<Method> MethodsOf(Strategy strategy) {
+  switch (strategy) {
+    case Strategy::kNeedlepoint:
+      return {{}, {Depth::kFilters}};
+    case Strategy::kAllStream:
+      return {{Depth::kNothing}};
+    case Strategy::kFilterOnly:
+    case Strategy::kSampling:
+      return {{Depth::kFilters}};
+    case Strategy::kNoRefinement:
+      return {{}};
+    case Strategy::kFixedRefinement:
+      return {{.zoom_step_bits = 8}};
+    case Strategy::kSonata:
+      return {{.zoom_step_bits = 8},
+              {.zoom_step_bits = 4},
+              {.zoom_step_bits = 12},
+              {},
+              {Depth::kFilters}};
+  }
+  return {};
+}
+
+struct Leader {
+  uint32_t leaf = 0;
+  uint8_t measure = 0;
+  int64_t threshold = 0;  // To size for.
+  std::optional<int64_t> bound;
+  double cost = 0;
+};
+
+// For `top`, the threshold is whatever the last row has.
+int64_t RankedValue(const Profile& profile, int64_t rank) {
+  if (std::ssize(profile.heaviest) < rank || rank < 1) return 1;
+  return std::max<int64_t>(1, std::llround(profile.heaviest[rank - 1].value));
+}
+
+std::optional<Leader> AsLeader(const Split& split, uint32_t leaf, uint8_t measure,
+                               const Training& training) {
+  const Source& source = split.sources[leaf];
+  if (source.shape.measures[measure].fold > query::Fold::kSum) return std::nullopt;
+  Leader leader{
+      .leaf = leaf, .measure = measure, .bound = dataflow::QuietBound(split.query, leaf, measure)};
+  const MeasureUse use = TraceMeasure(split.query, leaf, measure);
+  if (!leader.bound && !use.top) return std::nullopt;
+
+  const std::shared_ptr<const Profile> profile = training.ProfileOf(source, measure);
+  leader.threshold = leader.bound.value_or(0);
+  if (use.top) leader.threshold = std::max(leader.threshold, RankedValue(*profile, *use.top));
+  // A threshold of 0 only says that a key must be there, which nearly always holds.
+  const double selectivity = leader.threshold > 0 ? static_cast<double>(leader.threshold) : 1e-9;
+  leader.cost = (profile->volume + 1) / selectivity;
+  if (source.shape.kind == TableKind::kDistinct) leader.cost *= kDistinctHandicap;
+  return leader;
+}
+
+std::optional<Leader> ChooseLeader(const Split& split, const Training& training) {
+  std::optional<Leader> best;
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    const dataflow::Leaf& leaf = split.query.leaves[i];
+    if (leaf.kind == TableKind::kMirror || leaf.bag) continue;
+    const size_t measures = std::min<size_t>(split.sources[i].shape.measures.size(), UINT8_MAX);
+    for (size_t measure = 0; measure < measures; ++measure) {
+      const std::optional<Leader> leader = AsLeader(split, i, measure, training);
+      if (leader && (!best || leader->cost < best->cost)) best = leader;
+    }
+  }
+  return best;
+}
+
+Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
+  const std::shared_ptr<const Profile> profile = training.ProfileOf(tap.source, tap.measure);
+  const auto keys_in = [&](double share) {
+    return std::min(profile->keys * std::pow(share, profile->key_growth), profile->packets * share);
+  };
+  Load load{.packets = profile->packets,
+            .volume = profile->volume,
+            .keys = profile->keys,
+            .busiest_share = profile->busiest_share,
+            .busiest_keys = keys_in(profile->busiest_share),
+            .key_sightings = keys_in(1 / network.Switches()) * network.Switches(),
+            .hot = profile->table_share > kHotShare,
+            .small = network.IsSmall(training.busiest_switch_packets())};
+  if (tap.role != Role::kLeader) return load;
+  const auto threshold = static_cast<double>(tap.threshold);
+  for (const Profile::HeavyKey& heavy : profile->heaviest) {
+    if (heavy.value * kPinReach <= threshold) break;
+    load.heavy_keys += 1;
+    if (heavy.value <= threshold) continue;
+    load.rows += 1;
+    load.row_sightings += Sightings(heavy.packets, network);
+  }
+  return load;
+}
+
+void SkipCommonElements(Tap& tap, const Training& training, const Network& network) {
+  if (tap.role != Role::kLeader || tap.exact_counts || network.IsBaseline() ||
+      network.IsSmall(training.busiest_switch_packets()) ||
+      tap.threshold < kThresholdPerCommonElement * int64_t{kCommonElements}) {
+    return;
+  }
+  tap.source.shape.common_elements = training.CommonElements(tap.source.shape, kCommonElements);
+}
+
+// Leaves that differ only in lag read one tap. Returns each leaf's.
+std::vector<size_t> MakeTaps(const Split& split, const std::optional<Leader>& leader,
+                             std::vector<Tap>& taps) {
+  std::vector<size_t> tap_of;
+  std::map<std::string, size_t> known;
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    const Source& source = split.sources[i];
+    const auto [entry, added] = known.try_emplace(wire::Encode(source), taps.size());
+    tap_of.push_back(entry->second);
+    if (added) taps.push_back({.source = source});
+    if (leader && source.shape.kind != TableKind::kMirror && !split.query.leaves[i].bag &&
+        source.shape.keys == split.sources[leader->leaf].shape.keys) {
+      taps[tap_of.back()].role = Role::kFollower;
+    }
+  }
+  if (leader) {
+    Tap& tap = taps[tap_of[leader->leaf]];
+    tap.role = Role::kLeader;
+    tap.measure = leader->measure;
+    tap.threshold = leader->threshold;
+  }
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    Tap& tap = taps[tap_of[i]];
+    if (tap.source.shape.kind != TableKind::kDistinct) continue;
+    const MeasureUse use = TraceMeasure(split.query, i, 0);
+    tap.exact_counts |= use.exact;
+    if (tap.role == Role::kLeader && i != leader->leaf && use.lowest_literal) {
+      tap.threshold = std::min(tap.threshold, *use.lowest_literal);
+    }
+  }
+  return tap_of;
+}
+
+void PriceZooms(PlannedQuery& planned, const Training& training, const Network& network) {
+  const Tap* leader = LeaderOf(planned);
+  if (leader == nullptr || leader->source.shape.zoom_levels.empty()) return;
+  const Zooms zooms = FindZooms(*leader, training, network);
+  for (Tap& tap : planned.taps) {
+    tap.load.heavy_keys = static_cast<double>(zooms.prefixes.size());
+    tap.load.row_sightings = zooms.cell_sightings;
+  }
+}
+
+// Fills in the split, the taps and their sizes.
+PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method method,
+                     const Training& training, const Network& network) {
+  Split split = SplitAt(method.depth, query, network.topology);
+  const std::optional<Leader> leader = ChooseLeader(split, training);
+  planned.taps.clear();
+  const std::vector<size_t> tap_of = MakeTaps(split, leader, planned.taps);
+  for (Tap& tap : planned.taps) {
+    SkipCommonElements(tap, training, network);
+    tap.load = LoadOf(tap, training, network);
+    if (method.zoom_step_bits > 0 && tap.role != Role::kWhole) {
+      AddZoomLevels(tap.source, method.zoom_step_bits);
+    }
+    tap.id = wire::Fingerprint(query.name, tap.source, SharingClass(tap));
+  }
+  PriceZooms(planned, training, network);
+
+  planned.split = std::move(split.query);
+  for (size_t i = 0; i < tap_of.size(); ++i)
+    planned.split.leaves[i].tap = planned.taps[tap_of[i]].id;
+  if (leader && leader->bound) {
+    planned.split.leaves[leader->leaf].threshold = {leader->measure, *leader->bound};
+  }
+  Size(planned, network);
+  for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
+  return planned;
+}
+
+}  // namespace
+
+PlannedQuery BestCandidate(const query::Query& query, const Training& training,
+                           const Network& network) {
+  return Propose(
+      {.name = query.name, .text = query.text, .labels = query.labels, .meaning = MeaningOf(query)},
+      query, MethodsOf(network.config.strategy).front(), training, network);
+}
+
+std::vector<PlannedQuery> AllCandidates(const query::Query& query, const PlannedQuery& best,
+                                        const Training& training, const Network& network) {
+  std::vector<PlannedQuery> candidates = {best};
+  const std::vector<Method> methods = MethodsOf(network.config.strategy);
+  for (size_t i = 1; i < methods.size(); ++i) {
+    candidates.push_back(Propose(best, query, methods[i], training, network));
+  }
+  if (network.IsBaseline()) {
+    std::ranges::stable_sort(candidates, {}, &PlannedQuery::expected_tuples);
+  } else {
+    std::vector<PlannedQuery> coarser = CoarserForms(best, network);
+    std::move(coarser.begin() + 1, coarser.end(), std::back_inserter(candidates));
+  }
+  return candidates;
+}
+
+std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& network) {
+  std::vector<PlannedQuery> forms = {query};
+  while (query.coarseness++ < kCoarsest) {
+    Size(query, network);
+    for (Tap& tap : query.taps) tap.parts = std::min(tap.parts, PartsFor(tap, network));
+    forms.push_back(query);
+  }
+  return forms;
+}
+
+void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,
+          const Training& training, const Network& network) {
+  if (tap.role == Role::kWhole || view.pin_quota == 0) return;
+  const Tap& leader = *LeaderOf(query);
+  if (!tap.source.shape.zoom_levels.empty()) {
+    view.first_zooms = FindZooms(leader, training, network).prefixes;
+    view.first_zooms.resize(std::min<size_t>(view.first_zooms.size(), view.pin_quota));
+    return;
+  }
+  const size_t count =
+      std::min<size_t>({static_cast<size_t>(leader.load.heavy_keys), max_pins, view.pin_quota});
+  const std::shared_ptr<const Profile> profile = training.ProfileOf(leader.source, leader.measure);
+  for (size_t i = 0; i < std::min(count, profile->heaviest.size()); ++i) {
+    view.first_pins.push_back(profile->heaviest[i].key);
+  }
+}
+
+uint64_t MeaningOf(const query::Query& query) {
+  return wire::Fingerprint(query.steps, query.labels);
+}
+
+}  // namespace needlepoint::planning

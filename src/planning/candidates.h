@@ -1,0 +1,30 @@
+// The ways in which one query could run, each priced from training.
+#pragma once
+
+#include <vector>
+
+#include "planning/sizing.h"
+#include "planning/training.h"
+
+namespace needlepoint::planning {
+
+// The strategy's first choice. Its version, windows and owner are left to the caller.
+PlannedQuery BestCandidate(const query::Query& query, const Training& training,
+                           const Network& network);
+
+// Every way that the strategy allows, best first, starting with `best`. They keep its version and
+// windows.
+std::vector<PlannedQuery> AllCandidates(const query::Query& query, const PlannedQuery& best,
+                                        const Training& training, const Network& network);
+
+// The query as it is, then ever coarser. Their steps are the same.
+std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& network);
+
+// Gives a view its first pins or zooms.
+void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,
+          const Training& training, const Network& network);
+
+// Equal for queries that mean the same.
+uint64_t MeaningOf(const query::Query& query);
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,169 @@
+#include "planning/chooser.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "pipeline/limits.h"
+#include "planning/budget.h"
+#include "planning/layout.h"
+#include "planning/sharing.h"
+
+namespace needlepoint::planning {
+namespace {
+
+constexpr double kSolverSeconds = 2;
+constexpr int kSolverRounds = 5;
+constexpr double kFirstUnitsPerUnit = 2;  // Arrays that no packet touches together share a unit.
+constexpr double kShrink = 0.75;
+// Each try is a layout of all the queries. Past this many, a batch that does not fit is given up.
+constexpr int kMaxTriesPerPass = 150;
+
+// Any whole query is worth more than any coarse one, and fewer tuples break ties.
+double WorthOf(const PlannedQuery& candidate, const Capacity& capacity) {
+  const double tuples = static_cast<double>(candidate.expected_tuples) /
+                        static_cast<double>(std::max<int64_t>(capacity.cluster, 1));
+  const double worth = candidate.coarse ? 0.3 / candidate.coarseness : 1;
+  return worth * (1 - 0.5 * std::min(tuples, 1.0));
+}
+
+pipeline::Table AloneInTable(const Tap& tap) {
+  pipeline::Table table = tap.source.shape;
+  table.regions = {{.cells = static_cast<uint32_t>(tap.need.cells),
+                    .pins = static_cast<uint32_t>(table.zoom_levels.empty() ? tap.need.pins : 0),
+                    .cache_slots = static_cast<uint32_t>(tap.need.cache_slots)}};
+  return table;
+}
+
+}  // namespace
+
+absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries) const {
+  NP_RETURN_IF_ERROR(CheckBudget(queries, network_.config));
+  return CheckNeeds(queries, training_, network_);
+}
+
+Choice Chooser::AddBest(const Candidates& candidates, std::vector<PlannedQuery>& running) const {
+  Choice choice;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    running.push_back(candidates[i]);
+    const absl::Status status = Fits(running);
+    if (status.ok()) return {i, choice.why};
+    if (i == 0) choice.why = std::string(status.message());
+    running.pop_back();
+  }
+  return choice;
+}
+
+std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
+                                     std::vector<PlannedQuery>& running) const {
+  Progress progress{queries, running, std::vector<Choice>(queries.size())};
+  if (network_.config.levers.solver) AddSolved(progress);
+
+  // The solver's prices are only estimates, so what it left out may still fit.
+  for (size_t candidate = 0;; ++candidate) {
+    std::vector<Wish> wishes;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      if (!progress.choices[i].candidate && candidate < queries[i].size()) {
+        wishes.push_back({i, candidate});
+      }
+    }
+    if (wishes.empty()) return std::move(progress.choices);
+    std::ranges::stable_sort(
+        wishes, {}, [&](const Wish& wish) { return queries[wish.query][candidate].reservation; });
+    progress.tries_left = kMaxTriesPerPass;
+    AddWhatFits(wishes, progress);
+  }
+}
+
+Problem Chooser::Price(const std::vector<Candidates>& queries,
+                       const std::vector<PlannedQuery>& running) const {
+  const Config& config = network_.config;
+  const Capacity capacity = CapacityOf(config);
+  Problem problem;
+  std::map<std::string, size_t> tables;
+  const auto price = [&](const PlannedQuery& candidate) {
+    Option option{.worth = WorthOf(candidate, capacity)};
+    option.uses[kTuples] = static_cast<double>(candidate.reservation);
+    if (candidate.reservation > capacity.node) option.worth = -1;
+    for (const Tap& tap : candidate.taps) {
+      const auto arrays = pipeline::ArraysOf(AloneInTable(tap), config.limits);
+      const auto [table, added] = tables.try_emplace(SharingKey(tap, network_), tables.size());
+      if (added) problem.table_units.push_back(static_cast<double>(arrays.size()));
+      option.tables.push_back(table->second);
+      for (const pipeline::Array& array : arrays) {
+        option.uses[kRegisterBits] += static_cast<double>(array.Bits());
+      }
+      option.uses[kSpills] += static_cast<double>(tap.need.spills + tap.parts * tap.need.burst);
+    }
+    return option;
+  };
+
+  problem.capacity[kRegisterBits] = static_cast<double>(UsableRegisterBits(config.limits));
+  problem.capacity[kUnits] =
+      kFirstUnitsPerUnit *
+      static_cast<double>(config.limits.stages * config.limits.stateful_per_stage);
+  problem.capacity[kSpills] =
+      static_cast<double>(pipeline::SpillsPerWindow(config.limits, config.window_length));
+  problem.capacity[kTuples] = static_cast<double>(capacity.standing);
+  for (const PlannedQuery& query : running) {
+    const Amounts uses = price(query).uses;
+    std::ranges::transform(problem.capacity, uses, problem.capacity.begin(), std::minus());
+  }
+  for (double& units : problem.table_units) problem.capacity[kUnits] -= std::exchange(units, 0);
+  for (double& left : problem.capacity) left = std::max(left, 1.0);
+
+  for (const Candidates& candidates : queries) {
+    std::ranges::transform(candidates, std::back_inserter(problem.queries.emplace_back()), price);
+  }
+  return problem;
+}
+
+// Adds the whole candidates that the solver picks. Coarse ones wait until no whole one fits.
+void Chooser::AddSolved(Progress& progress) const {
+  Problem problem = Price(progress.queries, progress.running);
+  for (int round = 0; round < kSolverRounds; ++round) {
+    const std::optional<Picks> picks = Solve(problem, kSolverSeconds);
+    if (!picks) return;
+    std::vector<Wish> wishes;
+    for (size_t i = 0; i < picks->size(); ++i) {
+      const std::optional<size_t> pick = (*picks)[i];
+      if (pick && !progress.queries[i][*pick].coarse) wishes.push_back({i, *pick});
+    }
+    if (AddAll(wishes, progress).ok()) return;
+    problem.capacity[kUnits] *= kShrink;
+    problem.capacity[kRegisterBits] *= std::sqrt(kShrink);
+  }
+}
+
+absl::Status Chooser::AddAll(std::span<const Wish> wishes, Progress& progress) const {
+  const size_t before = progress.running.size();
+  for (const Wish& wish : wishes) {
+    progress.running.push_back(progress.queries[wish.query][wish.candidate]);
+  }
+  absl::Status status = CheckBudget(progress.running, network_.config);
+  if (status.ok()) {
+    --progress.tries_left;
+    status = CheckNeeds(progress.running, training_, network_);
+  }
+  if (!status.ok()) {
+    progress.running.resize(before);
+    return status;
+  }
+  for (const Wish& wish : wishes) progress.choices[wish.query].candidate = wish.candidate;
+  return status;
+}
+
+void Chooser::AddWhatFits(std::span<const Wish> wishes, Progress& progress) const {
+  const absl::Status status = AddAll(wishes, progress);
+  if (status.ok()) return;
+  if (wishes.size() > 1 && progress.tries_left > 0) {
+    AddWhatFits(wishes.first(wishes.size() / 2), progress);
+    AddWhatFits(wishes.subspan(wishes.size() / 2), progress);
+    return;
+  }
+  for (const Wish& wish : wishes) {
+    if (wish.candidate == 0) progress.choices[wish.query].why = std::string(status.message());
+  }
+}
+
+}  // namespace needlepoint::planning

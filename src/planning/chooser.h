@@ -1,0 +1,58 @@
+// Decides which candidate of each query runs, within the switches' limits and the stream budget.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "planning/sizing.h"
+#include "planning/solver.h"
+#include "planning/training.h"
+
+namespace needlepoint::planning {
+
+using Candidates = std::vector<PlannedQuery>;  // Of one query, best first.
+
+struct Choice {
+  std::optional<size_t> candidate;  // None fits.
+  std::string why;                  // What stopped the first candidate, if something did.
+};
+
+class Chooser {
+ public:
+  Chooser(const Training& training, const Network& network)
+      : training_(training), network_(network) {}
+
+  // Whether all the queries' needs and reservations can be met.
+  absl::Status Fits(const std::vector<PlannedQuery>& queries) const;
+
+  // Adds the first candidate that fits beside `running` to it.
+  Choice AddBest(const Candidates& candidates, std::vector<PlannedQuery>& running) const;
+
+  // Adds a candidate of as many of the queries as it can to `running`, whole ones first.
+  std::vector<Choice> AddMany(const std::vector<Candidates>& queries,
+                              std::vector<PlannedQuery>& running) const;
+
+ private:
+  struct Wish {
+    size_t query;
+    size_t candidate;
+  };
+  struct Progress {
+    const std::vector<Candidates>& queries;
+    std::vector<PlannedQuery>& running;
+    std::vector<Choice> choices;
+    int tries_left;
+  };
+
+  Problem Price(const std::vector<Candidates>& queries,
+                const std::vector<PlannedQuery>& running) const;
+  void AddSolved(Progress& progress) const;
+  absl::Status AddAll(std::span<const Wish> wishes, Progress& progress) const;
+  void AddWhatFits(std::span<const Wish> wishes, Progress& progress) const;
+
+  const Training& training_;
+  const Network& network_;
+};
+
+}  // namespace needlepoint::planning

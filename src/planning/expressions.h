@@ -1,0 +1,52 @@
+// Rewriting and recognising expressions over packet fields.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "pipeline/program.h"
+#include "query/query.h"
+
+namespace needlepoint::planning {
+
+using Names = std::set<std::string>;
+using Bindings = std::map<std::string, query::Expr>;
+
+query::Expr ColumnExpr(std::string name, Type type);
+query::Expr NumberExpr(int64_t value);
+query::Expr Apply(query::Op op, query::Expr left, query::Expr right);
+
+// A condition that holds unless `expr` is absent.
+inline query::Expr IsPresent(const query::Expr& expr) {
+  return Apply(query::Op::kEqual, expr, expr);
+}
+
+// Whether it is 1 or 0, and so never absent.
+bool IsCondition(const query::Expr& expr);
+
+void CollectColumns(const query::Expr& expr, Names& names);
+void CollectConjuncts(const query::Expr& expr, std::vector<query::Expr>& conjuncts);
+
+// Columns without a binding stay as they are.
+query::Expr Substitute(const query::Expr& expr, const Bindings& bindings);
+size_t CountNodes(const query::Expr& expr);
+
+// The rest need an expression whose columns are all fields.
+
+// A shallow field, masked or cut to a prefix.
+std::optional<pipeline::Operand> AsOperand(const query::Expr& expr);
+
+struct Linear {
+  std::map<pipeline::Operand, int64_t> factors;
+  int64_t constant = 0;
+};
+std::optional<Linear> AsLinear(const query::Expr& expr);
+
+Type TypeOf(const pipeline::Operand& operand);
+std::string NameOf(const pipeline::Operand& operand);
+std::string NameOf(const pipeline::Measure& measure);
+
+}  // namespace needlepoint::planning

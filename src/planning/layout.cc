@@ -1,0 +1,198 @@
+#include "planning/layout.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/wire.h"
+#include "pipeline/limits.h"
+#include "planning/sharing.h"
+#include "planning/spill_quotas.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::Program;
+using pipeline::Region;
+using pipeline::Table;
+using pipeline::TableKind;
+
+constexpr int64_t kFewestRegionCells = 8;
+constexpr int kSignificantBits = 3;
+
+double SpareShare(uint8_t thrift) { return thrift >= kMostThrift ? 0 : std::exp2(-0.5 * thrift); }
+
+double Granted(const Tap& tap, int64_t Room::*part, double spare) {
+  const auto need = static_cast<double>(tap.need.*part);
+  return std::lerp(need, std::max(need, static_cast<double>(tap.want.*part)), spare);
+}
+
+// Rounds up coarsely, so that a small change of plan leaves most regions as they are.
+uint32_t Quantize(double amount) {
+  const auto whole = static_cast<uint32_t>(std::ceil(amount));
+  const uint32_t step = std::max(1U, std::bit_floor(whole) >> kSignificantBits);
+  return (whole + step - 1) / step * step;
+}
+
+uint32_t PinQuota(const Tap& tap, double spare) {
+  return static_cast<uint32_t>(Granted(tap, &Room::pins, spare));
+}
+
+// The most demanding reader decides everything but pins, of which each has its own.
+Region RegionFor(const SharedTable& shared, const Atom& atom, double spare) {
+  const Table& shape = shared.taps.front()->source.shape;
+  Region region{.sample_shift = pipeline::kMaxSampleShift, .thinning = ~0U};
+  for (const auto& [index, share] : atom.readers) {
+    const Tap& tap = *shared.taps[index];
+    region.cells = std::max(region.cells, Quantize(share * Granted(tap, &Room::cells, spare)));
+    region.cache_slots =
+        std::max(region.cache_slots, Quantize(share * Granted(tap, &Room::cache_slots, spare)));
+    region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
+    region.thinning = std::min(region.thinning, tap.thinning);
+    if (shape.zoom_levels.empty()) {
+      region.pins += static_cast<uint32_t>(std::ceil(share * PinQuota(tap, spare)));
+    }
+  }
+  region.cells = shape.keys.empty() ? 1 : std::max<uint32_t>(region.cells, kFewestRegionCells);
+  return region;
+}
+
+SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom) {
+  SpillClaim claim{.all_or_nothing = shared.taps.front()->source.shape.kind == TableKind::kReduce};
+  for (const auto& [index, share] : atom.readers) {
+    const Tap& tap = *shared.taps[index];
+    const auto quota = [part = share](const Room& room) {
+      return std::llround(part * static_cast<double>(room.spills)) + room.burst;
+    };
+    claim.need = std::max<int64_t>(claim.need, quota(tap.need));
+    claim.want = std::max<int64_t>(claim.want, quota(tap.want));
+    if (tap.load.small) claim.all_or_nothing = false;
+  }
+  return claim;
+}
+
+// Keeps within the rate of mirrors, and within the agent's memory for them.
+void SetSpillQuotas(const std::vector<SharedTable>& shared, const Config& config, bool needs_only,
+                    Program& program) {
+  std::vector<SpillClaim> claims;
+  for (const SharedTable& table : shared) {
+    for (const Atom& atom : table.atoms) claims.push_back(ClaimFor(table, atom));
+  }
+  const int64_t memory = config.limits.agent_memory_bytes / pipeline::kSnapshotsHeld -
+                         UsableRegisterBits(config.limits) / pipeline::kBanks / 8;
+  int64_t budget = needs_only ? 0 : pipeline::SpillsPerWindow(config.limits, config.window_length);
+  for (;; budget = budget / 4 * 3) {
+    const std::vector<int64_t> quotas = DivideSpills(claims, budget);
+    auto quota = quotas.begin();
+    int64_t bytes = 0;
+    for (Table& table : program.tables) {
+      const int64_t spill_bytes = pipeline::SpillBytes(table);
+      for (Region& region : table.regions) {
+        region.spill_quota = *quota++;
+        bytes += region.spill_quota * spill_bytes;
+      }
+    }
+    if (bytes <= memory || budget == 0) return;
+  }
+}
+
+Program Build(const std::vector<SharedTable>& shared, uint8_t thrift) {
+  Program program;
+  for (const SharedTable& from : shared) {
+    Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
+    table.route_field = from.taps.front()->source.scope_field;
+    for (const Atom& atom : from.atoms) {
+      for (const Prefix& route : atom.routes) {
+        table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});
+      }
+      table.regions.push_back(RegionFor(from, atom, SpareShare(thrift)));
+    }
+  }
+  return program;
+}
+
+// Two versions of a query can have the same tap, and then read one view.
+void AddViews(const std::vector<SharedTable>& shared, uint8_t thrift, Program& program) {
+  absl::flat_hash_map<uint64_t, size_t> by_tap;
+  for (uint32_t t = 0; t < shared.size(); ++t) {
+    for (uint32_t r = 0; r < shared[t].atoms.size(); ++r) {
+      const Region& region = program.tables[t].regions[r];
+      const uint64_t content = wire::Fingerprint(shared[t].atoms[r].routes, region.cells,
+                                                 region.sample_shift, region.thinning);
+      for (const Atom::Reader& reader : shared[t].atoms[r].readers) {
+        const Tap& tap = *shared[t].taps[reader.tap];
+        const auto [entry, added] = by_tap.try_emplace(tap.id, program.views.size());
+        if (added) program.views.push_back({.id = tap.id, .tap = tap.id, .table = t});
+        pipeline::View& view = program.views[entry->second];
+        view.pin_quota = std::max(view.pin_quota, PinQuota(tap, SpareShare(thrift)));
+        if (!view.regions.empty() && view.regions.back() == r) continue;
+        view.regions.push_back(r);
+        view.id = Mix(view.id, content);
+      }
+    }
+  }
+}
+
+bool PlainlyTooLarge(const Program& program, const SwitchLimits& limits) {
+  int64_t bits = 0;
+  for (const Table& table : program.tables) {
+    for (const pipeline::Array& array : pipeline::ArraysOf(table, limits)) bits += array.Bits();
+  }
+  return bits > UsableRegisterBits(limits);
+}
+
+absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t thrift,
+                                bool needed_spills_only, const Config& config) {
+  Program program = Build(shared, thrift);
+  if (thrift < kMostThrift && PlainlyTooLarge(program, config.limits)) {
+    return OverLimit("register_bits_per_stage is used up");
+  }
+  SetSpillQuotas(shared, config, needed_spills_only, program);
+  AddViews(shared, thrift, program);
+  NP_RETURN_IF_ERROR(pipeline::Place(program, config.limits));
+  NP_RETURN_IF_ERROR(pipeline::Check(program, config.limits, config.window_length));
+  return program;
+}
+
+void Adopt(Program program, uint8_t thrift, Plan& plan) {
+  absl::flat_hash_map<uint64_t, uint64_t> views;
+  for (const pipeline::View& view : program.views) views[view.tap] = view.id;
+  for (PlannedQuery& query : plan.queries) {
+    for (dataflow::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap);
+  }
+  program.secret = plan.program.secret;
+  plan.program = std::move(program);
+  plan.thrift = thrift;
+}
+
+}  // namespace
+
+absl::Status LayOut(Plan& plan, const Training& training, const Network& network) {
+  const std::vector<SharedTable> shared = Share(plan.queries, training, network);
+  std::optional<Program> barest;
+  for (uint8_t thrift = plan.thrift; thrift <= kMostThrift; ++thrift) {
+    if (auto program = Attempt(shared, thrift, false, network.config); program.ok()) {
+      Adopt(*std::move(program), thrift, plan);
+      return absl::OkStatus();
+    }
+    if (!barest) {
+      NP_ASSIGN_OR_RETURN(barest, Attempt(shared, kMostThrift, true, network.config));
+    }
+  }
+  Adopt(*std::move(barest), kMostThrift, plan);
+  return absl::OkStatus();
+}
+
+absl::Status CheckNeeds(const std::vector<PlannedQuery>& queries, const Training& training,
+                        const Network& network) {
+  return Attempt(Share(queries, training, network), kMostThrift, true, network.config).status();
+}
+
+int64_t UsableRegisterBits(const SwitchLimits& limits) {
+  // The first stage looks fields up, and the last one meters.
+  return std::max<int64_t>(1, limits.stages - 2) * limits.register_bits_per_stage;
+}
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,19 @@
+// Follows a leaf's measure through the steps that are left for the stream side.
+#pragma once
+
+#include <optional>
+
+#include "dataflow/split_query.h"
+
+namespace needlepoint::planning {
+
+struct MeasureUse {
+  bool exact = false;  // Something computed from it is output, grouped, joined or ranked on.
+  std::optional<int64_t> lowest_literal;  // The lowest positive number that it is compared with.
+  std::optional<int64_t> top;             // It is ranked on, for so many rows.
+};
+
+// Not for mirrors and bags, which have no measure columns.
+MeasureUse TraceMeasure(const dataflow::SplitQuery& query, uint32_t leaf, uint8_t measure);
+
+}  // namespace needlepoint::planning

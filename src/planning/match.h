@@ -1,0 +1,32 @@
+// Turns conditions into the rules that a switch can test, and simplifies those.
+#pragma once
+
+#include <vector>
+
+#include "packet/packet.h"
+#include "pipeline/program.h"
+#include "query/query.h"
+
+namespace needlepoint::planning {
+
+struct Filter {
+  pipeline::Match match;              // Passes every packet that meets all the conjuncts.
+  std::vector<query::Expr> residual;  // Those that it does not settle.
+};
+
+// The conjuncts' columns must be fields.
+Filter MakeFilter(const std::vector<query::Expr>& conjuncts, const Topology& topology);
+
+// Whether every packet that matches has the field.
+bool Guarantees(const pipeline::Match& match, Field field);
+
+// Drops the tests that only ask for a header which a packet with these fields must have.
+pipeline::Match Assuming(pipeline::Match match, const std::vector<Field>& present);
+
+// Whether the test passes for every packet that has its field, and no other.
+bool OnlyTestsPresence(const pipeline::Test& test);
+
+// Every address that the field can hold.
+std::vector<Prefix> WholeSpace(Field field);
+
+}  // namespace needlepoint::planning

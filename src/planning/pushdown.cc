@@ -1,0 +1,112 @@
+#include "planning/pushdown.h"
+
+#include <algorithm>
+#include <set>
+
+#include "planning/expressions.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::Measure;
+using pipeline::Operand;
+using pipeline::TableKind;
+using query::Expr;
+using query::Fold;
+using query::Op;
+
+constexpr uint8_t kSumBits = 48;
+
+// Adds to `operands`, whose order makes the keys of different leaves comparable.
+std::optional<std::vector<query::Item>> AsOperands(const std::vector<query::Item>& items,
+                                                   std::set<Operand>& operands) {
+  std::vector<query::Item> renamed;
+  for (const query::Item& item : items) {
+    const std::optional<Operand> operand = AsOperand(item.expr);
+    if (!operand) return std::nullopt;
+    operands.insert(*operand);
+    renamed.push_back({item.name, ColumnExpr(NameOf(*operand), item.expr.type)});
+  }
+  return renamed;
+}
+
+Expr ReadMeasure(const Measure& measure, std::set<Measure>& measures) {
+  measures.insert(measure);
+  return ColumnExpr(NameOf(measure), Type::kNumber);
+}
+
+// Registers only add what is not negative, so each term of a sum gets its own.
+Expr SumOf(const Linear& linear, std::set<Measure>& measures) {
+  std::optional<Expr> sum;
+  const auto add = [&](const Measure& measure, int64_t factor) {
+    Expr term = ReadMeasure(measure, measures);
+    if (factor != 1) term = Apply(Op::kMultiply, NumberExpr(factor), std::move(term));
+    sum = sum ? Apply(Op::kAdd, *std::move(sum), std::move(term)) : std::move(term);
+  };
+  for (const auto& [operand, factor] : linear.factors) add({Fold::kSum, operand, kSumBits}, factor);
+  if (linear.constant != 0 || !sum) add(kCountMeasure, linear.constant);
+  return *sum;
+}
+
+std::optional<Expr> FromMeasures(const query::Aggregate& aggregate, std::set<Measure>& measures) {
+  if (aggregate.fold == Fold::kCount) return ReadMeasure(kCountMeasure, measures);
+  if (aggregate.fold == Fold::kSum) {
+    const std::optional<Linear> linear = AsLinear(aggregate.argument);
+    return linear ? std::optional(SumOf(*linear, measures)) : std::nullopt;
+  }
+  const std::optional<Operand> operand = AsOperand(aggregate.argument);
+  if (!operand || aggregate.argument.type != Type::kNumber) return std::nullopt;
+  // One bit more than the field, so that its largest value does not read as saturated.
+  const auto bits = static_cast<uint8_t>(Info(operand->field).width + 1);
+  return ReadMeasure({aggregate.fold, *operand, bits}, measures);
+}
+
+}  // namespace
+
+std::optional<Pushdown> PushReduce(const std::vector<query::Item>& keys,
+                                   const std::vector<query::Aggregate>& aggregates) {
+  std::set<Operand> operands;
+  std::optional<std::vector<query::Item>> items = AsOperands(keys, operands);
+  if (!items) return std::nullopt;
+  std::set<Measure> measures = {kCountMeasure};
+  for (const query::Aggregate& aggregate : aggregates) {
+    std::optional<Expr> value = FromMeasures(aggregate, measures);
+    if (!value) return std::nullopt;
+    items->push_back({aggregate.name, *std::move(value)});
+  }
+  return Pushdown{.shape = {.keys = {operands.begin(), operands.end()},
+                            .measures = {measures.begin(), measures.end()}},
+                  .items = *std::move(items)};
+}
+
+std::optional<Pushdown> PushDistinctCount(const std::vector<query::Item>& columns,
+                                          const std::vector<query::Item>& keys,
+                                          const std::vector<query::Aggregate>& aggregates) {
+  const auto counts = [](const query::Aggregate& one) { return one.fold == Fold::kCount; };
+  std::set<Operand> elements;
+  if (!std::ranges::all_of(aggregates, counts) || !AsOperands(columns, elements)) {
+    return std::nullopt;
+  }
+  std::optional<Pushdown> pushdown = PushReduce(keys, aggregates);
+  if (!pushdown) return std::nullopt;
+  for (const Operand& key : pushdown->shape.keys) elements.erase(key);
+  if (elements.empty()) return std::nullopt;
+  pushdown->shape.kind = TableKind::kDistinct;
+  pushdown->shape.elements.assign(elements.begin(), elements.end());
+  return pushdown;
+}
+
+std::vector<query::Column> LeafColumns(const pipeline::Table& shape, bool bag) {
+  std::vector<query::Column> columns;
+  for (const Field field : shape.carried) {
+    columns.push_back({std::string(Info(field).name), Info(field).type});
+  }
+  for (const Operand& key : shape.keys) columns.push_back({NameOf(key), TypeOf(key)});
+  if (shape.kind == TableKind::kMirror || bag) return columns;
+  for (const Measure& measure : shape.measures) {
+    columns.push_back({NameOf(measure), Type::kNumber, true});
+  }
+  return columns;
+}
+
+}  // namespace needlepoint::planning

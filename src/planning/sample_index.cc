@@ -1,0 +1,95 @@
+#include "planning/sample_index.h"
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "base/wire.h"
+#include "pipeline/match.h"
+
+namespace needlepoint::planning {
+
+constexpr uint32_t kBatch = PacketBatch::kCapacity;
+
+std::pair<uint32_t, uint32_t> SampleIndex::Selection::PlacesOf(const Prefix& prefix) const {
+  const uint32_t version = prefix.v6 ? kHasIpv6 : kHasIpv4;
+  const uint64_t last = prefix.high | (prefix.length >= 64 ? 0 : ~0ULL >> prefix.length);
+  const auto order = [](const Entry& entry) { return std::pair(entry.version, entry.address); };
+  return {
+      std::ranges::lower_bound(entries_, std::pair(version, prefix.high), {}, order) -
+          entries_.begin(),
+      std::ranges::upper_bound(entries_, std::pair(version, last), {}, order) - entries_.begin()};
+}
+
+std::span<const uint32_t> SampleIndex::Selection::In(const Prefix& prefix) const {
+  const auto [begin, end] = PlacesOf(prefix);
+  return {std::ranges::lower_bound(*places_, begin), std::ranges::lower_bound(*places_, end)};
+}
+
+size_t SampleIndex::Selection::CountAllIn(const Prefix& prefix) const {
+  const auto [begin, end] = PlacesOf(prefix);
+  return end - begin;
+}
+
+std::pair<const PacketBatch&, uint32_t> SampleIndex::Selection::At(uint32_t place) const {
+  const uint32_t packet = entries_[place].packet;
+  return {*sample_->batches[packet / kBatch], packet % kBatch};
+}
+
+SampleIndex::SampleIndex(TrafficSample sample) : sample_(std::move(sample)) {
+  const std::jthread sources([&] { orders_[1] = Sorted(Field::kNetSrc); });
+  orders_[0] = Sorted(Field::kNetDst);
+}
+
+std::vector<SampleIndex::Entry> SampleIndex::Sorted(Field address) const {
+  std::vector<Entry> entries;
+  for (uint32_t b = 0; b < sample_.batches.size(); ++b) {
+    for (uint32_t i = 0; i < sample_.batches[b]->size; ++i) {
+      const Packet& packet = sample_.batches[b]->packets[i];
+      entries.push_back(
+          {packet.Address(address).high, b * kBatch + i, packet.words[kPresentWord] & kHasIp});
+    }
+  }
+  std::ranges::sort(entries, [](const Entry& a, const Entry& b) {
+    return a.version != b.version ? a.version < b.version : a.address < b.address;
+  });
+  return entries;
+}
+
+SampleIndex::Selection SampleIndex::Select(const pipeline::Table& shape,
+                                           std::optional<Field> address) const {
+  const size_t order = address && Info(*address).word == kSrcWord ? 1 : 0;
+  std::vector<Field> fields = CountedFields(shape);
+  if (address) fields.push_back(*address);
+  std::set<uint32_t> headers;
+  for (const Field field : fields) headers.insert(Info(field).present);
+
+  Selection selection;
+  selection.sample_ = &sample_;
+  selection.entries_ = orders_[order];
+  selection.places_ =
+      selections_.Get(wire::Encode(shape.match, std::vector(headers.begin(), headers.end()), order),
+                      [&] { return Classify(shape.match, fields, orders_[order]); });
+  return selection;
+}
+
+std::vector<uint32_t> SampleIndex::Classify(const pipeline::Match& match,
+                                            const std::vector<Field>& fields,
+                                            std::span<const Entry> order) const {
+  std::vector<bool> passes(sample_.batches.size() * kBatch);
+  for (size_t b = 0; b < sample_.batches.size(); ++b) {
+    const PacketBatch& batch = *sample_.batches[b];
+    for (uint32_t i = 0; i < batch.size; ++i) {
+      const auto has = [&](Field field) { return batch.packets[i].Has(field); };
+      passes[b * kBatch + i] =
+          std::ranges::all_of(fields, has) && pipeline::MatchesPacket(match, batch, i);
+    }
+  }
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; place < order.size(); ++place) {
+    if (passes[order[place].packet]) places.push_back(place);
+  }
+  return places;
+}
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,65 @@
+// The training sample, ordered by address, so that the packets of a prefix are found at once.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "packet/source.h"
+#include "planning/memo.h"
+#include "planning/source.h"
+
+namespace needlepoint::planning {
+
+// Thread-safe.
+class SampleIndex {
+  struct Entry {
+    uint64_t address;  // Its first 64 bits: longer prefixes are not told apart.
+    uint32_t packet;
+    uint32_t version;  // Presence bits; 0 if it is not IP.
+  };
+
+ public:
+  // The packets that reach a table, whatever its routes, by one of their addresses.
+  class Selection {
+   public:
+    // Places in the order of addresses.
+    std::span<const uint32_t> All() const { return *places_; }
+    std::span<const uint32_t> In(const Prefix& prefix) const;
+
+    // Of all the sample's packets, selected or not.
+    size_t CountAllIn(const Prefix& prefix) const;
+
+    std::pair<const PacketBatch&, uint32_t> At(uint32_t place) const;
+
+   private:
+    friend class SampleIndex;
+    std::pair<uint32_t, uint32_t> PlacesOf(const Prefix& prefix) const;
+
+    const TrafficSample* sample_ = nullptr;
+    std::span<const Entry> entries_;
+    std::shared_ptr<const std::vector<uint32_t>> places_;
+  };
+
+  explicit SampleIndex(TrafficSample sample);
+
+  const TrafficSample& sample() const { return sample_; }
+  size_t size() const { return orders_[0].size(); }
+
+  // In the order of `address`, or of destinations if there is none.
+  Selection Select(const pipeline::Table& shape, std::optional<Field> address) const;
+
+ private:
+  static constexpr size_t kMaxSelections = 256;
+
+  std::vector<Entry> Sorted(Field address) const;
+  std::vector<uint32_t> Classify(const pipeline::Match& match, const std::vector<Field>& fields,
+                                 std::span<const Entry> order) const;
+
+  const TrafficSample sample_;
+  std::array<std::vector<Entry>, 2> orders_;  // By destination, and by source.
+  mutable Memo<std::vector<uint32_t>> selections_{kMaxSelections};
+};
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,227 @@
+#include "planning/sharing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/wire.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::TableKind;
+using Taps = std::vector<const Tap*>;
+
+constexpr int kLongestV4Cut = 24;
+constexpr int kLongestV6Cut = 48;
+constexpr double kEvenShare = 0.15;        // Of a tap's room, spread without regard to training.
+constexpr double kConvincingPackets = 64;  // In the sample, for it to be trusted halfway.
+
+// Whether a key, or a mirrored packet, tells which of several regions it belongs to.
+bool SpansRegions(const Source& source) {
+  return source.scope_field && (source.shape.kind == TableKind::kMirror || ScopedKey(source));
+}
+
+// Cuts the address space by the taps' scopes, and wide scopes further by traffic.
+class Cutter {
+ public:
+  Cutter(const Taps& taps, const Training& training)
+      : taps_(taps),
+        source_(taps.front()->source),
+        trained_(!training.empty()),
+        selection_(training.index().Select(source_.shape, source_.scope_field)) {
+    for (const Tap* tap : taps) {
+      Weight& total = totals_.emplace_back();
+      for (const Prefix& prefix : tap->source.scope) total.Add(WeightOf(prefix), 1);
+    }
+  }
+
+  std::vector<Atom> Run() && {
+    for (const Root& root : FindRoots()) Cut(root.prefix, root.nested, root.readers);
+    std::vector<std::vector<size_t>> atoms_of(taps_.size());
+    for (size_t i = 0; i < atoms_.size(); ++i) {
+      for (const Atom::Reader& reader : atoms_[i].readers) atoms_of[reader.tap].push_back(i);
+    }
+    for (uint32_t tap = 0; tap < taps_.size(); ++tap) SetShares(tap, atoms_of[tap]);
+    return std::move(atoms_);
+  }
+
+ private:
+  struct Weight {
+    double all = 0;  // Sampled packets; without training, the share of the address space.
+    double matched = 0;
+    void Add(const Weight& other, double sign) {
+      all = std::max(0.0, all + sign * other.all);
+      matched = std::max(0.0, matched + sign * other.matched);
+    }
+  };
+
+  // A prefix of some scope.
+  struct Root {
+    Prefix prefix;
+    std::vector<uint32_t> readers;  // The taps whose scopes hold it.
+    std::vector<Prefix> nested;     // The widest roots inside it.
+  };
+
+  Weight WeightOf(const Prefix& prefix) const {
+    if (!trained_) return {std::ldexp(1, -prefix.length)};
+    return {static_cast<double>(selection_.CountAllIn(prefix)),
+            static_cast<double>(selection_.In(prefix).size())};
+  }
+
+  std::vector<Root> FindRoots() const {
+    std::map<Prefix, std::vector<uint32_t>> owners;
+    for (uint32_t tap = 0; tap < taps_.size(); ++tap) {
+      for (const Prefix& prefix : taps_[tap]->source.scope) owners[prefix].push_back(tap);
+    }
+    std::vector<Root> roots;
+    std::vector<size_t> around;
+    for (auto& [prefix, readers] : owners) {
+      while (!around.empty() && !roots[around.back()].prefix.Contains(prefix)) around.pop_back();
+      if (!around.empty()) {
+        roots[around.back()].nested.push_back(prefix);
+        std::ranges::copy(roots[around.back()].readers, std::back_inserter(readers));
+        std::ranges::sort(readers);
+      }
+      around.push_back(roots.size());
+      roots.push_back({prefix, std::move(readers)});
+    }
+    return roots;
+  }
+
+  // Goes by all traffic, and not by the table's own, so that tables are cut at the same points.
+  bool Overfills(const Weight& weight, const std::vector<uint32_t>& readers) const {
+    return std::ranges::any_of(readers, [&](uint32_t tap) {
+      return taps_[tap]->parts > 1 && weight.all * taps_[tap]->parts > totals_[tap].all;
+    });
+  }
+
+  int LongestCut(bool v6) const {
+    const pipeline::Operand& key = source_.shape.keys[*ScopedKey(source_)];
+    return v6 ? std::min<int>(key.v6_bits, kLongestV6Cut)
+              : std::min<int>(key.v4_bits, kLongestV4Cut);
+  }
+
+  void Cut(const Prefix& prefix, const std::vector<Prefix>& nested,
+           const std::vector<uint32_t>& readers) {
+    Weight weight = WeightOf(prefix);
+    for (const Prefix& inner : nested) weight.Add(WeightOf(inner), -1);
+    if (!Overfills(weight, readers) || prefix.length >= LongestCut(prefix.v6)) {
+      return AddRoute(prefix, weight, readers);
+    }
+    for (const Prefix& half : {prefix.Half(false), prefix.Half(true)}) {
+      std::vector<Prefix> inside;
+      std::ranges::copy_if(nested, std::back_inserter(inside),
+                           [&](const Prefix& inner) { return half.Contains(inner); });
+      if (inside != std::vector{half}) Cut(half, inside, readers);
+    }
+  }
+
+  void AddRoute(const Prefix& prefix, const Weight& weight, const std::vector<uint32_t>& readers) {
+    auto [open, added] = open_atoms_.try_emplace(readers, atoms_.size());
+    Weight joined = weight;
+    if (!added) joined.Add(weights_[open->second], 1);
+    if (added || Overfills(joined, readers)) {
+      open->second = atoms_.size();
+      Atom& atom = atoms_.emplace_back();
+      for (const uint32_t tap : readers) atom.readers.push_back({tap});
+      weights_.emplace_back();
+    }
+    atoms_[open->second].routes.push_back(prefix);
+    weights_[open->second].Add(weight, 1);
+  }
+
+  bool IsCrowded(const Atom& atom, const Tap& tap) const {
+    return std::ranges::any_of(tap.crowded, [&](const Prefix& crowded) {
+      return std::ranges::any_of(atom.routes,
+                                 [&](const Prefix& route) { return crowded.Contains(route); });
+    });
+  }
+
+  // Where traffic is unknown, each of n atoms gets 1/sqrt(n): it may all be in a few of them.
+  void SetShares(uint32_t tap, const std::vector<size_t>& atoms) {
+    const auto count = static_cast<double>(atoms.size());
+    const auto crowded = static_cast<double>(std::ranges::count_if(
+        atoms, [&](size_t atom) { return IsCrowded(atoms_[atom], *taps_[tap]); }));
+    const Weight& total = totals_[tap];
+    const double trust = trained_ ? total.all / (total.all + kConvincingPackets) : 0;
+    const double own_trust = total.matched / (total.matched + kConvincingPackets * count);
+    for (const size_t atom : atoms) {
+      const double seen =
+          std::lerp(weights_[atom].all / std::max(total.all, 1.0),
+                    weights_[atom].matched / std::max(total.matched, 1.0), own_trust);
+      double share = std::lerp(1 / std::sqrt(count), std::lerp(seen, 1 / count, kEvenShare), trust);
+      if (IsCrowded(atoms_[atom], *taps_[tap])) share = std::max(share, 1 / (1 + crowded));
+      std::ranges::find(atoms_[atom].readers, tap, &Atom::Reader::tap)->share =
+          atoms.size() == 1 ? 1 : share;
+    }
+  }
+
+  const Taps& taps_;
+  const Source& source_;
+  const bool trained_;
+  const SampleIndex::Selection selection_;
+  std::vector<Weight> totals_;  // By tap.
+  std::vector<Atom> atoms_;
+  std::vector<Weight> weights_;                         // By atom.
+  std::map<std::vector<uint32_t>, size_t> open_atoms_;  // The latest, by its readers.
+};
+
+bool Overlap(const std::vector<Prefix>& a, const std::vector<Prefix>& b) {
+  for (auto x = a.begin(), y = b.begin(); x != a.end() && y != b.end(); ++(*x < *y ? x : y)) {
+    if (x->Overlaps(*y)) return true;
+  }
+  return false;
+}
+
+// Counts of one key in two regions cannot be told apart, so each scope is one region, and scopes
+// that overlap go to different tables.
+void AddLayers(const Taps& taps, std::vector<SharedTable>& tables) {
+  std::map<std::vector<Prefix>, Taps> by_scope;
+  for (const Tap* tap : taps) by_scope[tap->source.scope].push_back(tap);
+  const auto first = std::ssize(tables);
+  for (const auto& [scope, readers] : by_scope) {
+    const auto clashes = [&, &routes = scope](const Atom& atom) {
+      return Overlap(atom.routes, routes);
+    };
+    auto layer = std::find_if(tables.begin() + first, tables.end(), [&](const SharedTable& table) {
+      return std::ranges::none_of(table.atoms, clashes);
+    });
+    if (layer == tables.end()) layer = tables.emplace(tables.end());
+    Atom& atom = layer->atoms.emplace_back(Atom{.routes = scope});
+    for (const Tap* tap : readers) {
+      atom.readers.push_back({static_cast<uint32_t>(layer->taps.size())});
+      layer->taps.push_back(tap);
+    }
+  }
+}
+
+}  // namespace
+
+std::string SharingKey(const Tap& tap, const Network& network) {
+  const Source& source = tap.source;
+  // A baseline's tuples are the same whether or not its mirrors are shared.
+  const bool shares = network.config.levers.share &&
+                      (!network.IsBaseline() || source.shape.kind == TableKind::kMirror);
+  return wire::Encode(source.shape, source.scope_field, SpansRegions(source), SharingClass(tap),
+                      shares ? 0 : tap.id);
+}
+
+std::vector<SharedTable> Share(const std::vector<PlannedQuery>& queries, const Training& training,
+                               const Network& network) {
+  std::map<std::string, Taps> groups;
+  for (const PlannedQuery& query : queries) {
+    for (const Tap& tap : query.taps) groups[SharingKey(tap, network)].push_back(&tap);
+  }
+  std::vector<SharedTable> tables;
+  for (const auto& [key, taps] : groups) {
+    if (SpansRegions(taps.front()->source)) {
+      tables.push_back({taps, Cutter(taps, training).Run()});
+    } else {
+      AddLayers(taps, tables);
+    }
+  }
+  return tables;
+}
+
+}  // namespace needlepoint::planning

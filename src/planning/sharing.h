@@ -1,0 +1,33 @@
+// Gathers the taps of all queries into as few tables as can be, and cuts those into regions.
+#pragma once
+
+#include <vector>
+
+#include "planning/sizing.h"
+#include "planning/training.h"
+
+namespace needlepoint::planning {
+
+// A future region: addresses that the same taps read.
+struct Atom {
+  struct Reader {
+    uint32_t tap = 0;  // In its table.
+    double share = 1;  // Of that tap's room. A tap's shares add up to 1 or more.
+  };
+  std::vector<Prefix> routes;
+  std::vector<Reader> readers;
+};
+
+struct SharedTable {
+  std::vector<const Tap*> taps;  // They all have the table's shape and scope field.
+  std::vector<Atom> atoms;
+};
+
+// The tables point into `queries`. Their order does not depend on that of the queries.
+std::vector<SharedTable> Share(const std::vector<PlannedQuery>& queries, const Training& training,
+                               const Network& network);
+
+// Taps with equal keys may share a table.
+std::string SharingKey(const Tap& tap, const Network& network);
+
+}  // namespace needlepoint::planning

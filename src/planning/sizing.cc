@@ -1,0 +1,289 @@
+#include "planning/sizing.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "pipeline/limits.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::TableKind;
+
+// Cells are summed over switches, and a switch keeps quiet up to 0.6 of its share of the threshold.
+// These are cells for each threshold's worth of volume.
+constexpr double kNeededCellsPerThreshold = 3;
+constexpr double kWantedCellsPerThreshold = 16;
+constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out of the CPU's cache.
+constexpr double kCellsPerKey = 3;
+constexpr int64_t kFewestCells = 16;
+constexpr int64_t kFewestWantedCells = 64;
+constexpr int64_t kMostSpareCells = 16'384;
+constexpr int64_t kCellsPerPart = 96;
+constexpr uint32_t kFewestWideParts = 8;
+constexpr uint32_t kMostParts = 64;
+constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills of its own.
+
+constexpr int64_t kFewestPins = 8;
+constexpr int64_t kFewestWantedPins = 48;
+constexpr int64_t kMostPins = 4'096;
+constexpr int64_t kSurgeKeys =
+    4'096;  // Heavy keys that a network-wide leader should have room for.
+
+constexpr double kSampledThreshold = 2'048;  // To twice that: decides a key at 1.2 thresholds.
+constexpr double kFollowerSpills = 2'000;    // From a key at the leader's threshold.
+constexpr int64_t kFewestSpills = 32;
+constexpr int64_t kMirrorBurst = 1'024;
+constexpr uint32_t kBaselineSampling = 2'000;
+
+// Enough for a small network's every packet.
+constexpr Room kSmallRoom = {.cells = 1'024, .pins = 128, .cache_slots = 8'192, .burst = 65'536};
+constexpr double kSmallSharesOfMirrors = 8;
+
+constexpr double kQuietTuplesPerSwitch = 1;
+constexpr double kReservedTuplesPerSwitch = 0.25;
+constexpr int64_t kFewestTuples = 32;
+constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter at any switch.
+constexpr double kLargestAmount = 1 << 28;
+
+int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
+
+// Whether the match takes only what opens or probes a connection, where pairs hardly repeat.
+bool OnlyOpens(const pipeline::Table& shape) {
+  const pipeline::Table ongoing{
+      .match = {{{.field = Field::kTcpFlags, .mask = 0x10, .ranges = {{0x10, 0x10}}}},
+                {{.field = Field::kUdpSrcPort, .ranges = {{0, 0xffff}}}}}};
+  return pipeline::Reach(shape).Excludes(pipeline::Reach(ongoing));
+}
+
+double Thresholds(const Tap& tap) {
+  return tap.load.volume / static_cast<double>(std::max<int64_t>(tap.threshold, 1));
+}
+
+// A key at the threshold has about this many packets, or pairs.
+double PacketsAtThreshold(const Tap& tap) {
+  const auto threshold = static_cast<double>(tap.threshold);
+  if (tap.source.shape.kind == TableKind::kDistinct || tap.load.volume <= 0) return threshold;
+  return threshold * tap.load.packets / tap.load.volume;
+}
+
+void SizeLeader(Tap& tap) {
+  const Load& load = tap.load;
+  const auto cells = [&](double per_threshold) {
+    return Whole(load.crowding * std::min(per_threshold * Thresholds(tap),
+                                          per_threshold / 2 * load.keys + kFewestCells));
+  };
+  tap.need.cells = cells(kNeededCellsPerThreshold);
+  tap.want.cells = cells(load.hot ? kWantedHotCellsPerThreshold : kWantedCellsPerThreshold);
+  tap.need.pins = std::clamp(Whole(2 * load.rows), kFewestPins, kMostPins);
+  tap.want.pins = std::clamp(Whole(2 * load.heavy_keys), kFewestWantedPins, kMostPins);
+  if (IsNetworkWide(tap.source) && !load.small && !load.hot) {
+    tap.want.cells = std::max(tap.want.cells, kSurgeKeys);
+    tap.want.pins = std::max(tap.want.pins, kSurgeKeys / 4);
+  }
+}
+
+// A follower is often compared with its leader, so its cells should be as quiet where that is
+// cheap.
+void SizeFollower(Tap& tap, const Tap& leader) {
+  const double quiet =
+      kWantedHotCellsPerThreshold * tap.load.packets / std::max(1.0, PacketsAtThreshold(leader));
+  const int64_t cheap = std::min(8 * leader.want.cells, kMostSpareCells);
+  const bool counts = tap.source.shape.kind == TableKind::kReduce;
+  tap.need.cells = leader.need.cells;
+  tap.want.cells = std::max(leader.want.cells, counts ? std::min(Whole(quiet), cheap) : 0);
+  tap.want.cells = Whole(tap.load.crowding * static_cast<double>(tap.want.cells));
+  tap.need.pins = leader.need.pins;
+  tap.want.pins = leader.want.pins;
+}
+
+void SizeWhole(Tap& tap) {
+  tap.need.cells = Whole(tap.load.crowding * tap.load.busiest_keys);
+  tap.want.cells = Whole(kCellsPerKey * static_cast<double>(tap.need.cells));
+  tap.want.pins = kFewestWantedPins;
+}
+
+// Each zoomed prefix takes a block of cells.
+void SizeZooms(Tap& tap) {
+  const std::vector<uint8_t>& levels = tap.source.shape.zoom_levels;
+  const auto depth = static_cast<double>(levels.size());
+  for (const auto& [room, spare] : {std::pair(&tap.need, 1), std::pair(&tap.want, 4)}) {
+    room->pins = Whole(spare * (tap.load.heavy_keys + depth));
+    room->cells = (room->pins + 1) << levels[0];
+  }
+}
+
+void ChooseSampling(Tap& tap, const Tap* leader, const Network& network) {
+  tap.sample_shift = 0;
+  tap.thinning = network.config.strategy == Strategy::kSampling ? kBaselineSampling : 1;
+  if (tap.source.shape.kind != TableKind::kDistinct || tap.load.small || network.IsBaseline())
+    return;
+  if (tap.role == Role::kLeader && !tap.exact_counts && network.config.levers.sampled_distinct) {
+    const double spare = static_cast<double>(tap.threshold) / kSampledThreshold;
+    tap.sample_shift =
+        std::clamp<int>(std::ilogb(std::max(spare, 1.0)), 0, pipeline::kMaxSampleShift);
+  }
+  if (tap.role == Role::kFollower && network.config.levers.pins) {
+    // Thinning also bypasses the cache, so it must cut the spills by more than the cache would.
+    const double by_leader = PacketsAtThreshold(*leader) / kFollowerSpills;
+    tap.thinning = std::bit_floor(static_cast<uint32_t>(std::max<int64_t>(1, Whole(by_leader))));
+    if (tap.load.packets / tap.thinning > tap.load.volume) tap.thinning = 1;
+  }
+}
+
+void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
+  const Load& load = tap.load;
+  const bool cached = !OnlyOpens(tap.source.shape);
+  const double passed = cached && tap.thinning == 1 ? load.volume : load.packets;
+  const double pairs = load.busiest_share * std::ldexp(passed, -tap.sample_shift) / tap.thinning;
+  const double sampled = leader == nullptr ? 0 : PacketsAtThreshold(*leader) / tap.thinning;
+  const double attack = std::min(std::ldexp(sampled, -tap.sample_shift), 2 * kSampledThreshold);
+  // Where most keys stay quiet, a lost spill only weakens a lower bound that is seldom asked for.
+  const bool all_read = tap.role == Role::kWhole;
+  tap.need.spills = Whole(all_read ? pairs : pairs / 16);
+  tap.need.burst = kFewestSpills;
+  tap.want.spills = Whole(1.25 * pairs);
+  tap.want.burst = Whole(attack) + 4 * kFewestSpills;
+  if (!cached) return;
+  tap.need.cache_slots =
+      kFewestCells + Whole(all_read || network.IsBaseline() ? pairs : pairs / 16);
+  tap.want.cache_slots = Whole(load.crowding * (3 * pairs + attack));
+}
+
+void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
+  const double busiest = tap.load.packets * tap.load.busiest_share / tap.thinning;
+  const TableKind kind = tap.source.shape.kind;
+  if (kind == TableKind::kDistinct) return SizeDistinct(tap, leader, network);
+  if (kind == TableKind::kMirror) {
+    tap.need = {.spills = Whole(busiest), .burst = kFewestSpills};
+    tap.want = {.spills = Whole(2 * busiest), .burst = kMirrorBurst};
+    return;
+  }
+  if (tap.source.shape.keys.empty()) return;
+  // An attack soon takes its cell's seat, so what spills is the usual traffic.
+  tap.want.spills = Whole(1.5 * busiest);
+  tap.want.burst = 2 * kFewestSpills;
+}
+
+void ApplyFloors(Tap& tap, const Network& network) {
+  const pipeline::Table& shape = tap.source.shape;
+  const bool zooms = !shape.zoom_levels.empty();
+  tap.need.cells = std::max(tap.need.cells, kFewestCells);
+  tap.want.cells = std::clamp(tap.want.cells, std::max(tap.need.cells, kFewestWantedCells),
+                              std::max(4 * tap.need.cells, kMostSpareCells));
+  if (tap.load.small) {
+    tap.want.cells = std::max(tap.want.cells, kSmallRoom.cells << (zooms ? 3 : 0));
+    tap.want.pins = std::max(tap.want.pins, kSmallRoom.pins);
+    tap.want.burst = shape.kind != TableKind::kReduce || !shape.keys.empty() ? kSmallRoom.burst : 0;
+    if (tap.need.cache_slots > 0) {
+      tap.want.cache_slots = std::max(tap.want.cache_slots, kSmallRoom.cache_slots);
+    }
+  }
+  if (shape.keys.empty()) tap.need.cells = tap.want.cells = 1;
+  const bool pins = network.config.levers.pins && !network.IsBaseline();
+  if (shape.keys.empty() || !(pins || zooms)) tap.need.pins = tap.want.pins = 0;
+}
+
+void Coarsen(Tap& tap, uint8_t coarseness) {
+  const auto cut = [&](int64_t& amount, int64_t floor) {
+    amount = coarseness == kCoarsest
+                 ? std::min(amount, floor)
+                 : std::max(amount >> (2 * coarseness), std::min(amount, floor));
+  };
+  cut(tap.need.cells, kFewestCells);
+  cut(tap.need.pins, 0);
+  cut(tap.need.cache_slots, 0);
+  cut(tap.need.spills, 0);
+  cut(tap.need.burst, 0);
+  // It may still use a little of what is spare, but no arrays and lookups that it did not reserve.
+  const auto spare = [&](int64_t Room::*part) {
+    tap.want.*part = std::min(tap.want.*part, 16 * tap.need.*part);
+  };
+  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots}) spare(part);
+}
+
+// The fewest tuples that deliver what the tap is read for.
+double LeastTuples(const Tap& tap, const Tap* leader, const Network& network) {
+  const Load& load = tap.load;
+  const TableKind kind = tap.source.shape.kind;
+  if (kind == TableKind::kMirror) return load.packets / tap.thinning;
+  const double pairs = kind == TableKind::kDistinct ? load.volume : 0;
+  if (tap.role == Role::kWhole) return load.key_sightings + pairs;
+
+  const Load& led = leader->load;
+  const double proof = std::ldexp(static_cast<double>(leader->threshold), -tap.sample_shift);
+  const double elements =
+      std::min(pairs, led.rows * std::min(proof / tap.thinning, 4 * kSampledThreshold));
+  if (!tap.source.shape.zoom_levels.empty()) return load.row_sightings + elements;
+  if (network.IsBaseline()) return load.key_sightings + elements;
+  const double every_cell =
+      std::min(load.key_sightings, static_cast<double>(tap.need.cells) * network.Switches());
+  if (tap.role == Role::kFollower) return led.row_sightings + elements;
+  // With a threshold under one packet a switch, no switch can keep quiet about anything.
+  const bool quiet =
+      network.config.levers.local_bounds && PacketsAtThreshold(tap) > network.Switches();
+  return std::max(load.row_sightings, quiet ? 0 : every_cell) + elements;
+}
+
+}  // namespace
+
+bool Network::IsSmall(double busiest_packets) const {
+  return busiest_packets * kSmallSharesOfMirrors <=
+         static_cast<double>(pipeline::SpillsPerWindow(config.limits, config.window_length));
+}
+
+void Size(PlannedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
+  const bool all_keys = network.IsBaseline();
+  for (const bool leading : {true, false}) {
+    for (Tap& tap : query.taps) {
+      if ((&tap == leader) != leading) continue;
+      tap.need = tap.want = {};
+      if (!tap.source.shape.zoom_levels.empty()) {
+        SizeZooms(tap);
+      } else if (tap.role == Role::kWhole || all_keys) {
+        SizeWhole(tap);
+      } else if (leading) {
+        SizeLeader(tap);
+      } else {
+        SizeFollower(tap, *leader);
+      }
+      ChooseSampling(tap, leader, network);
+      SizeSpills(tap, leader, network);
+      ApplyFloors(tap, network);
+    }
+  }
+  double least = 0;
+  for (const Tap& tap : query.taps) least += LeastTuples(tap, leader, network);
+  query.coarse = query.coarseness > 0;
+  if (query.coarse) {
+    for (Tap& tap : query.taps) Coarsen(tap, query.coarseness);
+    least = query.coarseness == kCoarsest ? 0 : std::ldexp(least, -2 * query.coarseness);
+  }
+  const auto tuples = [&](double factor, double per_switch) {
+    return kFewestTuples + std::llround(factor * least + per_switch * network.Switches());
+  };
+  query.reservation = tuples(1, kReservedTuplesPerSwitch);
+  query.expected_tuples = tuples(network.IsBaseline() ? 1 : 1.5, kQuietTuplesPerSwitch);
+}
+
+uint32_t PartsFor(const Tap& tap, const Network& network) {
+  if (tap.load.small || network.IsBaseline() || !ScopedKey(tap.source)) return 1;
+  const bool spills = tap.source.shape.kind == TableKind::kDistinct;
+  const auto parts = static_cast<uint32_t>(tap.need.cells / kCellsPerPart / (spills ? 4 : 1));
+  return std::clamp(std::bit_floor(parts), IsNetworkWide(tap.source) ? kFewestWideParts : 1,
+                    spills ? kMostSpillingParts : kMostParts);
+}
+
+const Tap* LeaderOf(const PlannedQuery& query) {
+  const auto leader = std::ranges::find(query.taps, Role::kLeader, &Tap::role);
+  return leader == query.taps.end() ? nullptr : &*leader;
+}
+
+double Sightings(double packets, const Network& network) {
+  const double strays = -std::expm1(-kStrayShare * packets / network.Switches());
+  return std::min(packets, 1 + (network.Switches() - 1) * strays);
+}
+
+}  // namespace needlepoint::planning

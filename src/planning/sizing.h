@@ -1,0 +1,37 @@
+// Turns a query's loads into the room that it needs and the tuples that it will cost.
+#pragma once
+
+#include "config/config.h"
+#include "planning/plan.h"
+
+namespace needlepoint::planning {
+
+inline constexpr uint8_t kCoarsest = 4;
+inline constexpr double kPinReach = 8;  // Keys within this factor of the threshold are pinned.
+
+// What all of planning is done for.
+struct Network {
+  Config config;
+  Topology topology;
+
+  double Switches() const { return std::max(1.0, static_cast<double>(topology.switches.size())); }
+  bool IsBaseline() const { return config.strategy != Strategy::kNeedlepoint; }
+
+  // Whether a switch with so many packets a window can afford to hold them for every table.
+  bool IsSmall(double busiest_packets) const;
+};
+
+// Sets the taps' rooms, sampling and thinning and the query's tuples, from the taps' loads and the
+// query's coarseness.
+void Size(PlannedQuery& query, const Network& network);
+
+// The regions that a sized tap's scope should be cut into.
+uint32_t PartsFor(const Tap& tap, const Network& network);
+
+// Null if there is none.
+const Tap* LeaderOf(const PlannedQuery& query);
+
+// How many switches see a key that has so many packets.
+double Sightings(double packets, const Network& network);
+
+}  // namespace needlepoint::planning

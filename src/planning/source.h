@@ -1,0 +1,32 @@
+// What a leaf asks the switches to count, before any room is found for it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "pipeline/program.h"
+
+namespace needlepoint::planning {
+
+struct Source {
+  pipeline::Table shape;  // Without routes, regions or seats.
+  // Only packets whose `scope_field` lies in `scope` count. The scope is kept out of the match, so
+  // that sources which differ only in scope can share a table. It is sorted and disjoint. Without
+  // an address to route by there is neither.
+  std::optional<Field> scope_field;
+  std::vector<Prefix> scope;
+};
+
+// Moves the best address test of the shape's match into the scope. Without one, the scope is all
+// the addresses of one of its keys.
+Source MakeSource(pipeline::Table shape);
+
+// The key that holds enough of the scope's field to tell whether it is in the scope.
+std::optional<uint32_t> ScopedKey(const Source& source);
+
+bool IsNetworkWide(const Source& source);
+
+// The fields that a packet must have to be counted.
+std::vector<Field> CountedFields(const pipeline::Table& shape);
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,69 @@
+// A source that one query reads, with the traffic expected of it and the room that it asks for.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "planning/source.h"
+
+namespace needlepoint::planning {
+
+// For one window, over the whole network. From training at first, and later from live usage.
+struct Load {
+  double packets = 0;
+  double volume = 0;  // In the tap's measure; for kDistinct, key-element pairs.
+  double keys = 0;
+  double busiest_share = 1;  // Of the packets, at the switch that sees most.
+  double busiest_keys = 0;
+  double key_sightings = 0;  // Keys, once for each switch that sees them.
+  double heavy_keys = 0;     // Near enough to the threshold to be pinned; or prefixes zoomed into.
+  double rows = 0;           // Keys over the threshold.
+  double row_sightings = 0;  // Those, or the cells of zoomed prefixes, once for each switch.
+  double crowding = 1;       // How many times more cells it has turned out to need.
+  bool hot = false;          // Its table counts a large share of all packets.
+  // The network is small or was never measured, so there may be room to hold every packet.
+  bool small = true;
+};
+
+// In one switch, for the tap's whole scope.
+struct Room {
+  int64_t cells = 1;
+  int64_t pins = 0;  // Or zoomed prefixes.
+  int64_t cache_slots = 0;
+  int64_t spills = 0;
+  int64_t burst = 0;  // More spills, in each region, as an attack can fall in any.
+  bool operator==(const Room&) const = default;
+};
+
+enum class Role : uint8_t {
+  kLeader,    // Switches keep quiet below their share of its threshold.
+  kFollower,  // Read only for the keys that the leader leaves in doubt.
+  kWhole,     // Every key is read.
+};
+
+struct Tap {
+  uint64_t id = 0;
+  Source source;
+  Role role = Role::kWhole;
+  uint8_t measure = 0;
+  int64_t threshold = 0;  // A leader's: the lowest value that the query must tell keys apart at.
+  bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
+  Load load;
+
+  Room need;  // Reserved: no later query takes from it.
+  Room want;  // Given as far as there is room to spare.
+  uint8_t sample_shift = 0;
+  uint32_t thinning = 1;
+  uint32_t parts = 1;           // Regions of equal traffic that its scope is cut into, at least.
+  std::vector<Prefix> crowded;  // Routes that carry more traffic than training showed.
+};
+
+// Only taps of one class share a table: a region samples and thins no more than any of its readers
+// allows, so one reader that allows none would swamp the others.
+inline int SharingClass(const Tap& tap) {
+  if (tap.source.shape.kind != pipeline::TableKind::kDistinct) return 0;
+  if (tap.role == Role::kFollower) return 1;
+  return tap.role == Role::kLeader && !tap.exact_counts ? 2 : 0;
+}
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,272 @@
+#include "planning/training.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/wire.h"
+#include "pipeline/key.h"
+#include "planning/match.h"
+#include "planning/pushdown.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::Key;
+using pipeline::TableKind;
+
+constexpr size_t kMaxPacketsPerProfile = 300'000;
+constexpr size_t kMaxHeavyKeys = 4'096;
+constexpr size_t kPacketsForMean = 256;
+// A thin sample shows nearly every pair once, however often it repeats. But pairs cannot outnumber
+// flows, and this is the fewest packets that a network's mean flow is taken to have.
+constexpr double kPacketsPerFlow = 12;
+constexpr double kCommonElementShare = 0.0005;
+constexpr double kCommonElementsCover = 0.5;
+
+// How often each thing occurs in a sample.
+class Census {
+ public:
+  // Returns whether it is new.
+  bool Add(uint64_t hash) {
+    const uint32_t count = ++counts_[hash];
+    singles_ += count == 1 ? 1 : count == 2 ? -1 : 0;
+    ++total_;
+    return count == 1;
+  }
+  double Seen() const { return static_cast<double>(counts_.size()); }
+
+  // The chance that one more packet brings something new (Good and Turing).
+  double Growth() const { return total_ == 0 ? 1 : singles_ / total_; }
+
+  // How many there are in the traffic that the sample is `fraction` of.
+  double Extrapolate(double fraction) const {
+    return Seen() - singles_ + singles_ * std::pow(fraction, -Growth());
+  }
+
+ private:
+  absl::flat_hash_map<uint64_t, uint32_t> counts_;
+  double singles_ = 0;
+  double total_ = 0;
+};
+
+// The prior, as far as chance can explain its distance from the count.
+double Reconcile(double count, double prior) {
+  const double noise = std::sqrt(count);
+  return std::clamp(prior, std::max(0.0, count - 1.5 * noise), count + 2 * noise + 2);
+}
+
+double ValueOf(const pipeline::Measure& measure, const Packet& packet) {
+  if (measure.fold != query::Fold::kSum) return 1;
+  return packet.Bits(measure.operand.field) & measure.operand.mask;
+}
+
+std::vector<std::span<const uint32_t>> InScope(const Source& source,
+                                               const SampleIndex::Selection& selection) {
+  if (!source.scope_field) return {selection.All()};
+  std::vector<std::span<const uint32_t>> spans;
+  for (const Prefix& prefix : source.scope) spans.push_back(selection.In(prefix));
+  return spans;
+}
+
+double MeanValue(const pipeline::Measure& measure, const SampleIndex::Selection& selection) {
+  const std::span<const uint32_t> places = selection.All();
+  const size_t count = std::min(places.size(), kPacketsForMean);
+  double sum = 1;
+  for (size_t n = 0; n < count; ++n) {
+    const auto [batch, i] = selection.At(places[n * places.size() / count]);
+    sum += ValueOf(measure, batch.packets[i]);
+  }
+  return sum / static_cast<double>(count + 1);
+}
+
+// Every packet of the source's scope, by the same keys.
+Source Unfiltered(const Source& source) {
+  return {{.match = {pipeline::Rule{}}, .keys = source.shape.keys, .measures = {kCountMeasure}},
+          source.scope_field,
+          source.scope};
+}
+
+}  // namespace
+
+struct Training::Tally {
+  struct OfKey {
+    double packets = 0;
+    double value = 0;
+  };
+  double kept = 1;  // The share of the sample that was looked at.
+  OfKey total;
+  absl::flat_hash_map<Key, OfKey> by_key;
+  absl::flat_hash_map<uint32_t, double> by_switch;
+  Census keys;
+  Census pairs;
+};
+
+Training::Training(TrafficSample sample, Nanos window_length)
+    : index_(std::move(sample)), window_length_(window_length) {
+  if (empty()) return;
+  absl::flat_hash_set<Window> windows;
+  absl::flat_hash_map<uint32_t, double> by_switch;
+  const double held = index_.sample().windows;
+  for (const auto& batch : index_.sample().batches) {
+    const double packets = by_switch[batch->switch_index] += batch->size;
+    busiest_switch_packets_ = std::max(busiest_switch_packets_, packets);
+    for (uint32_t i = 0; held >= 1 && i < batch->size; ++i) {
+      windows.insert(batch->times[i] / window_length);
+    }
+  }
+  windows_ = std::max(1.0, static_cast<double>(windows.size()));
+  if (held > 0) fraction_ = std::min(1.0, held / windows_);
+  busiest_switch_packets_ *= scale();
+}
+
+std::shared_ptr<const Profile> Training::ProfileOf(const Source& source, uint8_t measure) const {
+  return profiles_.Get(wire::Encode(source, measure), [&] { return Estimate(source, measure); });
+}
+
+Training::Tally Training::Count(const Source& source, uint8_t measure,
+                                const SampleIndex::Selection& selection) const {
+  const pipeline::Table& shape = source.shape;
+  const std::vector<std::span<const uint32_t>> spans = InScope(source, selection);
+  size_t matched = 0;
+  for (const auto& span : spans) matched += span.size();
+  const size_t one_in = matched / kMaxPacketsPerProfile + 1;
+
+  Tally tally{.kept = 1 / static_cast<double>(one_in)};
+  for (const auto& span : spans) {
+    for (const uint32_t place : span) {
+      if (one_in > 1 && Mix(place) % one_in != 0) continue;
+      const auto [batch, i] = selection.At(place);
+      const Key element = pipeline::PackKey(shape.elements, batch, i);
+      if (!element.empty() && std::ranges::binary_search(shape.common_elements, element[0]))
+        continue;
+      const Key key = pipeline::PackKey(shape.keys, batch, i);
+      const uint64_t hash =
+          HashWords(key, Mix(1, windows_ > 1 ? batch.times[i] / window_length_ : 0));
+      tally.keys.Add(hash);
+      double value = ValueOf(shape.measures[measure], batch.packets[i]);
+      if (!element.empty() && !tally.pairs.Add(HashWords(element, hash))) value = 0;
+      for (Tally::OfKey* sum : {&tally.total, &tally.by_key[key]}) {
+        sum->packets += 1;
+        sum->value += value;
+      }
+      tally.by_switch[batch.switch_index] += 1;
+    }
+  }
+  return tally;
+}
+
+Profile Training::Estimate(const Source& source, uint8_t measure) const {
+  Profile profile;
+  if (empty()) return profile;
+  const pipeline::Table& shape = source.shape;
+  const SampleIndex::Selection selection = index_.Select(shape, source.scope_field);
+  const Tally tally = Count(source, measure, selection);
+  const double fraction = fraction_ * tally.kept;
+  const auto sample_size = static_cast<double>(index_.size());
+  double in_scope = source.scope_field ? 0 : sample_size;
+  for (const Prefix& prefix : source.scope) {
+    in_scope += static_cast<double>(selection.CountAllIn(prefix));
+  }
+  profile.table_share = static_cast<double>(selection.All().size()) / sample_size;
+
+  double packets = tally.total.packets;
+  double mean = packets > 0 ? tally.total.value / packets : 1;
+  double busiest = 0;
+  for (const auto& [index, count] : tally.by_switch) busiest = std::max(busiest, count);
+  if (packets > 0) profile.busiest_share = busiest / packets;
+
+  // A rare filter leaves too few packets of one scope to go by. Lean on the whole network's rate
+  // for the filter, and on where all the scope's traffic enters.
+  if (IsThin() && !IsNetworkWide(source)) {
+    const Source everywhere{shape, source.scope_field, WholeSpace(*source.scope_field)};
+    double everyone = 1;
+    for (const Prefix& prefix : everywhere.scope) {
+      everyone += static_cast<double>(selection.CountAllIn(prefix));
+    }
+    const double matched = ProfileOf(everywhere, measure)->packets / scale();
+    packets = Reconcile(packets, tally.kept * (in_scope + 1) * (matched + 1) / everyone);
+    if (tally.total.packets < kPacketsForMean) {
+      mean = MeanValue(shape.measures[measure], selection);
+      if (tally.total.packets < in_scope &&
+          wire::Encode(source) != wire::Encode(Unfiltered(source))) {
+        profile.busiest_share = ProfileOf(Unfiltered(source), 0)->busiest_share;
+      }
+    }
+  }
+  profile.packets = packets / fraction / windows_;
+  const double unseen = tally.total.packets == 0 ? profile.packets : 0;
+  profile.volume = profile.packets * mean;
+  if (shape.kind == TableKind::kDistinct) {
+    const double flows = std::max(in_scope * scale() / kPacketsPerFlow, tally.pairs.Seen());
+    profile.volume =
+        std::min({tally.pairs.Extrapolate(fraction) / windows_ + unseen, flows, profile.packets});
+  }
+  profile.keys = std::min(tally.keys.Extrapolate(fraction) / windows_ + unseen, profile.packets);
+  if (shape.keys.empty()) profile.keys = 1;
+  profile.key_growth = shape.keys.empty() ? 0 : tally.keys.Growth();
+  RankKeys(source, tally, profile);
+  return profile;
+}
+
+void Training::RankKeys(const Source& source, const Tally& tally, Profile& profile) const {
+  if (profile.packets == 0 || source.shape.keys.empty()) return;
+  const double scale = this->scale() / tally.kept;
+  const double mean = profile.volume / profile.packets;
+
+  // What each key would have if the filter passed the same share of every key's packets.
+  absl::flat_hash_map<Key, double> priors;
+  const Source unfiltered = Unfiltered(source);
+  const bool has_prior =
+      IsThin() && source.shape.keys.size() == 1 && wire::Encode(source) != wire::Encode(unfiltered);
+  if (has_prior) {
+    const std::shared_ptr<const Profile> all = ProfileOf(unfiltered, 0);
+    for (const Profile::HeavyKey& heavy : all->heaviest) {
+      priors[heavy.key] = heavy.packets * profile.packets / all->packets;
+    }
+  }
+  for (const auto& [key, sum] : tally.by_key) {
+    const auto prior = priors.extract(key);
+    double packets = sum.packets;
+    if (IsThin()) {
+      // With no prior, a key that was seen once is likely far smaller than it looks.
+      packets = has_prior ? Reconcile(packets, prior ? prior.mapped() / scale : 0) : packets - 0.9;
+    }
+    const bool own_mean = !IsThin() || (source.shape.elements.empty() && sum.packets >= 16);
+    profile.heaviest.push_back(
+        {key, packets * scale, packets * scale * (own_mean ? sum.value / sum.packets : mean)});
+  }
+  for (const auto& [key, prior] : priors) {
+    const double packets = Reconcile(0, prior / scale) * scale;
+    profile.heaviest.push_back({key, packets, packets * mean});
+  }
+
+  const auto kept = std::min<ptrdiff_t>(std::ssize(profile.heaviest), kMaxHeavyKeys);
+  std::ranges::partial_sort(profile.heaviest, profile.heaviest.begin() + kept,
+                            [](const Profile::HeavyKey& a, const Profile::HeavyKey& b) {
+                              return a.value != b.value ? a.value > b.value : a.key < b.key;
+                            });
+  profile.heaviest.resize(kept);
+  profile.heaviest.shrink_to_fit();
+}
+
+std::vector<uint32_t> Training::CommonElements(const pipeline::Table& shape, size_t limit) const {
+  if (shape.elements.size() != 1 || Info(shape.elements[0].field).type != Type::kNumber) return {};
+  const Source by_element{
+      {.match = shape.match, .keys = shape.elements, .measures = {kCountMeasure}}};
+  const std::shared_ptr<const Profile> profile = ProfileOf(by_element, 0);
+  std::vector<uint32_t> common;
+  double covered = 0;
+  for (const Profile::HeavyKey& heavy : profile->heaviest) {
+    if (common.size() == limit || heavy.packets < kCommonElementShare * profile->packets) break;
+    common.push_back(heavy.key[0]);
+    covered += heavy.packets;
+  }
+  if (covered < kCommonElementsCover * profile->packets) return {};
+  std::ranges::sort(common);
+  return common;
+}
+
+}  // namespace needlepoint::planning

@@ -1,1 +1,1 @@
-needlepoint_module(traffic USES query config)
+needlepoint_module(traffic USES query config LIBRARIES absl::flat_hash_map absl::strings)

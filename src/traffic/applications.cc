@@ -1,0 +1,212 @@
+#include "traffic/applications.h"
+
+#include <bit>
+#include <cmath>
+
+#include "packet/protocols.h"
+
+namespace needlepoint::traffic {
+namespace {
+
+constexpr double kSinglePacketShare = 0.5;
+constexpr auto kLongerFlows =
+    std::to_array<uint32_t>({2584, 1597, 987, 610, 377, 233, 144, 89, 55, 34, 21, 13, 8, 5, 3, 2});
+
+constexpr double kTcpRequestShare = 0.64;
+constexpr double kTcpReplyShare = 0.16;
+
+// The chance that a TCP flow's connection opens inside the window; that it closes is as likely.
+// One packet does one or the other.
+constexpr double kOpenChance = 0.95;
+constexpr double kSingleOpenChance =
+    (kSynShare * kMeanFlowPackets / kTcpRequestShare - (1 - kSinglePacketShare) * kOpenChance) /
+    kSinglePacketShare;
+
+struct Service {
+  uint16_t port;
+  double percent;
+};
+
+constexpr auto kTcpServices = std::to_array<Service>({
+    {443, 62},   {80, 20},    {8080, 3},   {8443, 2},   {993, 1.5},  {25, 1.5},
+    {5223, 1.2}, {22, 1},     {1935, 1},   {5228, 1},   {587, 0.8},  {853, 0.7},
+    {3389, 0.6}, {465, 0.5},  {995, 0.5},  {1883, 0.5}, {5222, 0.4}, {3306, 0.3},
+    {5432, 0.3}, {1194, 0.3}, {5061, 0.3}, {21, 0.2},   {179, 0.2},  {873, 0.2},
+});
+
+constexpr auto kOtherApplications = std::to_array<Application>({
+    {Pattern::kTcpReply, kHttpsPort, 0.75 * kTcpReplyShare, true},
+    {Pattern::kTcpReply, kHttpPort, 0.25 * kTcpReplyShare, true},
+    {Pattern::kQuic, kHttpsPort, 0.09},
+    {Pattern::kQuic, kHttpsPort, 0.06, true},
+    {Pattern::kOtherUdp, 3478, 0.015},
+    {Pattern::kOtherUdp, 51820, 0.008},
+    {Pattern::kFragments, 4500, 0.002},
+    {Pattern::kNtpQuery, kNtpPort, 0.0025},
+    {Pattern::kNtpReply, kNtpPort, 0.0025, true},
+    {Pattern::kDnsQuery, kDnsPort, 0.005},
+    {Pattern::kDnsAnswer, kDnsPort, 0.005, true},
+    {Pattern::kPing, 0, 0.01},
+});
+
+// Payload bytes by variant.
+using Lengths = std::array<uint32_t, 16>;
+constexpr Lengths kRequestBytes = {0,    1400, 0,    0, 517,  1400, 39,  0,
+                                   1400, 180,  1400, 0, 1400, 0,    920, 1400};
+constexpr Lengths kReplyBytes = {1400, 1400, 0,    1400, 1400, 310,  1400, 1400,
+                                 24,   1400, 1400, 0,    760,  1400, 1400, 1400};
+constexpr Lengths kUdpBytes = {1250, 35,   1250, 1250, 160,  1200, 1350, 42,
+                               1250, 1350, 33,   620,  1250, 1200, 90,   1350};
+constexpr Lengths kDnsAnswerBytes = {50,  66, 98,  50, 130, 82,  50, 210,
+                                     114, 50, 480, 66, 50,  146, 82, 1232};
+
+// Shares fall with a power of the size; the power is the one that gives the wanted mean.
+std::vector<FlowSize> FitFlowSizes() {
+  std::vector<FlowSize> sizes;
+  for (double low = 0, high = 2; high - low > 1e-9;) {
+    const double power = (low + high) / 2;
+    double total = 0;
+    for (const uint32_t packets : kLongerFlows) total += std::pow(packets, -power);
+    sizes.clear();
+    for (const uint32_t packets : kLongerFlows) {
+      sizes.push_back({packets, (1 - kSinglePacketShare) * std::pow(packets, -power) / total});
+    }
+    sizes.push_back({1, kSinglePacketShare});
+    double mean = 0;
+    for (const FlowSize& size : sizes) mean += size.packets * size.share;
+    (mean > kMeanFlowPackets ? low : high) = power;
+  }
+  return sizes;
+}
+
+Payload PayloadOf(Pattern pattern) {
+  switch (pattern) {
+    case Pattern::kDnsQuery:
+      return Payload::kDnsQuery;
+    case Pattern::kDnsAnswer:
+      return Payload::kDnsAnswer;
+    case Pattern::kLongDnsQuery:
+      return Payload::kLongDnsQuery;
+    case Pattern::kTelnet:
+      return Payload::kTelnetLogin;
+    default:
+      return Payload::kNone;
+  }
+}
+
+Packet MakeSegment(const Flow& flow, uint32_t bytes) {
+  return MakeTcp(flow, bytes > 0 && bytes < 1400 ? kAck | kPush : kAck, bytes);
+}
+
+// A flow's packets alternate between even and odd variants.
+Packet MakeVariant(Pattern pattern, uint32_t variant, const Flow& flow) {
+  switch (pattern) {
+    case Pattern::kOpen:
+      return MakeTcp(flow, variant < 2 ? kSyn | kEcnSetup : kSyn);
+    case Pattern::kAccept:
+      return MakeTcp(flow, kSyn | kAck);
+    case Pattern::kBareAck:
+      return MakeTcp(flow, kAck);
+    case Pattern::kClose:
+      return MakeTcp(flow, variant < 4 ? kReset | kAck : kFin | kAck);
+    case Pattern::kTcpRequest:
+      return MakeSegment(flow, kRequestBytes[variant]);
+    case Pattern::kTcpReply:
+      return MakeSegment(flow, kReplyBytes[variant]);
+    case Pattern::kTelnet:
+      return MakeSegment(flow, PayloadBytes(Payload::kTelnetLogin));
+    case Pattern::kQuic:
+    case Pattern::kOtherUdp:
+      return MakeDatagram(flow, kUdpBytes[variant]);
+    case Pattern::kNtpQuery:
+    case Pattern::kNtpReply:
+      return MakeDatagram(flow, variant < 2 ? 228 : 48);  // Some are authenticated.
+    case Pattern::kFragments:
+      return MakeFragment(flow, variant % 2 == 0);
+    case Pattern::kPing:
+      return MakePing(flow, variant >= 8);
+    case Pattern::kDnsAnswer:
+      return MakeDatagram(flow, kDnsAnswerBytes[variant]);
+    case Pattern::kDnsQuery:
+    case Pattern::kLongDnsQuery:
+      break;
+  }
+  return MakeDatagram(flow, PayloadBytes(PayloadOf(pattern)));
+}
+
+}  // namespace
+
+std::span<const FlowSize> FlowSizes() {
+  static const std::vector<FlowSize> sizes = FitFlowSizes();
+  return sizes;
+}
+
+std::span<const Application> Applications() {
+  static const std::vector<Application> applications = [] {
+    std::vector<Application> all(kOtherApplications.begin(), kOtherApplications.end());
+    for (const Service& service : kTcpServices) {
+      all.push_back({Pattern::kTcpRequest, service.port, kTcpRequestShare * service.percent / 100});
+    }
+    return all;
+  }();
+  return applications;
+}
+
+const FlowWriter& FlowWriter::Get() {
+  static const FlowWriter writer;
+  return writer;
+}
+
+FlowWriter::FlowWriter() : applications_(Applications()) {
+  std::vector<double> shares;
+  for (const Application& application : applications_) shares.push_back(application.share);
+  choice_ = WeightedChoice(shares);
+
+  for (uint32_t i = 0; i < shapes_.size(); ++i) {
+    const auto pattern = static_cast<Pattern>(i / kVariants / 2);
+    const Prefix any = Prefix::All(i / kVariants % 2 == 1);
+    Packet packet = MakeVariant(pattern, i % kVariants, {any, any});
+    packet.SetBits(Field::kIpTtl, 0);
+    std::copy(packet.words.begin() + kPortsWord, packet.words.end(), shapes_[i].words.begin());
+    const bool has_ports = packet.Has(Field::kTcpSrcPort) || packet.Has(Field::kUdpSrcPort);
+    shapes_[i].ports_mask = has_ports ? ~0U : 0;
+    shapes_[i].payload = PayloadOf(pattern);
+  }
+}
+
+FlowState FlowWriter::Start(const Application& application, const Prefix& source,
+                            const Prefix& destination, uint32_t packets, uint64_t bits) {
+  const Pattern usual = application.pattern;
+  const bool tcp = usual == Pattern::kTcpRequest || usual == Pattern::kTcpReply;
+  const uint64_t more_bits = bits * kGoldenRatio;
+  const uint32_t chance = (packets == 1 ? kSingleOpenChance : kOpenChance) * 0x1p16;
+  const uint32_t open_draw = bits & 0xffff;
+  const uint32_t close_draw = packets == 1 ? 0xffff - open_draw : bits >> 16 & 0xffff;
+  const bool opens = tcp & (open_draw < chance);
+  const bool closes = tcp & (close_draw < chance);
+  const auto choose = [&](bool special, Pattern pattern, uint32_t otherwise) {
+    const uint32_t code = 2 * static_cast<uint32_t>(pattern) + source.v6;
+    return static_cast<uint8_t>(otherwise + (code - otherwise) * special);
+  };
+  const uint8_t middle = choose(true, usual, 0);
+  const uint8_t first =
+      choose(opens, application.reply ? Pattern::kAccept : Pattern::kOpen, middle);
+
+  Packet packet;
+  packet.words[kPortsWord] = packet.words[kProtoWord] = 0;
+  packet.SetAddress(Field::kNetSrc, source);
+  packet.SetAddress(Field::kNetDst, destination);
+  packet.SetBits(Field::kTcpSrcPort, EphemeralPort(bits >> 32));
+  packet.SetBits(Field::kTcpDstPort, application.port);
+  packet.SetBits(Field::kIpTtl, 44 + (source.high * kGoldenRatio >> 60));
+  packet.SetBits(Field::kTcpWindow, tcp * (512 + (more_bits >> 49)));
+  FlowState flow = {.ports = std::rotl(packet.words[kPortsWord], 16 * application.reply),
+                    .proto_word = packet.words[kProtoWord],
+                    .salt = static_cast<uint32_t>(more_bits >> 16),
+                    .patterns = {first, choose(opens, Pattern::kBareAck, middle), middle,
+                                 choose(closes, Pattern::kClose, packets == 1 ? first : middle)}};
+  std::copy_n(packet.words.begin(), kPortsWord, flow.addresses.begin());
+  return flow;
+}
+
+}  // namespace needlepoint::traffic

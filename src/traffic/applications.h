@@ -1,0 +1,115 @@
+// What benign flows look like: their sizes, their services and their packets.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "traffic/headers.h"
+#include "traffic/random.h"
+
+namespace needlepoint::traffic {
+
+inline constexpr double kMeanFlowPackets = 25;
+inline constexpr double kSynShare = 0.8 * 0.02;  // Of all packets.
+
+struct FlowSize {
+  uint32_t packets;
+  double share;  // Of all flows.
+};
+
+// Largest first.
+std::span<const FlowSize> FlowSizes();
+
+// A family of packets that differ in length or flags.
+enum class Pattern : uint8_t {
+  kOpen,
+  kAccept,
+  kBareAck,
+  kClose,
+  kTcpRequest,
+  kTcpReply,
+  kQuic,
+  kNtpQuery,
+  kNtpReply,
+  kOtherUdp,
+  kFragments,
+  kPing,
+  kDnsQuery,  // This and the rest have payloads.
+  kDnsAnswer,
+  kLongDnsQuery,
+  kTelnet,
+};
+
+struct Application {
+  Pattern pattern;
+  uint16_t port;
+  double share;        // Of all flows, and so of all packets.
+  bool reply = false;  // From the port, rather than to it.
+};
+
+std::span<const Application> Applications();
+
+// These two come at a rate of their own.
+inline constexpr Application kTelnetSession = {Pattern::kTelnet, kTelnetPort};
+inline constexpr Application kLongDnsLookup = {Pattern::kLongDnsQuery, 53};
+
+// All that is needed to write any packet of a flow.
+struct alignas(16) FlowState {
+  enum Role : uint8_t { kFirst, kSecond, kMiddle, kLast };
+
+  std::array<uint32_t, kPortsWord> addresses;
+  uint32_t ports;
+  uint32_t proto_word;  // Its hop limit and TCP window.
+  uint32_t salt;
+  std::array<uint8_t, 4> patterns;  // By role: twice the Pattern, plus one for IPv6.
+};
+
+class FlowWriter {
+ public:
+  static const FlowWriter& Get();
+
+  const Application& DrawApplication(uint64_t bits) const {
+    return applications_[choice_.Draw(bits)];
+  }
+
+  static FlowState Start(const Application& application, const Prefix& source,
+                         const Prefix& destination, uint32_t packets, uint64_t bits);
+
+  // Writes packet `k` of the flow's `packets` into a place of the batch.
+  void Write(const FlowState& flow, uint32_t k, uint32_t packets, uint32_t place,
+             PacketBatch& batch) const {
+    const uint32_t role = k + 1 == packets ? uint32_t{FlowState::kLast} : std::min(k, 2U);
+    const uint32_t pattern = flow.patterns[role];
+    const uint32_t variant = ((flow.salt + k * 0x9e3779b9U) >> 29) * 2 + k % 2;
+    const Shape& shape = shapes_[pattern * kVariants + variant];
+    uint32_t* words = batch.packets[place].words.data();
+    std::copy_n(flow.addresses.data(), kPortsWord, words);
+    std::copy_n(shape.words.data(), shape.words.size(), words + kPortsWord);
+    words[kPortsWord] = shape.words[0] | (flow.ports & shape.ports_mask);
+    words[kProtoWord] = shape.words[kProtoWord - kPortsWord] | flow.proto_word;
+    if (shape.payload != Payload::kNone) [[unlikely]] {
+      AttachPayload(shape.payload, uint64_t{flow.salt} << 32 | k, place, batch);
+    }
+  }
+
+ private:
+  static constexpr uint32_t kVariants = 16;
+
+  // A packet less what its flow supplies.
+  struct Shape {
+    std::array<uint32_t, kPacketWords - kPortsWord> words;
+    uint32_t ports_mask;
+    Payload payload;
+  };
+
+  FlowWriter();
+
+  std::span<const Application> applications_;
+  WeightedChoice choice_;
+  std::array<Shape, (static_cast<size_t>(Pattern::kTelnet) + 1) * 2 * kVariants> shapes_;
+};
+
+}  // namespace needlepoint::traffic

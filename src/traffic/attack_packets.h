@@ -1,0 +1,44 @@
+// The packets of an attack: for each stock query, traffic that makes it fire.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "traffic/headers.h"
+#include "traffic/kinds.h"
+
+namespace needlepoint::traffic {
+
+class AttackPackets {
+ public:
+  // `value` is what the query's leading count or sum is to reach in a window. The victims are
+  // addresses, except for a superspreader (the prefixes that it sweeps) and carpet bombing (a net).
+  // Only a SYN flood may have several addresses.
+  AttackPackets(Kind kind, double value, std::vector<Prefix> victims, uint64_t key);
+
+  uint64_t per_window() const { return per_window_; }
+
+  // Set if all come from one host.
+  const std::optional<Prefix>& source() const { return source_; }
+
+  void Write(uint64_t index, int64_t window, uint32_t place, PacketBatch& batch) const;
+
+ private:
+  uint64_t CountPackets() const;
+  Prefix Bot(uint64_t number) const;
+  Prefix SweptAddress(uint64_t index) const;
+  Flow Connection(uint64_t number, uint16_t port) const;
+  Packet Make(uint64_t index, uint64_t hash) const;
+  Payload PayloadOf(uint64_t index) const;
+
+  Kind kind_;
+  uint64_t value_;
+  std::vector<Prefix> victims_;
+  uint64_t key_;
+  uint64_t victim_addresses_ = 0;  // Of IPv6 prefixes, only the first address of each /64.
+  uint64_t per_window_;
+  std::optional<Prefix> source_;
+};
+
+}  // namespace needlepoint::traffic

@@ -1,0 +1,209 @@
+#include "traffic/benign_model.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "traffic/applications.h"
+
+namespace needlepoint::traffic {
+namespace {
+
+constexpr int kReplays = 3;
+constexpr int64_t kMaxModelledWindows = 8;
+constexpr size_t kListedKeys = 256;
+constexpr int64_t kMaxUnlistedFlows = 1'024;
+constexpr int64_t kMaxSummedFlows = 128;  // A longer sum is drawn at once, as a log-normal.
+constexpr uint32_t kSampledPackets = 19;  // Of a flow: its first two, its last, 16 between.
+constexpr double kReportTolerance = 1.5;
+
+double WeighFlow(const KindInfo& kind, const FlowState& flow, uint32_t packets,
+                 PacketBatch& batch) {
+  const uint32_t sampled = std::min(packets, kSampledPackets);
+  double total = 0;
+  batch.Clear();
+  for (uint32_t k = 0; k < sampled; ++k) {
+    FlowWriter::Get().Write(flow, k, sampled, 0, batch);
+    const bool middle = k >= 2 && k + 1 < sampled;
+    total += kind.weigh(batch.packets[0]) * (middle ? (packets - 3.0) / (sampled - 3) : 1);
+  }
+  return kind.IsTotal() ? total : total > 0;
+}
+
+double DistinctPorts(double connections) {
+  constexpr auto is_request = [](const Application& a) {
+    return a.pattern == Pattern::kTcpRequest;
+  };
+  double requests = 0;
+  for (const Application& a : Applications()) requests += is_request(a) ? a.share : 0;
+  double ports = 0;
+  for (const Application& a : Applications()) {
+    if (is_request(a)) ports -= std::expm1(-connections * a.share / requests);
+  }
+  return ports;
+}
+
+// The mean of a Poisson number, plus what the largest of a few such is likely to exceed it by.
+double NearTop(double mean) { return mean + 1.5 * std::sqrt(mean); }
+
+}  // namespace
+
+double BenignModel::FlowValues::DrawSum(double flows, Random& random) const {
+  const int64_t count = random.Poisson(flows * share);
+  if (count > kMaxSummedFlows) {
+    const double spread = std::log1p(variance / (count * mean * mean));
+    return count * mean * std::exp(std::sqrt(spread) * random.Normal() - spread / 2);
+  }
+  double sum = 0;
+  for (int64_t i = 0; i < count; ++i) sum += values[choice.Draw(random.Bits())];
+  return sum;
+}
+
+BenignModel::FlowValues BenignModel::MeasureFlows(Kind kind, bool v6) {
+  const auto batch = std::make_unique<PacketBatch>();
+  const Prefix any = Prefix::All(v6);
+  Random random(Key(0, Topic::kThreshold));
+  std::map<double, double> shares;  // By value.
+  for (const Application& application : Applications()) {
+    for (const FlowSize& size : FlowSizes()) {
+      const int samples = size.packets == 1 ? 2'048 : 32;
+      for (int i = 0; i < samples; ++i) {
+        const FlowState flow =
+            FlowWriter::Start(application, any, any, size.packets, random.Bits());
+        const double value = WeighFlow(Describe(kind), flow, size.packets, *batch);
+        if (value > 0) shares[value] += application.share * size.share / samples;
+      }
+    }
+  }
+  FlowValues result;
+  std::vector<double> weights;
+  for (const auto& [value, share] : shares) {
+    result.values.push_back(value);
+    weights.push_back(share);
+    result.share += share;
+    result.mean += share * value;
+    result.variance += share * value * value;
+  }
+  result.choice = WeightedChoice(weights);
+  result.mean /= result.share;
+  result.variance = std::max(0.0, result.variance / result.share - result.mean * result.mean);
+  return result;
+}
+
+const BenignModel::FlowValues& BenignModel::FlowValuesOf(Kind kind, bool v6) const {
+  const std::lock_guard lock(mutex_);
+  const auto [entry, is_new] = flow_values_.try_emplace({kind, v6});
+  if (is_new) entry->second = MeasureFlows(kind, v6);
+  return entry->second;
+}
+
+const std::vector<Popularity>& BenignModel::Training() const {
+  const std::lock_guard lock(mutex_);
+  const size_t windows =
+      std::clamp<int64_t>(network_.settings.training_windows, 1, kMaxModelledWindows);
+  while (training_.size() < windows) {
+    training_.emplace_back(network_.settings, network_.destinations, -1 - std::ssize(training_));
+  }
+  return training_;
+}
+
+double BenignModel::FlowsPerWindow() const {
+  return network_.settings.PacketsPerWindow() / kMeanFlowPackets;
+}
+
+std::vector<double> BenignModel::DrawWindow(Kind kind, const FlowValues& flow_values,
+                                            const Destinations::Census& census,
+                                            const Popularity& popularity, Random& random) const {
+  const Destinations& destinations = network_.destinations;
+  const double flows = FlowsPerWindow();
+  std::vector<double> values;
+  double unlisted_share = census.share;
+  for (const uint32_t rank : census.ranks) {
+    const double share = destinations.law().Share(rank);
+    const double drift = popularity.Drift(rank) / popularity.mean_drift();
+    values.push_back(flow_values.DrawSum(flows * share * drift, random));
+    unlisted_share -= share;
+  }
+  if (Describe(kind).measure == Measure::kNetTotal) {
+    absl::flat_hash_map<uint32_t, size_t> places;
+    std::vector<double> totals;
+    for (size_t i = 0; i < values.size(); ++i) {
+      const uint32_t net = destinations.HostOf(census.ranks[i]).net;
+      const auto [place, is_new] = places.try_emplace(net, totals.size());
+      const double unlisted_flows = flows * census.unlisted_key_share * destinations.KeysIn(net);
+      if (is_new) totals.push_back(flow_values.DrawSum(unlisted_flows, random));
+      totals[place->second] += values[i];
+    }
+    return totals;
+  }
+  // Where flows are rare, one large flow to an obscure key can outdo the popular keys.
+  const int64_t unlisted =
+      random.Poisson(std::max(0.0, flows * unlisted_share * flow_values.share));
+  for (int64_t i = 0; i < std::min(unlisted, kMaxUnlistedFlows); ++i) {
+    values.push_back(flow_values.values[flow_values.choice.Draw(random.Bits())]);
+  }
+  return values;
+}
+
+BenignModel::Replays BenignModel::Replay(Kind kind, const Scope& scope,
+                                         const Destinations::Census& census) const {
+  const FlowValues& flow_values = FlowValuesOf(kind, scope.v6);
+  Random random(
+      Key(network_.settings.seed, Topic::kThreshold, kind, scope.customer.value_or(-1), scope.v6));
+  Replays replays(kReplays);
+  for (auto& windows : replays) {
+    for (const Popularity& popularity : Training()) {
+      windows.push_back(DrawWindow(kind, flow_values, census, popularity, random));
+    }
+  }
+  return replays;
+}
+
+double BenignModel::Largest(Kind kind, const Scope& scope) const {
+  const Destinations::Census census = network_.destinations.TakeCensus(scope, kListedKeys);
+  if (census.ranks.empty()) return 0;
+  const RankLaw& sources = network_.sources[scope.v6].law();
+  // Flows that two switches share count twice in a total, and once as distinct.
+  const double unique = 1 - network_.ingress.shared_flow_share() / 2;
+  const Measure measure = Describe(kind).measure;
+  if (measure == Measure::kSourceTargets) {
+    const double flows = FlowsPerWindow() * sources.Share(0) * FlowValuesOf(kind, scope.v6).share;
+    return NearTop(census.share * network_.destinations.law().Distinct(unique * flows));
+  }
+
+  std::vector<double> tops;
+  for (const auto& windows : Replay(kind, scope, census)) {
+    tops.push_back(0);
+    for (const auto& values : windows)
+      tops.back() = std::max(tops.back(), std::ranges::max(values));
+  }
+  std::ranges::sort(tops);
+  const double top = tops[tops.size() / 2];
+  if (measure == Measure::kHostConnections) return unique * top;
+  if (measure == Measure::kHostSources) return sources.Distinct(unique * top);
+  if (measure == Measure::kPairPorts) return NearTop(DistinctPorts(top * sources.Share(0)));
+  return top;
+}
+
+std::optional<int64_t> BenignModel::ThresholdPassedBy(Kind kind, const Scope& scope,
+                                                      double keys) const {
+  const Destinations::Census census = network_.destinations.TakeCensus(scope, kListedKeys);
+  std::vector<int64_t> pooled;
+  for (const auto& windows : Replay(kind, scope, census)) {
+    for (const auto& values : windows) pooled.insert(pooled.end(), values.begin(), values.end());
+  }
+  const double wanted = keys * kReplays * Training().size();
+  if (pooled.size() <= wanted) return std::nullopt;
+  const auto border = pooled.begin() + static_cast<int64_t>(wanted);
+  std::ranges::nth_element(pooled, border, std::greater());
+  // Small values tie, so that all keys at the border pass or none does.
+  for (const int64_t threshold : {*border, *border - 1}) {
+    const double passing = std::ranges::count_if(pooled, [&](int64_t v) { return v > threshold; });
+    const bool near = passing >= wanted / kReportTolerance && passing <= wanted * kReportTolerance;
+    if (threshold >= 1 && near) return threshold;
+  }
+  return std::nullopt;
+}
+
+}  // namespace needlepoint::traffic

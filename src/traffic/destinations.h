@@ -1,0 +1,87 @@
+// The destinations: from a rank in popularity to an address, without a table of all of them.
+//
+// Rank r is in row r / groups of group r % groups. A group is 32 nets from all over the address
+// space, which have the same home switches; the row picks one of them and a host in it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "traffic/customers.h"
+#include "traffic/random.h"
+#include "traffic/settings.h"
+
+namespace needlepoint::traffic {
+
+class Destinations {
+ public:
+  static constexpr uint32_t kRows = 2'048;
+  static constexpr uint32_t kNetsPerGroup = 32;
+  static constexpr uint32_t kHostsPerNet = 256;
+  static constexpr uint32_t kUnusedHost = kHostsPerNet - 1;  // In every net.
+
+  struct Host {
+    uint32_t net : 24;
+    uint32_t index : 8;
+  };
+
+  // The head of a scope's ranks, and the share of all traffic that each of its other keys has.
+  struct Census {
+    std::vector<uint32_t> ranks;  // Ascending.
+    std::vector<uint32_t> nets;
+    double share = 0;
+    double unlisted_key_share = 0;
+  };
+
+  Destinations(uint64_t seed, const NetworkSettings& settings);
+
+  const RankLaw& law() const { return law_; }
+  uint32_t groups() const { return groups_; }
+  const std::vector<Customer>& customers() const { return customers_; }
+  std::vector<Prefix> Prefixes(const Scope& scope) const;
+
+  Host HostOf(uint32_t rank) const {
+    const uint32_t group = rank % groups_;
+    const Host seat = seats_[(rank / groups_ + Shift(group)) % kRows];
+    return {group * kNetsPerGroup + seat.net, seat.index};
+  }
+
+  // A host that no rank has at first, with the same home switches as `rank`.
+  Host Newcomer(uint32_t rank, Random& random) const;
+
+  uint32_t KeysIn(uint32_t net) const { return net_sizes_[net % kNetsPerGroup]; }
+
+  void Prefetch(Host host) const { __builtin_prefetch(&nets_[host.net]); }
+
+  Prefix Address(Host host) const {
+    const uint64_t net = nets_[host.net];
+    const uint64_t byte = host_order_[host.index] ^ (net * kGoldenRatio >> 56);
+    const uint64_t v6 = net & kIpv6Bit;
+    const uint64_t high = (net & ~kTagBits) | byte << (32 - 24 * v6);
+    return {v6 != 0, high, (high * kGoldenRatio >> 48) * v6, static_cast<uint8_t>(32 + 96 * v6)};
+  }
+
+  // Lists whole rows until it has `at_least` ranks, or all that there are.
+  Census TakeCensus(const Scope& scope, size_t at_least) const;
+
+ private:
+  // The low bits of an entry of `nets_` are its version, and above that its customer plus one.
+  static constexpr uint64_t kIpv6Bit = 1;
+  static constexpr uint64_t kTagBits = 0xffff;
+
+  static uint32_t Shift(uint32_t group) { return group * kGoldenRatio >> 40; }
+
+  void PlaceSeats(Random& random);
+  void PlaceNets(bool v6, uint32_t count, Random& random);
+  bool InScope(uint64_t net, const Scope& scope) const;
+
+  uint32_t groups_;
+  RankLaw law_;
+  std::vector<Customer> customers_;
+  std::vector<uint64_t> nets_;
+  std::vector<uint32_t> net_sizes_;  // The same in every group.
+  std::vector<Host> seats_;          // By shifted row: a net of the group, and a host.
+  std::vector<uint16_t> host_order_;
+};
+
+}  // namespace needlepoint::traffic

@@ -1,0 +1,177 @@
+#include "traffic/lane.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "packet/timeline.h"
+#include "traffic/benign.h"
+
+namespace needlepoint::traffic {
+namespace {
+
+constexpr uint32_t kShufflePrime = 7'919;  // Larger than a batch, so coprime with any size of one.
+static_assert(kShufflePrime > PacketBatch::kCapacity);
+static_assert(2 * kMaxAttacksAtOnce + 32 < PacketBatch::kCapacity / 2);
+
+// A lane's window, cut into slices of equal time that each fit in a batch. A slice's packets
+// depend on its number alone, so it does not matter how the reads fall.
+class SlicedWindow {
+ public:
+  SlicedWindow(const World& world, const HomeDestinations& homes, const LaneWindow& where)
+      : length_(world.network.settings.config.window_length),
+        start_((world.network.settings.first_window + where.window) * length_),
+        popularity_(world.network.settings, world.network.destinations, where.window),
+        maker_(world.network, popularity_, homes, where.switch_index),
+        attacks_(world.attacks.In(where.window)),
+        streams_(BenignStreams(world.network, maker_, where)) {
+    for (const auto& attack : attacks_) streams_.push_back(attack->StreamFor(world.network, where));
+    std::erase_if(streams_, [](const auto& s) { return !s || s->extent().packets == 0; });
+    double peak = 0;  // Packets a window, were all streams to run at once.
+    for (const auto& stream : streams_) peak += Rate(stream->extent());
+    // Rounding may give a slice one more packet of each stream.
+    slices_ = 1 + static_cast<uint64_t>(peak / (PacketBatch::kCapacity - streams_.size() - 1));
+    written_.resize(streams_.size());
+    due_.resize(streams_.size());
+  }
+
+  bool Done() const { return slice_ == slices_; }
+  Nanos SliceEnd() const { return TimeOf(slice_ + 1); }
+
+  // To the slice that holds `time`, or one just before it.
+  void SkipTo(Nanos time) {
+    const double slices = static_cast<double>(time - start_) / length_ * slices_;
+    if (slices < slice_ + 2) return;
+    slice_ = static_cast<uint64_t>(slices) - 1;
+    CountBefore(slice_, written_);
+  }
+
+  void WriteSlice(PacketBatch& batch) {
+    CountBefore(slice_ + 1, due_);
+    batch.Clear();
+    for (size_t i = 0; i < streams_.size(); ++i) batch.size += due_[i] - written_[i];
+    NP_CHECK(batch.size <= PacketBatch::kCapacity);
+    const Nanos start = TimeOf(slice_++);
+    if (batch.size == 0) return;
+
+    const Nanos gap = (TimeOf(slice_) - start) / batch.size;
+    for (uint32_t i = 0; i < batch.size; ++i) batch.times[i] = start + i * gap;
+    std::fill_n(batch.payloads.begin(), batch.size, PacketBatch::Extent{});
+    Placer placer(batch, Mix(slice_) % batch.size, kShufflePrime % batch.size);
+    for (size_t i = 0; i < streams_.size(); ++i) {
+      if (due_[i] > written_[i]) streams_[i]->Write(written_[i], due_[i], placer);
+    }
+    written_.swap(due_);
+  }
+
+ private:
+  static double Rate(const Stream::Extent& extent) {
+    return extent.packets / (extent.end - extent.start);
+  }
+
+  Nanos TimeOf(uint64_t slice) const {
+    return start_ + static_cast<Nanos>(static_cast<__int128_t>(slice) * length_ / slices_);
+  }
+
+  void CountBefore(uint64_t slice, std::vector<uint64_t>& counts) const {
+    const double now = static_cast<double>(slice) / slices_;
+    for (size_t i = 0; i < streams_.size(); ++i) {
+      const Stream::Extent& extent = streams_[i]->extent();
+      const double due = std::max(0.0, (now - extent.start) * Rate(extent) + 0.5);
+      counts[i] = now >= extent.end ? extent.packets : static_cast<int64_t>(due);
+    }
+  }
+
+  Nanos length_;
+  Nanos start_;
+  Popularity popularity_;
+  FlowMaker maker_;
+  AttackSchedule::Attacks attacks_;
+  Streams streams_;
+  uint64_t slices_ = 0;
+  uint64_t slice_ = 0;
+  std::vector<uint64_t> written_;  // By stream.
+  std::vector<uint64_t> due_;
+};
+
+void DropBefore(Nanos time, PacketBatch& batch) {
+  const auto times = std::span(batch.times).first(batch.size);
+  const uint32_t dropped = std::ranges::lower_bound(times, time) - times.begin();
+  if (dropped == 0) return;
+  const auto shift = [&](auto& array) {
+    std::shift_left(array.begin(), array.begin() + batch.size, dropped);
+  };
+  shift(batch.packets);
+  shift(batch.times);
+  shift(batch.payloads);
+  batch.size -= dropped;
+}
+
+class Lane final : public PacketSource {
+ public:
+  Lane(std::shared_ptr<const World> world, std::shared_ptr<const HomeDestinations> homes,
+       uint32_t switch_index, uint32_t lane, Timeline::Stretch windows)
+      : world_(std::move(world)),
+        homes_(std::move(homes)),
+        switch_index_(switch_index),
+        lane_(lane),
+        length_(world_->network.settings.config.window_length),
+        window_(windows.first),
+        last_(windows.last) {}
+
+  void SkipTo(Nanos time) override {
+    from_ = std::max(from_, time);
+    if (const Window window = WindowOf(time, length_); window > window_) {
+      window_ = window;
+      open_.reset();
+    }
+  }
+
+  absl::Status Read(Nanos until, PacketBatch& batch) override {
+    batch.Clear();
+    batch.switch_index = switch_index_;
+    batch.site_index = world_->network.topology.switches[switch_index_].site;
+    while (batch.size == 0 && window_ <= last_ && window_ * length_ < until) {
+      if (!open_) {
+        const int64_t window = window_ - world_->network.settings.first_window;
+        open_.emplace(*world_, *homes_, LaneWindow{switch_index_, lane_, window});
+      }
+      if (from_ > window_ * length_) open_->SkipTo(from_);
+      if (open_->SliceEnd() > until) break;
+      open_->WriteSlice(batch);
+      if (from_ > window_ * length_) DropBefore(from_, batch);
+      if (open_->Done()) {
+        open_.reset();
+        ++window_;
+      }
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  std::shared_ptr<const World> world_;
+  std::shared_ptr<const HomeDestinations> homes_;
+  uint32_t switch_index_;
+  uint32_t lane_;
+  Nanos length_;
+  Window window_;
+  Window last_;
+  Nanos from_ = std::numeric_limits<Nanos>::min();
+  std::optional<SlicedWindow> open_;
+};
+
+}  // namespace
+
+Lanes OpenLanes(const std::shared_ptr<const World>& world, uint32_t switch_index,
+                Timeline::Stretch windows) {
+  const Network& network = world->network;
+  const auto homes =
+      std::make_shared<const HomeDestinations>(network.ingress, network.destinations, switch_index);
+  Lanes lanes;
+  for (uint32_t lane = 0; lane < network.Lanes(); ++lane) {
+    lanes.push_back(std::make_unique<Lane>(world, homes, switch_index, lane, windows));
+  }
+  return lanes;
+}
+
+}  // namespace needlepoint::traffic

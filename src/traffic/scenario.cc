@@ -1,0 +1,114 @@
+#include "traffic/scenario.h"
+
+#include <limits>
+#include <utility>
+
+#include "traffic/lane.h"
+#include "traffic/training_sample.h"
+#include "traffic/world.h"
+
+namespace needlepoint::traffic {
+namespace {
+
+class GeneratedScenario final : public Scenario {
+ public:
+  GeneratedScenario(Settings settings, std::string path)
+      : world_(std::make_shared<const World>(std::move(settings))), path_(std::move(path)) {}
+
+  const Config& config() const override { return settings().config; }
+
+  Traffic traffic() const override { return MakeTraffic(Windows()); }
+
+  Traffic training() const override {
+    const Window first = settings().first_window;
+    return MakeTraffic({first - settings().training_windows, first - 1});
+  }
+
+  TrafficSample SampleTraining(uint64_t max_packets) const override {
+    return traffic::SampleTraining(world_->network, max_packets);
+  }
+
+  query::SourceFile Queries() const override {
+    return {path_ + " (queries)",
+            world_->roster.Source(world_->roster.Initial()) + settings().queries.text};
+  }
+
+  std::vector<QueryChange> ChangesAt(Window window) const override {
+    if (!Holds(window)) return {};
+    return world_->roster.ChangesAt(window - settings().first_window);
+  }
+
+  std::vector<Attack> AttacksIn(Window window) const override {
+    std::vector<Attack> attacks;
+    if (!Holds(window)) return attacks;
+    const Nanos origin = settings().first_window * config().window_length;
+    for (const auto& planned : world_->attacks.In(window - settings().first_window)) {
+      if (planned->summary.kind.empty()) continue;
+      Attack& attack = attacks.emplace_back(planned->summary);
+      attack.start += origin;
+      attack.end += origin;
+    }
+    return attacks;
+  }
+
+ private:
+  const Settings& settings() const { return world_->network.settings; }
+
+  Timeline::Stretch Windows() const {
+    const Window first = settings().first_window;
+    return {first, settings().windows == kNever ? kNever : first + settings().windows - 1};
+  }
+
+  bool Holds(Window window) const { return window >= Windows().first && window <= Windows().last; }
+
+  Traffic MakeTraffic(Timeline::Stretch windows) const {
+    Traffic traffic = {world_->network.topology, config().window_length};
+    if (windows.first <= windows.last) traffic.timeline.stretches = {windows};
+    traffic.open = [world = world_, windows](uint32_t switch_index) -> absl::StatusOr<Lanes> {
+      if (switch_index >= world->network.topology.switches.size()) {
+        return BadInput("the scenario has no switch number {}", switch_index + 1);
+      }
+      return OpenLanes(world, switch_index, windows);
+    };
+    return traffic;
+  }
+
+  std::shared_ptr<const World> world_;
+  std::string path_;
+};
+
+absl::StatusOr<std::shared_ptr<const Scenario>> Generate(absl::StatusOr<Settings> parsed,
+                                                         const std::string& path,
+                                                         const ScenarioOptions& options) {
+  NP_ASSIGN_OR_RETURN(Settings settings, std::move(parsed));
+  const Nanos length = settings.config.window_length;
+  if (options.seed) settings.seed = static_cast<int64_t>(*options.seed);
+  settings.windows = options.windows.value_or(settings.windows);
+  if (settings.first_window == 0) settings.first_window = kDefaultStart / length;
+  settings.first_window = options.first_window.value_or(settings.first_window);
+  const Window last = kLatestTime / length;
+  if (settings.first_window < settings.training_windows || settings.first_window > last) {
+    return BadInput("{}: the first window must be from {} to {}", path, settings.training_windows,
+                    last);
+  }
+  if (const int64_t most = last - settings.first_window + 1;
+      settings.windows < 1 || (settings.windows > most && settings.windows != kNever)) {
+    return BadInput("{}: the number of windows must be from 1 to {}", path, most);
+  }
+  return std::make_shared<const GeneratedScenario>(std::move(settings), path);
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const Scenario>> Scenario::Load(const std::filesystem::path& file,
+                                                               const ScenarioOptions& options) {
+  return Generate(LoadSettings(file), file, options);
+}
+
+absl::StatusOr<std::shared_ptr<const Scenario>> Scenario::Parse(std::string_view text,
+                                                                const std::string& path,
+                                                                const ScenarioOptions& options) {
+  return Generate(ParseSettings(text, path), path, options);
+}
+
+}  // namespace needlepoint::traffic

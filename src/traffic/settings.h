@@ -1,0 +1,101 @@
+// What a scenario file says. docs/scenarios.md describes each key.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "traffic/kinds.h"
+
+namespace needlepoint::traffic {
+
+inline constexpr Nanos kDefaultStart = 1'799'145'600 * kSecond;  // 2027-01-05T10:40:00Z.
+inline constexpr Nanos kLatestTime = 4'000'000'000 * kSecond;    // Captures can hold it.
+
+// Listed ones, and again drawn ones. Each takes a place in every batch.
+inline constexpr int kMaxAttacksAtOnce = 100;
+
+struct NetworkSettings {
+  int64_t switches = 4;
+  int64_t sites = 2;
+  double packets_per_second = 100'000;  // All switches together.
+  double rare_packets_per_second = 0;   // Of telnet data, and again of long DNS queries.
+  int64_t destinations = 200'000;
+  int64_t sources = 1'000'000;
+  double rank_offset = 100;
+  double drift = 0.3;
+  int64_t customers = 10;
+  int64_t nested_customers = 0;
+  int64_t interleaved_flows = 100'000;
+};
+
+struct QuerySettings {
+  int64_t count = 0;
+  int64_t network_wide = 20;
+  double report_share = 0.2;
+  double threshold_scale = 1;
+  double changes_per_minute = 0;
+  std::string text;
+};
+
+struct AttackSettings {
+  double per_minute = 0;
+  double seconds = 30;
+  double min_multiple = 1.2;
+  double max_multiple = 20;
+};
+
+struct SurgeSettings {
+  int64_t start_window = 5;  // Counted from the first.
+  int64_t windows = 0;
+  double factor = 50;
+  int64_t prefixes = 500;
+  int64_t hosts = 8;
+  int64_t sites = 4;
+};
+
+// The destinations that a query watches.
+struct Scope {
+  std::optional<uint32_t> customer;  // Unset: the whole network.
+  bool v6 = false;
+};
+
+struct ListedQuery {
+  std::string name;
+  Kind kind = Kind::kNewTcpConnections;
+  Scope scope;
+  int64_t threshold = 0;  // 0: drawn like an alert's.
+};
+
+struct ListedAttack {
+  uint32_t query = 0;  // Among the listed ones.
+  double multiple = 4;
+  double start_second = 0;
+  double seconds = 30;
+  bool spread = false;
+  std::optional<Prefix> victim;
+};
+
+struct Settings {
+  Config config;
+  int64_t seed = 1;
+  int64_t windows = 20;
+  Window first_window = 0;  // 0: the one that holds kDefaultStart.
+  int64_t training_windows = 3;
+  NetworkSettings network;
+  QuerySettings queries;
+  AttackSettings attacks;
+  SurgeSettings surge;
+  std::vector<ListedQuery> listed_queries;
+  std::vector<ListedAttack> listed_attacks;
+
+  double WindowSeconds() const { return static_cast<double>(config.window_length) / kSecond; }
+  double PacketsPerWindow() const { return network.packets_per_second * WindowSeconds(); }
+};
+
+// `path` names the text in errors, and a `base` file is looked for beside it.
+absl::StatusOr<Settings> ParseSettings(std::string_view text, const std::string& path);
+absl::StatusOr<Settings> LoadSettings(const std::string& path);
+
+}  // namespace needlepoint::traffic

@@ -1,0 +1,86 @@
+#include "traffic/training_sample.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "traffic/benign.h"
+
+namespace needlepoint::traffic {
+namespace {
+
+class Sampler {
+ public:
+  Sampler(const Network& network, double fraction, uint64_t max_packets)
+      : network_(network),
+        fraction_(fraction),
+        room_(max_packets),
+        random_(Key(network.settings.seed, Topic::kSample)) {}
+
+  void AddWindow(int64_t window) {
+    const Popularity popularity(network_.settings, network_.destinations, window);
+    for (uint32_t i = 0; i < network_.topology.switches.size(); ++i) {
+      const HomeDestinations homes(network_.ingress, network_.destinations, i);
+      const FlowMaker maker(network_, popularity, homes, i);
+      StartBatch(i);
+      for (uint32_t lane = 0; lane < network_.Lanes(); ++lane) {
+        for (const auto& stream : BenignStreams(network_, maker, {i, lane, window})) {
+          AddStream(*stream, network_.settings.first_window + window);
+        }
+      }
+    }
+    sample_.windows += fraction_;
+  }
+
+  TrafficSample Finish() && {
+    std::erase_if(sample_.batches, [](const auto& batch) { return batch->size == 0; });
+    return std::move(sample_);
+  }
+
+ private:
+  void StartBatch(uint32_t switch_index) {
+    sample_.batches.push_back(std::make_unique_for_overwrite<PacketBatch>());
+    sample_.batches.back()->switch_index = switch_index;
+    sample_.batches.back()->site_index = network_.topology.switches[switch_index].site;
+  }
+
+  // The gaps between taken packets are geometric, as if a coin were tossed for each.
+  uint64_t DrawGap() {
+    if (fraction_ == 1) return 0;
+    return static_cast<uint64_t>(std::log1p(-random_.Unit()) / std::log1p(-fraction_));
+  }
+
+  void AddStream(Stream& stream, Window window) {
+    const Nanos length = network_.settings.config.window_length;
+    const uint64_t packets = stream.extent().packets;
+    for (uint64_t i = DrawGap(); i < packets && room_ > 0; i += 1 + DrawGap(), --room_) {
+      if (sample_.batches.back()->Full()) StartBatch(sample_.batches.back()->switch_index);
+      PacketBatch& batch = *sample_.batches.back();
+      batch.Add(window * length + static_cast<Nanos>(static_cast<double>(i) / packets * length), {},
+                {});
+      Placer placer(batch, batch.size - 1, 0);
+      stream.WriteOne(i, placer);
+    }
+  }
+
+  const Network& network_;
+  double fraction_;
+  uint64_t room_;
+  Random random_;
+  TrafficSample sample_;
+};
+
+}  // namespace
+
+TrafficSample SampleTraining(const Network& network, uint64_t max_packets) {
+  const Settings& settings = network.settings;
+  if (settings.training_windows == 0 || max_packets == 0) return {};
+  // Chance and rounding move the count; aim low enough that the limit is hardly ever met.
+  const double aim = std::max(0.5 * max_packets, max_packets - 5 * std::sqrt(max_packets));
+  const double windows =
+      std::min<double>(aim / settings.PacketsPerWindow(), settings.training_windows);
+  Sampler sampler(network, std::min(1.0, windows), max_packets);
+  for (int64_t back = std::max<int64_t>(1, windows); back > 0; --back) sampler.AddWindow(-back);
+  return std::move(sampler).Finish();
+}
+
+}  // namespace needlepoint::traffic

@@ -23,5 +23,6 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
                      const std::string& examples, std::function<absl::Status()> action);
 
 void AddCertsCommand(CLI::App& program);
+void AddGenCommand(CLI::App& program);
 
 }  // namespace needlepoint::cli

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/status.h"
 #include "packet/protocols.h"
 
 namespace needlepoint::traffic {
@@ -16,11 +17,7 @@ constexpr double kTcpRequestShare = 0.64;
 constexpr double kTcpReplyShare = 0.16;
 
 // The chance that a TCP flow's connection opens inside the window; that it closes is as likely.
-// One packet does one or the other.
 constexpr double kOpenChance = 0.95;
-constexpr double kSingleOpenChance =
-    (kSynShare * kMeanFlowPackets / kTcpRequestShare - (1 - kSinglePacketShare) * kOpenChance) /
-    kSinglePacketShare;
 
 struct Service {
   uint16_t port;
@@ -77,6 +74,20 @@ std::vector<FlowSize> FitFlowSizes() {
     (mean > kMeanFlowPackets ? low : high) = power;
   }
   return sizes;
+}
+
+bool IsBrief(const Application& application) { return application.pattern >= Pattern::kNtpQuery; }
+
+// A flow of one packet opens or closes its connection as often as makes up the share of SYNs.
+double SingleOpenChance() {
+  const Application requests = {Pattern::kTcpRequest, 0, kTcpRequestShare};
+  double syns = kSynShare * kMeanFlowPackets;  // For each flow.
+  for (const FlowSize& size : FlowSizes()) {
+    if (size.packets > 1) syns -= size.share * FlowShare(requests, size.packets) * kOpenChance;
+  }
+  const double chance = syns / (kSinglePacketShare * FlowShare(requests, 1));
+  NP_CHECK(chance >= 0 && chance <= 0.5);
+  return chance;
 }
 
 Payload PayloadOf(Pattern pattern) {
@@ -152,15 +163,33 @@ std::span<const Application> Applications() {
   return applications;
 }
 
+double FlowShare(const Application& application, uint32_t packets) {
+  double brief_applications = 0;  // Both are shares of all packets.
+  for (const Application& other : Applications())
+    brief_applications += IsBrief(other) * other.share;
+  double brief_flows = 0;
+  for (const FlowSize& size : FlowSizes()) {
+    if (size.packets <= kLongestBriefFlow)
+      brief_flows += size.share * size.packets / kMeanFlowPackets;
+  }
+  const double taken = packets <= kLongestBriefFlow ? brief_applications / brief_flows : 0;
+  return application.share * (IsBrief(application) ? taken / brief_applications
+                                                   : (1 - taken) / (1 - brief_applications));
+}
+
 const FlowWriter& FlowWriter::Get() {
   static const FlowWriter writer;
   return writer;
 }
 
-FlowWriter::FlowWriter() : applications_(Applications()) {
-  std::vector<double> shares;
-  for (const Application& application : applications_) shares.push_back(application.share);
-  choice_ = WeightedChoice(shares);
+FlowWriter::FlowWriter() : applications_(Applications()), single_open_chance_(SingleOpenChance()) {
+  for (const bool is_long : {false, true}) {
+    std::vector<double> shares;
+    for (const Application& application : applications_) {
+      shares.push_back(FlowShare(application, kLongestBriefFlow + is_long));
+    }
+    choices_[is_long] = WeightedChoice(shares);
+  }
 
   for (uint32_t i = 0; i < shapes_.size(); ++i) {
     const auto pattern = static_cast<Pattern>(i / kVariants / 2);
@@ -175,11 +204,11 @@ FlowWriter::FlowWriter() : applications_(Applications()) {
 }
 
 FlowState FlowWriter::Start(const Application& application, const Prefix& source,
-                            const Prefix& destination, uint32_t packets, uint64_t bits) {
+                            const Prefix& destination, uint32_t packets, uint64_t bits) const {
   const Pattern usual = application.pattern;
   const bool tcp = usual == Pattern::kTcpRequest || usual == Pattern::kTcpReply;
   const uint64_t more_bits = bits * kGoldenRatio;
-  const uint32_t chance = (packets == 1 ? kSingleOpenChance : kOpenChance) * 0x1p16;
+  const uint32_t chance = (packets == 1 ? single_open_chance_ : kOpenChance) * 0x1p16;
   const uint32_t open_draw = bits & 0xffff;
   const uint32_t close_draw = packets == 1 ? 0xffff - open_draw : bits >> 16 & 0xffff;
   const bool opens = tcp & (open_draw < chance);

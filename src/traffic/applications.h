@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -13,6 +14,7 @@
 namespace needlepoint::traffic {
 
 inline constexpr double kMeanFlowPackets = 25;
+inline constexpr uint32_t kLongestBriefFlow = 55;
 inline constexpr double kSynShare = 0.8 * 0.02;  // Of all packets.
 
 struct FlowSize {
@@ -32,12 +34,12 @@ enum class Pattern : uint8_t {
   kTcpRequest,
   kTcpReply,
   kQuic,
-  kNtpQuery,
-  kNtpReply,
   kOtherUdp,
+  kNtpQuery,  // From here on, flows are brief.
+  kNtpReply,
   kFragments,
   kPing,
-  kDnsQuery,  // This and the rest have payloads.
+  kDnsQuery,
   kDnsAnswer,
   kLongDnsQuery,
   kTelnet,
@@ -46,11 +48,14 @@ enum class Pattern : uint8_t {
 struct Application {
   Pattern pattern;
   uint16_t port;
-  double share;        // Of all flows, and so of all packets.
+  double share;        // Of all packets.
   bool reply = false;  // From the port, rather than to it.
 };
 
 std::span<const Application> Applications();
+
+// Its share of the flows of one size. Only TCP, QUIC and media have long flows.
+double FlowShare(const Application& application, uint32_t packets);
 
 // These two come at a rate of their own.
 inline constexpr Application kTelnetSession = {Pattern::kTelnet, kTelnetPort};
@@ -71,12 +76,12 @@ class FlowWriter {
  public:
   static const FlowWriter& Get();
 
-  const Application& DrawApplication(uint64_t bits) const {
-    return applications_[choice_.Draw(bits)];
+  const Application& DrawApplication(uint32_t packets, uint64_t bits) const {
+    return applications_[choices_[packets > kLongestBriefFlow].Draw(bits)];
   }
 
-  static FlowState Start(const Application& application, const Prefix& source,
-                         const Prefix& destination, uint32_t packets, uint64_t bits);
+  FlowState Start(const Application& application, const Prefix& source, const Prefix& destination,
+                  uint32_t packets, uint64_t bits) const;
 
   // Writes packet `k` of the flow's `packets` into a place of the batch.
   void Write(const FlowState& flow, uint32_t k, uint32_t packets, uint32_t place,
@@ -86,8 +91,8 @@ class FlowWriter {
     const uint32_t variant = ((flow.salt + k * 0x9e3779b9U) >> 29) * 2 + k % 2;
     const Shape& shape = shapes_[pattern * kVariants + variant];
     uint32_t* words = batch.packets[place].words.data();
-    std::copy_n(flow.addresses.data(), kPortsWord, words);
-    std::copy_n(shape.words.data(), shape.words.size(), words + kPortsWord);
+    std::memcpy(words, flow.addresses.data(), sizeof flow.addresses);
+    std::memcpy(words + kPortsWord, shape.words.data(), sizeof shape.words);
     words[kPortsWord] = shape.words[0] | (flow.ports & shape.ports_mask);
     words[kProtoWord] = shape.words[kProtoWord - kPortsWord] | flow.proto_word;
     if (shape.payload != Payload::kNone) [[unlikely]] {
@@ -108,7 +113,8 @@ class FlowWriter {
   FlowWriter();
 
   std::span<const Application> applications_;
-  WeightedChoice choice_;
+  std::array<WeightedChoice, 2> choices_;  // For brief flows, and for long ones.
+  double single_open_chance_;
   std::array<Shape, (static_cast<size_t>(Pattern::kTelnet) + 1) * 2 * kVariants> shapes_;
 };
 

@@ -95,7 +95,7 @@ void AttackSchedule::AddSurge() {
   const Settings& settings = network_.settings;
   const Destinations& destinations = network_.destinations;
   Random random(Key(settings.seed, Topic::kSurge));
-  std::vector<uint32_t> nets = destinations.TakeCensus({}, 0).nets;
+  std::vector<uint32_t> nets = destinations.NetsIn({});
   random.Shuffle(nets);
   nets.resize(std::min<size_t>(nets.size(), settings.surge.prefixes));
   std::vector<Prefix> victims;

@@ -67,12 +67,13 @@ BenignModel::FlowValues BenignModel::MeasureFlows(Kind kind, bool v6) {
   std::map<double, double> shares;  // By value.
   for (const Application& application : Applications()) {
     for (const FlowSize& size : FlowSizes()) {
-      const int samples = size.packets == 1 ? 2'048 : 32;
+      const double share = size.share * FlowShare(application, size.packets);
+      const int samples = share == 0 ? 0 : size.packets == 1 ? 2'048 : 32;
       for (int i = 0; i < samples; ++i) {
         const FlowState flow =
-            FlowWriter::Start(application, any, any, size.packets, random.Bits());
+            FlowWriter::Get().Start(application, any, any, size.packets, random.Bits());
         const double value = WeighFlow(Describe(kind), flow, size.packets, *batch);
-        if (value > 0) shares[value] += application.share * size.share / samples;
+        if (value > 0) shares[value] += share / samples;
       }
     }
   }
@@ -182,7 +183,7 @@ double BenignModel::Largest(Kind kind, const Scope& scope) const {
   const double top = tops[tops.size() / 2];
   if (measure == Measure::kHostConnections) return unique * top;
   if (measure == Measure::kHostSources) return sources.Distinct(unique * top);
-  if (measure == Measure::kPairPorts) return NearTop(DistinctPorts(top * sources.Share(0)));
+  if (measure == Measure::kPairPorts) return DistinctPorts(NearTop(top * sources.Share(0)));
   return top;
 }
 

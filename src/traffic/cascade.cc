@@ -8,10 +8,15 @@
 namespace needlepoint::traffic {
 namespace {
 
-// The share of a prefix's keys that its lower half takes. The fuller half has 55% to 85%.
-double LowerShare(Random& random) {
-  const double skew = 0.6 * (random.Unit() - 0.5);
-  return 0.5 + skew + (skew < 0 ? -0.05 : 0.05);
+// The share of a prefix's keys that its fuller half takes.
+constexpr double kLeastShare = 0.55;
+constexpr double kLeastShareInOrder = 0.7;  // Higher, as a well-filled block evens out.
+constexpr double kMostShare = 0.85;
+
+double LowerShare(double least, Random& random) {
+  const uint64_t bits = random.Bits();
+  const double fuller = least + (kMostShare - least) * ToUnit(bits);
+  return bits % 2 == 0 ? fuller : 1 - fuller;
 }
 
 }  // namespace
@@ -44,7 +49,7 @@ void ScatterBlocks(const Prefix& space, int length, std::span<const Prefix> take
   const uint64_t least = count - std::min(count, FreeBlocks(upper, length, upper_taken));
   const uint64_t most = std::min(count, FreeBlocks(lower, length, lower_taken));
   NP_CHECK(least <= most);
-  const double share = LowerShare(random);
+  const double share = LowerShare(kLeastShare, random);
   const auto in_lower = std::clamp<uint64_t>(count * share + random.Unit(), least, most);
   ScatterBlocks(lower, length, lower_taken, in_lower, random, blocks);
   ScatterBlocks(upper, length, upper_taken, count - in_lower, random, blocks);
@@ -55,7 +60,7 @@ std::vector<uint16_t> ClusteredOrder(int bits, Random& random) {
   for (int level = 0; level < bits; ++level) {
     std::vector<double> halves;
     for (const double weight : weights) {
-      const double lower = weight * LowerShare(random);
+      const double lower = weight * LowerShare(kLeastShareInOrder, random);
       halves.insert(halves.end(), {lower, weight - lower});
     }
     weights = std::move(halves);

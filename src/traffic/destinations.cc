@@ -80,22 +80,24 @@ Destinations::Host Destinations::Newcomer(uint32_t rank, Random& random) const {
   return {net, KeysIn(net) + random.Below(kUnusedHost - KeysIn(net))};
 }
 
-bool Destinations::InScope(uint64_t net, const Scope& scope) const {
-  if ((net & kIpv6Bit) != uint64_t{scope.v6}) return false;
-  if (!scope.customer) return true;
-  const uint32_t owner = (net & kTagBits) >> 1;
-  return owner == *scope.customer + 1 ||
-         (owner != 0 && !scope.v6 && customers_[owner - 1].parent == scope.customer);
+std::vector<uint32_t> Destinations::NetsIn(const Scope& scope) const {
+  std::vector<uint8_t> wanted(2 * (customers_.size() + 1));  // By tag.
+  for (uint32_t owner = 0; owner <= customers_.size(); ++owner) {
+    const bool inside = owner > 0 && !scope.v6 && customers_[owner - 1].parent == scope.customer;
+    wanted[owner << 1 | uint32_t{scope.v6}] =
+        !scope.customer || owner == *scope.customer + 1 || inside;
+  }
+  std::vector<uint32_t> nets;
+  for (uint32_t net = 0; net < nets_.size(); ++net) {
+    if (wanted[nets_[net] & kTagBits] != 0) nets.push_back(net);
+  }
+  return nets;
 }
 
 Destinations::Census Destinations::TakeCensus(const Scope& scope, size_t at_least) const {
-  Census census;
+  Census census = {.nets = NetsIn(scope)};
   double keys = 0;
-  for (uint32_t net = 0; net < nets_.size(); ++net) {
-    if (!InScope(nets_[net], scope)) continue;
-    census.nets.push_back(net);
-    keys += KeysIn(net);
-  }
+  for (const uint32_t net : census.nets) keys += KeysIn(net);
   uint32_t row = 0;
   for (; row < kRows && census.ranks.size() < at_least; ++row) {
     for (const uint32_t net : census.nets) {

@@ -61,6 +61,8 @@ class Destinations {
     return {v6 != 0, high, (high * kGoldenRatio >> 48) * v6, static_cast<uint8_t>(32 + 96 * v6)};
   }
 
+  std::vector<uint32_t> NetsIn(const Scope& scope) const;
+
   // Lists whole rows until it has `at_least` ranks, or all that there are.
   Census TakeCensus(const Scope& scope, size_t at_least) const;
 
@@ -73,7 +75,6 @@ class Destinations {
 
   void PlaceSeats(Random& random);
   void PlaceNets(bool v6, uint32_t count, Random& random);
-  bool InScope(uint64_t net, const Scope& scope) const;
 
   uint32_t groups_;
   RankLaw law_;

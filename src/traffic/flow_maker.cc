@@ -79,10 +79,11 @@ void FlowMaker::Make(const FlowSeries& series, std::span<const uint64_t> numbers
     const Prefix destination = destinations.Address(hosts[i]);
     const Sources& sources = network_.sources[destination.v6];
     const uint64_t point = DrawFromArc(drafts[i].arc, drafts[i].rank, random.Bits());
-    const Application& application =
-        series.application != nullptr ? *series.application : writer.DrawApplication(random.Bits());
-    flows[i] = FlowWriter::Start(application, sources.Address(sources.law().Draw(point)),
-                                 destination, series.packets, random.Bits());
+    const Application& application = series.application != nullptr
+                                         ? *series.application
+                                         : writer.DrawApplication(series.packets, random.Bits());
+    flows[i] = writer.Start(application, sources.Address(sources.law().Draw(point)), destination,
+                            series.packets, random.Bits());
   }
 }
 

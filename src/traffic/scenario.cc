@@ -17,6 +17,8 @@ class GeneratedScenario final : public Scenario {
 
   const Config& config() const override { return settings().config; }
 
+  double PacketsPerWindow() const override { return settings().PacketsPerWindow(); }
+
   Traffic traffic() const override { return MakeTraffic(Windows()); }
 
   Traffic training() const override {

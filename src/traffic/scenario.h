@@ -49,6 +49,9 @@ class Scenario {
 
   virtual const Config& config() const = 0;
 
+  // Of benign traffic, at all switches together.
+  virtual double PacketsPerWindow() const = 0;
+
   // These keep the scenario alive. Training is the windows before the first, without attacks.
   virtual Traffic traffic() const = 0;
   virtual Traffic training() const = 0;

@@ -1,5 +1,6 @@
 #include "traffic/settings.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -157,6 +158,11 @@ absl::Status ReadQuery(const toml::node& node, Settings& settings) {
   query.kind = static_cast<Kind>(found - kinds.begin());
   if (customer > 0) query.scope.customer = customer - 1;
   if (query.name.empty()) query.name = kind + (query.scope.v6 ? "_v6" : "");
+  const auto is_word = [](char c) { return absl::ascii_isalnum(c) || c == '_'; };
+  if (absl::ascii_isdigit(query.name[0]) || !std::ranges::all_of(query.name, is_word)) {
+    return ErrorAt(node.source(),
+                   "`name` must be letters, digits and _, and not start with a digit");
+  }
   if (std::ranges::count(settings.listed_queries, query.name, &ListedQuery::name) > 0) {
     return ErrorAt(node.source(),
                    fmt::format("a second query is called `{}`; give it a `name`", query.name));

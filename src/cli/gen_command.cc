@@ -1,0 +1,54 @@
+#include "cli/command.h"
+#include "packet/timeline.h"
+#include "traffic/scenario_files.h"
+
+namespace needlepoint::cli {
+namespace {
+
+struct Options {
+  std::string scenario;
+  std::string out;
+  traffic::ScenarioOptions changes;
+};
+
+absl::Status Gen(const Options& options) {
+  NP_ASSIGN_OR_RETURN(const auto scenario,
+                      traffic::Scenario::Load(options.scenario, options.changes));
+  NP_RETURN_IF_ERROR(traffic::WriteScenarioFiles(*scenario, options.out));
+  const Traffic traffic = scenario->traffic();
+  fmt::print(stderr, "Wrote {} windows of {} switches to {}.\n", CountWindows(traffic.timeline),
+             traffic.topology.switches.size(), options.out);
+  const auto [first, last] = traffic.timeline.stretches.front();
+  for (Window window = first; window <= last; ++window) {
+    if (scenario->ChangesAt(window).empty()) continue;
+    fmt::print(stderr, "queries.npq has the first window's queries; later changes are left out.\n");
+    break;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddGenCommand(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = AddCommand(
+      program, "gen", "Write a scenario as files: traces/, train/, queries.npq and config.toml",
+      "needlepoint gen --scenario scenarios/demo.toml --out demo\n"
+      "needlepoint gen --scenario scenarios/small-storm.toml --windows 3 --seed 7 --out storm",
+      [options] { return Gen(*options); });
+  command.add_option("--scenario", options->scenario, "The scenario")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--out", options->out, "The folder for the files")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--windows", options->changes.windows, "Replaces the number of windows")
+      ->type_name("N");
+  command.add_option("--seed", options->changes.seed, "Replaces the seed")->type_name("N");
+  command
+      .add_option("--first-window", options->changes.first_window,
+                  "Moves the scenario to start at this window")
+      ->type_name("N");
+}
+
+}  // namespace needlepoint::cli

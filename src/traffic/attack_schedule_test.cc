@@ -1,0 +1,143 @@
+#include "traffic/attack_schedule.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "reference/evaluator.h"
+#include "traffic/test_scenario.h"
+
+namespace needlepoint::traffic {
+namespace {
+
+bool Names(const query::Result& result, const Attack& attack) {
+  const bool by_source = attack.kind == "superspreader";
+  const Value key = by_source ? attack.sources[0] : attack.victims[0];
+  return std::ranges::any_of(
+      result.rows, [&](const query::Row& row) { return std::ranges::count(row, key) > 0; });
+}
+
+// The queries whose attack is named in some window.
+std::set<std::string> Caught(const Scenario& scenario) {
+  const std::vector<query::Query> queries = Must(query::Compile({scenario.Queries()}));
+  std::set<std::string> caught;
+  for (const query::Result& result : Must(reference::EvaluateAll(scenario.traffic(), queries))) {
+    for (const Attack& attack : scenario.AttacksIn(result.window)) {
+      if (attack.query == result.query && Names(result, attack)) caught.insert(attack.query);
+    }
+  }
+  return caught;
+}
+
+// Every kind in both IP versions, network-wide and for a customer.
+std::shared_ptr<const Scenario> AllAttacks(double multiple) {
+  std::string text = "windows = 4\nnetwork.packets_per_second = 3_000\n";
+  for (uint32_t i = 0; i < 4 * kKinds; ++i) {
+    const KindInfo& kind = Describe(static_cast<Kind>(i / 4));
+    const bool bytes = kind.name.ends_with("bytes") || kind.name.ends_with("tion");
+    text += fmt::format(
+        "[[query]]\nname = 'q{0}'\nkind = '{1}'\nipv6 = {2}\ncustomer = {3}\nthreshold = {4}\n"
+        "[[attack]]\nquery = 'q{0}'\nmultiple = {5}\nstart_second = 1.5\nspread = {6}\n",
+        i, kind.name, i % 2 == 1, i % 4 / 2 * (1 + i % 10), bytes ? 3'000'000 : 1'000, multiple,
+        i % 3 == 0);
+  }
+  return ParseScenario(text);
+}
+
+TEST(Attacks, FireTheirQueryJustAboveItsThreshold) {
+  EXPECT_EQ(Caught(*AllAttacks(1.02)).size(), 4 * kKinds);
+}
+
+TEST(Attacks, StayQuietJustBelowIt) {
+  EXPECT_EQ(Caught(*AllAttacks(0.9)), std::set<std::string>());
+}
+
+TEST(Attacks, DrawnOnesFireDrawnQueries) {
+  const auto scenario = ParseScenario(R"(
+    windows = 12
+    network.packets_per_second = 3_000
+    queries = {count = 64, network_wide = 16}
+    attacks = {per_minute = 120, seconds = 9, max_multiple = 2})");
+  const std::set<std::string> caught = Caught(*scenario);
+  std::set<std::string> kinds;
+  const Window first = FirstWindow(scenario->traffic());
+  for (Window window = first; window < first + 9; ++window) {
+    for (const Attack& attack : scenario->AttacksIn(window)) {
+      EXPECT_TRUE(caught.contains(attack.query)) << attack.query;
+      kinds.insert(attack.kind);
+    }
+  }
+  EXPECT_EQ(kinds.size(), kKinds);
+}
+
+TEST(Attacks, StormHasItsRhythm) {
+  const auto scenario = ParseScenario(R"(
+    windows = 1_000
+    queries = {count = 64, changes_per_minute = 20}
+    attacks.per_minute = 6)");
+  std::set<std::string> running;
+  for (const query::Query& query : Must(query::Compile({scenario->Queries()})))
+    running.insert(query.name);
+  std::map<Nanos, Attack> attacks;
+  const Traffic traffic = scenario->traffic();
+  for (Window window = FirstWindow(traffic); traffic.timeline.Contains(window); ++window) {
+    for (const QueryChange& change : scenario->ChangesAt(window)) {
+      change.text.empty() ? void(running.erase(change.name)) : void(running.insert(change.name));
+    }
+    for (const Attack& attack : scenario->AttacksIn(window)) {
+      EXPECT_TRUE(running.contains(attack.query)) << attack.query;
+      attacks[attack.start] = attack;
+    }
+  }
+  int pulses = 0;
+  int spread = 0;
+  int early = 0;
+  double log_multiples = 0;
+  for (const auto& [start, attack] : attacks) {
+    const bool pulse = attack.end - start <= 6 * kSecond;
+    EXPECT_TRUE(pulse || std::abs(attack.end - start - 30 * kSecond) <= 300 * kMillisecond);
+    EXPECT_TRUE(attack.multiple >= 1.2 && attack.multiple <= 20);
+    pulses += pulse;
+    spread += attack.spread;
+    early += start % (3 * kSecond) < 1'500 * kMillisecond;
+    log_multiples += std::log(attack.multiple);
+  }
+  EXPECT_EQ(attacks.size(), 300);
+  EXPECT_EQ(pulses, 60);
+  EXPECT_EQ(spread, 60);
+  EXPECT_NEAR(early, 150, 30);
+  EXPECT_NEAR(log_multiples / 300, std::log(1.2 * 20) / 2, 0.15);
+}
+
+TEST(Attacks, SurgeRaisesSynsFiftyTimes) {
+  const auto scenario = ParseScenario(R"(
+    network = {switches = 40, sites = 20, packets_per_second = 200_000}
+    surge = {start_window = 5, windows = 10})");
+  const Traffic traffic = scenario->traffic();
+  const Window start = FirstWindow(traffic) + 5;
+  EXPECT_TRUE(scenario->AttacksIn(start - 1).empty());
+  EXPECT_TRUE(scenario->AttacksIn(start + 10).empty());
+  ASSERT_EQ(scenario->AttacksIn(start + 9).size(), 1);
+  const std::vector<Prefix> victims = scenario->AttacksIn(start)[0].victims;
+  std::set<Prefix> nets;
+  for (const Prefix& victim : victims) nets.insert(victim.Truncated(24));
+  EXPECT_EQ(std::set(victims.begin(), victims.end()).size(), 4'000);
+  EXPECT_EQ(nets.size(), 500);
+
+  double syns = 0;
+  std::vector<double> by_site(20);
+  ForEachPacket(traffic, start, [&](const PacketBatch& batch, uint32_t i) {
+    if (!IsSyn(batch.packets[i])) return;
+    ++syns;
+    by_site[batch.site_index] +=
+        std::ranges::binary_search(victims, batch.packets[i].Address(Field::kNetDst));
+  });
+  std::ranges::sort(by_site, std::greater());
+  EXPECT_NEAR(syns / (0.016 * 600'000), 50, 0.1);
+  EXPECT_NEAR((by_site[0] + by_site[1] + by_site[2] + by_site[3]) / syns, 2.0 / 3 * 49 / 50, 0.005);
+}
+
+}  // namespace
+}  // namespace needlepoint::traffic

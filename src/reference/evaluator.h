@@ -18,6 +18,7 @@ struct Assignment {
   query::Query query;
   int64_t version = 1;
   Timeline::Stretch windows = kAllWindows;
+  bool refused = false;  // By the cluster. It has a true answer all the same.
 
   bool Answers(Window window) const { return windows.first <= window && window <= windows.last; }
 };

@@ -5,7 +5,7 @@
 
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
-#include "query/compile.h"
+#include "reference/test_queries.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -42,12 +42,6 @@ class EvaluatorTest : public testing::Test {
   void Tcp(Window window, uint32_t at, const char* to, uint16_t port, uint32_t bytes) {
     packets_.push_back(
         {at, window * kWindow, MakeTcp({Prefix::V4(1), *ParsePrefix(to), 9, port}, 2, bytes)});
-  }
-
-  static query::Query Compiled(const std::string& body) {
-    const auto queries = query::Compile({{"test.npq", "query q {" + body + "}"}});
-    EXPECT_TRUE(queries.ok()) << queries.status();
-    return queries->at(0);
   }
 
   std::vector<std::string> Answers(const std::vector<Assignment>& assignments,

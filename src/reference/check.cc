@@ -1,0 +1,288 @@
+#include "reference/check.h"
+
+#include <algorithm>
+#include <set>
+
+#include "packet/timeline.h"
+#include "reference/judge.h"
+#include "reference/probes.h"
+
+namespace needlepoint::reference {
+namespace {
+
+using query::Affected;
+using query::Result;
+using query::Row;
+using Account = Ledger::Account;
+using Entry = Ledger::Entry;
+
+constexpr int kNarrowIpv4Bits = 24;
+constexpr int kNarrowIpv6Bits = 48;
+
+bool HasSwitchMissing(const Result& result) {
+  return std::ranges::count(result.affected, query::Reason::kSwitchMissing, &Affected::reason) > 0;
+}
+
+const Prefix* PrefixOf(const std::variant<Value, query::Range>& key) {
+  return std::get_if<Prefix>(std::get_if<Value>(&key));
+}
+
+bool IsAddressKey(const query::Column& column) {
+  return !column.is_value && (column.type == Type::kAddress || column.type == Type::kPrefix);
+}
+
+bool CoversAllKeys(const Affected& entry) {
+  return std::ranges::all_of(entry.keys, [](const auto& key) {
+    const Prefix* prefix = PrefixOf(key.second);
+    const auto* range = std::get_if<query::Range>(&key.second);
+    return (prefix != nullptr && prefix->length == 0) ||
+           (range != nullptr && !range->low && !range->high);
+  });
+}
+
+bool IsNarrow(const Affected& entry, const Result& result) {
+  if (std::ranges::none_of(result.columns, IsAddressKey)) return !CoversAllKeys(entry);
+  return std::ranges::any_of(entry.keys, [](const auto& key) {
+    const Prefix* prefix = PrefixOf(key.second);
+    return prefix != nullptr && prefix->length >= (prefix->v6 ? kNarrowIpv6Bits : kNarrowIpv4Bits);
+  });
+}
+
+// An unchecked result that is not exact counts as not empty, so the share is never flattered.
+void AddTo(ExactShare& share, const Entry& entry) {
+  share.all.Add(entry.Exact());
+  const bool empty =
+      entry.truth ? entry.truth->rows.empty() : entry.Exact() && entry.result->rows.empty();
+  if (!empty) share.not_empty.Add(entry.Exact());
+}
+
+std::set<Row> KeysOf(const std::vector<Row>& rows, const Result& of) {
+  std::set<Row> keys;
+  for (const Row& row : rows) keys.insert(KeyOf(row, of.columns));
+  return keys;
+}
+
+// What would page an operator. A strategy that only estimates gives its answer as suspects.
+std::set<Row> Alarms(const Result& result) {
+  std::set<Row> keys = KeysOf(result.rows, result);
+  if (result.suspects && !HasSwitchMissing(result)) keys.merge(KeysOf(*result.suspects, result));
+  return keys;
+}
+
+// Whether the row's addresses are the attack's.
+bool Involves(const Injection& attack, const Row& row, const std::vector<query::Column>& columns) {
+  bool any = false;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const auto* address = std::get_if<Prefix>(&row[i]);
+    const auto& parties = columns[i].name.ends_with(".src") ? attack.sources : attack.victims;
+    if (address == nullptr || parties.empty()) continue;
+    any =
+        std::ranges::any_of(parties, [&](const Prefix& party) { return party.Overlaps(*address); });
+    if (!any) return false;
+  }
+  return any;
+}
+
+std::string SizeClass(double multiple) {
+  return multiple < 2 ? "1x to 2x" : multiple < 5 ? "2x to 5x" : "5x and more";
+}
+
+class Scorer {
+ public:
+  Scorer(const Ledger& ledger, const std::vector<Injection>& attacks)
+      : ledger_(ledger), length_(ledger.window_length()), attacks_(attacks) {}
+
+  Report Score() {
+    report_.faults = ledger_.faults();
+    FindWindows();
+    FindSurgeReach();
+    std::map<std::string, ExactShare> exact_by_query;
+    std::map<std::string, bool> checked;
+    for (const auto& [name, account] : ledger_.accounts()) {
+      report_.refused += account.assignment.refused ? 1 : 0;
+      for (const auto& [window, entry] : account.entries) {
+        checked[name] |= entry.truth.has_value();
+        ScoreEntry(account, window, entry, exact_by_query[name]);
+      }
+    }
+    for (const auto& [name, exact] : exact_by_query) {
+      report_.queries_checked.Add(checked[name]);
+      if (report_.worst_query.empty() ||
+          exact.Lower().Ratio() < report_.worst_query_exact.Lower().Ratio()) {
+        report_.worst_query = name;
+        report_.worst_query_exact = exact;
+      }
+    }
+    for (const Injection& attack : attacks_) ScoreDetection(attack);
+    return report_;
+  }
+
+ private:
+  struct Sighting {
+    bool caused_a_row = false;
+    Window first_alarm = kNever;
+  };
+
+  // The part of the window that the attack lasts.
+  double Overlap(const Injection& attack, Window window) const {
+    const Nanos overlap =
+        std::min(attack.end, (window + 1) * length_) - std::max(attack.start, window * length_);
+    return static_cast<double>(std::max<Nanos>(overlap, 0)) / static_cast<double>(length_);
+  }
+
+  void FindWindows() {
+    std::set<Window> windows;
+    for (const auto& [name, account] : ledger_.accounts()) {
+      for (const auto& [window, entry] : account.entries) {
+        windows.insert(window);
+        if (entry.result && HasSwitchMissing(*entry.result)) switch_missing_.insert(window);
+      }
+    }
+    report_.windows = std::ssize(windows);
+    report_.windows_with_switch_missing = std::ssize(switch_missing_);
+  }
+
+  void FindSurgeReach() {
+    std::vector<const query::Query*> queries;
+    for (const auto& [name, account] : ledger_.accounts())
+      queries.push_back(&account.assignment.query);
+    for (const Injection& attack : attacks_) {
+      if (!attack.query.empty()) continue;
+      const std::vector<bool> reached = AreReached(queries, attack.packets);
+      auto& reached_queries = surges_[&attack];
+      for (size_t i = 0; i < queries.size(); ++i) {
+        if (reached[i]) reached_queries.insert(queries[i]);
+      }
+    }
+  }
+
+  void ScoreEntry(const Account& account, Window window, const Entry& entry, ExactShare& of_query) {
+    if (entry.result) {
+      ++report_.results;
+      report_.results_checked.Add(entry.truth.has_value());
+    }
+    if (switch_missing_.contains(window)) return AddTo(report_.exact_with_switch_missing, entry);
+    AddTo(report_.exact, entry);
+    AddTo(of_query, entry);
+
+    bool during_surge = false;
+    bool surged = false;
+    for (const auto& [surge, reached] : surges_) {
+      if (Overlap(*surge, window) == 0) continue;
+      during_surge = true;
+      surged |= reached.contains(&account.assignment.query);
+    }
+    if (during_surge && !surged) AddTo(report_.exact_missed_by_surge, entry);
+
+    if (entry.result) {
+      for (const Affected& affected : entry.result->affected) {
+        report_.narrow_entries.Add(IsNarrow(affected, *entry.result));
+        report_.entries_covering_all += CoversAllKeys(affected) ? 1 : 0;
+      }
+    }
+    if (entry.truth) ScoreRows(account, entry, surged);
+  }
+
+  void ScoreRows(const Account& account, const Entry& entry, bool surged) {
+    const Result& truth = *entry.truth;
+    const std::set<Row> named = entry.result ? KeysOf(entry.result->rows, truth) : std::set<Row>();
+    const std::set<Row> alarms = entry.result ? Alarms(*entry.result) : std::set<Row>();
+    CountFalseAlarms(account.assignment.query, alarms, KeysOf(truth.rows, truth));
+
+    for (const Row& row : truth.rows) {
+      const Injection* attack = FindCause(account, truth, row, surged);
+      if (attack == nullptr) continue;
+      const Row key = KeyOf(row, truth.columns);
+      if (attack->query == truth.query) {
+        Sighting& sighting = sightings_[attack];
+        sighting.caused_a_row = true;
+        if (alarms.contains(key))
+          sighting.first_alarm = std::min(sighting.first_alarm, truth.window);
+      }
+      const int64_t age = truth.window - WindowOf(attack->start, length_) + 1;
+      if (age >= attack->windows_to_name) {
+        report_.attack_rows_named.Add(named.contains(key));
+        if (Multiple(*attack, account, truth.window, row) >= 2) {
+          report_.attack_rows_named_at_twice.Add(named.contains(key));
+        }
+      }
+      if (age >= 3) {
+        const bool exact = entry.result && !entry.wrong && !IsAffected(*entry.result, row);
+        report_.attack_rows_exact.Add(exact);
+        if (!surged) report_.attack_rows_exact_outside_surge.Add(exact);
+      }
+    }
+  }
+
+  void CountFalseAlarms(const query::Query& query, const std::set<Row>& alarms,
+                        const std::set<Row>& true_keys) {
+    const auto kind = query.labels.find("kind");
+    for (const Row& key : alarms) {
+      if (true_keys.contains(key)) continue;
+      ++report_.false_alarms;
+      ++report_.false_alarms_by_kind[kind == query.labels.end() ? query.name : kind->second];
+    }
+  }
+
+  // An attack causes the rows with its addresses in its own query, and those in any other query
+  // that were not there in the window before it began.
+  const Injection* FindCause(const Account& account, const Result& truth, const Row& row,
+                             bool surged) const {
+    const Injection* cause = nullptr;
+    for (const Injection& attack : attacks_) {
+      if (Overlap(attack, truth.window) == 0 || (attack.query.empty() && !surged) ||
+          !Involves(attack, row, truth.columns)) {
+        continue;
+      }
+      if (attack.query == truth.query) return &attack;
+      const auto before = account.entries.find(WindowOf(attack.start, length_) - 1);
+      if (before == account.entries.end() || !before->second.truth) continue;
+      const Row key = KeyOf(row, truth.columns);
+      const auto has_key = [&](const Row& old) { return KeyOf(old, truth.columns) == key; };
+      if (std::ranges::none_of(before->second.truth->rows, has_key)) cause = &attack;
+    }
+    return cause;
+  }
+
+  // The row's size as a multiple of its query's threshold: its own value where the query outputs
+  // that, else the size that the attack was given. 0 if neither tells.
+  double Multiple(const Injection& attack, const Account& account, Window window,
+                  const Row& row) const {
+    const query::Query& query = account.assignment.query;
+    const std::optional<Threshold> threshold = FindThreshold(query);
+    if (const auto* value = threshold ? std::get_if<int64_t>(&row[threshold->column]) : nullptr) {
+      return static_cast<double>(*value) /
+             static_cast<double>(std::max<int64_t>(threshold->value, 1));
+    }
+    return attack.query == query.name ? attack.multiple * Overlap(attack, window) : 0;
+  }
+
+  void ScoreDetection(const Injection& attack) {
+    if (attack.query.empty()) return;
+    const Sighting& sighting = sightings_[&attack];
+    for (Detection* detection : {&report_.detection, &report_.detection_by_kind[attack.kind],
+                                 &report_.detection_by_size[SizeClass(attack.multiple)]}) {
+      ++detection->attacks;
+      if (sighting.caused_a_row) detection->found.Add(sighting.first_alarm != kNever);
+      if (sighting.first_alarm == kNever) continue;
+      const Nanos delay = (sighting.first_alarm + 1) * length_ - attack.start;
+      detection->seconds.push_back(static_cast<double>(delay) / kSecond);
+    }
+  }
+
+  const Ledger& ledger_;
+  const Nanos length_;
+  const std::vector<Injection>& attacks_;
+  std::set<Window> switch_missing_;
+  std::map<const Injection*, std::set<const query::Query*>> surges_;  // With whom they reach.
+  std::map<const Injection*, Sighting> sightings_;
+  Report report_;
+};
+
+}  // namespace
+
+Report Score(const Ledger& ledger, const std::vector<Injection>& attacks) {
+  return Scorer(ledger, attacks).Score();
+}
+
+}  // namespace needlepoint::reference

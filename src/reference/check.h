@@ -1,0 +1,26 @@
+// Scores a run's results against the truth and the attacks that were injected.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "reference/ledger.h"
+#include "reference/report.h"
+
+namespace needlepoint::reference {
+
+struct Injection {
+  std::string kind;
+  std::string query;    // The one that it is sized against; empty for a surge.
+  double multiple = 0;  // Of that query's threshold, over a whole window.
+  Nanos start = 0;
+  Nanos end = 0;
+  std::vector<Prefix> sources;  // Empty if spoofed or many.
+  std::vector<Prefix> victims;
+  int windows_to_name = 1;      // Its rows need not be named any sooner.
+  std::vector<Packet> packets;  // Of a surge: typical ones, to tell which queries it reaches.
+};
+
+Report Score(const Ledger& ledger, const std::vector<Injection>& attacks);
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,178 @@
+#include "reference/check.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "packet/make_packet.h"
+#include "packet/memory_source.h"
+#include "reference/test_queries.h"
+
+namespace needlepoint::reference {
+namespace {
+
+using query::Result;
+using testing::ElementsAre;
+
+const Prefix kVictim = *ParsePrefix("10.0.0.1");
+const Packet kSyn = MakeTcp({Prefix::V4(1), kVictim, 9, 80}, 2);
+
+std::string Show(const Share& share) { return fmt::format("{}/{}", share.count, share.of); }
+
+// Five windows. A flood starts in the middle of window 1, where it is 1.5 times the threshold,
+// and is 3 times it after that. The query `udp` never has a row.
+class CheckTest : public testing::Test {
+ protected:
+  CheckTest() {
+    std::vector<MemoryPacket> packets;
+    for (const auto& [window, count] :
+         std::map<Window, int>{{0, 1}, {1, 3}, {2, 6}, {3, 6}, {4, 6}}) {
+      packets.insert(packets.end(), count, {0, window * kSecond, kSyn});
+    }
+    traffic_ = MemoryTraffic({{{"a"}}, {"site"}}, kSecond, packets);
+    truth_ = results_ = *EvaluateAll(traffic_, {assignments_[0].query, assignments_[1].query});
+  }
+
+  Result& Flood(Window window) { return results_[2 * window]; }
+  Result& Udp(Window window) { return results_[2 * window + 1]; }
+
+  static void Degrade(Result& result, const char* prefix) {
+    result.affected = {{.keys = {{"ip.dst", Value(*ParsePrefix(prefix))}}}};
+  }
+
+  Report Check(const std::vector<std::string>& more_lines = {}) {
+    Ledger ledger(assignments_, traffic_.timeline, kSecond);
+    for (const Result& truth : truth_) EXPECT_TRUE(ledger.AddTruthLine(FormatResult(truth)).ok());
+    for (const Result& result : results_) ledger.AddResultLine(FormatResult(result));
+    for (const std::string& line : more_lines) ledger.AddResultLine(line);
+    return Score(ledger, attacks_);
+  }
+
+  std::string Faults(const std::vector<std::string>& more_lines = {}) {
+    const auto f = Check(more_lines).faults;
+    return fmt::format("wrong {} missing {} doubled {} order {}", f.wrong, f.missing, f.doubled,
+                       f.out_of_order);
+  }
+
+  std::vector<Assignment> assignments_ = {
+      {Compiled("packets | filter tcp.flags.syn | reduce n = count() by ip.dst | filter n > 2",
+                "flood")},
+      {Compiled("packets | filter udp.length > 0 | distinct ip.dst", "udp")}};
+  std::vector<Injection> attacks_ = {
+      {"syn_flood", "flood", 3, 1'500 * kMillisecond, 5 * kSecond, {}, {kVictim}}};
+  Traffic traffic_;
+  std::vector<Result> truth_;
+  std::vector<Result> results_;
+};
+
+TEST_F(CheckTest, TheTruthScoresPerfectly) {
+  const Report report = Check();
+  EXPECT_EQ(report.faults.Total(), 0);
+  EXPECT_EQ(Show(report.exact.all), "10/10");
+  EXPECT_EQ(Show(report.attack_rows_named), "4/4");
+  EXPECT_EQ(Show(report.attack_rows_named_at_twice), "3/3");
+  EXPECT_EQ(Show(report.attack_rows_exact), "2/2");
+  EXPECT_THAT(report.detection_by_size.at("2x to 5x").seconds, ElementsAre(0.5));
+  EXPECT_EQ(nlohmann::json::parse(FormatReportAsJson(report))["exact"]["share"], 1);
+  EXPECT_THAT(FormatReport(report), testing::HasSubstr("100.00% (10 of 10)"));
+}
+
+TEST_F(CheckTest, CatchesAnUndercountWhichIsThenNotExact) {
+  Flood(2).rows[0][1] = 5;
+  EXPECT_EQ(Faults(), "wrong 1 missing 0 doubled 0 order 0");
+  EXPECT_EQ(Show(Check().exact.Lower()), "3/4");
+}
+
+TEST_F(CheckTest, CatchesMissingDoubledAndReorderedResults) {
+  std::swap(Flood(1), Flood(2));
+  results_.back() = Udp(0);
+  EXPECT_EQ(Faults(), "wrong 0 missing 1 doubled 1 order 1");
+}
+
+TEST_F(CheckTest, CatchesWrongVersionsWindowsAndStarts) {
+  Flood(0).version = 2;
+  Flood(1).start += 1;
+  Udp(4).window = 5;
+  EXPECT_EQ(Faults(), "wrong 3 missing 2 doubled 0 order 0");
+}
+
+TEST_F(CheckTest, CatchesMalformedLines) {
+  const std::string mislabelled =
+      absl::StrReplaceAll(FormatResult(Udp(4)), {{"exact", "degraded"}});
+  results_.pop_back();
+  EXPECT_EQ(Faults({mislabelled, "{\"query\": 1}", "[", "[]"}),
+            "wrong 4 missing 0 doubled 0 order 0");
+}
+
+TEST_F(CheckTest, DegradedResultsCostExactnessAndNaming) {
+  Degrade(Flood(2), "10.0.0.0/23");
+  Flood(2).rows.clear();
+  Degrade(Flood(3), "10.0.0.1");
+  Degrade(Flood(4), "10.9.9.0/24");
+  Degrade(Udp(0), "0.0.0.0/0");
+  const Report report = Check();
+  EXPECT_EQ(report.faults.Total(), 0);
+  EXPECT_EQ(Show(report.exact.all), "6/10");
+  EXPECT_EQ(Show(report.exact.Lower()), "1/4");
+  EXPECT_EQ(report.worst_query, "flood");
+  EXPECT_EQ(Show(report.narrow_entries), "2/4");
+  EXPECT_EQ(report.entries_covering_all, 1);
+  EXPECT_EQ(Show(report.attack_rows_named_at_twice), "2/3");
+  EXPECT_EQ(Show(report.attack_rows_exact), "1/2");
+}
+
+TEST_F(CheckTest, ARefusedQueryCountsAgainstTheExactShare) {
+  assignments_[1].refused = true;
+  std::erase_if(results_, [](const Result& result) { return result.query == "udp"; });
+  const Report report = Check();
+  EXPECT_EQ(report.faults.Total(), 0);
+  EXPECT_EQ(report.refused, 1);
+  EXPECT_EQ(Show(report.exact.all), "5/10");
+}
+
+TEST_F(CheckTest, WindowsWithASwitchMissingAreScoredApart) {
+  Flood(2).affected = {{.reason = query::Reason::kSwitchMissing, .switches = {"a"}}};
+  const Report report = Check();
+  EXPECT_EQ(Show(report.exact.all), "8/8");
+  EXPECT_EQ(Show(report.exact_with_switch_missing.all), "1/2");
+}
+
+TEST_F(CheckTest, EstimatesFindAttacksAndRaiseFalseAlarmsButNameNothing) {
+  for (Result& result : results_) {
+    result.affected = {{}};
+    result.suspects = std::exchange(result.rows, {});
+  }
+  std::swap(Flood(0).suspects, Flood(1).suspects);
+  const Report report = Check();
+  EXPECT_EQ(report.faults.Total(), 0);
+  EXPECT_EQ(report.false_alarms, 1);
+  EXPECT_THAT(report.detection.seconds, ElementsAre(1.5));
+  EXPECT_EQ(Show(report.attack_rows_named), "0/4");
+}
+
+TEST_F(CheckTest, SaysHowMuchWasChecked) {
+  std::erase_if(truth_, [](const Result& truth) { return truth.query == "udp"; });
+  Degrade(Udp(0), "10.0.0.1");
+  const Report report = Check();
+  EXPECT_EQ(Show(report.queries_checked), "1/2");
+  EXPECT_EQ(Show(report.results_checked), "5/10");
+  EXPECT_EQ(Show(report.exact.not_empty), "4/5");
+}
+
+TEST_F(CheckTest, TellsWhichQueriesASurgeMisses) {
+  attacks_ = {{.kind = "surge",
+               .start = kSecond,
+               .end = 4 * kSecond,
+               .victims = {kVictim},
+               .packets = {kSyn}}};
+  Degrade(Flood(3), "10.0.0.1");
+  const Report report = Check();
+  EXPECT_EQ(Show(report.exact_missed_by_surge.all), "3/3");
+  EXPECT_EQ(Show(report.attack_rows_named), "3/3");
+  EXPECT_EQ(Show(report.attack_rows_exact), "0/1");
+  EXPECT_EQ(Show(report.attack_rows_exact_outside_surge), "0/0");
+}
+
+}  // namespace
+}  // namespace needlepoint::reference

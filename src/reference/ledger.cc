@@ -1,0 +1,130 @@
+#include "reference/ledger.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "reference/judge.h"
+
+namespace needlepoint::reference {
+namespace {
+
+const std::vector<query::Column>& ColumnsOf(const Ledger::Account& account) {
+  return account.assignment.query.steps.back().columns;
+}
+
+std::string Describe(const ResultId& id) {
+  return fmt::format("{} version {}, window {}", query::EscapeText(id.query), id.version,
+                     id.window);
+}
+
+}  // namespace
+
+std::optional<ResultId> IdentifyResult(std::string_view line) {
+  try {
+    const auto json = nlohmann::json::parse(line);
+    return ResultId{json.at("query"), json.at("version"), json.at("window")};
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+void Faults::Add(int64_t Faults::*kind, std::string example) {
+  ++(this->*kind);
+  if (examples.size() < kMaxExamples) examples.push_back(std::move(example));
+}
+
+Ledger::Ledger(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length)
+    : window_length_(window_length) {
+  for (Assignment& assignment : assignments) {
+    Account account;
+    for (Window window = timeline.AtOrAfter(assignment.windows.first);
+         window != kNever && assignment.Answers(window); window = timeline.AtOrAfter(window + 1)) {
+      account.entries[window] = {};
+    }
+    if (account.entries.empty()) continue;
+    const std::string name = assignment.query.name;
+    account.assignment = std::move(assignment);
+    accounts_.emplace(name, std::move(account));
+  }
+}
+
+Ledger::Account* Ledger::Find(const ResultId& id) {
+  for (auto [each, end] = accounts_.equal_range(id.query); each != end; ++each) {
+    Account& account = each->second;
+    if (account.assignment.version == id.version && account.entries.contains(id.window))
+      return &account;
+  }
+  return nullptr;
+}
+
+void Ledger::AddTruth(query::Result truth) {
+  if (Account* account = Find({truth.query, truth.version, truth.window})) {
+    Entry& entry = account->entries[truth.window];
+    entry.truth = std::move(truth);
+  }
+}
+
+absl::Status Ledger::AddTruthLine(std::string_view line) {
+  const std::optional<ResultId> id = IdentifyResult(line);
+  if (!id) return BadInput("not a result");
+  const Account* account = Find(*id);
+  // A stored truth numbers versions as if none had been refused.
+  const auto [first, end] = accounts_.equal_range(id->query);
+  if (account == nullptr || std::any_of(first, end, [&](const auto& other) {
+        const Assignment& earlier = other.second.assignment;
+        return earlier.refused && earlier.windows.first < account->assignment.windows.first;
+      })) {
+    return absl::OkStatus();
+  }
+  NP_ASSIGN_OR_RETURN(query::Result truth, query::ParseResult(line, ColumnsOf(*account)));
+  if (!truth.affected.empty()) return BadInput("a true result cannot be degraded");
+  AddTruth(std::move(truth));
+  return absl::OkStatus();
+}
+
+void Ledger::AddResultLine(std::string_view line) {
+  ++lines_;
+  const std::optional<ResultId> id = IdentifyResult(line);
+  if (!id) return faults_.Add(&Faults::wrong, fmt::format("entry {} is not a result", lines_));
+  const auto add = [&](int64_t Faults::*kind, std::string_view problem) {
+    faults_.Add(kind, fmt::format("{}: {}", Describe(*id), problem));
+  };
+
+  Account* account = Find(*id);
+  if (account == nullptr) return add(&Faults::wrong, "no such result was due");
+  Entry& entry = account->entries[id->window];
+  if (entry.result || entry.wrong) return add(&Faults::doubled, "delivered again");
+
+  Window& latest = latest_.try_emplace(id->query, id->window).first->second;
+  if (id->window < latest) add(&Faults::out_of_order, fmt::format("after window {}", latest));
+  latest = std::max(latest, id->window);
+
+  if (const std::optional<std::string> problem = Judge(line, *account, entry)) {
+    entry.wrong = true;
+    add(&Faults::wrong, *problem);
+  }
+}
+
+std::optional<std::string> Ledger::Judge(std::string_view line, const Account& account,
+                                         Entry& entry) const {
+  absl::StatusOr<query::Result> parsed = query::ParseResult(line, ColumnsOf(account));
+  if (!parsed.ok()) return std::string(parsed.status().message());
+  const query::Result& result = entry.result.emplace(*std::move(parsed));
+  if (result.start != result.window * window_length_) return "`start` is not its window's";
+  return entry.truth ? FindFault(result, *entry.truth) : std::nullopt;
+}
+
+Faults Ledger::faults() const {
+  Faults faults = faults_;
+  for (const auto& [name, account] : accounts_) {
+    if (account.assignment.refused) continue;
+    for (const auto& [window, entry] : account.entries) {
+      if (entry.result || entry.wrong) continue;
+      faults.Add(&Faults::missing,
+                 Describe({name, account.assignment.version, window}) + ": never delivered");
+    }
+  }
+  return faults;
+}
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,78 @@
+// Every result that a run owed, beside what it gave and the truth.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "reference/evaluator.h"
+
+namespace needlepoint::reference {
+
+// What a line of results says that it answers.
+struct ResultId {
+  std::string query;
+  int64_t version = 0;
+  Window window = 0;
+};
+std::optional<ResultId> IdentifyResult(std::string_view line);
+
+struct Faults {
+  static constexpr size_t kMaxExamples = 20;
+
+  int64_t wrong = 0;  // Also lines that are malformed, or that nothing asked for.
+  int64_t missing = 0;
+  int64_t doubled = 0;
+  int64_t out_of_order = 0;
+  std::vector<std::string> examples;
+
+  int64_t Total() const { return wrong + missing + doubled + out_of_order; }
+  void Add(int64_t Faults::*kind, std::string example);
+};
+
+class Ledger {
+ public:
+  struct Entry {
+    std::optional<query::Result> result;
+    std::optional<query::Result> truth;  // Without it, the result is taken at its word.
+    bool wrong = false;
+
+    bool Exact() const { return result && !wrong && result->affected.empty(); }
+  };
+
+  struct Account {
+    Assignment assignment;
+    std::map<Window, Entry> entries;
+  };
+
+  // The timeline must end.
+  Ledger(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length);
+
+  // All truths come before the first result. One that the run did not owe is ignored.
+  void AddTruth(query::Result truth);
+  absl::Status AddTruthLine(std::string_view line);
+
+  // In the order in which they were delivered.
+  void AddResultLine(std::string_view line);
+
+  // Whatever has not been added by now is missing.
+  Faults faults() const;
+
+  const std::multimap<std::string, Account>& accounts() const { return accounts_; }
+  Nanos window_length() const { return window_length_; }
+
+ private:
+  Account* Find(const ResultId& id);
+  std::optional<std::string> Judge(std::string_view line, const Account& account,
+                                   Entry& entry) const;
+
+  const Nanos window_length_;
+  std::multimap<std::string, Account> accounts_;  // By query name.
+  std::map<std::string, Window> latest_;          // The latest window delivered, by query name.
+  Faults faults_;
+  int64_t lines_ = 0;
+};
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,75 @@
+// The score of a run. docs/checking.md defines each figure.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "reference/ledger.h"
+
+namespace needlepoint::reference {
+
+struct Share {
+  int64_t count = 0;
+  int64_t of = 0;
+
+  void Add(bool counts) {
+    count += counts ? 1 : 0;
+    ++of;
+  }
+  double Ratio() const {
+    return of == 0 ? 1 : static_cast<double>(count) / static_cast<double>(of);
+  }
+};
+
+struct ExactShare {
+  Share all;
+  Share not_empty;
+
+  const Share& Lower() const { return not_empty.Ratio() < all.Ratio() ? not_empty : all; }
+};
+
+struct Detection {
+  int64_t attacks = 0;
+  Share found;                  // Of those that caused a true row of their own query.
+  std::vector<double> seconds;  // For each one found: from its start to that window's end.
+};
+
+struct Report {
+  int64_t windows = 0;
+  int64_t windows_with_switch_missing = 0;
+  int64_t results = 0;
+  int64_t refused = 0;
+  Share queries_checked;
+  Share results_checked;
+  Faults faults;
+
+  // From here on, windows with a switch missing count only in `exact_with_switch_missing`.
+  ExactShare exact;
+  ExactShare exact_with_switch_missing;
+  ExactShare exact_missed_by_surge;
+  std::string worst_query;
+  ExactShare worst_query_exact;
+
+  Share narrow_entries;
+  int64_t entries_covering_all = 0;
+
+  Share attack_rows_named;
+  Share attack_rows_named_at_twice;
+  Share attack_rows_exact;  // From the attack's third window.
+  Share attack_rows_exact_outside_surge;
+
+  Detection detection;
+  std::map<std::string, Detection> detection_by_kind;
+  std::map<std::string, Detection> detection_by_size;
+  int64_t false_alarms = 0;
+  std::map<std::string, int64_t> false_alarms_by_kind;  // By the query's label `kind`, or its name.
+
+  std::optional<double> floor_tuples_per_second;  // Of the queries checked.
+};
+
+std::string FormatReport(const Report& report);
+std::string FormatReportAsJson(const Report& report);
+
+}  // namespace needlepoint::reference

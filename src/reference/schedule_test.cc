@@ -1,0 +1,40 @@
+#include "reference/schedule.h"
+
+#include <gmock/gmock.h>
+
+#include "reference/test_queries.h"
+
+namespace needlepoint::reference {
+namespace {
+
+using testing::ElementsAre;
+
+Submission Submit(Window window, int port) {
+  return {window, "q",
+          Compiled(fmt::format("packets | filter tcp.dstport == {} | map ip.dst", port))};
+}
+
+std::vector<std::string> Show(const std::vector<Assignment>& assignments) {
+  std::vector<std::string> lines;
+  lines.reserve(assignments.size());
+  for (const Assignment& each : assignments) {
+    lines.push_back(fmt::format("v{} {}-{}{}", each.version, each.windows.first,
+                                std::min<Window>(each.windows.last, 99),
+                                each.refused ? " refused" : ""));
+  }
+  return lines;
+}
+
+TEST(Schedule, VersionsRiseWithRealChangesAndAcrossRemoval) {
+  EXPECT_THAT(Show(Schedule({Submit(0, 1), Submit(2, 1), Submit(4, 2), {6, "q"}, Submit(8, 2)})),
+              ElementsAre("v1 0-3", "v2 4-5", "v3 8-99"));
+}
+
+TEST(Schedule, ARefusedReplacementLeavesTheOldVersionRunning) {
+  const auto admitted = [](const Assignment& each) { return each.windows.first != 4; };
+  EXPECT_THAT(Show(Schedule({Submit(0, 1), Submit(4, 2), Submit(8, 3)}, admitted)),
+              ElementsAre("v1 0-7", "v2 4-7 refused", "v2 8-99"));
+}
+
+}  // namespace
+}  // namespace needlepoint::reference

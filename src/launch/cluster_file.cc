@@ -44,7 +44,7 @@ void Fields(auto& field, PlannerNode& node) {
   field("address", node.address);
   field("api", node.api);
 }
-void Fields(auto& field, EtcdNode& node) {
+void Fields(auto& field, store::EtcdMember& node) {
   field("address", node.address);
   field("peer", node.peer);
   field("guard", node.guard);
@@ -72,6 +72,9 @@ void Fields(auto& field, ClusterFile& cluster) {
   field("start", Instant{cluster.start});
   field("credentials", Path{cluster.credentials});
   field("election_timeout", Duration{cluster.election_timeout});
+  field("store_credentials", Path{cluster.store_credentials});
+  field("store_quota_bytes", cluster.store_quota_bytes);
+  field("scratch", cluster.scratch);
   field("timeline", cluster.timeline.stretches);
   field("inputs", cluster.inputs);
   field("nodes", NodeLists{cluster});
@@ -80,6 +83,7 @@ void Fields(auto& field, ClusterFile& cluster) {
 struct Writer {
   static std::string ToToml(const std::string& text) { return text; }
   static int64_t ToToml(std::integral auto number) { return static_cast<int64_t>(number); }
+  static bool ToToml(bool flag) { return flag; }
   static double ToToml(double number) { return number; }
   static std::string ToToml(net::Address& address) { return address.ToString(); }
   static std::string ToToml(Duration& duration) {
@@ -131,6 +135,10 @@ class Reader {
   void Read(const toml::node& node, T& number) {
     number = static_cast<T>(node.value_or(int64_t{0}));
     Expect(node.is_integer(), node, "expected a whole number");
+  }
+  void Read(const toml::node& node, bool& flag) {
+    flag = node.value_or(false);
+    Expect(node.is_boolean(), node, "expected true or false");
   }
   void Read(const toml::node& node, double& number) {
     number = node.value_or(0.0);
@@ -219,8 +227,11 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
 
 absl::Status ClusterFile::Validate() const {
   if (id.empty()) return BadInput("the cluster needs an id");
-  if (switches.empty() || streams.empty() || planners.empty() || etcd.empty()) {
-    return BadInput("the cluster needs a switch, a stream node, a planner and an etcd member");
+  if (switches.empty() || streams.empty() || planners.empty()) {
+    return BadInput("the cluster needs a switch, a stream node and a planner");
+  }
+  if (etcd.size() != 1 && etcd.size() != 3) {
+    return BadInput("the store needs one etcd member or three, not {}", etcd.size());
   }
   if (speed == 0 && timeline.stretches.empty()) return BadInput("speed 0 needs a timeline");
   if (election_timeout < kMinElectionTimeout || election_timeout > kMaxElectionTimeout) {
@@ -257,7 +268,7 @@ std::vector<net::Address> ClusterFile::ApiAddresses() const {
 
 std::vector<net::Address> ClusterFile::StoreAddresses() const {
   std::vector<net::Address> addresses;
-  for (const EtcdNode& node : etcd) addresses.push_back(node.address);
+  for (const store::EtcdMember& node : etcd) addresses.push_back(node.address);
   return addresses;
 }
 
@@ -265,7 +276,8 @@ std::vector<net::Address> ClusterFile::AllAddresses() const {
   std::vector<net::Address> all = streams;
   for (const SwitchNode& node : switches) all.push_back(node.address);
   for (const PlannerNode& node : planners) all.insert(all.end(), {node.address, node.api});
-  for (const EtcdNode& node : etcd) all.insert(all.end(), {node.address, node.peer, node.guard});
+  for (const store::EtcdMember& node : etcd)
+    all.insert(all.end(), {node.address, node.peer, node.guard});
   return all;
 }
 

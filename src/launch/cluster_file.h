@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "launch/inputs.h"
 #include "net/address.h"
+#include "store/etcd_server.h"
 
 namespace needlepoint::launch {
 
@@ -29,12 +30,6 @@ struct PlannerNode {
   net::Address api;
 };
 
-struct EtcdNode {
-  net::Address address;  // For clients.
-  net::Address peer;
-  net::Address guard;  // Where the member's guard tells the others about its disk.
-};
-
 struct ClusterFile {
   std::string id;       // Nodes of different clusters refuse each other.
   Config config;        // Its node counts are those of the lists below.
@@ -45,17 +40,24 @@ struct ClusterFile {
   std::optional<Nanos> start;  // The first window does not begin before this wall time.
 
   std::string credentials;  // A folder made by `needlepoint certs`; empty allows only loopback.
+  // For etcd alone, if there are no `credentials`. Without TLS, any web page could write to it.
+  std::string store_credentials;
   Nanos election_timeout = 250 * kMillisecond;
+  int64_t store_quota_bytes = int64_t{8} << 30;
+  bool scratch = false;  // The store is thrown away afterwards, so its writes are not synced.
 
   std::vector<SwitchNode> switches;
   std::vector<net::Address> streams;
   std::vector<PlannerNode> planners;
-  std::vector<EtcdNode> etcd;
+  std::vector<store::EtcdMember> etcd;
 
   absl::Status Validate() const;
   Topology MakeTopology() const;
   std::vector<net::Address> ApiAddresses() const;
   std::vector<net::Address> StoreAddresses() const;
+  const std::string& StoreCredentials() const {
+    return credentials.empty() ? store_credentials : credentials;
+  }
   std::vector<net::Address> AllAddresses() const;
 };
 

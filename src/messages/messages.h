@@ -1,6 +1,7 @@
 // What nodes say to each other. Any message may be lost, delayed, reordered or repeated.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <map>
 #include <string>
@@ -12,6 +13,9 @@
 
 namespace needlepoint::messages {
 
+// Raise it in any release that changes a struct inside Message.
+inline constexpr uint32_t kProtocolVersion = 1;
+
 enum class Role : uint8_t { kSwitch, kStream, kPlanner, kConductor };
 
 struct NodeId {
@@ -19,6 +23,12 @@ struct NodeId {
   uint32_t index = 0;
   auto operator<=>(const NodeId&) const = default;
 };
+
+// "switch", "stream", "planner" or "conductor".
+constexpr std::string_view RoleName(Role role) {
+  constexpr std::array<std::string_view, 4> kNames = {"switch", "stream", "planner", "conductor"};
+  return static_cast<size_t>(role) < kNames.size() ? kNames[static_cast<size_t>(role)] : "unknown";
+}
 
 // Stream node to switch. One that comes before `window` is sealed waits for that, until it expires.
 struct Pull {
@@ -84,6 +94,19 @@ struct Done {
   UsageReport usage;    // From a stream node.
 };
 
-using Message = std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done>;
+// Answered by a node's process, not by its role, and so also before the role has started.
+struct Probe {};
+struct Vitals {
+  enum class Stage : uint8_t { kLoading, kReady, kRunning };
+  Stage stage = Stage::kLoading;
+  uint64_t incarnation = 0;  // The counts below start again when it changes.
+  int64_t pid = 0;
+  Nanos cpu = 0;
+  int64_t peak_memory_bytes = 0;
+  int64_t packets = 0;
+};
+
+using Message =
+    std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done, Probe, Vitals>;
 
 }  // namespace needlepoint::messages

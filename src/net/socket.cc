@@ -12,9 +12,10 @@ namespace {
 using asio::ip::tcp;
 using std::chrono::nanoseconds;
 
-constexpr Nanos kHandshakeTimeout = 10 * kSecond;
+constexpr Nanos kHandshakeTimeout = 5 * kSecond;
 constexpr size_t kMaxHandshakes = 4'096;
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
+constexpr int kTimeoutsOfLostPath = 2;  // In a row. One is just a lost packet.
 constexpr int kKeepAliveProbes = 5;
 constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveIntervalSeconds = 2;
@@ -44,10 +45,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
         done_(std::move(done)) {}
 
   void Start(Nanos timeout) {
-    timer_.expires_after(nanoseconds(timeout));
-    timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
-      if (!cancelled) self->Finish(asio::error::timed_out);
-    });
+    connect_timeout_ = timeout;
     // Only names need the resolver, which costs a thread.
     ErrorCode not_an_ip;
     const asio::ip::address ip = asio::ip::make_address(address_.host, not_an_ip);
@@ -61,7 +59,15 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   }
 
  private:
+  void GiveUpAfter(Nanos timeout) {
+    timer_.expires_after(nanoseconds(timeout));
+    timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
+      if (!cancelled) self->Finish(asio::error::timed_out);
+    });
+  }
+
   void Connect(const std::vector<tcp::endpoint>& endpoints) {
+    GiveUpAfter(connect_timeout_);
     asio::async_connect(socket_->tcp(), endpoints,
                         [self = shared_from_this()](ErrorCode error, const tcp::endpoint&) {
                           if (error || !self->done_) return self->Finish(error);
@@ -73,6 +79,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     Tune(socket_->tcp());
     auto* secure = socket_->secure();
     if (secure == nullptr) return Finish({});
+    GiveUpAfter(kHandshakeTimeout);
     secure->set_verify_callback(asio::ssl::host_name_verification(address_.host));
     secure->async_handshake(asio::ssl::stream_base::client,
                             [self = shared_from_this()](ErrorCode error) { self->Finish(error); });
@@ -83,7 +90,6 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     if (!done) return;
     timer_.cancel();
     if (!error) return done(socket_);
-    resolver_.cancel();
     socket_->Close();
     done(absl::UnavailableError(
         fmt::format("cannot reach {}: {}", address_.ToString(), error.message())));
@@ -93,6 +99,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   const std::shared_ptr<Socket> socket_;
   tcp::resolver resolver_;
   asio::steady_timer timer_;
+  Nanos connect_timeout_ = 0;
   Done done_;
 };
 
@@ -188,12 +195,18 @@ void Socket::Abort() {
   Close();
 }
 
-bool Socket::Unacknowledged(Nanos duration) {
+Socket::Path Socket::CheckPath() {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (getsockopt(tcp_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return true;
-  // Two timeouts in a row, so that one lost packet on an idle connection is not a lost path.
-  return info.tcpi_retransmits >= 2 && info.tcpi_last_ack_recv * kMillisecond >= duration;
+  if (getsockopt(tcp_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+    return Path::kLost;
+  if (info.tcpi_retransmits >= kTimeoutsOfLostPath) return Path::kLost;
+  return info.tcpi_unacked > 0 ? Path::kInFlight : Path::kClear;
+}
+
+bool Socket::IsQuiet() {
+  char byte = 0;
+  return recv(tcp_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
 }
 
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,

@@ -67,9 +67,12 @@ class Socket {
   // The same, but discards what the peer has not yet received.
   void Abort();
 
-  // Whether the peer's kernel has left data unacknowledged for so long. A paused process still
-  // acknowledges; a lost path does not.
-  bool Unacknowledged(Nanos duration);
+  // What became of the data written so far. A paused peer's kernel still acknowledges it.
+  enum class Path : uint8_t { kClear, kInFlight, kLost };
+  Path CheckPath();
+
+  // Whether the peer has neither closed the connection nor sent anything unread.
+  bool IsQuiet();
 
   asio::ip::tcp::socket& tcp() { return tcp_; }
   // Null on plain TCP.
@@ -81,7 +84,8 @@ class Socket {
   std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> secure_;
 };
 
-// Connects, and with TLS checks that the certificate is the host's. `done` runs once, by `timeout`.
+// Connects, and with TLS checks that the certificate is the host's. `done` runs once.
+// `timeout` is for the TCP connection; the name's lookup and the handshake have their own.
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
           std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done);
 

@@ -1,0 +1,116 @@
+#include "launch/inputs.h"
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "packet/captures.h"
+#include "packet/sample.h"
+#include "query/compile.h"
+
+namespace needlepoint::launch {
+namespace {
+
+absl::StatusOr<Traffic> OpenFolder(const std::string& path, const Config& config) {
+  return OpenCaptures(path, config.window_length, [&](const std::vector<std::string>& names) {
+    return MakeTopology(config, names);
+  });
+}
+
+Timeline FirstWindows(const Timeline& timeline, int64_t count) {
+  Timeline kept;
+  for (const Timeline::Stretch& stretch : timeline.stretches) {
+    const int64_t length = std::min(count, stretch.last - stretch.first + 1);
+    if (length > 0) kept.stretches.push_back({stretch.first, stretch.first + length - 1});
+    count -= length;
+  }
+  return kept;
+}
+
+// Training captures are matched to switches by name; the rest stand in for switches in turn.
+void AssignToSwitches(TrafficSample& sample, const Topology& trained, const Topology& topology) {
+  std::vector<uint32_t> index_of;
+  for (const Topology::Switch& source : trained.switches) {
+    const auto same = std::ranges::find(topology.switches, source.name, &Topology::Switch::name);
+    index_of.push_back(same == topology.switches.end() ? index_of.size() % topology.switches.size()
+                                                       : same - topology.switches.begin());
+  }
+  for (const auto& batch : sample.batches) {
+    batch->switch_index = index_of[batch->switch_index];
+    batch->site_index = topology.switches[batch->switch_index].site;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadScenario(const InputOptions& options) {
+  if (options.scenario.empty()) return nullptr;
+  return traffic::Scenario::Load(
+      options.scenario,
+      {.seed = options.seed, .windows = options.windows, .first_window = options.first_window});
+}
+
+absl::StatusOr<Config> LoadConfig(const InputOptions& options, const traffic::Scenario* scenario) {
+  Config config = scenario != nullptr ? scenario->config() : Config{};
+  if (!options.config.empty()) {
+    NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(options.config, kMaxConfigBytes));
+    NP_ASSIGN_OR_RETURN(config, ParseConfig(text, options.config, config));
+  }
+  if (!options.strategy.empty()) {
+    NP_ASSIGN_OR_RETURN(config.strategy, ParseStrategy(options.strategy));
+  }
+  if (scenario != nullptr && config.window_length != scenario->config().window_length) {
+    return BadInput("{}: a scenario's traffic is made for its own window: set `window` in {}",
+                    options.config, options.scenario);
+  }
+  return config;
+}
+
+absl::StatusOr<Inputs> LoadInputs(const InputOptions& options) {
+  if (options.traces.empty() && options.scenario.empty()) {
+    return BadInput("there is no traffic: give --traces DIR or --scenario FILE");
+  }
+  if (options.windows && *options.windows < 1) return BadInput("--windows must be at least 1");
+  Inputs inputs;
+  NP_ASSIGN_OR_RETURN(inputs.scenario, LoadScenario(options));
+  NP_ASSIGN_OR_RETURN(inputs.config, LoadConfig(options, inputs.scenario.get()));
+  if (inputs.scenario) {
+    inputs.traffic = inputs.scenario->traffic();
+    return inputs;
+  }
+  NP_ASSIGN_OR_RETURN(inputs.traffic, OpenFolder(options.traces, inputs.config));
+  inputs.traffic.timeline = FirstWindows(inputs.traffic.timeline, options.windows.value_or(kNever));
+  return inputs;
+}
+
+absl::StatusOr<std::vector<query::Query>> LoadQueries(const InputOptions& options,
+                                                      const traffic::Scenario* scenario) {
+  std::vector<query::SourceFile> sources;
+  if (!options.queries.empty()) {
+    NP_ASSIGN_OR_RETURN(sources, query::ReadSources(options.queries));
+  } else if (scenario != nullptr) {
+    sources = {scenario->Queries()};
+  } else {
+    return std::vector<query::Query>{};
+  }
+  return query::Compile(sources);
+}
+
+absl::StatusOr<TrafficSample> LoadTraining(const InputOptions& options, const Config& config,
+                                           const Topology& topology,
+                                           const traffic::Scenario* scenario) {
+  if (options.train.empty()) {
+    return scenario != nullptr ? scenario->SampleTraining(kMaxTrainingPackets) : TrafficSample{};
+  }
+  NP_ASSIGN_OR_RETURN(const Traffic training, OpenFolder(options.train, config));
+  NP_ASSIGN_OR_RETURN(TrafficSample sample, SampleTraffic(training, kMaxTrainingPackets));
+  AssignToSwitches(sample, training.topology, topology);
+  return sample;
+}
+
+std::vector<traffic::QueryChange> ChangesAt(const InputOptions& options,
+                                            const traffic::Scenario* scenario, Window window) {
+  if (scenario == nullptr || !options.queries.empty()) return {};
+  return scenario->ChangesAt(window);
+}
+
+}  // namespace needlepoint::launch

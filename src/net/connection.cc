@@ -1,0 +1,82 @@
+#include "net/connection.h"
+
+#include <boost/asio/write.hpp>
+#include <boost/endian/conversion.hpp>
+
+namespace needlepoint::net {
+namespace {
+
+constexpr size_t kLengthBytes = 4;
+constexpr size_t kIdleBufferBytes = 4'096;  // Small, as a stream node has one for every switch.
+
+}  // namespace
+
+void AppendFrame(std::string& frames, std::string_view payload) {
+  std::array<unsigned char, kLengthBytes> length{};
+  boost::endian::store_little_u32(length.data(), payload.size());
+  frames.append(length.begin(), length.end()).append(payload);
+}
+
+void Connection::Read() {
+  // The buffer grows with what has arrived, not with what a length announces.
+  if (input_bytes_ == 0 && input_.size() != kIdleBufferBytes) {
+    std::string(kIdleBufferBytes, '\0').swap(input_);
+  }
+  if (input_bytes_ == input_.size()) input_.resize(2 * input_.size());
+  socket_->async_read_some(asio::buffer(input_) + input_bytes_,
+                           [self = shared_from_this()](ErrorCode error, size_t bytes) {
+                             error ? self->Lose() : self->Received(bytes);
+                           });
+}
+
+void Connection::Received(size_t bytes) {
+  std::string_view rest(input_.data(), input_bytes_ + bytes);
+  while (!closed_ && rest.size() >= kLengthBytes) {
+    const size_t length =
+        boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(rest.data()));
+    if (length > max_frame_bytes_) return Lose();
+    if (rest.size() < kLengthBytes + length) break;
+    handlers_.on_frame(*this, rest.substr(kLengthBytes, length));
+    rest.remove_prefix(kLengthBytes + length);
+  }
+  if (closed_) return;
+  if (rest.data() != input_.data()) std::ranges::copy(rest, input_.begin());
+  input_bytes_ = rest.size();
+  Read();
+}
+
+void Connection::Write(std::string frames) {
+  if (closed_ || queued_.size() >= kMaxQueuedBytes) return;
+  queued_ = queued_.empty() ? std::move(frames) : std::move(queued_) + frames;
+  if (writing_.empty()) Flush();
+}
+
+void Connection::Flush() {
+  std::exchange(queued_, {}).swap(writing_);
+  if (writing_.empty()) return;
+  unconfirmed_ = true;
+  asio::async_write(*socket_, asio::buffer(writing_),
+                    [self = shared_from_this()](ErrorCode error, size_t) {
+                      error ? self->Lose() : self->Flush();
+                    });
+}
+
+void Connection::CheckPath() {
+  if (closed_ || !unconfirmed_) return;
+  const Socket::Path path = socket_->CheckPath();
+  if (path == Socket::Path::kLost) return Lose();
+  unconfirmed_ = path == Socket::Path::kInFlight || !writing_.empty();
+}
+
+void Connection::Close() {
+  closed_ = true;
+  socket_->Abort();
+}
+
+void Connection::Lose() {
+  if (closed_) return;
+  Close();
+  handlers_.on_lost(*this);
+}
+
+}  // namespace needlepoint::net

@@ -1,0 +1,60 @@
+// Length-framed records over one socket.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "net/socket.h"
+
+namespace needlepoint::net {
+
+inline constexpr size_t kMaxMessageBytes = 64 << 20;
+inline constexpr size_t kMaxQueuedBytes = 16 << 20;  // For one peer, before the latest message.
+
+// Each frame is a 32-bit little-endian length and that many bytes.
+void AppendFrame(std::string& frames, std::string_view payload);
+
+// Kept alive by its own reading until it is closed.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  struct Handlers {
+    std::function<void(Connection&, std::string_view payload)> on_frame;
+    std::function<void(Connection&)> on_lost;  // Once, and not after Close.
+  };
+
+  // A frame longer than `max_frame_bytes` loses the connection.
+  Connection(std::shared_ptr<Socket> socket, Handlers handlers, size_t max_frame_bytes)
+      : socket_(std::move(socket)),
+        handlers_(std::move(handlers)),
+        max_frame_bytes_(max_frame_bytes) {}
+
+  void Start() { Read(); }
+  void set_max_frame_bytes(size_t bytes) { max_frame_bytes_ = bytes; }
+
+  // Whole frames. They are dropped if kMaxQueuedBytes are already waiting.
+  void Write(std::string frames);
+
+  // Gives up on a path that has stopped delivering, rather than wait out TCP's back-off.
+  void CheckPath();
+
+  void Close();
+
+ private:
+  void Read();
+  void Received(size_t bytes);
+  void Flush();
+  void Lose();
+
+  const std::shared_ptr<Socket> socket_;
+  const Handlers handlers_;
+  size_t max_frame_bytes_;
+  bool closed_ = false;
+  bool unconfirmed_ = false;  // Something was written since the path was last clear.
+
+  std::string input_;
+  size_t input_bytes_ = 0;
+  std::string writing_;
+  std::string queued_;
+};
+
+}  // namespace needlepoint::net

@@ -1,0 +1,83 @@
+#include "net/event_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <csignal>
+
+namespace needlepoint::net {
+
+void EventLoop::After(Nanos delay, std::function<void()> callback) {
+  AfterWall(clock_.WallDuration(delay), std::move(callback));
+}
+
+void EventLoop::AfterWall(Nanos delay, std::function<void()> callback) {
+  if (delay <= 0) return asio::post(io_, std::move(callback));
+  auto timer = std::make_unique<asio::steady_timer>(io_, std::chrono::nanoseconds(delay));
+  asio::steady_timer& waiting = *timer;
+  waiting.async_wait(
+      [timer = std::move(timer), callback = std::move(callback)](ErrorCode) { callback(); });
+}
+
+void EventLoop::Every(Nanos period, std::function<void()> callback) {
+  AfterWall(period, [this, period, callback = std::move(callback)]() mutable {
+    callback();
+    Every(period, std::move(callback));
+  });
+}
+
+void EventLoop::Send(messages::NodeId to, messages::Message message) {
+  if (sender_) sender_(to, std::move(message));
+}
+
+void EventLoop::Offload(std::function<void()> work, std::function<void()> done) {
+  if (!pool_) pool_.emplace(pool_threads_);
+  asio::post(*pool_, [this, work = std::move(work), done = std::move(done)]() mutable {
+    work();
+    // `work` goes back too, so that what it holds is released on the role's thread.
+    asio::post(io_, [work = std::move(work), done = std::move(done)] { done(); });
+  });
+}
+
+void EventLoop::Drain() {
+  if (pool_) pool_->stop();
+  pool_.reset();
+}
+
+void EventLoop::Stop(absl::Status status) {
+  NP_CHECK(!status.ok());
+  stopped_.Update(std::move(status));
+}
+
+void EventLoop::StopOnSignals() {
+  signals_.emplace(io_, SIGINT, SIGTERM, SIGHUP);
+  signals_->async_wait([this](ErrorCode cancelled, int) {
+    if (!cancelled) Stop(absl::CancelledError("interrupted"));
+  });
+}
+
+absl::Status EventLoop::Run() {
+  return RunUntil([] { return false; });
+}
+
+absl::Status EventLoop::RunUntil(const std::function<bool()>& condition, Nanos timeout) {
+  const auto never_idle = asio::make_work_guard(io_);
+  io_.restart();
+  const Nanos began = SteadyNow();
+  while (stopped_.ok() && !condition()) {
+    if (timeout == kNever) {
+      io_.run_one();
+      continue;
+    }
+    const Nanos left = timeout - (SteadyNow() - began);
+    if (left <= 0) return absl::DeadlineExceededError("timed out");
+    io_.run_one_for(std::chrono::nanoseconds(left));
+  }
+  return stopped_;
+}
+
+absl::Status EventLoop::Sleep(Nanos duration) {
+  RunUntil([] { return false; }, duration).IgnoreError();
+  return stopped_;
+}
+
+}  // namespace needlepoint::net

@@ -1,0 +1,49 @@
+// HTTP/1.1 requests to one server, over a pool of kept-alive connections.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/socket.h"
+
+namespace needlepoint::net {
+
+struct HttpRequest {
+  std::string method = "POST";
+  std::string target;
+  std::vector<std::pair<std::string, std::string>> headers;
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 0;
+  std::string body;
+};
+
+// An error is kUnavailable only if the request was never sent. After any other, the server may
+// have acted on it.
+class HttpClient {
+ public:
+  static constexpr size_t kMaxIdleConnections = 32;
+  static constexpr size_t kMaxResponseBytes = 1 << 30;
+
+  using Done = std::function<void(absl::StatusOr<HttpResponse>)>;
+  // Ends a request early; no callback runs afterwards.
+  using Cancel = std::function<void()>;
+
+  HttpClient(asio::io_context& io, Address address, Tls tls);
+
+  // Gives up with kDeadlineExceeded once the server has been silent for `patience`.
+  // If there is an `on_body`, a 200 response's body goes to it as it arrives, and not to `done`.
+  Cancel Send(HttpRequest request, Nanos patience, Done done,
+              std::function<void(std::string_view)> on_body = nullptr);
+
+  const Address& address() const;
+
+ private:
+  struct Pool;
+  class Exchange;
+  std::shared_ptr<Pool> pool_;
+};
+
+}  // namespace needlepoint::net

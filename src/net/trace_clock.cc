@@ -1,0 +1,41 @@
+#include "net/trace_clock.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace needlepoint::net {
+namespace {
+
+constexpr long double kLongestDuration = 1e18;  // Adding it to an instant cannot overflow.
+
+Nanos Bounded(long double duration) {
+  return static_cast<Nanos>(std::clamp(duration, -kLongestDuration, kLongestDuration));
+}
+
+}  // namespace
+
+Nanos WallNow() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+Nanos SteadyNow() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+Nanos TraceClock::At(Nanos wall) const {
+  const Nanos elapsed = wall - wall_origin;
+  Nanos trace =
+      trace_origin + (speed == 1 ? elapsed : Bounded(static_cast<long double>(elapsed) * speed));
+  for (size_t i = 1; i < timeline.stretches.size(); ++i) {
+    const Nanos from = (timeline.stretches[i - 1].last + 1 + kWindowsAroundJump) * window_length;
+    const Nanos to = (timeline.stretches[i].first - kWindowsAroundJump) * window_length;
+    if (trace >= from && to > from) trace += to - from;
+  }
+  return trace;
+}
+
+Nanos TraceClock::WallDuration(Nanos trace_duration) const {
+  return Bounded(static_cast<long double>(trace_duration) / speed);
+}
+
+}  // namespace needlepoint::net

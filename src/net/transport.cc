@@ -1,0 +1,186 @@
+#include "net/transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/wire.h"
+
+namespace needlepoint::net {
+namespace {
+
+using messages::NodeId;
+
+constexpr Nanos kSweepPeriod = 100 * kMillisecond;
+constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
+constexpr Nanos kMinDialDelay = 20 * kMillisecond;
+constexpr Nanos kMaxDialDelay = 640 * kMillisecond;
+constexpr Nanos kHelloTimeout = 5 * kSecond;
+constexpr Nanos kComplaintGap = 10 * kSecond;
+constexpr size_t kMaxHelloBytes = 1'024;
+
+// The dialer's first frame. Its layout never changes, so that any two releases can tell why they
+// cannot talk.
+struct Hello {
+  uint32_t version = messages::kProtocolVersion;
+  std::string cluster_id;
+  NodeId from;
+  NodeId to;
+};
+
+std::string Frame(const std::string& payload) {
+  std::string frame;
+  AppendFrame(frame, payload);
+  return frame;
+}
+
+}  // namespace
+
+Transport::Transport(EventLoop& loop, Options options, Receiver receiver)
+    : loop_(loop), options_(std::move(options)), receiver_(std::move(receiver)) {
+  loop_.SetSender([this](NodeId to, messages::Message message) { Send(to, std::move(message)); });
+  loop_.Every(kSweepPeriod, [this] { Sweep(); });
+}
+
+Transport::~Transport() {
+  loop_.SetSender(nullptr);
+  for (auto& [id, peer] : peers_) {
+    if (peer.dialed) peer.dialed->Close();
+    if (peer.accepted) peer.accepted->Close();
+  }
+}
+
+absl::Status Transport::Listen() {
+  NP_ASSIGN_OR_RETURN(
+      listener_,
+      Listener::Open(loop_.io(), options_.addresses.at(options_.self), options_.tls,
+                     [this](std::shared_ptr<Socket> socket) { Accepted(std::move(socket)); }));
+  return absl::OkStatus();
+}
+
+void Transport::Connect(NodeId to) {
+  if (to == options_.self || !options_.addresses.contains(to)) return;
+  Peer& peer = peers_[to];
+  peer.wanted = true;
+  peer.dial_delay = kMinDialDelay;
+  DialIfDue(to, peer);
+}
+
+void Transport::Send(NodeId to, messages::Message message) {
+  const std::string payload = wire::Encode(message);
+  if (payload.size() > kMaxMessageBytes) {
+    return spdlog::error("dropped a message of {} bytes: the limit is {}", payload.size(),
+                         kMaxMessageBytes);
+  }
+  if (to == options_.self) {
+    return loop_.AfterWall(0, [this, message = std::move(message), bytes = payload.size()] {
+      receiver_(options_.self, message, bytes);
+    });
+  }
+  Peer& peer = peers_[to];
+  if (Connection* connection = peer.Current()) return connection->Write(Frame(payload));
+  Connect(to);
+  if (peer.wanted && peer.waiting.size() < kMaxQueuedBytes) AppendFrame(peer.waiting, payload);
+}
+
+void Transport::DialIfDue(NodeId to, Peer& peer) {
+  if (!peer.wanted || peer.dialing || peer.Current() != nullptr) return;
+  const Nanos now = SteadyNow();
+  if (now - peer.last_dial < peer.dial_delay) return;
+  peer.dialing = true;
+  peer.last_dial = now;
+  peer.dial_delay = std::min(2 * peer.dial_delay, kMaxDialDelay);
+  Dial(loop_.io(), options_.addresses.at(to), options_.tls, kDialTimeout,
+       [this, to](absl::StatusOr<std::shared_ptr<Socket>> socket) {
+         Dialed(to, std::move(socket));
+       });
+}
+
+void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket) {
+  Peer& peer = peers_[to];
+  peer.dialing = false;
+  const std::string waiting = std::exchange(peer.waiting, {});
+  if (!socket.ok()) return spdlog::debug("{}", std::string(socket.status().message()));
+  peer.dialed = std::make_shared<Connection>(
+      *std::move(socket),
+      Connection::Handlers{
+          [this, to](Connection& via, std::string_view payload) { Deliver(to, via, payload); },
+          [this, to](Connection& lost) { Forget(to, lost); }},
+      kMaxMessageBytes);
+  peer.prefer_accepted = false;
+  peer.dialed->Start();
+  const Hello hello{.cluster_id = options_.cluster_id, .from = options_.self, .to = to};
+  peer.dialed->Write(Frame(wire::Encode(hello)) + waiting);
+}
+
+void Transport::Accepted(std::shared_ptr<Socket> socket) {
+  const auto from = std::make_shared<std::optional<NodeId>>();
+  const auto on_frame = [this, from](Connection& via, std::string_view payload) {
+    if (*from) return Deliver(**from, via, payload);
+    const absl::StatusOr<NodeId> sender = ReadHello(payload);
+    if (!sender.ok()) return Refuse(via, sender.status());
+    *from = *sender;
+    via.set_max_frame_bytes(kMaxMessageBytes);
+    Peer& peer = peers_[*sender];
+    if (peer.accepted) peer.accepted->Close();  // Its dialer has given it up.
+    peer.accepted = via.shared_from_this();
+    peer.prefer_accepted = true;
+    via.Write(std::exchange(peer.waiting, {}));
+  };
+  const auto on_lost = [this, from](Connection& lost) {
+    if (*from) Forget(**from, lost);
+  };
+  const auto connection = std::make_shared<Connection>(
+      std::move(socket), Connection::Handlers{on_frame, on_lost}, kMaxHelloBytes);
+  connection->Start();
+  loop_.AfterWall(kHelloTimeout, [from, weak = std::weak_ptr(connection)] {
+    if (const auto silent = weak.lock(); silent && !*from) silent->Close();
+  });
+}
+
+absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) const {
+  NP_ASSIGN_OR_RETURN(const Hello hello, wire::Decode<Hello>(payload));
+  if (hello.version != messages::kProtocolVersion) {
+    return BadInput("it speaks protocol version {}, and this node {}", hello.version,
+                    messages::kProtocolVersion);
+  }
+  if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
+  // Roles index their tables by the sender, so it has to be a node of the cluster.
+  const bool known =
+      hello.from.role == messages::Role::kConductor || options_.addresses.contains(hello.from);
+  if (!known || hello.to != options_.self) return BadInput("its cluster file lists other nodes");
+  return hello.from;
+}
+
+void Transport::Deliver(NodeId from, Connection& connection, std::string_view payload) {
+  absl::StatusOr<messages::Message> message = wire::Decode<messages::Message>(payload);
+  if (message.ok()) return receiver_(from, *std::move(message), payload.size());
+  Refuse(connection, message.status());
+  Forget(from, connection);
+}
+
+void Transport::Forget(NodeId id, const Connection& connection) {
+  Peer& peer = peers_[id];
+  if (peer.dialed.get() == &connection) peer.dialed.reset();
+  if (peer.accepted.get() == &connection) peer.accepted.reset();
+}
+
+void Transport::Refuse(Connection& connection, const absl::Status& why) {
+  connection.Close();
+  if (SteadyNow() - last_complaint_ < kComplaintGap) return;
+  last_complaint_ = SteadyNow();
+  spdlog::warn("dropped a connection: {}", std::string(why.message()));
+}
+
+void Transport::Sweep() {
+  for (auto& [id, peer] : peers_) {
+    for (const auto& connection : {peer.dialed, peer.accepted}) {
+      if (connection) connection->CheckPath();
+    }
+    DialIfDue(id, peer);
+  }
+  // Observers come and go under ever new numbers.
+  std::erase_if(peers_, [](const auto& entry) {
+    return !entry.second.wanted && entry.second.Current() == nullptr;
+  });
+}
+
+}  // namespace needlepoint::net

@@ -1,0 +1,76 @@
+// Messages between nodes, over TCP. A connection is made when it is first needed, serves both
+// ways, and is made again for as long as the node that dialed it lives.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "messages/messages.h"
+#include "net/connection.h"
+#include "net/event_loop.h"
+
+namespace needlepoint::net {
+
+// It must outlive the running of its loop.
+class Transport {
+ public:
+  struct Options {
+    std::string cluster_id;
+    messages::NodeId self;
+    // A node that is not listed cannot be dialed, only answered.
+    std::map<messages::NodeId, Address> addresses;
+    Tls tls;
+  };
+  using Receiver =
+      std::function<void(messages::NodeId from, messages::Message message, size_t bytes)>;
+
+  // Becomes the loop's sender.
+  Transport(EventLoop& loop, Options options, Receiver receiver);
+  ~Transport();
+  Transport(const Transport&) = delete;
+  Transport& operator=(const Transport&) = delete;
+
+  // On this node's own address.
+  absl::Status Listen();
+
+  // Ahead of the first message, so that it is not late.
+  void Connect(messages::NodeId to);
+
+  void Send(messages::NodeId to, messages::Message message);
+
+ private:
+  struct Peer {
+    // Both may exist, if each side dialed at once. Messages leave by the newer.
+    std::shared_ptr<Connection> dialed;
+    std::shared_ptr<Connection> accepted;
+    bool prefer_accepted = false;
+
+    bool wanted = false;  // This side keeps the connection up.
+    bool dialing = false;
+    Nanos last_dial = 0;
+    Nanos dial_delay = 0;
+    std::string waiting;  // Frames for the dial in progress, or the next.
+
+    Connection* Current() const {
+      return (accepted && (prefer_accepted || !dialed) ? accepted : dialed).get();
+    }
+  };
+
+  void DialIfDue(messages::NodeId to, Peer& peer);
+  void Dialed(messages::NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket);
+  void Accepted(std::shared_ptr<Socket> socket);
+  absl::StatusOr<messages::NodeId> ReadHello(std::string_view payload) const;
+  void Deliver(messages::NodeId from, Connection& connection, std::string_view payload);
+  void Forget(messages::NodeId id, const Connection& connection);
+  void Refuse(Connection& connection, const absl::Status& why);
+  void Sweep();
+
+  EventLoop& loop_;
+  const Options options_;
+  const Receiver receiver_;
+  std::shared_ptr<Listener> listener_;
+  std::map<messages::NodeId, Peer> peers_;
+  Nanos last_complaint_ = 0;
+};
+
+}  // namespace needlepoint::net

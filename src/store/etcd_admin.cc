@@ -1,0 +1,106 @@
+#include "store/etcd_admin.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace needlepoint::store {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kElectionsOfPatience = 4;
+constexpr Nanos kMaintenancePatience = 600 * kSecond;
+constexpr double kRoomyShare = 0.9;  // Of the quota.
+
+EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
+  EtcdEndpoints endpoints{.tls = tls};
+  for (const EtcdMember& member : options.members) endpoints.members.push_back(member.address);
+  return endpoints;
+}
+
+}  // namespace
+
+EtcdAdmin::EtcdAdmin(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
+    : loop_(loop), options_(options), client_(loop, EndpointsOf(options, tls)) {}
+
+absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json& body,
+                                     Nanos patience) {
+  patience = std::max({patience, kSecond, kElectionsOfPatience * options_.election_timeout});
+  return GatewayAnswer(loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
+    client_.member(member).Send(GatewayRequest(std::move(path), body), patience, done);
+  }));
+}
+
+bool EtcdAdmin::HasQuorum(size_t member) {
+  if (!Call(member, "/v3/kv/range", {{"key", "AA=="}}).ok()) return false;
+  healthy_ = member;
+  return true;
+}
+
+bool EtcdAdmin::IsAt(const json& listed, size_t member) const {
+  return Child(listed, "peerURLs") == json::array({options_.Url(options_.members[member].peer)});
+}
+
+absl::StatusOr<json> EtcdAdmin::FindSelf() {
+  NP_ASSIGN_OR_RETURN(const json list, Call(healthy_, "/v3/cluster/member/list"));
+  for (const json& listed : Child(list, "members")) {
+    if (IsAt(listed, options_.self)) return listed;
+  }
+  return json();
+}
+
+absl::Status EtcdAdmin::RemoveSelf() {
+  NP_ASSIGN_OR_RETURN(const json self, FindSelf());
+  if (self.is_null()) return absl::OkStatus();
+  return Call(healthy_, "/v3/cluster/member/remove", {{"ID", Child(self, "ID")}}).status();
+}
+
+absl::StatusOr<std::vector<size_t>> EtcdAdmin::AddSelfAsLearner() {
+  const json urls = json::array({options_.Url(options_.members[options_.self].peer)});
+  NP_ASSIGN_OR_RETURN(const json added, Call(healthy_, "/v3/cluster/member/add",
+                                             {{"peerURLs", urls}, {"isLearner", true}}));
+  std::vector<size_t> members;
+  for (const json& listed : Child(added, "members")) {
+    for (size_t member = 0; member < options_.members.size(); ++member) {
+      if (IsAt(listed, member)) members.push_back(member);
+    }
+  }
+  return members;
+}
+
+bool EtcdAdmin::PromoteSelf() {
+  const absl::StatusOr<json> self = FindSelf();
+  // It has a name once it has started and applied the log as far as its own arrival.
+  return self.ok() && Child(*self, "isLearner") == true && self->contains("name") &&
+         Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(*self, "ID")}}).ok();
+}
+
+void EtcdAdmin::ClearSpaceAlarm() {
+  const size_t self = options_.self;
+  const auto status = [&] { return Call(self, "/v3/maintenance/status").value_or(json()); };
+  const auto roomy = [&](const json& sizes, const char* key) {
+    return sizes.contains(key) && static_cast<double>(NumberField(sizes, key)) <
+                                      kRoomyShare * static_cast<double>(options_.quota_bytes);
+  };
+  const json before = status();
+  if (Child(before, "errors").dump().find("NOSPACE") == std::string::npos) return;
+  const json compaction = {{"revision", Child(Child(before, "header"), "revision")},
+                           {"physical", true}};
+  Call(self, "/v3/kv/compaction", compaction, kMaintenancePatience).IgnoreError();
+  const json compacted = status();
+  if (!roomy(compacted, "dbSizeInUse")) return;
+  if (!roomy(compacted, "dbSize")) {
+    Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience).IgnoreError();
+    if (!roomy(status(), "dbSize")) return;
+  }
+  // An alarm may name a member that has since been replaced. One that is still full raises it anew.
+  const json raised = Call(self, "/v3/maintenance/alarm", {{"action", "GET"}}).value_or(json());
+  for (json alarm : Child(raised, "alarms")) {
+    if (Child(alarm, "alarm") != "NOSPACE") continue;
+    alarm["action"] = "DEACTIVATE";
+    if (Call(self, "/v3/maintenance/alarm", alarm).ok()) spdlog::info("the store has room again");
+  }
+}
+
+}  // namespace needlepoint::store

@@ -1,0 +1,39 @@
+// What a guard asks of etcd: health, changes of membership, and space.
+#pragma once
+
+#include "store/etcd_client.h"
+#include "store/etcd_server.h"
+
+namespace needlepoint::store {
+
+// Each call runs the loop until it has its answer. "Self" is the guard's own member.
+class EtcdAdmin {
+ public:
+  EtcdAdmin(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls);
+
+  // Whether the member can serve a linearizable read.
+  bool HasQuorum(size_t member);
+
+  // These three go through the member that last had a quorum.
+  absl::Status RemoveSelf();
+  absl::StatusOr<std::vector<size_t>> AddSelfAsLearner();  // Gives the members.
+  bool PromoteSelf();                                      // False until it has caught up.
+
+  // If this member has hit its quota: frees what it can, and lifts the alarm once there is room.
+  void ClearSpaceAlarm();
+
+ private:
+  absl::StatusOr<nlohmann::json> Call(size_t member, std::string path,
+                                      const nlohmann::json& body = nlohmann::json::object(),
+                                      Nanos patience = 0);
+  bool IsAt(const nlohmann::json& listed, size_t member) const;
+  // Null if it is not a member.
+  absl::StatusOr<nlohmann::json> FindSelf();
+
+  net::EventLoop& loop_;
+  const EtcdOptions options_;
+  EtcdClient client_;
+  size_t healthy_ = 0;
+};
+
+}  // namespace needlepoint::store

@@ -1,0 +1,46 @@
+// How an etcd member is run.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/process.h"
+#include "net/address.h"
+
+namespace needlepoint::store {
+
+struct EtcdMember {
+  net::Address address;  // For clients.
+  net::Address peer;
+  net::Address guard;  // Where the member's guard tells the others about its disk.
+};
+
+struct EtcdOptions {
+  std::string cluster_id;
+  std::vector<EtcdMember> members;
+  size_t self = 0;
+  std::filesystem::path folder;  // This member's alone.
+  std::string credentials;       // Empty is plain TCP.
+  Nanos election_timeout = 250 * kMillisecond;
+  int64_t quota_bytes = int64_t{8} << 30;
+  bool scratch = false;  // Writes are not synced.
+
+  std::filesystem::path DataFolder() const { return folder / "data"; }
+  std::string Url(const net::Address& address) const;
+  static std::string MemberName(size_t index) { return fmt::format("etcd-{}", index); }
+};
+
+// Held by the etcd process that uses the folder.
+std::filesystem::path EtcdLock(const std::filesystem::path& folder);
+
+enum class EtcdStart : uint8_t {
+  kAsIs,   // With the identity on its disk, or with none as a founder of the cluster.
+  kJoin,   // With an empty disk, after it was added to the cluster.
+  kAlone,  // As the only member, with what its disk knows to be committed.
+};
+
+absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
+                                  const std::vector<size_t>& members);
+
+}  // namespace needlepoint::store

@@ -71,6 +71,11 @@ Window Log::DecodeSettled(const std::vector<store::Entry>& found) {
   return found.empty() ? 0 : store::ParseRecord<Settled>(found[0].value).value_or(Settled{}).window;
 }
 
+absl::Status PastRetention(Window window, Window oldest_kept) {
+  return absl::OutOfRangeError(
+      fmt::format("window {} is past the retention; the oldest kept is {}", window, oldest_kept));
+}
+
 size_t Position::LinesHad(const Record& record) const {
   if (record.revision <= done) return record.lines.size();
   if (record.revision > through) return record.window < low ? record.lines.size() : 0;

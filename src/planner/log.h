@@ -47,6 +47,8 @@ class Log {
   std::string name_;
 };
 
+absl::Status PastRetention(Window window, Window oldest_kept);
+
 // What a reader has had. It means the same at every planner, and outlives compaction.
 //
 // It has had every record committed up to revision `done`. Of those committed after that and up to

@@ -15,9 +15,7 @@ constexpr Window kOpenEndedSpan = 1'000;
 
 absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_entry) {
   NP_ASSIGN_OR_RETURN(const Window floor, store::DecodeFloor(floor_entry));
-  if (needed >= floor) return absl::OkStatus();
-  return absl::OutOfRangeError(
-      fmt::format("window {} is past the retention; the oldest kept is {}", needed, floor));
+  return needed >= floor ? absl::OkStatus() : PastRetention(needed, floor);
 }
 
 absl::StatusOr<Position> StartOf(const Subscription::Options& options,

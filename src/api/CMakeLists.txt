@@ -1,0 +1,17 @@
+find_package(Boost 1.81 REQUIRED COMPONENTS url)
+pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+needlepoint_module(api USES planner LIBRARIES Boost::url PkgConfig::PROMETHEUS)
+
+# The web page and the OpenAPI file are part of the program.
+file(GLOB web_files CONFIGURE_DEPENDS web/*)
+list(APPEND web_files ${CMAKE_SOURCE_DIR}/docs/openapi.json)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${web_files})
+set(WEB_FILES "")
+foreach(path ${web_files})
+  file(READ ${path} bytes HEX)
+  string(REGEX REPLACE "(..)" "\\\\x\\1" bytes "${bytes}")
+  get_filename_component(name ${path} NAME)
+  string(APPEND WEB_FILES "{\"${name}\", \"${bytes}\"sv},\n")
+endforeach()
+configure_file(web_files.cc.in web_files.cc @ONLY)
+target_sources(np_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/web_files.cc)

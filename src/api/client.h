@@ -1,0 +1,58 @@
+// Calls a cluster's API, moving on to the next planner when one fails.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "api/protocol.h"
+#include "net/http_client.h"
+
+namespace needlepoint::api {
+
+struct Endpoint {
+  std::vector<net::Address> addresses;
+  std::filesystem::path credentials;  // A folder with the authority's certificate; empty is no TLS.
+  std::string token;                  // If empty, the strongest in the folder.
+  Nanos timeout = 60 * kSecond;       // For one call, with its retries.
+
+  static Endpoint Of(std::vector<net::Address> addresses, std::filesystem::path credentials) {
+    return {std::move(addresses), std::move(credentials)};
+  }
+};
+
+using QueryString = std::vector<std::pair<std::string, std::string>>;
+
+// Calls block, on an event loop of the client's own. Not thread-safe.
+class Client {
+ public:
+  static absl::StatusOr<std::unique_ptr<Client>> Open(Endpoint endpoint);
+
+  // `path` is a list of segments, which may hold any text.
+  absl::StatusOr<Json> Get(const std::vector<std::string>& path, const QueryString& query = {});
+
+  // Every retry has the same id, so the change is made once.
+  absl::StatusOr<planner::Answer> Change(ChangeRequest request);
+  absl::StatusOr<planner::Answer> DryRun(const ChangeRequest& request);
+
+  // Gives each line of "results" or "events" to `take`, until that returns false. Once connected,
+  // it waits out any outage and resumes with no gap or repeat. `notify` hears of outages.
+  absl::Status Watch(const std::string& log, const QueryString& query,
+                     const std::function<bool(const std::string& line)>& take,
+                     const std::function<void(const std::string& notice)>& notify = nullptr);
+
+ private:
+  absl::StatusOr<Json> Call(net::HttpRequest request);
+  // One attempt at the current planner. A stream ends when `on_body` returns false.
+  absl::StatusOr<std::string> Attempt(net::HttpRequest request, Nanos patience,
+                                      const std::function<bool(std::string_view)>& on_body);
+  void MoveOn();
+
+  Endpoint endpoint_;
+  net::asio::io_context io_;
+  std::vector<net::HttpClient> planners_;
+  size_t current_ = 0;
+  bool reached_ = false;  // Whether any request may have got to a planner.
+};
+
+}  // namespace needlepoint::api

@@ -1,0 +1,59 @@
+// A request and its reply, as routes see them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "api/protocol.h"
+
+namespace needlepoint::api {
+
+struct Call {
+  std::string peer;  // An IP address.
+  std::string method;
+  std::string path;                                    // Decoded.
+  std::multimap<std::string, std::string> parameters;  // Of the query string, then of the path.
+  std::map<std::string, std::string> headers;          // By lower-case name.
+  std::string body;
+
+  // Empty if it is not there.
+  std::string Header(const std::string& name) const;
+  std::string Parameter(const std::string& name) const;
+
+  absl::StatusOr<std::optional<Window>> WindowParameter(const std::string& name) const;
+};
+
+// A body that is sent as it is made.
+class Stream {
+ public:
+  struct Piece {
+    std::string text;
+    bool last = false;
+  };
+  virtual ~Stream() = default;
+
+  // Called again only when the client has taken what came before.
+  virtual void Next(std::function<void(Piece)> done) = 0;
+
+  // What to send when Next has given nothing for kHeartbeatInterval.
+  virtual Piece Heartbeat() = 0;
+};
+
+struct Reply {
+  int status = 200;
+  std::string content_type = "application/json";
+  std::string body;
+  std::shared_ptr<Stream> stream;  // In place of the body.
+
+  static Reply Of(const Json& json) { return {.body = Dump(json) + '\n'}; }
+  static Reply Error(const absl::Status& status) { return Error(HttpStatusOf(status), status); }
+  static Reply Error(int http_status, const absl::Status& status) {
+    return {.status = http_status, .body = FormatError(status) + '\n'};
+  }
+};
+
+using Respond = std::function<void(Reply)>;
+
+}  // namespace needlepoint::api

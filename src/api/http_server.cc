@@ -1,0 +1,270 @@
+#include "api/http_server.h"
+
+#include <absl/strings/ascii.h>
+
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/url/parse.hpp>
+#include <set>
+
+#include "api/limits.h"
+
+namespace needlepoint::api {
+namespace {
+
+namespace asio = net::asio;
+namespace http = boost::beast::http;
+using net::ErrorCode;
+
+constexpr Nanos kLingerTime = 2 * kSecond;
+constexpr size_t kLingerReadBytes = 64 << 10;
+
+absl::StatusOr<Call> ReadCall(const http::request<http::string_body>& request) {
+  const auto url = boost::urls::parse_origin_form(request.target());
+  if (!url) return BadInput("the request's target is not a valid path and query");
+  Call call{.method = request.method_string(), .path = url->path()};
+  boost::urls::encoding_opts form;
+  form.space_as_plus = true;
+  for (const auto& parameter : url->params(form)) {
+    call.parameters.emplace(parameter.key, parameter.value);
+  }
+  for (const auto& field : request) {
+    call.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
+  }
+  return call;
+}
+
+http::response<http::string_body> MakeResponse(Reply& reply, bool keep_alive) {
+  http::response<http::string_body> response(static_cast<http::status>(reply.status), 11);
+  response.set(http::field::content_type, reply.content_type);
+  response.set(http::field::cache_control, "no-store");
+  response.set("X-Content-Type-Options", "nosniff");
+  response.set("Cross-Origin-Resource-Policy", "same-origin");
+  response.set("Content-Security-Policy",
+               "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'");
+  if (response.result() == http::status::unauthorized) {
+    response.set(http::field::www_authenticate, "Bearer");
+  }
+  if (response.result() == http::status::too_many_requests) {
+    response.set(http::field::retry_after, "1");
+  }
+  response.keep_alive(keep_alive);
+  if (reply.stream) {
+    response.chunked(true);
+  } else {
+    response.body() = std::move(reply.body);
+    response.prepare_payload();
+  }
+  return response;
+}
+
+}  // namespace
+
+struct HttpServer::Shared {
+  Handlers handlers;
+  std::set<Connection*> connections;
+  size_t body_bytes = 0;
+  size_t streams = 0;
+};
+
+class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(std::shared_ptr<Shared> server, std::shared_ptr<net::Socket> socket)
+      : server_(std::move(server)),
+        socket_(std::move(socket)),
+        deadline_(socket_->get_executor()),
+        heartbeat_(socket_->get_executor()) {
+    server_->connections.insert(this);
+  }
+  ~Connection() {
+    Close();
+    server_->body_bytes -= body_bytes_;
+    server_->connections.erase(this);
+  }
+
+  void ReadHeader() {
+    server_->body_bytes -= std::exchange(body_bytes_, 0);
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxBodyBytes);
+    ExpireIn(kIdleTimeout);
+    http::async_read_header(*socket_, buffer_, *parser_, AfterRead(&Connection::Screen));
+  }
+
+  void Close() {
+    closed_ = true;
+    server_->streams -= std::exchange(stream_, nullptr) ? 1 : 0;
+    socket_->Close();
+    deadline_.cancel();
+    heartbeat_.cancel();
+  }
+
+ private:
+  using Step = void (Connection::*)();
+  using Completion = std::function<void(ErrorCode, size_t)>;
+
+  Completion Then(Step step) {
+    return [self = shared_from_this(), step](ErrorCode error, size_t) {
+      error || self->closed_ ? self->Close() : ((*self).*step)();
+    };
+  }
+
+  Completion AfterRead(Step step) {
+    return [self = shared_from_this(), step](ErrorCode error, size_t bytes) {
+      if (error == http::error::body_limit) {
+        self->Send(Reply::Error(413, BadInput("a body has at most {} bytes", kMaxBodyBytes)));
+      } else if (error == http::error::header_limit) {
+        self->Send(Reply::Error(431, BadInput("a header has at most {} bytes", kMaxHeaderBytes)));
+      } else {
+        self->Then(step)(error, bytes);
+      }
+    };
+  }
+
+  void ExpireIn(Nanos time) {
+    deadline_.expires_after(std::chrono::nanoseconds(time));
+    deadline_.async_wait([weak = weak_from_this()](ErrorCode error) {
+      if (const auto self = weak.lock(); self && !error) self->Close();
+    });
+  }
+
+  void Screen() {
+    absl::StatusOr<Call> call = ReadCall(parser_->get());
+    if (!call.ok()) return Send(Reply::Error(call.status()));
+    call_ = *std::move(call);
+    ErrorCode gone;
+    call_.peer = socket_->tcp().remote_endpoint(gone).address().to_string();
+    if (std::optional<Reply> refusal = server_->handlers.screen(call_)) return Send(*refusal);
+    if (parser_->is_done()) return Answer();
+
+    const size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
+    if (server_->body_bytes + bytes > kMaxBytesInAllBodies) {
+      return Send(Reply::Error(429, absl::UnavailableError("too many large requests at once")));
+    }
+    server_->body_bytes += body_bytes_ = bytes;
+    http::async_read(*socket_, buffer_, *parser_, AfterRead(&Connection::Answer));
+  }
+
+  void Answer() {
+    deadline_.cancel();
+    call_.body = std::move(parser_->get().body());
+    server_->handlers.answer(std::move(call_), [self = shared_from_this()](Reply reply) {
+      self->Send(std::move(reply));
+    });
+  }
+
+  void Send(Reply reply) {
+    if (closed_) return;
+    if (reply.stream && server_->streams == kMaxStreams) {
+      reply = Reply::Error(
+          429, absl::UnavailableError(fmt::format("{} streams are open already", kMaxStreams)));
+    }
+    const bool keep_alive = parser_->is_done() && parser_->keep_alive() && !reply.stream;
+    serializer_.reset();
+    response_ = MakeResponse(reply, keep_alive);
+    serializer_.emplace(response_);
+    ExpireIn(kIdleTimeout);
+    if (!reply.stream) {
+      return http::async_write(*socket_, *serializer_,
+                               Then(keep_alive ? &Connection::ReadHeader : &Connection::Linger));
+    }
+    stream_ = std::move(reply.stream);
+    ++server_->streams;
+    http::async_write_header(*socket_, *serializer_, Then(&Connection::BeginStream));
+  }
+
+  // Closing with a refused body unread would reset the connection, and the reply could be lost.
+  void Linger() {
+    ExpireIn(kLingerTime);
+    parser_->is_done() ? Close() : Discard();
+  }
+
+  void Discard() {
+    buffer_.clear();
+    socket_->async_read_some(buffer_.prepare(kLingerReadBytes), Then(&Connection::Discard));
+  }
+
+  void BeginStream() {
+    Discard();  // To notice that the client has gone.
+    Queue(stream_->Heartbeat());
+  }
+
+  void Queue(Stream::Piece piece) {
+    unsent_ += piece.text;
+    ending_ |= piece.last;
+    if (sending_.empty()) Flush();
+  }
+
+  void Flush() {
+    if (unsent_.empty() && !ending_) return Await();
+    const bool last = unsent_.empty();
+    sending_ = fmt::format("{:x}\r\n{}\r\n", unsent_.size(), unsent_);
+    unsent_.clear();
+    beating_ = false;
+    heartbeat_.cancel();
+    ExpireIn(kIdleTimeout);
+    asio::async_write(*socket_, asio::buffer(sending_),
+                      Then(last ? &Connection::Close : &Connection::Flushed));
+  }
+
+  void Flushed() {
+    sending_.clear();
+    Flush();
+  }
+
+  void Await() {
+    if (!std::exchange(beating_, true)) {
+      heartbeat_.expires_after(std::chrono::nanoseconds(kHeartbeatInterval));
+      heartbeat_.async_wait([self = shared_from_this()](ErrorCode error) {
+        if (!error && self->beating_ && !self->closed_) self->Queue(self->stream_->Heartbeat());
+      });
+    }
+    if (std::exchange(asking_, true)) return;
+    stream_->Next([weak = weak_from_this()](Stream::Piece piece) {
+      const auto self = weak.lock();
+      if (!self || self->closed_) return;
+      self->asking_ = false;
+      self->Queue(std::move(piece));
+    });
+  }
+
+  const std::shared_ptr<Shared> server_;
+  const std::shared_ptr<net::Socket> socket_;
+  asio::steady_timer deadline_;
+  boost::beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  Call call_;
+  size_t body_bytes_ = 0;
+  http::response<http::string_body> response_;
+  std::optional<http::response_serializer<http::string_body>> serializer_;
+  bool closed_ = false;
+
+  std::shared_ptr<Stream> stream_;
+  asio::steady_timer heartbeat_;
+  std::string unsent_;
+  std::string sending_;
+  bool asking_ = false;
+  bool beating_ = false;
+  bool ending_ = false;
+};
+
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Open(asio::io_context& io,
+                                                             const net::Address& address,
+                                                             net::Tls tls, Handlers handlers) {
+  const auto shared = std::make_shared<Shared>(Shared{std::move(handlers)});
+  const auto accept = [shared](std::shared_ptr<net::Socket> socket) {
+    if (shared->connections.size() >= kMaxConnections) return socket->Abort();
+    std::make_shared<Connection>(shared, std::move(socket))->ReadHeader();
+  };
+  auto server = std::make_unique<HttpServer>();
+  server->shared_ = shared;
+  NP_ASSIGN_OR_RETURN(server->listener_, net::Listener::Open(io, address, std::move(tls), accept));
+  return server;
+}
+
+HttpServer::~HttpServer() {
+  for (Connection* connection : shared_->connections) connection->Close();
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,28 @@
+// The API's limits. docs/api.md states them.
+#pragma once
+
+#include "base/time.h"
+#include "query/limits.h"
+
+namespace needlepoint::api {
+
+inline constexpr size_t kMaxHeaderBytes = 64 << 10;
+inline constexpr size_t kMaxBodyBytes = 8 << 20;
+inline constexpr int kMaxBodyDepth = 8;
+inline constexpr size_t kMaxBodyValues = 50'000;
+inline constexpr size_t kMaxBytesInAllBodies = 128 << 20;  // Being read or worked on.
+inline constexpr size_t kMaxConnections = 1'024;
+inline constexpr size_t kMaxStreams = 256;
+inline constexpr int kMaxPlansAtOnce = 4;           // Dry runs, which a read token may ask for.
+inline constexpr int64_t kRequestsPerSecond = 500;  // From one address.
+inline constexpr int64_t kRequestBurst = 1'000;
+inline constexpr int64_t kMaxExpiringWindows = 1'200;
+inline constexpr size_t kMaxMetricRowsPerQuery = 10;
+
+inline constexpr Nanos kIdleTimeout = 30 * kSecond;  // To send a request, or to take a reply.
+inline constexpr Nanos kHeartbeatInterval = 500 * kMillisecond;
+
+static_assert(kMaxBodyBytes >= 2 * query::kMaxSourceBytes, "JSON escapes take room");
+static_assert(kMaxBodyBytes < kMaxBytesInAllBodies && kMaxStreams < kMaxConnections);
+
+}  // namespace needlepoint::api

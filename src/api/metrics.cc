@@ -1,0 +1,168 @@
+#include "api/metrics.h"
+
+#include <absl/strings/str_join.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+
+#include "api/views.h"
+#include "pipeline/limits.h"
+
+namespace needlepoint::api {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+constexpr size_t kMaxKeyLabelBytes = 256;
+
+class Families {
+ public:
+  // A name that ends in _total is a counter.
+  void Add(const std::string& name, const char* help, auto value, Labels labels = {}) {
+    prometheus::MetricFamily& family = families_[name];
+    family.name = "needlepoint_" + name;
+    family.help = help;
+    family.type =
+        name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    prometheus::ClientMetric& metric = family.metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  std::string Format() && {
+    std::vector<prometheus::MetricFamily> list;
+    for (auto& [name, family] : families_) list.push_back(std::move(family));
+    return prometheus::TextSerializer().Serialize(list);
+  }
+
+ private:
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+void AddHealth(Families& out, const planner::PlannerNode& node, const ResultBoard& results) {
+  const Config& config = node.context().cluster.config;
+  out.Add("planner_leading", "1 on the planner that leads.", node.leadership().Leading());
+  out.Add("store_reachable", "1 if this planner reaches a quorum of the store.",
+          node.leadership().StoreReachable());
+  out.Add("window", "The window being counted.", node.calendar().Current());
+  out.Add("result_window", "The latest window with a result.", results.window);
+  out.Add("replans_total", "New layouts that this planner published.", node.replans());
+  for (const bool exact : {true, false}) {
+    out.Add("results_total", "Results committed.", exact ? results.exact : results.degraded,
+            {{"status", exact ? "exact" : "degraded"}});
+  }
+  out.Add("late_results_total", "Results committed over two windows after the close.",
+          results.late);
+  out.Add("delay_p99_seconds", "From a window's close to the commit, over the latest results.",
+          Seconds(results.DelayQuantile(0.99)));
+  out.Add("budget_tuples_per_second", "The stream budget of the whole cluster.", config.budget);
+  out.Add("stream_nodes", "Stream nodes in the cluster.", config.stream_nodes);
+  for (const auto& [id, usage] : node.usage().nodes) {
+    const Labels labels = {{"node", std::to_string(id)}};
+    out.Add("stream_tuples_total", "Tuples that a stream node took in.", usage.tuples_total,
+            labels);
+    out.Add("stream_peak_tuples_per_second", "A stream node's busiest second, as last reported.",
+            usage.peak_tuples_per_second, labels);
+    out.Add("stream_window", "The latest window that a stream node reported.", usage.window,
+            labels);
+  }
+}
+
+void AddSwitches(Families& out, const net::Cluster& cluster, const ResultBoard& results,
+                 const planner::Snapshot& snapshot) {
+  const std::vector<std::string> missing = results.MissingSwitches();
+  for (const Topology::Switch& entry : cluster.topology.switches) {
+    const Labels labels = {{"switch", query::EscapeText(entry.name)}};
+    out.Add("switch_missing", "1 if the latest results lack the switch.",
+            std::ranges::binary_search(missing, entry.name), labels);
+    out.Add("switch_drained", "1 if the switch is drained.",
+            std::ranges::count(snapshot.catalog.drained, entry.name), labels);
+  }
+  const SwitchLimits& limits = cluster.config.limits;
+  const auto stages = pipeline::UsageOf(snapshot.plan->program, limits).stages;
+  const auto share = [](int64_t used, int64_t limit) {
+    return static_cast<double>(used) / static_cast<double>(std::max<int64_t>(limit, 1));
+  };
+  for (size_t i = 0; i < stages.size(); ++i) {
+    const Labels labels = {{"stage", std::to_string(i)}};
+    out.Add("stage_units_ratio", "The share of a stage's stateful units in use.",
+            share(stages[i].units, limits.stateful_per_stage), labels);
+    out.Add("stage_registers_ratio", "The share of a stage's register memory in use.",
+            share(stages[i].register_bits, limits.register_bits_per_stage), labels);
+  }
+}
+
+std::string KeyLabel(const Json& key) {
+  const std::string text = absl::StrJoin(key, ",", [](std::string* out, const Json& value) {
+    *out += value.is_string() ? value.get<std::string>() : value.dump();
+  });
+  return text.size() <= kMaxKeyLabelBytes ? text
+                                          : query::EscapeText(text.substr(0, kMaxKeyLabelBytes));
+}
+
+void AddResult(Families& out, const std::string& name, const ResultBoard::Query& query) {
+  const ResultBoard::Summary& latest = query.recent.back();
+  const Labels labels = {{"query", name}};
+  out.Add("query_window", "The window of a query's latest result.", latest.window, labels);
+  out.Add("query_exact", "1 if a query's latest result is exact.", latest.exact, labels);
+  out.Add("query_rows", "Rows in a query's latest result.", latest.rows, labels);
+  out.Add("query_delay_seconds", "From the close to the commit of a query's latest result.",
+          Seconds(latest.delay), labels);
+  std::set<std::string> keys;  // Rows are a bag, but a series may come only once.
+  for (const ResultBoard::Row& row : query.largest) {
+    const std::string key = KeyLabel(row.key);
+    if (!keys.insert(key).second) continue;
+    const Json values = row.values.empty() ? Json{{"", 1}} : row.values;
+    for (const auto& [column, value] : values.items()) {
+      if (!value.is_number()) continue;
+      out.Add("query_value",
+              "The largest rows of a query's latest result; lower bounds if degraded.",
+              value.get<double>(), {{"query", name}, {"key", key}, {"column", column}});
+    }
+  }
+}
+
+void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoard& results,
+                const planning::Plan& plan) {
+  const auto live = LiveQueries(plan, node.calendar().Current());
+  out.Add("queries", "Queries running.", live.size());
+  for (const auto& [name, query] : live) {
+    if (query->last_window != kNever) continue;  // Each has a new name, and so new series.
+    const auto label = [query = query](const std::string& key) {
+      return query->labels.contains(key) ? query::EscapeText(query->labels.at(key)) : "";
+    };
+    out.Add("query_info", "Always 1; carries a query's labels.", 1,
+            {{"query", name}, {"customer", label("customer")}, {"severity", label("severity")}});
+    out.Add("query_coarse", "1 if a query runs at coarser refinement.", query->coarse,
+            {{"query", name}});
+    if (const auto usage = node.usage().queries.find(name); usage != node.usage().queries.end()) {
+      out.Add("query_tuples", "Tuples that a query's latest result took.",
+              usage->second.entry.usage.tuples, {{"query", name}});
+    }
+    if (const auto seen = results.queries.find(name); seen != results.queries.end()) {
+      AddResult(out, name, seen->second);
+    }
+  }
+}
+
+}  // namespace
+
+std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
+                          const planner::Snapshot* snapshot, const planner::OpenAlerts* alerts) {
+  Families out;
+  AddHealth(out, node, results);
+  if (snapshot != nullptr) {
+    AddSwitches(out, node.context().cluster, results, *snapshot);
+    AddQueries(out, node, results, *snapshot->plan);
+  }
+  if (alerts != nullptr) {
+    int64_t firing = 0;
+    for (const auto& [name, query] : *alerts) {
+      firing += std::ranges::count_if(query.by_key, [](const auto& a) { return a.second.started; });
+    }
+    out.Add("alerts_firing", "Alerts that have started and not ended.", firing);
+  }
+  return std::move(out).Format();
+}
+
+}  // namespace needlepoint::api

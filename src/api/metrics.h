@@ -1,0 +1,15 @@
+// The cluster's health and its latest results, in Prometheus's text format.
+#pragma once
+
+#include <string>
+
+#include "api/result_board.h"
+#include "planner/planner_node.h"
+
+namespace needlepoint::api {
+
+// `snapshot` and `alerts` are null if the store could not give them.
+std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
+                          const planner::Snapshot* snapshot, const planner::OpenAlerts* alerts);
+
+}  // namespace needlepoint::api

@@ -1,0 +1,168 @@
+#include "api/protocol.h"
+
+#include <algorithm>
+
+#include "api/limits.h"
+#include "base/suggest.h"
+
+namespace needlepoint::api {
+namespace {
+
+using absl::StatusCode;
+
+// Looked up from either side; the first match wins.
+constexpr std::pair<StatusCode, int> kHttpStatuses[] = {
+    {StatusCode::kInvalidArgument, 400},    {StatusCode::kUnauthenticated, 401},
+    {StatusCode::kPermissionDenied, 403},   {StatusCode::kNotFound, 404},
+    {StatusCode::kOutOfRange, 410},         {StatusCode::kInvalidArgument, 413},
+    {StatusCode::kInvalidArgument, 431},    {StatusCode::kDataLoss, 500},
+    {StatusCode::kFailedPrecondition, 500}, {StatusCode::kUnavailable, 429},
+    {StatusCode::kUnavailable, 503}};
+constexpr int kUnavailable = 503;
+
+// Stops at once on a body that would take far more memory or stack than its size.
+nlohmann::json ParseBounded(std::string_view body) {
+  size_t values = 0;
+  return nlohmann::json::parse(body, [&values](int depth, auto /*event*/, auto& /*value*/) {
+    if (depth > kMaxBodyDepth || ++values > kMaxBodyValues) {
+      throw std::length_error("it is nested too deeply or has too many values");
+    }
+    return true;
+  });
+}
+
+int64_t Whole(const nlohmann::json& number) {
+  if (!number.is_number_integer() || number.get<int64_t>() < 0) {
+    throw std::domain_error("expected a whole number, not negative");
+  }
+  return number;
+}
+
+absl::Status ReadField(const std::string& name, const nlohmann::json& value, ChangeRequest& to) {
+  if (name == "id") {
+    value.get_to(to.id);
+  } else if (name == "sources") {
+    for (const auto& source : value.get_ref<const nlohmann::json::array_t&>()) {
+      to.sources.push_back({source.value("path", "<request>"), source.at("text")});
+    }
+  } else if (name == "remove" || name == "drain" || name == "undrain") {
+    value.get_to(name == "remove" ? to.remove : name == "drain" ? to.drain : to.undrain);
+  } else if (name == "prune") {
+    value.get_to(to.prune);
+  } else if (name == "windows") {
+    to.windows = Whole(value);
+  } else if (name == "window") {
+    to.window = Whole(value);
+  } else {
+    return BadInput("unknown field `{}`. {}", name,
+                    DidYouMean(name, {"id", "sources", "remove", "prune", "windows", "drain",
+                                      "undrain", "window"}));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::string Dump(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string FormatChangeRequest(const ChangeRequest& request) {
+  Json json = {{"id", request.id},           {"sources", Json::array()},
+               {"remove", request.remove},   {"prune", request.prune},
+               {"windows", request.windows}, {"drain", request.drain},
+               {"undrain", request.undrain}};
+  for (const auto& [path, text] : request.sources) {
+    json["sources"].push_back({{"path", path}, {"text", text}});
+  }
+  if (request.window) json["window"] = *request.window;
+  return Dump(json);
+}
+
+absl::StatusOr<ChangeRequest> ParseChangeRequest(std::string_view body) {
+  ChangeRequest request;
+  std::string place = "the body";
+  try {
+    const nlohmann::json json = ParseBounded(body);
+    for (const auto& [name, value] : json.get_ref<const nlohmann::json::object_t&>()) {
+      place = fmt::format("`{}`", name);
+      NP_RETURN_IF_ERROR(ReadField(name, value, request));
+    }
+  } catch (const std::exception& error) {
+    return BadInput("cannot read {}: {}", place, error.what());
+  }
+  if (request.windows > kMaxExpiringWindows) {
+    return BadInput("a query that expires runs for at most {} windows", kMaxExpiringWindows);
+  }
+  return request;
+}
+
+absl::StatusOr<planner::Request> CompileChangeRequest(const ChangeRequest& change) {
+  planner::Request request{.id = change.id,
+                           .prune = change.prune,
+                           .drain = change.drain,
+                           .undrain = change.undrain,
+                           .window = change.window};
+  std::vector<query::Query> queries;
+  if (!change.sources.empty()) {
+    NP_ASSIGN_OR_RETURN(queries, query::Compile(change.sources));
+  }
+  if (change.prune && queries.empty()) {
+    return BadInput("the sources hold no query, so pruning would remove every running one");
+  }
+  // Removals first, so that the additions can use their room.
+  for (const std::string& name : change.remove) {
+    if (name.size() > query::kMaxNameBytes) {
+      return BadInput("a name has at most {} bytes", query::kMaxNameBytes);
+    }
+    request.changes.push_back({name});
+  }
+  for (query::Query& query : queries) {
+    request.changes.push_back({std::string(query.name), std::move(query), change.windows});
+  }
+  return request;
+}
+
+Json AnswerJson(const planner::Answer& answer) {
+  Json verdicts = Json::array();
+  for (size_t i = 0; i < answer.verdicts.size(); ++i) {
+    Json& verdict = verdicts.emplace_back(nlohmann::json(answer.verdicts[i]));
+    if (i < answer.explanations.size()) verdict["explanation"] = answer.explanations[i];
+  }
+  return {{"from", answer.from}, {"verdicts", std::move(verdicts)}};
+}
+
+absl::StatusOr<planner::Answer> ParseAnswer(const Json& json) {
+  try {
+    planner::Answer answer{json.at("from")};
+    for (const Json& verdict : json.at("verdicts")) {
+      answer.verdicts.push_back(nlohmann::json(verdict));
+      if (verdict.contains("explanation")) answer.explanations.push_back(verdict["explanation"]);
+    }
+    return answer;
+  } catch (const Json::exception& error) {
+    return absl::InternalError(fmt::format("cannot read the planner's answer: {}", error.what()));
+  }
+}
+
+int HttpStatusOf(const absl::Status& status) {
+  const auto* found =
+      std::ranges::find(kHttpStatuses, status.code(), &std::pair<StatusCode, int>::first);
+  return absl::IsUnavailable(status) || found == std::end(kHttpStatuses) ? kUnavailable
+                                                                         : found->second;
+}
+
+std::string FormatError(const absl::Status& status) {
+  return Dump({{"error", std::string(status.message())}});
+}
+
+absl::Status ParseError(int http_status, std::string_view body) {
+  const auto* found =
+      std::ranges::find(kHttpStatuses, http_status, &std::pair<StatusCode, int>::second);
+  const Json json = Json::parse(body, nullptr, false);
+  const bool explained = json.contains("error") && json["error"].is_string();
+  return {found == std::end(kHttpStatuses) ? StatusCode::kUnknown : found->first,
+          explained ? json["error"].get<std::string>() : fmt::format("HTTP {}", http_status)};
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,42 @@
+// What the API's server and client must agree on: the bodies of a change, and errors.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "planner/request.h"
+#include "query/compile.h"
+
+namespace needlepoint::api {
+
+using Json = nlohmann::ordered_json;
+
+// A planner::Request before its sources are compiled.
+struct ChangeRequest {
+  std::string id;  // The client picks one if this is empty.
+  std::vector<query::SourceFile> sources;
+  std::vector<std::string> remove;
+  bool prune = false;
+  int64_t windows = 0;  // Above 0: the queries expire after so many results.
+  std::vector<std::string> drain;
+  std::vector<std::string> undrain;
+  std::optional<Window> window;
+};
+
+// Bytes that are not UTF-8 become U+FFFD.
+std::string Dump(const Json& json);
+
+std::string FormatChangeRequest(const ChangeRequest& request);
+absl::StatusOr<ChangeRequest> ParseChangeRequest(std::string_view body);
+absl::StatusOr<planner::Request> CompileChangeRequest(const ChangeRequest& change);
+
+Json AnswerJson(const planner::Answer& answer);
+absl::StatusOr<planner::Answer> ParseAnswer(const Json& json);
+
+int HttpStatusOf(const absl::Status& status);
+std::string FormatError(const absl::Status& status);
+absl::Status ParseError(int http_status, std::string_view body);
+
+}  // namespace needlepoint::api

@@ -1,0 +1,246 @@
+#include "api/routes.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "api/event_stream.h"
+#include "api/limits.h"
+#include "api/metrics.h"
+#include "api/views.h"
+#include "api/web_files.h"
+#include "base/suggest.h"
+#include "planner/look_up.h"
+
+namespace needlepoint::api {
+namespace {
+
+using planner::SharedSnapshot;
+
+const std::map<std::string, std::string> kContentTypes = {{".html", "text/html; charset=utf-8"},
+                                                          {".js", "text/javascript; charset=utf-8"},
+                                                          {".css", "text/css; charset=utf-8"},
+                                                          {".json", "application/json"},
+                                                          {".svg", "image/svg+xml"},
+                                                          {".png", "image/png"}};
+
+using Parameters = std::map<std::string, std::string>;
+
+std::optional<Parameters> MatchPath(const std::string& pattern, const std::string& path) {
+  const std::vector<std::string> wanted = absl::StrSplit(pattern, '/');
+  const std::vector<std::string> given = absl::StrSplit(path, '/');
+  if (wanted.size() != given.size()) return std::nullopt;
+  Parameters parameters;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    if (wanted[i].starts_with('{')) {
+      parameters[wanted[i].substr(1, wanted[i].size() - 2)] = given[i];
+    } else if (wanted[i] != given[i]) {
+      return std::nullopt;
+    }
+  }
+  return parameters;
+}
+
+const Routes::Route* FindRoute(const std::string& path) {
+  const auto& routes = Routes::All();
+  const auto found = std::ranges::find_if(
+      routes, [&](const Routes::Route& route) { return MatchPath(route.path, path).has_value(); });
+  return found == routes.end() ? nullptr : &*found;
+}
+
+Reply NotFound(const std::string& message) { return Reply::Error(absl::NotFoundError(message)); }
+
+// A callback that answers with the error, if it gets one.
+template <typename T>
+planner::Callback<T> OrFail(const Respond& respond, std::function<void(T)> then) {
+  return [respond, then = std::move(then)](absl::StatusOr<T> value) {
+    value.ok() ? then(*std::move(value)) : respond(Reply::Error(value.status()));
+  };
+}
+
+}  // namespace
+
+const std::vector<Routes::Route>& Routes::All() {
+  using enum Access;
+  static const std::vector<Route> kRoutes = {
+      {"GET", "/v1/status", kRead, {}, &Routes::Status},
+      {"GET", "/v1/switches", kRead, {}, &Routes::Switches},
+      {"GET", "/v1/queries", kRead, {}, &Routes::Queries},
+      {"GET", "/v1/queries/{name}", kRead, {}, &Routes::Query},
+      {"GET", "/v1/queries/{name}/result", kRead, {"window"}, &Routes::Result},
+      {"GET", "/v1/queries/{name}/why", kRead, {"key", "window"}, &Routes::Why},
+      {"POST", "/v1/changes", kWrite, {}, &Routes::Changes},
+      {"POST", "/v1/plans", kRead, {}, &Routes::Plans},
+      {"GET", "/v1/results", kRead, {"query", "from", "after"}, &Routes::Results},
+      {"GET", "/v1/events", kRead, {"query", "from", "after"}, &Routes::Events},
+      {"GET", "/v1/alerts", kRead, {}, &Routes::Alerts},
+      {"GET", "/metrics", kRead, {}, &Routes::Metrics},
+      {"GET", "/{file}", kAnyone, {}, &Routes::File}};
+  return kRoutes;
+}
+
+Routes::Routes(planner::PlannerNode& node, std::optional<Tokens> tokens)
+    : node_(node), gate_(std::move(tokens)) {
+  node.results().Observe([this](const planner::SharedRecord& record) {
+    results_.Note(*record, node_.context().WindowLength());
+  });
+}
+
+std::optional<Reply> Routes::Screen(Call& call) {
+  const Route* route = FindRoute(call.path);
+  const Nanos now =
+      std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
+  if (auto refusal = gate_.Check(call, route ? route->access : Access::kRead, now)) return refusal;
+  if (route == nullptr) return NotFound("there is no such route; /openapi.json lists them");
+  if (route->method != call.method) {
+    return Reply::Error(405, BadInput("{} takes only {}", route->path, route->method));
+  }
+  for (const auto& [name, value] : call.parameters) {
+    if (route->access != Access::kAnyone && std::ranges::count(route->parameters, name) == 0) {
+      return Reply::Error(
+          BadInput("unknown parameter `{}`. {}", name, DidYouMean(name, route->parameters)));
+    }
+  }
+  call.parameters.merge(*MatchPath(route->path, call.path));
+  return std::nullopt;
+}
+
+void Routes::Answer(Call call, const Respond& respond) {
+  (this->*FindRoute(call.path)->handler)(call, respond);
+}
+
+// From memory, so that it answers when the store does not.
+void Routes::Status(const Call& /*call*/, const Respond& respond) {
+  const auto answer = OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
+    respond(Reply::Of(Views(node_, results_, *snapshot).Status()));
+  });
+  node_.latest().Cached() ? answer(node_.latest().Cached()) : node_.latest().Read(answer);
+}
+
+void Routes::Switches(const Call& /*call*/, const Respond& respond) {
+  node_.latest().Read(OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
+    respond(Reply::Of(Views(node_, results_, *snapshot).Switches()));
+  }));
+}
+
+void Routes::Queries(const Call& /*call*/, const Respond& respond) {
+  node_.latest().Read(OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
+    respond(Reply::Of(Views(node_, results_, *snapshot).Queries()));
+  }));
+}
+
+void Routes::Query(const Call& call, const Respond& respond) {
+  const auto answer = [this, respond, name = call.Parameter("name")](SharedSnapshot snapshot) {
+    const auto live = LiveQueries(*snapshot->plan, node_.calendar().Current());
+    if (!live.contains(name)) {
+      std::vector<std::string> names;
+      for (const auto& entry : live) names.push_back(entry.first);
+      return respond(
+          NotFound(fmt::format("no query is named `{}`. {}", name, DidYouMean(name, names))));
+    }
+    const planning::PlannedQuery* query = live.at(name);
+    node_.context().Compute(
+        [planner = node_.context().planner, snapshot, query,
+         json = Views(node_, results_, *snapshot).Query(*query)] {
+          Json explained = json;
+          explained["explanation"] = planner->Explain(*snapshot->plan, *query);
+          return Reply::Of(explained);
+        },
+        respond);
+  };
+  node_.latest().Read(OrFail<SharedSnapshot>(respond, answer));
+}
+
+void Routes::WithResult(const Call& call, const Respond& respond,
+                        std::function<void(const std::string& line)> then) {
+  const absl::StatusOr<std::optional<Window>> window = call.WindowParameter("window");
+  if (!window.ok()) return respond(Reply::Error(window.status()));
+  planner::LookUpResult(node_.context().store, call.Parameter("name"), *window,
+                        OrFail<std::string>(respond, std::move(then)));
+}
+
+void Routes::Result(const Call& call, const Respond& respond) {
+  WithResult(call, respond, [respond](const std::string& line) { respond({.body = line + '\n'}); });
+}
+
+void Routes::Why(const Call& call, const Respond& respond) {
+  WithResult(call, respond, [respond, text = call.Parameter("key")](const std::string& line) {
+    const absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(line);
+    const absl::StatusOr<Json> key = result.ok() ? result->ParseKey(text) : result.status();
+    respond(key.ok() ? Reply::Of(result->Why(*key)) : Reply::Error(key.status()));
+  });
+}
+
+void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
+  const auto compile = [body = call.body]() -> absl::StatusOr<planner::Request> {
+    NP_ASSIGN_OR_RETURN(const ChangeRequest change, ParseChangeRequest(body));
+    return CompileChangeRequest(change);
+  };
+  const auto submit = [this, dry_run, respond](planner::Request request) {
+    request.dry_run = dry_run;
+    if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());
+    node_.Submit(std::move(request),
+                 OrFail<planner::Answer>(respond, [respond](const planner::Answer& answer) {
+                   respond(Reply::Of(AnswerJson(answer)));
+                 }));
+  };
+  node_.context().Compute(compile, OrFail<planner::Request>(respond, submit));
+}
+
+void Routes::Changes(const Call& call, const Respond& respond) { Submit(call, false, respond); }
+
+void Routes::Plans(const Call& call, const Respond& respond) {
+  if (plans_ == kMaxPlansAtOnce) {
+    return respond(Reply::Error(429, absl::UnavailableError("too many dry runs at once")));
+  }
+  ++plans_;
+  Submit(call, true, [this, respond](Reply reply) {
+    --plans_;
+    respond(std::move(reply));
+  });
+}
+
+void Routes::Results(const Call& call, const Respond& respond) {
+  OpenEventStream(node_, node_.results(), "result", call, respond);
+}
+
+void Routes::Events(const Call& call, const Respond& respond) {
+  OpenEventStream(node_, node_.events(), "alert", call, respond);
+}
+
+void Routes::Alerts(const Call& /*call*/, const Respond& respond) {
+  const auto answer = [this, respond](const planner::OpenAlerts& open) {
+    Json list = Json::array();
+    for (const auto& [query, alerts] : open) {
+      for (const auto& [key, alert] : alerts.by_key) {
+        if (!alert.started) continue;
+        list.push_back(DescribeAlert(node_.context().cluster.config, query, alerts, key, alert));
+      }
+    }
+    respond(Reply::Of({{"alerts", std::move(list)}}));
+  };
+  planner::ReadOpenAlerts(node_.context().store, OrFail<planner::OpenAlerts>(respond, answer));
+}
+
+void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
+  const auto answer = [this, respond](const absl::StatusOr<planner::OpenAlerts>& alerts) {
+    respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+             .body = FormatMetrics(node_, results_, node_.latest().Cached().get(),
+                                   alerts.ok() ? &*alerts : nullptr)});
+  };
+  if (!node_.leadership().StoreReachable()) return answer(absl::UnavailableError(""));
+  planner::ReadOpenAlerts(node_.context().store, answer);
+}
+
+void Routes::File(const Call& call, const Respond& respond) {
+  const std::string name = call.path == "/" ? "index.html" : call.Parameter("file");
+  const auto file = WebFiles().find(name);
+  const auto type = kContentTypes.find(std::filesystem::path(name).extension());
+  if (file == WebFiles().end() || type == kContentTypes.end()) {
+    return respond(NotFound("there is no such file"));
+  }
+  respond({.content_type = type->second, .body = std::string(file->second)});
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,55 @@
+// What each of the API's routes does. docs/openapi.json describes them.
+#pragma once
+
+#include <vector>
+
+#include "api/gate.h"
+#include "api/result_board.h"
+#include "planner/planner_node.h"
+
+namespace needlepoint::api {
+
+// Callbacks into it may be pending in the node, so the event loop must not run once it is gone.
+class Routes {
+ public:
+  struct Route {
+    std::string method;
+    std::string path;  // A segment in braces is a parameter.
+    Access access = Access::kRead;
+    std::vector<std::string> parameters;  // Of the query string.
+    void (Routes::*handler)(const Call&, const Respond&) = nullptr;
+  };
+  static const std::vector<Route>& All();
+
+  Routes(planner::PlannerNode& node, std::optional<Tokens> tokens);
+
+  // See HttpServer::Handlers.
+  std::optional<Reply> Screen(Call& call);
+  void Answer(Call call, const Respond& respond);
+
+ private:
+  void Status(const Call& call, const Respond& respond);
+  void Switches(const Call& call, const Respond& respond);
+  void Queries(const Call& call, const Respond& respond);
+  void Query(const Call& call, const Respond& respond);
+  void Result(const Call& call, const Respond& respond);
+  void Why(const Call& call, const Respond& respond);
+  void Changes(const Call& call, const Respond& respond);
+  void Plans(const Call& call, const Respond& respond);
+  void Results(const Call& call, const Respond& respond);
+  void Events(const Call& call, const Respond& respond);
+  void Alerts(const Call& call, const Respond& respond);
+  void Metrics(const Call& call, const Respond& respond);
+  void File(const Call& call, const Respond& respond);
+
+  void Submit(const Call& call, bool dry_run, const Respond& respond);
+  void WithResult(const Call& call, const Respond& respond,
+                  std::function<void(const std::string& line)> then);
+
+  planner::PlannerNode& node_;
+  Gate gate_;
+  ResultBoard results_;
+  int plans_ = 0;  // Dry runs under way.
+};
+
+}  // namespace needlepoint::api

@@ -1,0 +1,31 @@
+#include "api/server.h"
+
+#include <set>
+
+namespace needlepoint::api {
+
+absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
+                                                     planner::PlannerNode& node,
+                                                     const net::Address& address,
+                                                     const std::filesystem::path& credentials) {
+  NP_ASSIGN_OR_RETURN(net::Tls tls, net::LoadTls(credentials, net::TlsUse::kApiServer));
+  NP_ASSIGN_OR_RETURN(std::optional<Tokens> tokens, Tokens::Load(credentials));
+  auto server = std::make_unique<Server>();
+  const std::vector<std::string>& urls = node.context().cluster.config.webhooks;
+  for (const std::string& url : std::set(urls.begin(), urls.end())) {
+    NP_ASSIGN_OR_RETURN(server->webhooks_.emplace_back(), Webhook::Create(io, node, url));
+  }
+  HttpServer::Handlers handlers{
+      [self = server.get()](Call& call) { return self->routes_->Screen(call); },
+      [self = server.get()](Call call, const Respond& respond) {
+        self->routes_->Answer(std::move(call), respond);
+      }};
+  NP_ASSIGN_OR_RETURN(server->http_,
+                      HttpServer::Open(io, address, std::move(tls), std::move(handlers)));
+  // Nothing may fail from here on, as the node keeps callbacks into these.
+  server->routes_ = std::make_unique<Routes>(node, std::move(tokens));
+  for (const auto& webhook : server->webhooks_) webhook->Start();
+  return server;
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,26 @@
+// Reads the server-sent events that this API writes.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace needlepoint::api {
+
+struct ServerEvent {
+  std::string id;
+  std::string type;  // Empty for a heartbeat.
+  std::string data;
+};
+
+class SseParser {
+ public:
+  // The events that these bytes complete.
+  std::vector<ServerEvent> Feed(std::string_view bytes);
+
+ private:
+  std::string line_;
+  ServerEvent event_;
+};
+
+}  // namespace needlepoint::api

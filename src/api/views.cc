@@ -1,0 +1,228 @@
+#include "api/views.h"
+
+#include <algorithm>
+
+#include "pipeline/limits.h"
+
+namespace needlepoint::api {
+namespace {
+
+using planning::PlannedQuery;
+
+constexpr size_t kMaxPrefixesShown = 256;  // In one list.
+constexpr std::array kTableKinds = {"reduce", "distinct", "mirror"};
+
+Json SummaryJson(const ResultBoard::Summary& summary) {
+  return {{"window", summary.window},
+          {"status", summary.exact ? "exact" : "degraded"},
+          {"rows", summary.rows},
+          {"delay_seconds", Seconds(summary.delay)}};
+}
+
+Json PrefixesJson(const std::vector<Prefix>& prefixes) {
+  Json list = Json::array();
+  for (const Prefix& prefix : prefixes) {
+    if (list.size() < kMaxPrefixesShown) list.push_back(FormatPrefix(prefix));
+  }
+  return list;
+}
+
+Json RegionsJson(const pipeline::Table& table, const pipeline::View& view) {
+  std::map<uint32_t, std::vector<Prefix>> routes;
+  for (const pipeline::Route& route : table.routes) routes[route.region].push_back(route.prefix);
+  Json list = Json::array();
+  for (const uint32_t index : view.regions) {
+    if (list.size() == kMaxPrefixesShown) break;
+    const pipeline::Region& region = table.regions[index];
+    list.push_back({{"prefixes", PrefixesJson(routes[index])},
+                    {"cells", region.cells},
+                    {"pins", region.pins},
+                    {"spill_quota", region.spill_quota},
+                    {"sample_shift", region.sample_shift}});
+  }
+  return list;
+}
+
+Json StageJson(const pipeline::StageUsage& stage) {
+  return {{"units", stage.units},
+          {"register_bits", stage.register_bits},
+          {"tables", stage.tables},
+          {"ternary_entries", stage.ternary_entries},
+          {"exact_entries", stage.exact_entries}};
+}
+
+}  // namespace
+
+std::map<std::string, const PlannedQuery*> LiveQueries(const planning::Plan& plan, Window now) {
+  std::map<std::string, const PlannedQuery*> live;
+  for (const PlannedQuery& query : plan.queries) {
+    const PlannedQuery*& latest = live[query.name];
+    if (latest == nullptr || query.version > latest->version) latest = &query;
+  }
+  std::erase_if(live, [&](const auto& query) {
+    return query.second->last_window < std::max(now, plan.from);
+  });
+  return live;
+}
+
+Json Views::Status() const {
+  const auto live = LiveQueries(plan_, node_.calendar().Current());
+  const auto coarse = std::ranges::count_if(live, [](const auto& q) { return q.second->coarse; });
+  return {{"window", node_.calendar().Current()},
+          {"window_seconds", Seconds(config().window_length)},
+          {"retention_seconds", Seconds(config().retention)},
+          {"planner",
+           {{"id", node_.context().index},
+            {"leading", node_.leadership().Leading()},
+            {"store_reachable", node_.leadership().StoreReachable()}}},
+          {"plan", {{"from", plan_.from}, {"sequence", snapshot_.head.sequence}}},
+          {"queries", {{"running", live.size()}, {"coarse", coarse}}},
+          {"results",
+           {{"window", results_.window},
+            {"exact", results_.exact},
+            {"degraded", results_.degraded},
+            {"late", results_.late},
+            {"delay_seconds_p50", Seconds(results_.DelayQuantile(0.5))},
+            {"delay_seconds_p99", Seconds(results_.DelayQuantile(0.99))}}},
+          {"switches",
+           {{"count", node_.context().cluster.topology.switches.size()},
+            {"missing", results_.MissingSwitches()},
+            {"drained", snapshot_.catalog.drained}}},
+          {"budget_tuples_per_second", config().budget},
+          {"stream_nodes", StreamNodes()}};
+}
+
+Json Views::StreamNodes() const {
+  const double seconds = Seconds(config().window_length);
+  Json list = Json::array();
+  for (uint32_t id = 0; id < config().stream_nodes; ++id) {
+    int64_t queries = 0;
+    double reserved = 0;
+    for (const PlannedQuery& query : plan_.queries) {
+      if (query.owner != id) continue;
+      ++queries;
+      reserved += static_cast<double>(query.reservation) / seconds;
+    }
+    Json& node = list.emplace_back(
+        Json{{"id", id},
+             {"queries", queries},
+             {"budget_tuples_per_second", config().budget / config().stream_nodes},
+             {"reserved_tuples_per_second", reserved},
+             {"peak_tuples_per_second", 0},
+             {"history", Json::array()}});
+    const auto usage = node_.usage().nodes.find(id);
+    if (usage == node_.usage().nodes.end()) continue;
+    node["peak_tuples_per_second"] = usage->second.peak_tuples_per_second;
+    for (const auto& [window, tuples] : usage->second.tuples) {
+      node["history"].push_back(
+          {{"window", window}, {"tuples_per_second", static_cast<double>(tuples) / seconds}});
+    }
+  }
+  return list;
+}
+
+Json Views::Switches() const {
+  const Topology& topology = node_.context().cluster.topology;
+  const std::vector<std::string> missing = results_.MissingSwitches();
+  Json switches = Json::array();
+  for (const Topology::Switch& entry : topology.switches) {
+    switches.push_back(
+        {{"name", entry.name},
+         {"site", topology.sites[entry.site]},
+         {"missing", std::ranges::binary_search(missing, entry.name)},
+         {"drained", std::ranges::count(snapshot_.catalog.drained, entry.name) > 0}});
+  }
+  const SwitchLimits& limits = config().limits;
+  const pipeline::ProgramUsage usage = pipeline::UsageOf(plan_.program, limits);
+  Json stages = Json::array();
+  for (int64_t i = 0; i < limits.stages; ++i) {
+    stages.push_back(
+        StageJson(i < std::ssize(usage.stages) ? usage.stages[i] : pipeline::StageUsage{}));
+  }
+  return {{"switches", std::move(switches)},
+          {"stages", std::move(stages)},
+          {"stage_limits", StageJson({limits.stateful_per_stage, limits.register_bits_per_stage,
+                                      limits.tables_per_stage, limits.ternary_entries_per_stage,
+                                      limits.exact_entries_per_stage})},
+          {"metadata_bits", {{"used", usage.metadata_bits}, {"limit", limits.metadata_bits}}},
+          {"parsed_field_bits",
+           {{"used", usage.parsed_field_bits}, {"limit", limits.parsed_field_bits}}}};
+}
+
+Json Views::Queries() const {
+  Json list = Json::array();
+  for (const auto& [name, query] : LiveQueries(plan_, node_.calendar().Current())) {
+    list.push_back(Summary(*query));
+  }
+  return {{"queries", std::move(list)}};
+}
+
+const planner::UsageBoard::Query* Views::UsageOf(const PlannedQuery& query) const {
+  const auto usage = node_.usage().queries.find(query.name);
+  return usage == node_.usage().queries.end() ? nullptr : &usage->second;
+}
+
+Json Views::Summary(const PlannedQuery& query) const {
+  const auto* usage = UsageOf(query);
+  Json json = {{"name", query.name},
+               {"version", query.version},
+               {"labels", query.labels},
+               {"first_window", query.first_window},
+               {"last_window", query.last_window == kNever ? Json() : Json(query.last_window)},
+               {"coarse", query.coarse},
+               {"owner", query.owner},
+               {"reserved_tuples", query.reservation},
+               {"expected_tuples", query.expected_tuples},
+               {"tuples", usage ? Json(usage->entry.usage.tuples) : Json()},
+               {"latest", nullptr}};
+  if (const auto seen = results_.queries.find(query.name); seen != results_.queries.end()) {
+    json["latest"] = SummaryJson(seen->second.recent.back());
+    json["latest"]["affected"] = seen->second.affected;
+    json["latest"]["reasons"] = seen->second.reasons;
+  }
+  return json;
+}
+
+Json Views::Query(const PlannedQuery& query) const {
+  Json json = Summary(query);
+  json["text"] = query.text;
+  json["history"] = Json::array();
+  if (const auto seen = results_.queries.find(query.name); seen != results_.queries.end()) {
+    for (const auto& summary : seen->second.recent) json["history"].push_back(SummaryJson(summary));
+  }
+  json["leaves"] = Json::array();
+  for (const dataflow::Leaf& leaf : query.split.leaves) json["leaves"].push_back(Leaf(query, leaf));
+  return json;
+}
+
+Json Views::Leaf(const PlannedQuery& query, const dataflow::Leaf& leaf) const {
+  Json json = {{"kind", kTableKinds.at(static_cast<size_t>(leaf.kind))},
+               {"lag", leaf.lag},
+               {"threshold", leaf.threshold ? Json(leaf.threshold->value) : Json()}};
+  const auto view = std::ranges::find(plan_.program.views, leaf.view, &pipeline::View::id);
+  if (view == plan_.program.views.end()) return json;
+  const pipeline::Table& table = plan_.program.tables[view->table];
+  json["keys"] = Json::array();
+  for (const pipeline::Operand& key : table.keys) json["keys"].push_back(Info(key.field).name);
+  std::set<int> stages;
+  for (const pipeline::Seat& seat : table.seats) stages.insert(seat.stage);
+  json["stages"] = stages;
+  json["pin_quota"] = view->pin_quota;
+  json["zoom_levels"] = table.zoom_levels;
+  json["first_zooms"] = PrefixesJson(view->first_zooms);
+  json["region_count"] = view->regions.size();
+  json["regions"] = RegionsJson(table, *view);
+  if (const auto* usage = UsageOf(query)) {
+    const auto& leaves = usage->entry.usage.leaves;
+    const auto live = std::ranges::find(leaves, leaf.tap, &dataflow::LeafUsage::tap);
+    if (live == leaves.end()) return json;
+    json["live"] = {{"window", usage->window},
+                    {"crowded_cells", live->crowded_cells},
+                    {"keys_in_doubt", live->keys_in_doubt},
+                    {"pins_wanted", live->pins_wanted},
+                    {"crowded_prefixes", PrefixesJson(live->crowded_prefixes)}};
+  }
+  return json;
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,41 @@
+// The JSON that the API's read routes give.
+#pragma once
+
+#include "api/result_board.h"
+#include "planner/planner_node.h"
+
+namespace needlepoint::api {
+
+// The latest version of each query that still has results to come, by name.
+std::map<std::string, const planning::PlannedQuery*> LiveQueries(const planning::Plan& plan,
+                                                                 Window now);
+
+class Views {
+ public:
+  Views(const planner::PlannerNode& node, const ResultBoard& results,
+        const planner::Snapshot& snapshot)
+      : node_(node), results_(results), snapshot_(snapshot), plan_(*snapshot.plan) {}
+
+  Json Status() const;
+  Json Switches() const;
+  Json Queries() const;
+
+  // All but the explanation, which is slow.
+  Json Query(const planning::PlannedQuery& query) const;
+
+ private:
+  Json Summary(const planning::PlannedQuery& query) const;
+  Json StreamNodes() const;
+  Json Leaf(const planning::PlannedQuery& query, const dataflow::Leaf& leaf) const;
+  const planner::UsageBoard::Query* UsageOf(const planning::PlannedQuery& query) const;
+  const Config& config() const { return node_.context().cluster.config; }
+
+  const planner::PlannerNode& node_;
+  const ResultBoard& results_;
+  const planner::Snapshot& snapshot_;
+  const planning::Plan& plan_;
+};
+
+inline double Seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
+
+}  // namespace needlepoint::api

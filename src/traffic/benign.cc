@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t kTelnetFlowPackets = 5;
 constexpr uint32_t kLongDnsFlowPackets = 2;
+constexpr ptrdiff_t kPrefetchedSlots = 24;
 constexpr uint64_t kLeastSlots = 32;  // With fewer, whole cohorts would round too coarsely.
 
 // Flows of n packets take turns in a ring of slots, one packet each per pass. Slot j starts j
@@ -23,28 +24,31 @@ class FlowStream final : public Stream {
         cohorts_(cohorts) {}
 
   void Write(uint64_t first, uint64_t end, Placer& placer) override {
-    if (ring_.empty() || first != next_) {
-      ring_.resize(slots_);
-      stale_until_ = first + slots_;
-    }
+    if (ring_.empty() || first != next_) Restart(first);
     next_ = end;
     while (first < end) {
       const Turn turn = TurnOf(first);
       const bool stale = first < stale_until_;
-      const uint64_t most = FlowMaker::kMaxFlowsAtOnce * (stale ? 1 : series_.packets);
-      const auto count = static_cast<uint32_t>(std::min({end - first, slots_ - turn.slot, most}));
-      StartFlows(turn, count, stale);
-      WriteRun(turn, count, placer);
+      const uint64_t stop = stale ? std::min(end, stale_until_) : end;
+      const uint64_t count = std::min(stop - first, slots_ - turn.slot);
+      WriteRun(turn, count, stale, placer);
       first += count;
     }
   }
 
-  void WriteOne(uint64_t index, Placer& placer) override {
-    const Turn turn = TurnOf(index);
-    const uint64_t number = FlowNumber(turn.pass, turn.slot);
-    FlowState flow;
-    maker_.Make(series_, {&number, 1}, {&flow, 1});
-    writer_.Write(flow, turn.k, series_.packets, placer.Next(), placer.batch());
+  void WriteScattered(std::span<const uint64_t> indices, Placer& placer) override {
+    while (!indices.empty()) {
+      const size_t count = std::min(indices.size(), FlowMaker::kMaxFlowsAtOnce);
+      std::array<uint64_t, FlowMaker::kMaxFlowsAtOnce> numbers;
+      std::array<FlowState, FlowMaker::kMaxFlowsAtOnce> flows;
+      for (size_t i = 0; i < count; ++i) numbers[i] = FlowNumber(TurnOf(indices[i]));
+      maker_.Make(series_, std::span(numbers).first(count), flows);
+      for (size_t i = 0; i < count; ++i) {
+        writer_.Write(flows[i], TurnOf(indices[i]).k, series_.packets, placer.Next(),
+                      placer.batch());
+      }
+      indices = indices.subspan(count);
+    }
   }
 
  private:
@@ -60,31 +64,44 @@ class FlowStream final : public Stream {
     return {pass, slot, static_cast<uint32_t>((pass + slot) % series_.packets)};
   }
 
-  uint64_t FlowNumber(uint64_t pass, uint32_t slot) const {
-    const uint64_t cohort = (pass + slot % series_.packets) / series_.packets;
-    return (cohort == cohorts_ ? 0 : cohort) * slots_ + slot;
+  uint64_t FlowNumber(const Turn& turn) const {
+    const uint64_t cohort = (turn.pass + turn.slot % series_.packets) / series_.packets;
+    return (cohort == cohorts_ ? 0 : cohort) * slots_ + turn.slot;
   }
 
-  // Renews the run's slots whose flows begin in this pass, or all of them if they are stale.
-  void StartFlows(const Turn& turn, uint32_t count, bool stale) {
-    const uint32_t step = stale ? 1 : series_.packets;
-    const uint32_t first = turn.slot + (stale || turn.k == 0 ? 0 : step - turn.k);
+  // For one pass every slot is stale: it needs its flow made, even in the middle of it.
+  void Restart(uint64_t index) {
+    ring_.resize(slots_);
+    stale_until_ = index + slots_;
+    prepared_until_ = index;
+    next_upcoming_ = upcoming_.size();
+  }
+
+  // Makes the flows that slots will need next, in that order.
+  void PrepareUpcoming() {
     std::array<uint64_t, FlowMaker::kMaxFlowsAtOnce> numbers;
-    size_t started = 0;
-    for (uint32_t slot = first; slot < turn.slot + count; slot += step) {
-      numbers[started++] = FlowNumber(turn.pass, slot);
+    size_t count = 0;
+    while (count < numbers.size() && prepared_until_ < extent().packets) {
+      const Turn turn = TurnOf(prepared_until_);
+      if (turn.k == 0 || prepared_until_ < stale_until_) numbers[count++] = FlowNumber(turn);
+      const uint64_t next_start = std::min<uint64_t>(series_.packets - turn.k, slots_ - turn.slot);
+      prepared_until_ += prepared_until_ + 1 < stale_until_ ? 1 : next_start;
     }
-    if (started == 0) return;
-    std::array<FlowState, FlowMaker::kMaxFlowsAtOnce> flows;
-    maker_.Make(series_, std::span(numbers).first(started), flows);
-    for (size_t i = 0; i < started; ++i) ring_[first + i * step] = flows[i];
+    maker_.Make(series_, std::span(numbers).first(count), upcoming_);
+    next_upcoming_ = 0;
   }
 
-  void WriteRun(const Turn& turn, uint32_t count, Placer& shared_placer) const {
+  void WriteRun(const Turn& turn, uint64_t count, bool stale, Placer& shared_placer) {
     Placer placer = shared_placer;  // Copies stay in registers.
     const uint32_t packets = series_.packets;
+    const FlowState* const last = &ring_.back();
     uint32_t k = turn.k;
-    for (const FlowState& flow : std::span(ring_).subspan(turn.slot, count)) {
+    for (FlowState& flow : std::span(ring_).subspan(turn.slot, count)) {
+      __builtin_prefetch(&flow + std::min(kPrefetchedSlots, last - &flow));
+      if (k == 0 || stale) {
+        if (next_upcoming_ == upcoming_.size()) PrepareUpcoming();
+        flow = upcoming_[next_upcoming_++];
+      }
       writer_.Write(flow, k, packets, placer.Next(), placer.batch());
       k = k + 1 == packets ? 0 : k + 1;
     }
@@ -97,8 +114,12 @@ class FlowStream final : public Stream {
   uint64_t slots_;
   uint64_t cohorts_;
   std::vector<FlowState> ring_;
+  std::array<FlowState, FlowMaker::kMaxFlowsAtOnce> upcoming_;
+  size_t next_upcoming_ = 0;
+  // These are packet numbers.
   uint64_t next_ = 0;
   uint64_t stale_until_ = 0;
+  uint64_t prepared_until_ = 0;
 };
 
 // The most cohorts that still keep enough of a switch's flows between first and last packet.
@@ -141,9 +162,8 @@ Streams BenignStreams(const Network& network, const FlowMaker& maker, const Lane
   for (const FlowSize& size : FlowSizes()) {
     owed += packets / kMeanFlowPackets * size.share * size.packets;
     const auto flows = static_cast<uint64_t>(owed / size.packets);
-    const uint64_t cohorts = std::clamp<uint64_t>(
-        flows / kLeastSlots, 1,
-        size.packets == 1 ? 1 + flows / FlowMaker::kMaxFlowsAtOnce : most_cohorts);
+    const uint64_t cohorts = std::max<uint64_t>(
+        1, std::min(flows / kLeastSlots, size.packets == 1 ? flows : most_cohorts));
     owed -= add(size.packets, nullptr, flows / cohorts, cohorts);
   }
   return streams;

@@ -130,7 +130,7 @@ std::vector<double> BenignModel::DrawWindow(Kind kind, const FlowValues& flow_va
     absl::flat_hash_map<uint32_t, size_t> places;
     std::vector<double> totals;
     for (size_t i = 0; i < values.size(); ++i) {
-      const uint32_t net = destinations.HostOf(census.ranks[i]).net;
+      const uint32_t net = destinations.HostOf(census.ranks[i]).net();
       const auto [place, is_new] = places.try_emplace(net, totals.size());
       const double unlisted_flows = flows * census.unlisted_key_share * destinations.KeysIn(net);
       if (is_new) totals.push_back(flow_values.DrawSum(unlisted_flows, random));

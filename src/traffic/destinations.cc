@@ -33,7 +33,7 @@ void Destinations::PlaceSeats(Random& random) {
     const double share =
         (1 - std::pow(kNetSizeRatio, net + 1)) / (1 - std::pow(kNetSizeRatio, kNetsPerGroup));
     net_sizes_.push_back(std::lround(share * kRows) - seats_.size());
-    for (uint32_t index = 0; index < net_sizes_.back(); ++index) seats_.push_back({net, index});
+    for (uint32_t index = 0; index < net_sizes_.back(); ++index) seats_.emplace_back(net, index);
   }
   random.Shuffle(seats_);
 }
@@ -102,7 +102,7 @@ Destinations::Census Destinations::TakeCensus(const Scope& scope, size_t at_leas
   for (; row < kRows && census.ranks.size() < at_least; ++row) {
     for (const uint32_t net : census.nets) {
       const uint32_t group = net / kNetsPerGroup;
-      if (seats_[(row + Shift(group)) % kRows].net != net % kNetsPerGroup) continue;
+      if (seats_[(row + Shift(group)) % kRows].net() != net % kNetsPerGroup) continue;
       census.ranks.push_back(row * groups_ + group);
       census.share += law_.Share(census.ranks.back());
     }

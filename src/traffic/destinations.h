@@ -20,9 +20,15 @@ class Destinations {
   static constexpr uint32_t kHostsPerNet = 256;
   static constexpr uint32_t kUnusedHost = kHostsPerNet - 1;  // In every net.
 
-  struct Host {
-    uint32_t net : 24;
-    uint32_t index : 8;
+  class Host {
+   public:
+    Host() = default;
+    Host(uint32_t net, uint32_t index) : bits_(net * kHostsPerNet + index) {}
+    uint32_t net() const { return bits_ / kHostsPerNet; }
+    uint32_t index() const { return bits_ % kHostsPerNet; }
+
+   private:
+    uint32_t bits_ = 0;
   };
 
   // The head of a scope's ranks, and the share of all traffic that each of its other keys has.
@@ -43,7 +49,7 @@ class Destinations {
   Host HostOf(uint32_t rank) const {
     const uint32_t group = rank % groups_;
     const Host seat = seats_[(rank / groups_ + Shift(group)) % kRows];
-    return {group * kNetsPerGroup + seat.net, seat.index};
+    return {group * kNetsPerGroup + seat.net(), seat.index()};
   }
 
   // A host that no rank has at first, with the same home switches as `rank`.
@@ -51,11 +57,11 @@ class Destinations {
 
   uint32_t KeysIn(uint32_t net) const { return net_sizes_[net % kNetsPerGroup]; }
 
-  void Prefetch(Host host) const { __builtin_prefetch(&nets_[host.net]); }
+  void Prefetch(Host host) const { __builtin_prefetch(&nets_[host.net()]); }
 
   Prefix Address(Host host) const {
-    const uint64_t net = nets_[host.net];
-    const uint64_t byte = host_order_[host.index] ^ (net * kGoldenRatio >> 56);
+    const uint64_t net = nets_[host.net()];
+    const uint64_t byte = host_order_[host.index()] ^ (net * kGoldenRatio >> 56);
     const uint64_t v6 = net & kIpv6Bit;
     const uint64_t high = (net & ~kTagBits) | byte << (32 - 24 * v6);
     return {v6 != 0, high, (high * kGoldenRatio >> 48) * v6, static_cast<uint8_t>(32 + 96 * v6)};

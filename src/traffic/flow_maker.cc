@@ -52,7 +52,8 @@ void FlowMaker::Make(const FlowSeries& series, std::span<const uint64_t> numbers
   for (size_t i = 0; i < numbers.size(); ++i) {
     const bool shared = ToUnit(series.shared_key + numbers[i] * kGoldenRatio) < shared_share;
     const uint64_t key = Mix((shared ? series.shared_key : series.key) + numbers[i]);
-    drafts[i] = {Random(key), 0, shared ? Arc() : switch_.arc};
+    drafts[i].random = Random(key);
+    drafts[i].arc = shared ? Arc() : switch_.arc;
     at_home[at_home_count] = away[i - at_home_count] = i;
     at_home_count += !shared & (ToUnit(key) < switch_.home_share);
   }
@@ -67,23 +68,28 @@ void FlowMaker::Make(const FlowSeries& series, std::span<const uint64_t> numbers
       std::span(away).first(numbers.size() - at_home_count), drafts,
       [&](uint64_t bits, Draft& draft) { draft.rank = destinations.law().Draw(bits); });
 
-  std::array<Destinations::Host, kMaxFlowsAtOnce> hosts;
   for (size_t i = 0; i < numbers.size(); ++i) {
-    hosts[i] = popularity_.HostOf(drafts[i].rank);
-    destinations.Prefetch(hosts[i]);
+    drafts[i].host = popularity_.HostOf(drafts[i].rank);
+    destinations.Prefetch(drafts[i].host);
+  }
+
+  for (size_t i = 0; i < numbers.size(); ++i) {
+    Draft& draft = drafts[i];
+    draft.destination = destinations.Address(draft.host);
+    const Sources& sources = network_.sources[draft.destination.v6];
+    draft.source = sources.law().Draw(DrawFromArc(draft.arc, draft.rank, draft.random.Bits()));
+    sources.Prefetch(draft.source);
   }
 
   const FlowWriter& writer = FlowWriter::Get();
   for (size_t i = 0; i < numbers.size(); ++i) {
-    Random& random = drafts[i].random;
-    const Prefix destination = destinations.Address(hosts[i]);
-    const Sources& sources = network_.sources[destination.v6];
-    const uint64_t point = DrawFromArc(drafts[i].arc, drafts[i].rank, random.Bits());
-    const Application& application = series.application != nullptr
-                                         ? *series.application
-                                         : writer.DrawApplication(series.packets, random.Bits());
-    flows[i] = writer.Start(application, sources.Address(sources.law().Draw(point)), destination,
-                            series.packets, random.Bits());
+    Draft& draft = drafts[i];
+    const Application& application =
+        series.application != nullptr ? *series.application
+                                      : writer.DrawApplication(series.packets, draft.random.Bits());
+    flows[i] =
+        writer.Start(application, network_.sources[draft.destination.v6].Address(draft.source),
+                     draft.destination, series.packets, draft.random.Bits());
   }
 }
 

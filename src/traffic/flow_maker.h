@@ -21,7 +21,7 @@ struct FlowSeries {
 
 class FlowMaker {
  public:
-  static constexpr size_t kMaxFlowsAtOnce = 64;
+  static constexpr size_t kMaxFlowsAtOnce = 32;
 
   // The arguments must outlive it.
   FlowMaker(const Network& network, const Popularity& popularity, const HomeDestinations& homes,
@@ -35,8 +35,11 @@ class FlowMaker {
  private:
   struct Draft {
     Random random{0};
-    uint32_t rank = 0;
+    uint32_t rank = 0;  // The destination's.
     Arc arc;
+    Destinations::Host host;
+    Prefix destination;
+    uint32_t source = 0;  // A rank.
   };
 
   template <typename Propose>

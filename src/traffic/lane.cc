@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
+#include <mutex>
 #include <optional>
 
 #include "packet/timeline.h"
@@ -14,15 +16,40 @@ constexpr uint32_t kShufflePrime = 7'919;  // Larger than a batch, so coprime wi
 static_assert(kShufflePrime > PacketBatch::kCapacity);
 static_assert(2 * kMaxAttacksAtOnce + 32 < PacketBatch::kCapacity / 2);
 
+// What the lanes of a switch have in common. Thread-safe.
+class SwitchTables {
+ public:
+  SwitchTables(const Network& network, uint32_t switch_index)
+      : network_(network), homes_(network.ingress, network.destinations, switch_index) {}
+
+  const HomeDestinations& homes() const { return homes_; }
+
+  std::shared_ptr<const Popularity> PopularityIn(int64_t window) {
+    const std::lock_guard lock(mutex_);
+    if (!popularity_ || window != window_) {
+      popularity_ = std::make_shared<Popularity>(network_.settings, network_.destinations, window);
+      window_ = window;
+    }
+    return popularity_;
+  }
+
+ private:
+  const Network& network_;
+  HomeDestinations homes_;
+  std::mutex mutex_;
+  int64_t window_ = 0;
+  std::shared_ptr<const Popularity> popularity_;
+};
+
 // A lane's window, cut into slices of equal time that each fit in a batch. A slice's packets
 // depend on its number alone, so it does not matter how the reads fall.
 class SlicedWindow {
  public:
-  SlicedWindow(const World& world, const HomeDestinations& homes, const LaneWindow& where)
+  SlicedWindow(const World& world, SwitchTables& tables, const LaneWindow& where)
       : length_(world.network.settings.config.window_length),
         start_((world.network.settings.first_window + where.window) * length_),
-        popularity_(world.network.settings, world.network.destinations, where.window),
-        maker_(world.network, popularity_, homes, where.switch_index),
+        popularity_(tables.PopularityIn(where.window)),
+        maker_(world.network, *popularity_, tables.homes(), where.switch_index),
         attacks_(world.attacks.In(where.window)),
         streams_(BenignStreams(world.network, maker_, where)) {
     for (const auto& attack : attacks_) streams_.push_back(attack->StreamFor(world.network, where));
@@ -84,7 +111,7 @@ class SlicedWindow {
 
   Nanos length_;
   Nanos start_;
-  Popularity popularity_;
+  std::shared_ptr<const Popularity> popularity_;
   FlowMaker maker_;
   AttackSchedule::Attacks attacks_;
   Streams streams_;
@@ -109,10 +136,10 @@ void DropBefore(Nanos time, PacketBatch& batch) {
 
 class Lane final : public PacketSource {
  public:
-  Lane(std::shared_ptr<const World> world, std::shared_ptr<const HomeDestinations> homes,
+  Lane(std::shared_ptr<const World> world, std::shared_ptr<SwitchTables> tables,
        uint32_t switch_index, uint32_t lane, Timeline::Stretch windows)
       : world_(std::move(world)),
-        homes_(std::move(homes)),
+        tables_(std::move(tables)),
         switch_index_(switch_index),
         lane_(lane),
         length_(world_->network.settings.config.window_length),
@@ -134,7 +161,7 @@ class Lane final : public PacketSource {
     while (batch.size == 0 && window_ <= last_ && window_ * length_ < until) {
       if (!open_) {
         const int64_t window = window_ - world_->network.settings.first_window;
-        open_.emplace(*world_, *homes_, LaneWindow{switch_index_, lane_, window});
+        open_.emplace(*world_, *tables_, LaneWindow{switch_index_, lane_, window});
       }
       if (from_ > window_ * length_) open_->SkipTo(from_);
       if (open_->SliceEnd() > until) break;
@@ -150,7 +177,7 @@ class Lane final : public PacketSource {
 
  private:
   std::shared_ptr<const World> world_;
-  std::shared_ptr<const HomeDestinations> homes_;
+  std::shared_ptr<SwitchTables> tables_;
   uint32_t switch_index_;
   uint32_t lane_;
   Nanos length_;
@@ -165,11 +192,10 @@ class Lane final : public PacketSource {
 Lanes OpenLanes(const std::shared_ptr<const World>& world, uint32_t switch_index,
                 Timeline::Stretch windows) {
   const Network& network = world->network;
-  const auto homes =
-      std::make_shared<const HomeDestinations>(network.ingress, network.destinations, switch_index);
+  const auto tables = std::make_shared<SwitchTables>(network, switch_index);
   Lanes lanes;
   for (uint32_t lane = 0; lane < network.Lanes(); ++lane) {
-    lanes.push_back(std::make_unique<Lane>(world, homes, switch_index, lane, windows));
+    lanes.push_back(std::make_unique<Lane>(world, tables, switch_index, lane, windows));
   }
   return lanes;
 }

@@ -16,6 +16,10 @@ class Sources {
 
   const RankLaw& law() const { return law_; }
 
+  void Prefetch(uint32_t rank) const {
+    __builtin_prefetch(&blocks_[rank % static_cast<uint32_t>(blocks_.size())]);
+  }
+
   Prefix Address(uint32_t rank) const {
     const auto count = static_cast<uint32_t>(blocks_.size());
     const uint64_t block = blocks_[rank % count];

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "packet/packet.h"
@@ -49,8 +50,9 @@ class Stream {
   // The payloads of the batch must start out empty.
   virtual void Write(uint64_t first, uint64_t end, Placer& placer) = 0;
 
-  // For a packet far from the last one written.
-  virtual void WriteOne(uint64_t index, Placer& placer) { Write(index, index + 1, placer); }
+  virtual void WriteScattered(std::span<const uint64_t> indices, Placer& placer) {
+    for (const uint64_t index : indices) Write(index, index + 1, placer);
+  }
 
  private:
   Extent extent_;

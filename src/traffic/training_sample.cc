@@ -13,6 +13,7 @@ class Sampler {
   Sampler(const Network& network, double fraction, uint64_t max_packets)
       : network_(network),
         fraction_(fraction),
+        log_miss_(std::log1p(-fraction)),
         room_(max_packets),
         random_(Key(network.settings.seed, Topic::kSample)) {}
 
@@ -46,24 +47,30 @@ class Sampler {
   // The gaps between taken packets are geometric, as if a coin were tossed for each.
   uint64_t DrawGap() {
     if (fraction_ == 1) return 0;
-    return static_cast<uint64_t>(std::log1p(-random_.Unit()) / std::log1p(-fraction_));
+    return static_cast<uint64_t>(std::log(1 - random_.Unit()) / log_miss_);
   }
 
   void AddStream(Stream& stream, Window window) {
     const Nanos length = network_.settings.config.window_length;
     const uint64_t packets = stream.extent().packets;
-    for (uint64_t i = DrawGap(); i < packets && room_ > 0; i += 1 + DrawGap(), --room_) {
+    std::vector<uint64_t> taken;
+    for (uint64_t i = DrawGap(); i < packets && room_ > 0;) {
       if (sample_.batches.back()->Full()) StartBatch(sample_.batches.back()->switch_index);
       PacketBatch& batch = *sample_.batches.back();
-      batch.Add(window * length + static_cast<Nanos>(static_cast<double>(i) / packets * length), {},
-                {});
-      Placer placer(batch, batch.size - 1, 0);
-      stream.WriteOne(i, placer);
+      const uint32_t first = batch.size;
+      for (taken.clear(); i < packets && room_ > 0 && !batch.Full(); i += 1 + DrawGap(), --room_) {
+        taken.push_back(i);
+        batch.Add(window * length + static_cast<Nanos>(static_cast<double>(i) / packets * length),
+                  {}, {});
+      }
+      Placer placer(batch, first, 1);
+      stream.WriteScattered(taken, placer);
     }
   }
 
   const Network& network_;
   double fraction_;
+  double log_miss_;
   uint64_t room_;
   Random random_;
   TrafficSample sample_;

@@ -64,7 +64,8 @@ absl::Status CheckOperands(const Table& table) {
   if (table.kind != TableKind::kDistinct && !table.elements.empty()) {
     return BadInput("only a distinct table has elements");
   }
-  if (!table.common_elements.empty() && WordsOf(table.elements) != 1) {
+  if (!table.common_elements.empty() &&
+      (table.elements.size() != 1 || Info(table.elements[0].field).type != Type::kNumber)) {
     return BadInput("common elements need one numeric element");
   }
   if (table.kind == TableKind::kMirror && !table.keys.empty()) return BadInput("a mirror has keys");

@@ -35,6 +35,13 @@ inline uint32_t CellOf(uint64_t key_hash, const Region& region) {
   return Spread(static_cast<uint32_t>(key_hash), region.cells);
 }
 
+// A kDistinct pair's hash is HashWords(key then element, SampleSeed), the same on every switch.
+// Its top bits decide the sample, so a thinner sample lies within a thicker one.
+constexpr uint64_t SampleSeed(uint64_t secret, Window window) { return Mix(secret, window); }
+constexpr bool IsSampled(uint64_t pair_hash, uint32_t sample_shift) {
+  return (pair_hash >> 1 >> (63 - sample_shift)) == 0;
+}
+
 // Which key operand holds the table's route field, if it holds enough of it to tell the region.
 std::optional<uint32_t> RoutedKey(const Table& table);
 

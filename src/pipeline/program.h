@@ -55,6 +55,9 @@ struct Measure {
   auto operator<=>(const Measure&) const = default;
 };
 
+// Counts and sums add up, and can saturate. A minimum or maximum has room for its whole field.
+constexpr bool Adds(const Measure& measure) { return measure.fold <= query::Fold::kSum; }
+
 struct Region {
   uint32_t cells = 1;
   uint32_t pins = 0;         // Counters for pinned keys.

@@ -23,9 +23,13 @@ constexpr int64_t kTypicalPayloadBytes = 256;
 
 int64_t CeilDiv(int64_t a, int64_t b) { return (a + b - 1) / b; }
 
+int64_t CounterBits(const Measure& measure) {
+  return Adds(measure) ? measure.bits : std::max(measure.bits, Info(measure.operand.field).width);
+}
+
 int64_t MeasureBits(const Table& table) {
   int64_t bits = 0;
-  for (const Measure& measure : table.measures) bits += measure.bits;
+  for (const Measure& measure : table.measures) bits += CounterBits(measure);
   return bits;
 }
 
@@ -103,7 +107,7 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
   if (cache_slots > 0) is_new = list.AddCache(key_bits + BitsOf(table.elements), cache_slots);
 
   std::vector<int64_t> counters;
-  for (const Measure& measure : table.measures) counters.push_back(measure.bits);
+  for (const Measure& measure : table.measures) counters.push_back(CounterBits(measure));
   if (key_bits == 0) {
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
     return list.Take();

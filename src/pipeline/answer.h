@@ -1,0 +1,14 @@
+// Answers an Ask from a sealed table. readout.h defines what each part means.
+#pragma once
+
+#include "pipeline/sealed_table.h"
+
+namespace needlepoint::pipeline {
+
+// The view is one of the table's. `names` is ProgramLayout's.
+Section AnswerAsk(const Ask& ask, const View& view, SealedTable& table, const Topology& names);
+
+// Leaving the section out would tell the reader the same.
+bool GoesWithoutSaying(const Section& section, const Ask& ask);
+
+}  // namespace needlepoint::pipeline

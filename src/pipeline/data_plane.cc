@@ -1,0 +1,205 @@
+#include "pipeline/data_plane.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "pipeline/answer.h"
+#include "pipeline/exchange.h"
+#include "pipeline/resources.h"
+#include "pipeline/taps.h"
+
+namespace needlepoint::pipeline {
+namespace {
+
+constexpr size_t kHugePageBytes = 2 << 20;
+constexpr int64_t kMostPayloadBytes = int64_t{1} << 31;  // Spills hold 32-bit offsets.
+constexpr size_t kMostFocusWaiting = 1 << 16;
+
+// Zeroed memory in huge pages, as registers are touched at random.
+class RegisterMemory {
+ public:
+  explicit RegisterMemory(size_t bytes) : bytes_(bytes) {
+    mapping_ = mmap(nullptr, Mapped(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    NP_CHECK(mapping_ != MAP_FAILED);
+    if (bytes >= kHugePageBytes / 4) madvise(mapping_, Mapped(), MADV_HUGEPAGE);
+  }
+  RegisterMemory(const RegisterMemory&) = delete;
+  RegisterMemory& operator=(const RegisterMemory&) = delete;
+  ~RegisterMemory() { munmap(mapping_, Mapped()); }
+
+  size_t size() const { return bytes_; }
+  std::byte* data() const {
+    return static_cast<std::byte*>(mapping_) +
+           (-reinterpret_cast<uintptr_t>(mapping_) % kHugePageBytes);
+  }
+
+ private:
+  size_t Mapped() const { return bytes_ + 2 * kHugePageBytes; }
+
+  size_t bytes_;
+  void* mapping_;
+};
+
+class SealedWindow final : public Snapshot {
+ public:
+  SealedWindow(std::shared_ptr<const ProgramLayout> layout, std::vector<SealedTable> tables)
+      : layout_(std::move(layout)), tables_(std::move(tables)) {}
+
+  std::optional<Section> Answer(const Ask& ask) override {
+    const auto found = layout_->views.find(ask.view);
+    if (found == layout_->views.end()) return Section{.state = Section::State::kUnknown};
+    const View& view = *found->second;
+    Section section = AnswerAsk(ask, view, tables_[view.table], layout_->names);
+    if (partial_ && section.state == Section::State::kComplete) {
+      section.state = Section::State::kPartial;
+    }
+    if (GoesWithoutSaying(section, ask)) return std::nullopt;
+    return section;
+  }
+
+  void MarkPartial() override { partial_ = true; }
+
+  int64_t Bytes() const override {
+    int64_t bytes = sizeof(*this);
+    for (const SealedTable& table : tables_) bytes += table.Bytes();
+    return bytes;
+  }
+
+ private:
+  std::shared_ptr<const ProgramLayout> layout_;
+  std::vector<SealedTable> tables_;
+  bool partial_ = false;
+};
+
+class Emulator final : public DataPlane {
+ public:
+  Emulator(const SwitchLimits& limits, Nanos window_length, Topology topology,
+           uint32_t switch_index, int workers)
+      : limits_(limits),
+        window_length_(window_length),
+        topology_(std::move(topology)),
+        switch_index_(switch_index),
+        workers_(workers),
+        staged_(LayOut(std::make_shared<Program>())) {}
+
+  absl::Status Install(std::shared_ptr<const Program> program) override {
+    NP_RETURN_IF_ERROR(Check(*program, limits_, window_length_));
+    staged_entries_ = UsageOf(*program, limits_).fixed_entries;
+    staged_ = LayOut(std::move(program));
+    return absl::OkStatus();
+  }
+
+  void Apply(const Focus& focus) override {
+    if (focus_.size() == kMostFocusWaiting) focus_.pop_front();
+    focus_.push_back(focus);
+  }
+
+  void Begin(Window window) override {
+    // Before its first program runs, a switch has all the time that it needs to write entries.
+    const bool running = layout_ != nullptr && !layout_->tables.empty();
+    int64_t writes = running ? PerWindow(limits_.entry_writes_per_second, window_length_) : kNever;
+    if (staged_ != nullptr) {
+      writes -= staged_entries_;
+      Load(std::exchange(staged_, nullptr));
+    }
+    for (const Focus& focus : std::exchange(focus_, {})) taps_.Apply(focus);
+    const std::vector<std::shared_ptr<const Refinement>> refinements = taps_.Refine(writes);
+    for (size_t t = 0; t < states_.size(); ++t) {
+      states_[t].Begin(refinements[t], window, switch_index_);
+    }
+    uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
+    for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
+    payload_room_ = std::min(kMostPayloadBytes, limits_.agent_memory_bytes / kSnapshotsHeld);
+  }
+
+  void Process(const PacketBatch& batch, int worker_index) override {
+    auto& [classified, scratch] = workers_[worker_index];
+    layout_->classifier.Run(batch, classified);
+    for (uint32_t t = 0; t < kernels_.size(); ++t) {
+      if (!classified.tables[t].Any()) continue;
+      const uint32_t count = kernels_[t]->Prepare(batch, classified.tables[t], classified, scratch);
+      if (count == 0) continue;
+      if (exchange_) {
+        exchange_->Add(worker_index, t, count, scratch);
+      } else {
+        kernels_[t]->Apply(scratch.updates.data(), count, 0, scratch);
+      }
+    }
+    if (exchange_) exchange_->EndBatch(worker_index, scratch);
+  }
+
+  std::unique_ptr<Snapshot> Seal() override {
+    if (exchange_) exchange_->Finish(workers_[0].scratch);
+    std::vector<SealedTable> tables;
+    tables.reserve(states_.size());
+    for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
+    return std::make_unique<SealedWindow>(layout_, std::move(tables));
+  }
+
+ private:
+  struct Worker {
+    Classified classified;
+    KernelScratch scratch;
+  };
+
+  std::shared_ptr<const ProgramLayout> LayOut(std::shared_ptr<const Program> program) const {
+    return std::make_shared<ProgramLayout>(std::move(program), topology_, switch_index_, limits_);
+  }
+
+  void Load(std::shared_ptr<const ProgramLayout> layout) {
+    exchange_.reset();
+    kernels_.clear();
+    states_.clear();
+    layout_ = std::move(layout);
+    taps_.Adopt(layout_);
+    size_t bytes = 0;
+    size_t update_words = 0;
+    for (const TableLayout& table : layout_->tables) {
+      bytes += TableState::BytesOf(table);
+      update_words = std::max(update_words, UpdateWords(table));
+    }
+    if (!memory_ || memory_->size() < bytes) memory_.emplace(bytes);
+    std::byte* next = memory_->data();
+    for (const TableLayout& table : layout_->tables) {
+      kernels_.push_back(
+          Kernel::For(states_.emplace_back(table, next, workers_.size()), payload_room_));
+      next += TableState::BytesOf(table);
+    }
+    for (Worker& worker : workers_) {
+      worker.scratch.updates.resize(update_words * PacketBatch::kCapacity);
+    }
+    if (workers_.size() > 1) exchange_.emplace(*layout_, kernels_, workers_.size());
+  }
+
+  const SwitchLimits limits_;
+  const Nanos window_length_;
+  const Topology topology_;
+  const uint32_t switch_index_;
+  std::vector<Worker> workers_;
+
+  std::shared_ptr<const ProgramLayout> staged_;
+  int64_t staged_entries_ = 0;
+  std::deque<Focus> focus_;
+  Taps taps_;
+
+  std::shared_ptr<const ProgramLayout> layout_;
+  std::optional<RegisterMemory> memory_;
+  std::deque<TableState> states_;
+  std::vector<std::unique_ptr<Kernel>> kernels_;
+  std::optional<Exchange> exchange_;
+  std::atomic<int64_t> payload_room_ = 0;
+  std::vector<uint32_t> seal_scratch_;
+};
+
+}  // namespace
+
+std::unique_ptr<DataPlane> DataPlane::Create(const SwitchLimits& limits, Nanos window_length,
+                                             const Topology& topology, uint32_t switch_index,
+                                             int workers) {
+  NP_CHECK(workers > 0 && switch_index < topology.switches.size());
+  return std::make_unique<Emulator>(limits, window_length, topology, switch_index, workers);
+}
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,106 @@
+#include "pipeline/layout.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "pipeline/key.h"
+#include "pipeline/readout.h"
+#include "pipeline/resources.h"
+
+namespace needlepoint::pipeline {
+namespace {
+
+uint32_t TopBits(int bits) { return bits <= 0 ? 0 : ~0U << (32 - std::min(bits, 32)); }
+
+void AddSources(const Operand& operand, const Origin& origin, std::vector<WordSource>& sources) {
+  const FieldInfo& info = Info(operand.field);
+  if (info.storage == Storage::kOrigin) {
+    sources.push_back({.constant = origin.ValueOf(operand.field)});
+    return;
+  }
+  if (info.storage == Storage::kBits) {
+    const uint32_t mask = operand.mask & (~0U >> (32 - info.width));
+    sources.push_back({info.word, info.shift, {mask, mask}});
+    return;
+  }
+  if (info.present == kHasIp) {
+    sources.push_back({kPresentWord, std::countr_zero<uint32_t>(kHasIpv6), {1, 1}});
+  }
+  for (int i = 0; i < info.width / 32; ++i) {
+    const uint32_t v6_mask = TopBits(operand.v6_bits - 32 * i);
+    const uint32_t v4_mask = i == 0 ? TopBits(operand.v4_bits) : v6_mask;  // Later words are 0.
+    const auto word = static_cast<uint8_t>(info.word + i);
+    sources.push_back({word,
+                       0,
+                       {info.present == kHasIpv6 ? v6_mask : v4_mask,
+                        info.present == kHasIpv4 ? v4_mask : v6_mask}});
+  }
+}
+
+}  // namespace
+
+TableLayout::TableLayout(const Table& table, const Classifier& classifier, const Origin& origin,
+                         const SwitchLimits& limits, uint64_t secret)
+    : table(table),
+      secret(secret),
+      key_words(WordsOf(table.keys)),
+      measures(table.measures.size()),
+      voting_measure(VotingMeasure(table)),
+      most_votes((uint64_t{1} << VoteBits(table, limits)) - 1) {
+  for (const Operand& operand : table.keys) AddSources(operand, origin, sources);
+  for (const Operand& operand : table.elements) AddSources(operand, origin, sources);
+  for (const Measure& measure : std::span(table.measures).subspan(1)) {
+    if (measure.fold == query::Fold::kCount) {
+      sources.push_back({.constant = 1});
+    } else {
+      AddSources(measure.operand, origin, sources);
+    }
+  }
+  for (const Region& region : table.regions) {
+    regions.push_back({slots, region.cells, region.pins, sets, region.cache_slots / 2,
+                       region.spill_quota, region.thinning, region.sample_shift});
+    slots = regions.back().EndSlot();
+    sets += regions.back().sets;
+    thins |= region.thinning > 1;
+  }
+  if (!table.route_field) return;
+  classes = &classifier.ClassesOf(*table.route_field);
+  const Router router(table.routes);
+  for (const Prefix& prefix : classes->prefixes()) {
+    region_of_class.push_back(router.RegionOf(prefix));
+  }
+  if (const std::optional<uint32_t> key = RoutedKey(table)) {
+    routed_word = WordsOf(std::span(table.keys).first(*key));
+  }
+}
+
+uint32_t TableLayout::RegionFor(const View& view, Words key) const {
+  if (view.regions.empty()) return kNoRegion;
+  if (!routed_word) return view.regions[0];
+  const uint32_t* address = &key[*routed_word];
+  const uint32_t versions = Info(*table.route_field).present;
+  const bool v6 = versions == kHasIp ? *address++ != 0 : versions == kHasIpv6;
+  const uint32_t region = region_of_class[classes->Find(v6, address)];
+  return std::ranges::find(view.regions, region) == view.regions.end() ? kNoRegion : region;
+}
+
+uint64_t TableLayout::Ceiling(uint32_t measure) const {
+  return Adds(table.measures[measure]) ? (uint64_t{1} << table.measures[measure].bits) - 1
+                                       : kUnbounded;
+}
+
+ProgramLayout::ProgramLayout(std::shared_ptr<const Program> checked, const Topology& topology,
+                             uint32_t switch_index, const SwitchLimits& limits)
+    : program(std::move(checked)),
+      origin{switch_index, topology.switches[switch_index].site,
+             topology.switches[switch_index].core_ports},
+      names{{topology.switches[switch_index]}, topology.sites},
+      classifier(*program, origin) {
+  tables.reserve(program->tables.size());
+  for (const Table& table : program->tables) {
+    tables.emplace_back(table, classifier, origin, limits, program->secret);
+  }
+  for (const View& view : program->views) views.try_emplace(view.id, &view);
+}
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,85 @@
+// A program as one switch runs it. Immutable, and shared by the windows that run under it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "config/config.h"
+#include "pipeline/classifier.h"
+
+namespace needlepoint::pipeline {
+
+using Words = std::span<const uint32_t>;
+
+// Where one word of a key, an element or a measure comes from.
+struct WordSource {
+  uint8_t word = 0;
+  uint8_t shift = 0;
+  std::array<uint32_t, 2> masks{};  // For IPv4 and for IPv6.
+  uint32_t constant = 0;
+
+  uint32_t Read(const Packet& packet, bool v6) const {
+    return ((packet.words[word] >> shift) & masks[v6 ? 1 : 0]) | constant;
+  }
+};
+
+// A table's registers are slots: each region's cells, then its pins.
+struct RegionLayout {
+  uint32_t first_slot = 0;
+  uint32_t cells = 0;
+  uint32_t pins = 0;
+  uint32_t first_set = 0;  // The cache has sets of two ways.
+  uint32_t sets = 0;
+  uint32_t spill_quota = 0;
+  uint32_t thinning = 1;
+  uint32_t sample_shift = 0;
+
+  uint32_t FirstPin() const { return first_slot + cells; }
+  uint32_t EndSlot() const { return FirstPin() + pins; }
+};
+
+struct TableLayout {
+  TableLayout(const Table& table, const Classifier& classifier, const Origin& origin,
+              const SwitchLimits& limits, uint64_t secret);
+
+  // The region that counts the key for the view, or kNoRegion.
+  uint32_t RegionFor(const View& view, Words key) const;
+
+  // Where a counter stops. Minima and maxima never do.
+  uint64_t Ceiling(uint32_t measure) const;
+
+  const Table& table;
+  const uint64_t secret;
+  const uint32_t key_words;
+  const uint32_t measures;
+  // The key's, then the elements' or those of the measures after the count.
+  std::vector<WordSource> sources;
+  std::vector<RegionLayout> regions;
+  uint32_t slots = 0;
+  uint32_t sets = 0;
+  bool thins = false;
+  const uint32_t voting_measure;
+  const uint32_t most_votes;
+
+  const AddressClasses* classes = nullptr;  // If it has routes.
+  std::vector<uint32_t> region_of_class;
+  std::optional<uint32_t> routed_word;  // Where in a key the routed address starts, if it is there.
+};
+
+struct ProgramLayout {
+  // The program has passed Check.
+  ProgramLayout(std::shared_ptr<const Program> checked, const Topology& topology,
+                uint32_t switch_index, const SwitchLimits& limits);
+
+  const std::shared_ptr<const Program> program;
+  const Origin origin;
+  const Topology names;  // Of this switch alone.
+  const Classifier classifier;
+  std::vector<TableLayout> tables;
+  absl::flat_hash_map<uint64_t, const View*> views;
+};
+
+}  // namespace needlepoint::pipeline

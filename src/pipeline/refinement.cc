@@ -1,0 +1,85 @@
+#include "pipeline/refinement.h"
+
+#include <bit>
+
+#include "pipeline/key.h"
+
+namespace needlepoint::pipeline {
+namespace {
+
+constexpr size_t kBucketsPerPin = 4;
+constexpr size_t kFilterBitsPerPin = 32;
+
+// Up to 32 bits of an address, from bit `from` to before bit `to`.
+uint32_t BitsBetween(const uint32_t* address, int from, int to) {
+  if (from == to) return 0;
+  const uint64_t both = uint64_t{address[from / 32]} << 32 | address[(to - 1) / 32];
+  return (both << from % 32) >> (64 - (to - from));
+}
+
+}  // namespace
+
+Refinement::Refinement(const TableLayout& layout, size_t most_pins)
+    : layout_(layout),
+      buckets_(1 + kBucketsPerPin * most_pins),
+      filter_mask_(std::bit_ceil(std::max<size_t>(64, kFilterBitsPerPin * most_pins)) - 1),
+      filter_(filter_mask_ / 64 + 1),
+      entries_((buckets_ + most_pins) * (kEntryHeader + layout.key_words), kNoSlot),
+      pins_by_region_(layout.regions.size()) {
+  const Table& table = layout.table;
+  if (table.zoom_levels.empty()) return;
+  zoom_word_ = WordsOf(std::span(table.keys).first(table.zoom_key));
+  cells_taken_ = 1U << table.zoom_levels[0];
+  blocks_.resize(layout.regions[0].cells);
+}
+
+void Refinement::Pin(uint32_t region, Words key) {
+  const RegionLayout& room = layout_.regions[region];
+  const uint64_t hash = HashKey(key, layout_.secret);
+  uint32_t* entry = &entries_[Probe(region, key, hash)];
+  if (entry[0] != kNoSlot || pins_by_region_[region] == room.pins) return;
+  entry[0] = room.FirstPin() + pins_by_region_[region]++;
+  entry[1] = region;
+  std::ranges::copy(key, entry + kEntryHeader);
+  const uint32_t bit = static_cast<uint32_t>(hash >> 32) & filter_mask_;
+  filter_[bit / 64] |= uint64_t{1} << (bit % 64);
+  ++pins_;
+}
+
+void Refinement::Zoom(const Prefix& prefix) {
+  const Table& table = layout_.table;
+  const auto next = std::ranges::upper_bound(table.zoom_levels, prefix.length);
+  if (next == table.zoom_levels.end()) return;
+  if (prefix.v6 != (Info(table.keys[table.zoom_key].field).present == kHasIpv6)) return;
+  Packet holder{};
+  holder.SetAddress(Field::kNetSrc, prefix);
+  const Cell cell = Descend(&holder.words[kSrcWord], prefix.length);
+  if (cell.zoom_length != prefix.length || blocks_[cell.slot] != 0) return;
+  const uint32_t cells = 1U << (*next - prefix.length);
+  if (cells > blocks_.size() - cells_taken_) return;
+  blocks_[cell.slot] = cells_taken_;
+  cells_taken_ += cells;
+}
+
+Refinement::Cell Refinement::Descend(const uint32_t* address, int length) const {
+  const std::vector<uint8_t>& levels = layout_.table.zoom_levels;
+  uint32_t slot = BitsBetween(address, 0, levels[0]);
+  size_t level = 0;
+  for (; blocks_[slot] != 0 && levels[level] < length; ++level) {
+    slot = blocks_[slot] + BitsBetween(address, levels[level], levels[level + 1]);
+  }
+  return {slot, levels[level]};
+}
+
+Refinement::Cell Refinement::CellOf(uint32_t region, Words key, uint64_t key_hash) const {
+  if (Zooms()) return Descend(&key[zoom_word_], 128);
+  return {layout_.regions[region].first_slot +
+          pipeline::CellOf(key_hash, layout_.table.regions[region])};
+}
+
+int64_t Refinement::Bytes() const {
+  return static_cast<int64_t>(std::span(entries_).size_bytes() + std::span(filter_).size_bytes() +
+                              std::span(blocks_).size_bytes());
+}
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,77 @@
+// Which slot counts a key in one window: the table's pinned keys and zoomed prefixes.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/hash.h"
+#include "pipeline/layout.h"
+
+namespace needlepoint::pipeline {
+
+inline constexpr uint32_t kNoSlot = ~0U;
+
+// Filled before a window begins, and then immutable. The layout outlives it.
+class Refinement {
+ public:
+  // `most_pins` sizes the lookup.
+  Refinement(const TableLayout& layout, size_t most_pins);
+
+  // These do nothing when there is no room. A prefix needs its wider levels zoomed into first.
+  void Pin(uint32_t region, Words key);
+  void Zoom(const Prefix& prefix);
+
+  bool HasPins() const { return pins_ > 0; }
+  bool Zooms() const { return !blocks_.empty(); }
+
+  // False for most keys that are not pinned, and never for one that is.
+  bool MayBePinned(uint64_t key_hash) const {
+    const uint32_t bit = static_cast<uint32_t>(key_hash >> 32) & filter_mask_;
+    return ((filter_[bit / 64] >> (bit % 64)) & 1) != 0;
+  }
+
+  // The slot of a pinned key, or kNoSlot.
+  template <size_t kExtent>
+  uint32_t PinOf(uint32_t region, std::span<const uint32_t, kExtent> key, uint64_t key_hash) const {
+    return entries_[Probe(region, key, key_hash)];
+  }
+
+  struct Cell {
+    uint32_t slot = 0;
+    uint8_t zoom_length = 0;
+  };
+  Cell CellOf(uint32_t region, Words key, uint64_t key_hash) const;
+
+  int64_t Bytes() const;
+
+ private:
+  static constexpr size_t kEntryHeader = 2;  // The slot and the region come before the key.
+
+  // Where the key's entry is, or would go.
+  template <size_t kExtent>
+  size_t Probe(uint32_t region, std::span<const uint32_t, kExtent> key, uint64_t key_hash) const {
+    for (uint32_t bucket = Spread(key_hash >> 32, buckets_);; ++bucket) {
+      const size_t at = bucket * (kEntryHeader + key.size());
+      uint32_t differs = entries_[at + 1] ^ region;
+      for (size_t w = 0; w < key.size(); ++w) differs |= entries_[at + kEntryHeader + w] ^ key[w];
+      if (differs == 0 || entries_[at] == kNoSlot) return at;
+    }
+  }
+
+  // Follows zoomed prefixes down to at most `length` bits.
+  Cell Descend(const uint32_t* address, int length) const;
+
+  const TableLayout& layout_;
+  uint32_t pins_ = 0;
+  uint32_t buckets_;
+  uint32_t filter_mask_;
+  std::vector<uint64_t> filter_;
+  std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.
+  std::vector<uint32_t> pins_by_region_;
+
+  uint32_t zoom_word_ = 0;
+  uint32_t cells_taken_ = 0;
+  std::vector<uint32_t> blocks_;  // By cell: the first cell of the block under it, or 0.
+};
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,123 @@
+#include "pipeline/sealed_table.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace needlepoint::pipeline {
+namespace {
+
+uint64_t CountAt(Words tail, size_t measure) {
+  return tail[2 * measure] | uint64_t{tail[2 * measure + 1]} << 32;
+}
+
+}  // namespace
+
+uint32_t SpillWords(const TableLayout& layout) {
+  if (layout.table.kind == TableKind::kMirror) return 1 + kPacketWords + 2;
+  if (layout.table.kind == TableKind::kDistinct) return 1 + layout.sources.size();
+  return 1 + layout.key_words + 2 * layout.measures;
+}
+
+SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refinement> refinement,
+                         Contents contents, std::vector<uint32_t>& scratch)
+    : layout_(layout),
+      refinement_(std::move(refinement)),
+      contents_(std::move(contents)),
+      spill_words_(SpillWords(layout)),
+      first_spill_(contents_.slots.size() + 1),
+      by_entry_(contents_.spills.size() / spill_words_),
+      all_held_(contents_.slots.size()) {
+  const uint32_t entries = contents_.slots.size();
+  std::vector<uint32_t>& entry_of_slot = scratch;
+  if (entries > 0 && entry_of_slot.size() < layout.slots) entry_of_slot.resize(layout.slots);
+  for (uint32_t entry = 0; entry < entries; ++entry) entry_of_slot[SlotOf(entry)] = entry;
+
+  // The meter comes after the registers, so no cell can record that one of its spills was dropped.
+  // The agent finds that out by checking off the packets that the spills stand for.
+  const bool reduces = layout.table.kind == TableKind::kReduce;
+  std::vector<uint64_t> packets_held(entries);
+  for (uint32_t serial = 0; serial < by_entry_.size(); ++serial) {
+    const uint32_t entry = entry_of_slot[Row(serial)[0]];
+    ++first_spill_[entry];
+    packets_held[entry] += reduces ? CountAt(TailOfSpill(serial), 0) : 1;
+  }
+  for (uint32_t entry = 0; entry < entries; ++entry) {
+    all_held_[entry] = packets_held[entry] == Total(entry, 0) - (reduces ? Counted(entry, 0) : 0);
+  }
+  std::partial_sum(first_spill_.begin(), first_spill_.end(), first_spill_.begin());
+  for (uint32_t serial = by_entry_.size(); serial-- > 0;) {
+    by_entry_[--first_spill_[entry_of_slot[Row(serial)[0]]]] = serial;
+  }
+}
+
+SealedTable::Entries SealedTable::EntriesOf(uint32_t region) const {
+  const auto from = [&](uint32_t slot) -> uint32_t {
+    return std::ranges::lower_bound(contents_.slots, slot) - contents_.slots.begin();
+  };
+  return {from(layout_.regions[region].first_slot), from(layout_.regions[region].EndSlot())};
+}
+
+std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {
+  const auto found = std::ranges::lower_bound(contents_.slots, slot);
+  if (found == contents_.slots.end() || *found != slot) return std::nullopt;
+  return found - contents_.slots.begin();
+}
+
+bool SealedTable::IsWhole(uint32_t entry) const {
+  for (uint32_t measure = 0; measure < layout_.measures; ++measure) {
+    if (Total(entry, measure) == layout_.Ceiling(measure)) return false;
+  }
+  return all_held_[entry];
+}
+
+Words SealedTable::SpillsOf(Entries entries) const {
+  const uint32_t first = first_spill_[entries.first];
+  return Words(by_entry_).subspan(first, first_spill_[entries.end] - first);
+}
+
+Words SealedTable::SpillsOf(uint32_t entry, Words key) {
+  const Words all = SpillsOf({entry, entry + 1});
+  if (all.empty()) return all;
+  const auto key_of = [this](uint32_t serial) { return KeyOfSpill(serial); };
+  const auto less = [](Words a, Words b) { return std::ranges::lexicographical_compare(a, b); };
+  const auto [sorted, is_new] = by_key_.try_emplace(entry, all.begin(), all.end());
+  if (is_new) std::ranges::stable_sort(sorted->second, less, key_of);
+  return std::ranges::equal_range(sorted->second, key, less, key_of);
+}
+
+Spill SealedTable::ReadSpill(uint32_t serial, const Topology& names) const {
+  const Words key = KeyOfSpill(serial);
+  const Words tail = TailOfSpill(serial);
+  Spill spill{serial, Key(key.begin(), key.end())};
+  if (layout_.table.kind == TableKind::kDistinct) {
+    spill.element.assign(tail.begin(), tail.end());
+  } else if (layout_.table.kind == TableKind::kReduce) {
+    for (size_t m = 0; m < layout_.measures; ++m) spill.counts.push_back(CountAt(tail, m));
+  } else {
+    Packet packet;
+    std::ranges::copy(tail.first(kPacketWords), packet.words.begin());
+    const std::string_view payload =
+        std::string_view(contents_.payloads).substr(tail[kPacketWords], tail[kPacketWords + 1]);
+    const Topology::Switch& self = names.switches[0];
+    for (const Field field : layout_.table.carried) {
+      if (Info(field).storage == Storage::kOrigin) {
+        spill.fields.emplace_back(field == Field::kSwitch ? self.name : names.sites[self.site]);
+      } else {
+        spill.fields.push_back(ReadField(field, packet, payload));
+      }
+    }
+  }
+  return spill;
+}
+
+int64_t SealedTable::Bytes() const {
+  const auto bytes = [](const auto&... lists) { return (std::span(lists).size_bytes() + ...); };
+  // `by_key_` can grow to the size of `by_entry_`.
+  return refinement_->Bytes() +
+         static_cast<int64_t>(sizeof(*this) +
+                              bytes(contents_.slots, contents_.totals, contents_.counted,
+                                    contents_.keys, contents_.spills, contents_.payloads,
+                                    contents_.spills_wanted, first_spill_, by_entry_, by_entry_));
+}
+
+}  // namespace needlepoint::pipeline

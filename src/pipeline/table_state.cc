@@ -1,0 +1,108 @@
+#include "pipeline/table_state.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "pipeline/key.h"
+
+namespace needlepoint::pipeline {
+namespace {
+
+constexpr size_t kLineBytes = 64;
+
+size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
+
+size_t SlotBytes(const TableLayout& layout) {
+  return WholeLines(layout.slots * SlotWords(layout.key_words, layout.measures) * sizeof(uint64_t));
+}
+
+}  // namespace
+
+bool TouchLog::MoveTo(std::vector<uint32_t>& all) {
+  all.insert(all.end(), indexes_.begin(), indexes_.end());
+  indexes_.clear();
+  return !std::exchange(overflowed_, false);
+}
+
+size_t TableState::BytesOf(const TableLayout& layout) {
+  return SlotBytes(layout) +
+         WholeLines(layout.sets * SetWords(layout.sources.size()) * sizeof(uint32_t));
+}
+
+TableState::TableState(const TableLayout& layout, std::byte* memory, int shard_count)
+    : layout(layout),
+      slots(reinterpret_cast<uint64_t*>(memory)),
+      cache(reinterpret_cast<uint32_t*>(memory + SlotBytes(layout))),
+      spill_room(layout.regions.size()),
+      shards(shard_count) {}
+
+void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
+                       uint32_t switch_index) {
+  refinement = std::move(refined);
+  sample_seed = SampleSeed(layout.secret, window);
+  for (size_t region = 0; region < spill_room.size(); ++region) {
+    spill_room[region].store(layout.regions[region].spill_quota, std::memory_order_relaxed);
+  }
+  uint64_t draws = Mix(sample_seed, switch_index);
+  for (Shard& shard : shards) {
+    shard.spills_wanted.assign(layout.regions.size(), 0);
+    shard.draws = draws = Mix(draws);
+  }
+}
+
+void TableState::MoveSlot(uint32_t slot, SealedTable::Contents& contents) const {
+  const size_t words = SlotWords(layout.key_words, layout.measures);
+  uint64_t* row = slots + slot * words;
+  const uint64_t* totals = row + 1;
+  const uint64_t* counted = totals + layout.measures;
+  if (totals[0] == 0) return;
+  contents.slots.push_back(slot);
+  for (uint32_t m = 0; m < layout.measures; ++m) {
+    const query::Fold fold = layout.table.measures[m].fold;
+    contents.totals.push_back(std::min(InvertIfMin(fold, totals[m]), layout.Ceiling(m)));
+    contents.counted.push_back(std::min(InvertIfMin(fold, counted[m]), layout.Ceiling(m)));
+  }
+  const uint64_t* key = counted + layout.measures;
+  for (uint32_t w = 0; w < layout.key_words; ++w) contents.keys.push_back(key[w / 2] >> w % 2 * 32);
+  std::fill_n(row, words, 0);
+}
+
+void TableState::ClearCache() {
+  const size_t words = SetWords(layout.sources.size());
+  std::vector<uint32_t> touched;
+  bool listed = true;
+  for (Shard& shard : shards) listed &= shard.sets.MoveTo(touched);
+  if (!listed) std::fill_n(cache, layout.sets * words, 0);
+  for (const uint32_t set : touched) std::fill_n(cache + set * words, words, 0);
+}
+
+SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
+  ClearCache();
+  std::vector<uint32_t> touched;
+  bool listed = true;
+  for (Shard& shard : shards) listed &= shard.slots.MoveTo(touched);
+  SealedTable::Contents contents;
+  if (listed) {
+    std::ranges::sort(touched);
+    for (const uint32_t slot : touched) MoveSlot(slot, contents);
+  } else {
+    for (uint32_t slot = 0; slot < layout.slots; ++slot) MoveSlot(slot, contents);
+  }
+  contents.slots.shrink_to_fit();
+  contents.totals.shrink_to_fit();
+  contents.counted.shrink_to_fit();
+  contents.keys.shrink_to_fit();
+  contents.payloads = payloads;
+  payloads.clear();
+  if (!contents.slots.empty()) contents.spills_wanted.resize(layout.regions.size());
+  for (Shard& shard : shards) {
+    contents.spills.insert(contents.spills.end(), shard.spills.begin(), shard.spills.end());
+    shard.spills.clear();
+    for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
+      contents.spills_wanted[region] += shard.spills_wanted[region];
+    }
+  }
+  return {layout, refinement, std::move(contents), scratch};
+}
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,141 @@
+#include "pipeline/taps.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace needlepoint::pipeline {
+namespace {
+
+// Puts `asked` in front, and cuts the list to its quota.
+template <typename Wish, typename T>
+void Promote(const std::vector<T>& asked, size_t quota, std::vector<Wish>& wishes) {
+  if (asked.empty()) return;
+  std::vector<Wish> merged;
+  absl::flat_hash_map<T, size_t> places;
+  const auto add = [&](const Wish& wish) {
+    if (const auto known = places.find(wish.what); known != places.end()) {
+      merged[known->second].written |= wish.written;
+    } else if (merged.size() < quota) {
+      places.emplace(wish.what, merged.size());
+      merged.push_back(wish);
+    }
+  };
+  for (const T& what : asked) add({what});
+  for (const Wish& wish : wishes) add(wish);
+  wishes = std::move(merged);
+}
+
+// Something that a tap wants, and how much: every tap's first wish comes before any second one.
+template <typename T>
+struct Ranked {
+  size_t rank;
+  T what;
+};
+
+}  // namespace
+
+void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
+  layout_ = std::move(layout);
+  refinements_.assign(layout_->tables.size(), nullptr);
+  std::map<uint64_t, Tap> before = std::exchange(taps_, {});
+  for (const View& view : layout_->program->views) {
+    Tap& tap = taps_[view.tap];
+    tap.views.push_back(&view);
+    tap.layout_id = Mix(tap.layout_id, view.id);
+    tap.quota = std::max<size_t>(tap.quota, view.pin_quota);
+  }
+  for (auto& [id, tap] : taps_) {
+    const auto old = before.find(id);
+    if (old == before.end()) {
+      for (const View* view : tap.views) Wishes(tap, view->first_pins, view->first_zooms);
+      continue;
+    }
+    const auto inherit = [&, &tap = tap](auto& from, auto& to) {
+      to = std::move(from);
+      if (to.size() > tap.quota) to.resize(tap.quota);
+      for (auto& wish : to) wish.written &= tap.layout_id == old->second.layout_id;
+    };
+    inherit(old->second.pins, tap.pins);
+    inherit(old->second.zooms, tap.zooms);
+  }
+  has_unwritten_ = true;
+}
+
+void Taps::Apply(const Focus& focus) {
+  const auto tap = taps_.find(focus.tap);
+  if (tap != taps_.end()) Wishes(tap->second, focus.pins, focus.zooms);
+}
+
+void Taps::Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Prefix>& zooms) {
+  const uint32_t key_words = layout_->tables[tap.views[0]->table].key_words;
+  std::vector<Key> fitting = pins;
+  std::erase_if(fitting, [&](const Key& key) { return key.size() != key_words; });
+  Promote(fitting, tap.quota, tap.pins);
+  Promote(zooms, tap.quota, tap.zooms);
+  has_unwritten_ = true;
+  // Their order decides who gets the room, if a region has too little.
+  if (!fitting.empty() || !zooms.empty()) MarkStale(tap);
+}
+
+void Taps::MarkStale(const Tap& tap) {
+  for (const View* view : tap.views) refinements_[view->table] = nullptr;
+}
+
+void Taps::Write(int64_t writes) {
+  std::vector<Ranked<std::pair<Tap*, bool*>>> unwritten;
+  for (auto& [id, tap] : taps_) {
+    const auto collect = [&, &tap = tap](auto& wishes) {
+      for (size_t rank = 0; rank < wishes.size(); ++rank) {
+        if (!wishes[rank].written) unwritten.push_back({rank, {&tap, &wishes[rank].written}});
+      }
+    };
+    collect(tap.pins);
+    collect(tap.zooms);
+  }
+  has_unwritten_ = std::ssize(unwritten) > writes;
+  if (has_unwritten_) {
+    std::ranges::stable_sort(unwritten, {}, [](const auto& wish) { return wish.rank; });
+    unwritten.resize(std::max<int64_t>(0, writes));
+  }
+  for (const auto& wish : unwritten) {
+    MarkStale(*wish.what.first);
+    *wish.what.second = true;
+  }
+}
+
+std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
+  const TableLayout& layout = layout_->tables[table];
+  std::vector<Ranked<std::pair<uint32_t, Words>>> pins;
+  std::vector<Ranked<Prefix>> zooms;
+  for (const View& view : layout_->program->views) {
+    if (view.table != table || layout.key_words == 0) continue;
+    const Tap& tap = taps_.at(view.tap);
+    for (size_t rank = 0; rank < tap.pins.size(); ++rank) {
+      const auto& [key, written] = tap.pins[rank];
+      if (!written || key.size() != layout.key_words) continue;
+      const uint32_t region = layout.RegionFor(view, key);
+      if (region != kNoRegion) pins.push_back({rank, {region, key}});
+    }
+    for (size_t rank = 0; rank < tap.zooms.size(); ++rank) {
+      if (tap.zooms[rank].written) zooms.push_back({rank, tap.zooms[rank].what});
+    }
+  }
+  std::ranges::stable_sort(pins, {}, [](const auto& pin) { return pin.rank; });
+  std::ranges::stable_sort(zooms, {},
+                           [](const auto& zoom) { return std::pair(zoom.what.length, zoom.rank); });
+  auto refinement = std::make_shared<Refinement>(layout, pins.size());
+  for (const auto& pin : pins) refinement->Pin(pin.what.first, pin.what.second);
+  for (const auto& zoom : zooms) refinement->Zoom(zoom.what);
+  return refinement;
+}
+
+std::vector<std::shared_ptr<const Refinement>> Taps::Refine(int64_t writes) {
+  if (has_unwritten_) Write(writes);
+  for (uint32_t table = 0; table < refinements_.size(); ++table) {
+    if (refinements_[table] == nullptr) refinements_[table] = Build(table);
+  }
+  return refinements_;
+}
+
+}  // namespace needlepoint::pipeline

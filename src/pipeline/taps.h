@@ -1,0 +1,50 @@
+// The agent's record of what each tap wants pinned or zoomed into.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "pipeline/readout.h"
+#include "pipeline/refinement.h"
+
+namespace needlepoint::pipeline {
+
+class Taps {
+ public:
+  // Keeps the wishes of the taps that the new program still has, and starts its new ones.
+  void Adopt(std::shared_ptr<const ProgramLayout> layout);
+
+  // Needs a program. Ignores unknown taps, and keys of the wrong width.
+  void Apply(const Focus& focus);
+
+  // Writes up to `writes` new table entries, each tap's most wanted first. The rest wait.
+  // Returns each table's refinement.
+  std::vector<std::shared_ptr<const Refinement>> Refine(int64_t writes);
+
+ private:
+  template <typename T>
+  struct Wish {
+    T what;
+    bool written = false;
+  };
+  struct Tap {
+    std::vector<const View*> views;
+    uint64_t layout_id = 0;  // Changes when its entries must be written anew.
+    size_t quota = 0;
+    std::vector<Wish<Key>> pins;  // Most recently asked for first.
+    std::vector<Wish<Prefix>> zooms;
+  };
+
+  void Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Prefix>& zooms);
+  void MarkStale(const Tap& tap);
+  void Write(int64_t writes);
+  std::shared_ptr<const Refinement> Build(uint32_t table) const;
+
+  std::shared_ptr<const ProgramLayout> layout_;
+  std::map<uint64_t, Tap> taps_;
+  std::vector<std::shared_ptr<const Refinement>> refinements_;  // Null where out of date.
+  bool has_unwritten_ = false;
+};
+
+}  // namespace needlepoint::pipeline

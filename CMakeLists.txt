@@ -40,3 +40,4 @@ foreach(folder base packet query config reference traffic pipeline dataflow plan
   endif()
 endforeach()
 add_subdirectory(tests)
+add_subdirectory(bench)

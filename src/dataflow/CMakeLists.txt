@@ -1,1 +1,2 @@
 needlepoint_module(dataflow USES pipeline)
+target_link_libraries(dataflow_test np_reference)

@@ -1,0 +1,3 @@
+add_executable(tuples_bench EXCLUDE_FROM_ALL tuples_bench.cc)
+target_link_libraries(tuples_bench np_planning np_traffic)
+add_dependencies(benchmarks tuples_bench)

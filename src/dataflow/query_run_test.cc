@@ -1,0 +1,164 @@
+#include "dataflow/query_run.h"
+
+#include <gtest/gtest.h>
+
+#include "dataflow/local_run.h"
+#include "dataflow/test_queries.h"
+#include "packet/make_packet.h"
+#include "pipeline/limits.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+constexpr uint32_t kSwitches = 10;
+constexpr uint32_t kVictim = 0x0a000001;
+constexpr int64_t kAmple = 1'000'000;
+
+// Ten switches that count packets by destination in 64 cells, and spill nothing.
+class QueryRunTest : public testing::Test {
+ protected:
+  void Install(const std::string& tail) {
+    auto query = std::make_shared<SplitQuery>(
+        SplitAtReduces("packets | reduce n = count() by ip.dst |" + tail));
+    query->leaves[0].view = 1;
+    query->leaves[0].tap = 2;
+    if (const auto quiet = QuietBound(*query, 0, 0)) query->leaves[0].threshold = {0, *quiet};
+    auto program = std::make_shared<pipeline::Program>(
+        pipeline::Program{.secret = 0x243f6a8885a308d3,
+                          .tables = {{.match = {{}},
+                                      .keys = {{Field::kIpDst}},
+                                      .measures = {{}},
+                                      .regions = {{.cells = 64, .pins = 16}}}},
+                          .views = {{.id = 1, .tap = 2, .regions = {0}, .pin_quota = 16}}});
+    ASSERT_EQ(pipeline::Place(*program, {}), absl::OkStatus());
+    layout_ = {program, query};
+    for (uint32_t s = 0; s < kSwitches; ++s) topology_.switches.push_back({fmt::format("s{}", s)});
+    topology_.sites = {"site"};
+    for (uint32_t s = 0; s < kSwitches; ++s) {
+      planes_.push_back(pipeline::DataPlane::Create({}, 3 * kSecond, topology_, s));
+      ASSERT_EQ(planes_[s]->Install(program), absl::OkStatus());
+    }
+  }
+
+  // Each switch sees 500 hosts once, and then the victim.
+  void Count(const std::function<int(uint32_t)>& victim_packets_at) {
+    snapshots_.clear();
+    ++window_;
+    const auto batch = std::make_unique<PacketBatch>();
+    for (uint32_t s = 0; s < kSwitches; ++s) {
+      planes_[s]->Begin(window_);
+      for (int i = 0; i < 500 + victim_packets_at(s); ++i) {
+        batch->size = 1;
+        batch->packets[0] =
+            MakeTcp({Prefix::V4(1), Prefix::V4(i < 500 ? 0x0b000000 + i : kVictim)}, 0x02);
+        planes_[s]->Process(*batch);
+      }
+      snapshots_.push_back(planes_[s]->Seal());
+    }
+  }
+
+  Outcome Answer(int64_t budget = kAmple, Levers levers = {}) {
+    Outcome outcome = RunLocally(
+                          {.topology = &topology_,
+                           .levers = levers,
+                           .window = window_,
+                           .layouts = {layout_},
+                           .drained = drained_,
+                           .hints = hints_},
+                          [&](uint32_t s, Window) { return snapshots_[s].get(); }, budget, budget)
+                          .outcome;
+    hints_ = outcome.hints;
+    return outcome;
+  }
+
+  void Refocus(const Outcome& outcome) {
+    for (const auto& plane : planes_) {
+      for (const pipeline::Focus& focus : outcome.focus) plane->Apply(focus);
+    }
+  }
+
+  Topology topology_;
+  Layout layout_;
+  std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
+  std::vector<std::unique_ptr<pipeline::Snapshot>> snapshots_;
+  std::shared_ptr<const Hints> hints_;
+  std::vector<bool> drained_;
+  Window window_ = 0;
+};
+
+TEST_F(QueryRunTest, QuietTrafficIsProvedEmptyAlmostForFree) {
+  Install("filter n > 1_000");
+  Count([](uint32_t) { return 0; });
+  const Outcome first = Answer();
+  EXPECT_TRUE(first.result.rows.empty() && first.result.affected.empty());
+  EXPECT_EQ(first.usage.tuples, kSwitches);
+  EXPECT_EQ(Answer().usage.tuples, 0);
+  EXPECT_GT(Answer(kAmple, {.local_bounds = false}).usage.tuples, 60 * kSwitches);
+}
+
+TEST_F(QueryRunTest, AVictimIsNamedAtOnceAndExactOncePinned) {
+  Install("filter n > 1_000");
+  Count([](uint32_t) { return 200; });
+  const Outcome first = Answer();
+  ASSERT_EQ(first.result.rows.size(), 1);
+  EXPECT_EQ(first.result.rows[0][0], Value(Prefix::V4(kVictim)));
+  ASSERT_EQ(first.result.affected.size(), 1);
+  EXPECT_LE(first.result.affected[0].bounds.at("n").low, 2'000);
+  EXPECT_GE(first.result.affected[0].bounds.at("n").high, 2'000);
+
+  Refocus(first);
+  Count([](uint32_t) { return 200; });
+  const Outcome pinned = Answer();
+  EXPECT_TRUE(pinned.result.affected.empty());
+  EXPECT_EQ(pinned.result.rows, (std::vector<query::Row>{{Prefix::V4(kVictim), int64_t{2'000}}}));
+}
+
+TEST_F(QueryRunTest, AStandingBoundSilencesASteadyCell) {
+  Install("filter n > 10_000");
+  const auto at_home = [](uint32_t s) { return s == 0 ? 900 : 0; };
+  Count(at_home);
+  Answer();
+  Count(at_home);
+  EXPECT_EQ(Answer().usage.tuples, 0);
+  Count([](uint32_t s) { return s == 0 ? 20'000 : 0; });
+  EXPECT_EQ(Answer().result.rows.size(), 1);
+}
+
+TEST_F(QueryRunTest, TopFindsItsOwnThreshold) {
+  Install("top 1 by n | map ip.dst");
+  Count([](uint32_t) { return 300; });
+  Answer();
+  const Outcome outcome = Answer();
+  EXPECT_TRUE(outcome.result.affected.empty());
+  EXPECT_EQ(outcome.result.rows, std::vector<query::Row>{{Prefix::V4(kVictim)}});
+  EXPECT_LE(outcome.usage.tuples, 3 * kSwitches);
+}
+
+TEST_F(QueryRunTest, AMissingSwitchIsNamedUnlessItIsDrained) {
+  Install("filter n > 1_000 | map ip.dst");
+  Count([](uint32_t) { return 200; });
+  snapshots_[3].reset();
+  const query::Result missing = Answer().result;
+  ASSERT_FALSE(missing.affected.empty());
+  EXPECT_EQ(missing.affected[0].reason, query::Reason::kSwitchMissing);
+  EXPECT_EQ(missing.affected[0].switches, std::vector<std::string>{"s3"});
+  EXPECT_EQ(missing.suspects, missing.rows);
+
+  drained_.resize(kSwitches);
+  drained_[3] = true;
+  const query::Result drained = Answer().result;
+  EXPECT_TRUE(drained.affected.empty());
+  EXPECT_EQ(drained.drained, std::vector<std::string>{"s3"});
+}
+
+TEST_F(QueryRunTest, AShortBudgetIsKeptAndAdmitted) {
+  Install("filter n > 3");
+  Count([](uint32_t) { return 0; });
+  const Outcome outcome = Answer(100);
+  EXPECT_LE(outcome.usage.tuples, 100);
+  ASSERT_FALSE(outcome.result.affected.empty());
+  EXPECT_EQ(outcome.result.affected[0].reason, query::Reason::kThrottled);
+}
+
+}  // namespace
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,39 @@
+#include "dataflow/split_query.h"
+
+#include <gtest/gtest.h>
+
+#include "dataflow/test_queries.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+std::optional<int64_t> Quiet(const std::string& tail, uint32_t leaf = 0, uint8_t measure = 0) {
+  return QuietBound(
+      SplitAtReduces("let a = packets | reduce n = count(), bytes = sum(ip.len) by ip.dst;"
+                     "let b = packets | reduce m = count() by ip.dst;" +
+                     tail),
+      leaf, measure);
+}
+
+TEST(QuietBound, IsTheThreshold) {
+  EXPECT_EQ(Quiet("a | filter n > 100"), 100);
+  EXPECT_EQ(Quiet("a | filter n >= 100"), 99);
+  EXPECT_EQ(Quiet("a | filter bytes > 5_000", 0, 1), 5'000);
+  EXPECT_EQ(Quiet("a | filter bytes > 5_000", 0, 0), std::nullopt);
+}
+
+TEST(QuietBound, SeesThroughDifferencesAndRatios) {
+  EXPECT_EQ(Quiet("a | left join b on ip.dst | filter n - m > 700"), 700);
+  EXPECT_EQ(Quiet("a | left join b on ip.dst | filter n > 5 * m + 30"), 30);
+  EXPECT_EQ(Quiet("a | join b on ip.dst | filter n / m > 9"), 9);
+  EXPECT_EQ(Quiet("a | left join b on ip.dst | filter n - m > 700", 1), std::nullopt);
+}
+
+TEST(QuietBound, DoesNotExistWhereSmallValuesMatter) {
+  EXPECT_EQ(Quiet("a | filter n < 100"), std::nullopt);
+  EXPECT_EQ(Quiet("a | reduce total = sum(n) | filter total > 100"), std::nullopt);
+  EXPECT_EQ(Quiet("let big = b | filter m > 100; a | anti join big on ip.dst", 1), std::nullopt);
+}
+
+}  // namespace
+}  // namespace needlepoint::dataflow

@@ -122,7 +122,7 @@ class Answerer {
     const uint64_t ceiling = layout_.Ceiling(ask_.measure);
     std::vector<Listed> listed;
     for (const uint32_t region : view_.regions) {
-      const RegionLayout& slots = layout_.regions[region];
+      const RegionLayout& slots = table_.refinement().regions()[region];
       const auto [first, end] = table_.EntriesOf(region);
       for (uint32_t entry = first; entry < end; ++entry) {
         const uint64_t total = table_.Total(entry, ask_.measure);
@@ -235,7 +235,7 @@ class Answerer {
   void Summarize() {
     section_.spills_whole = true;
     for (const uint32_t region : view_.regions) {
-      const RegionLayout& slots = layout_.regions[region];
+      const RegionLayout& slots = table_.refinement().regions()[region];
       const SealedTable::Entries entries = table_.EntriesOf(region);
       for (uint32_t entry = entries.first; entry < entries.end; ++entry) {
         section_.packets = SaturatingAdd(section_.packets, TotalOf(entry, 0));

@@ -140,7 +140,7 @@ class CountingKernel final : public Kernel {
   // Gives each update its slot, and its fingerprint as its tag.
   void Locate(uint32_t* updates, uint32_t count, uint64_t& draws, KernelScratch& scratch) const {
     const Refinement& refinement = *state_.refinement;
-    const RegionLayout* regions = layout_.regions.data();
+    const RegionLayout* regions = refinement.regions().data();
     const uint64_t secret = layout_.secret;
     uint32_t doubtful = 0;
     for (uint32_t i = 0; i < count; ++i) {
@@ -300,7 +300,7 @@ class MirrorKernel final : public Kernel {
     const bool logs = shard.slots.Admits(count);
     for (uint32_t i = 0; i < count; ++i) {
       const uint32_t index = scratch.regions[i];
-      const RegionLayout& region = state_.layout.regions[index];
+      const RegionLayout& region = state_.refinement->regions()[index];
       if (logs) shard.slots.Add(region.first_slot);
       uint64_t* row = state_.slots + region.first_slot * SlotWords(0, 1);
       row[2] = ++row[1];

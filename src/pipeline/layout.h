@@ -26,7 +26,8 @@ struct WordSource {
   }
 };
 
-// A table's registers are slots: each region's cells, then its pins.
+// A table's registers are slots: each region's cells, then its pins. As regions pool their pins,
+// where they start is settled for each window, by its Refinement.
 struct RegionLayout {
   uint32_t first_slot = 0;
   uint32_t cells = 0;
@@ -57,7 +58,8 @@ struct TableLayout {
   const uint32_t measures;
   // The key's, then the elements' or those of the measures after the count.
   std::vector<WordSource> sources;
-  std::vector<RegionLayout> regions;
+  std::vector<RegionLayout> regions;  // With no slots yet.
+  uint32_t pins = 0;
   uint32_t slots = 0;
   uint32_t sets = 0;
   bool thins = false;

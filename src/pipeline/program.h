@@ -60,7 +60,7 @@ constexpr bool Adds(const Measure& measure) { return measure.fold <= query::Fold
 
 struct Region {
   uint32_t cells = 1;
-  uint32_t pins = 0;         // Counters for pinned keys.
+  uint32_t pins = 0;         // Counters for pinned keys. A table's regions pool them.
   uint32_t spill_quota = 0;  // Records a window.
   // kDistinct: only key-element pairs whose secret hash, new each window, falls in a share of
   // 2^-sample_shift go on.

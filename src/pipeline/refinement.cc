@@ -19,31 +19,39 @@ uint32_t BitsBetween(const uint32_t* address, int from, int to) {
 
 }  // namespace
 
-Refinement::Refinement(const TableLayout& layout, size_t most_pins)
-    : layout_(layout),
-      buckets_(1 + kBucketsPerPin * most_pins),
-      filter_mask_(std::bit_ceil(std::max<size_t>(64, kFilterBitsPerPin * most_pins)) - 1),
-      filter_(filter_mask_ / 64 + 1),
-      entries_((buckets_ + most_pins) * (kEntryHeader + layout.key_words), kNoSlot),
-      pins_by_region_(layout.regions.size()) {
+Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
+                       std::span<const Prefix> zooms)
+    : layout_(layout), regions_(layout.regions) {
+  AddPins(pins);
   const Table& table = layout.table;
   if (table.zoom_levels.empty()) return;
   zoom_word_ = WordsOf(std::span(table.keys).first(table.zoom_key));
   cells_taken_ = 1U << table.zoom_levels[0];
-  blocks_.resize(layout.regions[0].cells);
+  blocks_.resize(regions_[0].cells);
+  for (const Prefix& prefix : zooms) Zoom(prefix);
 }
 
-void Refinement::Pin(uint32_t region, Words key) {
-  const RegionLayout& room = layout_.regions[region];
-  const uint64_t hash = HashKey(key, layout_.secret);
-  uint32_t* entry = &entries_[Probe(region, key, hash)];
-  if (entry[0] != kNoSlot || pins_by_region_[region] == room.pins) return;
-  entry[0] = room.FirstPin() + pins_by_region_[region]++;
-  entry[1] = region;
-  std::ranges::copy(key, entry + kEntryHeader);
-  const uint32_t bit = static_cast<uint32_t>(hash >> 32) & filter_mask_;
-  filter_[bit / 64] |= uint64_t{1} << (bit % 64);
-  ++pins_;
+void Refinement::AddPins(std::span<const Pin> pins) {
+  const size_t most = std::min<size_t>(pins.size(), layout_.pins);
+  buckets_ = 1 + kBucketsPerPin * most;
+  filter_mask_ = std::bit_ceil(std::max<size_t>(64, kFilterBitsPerPin * most)) - 1;
+  filter_.resize(filter_mask_ / 64 + 1);
+  entries_.resize((buckets_ + most) * (kEntryHeader + layout_.key_words), kNoSlot);
+  std::vector<uint32_t*> added;
+  for (const auto& [region, key] : pins) {
+    if (added.size() == most) break;
+    const uint64_t hash = HashKey(key, layout_.secret);
+    uint32_t* entry = &entries_[Probe(region, key, hash)];
+    if (entry[0] != kNoSlot) continue;
+    entry[0] = regions_[region].pins++;
+    entry[1] = region;
+    std::ranges::copy(key, entry + kEntryHeader);
+    const uint32_t bit = static_cast<uint32_t>(hash >> 32) & filter_mask_;
+    filter_[bit / 64] |= uint64_t{1} << (bit % 64);
+    added.push_back(entry);
+  }
+  for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();
+  for (uint32_t* entry : added) entry[0] += regions_[entry[1]].FirstPin();
 }
 
 void Refinement::Zoom(const Prefix& prefix) {
@@ -73,13 +81,12 @@ Refinement::Cell Refinement::Descend(const uint32_t* address, int length) const 
 
 Refinement::Cell Refinement::CellOf(uint32_t region, Words key, uint64_t key_hash) const {
   if (Zooms()) return Descend(&key[zoom_word_], 128);
-  return {layout_.regions[region].first_slot +
-          pipeline::CellOf(key_hash, layout_.table.regions[region])};
+  return {regions_[region].first_slot + pipeline::CellOf(key_hash, layout_.table.regions[region])};
 }
 
 int64_t Refinement::Bytes() const {
   return static_cast<int64_t>(std::span(entries_).size_bytes() + std::span(filter_).size_bytes() +
-                              std::span(blocks_).size_bytes());
+                              std::span(blocks_).size_bytes() + std::span(regions_).size_bytes());
 }
 
 }  // namespace needlepoint::pipeline

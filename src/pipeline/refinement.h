@@ -11,17 +11,18 @@ namespace needlepoint::pipeline {
 
 inline constexpr uint32_t kNoSlot = ~0U;
 
-// Filled before a window begins, and then immutable. The layout outlives it.
+// Immutable. The layout outlives it.
 class Refinement {
  public:
-  // `most_pins` sizes the lookup.
-  Refinement(const TableLayout& layout, size_t most_pins);
+  struct Pin {
+    uint32_t region = 0;
+    Words key;
+  };
 
-  // These do nothing when there is no room. A prefix needs its wider levels zoomed into first.
-  void Pin(uint32_t region, Words key);
-  void Zoom(const Prefix& prefix);
+  // Takes pins and zooms in order, while there is room. A prefix must come after its wider levels.
+  Refinement(const TableLayout& layout, std::span<const Pin> pins, std::span<const Prefix> zooms);
 
-  bool HasPins() const { return pins_ > 0; }
+  const std::vector<RegionLayout>& regions() const { return regions_; }
   bool Zooms() const { return !blocks_.empty(); }
 
   // False for most keys that are not pinned, and never for one that is.
@@ -58,16 +59,18 @@ class Refinement {
     }
   }
 
+  void AddPins(std::span<const Pin> pins);
+  void Zoom(const Prefix& prefix);
+
   // Follows zoomed prefixes down to at most `length` bits.
   Cell Descend(const uint32_t* address, int length) const;
 
   const TableLayout& layout_;
-  uint32_t pins_ = 0;
-  uint32_t buckets_;
-  uint32_t filter_mask_;
+  std::vector<RegionLayout> regions_;
+  uint32_t buckets_ = 0;
+  uint32_t filter_mask_ = 0;
   std::vector<uint64_t> filter_;
   std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.
-  std::vector<uint32_t> pins_by_region_;
 
   uint32_t zoom_word_ = 0;
   uint32_t cells_taken_ = 0;

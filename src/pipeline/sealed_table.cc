@@ -54,7 +54,8 @@ SealedTable::Entries SealedTable::EntriesOf(uint32_t region) const {
   const auto from = [&](uint32_t slot) -> uint32_t {
     return std::ranges::lower_bound(contents_.slots, slot) - contents_.slots.begin();
   };
-  return {from(layout_.regions[region].first_slot), from(layout_.regions[region].EndSlot())};
+  const RegionLayout& slots = refinement_->regions()[region];
+  return {from(slots.first_slot), from(slots.EndSlot())};
 }
 
 std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {

@@ -33,6 +33,13 @@ struct Ranked {
   T what;
 };
 
+template <typename T>
+std::vector<T> Unranked(const std::vector<Ranked<T>>& ranked) {
+  std::vector<T> plain(ranked.size());
+  std::ranges::transform(ranked, plain.begin(), &Ranked<T>::what);
+  return plain;
+}
+
 }  // namespace
 
 void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
@@ -74,7 +81,7 @@ void Taps::Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Pref
   Promote(fitting, tap.quota, tap.pins);
   Promote(zooms, tap.quota, tap.zooms);
   has_unwritten_ = true;
-  // Their order decides who gets the room, if a region has too little.
+  // Their order decides who gets the room, if the table has too little.
   if (!fitting.empty() || !zooms.empty()) MarkStale(tap);
 }
 
@@ -106,7 +113,7 @@ void Taps::Write(int64_t writes) {
 
 std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
   const TableLayout& layout = layout_->tables[table];
-  std::vector<Ranked<std::pair<uint32_t, Words>>> pins;
+  std::vector<Ranked<Refinement::Pin>> pins;
   std::vector<Ranked<Prefix>> zooms;
   for (const View& view : layout_->program->views) {
     if (view.table != table || layout.key_words == 0) continue;
@@ -124,10 +131,7 @@ std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
   std::ranges::stable_sort(pins, {}, [](const auto& pin) { return pin.rank; });
   std::ranges::stable_sort(zooms, {},
                            [](const auto& zoom) { return std::pair(zoom.what.length, zoom.rank); });
-  auto refinement = std::make_shared<Refinement>(layout, pins.size());
-  for (const auto& pin : pins) refinement->Pin(pin.what.first, pin.what.second);
-  for (const auto& zoom : zooms) refinement->Zoom(zoom.what);
-  return refinement;
+  return std::make_shared<Refinement>(layout, Unranked(pins), Unranked(zooms));
 }
 
 std::vector<std::shared_ptr<const Refinement>> Taps::Refine(int64_t writes) {

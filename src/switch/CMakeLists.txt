@@ -1,0 +1,1 @@
+needlepoint_module(switch USES store)

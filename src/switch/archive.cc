@@ -1,0 +1,102 @@
+#include "switch/archive.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "pipeline/limits.h"
+
+namespace needlepoint::switches {
+namespace {
+
+constexpr Nanos kLongestWait = 86'400 * kSecond;
+
+}  // namespace
+
+void Archive::Add(Window window, Sealed sealed, Nanos read_time) {
+  const int64_t bytes = sealed.snapshot->Bytes();
+  NP_CHECK(snapshots_.try_emplace(window, Held{std::move(sealed), bytes}).second);
+  bytes_ += bytes;
+  // The program was checked to leave memory for kSnapshotsHeld.
+  while (snapshots_.size() > kMaxSnapshots ||
+         (bytes_ > memory_bytes_ && std::ssize(snapshots_) > pipeline::kSnapshotsHeld)) {
+    spdlog::debug("dropping window {} unreleased, for lack of memory", snapshots_.begin()->first);
+    Erase(snapshots_.begin(), std::next(snapshots_.begin()));
+  }
+  if (read_time <= 0) return;
+  being_read_.insert(window);
+  environment_.After(read_time, [this, window] {
+    being_read_.erase(window);
+    AnswerWaiting();
+  });
+}
+
+void Archive::ExpectFrom(Window window) {
+  expected_ = window;
+  AnswerWaiting();
+}
+
+bool Archive::IsReady(Window window) const {
+  return window < expected_ && (being_read_.empty() || window < *being_read_.begin());
+}
+
+void Archive::Answer(messages::NodeId from, messages::Pull pull) {
+  if (IsReady(pull.window)) return Reply(from, pull);
+  if (waiting_.size() == kMaxWaitingPulls || pull.expires < pull.sent) return;
+  // This clock may be behind the sender's, so the wait is also timed apart from both.
+  const uint64_t lifetime = static_cast<uint64_t>(pull.expires) - static_cast<uint64_t>(pull.sent);
+  environment_.After(std::min<uint64_t>(lifetime, kLongestWait),
+                     [this, arrival = arrivals_] { waiting_.erase(arrival); });
+  waiting_.emplace(arrivals_++, Waiting{from, std::move(pull)});
+}
+
+void Archive::AnswerWaiting() {
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto at = next++;
+    if (!IsReady(at->second.pull.window)) continue;
+    Reply(at->second.from, at->second.pull);
+    waiting_.erase(at);
+  }
+}
+
+void Archive::Reply(messages::NodeId to, const messages::Pull& pull) {
+  if (environment_.Now() > pull.expires) return;
+  messages::Report report{.id = pull.id, .window = pull.window};
+  if (const auto held = snapshots_.find(pull.window); held != snapshots_.end()) {
+    report.plan_from = held->second.sealed.plan_from;
+    report.counting_since = held->second.sealed.counting_since;
+  } else {
+    report.counting_since = environment_.Now();
+  }
+  for (uint32_t index = 0; index < pull.asks.size(); ++index) {
+    const pipeline::Ask& ask = pull.asks[index];
+    std::optional section = pipeline::Section{.state = pipeline::Section::State::kUnknown};
+    if (const auto held = snapshots_.find(ask.window); held != snapshots_.end()) {
+      section = held->second.sealed.snapshot->Answer(ask);
+      last_read_ = std::max(last_read_, ask.window);
+    }
+    if (!section) continue;
+    section->ask = index;
+    report.sections.push_back(*std::move(section));
+  }
+  report.clock = environment_.Now();
+  if (report.clock <= pull.expires) environment_.Send(to, std::move(report));
+}
+
+void Archive::Erase(Snapshots::iterator first, Snapshots::iterator end) {
+  for (; first != end; first = snapshots_.erase(first)) bytes_ -= first->second.bytes;
+}
+
+void Archive::ReleaseBefore(Window window) {
+  Erase(snapshots_.begin(), snapshots_.lower_bound(window));
+}
+
+void Archive::DropFrom(Window window) { Erase(snapshots_.lower_bound(window), snapshots_.end()); }
+
+void Archive::MarkPartialFrom(Window window) {
+  for (auto held = snapshots_.lower_bound(window); held != snapshots_.end(); ++held) {
+    held->second.sealed.snapshot->MarkPartial();
+  }
+}
+
+}  // namespace needlepoint::switches

@@ -1,0 +1,70 @@
+// The agent's sealed windows, and the pulls that wait for them.
+#pragma once
+
+#include <limits>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "net/environment.h"
+#include "pipeline/data_plane.h"
+
+namespace needlepoint::switches {
+
+class Archive {
+ public:
+  static constexpr size_t kMaxSnapshots = 1'024;
+  static constexpr size_t kMaxWaitingPulls = 4'096;
+
+  struct Sealed {
+    std::unique_ptr<pipeline::Snapshot> snapshot;
+    Window plan_from = 0;
+    Nanos counting_since = 0;
+  };
+
+  Archive(net::Environment& environment, int64_t memory_bytes)
+      : environment_(environment), memory_bytes_(memory_bytes) {}
+
+  // Pulls wait `read_time` longer for this window, while the agent reads its registers.
+  void Add(Window window, Sealed sealed, Nanos read_time);
+
+  // No window before this one will be added. Pulls for later ones wait.
+  void ExpectFrom(Window window);
+
+  void Answer(messages::NodeId from, messages::Pull pull);
+
+  void ReleaseBefore(Window window);
+  void DropFrom(Window window);
+  void MarkPartialFrom(Window window);
+
+  // The latest window whose snapshot a stream node has read.
+  Window last_read() const { return last_read_; }
+
+ private:
+  struct Held {
+    Sealed sealed;
+    int64_t bytes = 0;
+  };
+  struct Waiting {
+    messages::NodeId from;
+    messages::Pull pull;
+  };
+  using Snapshots = std::map<Window, Held>;
+
+  bool IsReady(Window window) const;
+  void AnswerWaiting();
+  void Reply(messages::NodeId to, const messages::Pull& pull);
+  void Erase(Snapshots::iterator first, Snapshots::iterator end);
+
+  net::Environment& environment_;
+  const int64_t memory_bytes_;
+  Snapshots snapshots_;
+  int64_t bytes_ = 0;
+  std::set<Window> being_read_;
+  Window expected_ = std::numeric_limits<Window>::min();
+  Window last_read_ = std::numeric_limits<Window>::min();
+  std::map<uint64_t, Waiting> waiting_;  // In the order of their arrival.
+  uint64_t arrivals_ = 0;
+};
+
+}  // namespace needlepoint::switches

@@ -1,0 +1,101 @@
+#include "switch/pump.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+namespace needlepoint::switches {
+
+struct Pump::Shared {
+  void Reopen() {
+    lanes.clear();
+    absl::StatusOr<Lanes> opened = reopen();
+    status = opened.status();
+    if (opened.ok()) lanes = *std::move(opened);
+    lost = 0;
+  }
+
+  // Takes one lane after another, until other workers have taken the rest.
+  void Work(int worker, Nanos until) {
+    PacketBatch& batch = batches[worker];
+    for (size_t lane = next_lane++; lane < lanes.size(); lane = next_lane++) {
+      int64_t count = 0;
+      absl::Status read;
+      while (!stopped && (read = lanes[lane]->Read(until, batch)).ok() && batch.size > 0) {
+        plane->Process(batch, worker);
+        count += batch.size;
+      }
+      packets += count;
+      const std::scoped_lock lock(mutex);
+      status.Update(read);
+    }
+  }
+
+  Slice EndSlice() {
+    uint64_t total = 0;
+    for (const auto& lane : lanes) total += lane->Lost();
+    return {status, std::exchange(lost, total) != total};
+  }
+
+  Lanes lanes;
+  OpenLanes reopen;
+  std::vector<PacketBatch> batches;  // By worker.
+  std::unique_ptr<pipeline::DataPlane> plane;
+  uint64_t lost = 0;
+  size_t working = 0;
+  std::atomic<size_t> next_lane = 0;
+  std::atomic<int64_t> packets = 0;
+  std::atomic<bool> stopped = false;
+  std::mutex mutex;  // Guards `status` while workers run.
+  absl::Status status;
+};
+
+Pump::Pump(const net::Cluster& cluster, uint32_t index, net::Environment& environment, Lanes lanes,
+           int workers, OpenLanes reopen)
+    : environment_(environment), shared_(std::make_shared<Shared>()) {
+  workers = std::max(1, std::min<int>(workers, lanes.size()));
+  shared_->lanes = std::move(lanes);
+  shared_->reopen = std::move(reopen);
+  shared_->batches.resize(workers);
+  shared_->plane = pipeline::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
+                                               cluster.topology, index, workers);
+}
+
+Pump::~Pump() { shared_->stopped = true; }
+
+bool Pump::CanReopen() const { return shared_->reopen != nullptr; }
+
+int64_t Pump::packets() const { return shared_->packets; }
+
+void Pump::Begin(Opening opening, std::function<void(absl::Status)> done) {
+  auto installed = std::make_shared<absl::Status>();
+  environment_.Offload(
+      [shared = shared_, installed, opening = std::move(opening)] {
+        if (opening.reopen) shared->Reopen();
+        for (const auto& lane : shared->lanes) lane->SkipTo(opening.from);
+        if (opening.program) *installed = shared->plane->Install(opening.program);
+        for (const pipeline::Focus& focus : opening.focus) shared->plane->Apply(focus);
+        shared->plane->Begin(opening.window);
+      },
+      [installed, done = std::move(done)] { done(*installed); });
+}
+
+void Pump::Run(Nanos until, std::function<void(Slice)> done) {
+  shared_->next_lane = shared_->status.ok() ? 0 : shared_->lanes.size();
+  shared_->working = shared_->batches.size();
+  const auto worker_done = [this, done = std::move(done)] {
+    if (--shared_->working == 0) done(shared_->EndSlice());
+  };
+  for (int worker = 0; worker < std::ssize(shared_->batches); ++worker) {
+    environment_.Offload([shared = shared_, worker, until] { shared->Work(worker, until); },
+                         worker_done);
+  }
+}
+
+void Pump::Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done) {
+  auto sealed = std::make_shared<std::unique_ptr<pipeline::Snapshot>>();
+  environment_.Offload([shared = shared_, sealed] { *sealed = shared->plane->Seal(); },
+                       [sealed, done = std::move(done)] { done(std::move(*sealed)); });
+}
+
+}  // namespace needlepoint::switches

@@ -1,0 +1,51 @@
+// Moves packets from a switch's lanes through its data plane, off the role's thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/environment.h"
+#include "packet/source.h"
+#include "pipeline/data_plane.h"
+
+namespace needlepoint::switches {
+
+using OpenLanes = std::function<absl::StatusOr<Lanes>()>;
+
+// One step at a time: call the next only after the last one's `done`.
+class Pump {
+ public:
+  struct Opening {
+    Window window = 0;
+    Nanos from = 0;  // Earlier packets are discarded.
+    bool reopen = false;
+    std::shared_ptr<const pipeline::Program> program;  // Null keeps the running one.
+    std::vector<pipeline::Focus> focus;
+  };
+  struct Slice {
+    absl::Status status;  // After an error, each slice has it until the lanes are reopened.
+    bool lost_packets = false;
+  };
+
+  Pump(const net::Cluster& cluster, uint32_t index, net::Environment& environment, Lanes lanes,
+       int workers, OpenLanes reopen);
+  ~Pump();
+
+  bool CanReopen() const;
+  int64_t packets() const;
+
+  // `done` is told why, if the program was refused; the running one then stays.
+  void Begin(Opening opening, std::function<void(absl::Status)> done);
+  void Run(Nanos until, std::function<void(Slice)> done);
+  void Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done);
+
+ private:
+  struct Shared;  // With work in flight, which may outlive the pump.
+
+  net::Environment& environment_;
+  const std::shared_ptr<Shared> shared_;
+};
+
+}  // namespace needlepoint::switches

@@ -1,0 +1,258 @@
+#include "switch/switch_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "packet/timeline.h"
+#include "pipeline/limits.h"
+
+namespace needlepoint::switches {
+namespace {
+
+constexpr int64_t kSlicesPerWindow = 100;
+constexpr Nanos kShortestSlice = 5 * kMillisecond;
+constexpr Nanos kLongestSlice = 30 * kMillisecond;
+constexpr int64_t kMostSlicesAtOnce = 10;
+constexpr int64_t kSlicesToAwaitPlan = 10;
+constexpr Nanos kStoreRetryDelay = 10 * kMillisecond;
+constexpr Window kWindowsAheadToRewind = 3;
+constexpr size_t kMaxFocusMessages = 4'096;
+
+// The agent can answer once it has read the totals. It reads the rest as asks need it, and in any
+// case within the window, which Check ensures.
+Nanos ReadTime(const pipeline::Program& program, const SwitchLimits& limits) {
+  int64_t bits = 0;
+  for (const pipeline::Table& table : program.tables) {
+    for (const pipeline::Array& array : pipeline::ArraysOf(table, limits)) {
+      if (array.holds == pipeline::Array::Holds::kTotals) bits += array.cell_bits * array.cells;
+    }
+  }
+  const double rate =
+      static_cast<double>(std::max<int64_t>(1, limits.register_read_bytes_per_second));
+  return static_cast<Nanos>(static_cast<double>(bits) / 8 / rate * kSecond);
+}
+
+}  // namespace
+
+SwitchNode::SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
+                       store::Store& store, Lanes lanes, int workers, OpenLanes reopen)
+    : cluster_(cluster),
+      environment_(environment),
+      store_(store),
+      plans_(store, environment, store::PlanParts::kProgram,
+             [this] {
+               if (std::exchange(idle_, false)) Step();
+             }),
+      pump_(cluster, index, environment, std::move(lanes), workers, std::move(reopen)),
+      archive_(environment, cluster.config.limits.agent_memory_bytes) {}
+
+void SwitchNode::Start() {
+  plans_.Start();
+  if (cluster_.unpaced) {
+    MoveTo(kBeforeAll);
+  } else {
+    clock_ = skip_to_ = environment_.Now();
+    MoveTo(WindowAt(clock_));
+  }
+  if (window_ != kNever) counting_since_ = std::max(skip_to_, StartOf(window_));
+  Step();
+}
+
+void SwitchNode::Receive(messages::NodeId from, messages::Message message, size_t /*bytes*/) {
+  if (auto* pull = std::get_if<messages::Pull>(&message)) {
+    if (!cluster_.unpaced) NoteClock(environment_.Now());
+    archive_.Answer(from, std::move(*pull));
+  } else if (auto* committed = std::get_if<messages::Committed>(&message)) {
+    archive_.ReleaseBefore(committed->oldest_needed);
+    if (committed->focus.empty()) return;
+    if (focus_.size() == kMaxFocusMessages) focus_.pop_front();
+    focus_.push_back(std::move(*committed));
+  } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
+    if (!cluster_.unpaced) return;
+    conductor_ = from;
+    if (proceed->window < window_) {
+      return environment_.Send(from, messages::Done{proceed->window, packets()});
+    }
+    allowed_ = std::max(allowed_, proceed->window);
+    if (std::exchange(idle_, false)) Step();
+  }
+}
+
+Window SwitchNode::WindowAt(Nanos time) const {
+  return WindowOf(time, cluster_.config.window_length);
+}
+
+void SwitchNode::MoveTo(Window window) {
+  window_ = cluster_.timeline.AtOrAfter(window);
+  archive_.ExpectFrom(window_);
+}
+
+void SwitchNode::MarkGap(Window through) {
+  gap_through_ = std::max(gap_through_, through);
+  counting_since_ = cluster_.unpaced ? StartOf(through + 1) : environment_.Now();
+}
+
+void SwitchNode::Step() { cluster_.unpaced ? StepUnderConductor() : StepOnClock(); }
+
+void SwitchNode::StepAfter(Nanos delay) {
+  environment_.After(delay, [this] { Step(); });
+}
+
+// After a step back, packets are stamped with times that were thought to be over.
+void SwitchNode::NoteClock(Nanos now) {
+  const Nanos before = std::exchange(clock_, now);
+  if (now >= before) return;
+  spdlog::warn("the clock stepped back by {} ms", (before - now) / kMillisecond);
+  archive_.MarkPartialFrom(WindowAt(now));
+  MarkGap(WindowAt(before));
+}
+
+// The clock was far ahead and has been put right. Windows that nobody has read may be forgotten.
+bool SwitchNode::ShouldRewind(Nanos now) const {
+  const Window due = cluster_.timeline.AtOrAfter(WindowAt(now));
+  return pump_.CanReopen() && WindowAt(now) + kWindowsAheadToRewind < gap_through_ &&
+         due < window_ && due > archive_.last_read();
+}
+
+void SwitchNode::StepOnClock() {
+  const Nanos now = environment_.Now();
+  const Nanos length = cluster_.config.window_length;
+  const Nanos slice = std::clamp(length / kSlicesPerWindow, kShortestSlice, kLongestSlice);
+  NoteClock(now);
+  if (ShouldRewind(now)) {
+    if (open_) return Seal(window_ + 1);
+    spdlog::warn("going back to window {}, as the clock was ahead", WindowAt(now));
+    archive_.DropFrom(WindowAt(now));
+    gap_through_ = WindowAt(now);
+    must_reopen_ = true;
+    skip_to_ = now;
+    MoveTo(WindowAt(now));
+  }
+  if (window_ == kNever) return StepAfter(length);
+
+  const Nanos next_packet = open_ ? open_->read_until : std::max(skip_to_, StartOf(window_));
+  if (now - next_packet > length) {
+    spdlog::warn("{} ms behind the clock in window {}: skipping ahead",
+                 (now - next_packet) / kMillisecond, window_);
+    MarkGap(WindowAt(now));
+    skip_to_ = now;
+    if (open_) return Seal(WindowAt(now));
+    MoveTo(WindowAt(now));
+    return Step();
+  }
+  if (open_) {
+    const Nanos end = StartOf(window_ + 1);
+    const Nanos due = std::min(next_packet + slice, end);
+    if (now < due) return StepAfter(std::min(due - now, slice));
+    return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
+  }
+  if (now < next_packet) return StepAfter(std::min(next_packet - now, slice));
+  // Packets wait in their lanes, so a plan that is a little late still gets its whole window.
+  std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
+  if (!plan && now - next_packet >= std::min(kSlicesToAwaitPlan * slice, length / 4)) {
+    plan = plans_.LatestLoaded(window_);
+    if (!plan) plan = offered_;
+  }
+  if (!plan) return StepAfter(slice);
+  Begin(next_packet, std::move(plan));
+}
+
+void SwitchNode::StepUnderConductor() {
+  if (open_) return Run(StartOf(window_ + 1));
+  if (window_ > allowed_ || window_ == kNever || plans_.FirstFrom() == kNever) {
+    idle_ = true;
+    return;
+  }
+  if (confirmed_ < window_) return ConfirmPlans();
+  std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
+  idle_ = !plan && plans_.FirstFrom() <= window_;
+  if (!idle_) Begin(StartOf(window_), std::move(plan));
+}
+
+// With no clock to give it time, a plan can be overtaken by the word to run its window.
+void SwitchNode::ConfirmPlans() {
+  store_.Run({.conditions = {plans_.Guard(allowed_)}},
+             [this, through = allowed_](absl::StatusOr<store::TxnResult> result) {
+               if (result.ok() && result->succeeded) {
+                 confirmed_ = through;
+                 return Step();
+               }
+               if (result.ok()) plans_.Refresh();
+               StepAfter(kStoreRetryDelay);
+             });
+}
+
+std::vector<pipeline::Focus> SwitchNode::TakeFocus() {
+  std::vector<pipeline::Focus> due;
+  for (messages::Committed& committed : std::exchange(focus_, {})) {
+    if (committed.focus_from <= window_) {
+      std::ranges::move(committed.focus, std::back_inserter(due));
+    } else {
+      focus_.push_back(std::move(committed));
+    }
+  }
+  return due;
+}
+
+void SwitchNode::Begin(Nanos from, std::shared_ptr<const planning::Plan> plan) {
+  Pump::Opening opening{window_, from, std::exchange(must_reopen_, false), nullptr, TakeFocus()};
+  if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
+  const bool changes = std::exchange(offered_, plan) != plan && plan != nullptr;
+  if (changes) opening.program = {plan, &plan->program};
+  plans_.ForgetBefore(window_);
+  open_ = {from, packets()};
+  pump_.Begin(std::move(opening), [this, changes](const absl::Status& installed) {
+    if (!installed.ok()) {
+      spdlog::error("refusing the plan from window {}: {}", offered_->from,
+                    std::string(installed.message()));
+    } else if (changes) {
+      plan_from_ = offered_->from;
+      read_time_ = ReadTime(offered_->program, cluster_.config.limits);
+    }
+    Step();
+  });
+}
+
+void SwitchNode::Run(Nanos until) {
+  pump_.Run(until, [this, until](const Pump::Slice& slice) {
+    if (!cluster_.unpaced) NoteClock(environment_.Now());
+    // What was lost may be of any time up to now.
+    if (slice.lost_packets || !slice.status.ok()) {
+      MarkGap(cluster_.unpaced ? window_ : std::max(window_, WindowAt(clock_)));
+    }
+    if (!slice.status.ok()) {
+      if (status_.ok())
+        spdlog::error("cannot read packets: {}", std::string(slice.status.message()));
+      status_.Update(slice.status);
+      must_reopen_ = pump_.CanReopen();
+    }
+    open_->read_until = until;
+    until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
+  });
+}
+
+void SwitchNode::Seal(Window next) {
+  pump_.Seal(
+      [this, next, swapped = environment_.Now()](std::unique_ptr<pipeline::Snapshot> sealed) {
+        const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
+        if (!whole) sealed->MarkPartial();
+        const Nanos now = environment_.Now();
+        if (!cluster_.unpaced) {
+          spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
+                        packets() - open_->packets_before, whole ? "" : " (partial)",
+                        (now - StartOf(window_ + 1)) / kMillisecond);
+        }
+        const Nanos still_reading =
+            cluster_.unpaced ? 0 : std::min(read_time_, swapped + read_time_ - now);
+        archive_.Add(window_, {std::move(sealed), plan_from_, counting_since_}, still_reading);
+        open_.reset();
+        MoveTo(next);
+        if (cluster_.unpaced && window_ > allowed_) {
+          environment_.Send(conductor_, messages::Done{allowed_, packets()});
+        }
+        Step();
+      });
+}
+
+}  // namespace needlepoint::switches

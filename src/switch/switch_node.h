@@ -1,0 +1,88 @@
+// The switch role: counts each window under its plan, seals it, and answers pulls.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <memory>
+#include <optional>
+
+#include "store/plan_follower.h"
+#include "switch/archive.h"
+#include "switch/pump.h"
+
+namespace needlepoint::switches {
+
+// A window is answered as complete only if all its packets went through the data plane.
+class SwitchNode : public net::Node {
+ public:
+  // The environment needs `workers` threads to offload to, and one more. Workers share the lanes,
+  // so more workers than lanes do not help. With `reopen`, the switch recovers from a read error,
+  // and from a clock that was far ahead.
+  SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
+             store::Store& store, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr);
+
+  void Start() override;
+  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
+
+  // All that went through the data plane.
+  int64_t packets() const { return pump_.packets(); }
+
+  // The first error in reading packets, if there was one.
+  const absl::Status& status() const { return status_; }
+
+ private:
+  static constexpr Window kBeforeAll = std::numeric_limits<Window>::min();
+
+  struct OpenWindow {
+    Nanos read_until = 0;
+    int64_t packets_before = 0;
+  };
+
+  // Each of these ends by calling Step, at once or later.
+  void Step();
+  void StepOnClock();
+  void StepUnderConductor();
+  void StepAfter(Nanos delay);
+  void ConfirmPlans();
+  void Begin(Nanos from, std::shared_ptr<const planning::Plan> plan);
+  void Run(Nanos until);
+  void Seal(Window next);
+
+  void NoteClock(Nanos now);
+  bool ShouldRewind(Nanos now) const;
+  void MoveTo(Window window);
+  void MarkGap(Window through);
+  std::vector<pipeline::Focus> TakeFocus();
+
+  Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
+  Window WindowAt(Nanos time) const;
+
+  const net::Cluster cluster_;
+  net::Environment& environment_;
+  store::Store& store_;
+  store::PlanFollower plans_;
+  Pump pump_;
+  Archive archive_;
+
+  Window window_ = kNever;  // The open one, or the next to open.
+  std::optional<OpenWindow> open_;
+  Nanos skip_to_ = std::numeric_limits<Nanos>::min();  // Packets before it are not to be read.
+  Window gap_through_ = kBeforeAll;                    // Windows up to this one lack packets.
+  Nanos counting_since_ = 0;
+  Nanos clock_ = 0;  // As last seen.
+  bool must_reopen_ = false;
+  absl::Status status_;
+
+  std::shared_ptr<const planning::Plan> offered_;  // To the data plane, which may have refused it.
+  Window plan_from_ = 0;
+  Nanos read_time_ = 0;
+  std::deque<messages::Committed> focus_;
+
+  // Under a conductor.
+  messages::NodeId conductor_;
+  Window allowed_ = kBeforeAll;
+  Window confirmed_ = kBeforeAll;  // Every plan that starts up to here is known.
+  bool idle_ = false;
+};
+
+}  // namespace needlepoint::switches

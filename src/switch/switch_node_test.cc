@@ -1,0 +1,314 @@
+#include "switch/switch_node.h"
+
+#include <gtest/gtest.h>
+
+#include "net/virtual_time.h"
+#include "packet/memory_source.h"
+#include "pipeline/test_programs.h"
+#include "store/memory_store.h"
+
+namespace needlepoint::switches {
+namespace {
+
+using messages::NodeId;
+using messages::Role;
+using State = pipeline::Section::State;
+
+constexpr Nanos kLength = pipeline::kTestWindow;
+constexpr Window kFirst = 10'000;
+constexpr int kWindows = 30;
+constexpr uint64_t kPacketsPerWindow = 30;
+constexpr Nanos kHour = 3'600 * kSecond;
+constexpr uint32_t kHost = 7;
+
+struct Faults {
+  uint64_t lost = 0;
+  absl::Status error;
+};
+
+class FaultySource : public PacketSource {
+ public:
+  FaultySource(std::unique_ptr<PacketSource> source, const Faults& faults)
+      : source_(std::move(source)), faults_(faults) {}
+  void SkipTo(Nanos time) override { source_->SkipTo(time); }
+  absl::Status Read(Nanos until, PacketBatch& batch) override {
+    return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
+  }
+  uint64_t Lost() override { return faults_.lost; }
+
+ private:
+  std::unique_ptr<PacketSource> source_;
+  const Faults& faults_;
+};
+
+// Windows and times count from kFirst.
+class SwitchNodeTest : public testing::Test {
+ protected:
+  SwitchNodeTest() {
+    std::vector<MemoryPacket> packets;
+    for (Nanos at = 0; at < kWindows * kLength; at += kLength / kPacketsPerWindow) {
+      packets.push_back({0, kFirst * kLength + at, pipeline::TcpTo(kHost)});
+    }
+    traffic_ = MemoryTraffic(pipeline::kTestTopology, kLength, packets);
+    cluster_ = {.topology = traffic_.topology, .timeline = {{{kFirst, kNever}}}};
+  }
+
+  void Publish(Window from, uint64_t view = 0, uint32_t cells = 4) {
+    planning::Plan plan{kFirst + from, *Placed(pipeline::ProgramOf({pipeline::CountBy(
+                                           {{Field::kIpDst}}, {.cells = cells, .pins = 1})}))};
+    plan.program.views[0].id = view;
+    const store::Publication publication =
+        store::PreparePlan(plan, {}, head_ ? &*head_ : nullptr, from + 100);
+    for (const store::Txn& txn : publication.body) ASSERT_TRUE(database_.Apply(txn).ok());
+    ASSERT_TRUE(database_.Apply(publication.commit)->succeeded);
+    head_ = publication.head;
+    head_->published = database_.revision();
+  }
+
+  void Start() {
+    const OpenLanes open = [this] {
+      Lanes lanes = *traffic_.open(0);
+      lanes[0] = std::make_unique<FaultySource>(std::move(lanes[0]), faults_);
+      return lanes;
+    };
+    node_.emplace(cluster_, 0, environment_, store_, *open(), 1, open);
+    node_->Start();
+  }
+
+  void RunTo(double windows) {
+    time_.RunUntil(kFirst * kLength + static_cast<Nanos>(windows * kLength));
+  }
+  void Tell(messages::Message message) {
+    node_->Receive({Role::kStream, 0}, std::move(message), 0);
+  }
+
+  void Pull(Window window, Nanos lifetime, uint64_t view = 0) {
+    const pipeline::Ask ask{
+        .view = view, .window = kFirst + window, .limit = 1, .summary = true, .cutoff = 0};
+    Tell(messages::Pull{1, kFirst + window, time_.Now(), time_.Now() + lifetime, {ask}});
+  }
+  pipeline::Section Read(Window window, uint64_t view = 0) {
+    sent_.clear();
+    Pull(window, kSecond, view);
+    return std::get<messages::Report>(sent_.at(0)).sections.at(0);
+  }
+
+  // A letter for each window: Complete, Partial or Unknown.
+  std::string States(Window first, Window last) {
+    std::string states;
+    for (Window window = first; window <= last; ++window) {
+      const pipeline::Section section = Read(window);
+      EXPECT_LE(section.packets, kPacketsPerWindow);
+      EXPECT_TRUE(section.state != State::kComplete || section.packets == kPacketsPerWindow);
+      states += "CPU"[static_cast<int>(section.state)];
+    }
+    return states;
+  }
+
+  net::VirtualTime time_{kFirst * kLength - kSecond};
+  std::vector<messages::Message> sent_;
+  net::VirtualEnvironment environment_{
+      time_, [this](NodeId, messages::Message message) { sent_.push_back(std::move(message)); }};
+  store::MemoryDatabase database_;
+  store::MemoryStore store_{environment_, database_};
+  std::optional<store::PlanHead> head_;
+  Faults faults_;
+  Traffic traffic_;
+  net::Cluster cluster_;
+  std::optional<SwitchNode> node_;
+};
+
+class RunningSwitchTest : public SwitchNodeTest {
+ protected:
+  RunningSwitchTest() {
+    Publish(0);
+    Start();
+  }
+};
+
+TEST_F(RunningSwitchTest, IsCompleteFromTheFirstWindow) {
+  RunTo(3.01);
+  EXPECT_EQ(States(-1, 2), "UCCC");
+  EXPECT_GE(node_->packets(), 3 * kPacketsPerWindow);
+}
+
+TEST_F(RunningSwitchTest, HoldsAnEarlyPullUntilTheSeal) {
+  RunTo(0.5);
+  Pull(0, kLength);
+  RunTo(0.999);
+  EXPECT_TRUE(sent_.empty());
+  RunTo(1.001);
+  ASSERT_EQ(sent_.size(), 1);
+  const auto& report = std::get<messages::Report>(sent_[0]);
+  EXPECT_EQ(report.plan_from, kFirst);
+  EXPECT_EQ(report.counting_since, kFirst * kLength);
+}
+
+TEST_F(RunningSwitchTest, NeverAnswersAnExpiredPull) {
+  RunTo(1.5);
+  Pull(1, kSecond);
+  Pull(0, -1);
+  RunTo(3);
+  EXPECT_TRUE(sent_.empty());
+}
+
+TEST_F(RunningSwitchTest, ChangesProgramOnlyAtItsBoundary) {
+  RunTo(0.5);
+  Publish(2, /*view=*/9);
+  RunTo(3.1);
+  EXPECT_EQ(States(0, 2), "CCU");
+  EXPECT_EQ(Read(1, 9).state, State::kUnknown);
+  EXPECT_EQ(Read(2, 9).packets, kPacketsPerWindow);
+}
+
+TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {
+  RunTo(0.5);
+  Tell(messages::Committed{kFirst + 2, {{.tap = 0, .pins = {{kHost}}}}, kFirst});
+  RunTo(3.1);
+  EXPECT_FALSE(Read(1).entries.at(0).pinned);
+  EXPECT_TRUE(Read(2).entries.at(0).pinned);
+}
+
+TEST_F(RunningSwitchTest, KeepsSnapshotsUntilTheyAreReleased) {
+  RunTo(9.1);
+  EXPECT_EQ(States(0, 3), "CCCC");
+  Tell(messages::Committed{.oldest_needed = kFirst + 2});
+  EXPECT_EQ(States(0, 3), "UUCC");
+}
+
+TEST_F(RunningSwitchTest, LostPacketsMakeTheWindowPartial) {
+  RunTo(1.5);
+  faults_.lost = 1;
+  RunTo(3.1);
+  EXPECT_EQ(States(0, 2), "CPC");
+}
+
+TEST_F(RunningSwitchTest, ALossSeenAtTheBoundaryMayBeOfEitherWindow) {
+  RunTo(1.9999);
+  faults_.lost = 1;
+  RunTo(4.1);
+  EXPECT_EQ(States(0, 3), "CPPC");
+}
+
+TEST_F(RunningSwitchTest, RecoversFromAReadError) {
+  RunTo(1.5);
+  faults_.error = BadInput("unplugged");
+  RunTo(1.6);
+  faults_.error = absl::OkStatus();
+  RunTo(4.1);
+  EXPECT_EQ(States(0, 3), "CPPC");
+  EXPECT_EQ(node_->status(), BadInput("unplugged"));
+}
+
+TEST_F(RunningSwitchTest, CatchesUpAfterAShortPause) {
+  RunTo(0.7);
+  environment_.Pause();
+  RunTo(1.5);
+  environment_.Resume();
+  RunTo(2.1);
+  EXPECT_EQ(States(0, 1), "CC");
+}
+
+TEST_F(RunningSwitchTest, SkipsAheadAfterALongPause) {
+  RunTo(1.5);
+  environment_.Pause();
+  RunTo(3.5);
+  environment_.Resume();
+  RunTo(5.1);
+  EXPECT_EQ(States(0, 4), "CPUPC");
+}
+
+TEST_F(RunningSwitchTest, AStepBackSpoilsTheWindowsThatItTouches) {
+  RunTo(2.1);
+  environment_.SetClockError(-kSecond);
+  RunTo(4.5);
+  EXPECT_EQ(States(0, 3), "CPPC");
+}
+
+TEST_F(RunningSwitchTest, RecoversFromAClockHoursAhead) {
+  RunTo(1.5);
+  environment_.SetClockError(2 * kHour);
+  RunTo(4.5);
+  environment_.SetClockError(0);
+  RunTo(6.1);
+  EXPECT_EQ(States(0, 5), "CPUUPC");
+}
+
+TEST_F(RunningSwitchTest, RecoversFromAClockHoursBehind) {
+  RunTo(1.5);
+  EXPECT_EQ(States(0, 0), "C");
+  environment_.SetClockError(-2 * kHour);
+  RunTo(4.5);
+  environment_.SetClockError(0);
+  RunTo(6.1);
+  EXPECT_EQ(States(0, 5), "PPUUPC");
+}
+
+TEST_F(SwitchNodeTest, AfterARestartDoesNotReadEarlierPackets) {
+  Publish(0);
+  RunTo(2.5);
+  Start();
+  RunTo(4.1);
+  EXPECT_EQ(States(1, 3), "UPC");
+  EXPECT_EQ(Read(2).packets, kPacketsPerWindow / 2);
+}
+
+TEST_F(SwitchNodeTest, KnowsNothingUntilItHasAPlan) {
+  Start();
+  RunTo(1.5);
+  Publish(0);
+  RunTo(3.1);
+  EXPECT_EQ(States(0, 2), "UPC");
+}
+
+TEST_F(SwitchNodeTest, KeepsTheOldProgramIfTheNewOneBreaksALimit) {
+  cluster_.config.limits.register_read_bytes_per_second = 1'000;
+  Publish(0);
+  Publish(1, /*view=*/9, /*cells=*/1'000);
+  Start();
+  RunTo(2.1);
+  EXPECT_EQ(States(0, 1), "CC");
+  EXPECT_EQ(Read(1, 9).state, State::kUnknown);
+}
+
+TEST_F(SwitchNodeTest, TakesTimeToReadRegisters) {
+  cluster_.config.limits.register_read_bytes_per_second = 45;  // The totals, in one second.
+  Publish(0);
+  Start();
+  Pull(0, 2 * kLength);
+  RunTo(1.33);
+  EXPECT_TRUE(sent_.empty());
+  RunTo(1.34);
+  EXPECT_EQ(sent_.size(), 1);
+}
+
+TEST_F(SwitchNodeTest, DropsTheOldestSnapshotsWhenMemoryRunsOut) {
+  cluster_.config.limits.agent_memory_bytes = 1'000;
+  Publish(0);
+  Start();
+  RunTo(6.1);
+  EXPECT_EQ(States(0, 5), "UUCCCC");
+}
+
+TEST_F(SwitchNodeTest, UnderAConductorRunsOnlyAsFarAsItIsTold) {
+  cluster_.unpaced = true;
+  cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5, kFirst + 9}}};
+  Publish(0);
+  Start();
+  RunTo(20);
+  EXPECT_EQ(node_->packets(), 0);
+  Publish(5, /*view=*/9);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    sent_.clear();
+    Tell(messages::Proceed{kFirst + 5});
+    time_.RunFor(kSecond);
+    ASSERT_EQ(sent_.size(), 1);
+    EXPECT_EQ(std::get<messages::Done>(sent_[0]).window, kFirst + 5);
+    EXPECT_EQ(std::get<messages::Done>(sent_[0]).packets, 3 * kPacketsPerWindow);
+  }
+  EXPECT_EQ(States(0, 2), "CCU");
+  EXPECT_EQ(Read(5, 9).packets, kPacketsPerWindow);
+}
+
+}  // namespace
+}  // namespace needlepoint::switches

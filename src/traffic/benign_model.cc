@@ -13,10 +13,9 @@ namespace {
 constexpr int kReplays = 3;
 constexpr int64_t kMaxModelledWindows = 8;
 constexpr size_t kListedKeys = 256;
-constexpr int64_t kMaxUnlistedFlows = 1'024;
+constexpr double kLargestFlows = 64;
 constexpr int64_t kMaxSummedFlows = 128;  // A longer sum is drawn at once, as a log-normal.
 constexpr uint32_t kSampledPackets = 19;  // Of a flow: its first two, its last, 16 between.
-constexpr double kReportTolerance = 1.5;
 
 double WeighFlow(const KindInfo& kind, const FlowState& flow, uint32_t packets,
                  PacketBatch& batch) {
@@ -60,11 +59,20 @@ double BenignModel::FlowValues::DrawSum(double flows, Random& random) const {
   return sum;
 }
 
+void BenignModel::FlowValues::DrawLargest(double flows, Random& random,
+                                          std::vector<double>& drawn) const {
+  const double top_share = std::min(share, kLargestFlows / flows);
+  for (int64_t left = random.Poisson(flows * top_share); left > 0; --left) {
+    const auto place = std::ranges::lower_bound(at_least, random.Unit() * top_share);
+    drawn.push_back(values[place - at_least.begin()]);
+  }
+}
+
 BenignModel::FlowValues BenignModel::MeasureFlows(Kind kind, bool v6) {
   const auto batch = std::make_unique<PacketBatch>();
   const Prefix any = Prefix::All(v6);
   Random random(Key(0, Topic::kThreshold));
-  std::map<double, double> shares;  // By value.
+  std::map<double, double, std::greater<>> shares;  // By value.
   for (const Application& application : Applications()) {
     for (const FlowSize& size : FlowSizes()) {
       const double share = size.share * FlowShare(application, size.packets);
@@ -83,6 +91,7 @@ BenignModel::FlowValues BenignModel::MeasureFlows(Kind kind, bool v6) {
     result.values.push_back(value);
     weights.push_back(share);
     result.share += share;
+    result.at_least.push_back(result.share);
     result.mean += share * value;
     result.variance += share * value * value;
   }
@@ -132,18 +141,17 @@ std::vector<double> BenignModel::DrawWindow(Kind kind, const FlowValues& flow_va
     for (size_t i = 0; i < values.size(); ++i) {
       const uint32_t net = destinations.HostOf(census.ranks[i]).net();
       const auto [place, is_new] = places.try_emplace(net, totals.size());
-      const double unlisted_flows = flows * census.unlisted_key_share * destinations.KeysIn(net);
-      if (is_new) totals.push_back(flow_values.DrawSum(unlisted_flows, random));
+      if (is_new) {
+        const double rest_of_net = census.unlisted_key_share * destinations.KeysIn(net);
+        totals.push_back(flow_values.DrawSum(flows * rest_of_net, random));
+        unlisted_share -= rest_of_net;
+      }
       totals[place->second] += values[i];
     }
-    return totals;
+    values = std::move(totals);
   }
   // Where flows are rare, one large flow to an obscure key can outdo the popular keys.
-  const int64_t unlisted =
-      random.Poisson(std::max(0.0, flows * unlisted_share * flow_values.share));
-  for (int64_t i = 0; i < std::min(unlisted, kMaxUnlistedFlows); ++i) {
-    values.push_back(flow_values.values[flow_values.choice.Draw(random.Bits())]);
-  }
+  if (unlisted_share > 0) flow_values.DrawLargest(flows * unlisted_share, random, values);
   return values;
 }
 
@@ -187,24 +195,25 @@ double BenignModel::Largest(Kind kind, const Scope& scope) const {
   return top;
 }
 
-std::optional<int64_t> BenignModel::ThresholdPassedBy(Kind kind, const Scope& scope,
-                                                      double keys) const {
+BenignModel::Cut BenignModel::CutAt(Kind kind, const Scope& scope, double keys) const {
   const Destinations::Census census = network_.destinations.TakeCensus(scope, kListedKeys);
   std::vector<int64_t> pooled;
   for (const auto& windows : Replay(kind, scope, census)) {
     for (const auto& values : windows) pooled.insert(pooled.end(), values.begin(), values.end());
   }
-  const double wanted = keys * kReplays * Training().size();
-  if (pooled.size() <= wanted) return std::nullopt;
-  const auto border = pooled.begin() + static_cast<int64_t>(wanted);
-  std::ranges::nth_element(pooled, border, std::greater());
+  const double windows = kReplays * Training().size();
+  const auto wanted = static_cast<size_t>(keys * windows);
+  pooled.resize(std::max(pooled.size(), wanted + 1));
+  std::ranges::nth_element(pooled, pooled.begin() + wanted, std::greater());
+  const auto cut = [&](int64_t threshold) {
+    threshold = std::max<int64_t>(1, threshold);
+    return Cut{threshold,
+               std::ranges::count_if(pooled, [&](int64_t v) { return v > threshold; }) / windows};
+  };
   // Small values tie, so that all keys at the border pass or none does.
-  for (const int64_t threshold : {*border, *border - 1}) {
-    const double passing = std::ranges::count_if(pooled, [&](int64_t v) { return v > threshold; });
-    const bool near = passing >= wanted / kReportTolerance && passing <= wanted * kReportTolerance;
-    if (threshold >= 1 && near) return threshold;
-  }
-  return std::nullopt;
+  const Cut fewer = cut(pooled[wanted]);
+  const Cut more = cut(pooled[wanted] - 1);
+  return fewer.keys * more.keys >= keys * keys ? fewer : more;
 }
 
 }  // namespace needlepoint::traffic

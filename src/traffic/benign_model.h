@@ -7,7 +7,7 @@
 
 #include <map>
 #include <mutex>
-#include <optional>
+
 #include <vector>
 
 #include "traffic/network.h"
@@ -23,20 +23,28 @@ class BenignModel {
   // In any training window. Needs a kind with `weigh`.
   double Largest(Kind kind, const Scope& scope) const;
 
-  // A threshold that about `keys` keys pass in a training window, if the scope has so many with a
-  // value over 1. Needs a kind that CanReport.
-  std::optional<int64_t> ThresholdPassedBy(Kind kind, const Scope& scope, double keys) const;
+  struct Cut {
+    int64_t threshold = 1;
+    double keys = 0;  // That pass it in a training window, on average.
+  };
+
+  // The threshold that comes closest to passing so many keys. Needs a kind that CanReport.
+  Cut CutAt(Kind kind, const Scope& scope, double keys) const;
 
  private:
   // What one flow adds to the measure.
   struct FlowValues {
-    double share = 0;  // Of flows that add anything; the rest describes those.
-    std::vector<double> values;
+    double share = 0;              // Of flows that add anything; the rest describes those.
+    std::vector<double> values;    // Largest first.
+    std::vector<double> at_least;  // The share of flows with each value or a larger one.
     WeightedChoice choice;
     double mean = 0;
     double variance = 0;
 
     double DrawSum(double flows, Random& random) const;
+
+    // The values of so many flows, one by one, as far as they are among the largest.
+    void DrawLargest(double flows, Random& random, std::vector<double>& drawn) const;
   };
 
   // For each replay of the training, the values of keys in each of its windows.

@@ -17,6 +17,7 @@ constexpr double kMaxThreshold = 1e15;
 // The middle of 5 to 20, so that chance seldom takes a window's count outside them.
 constexpr double kFewestReportKeys = 9;
 constexpr double kMostReportKeys = 13;
+constexpr double kReportTolerance = 1.25;
 constexpr int kReportAttempts = 64;  // Not every customer has the traffic for every report.
 
 std::vector<uint32_t> ShuffledIndices(size_t count, Random& random) {
@@ -90,19 +91,20 @@ DrawnQuery Roster::Draw(uint32_t slot_index, int64_t changes) const {
   query.name = fmt::format("{}_{}", TemplateName(query), serial);
   Random scope_random(Key(network_.settings.seed, Topic::kQuery, serial));
   Random random(Key(scope_random.Bits(), query.revision));
-  for (int attempt = 0; attempt < (slot.network_wide ? 1 : kReportAttempts); ++attempt) {
+  for (int attempt = 1;; ++attempt) {
     if (!slot.network_wide) {
       query.scope.customer = scope_random.Below(network_.destinations.customers().size());
     }
-    const std::optional<int64_t> threshold =
-        slot.report
-            ? model_.ThresholdPassedBy(slot.kind, query.scope,
-                                       random.LogUniform(kFewestReportKeys, kMostReportKeys))
-            : AlertThreshold(slot.kind, query.scope, random);
-    query.threshold = threshold.value_or(0);  // With too few keys, a report shows them all.
-    if (threshold) break;
+    if (!slot.report) {
+      query.threshold = AlertThreshold(slot.kind, query.scope, random);
+      return query;
+    }
+    const double keys = random.LogUniform(kFewestReportKeys, kMostReportKeys);
+    const BenignModel::Cut cut = model_.CutAt(slot.kind, query.scope, keys);
+    query.threshold = cut.threshold;
+    const bool near = cut.keys >= keys / kReportTolerance && cut.keys <= keys * kReportTolerance;
+    if (near || slot.network_wide || attempt == kReportAttempts) return query;
   }
-  return query;
 }
 
 DrawnQuery Roster::Listed(uint32_t index) const {

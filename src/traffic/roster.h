@@ -5,7 +5,6 @@
 // the mix never shifts, and the queries of any window follow from its number alone.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 

@@ -159,10 +159,10 @@ TEST_F(ModelTest, AgreesWithCountedPackets) {
     EXPECT_TRUE(ratio > 1 / tolerance && ratio < tolerance)
         << Describe(c.kind).name << ": " << ratio;
     if (!Describe(c.kind).CanReport()) continue;
-    const std::optional<int64_t> threshold = model_.ThresholdPassedBy(c.kind, c.scope, 11);
-    if (!threshold) continue;
+    const BenignModel::Cut cut = model_.CutAt(c.kind, c.scope, 11);
+    if (cut.keys < 7 || cut.keys > 16) continue;  // Too few keys, or too many that tie.
     const int64_t passing =
-        std::ranges::count_if(c.values, [&](int64_t v) { return v > *threshold; });
+        std::ranges::count_if(c.values, [&](int64_t v) { return v > cut.threshold; });
     ++reports;
     reports_in_range += passing >= 5 && passing <= 20;
   }

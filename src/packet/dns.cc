@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <boost/locale/utf.hpp>
 #include <optional>
 #include <string>
 
@@ -11,14 +12,16 @@
 namespace needlepoint {
 namespace {
 
+namespace utf = boost::locale::utf;
+
 constexpr size_t kDnsHeaderBytes = 12;
-constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kMaxNameBytes = 253;
 constexpr int kMaxPointers = 126;
 constexpr uint32_t kPointerMark = 0xc0;
 constexpr size_t kQuestionTailBytes = 4;  // Type and class.
 constexpr size_t kRecordTailBytes = 10;   // Those, the time to live and the data's length.
 constexpr uint32_t kTypeA = 1;
-constexpr uint32_t kClassInternet = 1;
+constexpr uint32_t kUpdateOpcode = 5;
 
 struct Name {
   std::string text;
@@ -28,7 +31,8 @@ struct Name {
 std::optional<Name> ReadName(std::string_view message, size_t at) {
   Name name;
   int pointers = 0;
-  while (at < message.size() && name.text.size() <= kMaxNameBytes) {
+  while (at < message.size()) {
+    if (pointers > 0 && name.text.size() > kMaxNameBytes) return name;
     const uint32_t length = Load8(message, at++);
     if (length == 0) {
       if (pointers == 0) name.end = at;
@@ -64,14 +68,20 @@ std::optional<Name> FirstQuestion(std::string_view message) {
 std::string Printable(std::string_view name) {
   static constexpr std::string_view kNamedEscapes = "abtnvfr";  // For the bytes from '\a' on.
   if (name.empty()) return "<Root>";
+  if (name.size() > kMaxNameBytes) return "<Name too long>";
   std::string text;
-  for (const unsigned char byte : name) {
-    if (byte >= ' ' && byte <= '~') {
-      text += static_cast<char>(byte);
-    } else if (byte >= '\a' && byte <= '\r') {
-      text += {'\\', kNamedEscapes[byte - '\a']};
+  for (const char* at = name.begin(); at != name.end();) {
+    const char* const start = at;
+    const utf::code_point code = utf::utf_traits<char>::decode(at, name.end());
+    if (!utf::is_valid_codepoint(code)) {
+      text += "\ufffd";
+      at = start + 1;
+    } else if (code >= ' ' && code != 0x7f) {
+      text.append(start, at);
+    } else if (code >= '\a' && code <= '\r') {
+      text += {'\\', kNamedEscapes[code - '\a']};
     } else {
-      text += fmt::format("\\{:03o}", byte);
+      text += fmt::format("\\{:03o}", code);
     }
   }
   return text;
@@ -83,9 +93,12 @@ void ParseDnsHeader(std::string_view payload, Packet& packet) {
   if (packet.Bits(Field::kUdpSrcPort) != kDnsPort && packet.Bits(Field::kUdpDstPort) != kDnsPort) {
     return;
   }
-  if (payload.size() < 8) return;  // Up to the count of answers.
-  packet.words[kPresentWord] |= kHasDns;
+  if (payload.size() < 4) return;
+  packet.words[kPresentWord] |= kHasDnsFlags;
   packet.SetBits(Field::kDnsResponse, Load8(payload, 2) >> 7);
+  // In an update, the same bytes count prerequisites.
+  if (payload.size() < 8 || (Load8(payload, 2) >> 3 & 0xf) == kUpdateOpcode) return;
+  packet.words[kPresentWord] |= kHasDnsAnswers;
   packet.SetBits(Field::kDnsAnswers, Load16(payload, 6));
 }
 
@@ -113,8 +126,7 @@ Value DnsFirstAddress(std::string_view message) {
     if (!owner || owner->end + kRecordTailBytes > message.size()) return {};
     const size_t data = owner->end + kRecordTailBytes;
     const uint32_t length = Load16(message, data - 2);
-    if (Load16(message, owner->end) == kTypeA &&
-        Load16(message, owner->end + 2) == kClassInternet && length > 0) {
+    if (Load16(message, owner->end) == kTypeA && length > 0) {
       return data + 4 <= message.size() ? Value(Prefix::V4(Load32(message, data))) : Value();
     }
     at = data + length;

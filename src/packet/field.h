@@ -22,8 +22,10 @@ enum Presence : uint32_t {
   kHasUdp = 1U << 7,
   kHasIcmp = 1U << 8,
   kHasIcmpv6 = 1U << 9,
-  kHasDns = 1U << 10,
+  kHasDnsFlags = 1U << 10,
   kHasTcpLen = 1U << 11,  // A first fragment has flags but no length.
+  kHasDnsAnswers = 1U << 12,
+  kHasDns = kHasDnsFlags | kHasDnsAnswers,
   kHasTcp = kHasTcpFlags | kHasTcpLen,
   kHasIp = kHasIpv4 | kHasIpv6,
 };
@@ -150,11 +152,11 @@ inline constexpr auto kFields = std::to_array<FieldInfo>({
   {"icmp.type",             Type::kNumber,  Storage::kBits,    kHasIcmp,     kPortsWord, 24, 8, 8},
   {"icmp.code",             Type::kNumber,  Storage::kBits,    kHasIcmp,     kPortsWord, 16, 8, 8},
   {"icmpv6.type",           Type::kNumber,  Storage::kBits,    kHasIcmpv6,   kPortsWord, 24, 8, 8},
-  {"dns.flags.response",    Type::kNumber,  Storage::kBits,    kHasDns,      kNetWord, 30, 1, 1},
-  {"dns.count.answers",     Type::kNumber,  Storage::kBits,    kHasDns,      kProtoWord, 16, 16, 16},
-  {"dns.qry.name",          Type::kText,    Storage::kDeep,    kHasDns,      0, 0, 0, 0},
-  {"dns.qry.type",          Type::kNumber,  Storage::kDeep,    kHasDns,      0, 0, 16, 0},
-  {"dns.a",                 Type::kAddress, Storage::kDeep,    kHasDns,      0, 0, 32, 0},
+  {"dns.flags.response",    Type::kNumber,  Storage::kBits,    kHasDnsFlags, kNetWord, 30, 1, 1},
+  {"dns.count.answers",     Type::kNumber,  Storage::kBits,    kHasDnsAnswers, kProtoWord, 16, 16, 16},
+  {"dns.qry.name",          Type::kText,    Storage::kDeep,    kHasDnsFlags, 0, 0, 0, 0},
+  {"dns.qry.type",          Type::kNumber,  Storage::kDeep,    kHasDnsFlags, 0, 0, 16, 0},
+  {"dns.a",                 Type::kAddress, Storage::kDeep,    kHasDnsFlags, 0, 0, 32, 0},
   {"payload",               Type::kText,    Storage::kDeep,    kHasTcpFlags | kHasUdp, 0, 0, 0, 0},
 });
 // clang-format on

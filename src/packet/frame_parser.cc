@@ -12,6 +12,24 @@ namespace {
 constexpr uint32_t kMaxIeee8023Length = 1500;  // Up to here, an EtherType is a length instead.
 constexpr uint32_t kCookedLlc = 4;
 
+// Under a source route with hops left, the IPv4 header's destination is only the next hop, and
+// the final one ends the route.
+size_t DestinationOffset(std::string_view header) {
+  constexpr uint32_t kEnd = 0, kNoOperation = 1, kLooseRoute = 131, kStrictRoute = 137;
+  for (size_t at = kIpv4HeaderBytes; at + 2 < header.size() && Load8(header, at) != kEnd;) {
+    const uint32_t option = Load8(header, at);
+    const size_t length = option == kNoOperation ? 1 : Load8(header, at + 1);
+    if ((length < 2 && option != kNoOperation) || at + length > header.size()) break;
+    if (option == kLooseRoute || option == kStrictRoute) {
+      const size_t pointer = Load8(header, at + 2);
+      if (pointer < 4 || pointer % 4 != 0 || pointer > length) break;
+      return at + length - 4;
+    }
+    at += length;
+  }
+  return 16;
+}
+
 // Walks down one frame's headers. Each step leaves `bytes_` at the next header.
 class Parser {
  public:
@@ -133,9 +151,8 @@ class Parser {
 
   // These three return whether a transport header follows.
   bool Network(uint32_t type) {
-    const uint32_t by_version = TypeByIpVersion();
-    if (type == kEtherIpv4 && by_version == kEtherIpv4) return Ipv4();
-    return (type == kEtherIpv4 || type == kEtherIpv6) && by_version == kEtherIpv6 && Ipv6();
+    if (type != TypeByIpVersion()) return false;
+    return type == kEtherIpv4 ? Ipv4() : type == kEtherIpv6 && Ipv6();
   }
 
   bool Ipv4() {
@@ -149,7 +166,7 @@ class Parser {
     const uint32_t offset = Load16(bytes_, 6) & 0x1fff;
     packet_.words[kPresentWord] |= kHasIpv4;
     packet_.words[kSrcWord] = Load32(bytes_, 12);
-    packet_.words[kDstWord] = Load32(bytes_, 16);
+    packet_.words[kDstWord] = Load32(bytes_, DestinationOffset(bytes_.substr(0, header_bytes)));
     packet_.SetBits(Field::kIpLen, length);
     packet_.SetBits(Field::kIpTtl, Load8(bytes_, 8));
     packet_.SetBits(Field::kIpProto, Load8(bytes_, 9));
@@ -220,7 +237,8 @@ class Parser {
     if (!Add(kHasUdp, 6)) return {};
     const uint32_t length = Load16(bytes_, 4);
     packet_.SetBits(Field::kUdpLength, length);
-    Limit(length);
+    const bool jumbogram = length == 0 && packet_.Has(Field::kIpv6Src);
+    if (length < kUdpHeaderBytes && !jumbogram) return {};
     Skip(kUdpHeaderBytes);
     ParseDnsHeader(bytes_, packet_);
     return bytes_;

@@ -81,6 +81,12 @@ TEST(ParseFrame, SkipsIpv4OptionsAndIpv6ExtensionHeaders) {
   EXPECT_EQ(frame["tcp.dstport"], Value(80));
 }
 
+TEST(ParseFrame, TheDestinationIsTheEndOfAnUnfinishedSourceRoute) {
+  const std::string header = "4700 001c 0000 0000 40fd 0000" + kV4Addresses;
+  EXPECT_EQ(Parsed(header + "01 8307 04 0a000001")["ip.dst"], Address("10.0.0.1"));
+  EXPECT_EQ(Parsed(header + "01 8307 08 0a000001")["ip.dst"], Address("198.51.100.7"));
+}
+
 TEST(ParseFrame, OnlyTheFirstFragmentHasTransportFields) {
   const Parsed first("4500 0028 0000 2000 4006 0000" + kV4Addresses + kSyn);
   EXPECT_EQ(first["net.fragment"], Value(1));
@@ -129,10 +135,16 @@ TEST(Dns, FollowsPointersToTheFirstAddress) {
   EXPECT_EQ(DnsField(answer, "dns.a"), Address("192.0.2.9"));
 }
 
+TEST(Dns, AnUpdateHasNoCountOfAnswers) {
+  EXPECT_EQ(DnsField("0001 2800 0000 0001 0000 0000", "dns.flags.response"), Value(0));
+  EXPECT_TRUE(IsAbsent(DnsField("0001 2800 0000 0001 0000 0000", "dns.count.answers")));
+}
+
 TEST(Dns, HandlesOddNames) {
   const std::string header = "0001 0100 0001 0000 0000 0000";
   EXPECT_EQ(DnsField(header + "00 0002 0001", "dns.qry.name"), Value("<Root>"));
   EXPECT_EQ(DnsField(header + "03 410901 00 0001 0001", "dns.qry.name"), Value("A\\t\\001"));
+  EXPECT_EQ(DnsField(header + "03 c3a9ff 00 0001 0001", "dns.qry.name"), Value("é\ufffd"));
   EXPECT_TRUE(IsAbsent(DnsField(header + "c00c 0001 0001", "dns.qry.name")));
   EXPECT_TRUE(IsAbsent(DnsField(header + "05 6162", "dns.qry.name")));
 }

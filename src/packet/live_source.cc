@@ -1,0 +1,98 @@
+#include "packet/live_source.h"
+
+#include <pcap/pcap.h>
+
+#include <algorithm>
+#include <array>
+
+#include "packet/frame_parser.h"
+
+namespace needlepoint {
+namespace {
+
+constexpr int kBufferBytes = 64 << 20;
+// Holds a jumbo frame. The kernel's buffer has room for kBufferBytes / kSnapBytes packets.
+constexpr int kSnapBytes = 9'216;
+
+using Handle = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
+
+absl::Status Failure(const std::string& interface, std::string_view reason) {
+  return absl::UnavailableError(fmt::format("cannot capture on {}: {}", interface, reason));
+}
+
+class LiveSource : public PacketSource {
+ public:
+  LiveSource(LiveInterface interface, Handle handle, Link link)
+      : interface_(std::move(interface)), handle_(std::move(handle)), link_(link) {}
+
+  void SkipTo(Nanos time) override {
+    if (time > read_until_) skip_until_ = read_until_ = time;
+  }
+
+  absl::Status Read(Nanos until, PacketBatch& batch) override {
+    batch.Clear();
+    batch.switch_index = interface_.switch_index;
+    batch.site_index = interface_.site_index;
+    for (; !batch.Full() && read_until_ < until; header_ = nullptr) {
+      const int outcome = header_ != nullptr ? 1 : pcap_next_ex(handle_.get(), &header_, &data_);
+      if (outcome < 0) return Failure(interface_.name, pcap_geterr(handle_.get()));
+      if (outcome == 0) header_ = nullptr;
+      const Nanos time = outcome == 0 ? until : header_->ts.tv_sec * kSecond + header_->ts.tv_usec;
+      if (time >= until) {
+        read_until_ = until;
+        break;
+      }
+      if (time < skip_until_) continue;
+      const std::string_view bytes(reinterpret_cast<const char*>(data_), header_->caplen);
+      AddFrame(std::max(time, read_until_), {link_, bytes, header_->len, interface_.in_port},
+               batch);
+    }
+    return absl::OkStatus();
+  }
+
+  uint64_t Lost() override {
+    pcap_stat now = {};
+    if (pcap_stats(handle_.get(), &now) == 0) {
+      const uint32_t dropped = now.ps_drop + now.ps_ifdrop;  // libpcap's counters wrap around.
+      lost_ += dropped - static_cast<uint32_t>(lost_);
+    }
+    return lost_;
+  }
+
+ private:
+  const LiveInterface interface_;
+  const Handle handle_;
+  const Link link_;
+  pcap_pkthdr* header_ = nullptr;  // Of a packet that waits for a later Read.
+  const u_char* data_ = nullptr;
+  Nanos skip_until_ = 0;
+  Nanos read_until_ = 0;
+  uint64_t lost_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface& interface) {
+  std::array<char, PCAP_ERRBUF_SIZE> error = {};
+  Handle handle(pcap_create(interface.name.c_str(), error.data()), pcap_close);
+  if (handle == nullptr) return Failure(interface.name, error.data());
+  pcap_t* const pcap = handle.get();
+  pcap_set_promisc(pcap, 1);
+  pcap_set_snaplen(pcap, kSnapBytes);
+  pcap_set_buffer_size(pcap, kBufferBytes);
+  pcap_set_immediate_mode(pcap, 1);  // Or a window's last packets would wait in the kernel.
+  if (pcap_set_tstamp_precision(pcap, PCAP_TSTAMP_PRECISION_NANO) != 0) {
+    return Failure(interface.name, "it has no clock in nanoseconds");
+  }
+  if (const int outcome = pcap_activate(pcap); outcome < 0) {
+    return Failure(interface.name,
+                   fmt::format("{} ({})", pcap_statustostr(outcome), pcap_geterr(pcap)));
+  }
+  if (pcap_setdirection(pcap, PCAP_D_IN) != 0) return Failure(interface.name, pcap_geterr(pcap));
+  if (pcap_setnonblock(pcap, 1, error.data()) != 0) return Failure(interface.name, error.data());
+  const std::optional<Link> link = FindLink(pcap_datalink(pcap));
+  if (!link) return Failure(interface.name, "its link type is not supported");
+  return std::make_unique<LiveSource>(interface, std::move(handle), *link);
+}
+
+}  // namespace needlepoint

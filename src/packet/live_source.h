@@ -1,0 +1,24 @@
+// Packets from a network interface, as they arrive.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "packet/source.h"
+
+namespace needlepoint {
+
+struct LiveInterface {
+  std::string name;
+  uint32_t in_port = 0;  // What its packets have in that field.
+  uint32_t switch_index = 0;
+  uint32_t site_index = 0;
+};
+
+// Captures what the interface receives, for any address; needs CAP_NET_RAW. Packets carry the
+// wall clock's time, and Read does not wait: call it for times that have passed. A packet that
+// reaches the capture after its window was read is given the next window's start as its time.
+absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface& interface);
+
+}  // namespace needlepoint

@@ -23,6 +23,8 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
                      const std::string& examples, std::function<absl::Status()> action);
 
 void AddCertsCommand(CLI::App& program);
+void AddCheckCommand(CLI::App& program);
 void AddGenCommand(CLI::App& program);
+void AddReferenceCommand(CLI::App& program);
 
 }  // namespace needlepoint::cli

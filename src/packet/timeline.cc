@@ -1,5 +1,7 @@
 #include "packet/timeline.h"
 
+#include <spdlog/spdlog.h>
+
 namespace needlepoint {
 
 Timeline ReplayTimeline(const std::set<Window>& occupied) {
@@ -12,6 +14,13 @@ Timeline ReplayTimeline(const std::set<Window>& occupied) {
     timeline.stretches.back().last = window;
   }
   return timeline;
+}
+
+void LogSkippedWindows(const Timeline& timeline) {
+  for (size_t i = 1; i < timeline.stretches.size(); ++i) {
+    spdlog::info("skipping windows {} to {}, which have no packets",
+                 timeline.stretches[i - 1].last + 1, timeline.stretches[i].first - 1);
+  }
 }
 
 int64_t CountWindows(const Timeline& timeline) {

@@ -18,6 +18,9 @@ constexpr Window WindowOf(Nanos time, Nanos window_length) {
 // The timeline of a replay that has packets in these windows.
 Timeline ReplayTimeline(const std::set<Window>& occupied);
 
+// Logs a notice for each stretch of windows that the timeline skips.
+void LogSkippedWindows(const Timeline& timeline);
+
 // kNever if the timeline has no end.
 int64_t CountWindows(const Timeline& timeline);
 

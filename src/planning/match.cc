@@ -30,7 +30,8 @@ uint32_t LargestValue(Field field) { return ~0U >> (32 - std::min<int>(Info(fiel
 uint32_t ParsedBefore(uint32_t header) {
   if (header == kHasTcpLen) return kHasTcpFlags;
   if (header == kHasTcpFlags) return kHasTcpPorts;
-  if (header == kHasDns) return kHasUdp;
+  if (header == kHasDnsAnswers) return kHasDnsFlags;
+  if (header == kHasDnsFlags) return kHasUdp;
   if (header == kHasUdp) return kHasUdpPorts;
   return header == kHasTcpPorts || header == kHasUdpPorts ? kHasIp : kHasFrame;
 }

@@ -1,0 +1,64 @@
+#include <fstream>
+#include <iostream>
+
+#include "base/file.h"
+#include "cli/truth.h"
+
+namespace needlepoint::cli {
+namespace {
+
+struct Options {
+  TruthOptions truth;
+  std::string out;
+  std::pair<uint32_t, uint32_t> shard = {0, 1};
+};
+
+absl::Status Reference(const Options& options) {
+  const auto [shard, shards] = options.shard;
+  if (shard >= shards) return BadInput("--shard I/N needs I from 0 to N - 1");
+  NP_ASSIGN_OR_RETURN(const Workload workload, LoadWorkload(options.truth.inputs));
+
+  std::ofstream file;
+  if (!options.out.empty()) file.open(options.out);
+  std::ostream& out = options.out.empty() ? std::cout : file;
+  const auto written = [&] {
+    return out ? absl::OkStatus()
+               : SystemError("cannot write " + (options.out.empty() ? "results" : options.out));
+  };
+  NP_RETURN_IF_ERROR(written());
+
+  const size_t begin = workload.windows.size() * shard / shards;
+  const size_t end = workload.windows.size() * (shard + 1) / shards;
+  if (begin == end) return absl::OkStatus();
+  NP_RETURN_IF_ERROR(reference::Evaluate(
+      workload.traffic,
+      SampleAssignments(reference::Schedule(workload.submissions), workload,
+                        options.truth.sample_percent),
+      {{workload.windows[begin], workload.windows[end - 1]}, options.truth.threads},
+      [&](const query::Result& result) {
+        out << query::FormatResult(result) << '\n';
+        return written();
+      }));
+  out.flush();
+  return written();
+}
+
+}  // namespace
+
+void AddReferenceCommand(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = AddCommand(
+      program, "reference", "Compute the true results of a run, in one process",
+      "needlepoint reference --queries queries --traces captures\n"
+      "needlepoint reference --scenario storm.toml --sample 5 --shard 0/4 --out truth-0.jsonl",
+      [options] { return Reference(*options); });
+  AddTruthOptions(command, options->truth);
+  command.add_option("--out", options->out, "Where to write the results, as JSON Lines")
+      ->type_name("FILE");
+  command.add_flag("--json")->description("No effect: the results are always JSON Lines");
+  command.add_option("--shard", options->shard, "Only part I of N of the windows, counting from 0")
+      ->type_name("I/N")
+      ->delimiter('/');
+}
+
+}  // namespace needlepoint::cli

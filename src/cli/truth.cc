@@ -1,0 +1,109 @@
+#include "cli/truth.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "packet/make_packet.h"
+#include "packet/timeline.h"
+#include "query/compile.h"
+#include "reference/probes.h"
+
+namespace needlepoint::cli {
+namespace {
+
+constexpr int64_t kMaxWindows = 10'000'000;
+constexpr int kWindowsToNameSlowConnections = 3;
+
+reference::Injection ToInjection(const traffic::Attack& attack) {
+  reference::Injection injection = {attack.kind, attack.query,   attack.multiple, attack.start,
+                                    attack.end,  attack.sources, attack.victims};
+  if (attack.kind == "slow_connections") injection.windows_to_name = kWindowsToNameSlowConnections;
+  if (attack.kind == "surge") {
+    // A surge is SYNs to its victims' web ports, from any source.
+    for (const Prefix& victim : attack.victims) {
+      for (const uint16_t port : {80, 443}) {
+        injection.packets.push_back(MakeTcp({victim, victim, 49'152, port}, /*flags=*/0x02));
+      }
+    }
+  }
+  return injection;
+}
+
+absl::Status AddChange(const traffic::QueryChange& change, Workload& workload) {
+  reference::Submission& submission = workload.submissions.emplace_back(
+      reference::Submission{.window = change.window, .name = change.name});
+  if (change.text.empty()) return absl::OkStatus();
+  NP_ASSIGN_OR_RETURN(auto queries, query::Compile({{change.name, change.text}}));
+  NP_CHECK(queries.size() == 1);
+  submission.query = std::move(queries[0]);
+  return absl::OkStatus();
+}
+
+bool Touches(const reference::Injection& attack, const query::Query& query) {
+  if (attack.query == query.name) return true;
+  return reference::MaySee(query, attack.victims) &&
+         (attack.packets.empty() || reference::AreReached({&query}, attack.packets)[0]);
+}
+
+}  // namespace
+
+void AddTruthOptions(CLI::App& command, TruthOptions& options) {
+  AddInputOptions(command, options.inputs);
+  command
+      .add_option("--sample", options.sample_percent,
+                  "Evaluate only the queries that an attack touches, and this share of the rest")
+      ->type_name("PERCENT")
+      ->check(CLI::Range(0.0, 100.0).description(""));
+  command.add_option("--threads", options.threads, "How many threads to use; all cores by default")
+      ->type_name("N")
+      ->check(CLI::Range(1, 1'024).description(""));
+}
+
+absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
+  if (options.queries.empty() && options.scenario.empty()) {
+    return BadInput("there are no queries: give --queries PATH or --scenario FILE");
+  }
+  NP_ASSIGN_OR_RETURN(const launch::Inputs inputs, launch::LoadInputs(options));
+  const traffic::Scenario* scenario = inputs.scenario.get();
+  const Timeline& timeline = inputs.traffic.timeline;
+  if (CountWindows(timeline) > kMaxWindows) {
+    return BadInput("the traffic has more than {} windows: give --windows N", kMaxWindows);
+  }
+
+  LogSkippedWindows(timeline);
+
+  Workload workload = {inputs.traffic};
+  const Window first = timeline.AtOrAfter(reference::kAllWindows.first);
+  NP_ASSIGN_OR_RETURN(const auto queries, launch::LoadQueries(options, scenario));
+  for (const query::Query& query : queries)
+    workload.submissions.push_back({first, query.name, query});
+
+  for (Window window = first; window != kNever; window = timeline.AtOrAfter(window + 1)) {
+    workload.windows.push_back(window);
+    if (scenario == nullptr) continue;
+    for (const traffic::QueryChange& change : launch::ChangesAt(options, scenario, window)) {
+      NP_RETURN_IF_ERROR(AddChange(change, workload));
+    }
+    for (const traffic::Attack& attack : scenario->AttacksIn(window)) {
+      if (window == first || WindowOf(attack.start, inputs.traffic.window_length) == window) {
+        workload.attacks.push_back(ToInjection(attack));
+      }
+    }
+  }
+  return workload;
+}
+
+std::vector<reference::Assignment> SampleAssignments(std::vector<reference::Assignment> assignments,
+                                                     const Workload& workload, double percent) {
+  constexpr uint64_t kStepsPerPercent = 10'000;
+  std::erase_if(assignments, [&](const reference::Assignment& each) {
+    const auto draw = static_cast<double>(HashBytes(each.query.name) % (100 * kStepsPerPercent));
+    return draw >= percent * kStepsPerPercent &&
+           std::ranges::none_of(workload.attacks, [&](const reference::Injection& attack) {
+             return Touches(attack, each.query);
+           });
+  });
+  return assignments;
+}
+
+}  // namespace needlepoint::cli

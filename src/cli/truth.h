@@ -1,0 +1,34 @@
+// What `reference` and `check` share: a run's inputs, in the reference evaluator's terms.
+#pragma once
+
+#include <vector>
+
+#include "cli/inputs.h"
+#include "reference/check.h"
+#include "reference/schedule.h"
+
+namespace needlepoint::cli {
+
+struct TruthOptions {
+  launch::InputOptions inputs;
+  double sample_percent = 100;
+  size_t threads = CoreCount();
+};
+
+void AddTruthOptions(CLI::App& command, TruthOptions& options);
+
+struct Workload {
+  Traffic traffic;
+  std::vector<Window> windows;
+  std::vector<reference::Submission> submissions;
+  std::vector<reference::Injection> attacks;
+};
+
+absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options);
+
+// Those that an attack touches, and `percent` of the rest. The choice depends only on the names,
+// so separate runs agree.
+std::vector<reference::Assignment> SampleAssignments(std::vector<reference::Assignment> assignments,
+                                                     const Workload& workload, double percent);
+
+}  // namespace needlepoint::cli

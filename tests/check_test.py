@@ -1,0 +1,66 @@
+"""`reference` and `check` as a user runs them, on a small scenario with attacks."""
+
+import json
+import os
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+SCENARIO = Path(__file__).parent.parent / "scenarios" / "demo.toml"
+INPUTS = ["--scenario", SCENARIO, "--windows", "6"]
+
+
+def needlepoint(*arguments):
+    command = [os.environ["NEEDLEPOINT"], *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+class CheckTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.truth = cls.folder / "truth.jsonl"
+        needlepoint("reference", *INPUTS, "--out", cls.truth).check_returncode()
+
+    def setUp(self):
+        self.results = [json.loads(line) for line in self.truth.read_text().splitlines()]
+
+    def check(self, *options):
+        path = self.folder / "results.jsonl"
+        path.write_text("\ufeff" + "\r\n".join(map(json.dumps, self.results)))
+        done = needlepoint("check", path, *INPUTS, "--json", *options)
+        return done.returncode, json.loads(done.stdout)
+
+    def test_the_truth_passes_and_names_the_attacks(self):
+        status, score = self.check("--floor")
+        self.assertEqual(status, 0)
+        self.assertEqual(score["exact"]["share"], 1)
+        self.assertEqual(score["results_checked"]["count"], len(self.results))
+        self.assertEqual(score["detection"]["found"]["share"], 1)
+        self.assertGreater(score["floor_tuples_per_second"], 0)
+
+    def test_a_dropped_row_fails(self):
+        next(result for result in self.results if result["rows"])["rows"].pop()
+        status, score = self.check("--truth", self.truth)
+        self.assertEqual((status, score["wrong"]), (1, 1))
+
+    def test_a_query_without_results_counts_as_refused(self):
+        name = self.results[0]["query"]
+        self.results = [result for result in self.results if result["query"] != name]
+        status, score = self.check("--truth", self.truth)
+        self.assertEqual((status, score["refused"], score["worst_query"]), (3, 1, name))
+
+    def test_shards_add_up_to_the_whole(self):
+        parts = [needlepoint("reference", *INPUTS, "--shard", f"{i}/4").stdout for i in range(4)]
+        self.assertEqual("".join(parts), self.truth.read_text())
+
+    def test_bad_input_is_named(self):
+        for arguments, message in (
+            (["reference", *INPUTS, "--shard", "4/4"], "--shard"),
+            (["check", self.folder / "absent", *INPUTS], "absent"),
+            (["check", self.truth, *INPUTS, "--truth", os.devnull], "no result could be checked"),
+        ):
+            done = needlepoint(*arguments)
+            self.assertEqual(done.returncode, 2)
+            self.assertIn(message, done.stderr)

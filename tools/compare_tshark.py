@@ -1,0 +1,139 @@
+#!/usr/bin/env python3
+"""Compares every field of every packet in a folder of captures with tshark's value.
+
+Both sides are reduced to bags of (window, value) per field, with windows of a second.
+"""
+
+import argparse
+import collections
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from decimal import Decimal
+from pathlib import Path
+from xml.etree import ElementTree
+
+Bag = collections.Counter[tuple[int, str]]
+
+FIELDS = """
+    frame.len vlan.id ip.src ip.dst ip.proto ip.len ip.ttl ip.flags.mf ip.frag_offset
+    ipv6.src ipv6.dst ipv6.nxt ipv6.plen ipv6.hlim
+    tcp.srcport tcp.dstport tcp.flags tcp.flags.syn tcp.flags.ack tcp.flags.fin tcp.flags.reset
+    tcp.flags.push tcp.len tcp.window_size_value udp.srcport udp.dstport udp.length
+    icmp.type icmp.code icmpv6.type
+    dns.flags.response dns.count.answers dns.qry.name dns.qry.type dns.a payload in_port
+""".split()
+RENAMED = {"tcp.reset_cause": "payload", "ieee8021ad.id": "vlan.id", "ieee8021ad.svid": "vlan.id", "tcp.payload": "payload", "udp.payload": "payload", "frame.interface_id": "in_port"}
+OPTIONS = ["ip.defragment:FALSE", "ipv6.defragment:FALSE", "tcp.desegment_tcp_streams:FALSE"]
+LINK_LAYERS = {"geninfo", "frame", "eth", "raw", "null", "sll", "vlan", "ieee8021ad", "mpls", "llc"}
+
+
+def outer_layers(packet: ElementTree.Element) -> Iterator[ElementTree.Element]:
+    """The layers that queries can read: not those inside tunnels or ICMP errors."""
+    allowed = LINK_LAYERS | {"ip", "ipv6"}
+    for layer in packet.findall("proto"):
+        name = layer.get("name")
+        if name not in allowed:
+            return
+        yield layer
+        if name in ("ip", "ipv6"):
+            allowed = {"tcp", "udp", "icmp", "icmpv6"}
+        elif name == "udp":
+            on_dns_port = layer.find("field[@name='udp.port'][@show='53']") is not None
+            allowed = {"dns"} if on_dns_port else set()
+        elif name not in LINK_LAYERS:
+            return
+
+
+def own_fields(element: ElementTree.Element) -> Iterator[ElementTree.Element]:
+    for field in element.findall("field"):
+        yield field
+        yield from own_fields(field)
+
+
+def tshark_value(name: str, field: ElementTree.Element) -> str:
+    if name == "payload":
+        return field.attrib["value"]
+    shown = field.attrib["show"]
+    return str(int(shown, 16)) if name == "tcp.flags" else shown
+
+
+def packet_values(packet: ElementTree.Element) -> dict[str, str]:
+    values: dict[str, str] = {}
+    for layer in outer_layers(packet):
+        for field in own_fields(layer):
+            name = RENAMED.get(field.attrib["name"], field.attrib["name"])
+            if name not in values and (name in FIELDS or name == "frame.time_epoch"):
+                values[name] = tshark_value(name, field)
+    return {"in_port": "0"} | values
+
+
+def tshark_bags(capture: Path) -> dict[str, Bag]:
+    command = ["tshark", "-n", "-r", str(capture), "-T", "pdml"]
+    command += [word for option in OPTIONS for word in ("-o", option)]
+    bags: dict[str, Bag] = collections.defaultdict(collections.Counter)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as tshark:
+        assert tshark.stdout is not None
+        for _, element in ElementTree.iterparse(tshark.stdout):
+            if element.tag == "packet":
+                values = packet_values(element)
+                window = int(Decimal(values.pop("frame.time_epoch", "0")))
+                for name, value in values.items():
+                    bags[name][window, value] += 1
+                element.clear()
+    return bags
+
+
+def our_value(name: str, value: str | int) -> str:
+    if name != "payload":
+        return str(value)
+    first, *escaped = str(value).split("\\x")
+    return first.encode().hex() + "".join(part[:2] + part[2:].encode().hex() for part in escaped)
+
+
+def our_bags(program: Path, capture: Path, folder: Path) -> dict[str, Bag]:
+    queries = [f"query q{i} {{ packets | map v = {name} }}" for i, name in enumerate(FIELDS)]
+    (folder / "fields.npq").write_text("\n".join(queries))
+    (folder / "config.toml").write_text('window = "1s"')
+    command = [program, "reference", "--queries", folder / "fields.npq", "--traces", capture]
+    command += ["--config", folder / "config.toml"]
+    bags: dict[str, Bag] = collections.defaultdict(collections.Counter)
+    with subprocess.Popen(map(str, command), stdout=subprocess.PIPE) as reference:
+        assert reference.stdout is not None
+        for line in reference.stdout:
+            if b'"rows":[]' in line:
+                continue
+            result = json.loads(line)
+            name = FIELDS[int(result["query"][1:])]
+            # tshark has no field for an empty payload.
+            for row in (row for row in result["rows"] if row["v"] != ""):
+                bags[name][result["window"], our_value(name, row["v"])] += 1
+    return bags
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--program", type=Path, default=Path("build/needlepoint"))
+    arguments = parser.parse_args()
+
+    compared = differences = 0
+    for capture in sorted(arguments.folder.glob("*.pcap*")):
+        with tempfile.TemporaryDirectory() as folder:
+            ours = our_bags(arguments.program, capture, Path(folder))
+        theirs = tshark_bags(capture)
+        print(f"{capture.name}: {theirs['frame.len'].total()} packets", flush=True)
+        for name in FIELDS:
+            compared += theirs[name].total()
+            for side, extra in ("us", ours[name] - theirs[name]), ("tshark", theirs[name] - ours[name]):
+                if extra:
+                    differences += extra.total()
+                    print(f"  {name}: {extra.total()} only from {side}, such as {min(extra)!s:.150}")
+    print(f"{compared} values compared, {differences} differences")
+    return 0 if compared > 0 and differences == 0 else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -23,6 +23,9 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
                      const std::string& examples, std::function<absl::Status()> action);
 
 void AddCertsCommand(CLI::App& program);
+void AddDrainCommands(CLI::App& program);
+void AddQueryCommand(CLI::App& program);
+void AddWatchCommand(CLI::App& program);
 void AddCheckCommand(CLI::App& program);
 void AddGenCommand(CLI::App& program);
 void AddReferenceCommand(CLI::App& program);

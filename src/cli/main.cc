@@ -13,10 +13,8 @@ enum ExitStatus { kDone = 0, kFailed = 1, kBadInput = 2, kRefused = 3 };
 
 // In the order of --help.
 constexpr std::array kCommands = {
-    AddReferenceCommand,
-    AddCheckCommand,
-    AddGenCommand,
-    AddCertsCommand,
+    AddReferenceCommand, AddCheckCommand,  AddGenCommand,   AddQueryCommand,
+    AddWatchCommand,     AddDrainCommands, AddCertsCommand,
 };
 
 ExitStatus Report(const absl::Status& status) {

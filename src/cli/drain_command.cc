@@ -1,0 +1,49 @@
+#include <absl/strings/str_join.h>
+
+#include "cli/remote.h"
+
+namespace needlepoint::cli {
+namespace {
+
+struct Options {
+  Remote remote;
+  api::ChangeRequest request;
+};
+
+absl::Status Drain(const Options& options) {
+  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  NP_ASSIGN_OR_RETURN(const planner::Answer answer, client->Change(options.request));
+  const auto& [drain, undrain] = std::tie(options.request.drain, options.request.undrain);
+  if (options.remote.json) {
+    return Print(api::Dump({{"from", answer.from}, {"drained", drain}, {"undrained", undrain}}) +
+                 '\n');
+  }
+  if (drain.empty()) {
+    return Print(
+        fmt::format("{}: in service from window {}\n", absl::StrJoin(undrain, ", "), answer.from));
+  }
+  return Print(
+      fmt::format("{}: drained from window {}; keep it running until window {} has its results\n",
+                  absl::StrJoin(drain, ", "), answer.from, answer.from - 1));
+}
+
+void Add(CLI::App& program, const std::string& name, const std::string& description,
+         std::vector<std::string> api::ChangeRequest::*switches) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = AddCommand(program, name, description, "needlepoint " + name + " ams-1 ams-2",
+                                 [options] { return Drain(*options); });
+  command.add_option("switches", options->request.*switches, "Switch names")
+      ->type_name("SWITCH")
+      ->required();
+  AddRemoteOptions(command, options->remote);
+}
+
+}  // namespace
+
+void AddDrainCommands(CLI::App& program) {
+  Add(program, "drain", "Take switches out of service, so that results stay exact without them",
+      &api::ChangeRequest::drain);
+  Add(program, "undrain", "Put drained switches back in service", &api::ChangeRequest::undrain);
+}
+
+}  // namespace needlepoint::cli

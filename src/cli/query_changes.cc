@@ -1,0 +1,157 @@
+#include "cli/query_changes.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "base/wire.h"
+#include "cli/text_table.h"
+#include "net/credentials.h"
+
+namespace needlepoint::cli {
+namespace {
+
+using planning::Verdict;
+
+constexpr size_t kRunNameBytes = 4;
+constexpr size_t kExpressionHeadBytes = 256;
+
+absl::StatusOr<std::vector<query::SourceFile>> ReadAll(const std::vector<std::string>& paths) {
+  std::vector<query::SourceFile> sources;
+  for (const std::string& path : paths) {
+    NP_ASSIGN_OR_RETURN(auto files, query::ReadSources(path == "-" ? "/dev/stdin" : path));
+    std::ranges::move(files, std::back_inserter(sources));
+  }
+  return sources;
+}
+
+// JSON carries only UTF-8. Other bytes do no harm in a comment, but they would in a literal.
+absl::Status CheckEncoding(const LoadedQueries& loaded) {
+  std::vector<query::SourceFile> sent = loaded.sources;
+  std::vector<std::string> altered;
+  for (query::SourceFile& file : sent) {
+    const std::string text = api::Json::parse(api::Dump(file.text));
+    if (std::exchange(file.text, text) != text) altered.push_back(file.path);
+  }
+  if (altered.empty()) return absl::OkStatus();
+  NP_ASSIGN_OR_RETURN(const std::vector<query::Query> received, query::Compile(sent));
+  const auto meaning = [](const query::Query& q) { return wire::Encode(q.steps, q.labels); };
+  if (std::ranges::equal(received, loaded.queries, {}, meaning, meaning)) return absl::OkStatus();
+  return BadInput("{}: some text is not UTF-8; save the file as UTF-8, or write bytes as \\xHH",
+                  absl::StrJoin(altered, ", "));
+}
+
+std::string OutcomeText(const Verdict& verdict) {
+  switch (verdict.kind) {
+    case Verdict::Kind::kAdmitted:
+      return fmt::format("version {}, from window {}", verdict.version, verdict.first_window);
+    case Verdict::Kind::kCoarse:
+      return fmt::format("version {}, from window {}, at coarser refinement: {}", verdict.version,
+                         verdict.first_window, verdict.why);
+    case Verdict::Kind::kUnchanged:
+      return fmt::format("unchanged, version {}", verdict.version);
+    case Verdict::Kind::kRemoved:
+      return fmt::format("removed, from window {}", verdict.first_window);
+    case Verdict::Kind::kRefused:
+      return "refused: " + verdict.why;
+    case Verdict::Kind::kNotFound:
+      break;
+  }
+  return "no such query";
+}
+
+std::string AnswerText(const planner::Answer& answer, const ChangeOptions& options) {
+  std::string text;
+  size_t hidden = 0;
+  for (size_t i = 0; i < answer.verdicts.size(); ++i) {
+    const Verdict& verdict = answer.verdicts[i];
+    if (verdict.kind == Verdict::Kind::kUnchanged && answer.verdicts.size() > 1 &&
+        !options.explain) {
+      ++hidden;
+      continue;
+    }
+    text += Printable(verdict.name + ": " + OutcomeText(verdict)) + '\n';
+    if (options.explain && i < answer.explanations.size()) text += answer.explanations[i] + '\n';
+  }
+  if (hidden > 0) text += fmt::format("{} unchanged\n", hidden);
+  if (options.dry_run) text += "This was a dry run: nothing has changed.\n";
+  return text;
+}
+
+absl::Status StatusOf(const planner::Answer& answer) {
+  const auto count = [&](Verdict::Kind kind) {
+    return std::ranges::count(answer.verdicts, kind, &Verdict::kind);
+  };
+  if (const auto refused = count(Verdict::Kind::kRefused); refused > 0) {
+    return OverLimit("{} of {} refused", refused, answer.verdicts.size());
+  }
+  if (const auto unknown = count(Verdict::Kind::kNotFound); unknown > 0) {
+    return BadInput("{} of {} not found; `needlepoint query ls` lists the queries", unknown,
+                    answer.verdicts.size());
+  }
+  return absl::OkStatus();
+}
+
+// A fresh name even for a whole query, so that a standing one is never replaced by accident.
+std::string WrapExpression(const std::string& name, const std::string& expression) {
+  static const std::regex kWhole(R"(^\s*query\s+\w+)");
+  static const std::regex kTemplateCall(R"(^\s*(?!previous\b)\w+\s*\()");
+  const std::string start = expression.substr(0, kExpressionHeadBytes);
+  if (std::smatch match; std::regex_search(start, match, kWhole)) {
+    return "query " + name + expression.substr(match.length());
+  }
+  const std::string head = fmt::format("query {} [alerts = \"off\"]", name);
+  if (!std::regex_search(start, kTemplateCall)) return head + " {\n" + expression + "\n}\n";
+  const std::string call(absl::StripAsciiWhitespace(expression));
+  return head + " =\n" + call + (call.ends_with(';') ? "\n" : ";\n");
+}
+
+}  // namespace
+
+absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& paths) {
+  LoadedQueries loaded;
+  NP_ASSIGN_OR_RETURN(loaded.sources, ReadAll(paths));
+  NP_ASSIGN_OR_RETURN(loaded.queries, query::Compile(loaded.sources));
+  if (loaded.queries.empty()) return BadInput("{} holds no query", absl::StrJoin(paths, ", "));
+  NP_RETURN_IF_ERROR(CheckEncoding(loaded));
+  return loaded;
+}
+
+absl::Status ChangeQueries(const ChangeOptions& options) {
+  api::ChangeRequest request = options.request;
+  if (!options.paths.empty()) {
+    NP_ASSIGN_OR_RETURN(LoadedQueries loaded, LoadQueryFiles(options.paths));
+    request.sources = std::move(loaded.sources);
+  }
+  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  NP_ASSIGN_OR_RETURN(const planner::Answer answer,
+                      options.dry_run ? client->DryRun(request) : client->Change(request));
+  NP_RETURN_IF_ERROR(Print(options.remote.json ? api::Dump(api::AnswerJson(answer)) + '\n'
+                                               : AnswerText(answer, options)));
+  return StatusOf(answer);
+}
+
+absl::Status RunQuery(const ChangeOptions& options) {
+  const std::string name = "run_" + net::RandomHex(kRunNameBytes);
+  NP_ASSIGN_OR_RETURN(std::vector<query::SourceFile> sources, ReadAll(options.paths));
+  sources.push_back({"-e", WrapExpression(name, options.expression)});
+  NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(sources));
+  const auto query = std::ranges::find(queries, name, &query::Query::name);
+  if (query == queries.end()) return BadInput("-e holds no query");
+
+  api::ChangeRequest request = options.request;
+  request.sources = {{"-e", query->text}};
+  NP_RETURN_IF_ERROR(CheckEncoding({request.sources, {*query}}));
+  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  NP_ASSIGN_OR_RETURN(const planner::Answer answer, client->Change(request));
+  fmt::print(stderr, "{}", AnswerText(answer, options));
+  NP_RETURN_IF_ERROR(StatusOf(answer));
+  int64_t printed = 0;
+  return PrintLog(options.remote, "results",
+                  {{"query", name}, {"from", std::to_string(answer.verdicts.at(0).first_window)}},
+                  [&](const std::string&) { return ++printed == request.windows; });
+}
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,89 @@
+#include "cli/remote.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "base/file.h"
+#include "cli/result_text.h"
+#include "net/credentials.h"
+
+namespace needlepoint::cli {
+namespace {
+
+constexpr const char* kTokenVariable = "NEEDLEPOINT_TOKEN";
+constexpr double kMaxTimeoutSeconds = 3'600;
+
+}  // namespace
+
+void AddRemoteOptions(CLI::App& command, Remote& remote) {
+  AddClusterOptions(command, remote.cluster);
+  const auto option = [&](const char* name, auto& value, const char* type, const char* help) {
+    return command.add_option(name, value, help)->type_name(type)->group("A remote cluster");
+  };
+  option("--api", remote.addresses, "HOST:PORT,...", "Its planners, in place of a cluster file")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->envname("NEEDLEPOINT_API");
+  option("--credentials", remote.credentials, "DIR", "A folder with ca.pem, and maybe a token")
+      ->envname("NEEDLEPOINT_CREDENTIALS");
+  option("--token-file", remote.token_file, "FILE", "The API token; or set NEEDLEPOINT_TOKEN");
+  option("--timeout", remote.timeout_seconds, "SECONDS", "How long to keep trying")
+      ->check(CLI::Range(0.1, kMaxTimeoutSeconds).description(""))
+      ->capture_default_str();
+  command.add_flag("--json", remote.json, "Print JSON");
+}
+
+absl::StatusOr<std::unique_ptr<api::Client>> Remote::Connect() const {
+  api::Endpoint endpoint{.credentials = credentials,
+                         .timeout = static_cast<Nanos>(timeout_seconds * kSecond)};
+  for (const std::string& address : addresses) {
+    NP_ASSIGN_OR_RETURN(endpoint.addresses.emplace_back(), net::Address::Parse(address));
+  }
+  if (addresses.empty()) {
+    NP_ASSIGN_OR_RETURN(const launch::ClusterFile file, cluster.Read());
+    endpoint.addresses = file.ApiAddresses();
+    if (credentials.empty()) endpoint.credentials = file.credentials;
+  }
+  if (!token_file.empty()) {
+    NP_ASSIGN_OR_RETURN(endpoint.token, net::ReadToken(token_file));
+  } else if (const char* token = std::getenv(kTokenVariable)) {
+    endpoint.token = token;
+  }
+  return api::Client::Open(std::move(endpoint));
+}
+
+absl::StatusOr<api::Json> Remote::Get(const std::vector<std::string>& path,
+                                      const api::QueryString& query) const {
+  NP_ASSIGN_OR_RETURN(const auto client, Connect());
+  absl::StatusOr<api::Json> answer = client->Get(path, query);
+  const bool unknown = absl::IsNotFound(answer.status()) || absl::IsOutOfRange(answer.status());
+  return unknown ? absl::InvalidArgumentError(answer.status().message()) : std::move(answer);
+}
+
+absl::Status Print(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    if (errno == EPIPE) return absl::CancelledError("the output was closed");
+    return SystemError("cannot write the output");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status PrintLog(const Remote& remote, const std::string& log, const api::QueryString& query,
+                      const std::function<bool(const std::string& line)>& last) {
+  NP_ASSIGN_OR_RETURN(const auto client, remote.Connect());
+  const bool json = remote.json || isatty(STDOUT_FILENO) == 0;
+  const auto describe = log == "events" ? EventText : ResultText;
+  absl::Status printed;
+  const auto take = [&](const std::string& line) {
+    printed = Print(json ? line + '\n' : describe(api::Json::parse(line)));
+    return printed.ok() && !last(line);
+  };
+  NP_RETURN_IF_ERROR(client->Watch(log, query, take, [](const std::string& notice) {
+    fmt::print(stderr, "needlepoint: {}\n", notice);
+  }));
+  // A closed pipe means that a reader such as `head` has had all that it wants.
+  return absl::IsCancelled(printed) ? absl::OkStatus() : printed;
+}
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,37 @@
+// What the commands that call a cluster's API share.
+#pragma once
+
+#include <memory>
+
+#include "api/client.h"
+#include "cli/inputs.h"
+
+namespace needlepoint::cli {
+
+struct Remote {
+  ClusterChoice cluster;
+  std::vector<std::string> addresses;  // In place of the cluster file.
+  std::string credentials;
+  std::string token_file;
+  double timeout_seconds = 60;
+  bool json = false;
+
+  absl::StatusOr<std::unique_ptr<api::Client>> Connect() const;
+
+  // A name or a window that the cluster does not know is bad input.
+  absl::StatusOr<api::Json> Get(const std::vector<std::string>& path,
+                                const api::QueryString& query = {}) const;
+};
+
+// --dir, --cluster, --api, --credentials, --token-file, --timeout and --json.
+void AddRemoteOptions(CLI::App& command, Remote& remote);
+
+// Writes to standard output at once, so that a reader at the end of a pipe is not kept waiting.
+absl::Status Print(std::string_view text);
+
+// Prints each line of "results" or "events" as it comes, until `last` says that it was the last.
+// They are JSON Lines unless standard output is a terminal.
+absl::Status PrintLog(const Remote& remote, const std::string& log, const api::QueryString& query,
+                      const std::function<bool(const std::string& line)>& last);
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,96 @@
+#include "cli/result_text.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include "cli/text_table.h"
+
+namespace needlepoint::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxLinesShown = 20;  // Of one list.
+
+std::string More(const Json& list) {
+  if (list.size() <= kMaxLinesShown) return "";
+  return fmt::format("  ... and {} more; --json gives all\n", list.size() - kMaxLinesShown);
+}
+
+std::string RowsText(const Json& rows) {
+  if (rows.empty()) return "";
+  std::vector<std::vector<std::string>> table(1);
+  for (const auto& [column, value] : rows[0].items()) table[0].push_back(column);
+  for (size_t i = 0; i < std::min(rows.size(), kMaxLinesShown); ++i) {
+    std::vector<std::string>& line = table.emplace_back();
+    for (const Json& value : rows[i]) line.push_back(Plain(value));
+  }
+  return FormatTable(std::move(table), "  ") + More(rows);
+}
+
+std::string AffectedText(const Json& entry) {
+  std::string text = fmt::format("  {}: {}", Plain(entry.at("reason")),
+                                 entry.at("keys").empty() ? "any key" : Pairs(entry["keys"]));
+  if (!entry.value("bounds", Json()).empty()) text += ", with " + Pairs(entry["bounds"]);
+  if (entry.contains("switches")) {
+    text += "; missing " + absl::StrJoin(entry["switches"].get<std::vector<std::string>>(), " ");
+  }
+  return Printable(text) + '\n';
+}
+
+std::string SuspectsText(const Json& parent) {
+  if (parent.value("suspects", Json()).empty()) return "";
+  return "  on the data seen:\n" + RowsText(parent["suspects"]);
+}
+
+}  // namespace
+
+std::string Plain(const Json& value) {
+  if (value.is_array() && value.size() == 2) {
+    const auto end = [](const Json& number) { return number.is_null() ? "" : number.dump(); };
+    return end(value[0]) + ".." + end(value[1]);
+  }
+  return value.is_string() ? value.get<std::string>() : value.is_null() ? "-" : value.dump();
+}
+
+std::string Pairs(const Json& object) {
+  std::vector<std::string> pairs;
+  if (object.is_null()) return "";
+  for (const auto& [name, value] : object.items()) pairs.push_back(name + '=' + Plain(value));
+  return absl::StrJoin(pairs, " ");
+}
+
+std::string ResultText(const Json& result) {
+  const Json& rows = result.at("rows");
+  std::string text = fmt::format("{}  window {}  {} v{}  {}, {} row{}\n", Plain(result.at("start")),
+                                 Plain(result.at("window")), Plain(result.at("query")),
+                                 Plain(result.at("version")), Plain(result.at("status")),
+                                 rows.size(), rows.size() == 1 ? "" : "s");
+  text += RowsText(rows);
+  const Json& affected = result.at("affected");
+  for (size_t i = 0; i < std::min(affected.size(), kMaxLinesShown); ++i) {
+    text += AffectedText(affected[i]);
+  }
+  return text + More(affected) + SuspectsText(result);
+}
+
+std::string EventText(const Json& event) {
+  const std::string detail =
+      event.contains("reason") ? Plain(event["reason"]) : Pairs(event.at("values"));
+  return Printable(fmt::format("{}  {:<6}  {}  {}  {}  [{}]", Plain(event.at("start")),
+                               Plain(event.at("event")), Plain(event.at("query")),
+                               Pairs(event.at("key")), detail, Plain(event.at("id")))) +
+         '\n';
+}
+
+std::string WhyText(const Json& why) {
+  std::string text =
+      Printable(fmt::format("{}: {} in window {} of {}", Plain(why.at("answer")),
+                            Pairs(why.at("key")), Plain(why.at("window")), Plain(why.at("query"))));
+  text += why.contains("affected") ? "; the result is degraded here\n" : "; this is certain\n";
+  text += RowsText(why.at("rows"));
+  if (why.contains("affected")) text += AffectedText(why["affected"]);
+  return text + SuspectsText(why);
+}
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,66 @@
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "base/file.h"
+#include "cli/remote.h"
+
+namespace needlepoint::cli {
+namespace {
+
+struct Options {
+  Remote remote;
+  std::vector<std::string> names;
+  std::string from;
+  bool events = false;
+  int64_t count = 0;
+  std::string out;
+};
+
+// A name may be meant for a query that is yet to come, so this is no error.
+void WarnOfUnknownNames(const Options& options) {
+  if (options.names.empty() || !options.from.empty() || isatty(STDERR_FILENO) == 0) return;
+  for (const std::string& name : options.names) {
+    const absl::Status found = options.remote.Get({"queries", name}).status();
+    if (!found.ok() && !absl::IsInvalidArgument(found)) return;
+    if (!found.ok()) fmt::print(stderr, "needlepoint: {}\n", std::string(found.message()));
+  }
+}
+
+absl::Status Watch(const Options& options) {
+  api::QueryString query;
+  for (const std::string& name : options.names) query.emplace_back("query", name);
+  if (!options.from.empty()) query.emplace_back("from", options.from);
+  WarnOfUnknownNames(options);
+  // Appending loses nothing when a watch is started again.
+  if (!options.out.empty() && std::freopen(options.out.c_str(), "a", stdout) == nullptr) {
+    return absl::InvalidArgumentError(SystemError("cannot write " + options.out).message());
+  }
+  int64_t printed = 0;
+  return PrintLog(options.remote, options.events ? "events" : "results", query,
+                  [&](const std::string&) { return ++printed == options.count; });
+}
+
+}  // namespace
+
+void AddWatchCommand(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = AddCommand(program, "watch",
+                                 "Stream results or alerts, with no gap or repeat across failures",
+                                 "needlepoint watch\n"
+                                 "needlepoint watch acme_syn acme_dns --from 599715200 --json\n"
+                                 "needlepoint watch --events --from oldest",
+                                 [options] { return Watch(*options); });
+  command.add_option("names", options->names, "Only these queries")->type_name("NAME");
+  command.add_option("--from", options->from, "Start at this window, or at `oldest`")
+      ->type_name("WINDOW");
+  command.add_flag("--events", options->events,
+                   "Alerts' start, update and end, in place of results");
+  command.add_option("--count", options->count, "Stop after so many")
+      ->type_name("N")
+      ->check(CLI::Range(int64_t{1}, kNever).description(""));
+  command.add_option("--out", options->out, "Append JSON Lines to this file")->type_name("FILE");
+  AddRemoteOptions(command, options->remote);
+}
+
+}  // namespace needlepoint::cli

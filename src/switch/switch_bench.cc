@@ -1,0 +1,143 @@
+// Runs one switch of a scenario under the scenario's whole plan, with the generator included.
+// Usage: switch_bench SCENARIO [WORKERS [WINDOWS [SWITCH]]]
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <ctime>
+#include <thread>
+
+#include "base/hash.h"
+#include "pipeline/data_plane.h"
+#include "planning/planner.h"
+#include "traffic/scenario.h"
+
+namespace needlepoint::switches {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+constexpr uint64_t kSamplePackets = 4'000'000;
+
+struct Work {
+  int64_t packets = 0;
+  Clock::duration reading{};
+  Clock::duration processing{};
+};
+
+Work Pump(PacketSource& lane, Nanos until, pipeline::DataPlane& plane, int worker, Work work) {
+  const auto batch = std::make_unique<PacketBatch>();
+  for (Clock::time_point start = Clock::now();;) {
+    NP_CHECK(lane.Read(until, *batch).ok());
+    if (batch->size == 0) return work;
+    const Clock::time_point read = Clock::now();
+    plane.Process(*batch, worker);
+    work.packets += batch->size;
+    work.reading += read - start;
+    start = Clock::now();
+    work.processing += start - read;
+  }
+}
+
+Work PumpAll(Lanes& lanes, Nanos until, pipeline::DataPlane& plane, int workers) {
+  std::vector<Work> works(workers);
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> threads;
+  threads.reserve(workers);
+  for (int worker = 0; worker < workers; ++worker) {
+    threads.emplace_back([&, worker] {
+      for (size_t lane = next++; lane < lanes.size(); lane = next++) {
+        works[worker] = Pump(*lanes[lane], until, plane, worker, works[worker]);
+      }
+    });
+  }
+  threads.clear();
+  Work all;
+  for (const Work& work : works) {
+    all = {all.packets + work.packets, all.reading + work.reading,
+           all.processing + work.processing};
+  }
+  return all;
+}
+
+// Lists each view's largest entries, and then probes for them.
+void AskEveryView(const pipeline::Program& program, pipeline::Snapshot& snapshot) {
+  for (const pipeline::View& view : program.views) {
+    const pipeline::Section listed =
+        *snapshot.Answer({.view = view.id, .limit = 10, .summary = true, .cutoff = 100});
+    pipeline::Ask ask{.view = view.id, .limit = 10};
+    for (const pipeline::Reading& entry : listed.entries) ask.probes.push_back({entry.key, 0});
+    snapshot.Answer(ask);
+  }
+}
+
+void RunWindow(const pipeline::Program& program, Window window, Nanos length, Lanes& lanes,
+               pipeline::DataPlane& plane, int workers) {
+  Clock::time_point last = Clock::now();
+  const auto lap = [&]() -> Milliseconds {
+    const Clock::time_point before = std::exchange(last, Clock::now());
+    return last - before;
+  };
+  const std::clock_t cpu_start = std::clock();
+  plane.Begin(window);
+  const Milliseconds begin = lap();
+  const Work work = PumpAll(lanes, (window + 1) * length, plane, workers);
+  const Milliseconds pump = lap();
+  const std::unique_ptr<pipeline::Snapshot> snapshot = plane.Seal();
+  const Milliseconds seal = lap();
+  AskEveryView(program, *snapshot);
+  const Milliseconds answer = lap();
+  const double cpu_seconds = static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+  const auto packets = static_cast<double>(work.packets);
+  fmt::print(
+      "{} packets; a packet: generator {:.1f} ns, pipeline {:.1f} ns; begin {:.1f} ms, seal {:.1f} "
+      "ms, answers {:.1f} ms; snapshot {:.1f} MB; {:.2f} M packets/CPU-s, {:.2f} M packets/s\n",
+      work.packets, Milliseconds(work.reading).count() * 1e6 / packets,
+      Milliseconds(work.processing).count() * 1e6 / packets, begin.count(), seal.count(),
+      answer.count(), static_cast<double>(snapshot->Bytes()) / 1e6, packets / cpu_seconds / 1e6,
+      packets / (begin + pump + seal + answer).count() / 1e3);
+}
+
+absl::Status Run(const std::vector<std::string>& args) {
+  std::array<uint32_t, 3> numbers = {1, 3, 0};
+  bool usable = !args.empty() && args.size() <= 1 + numbers.size();
+  for (size_t i = 1; usable && i < args.size(); ++i)
+    usable = absl::SimpleAtoi(args[i], &numbers[i - 1]);
+  const auto [workers, windows, index] = numbers;
+  if (!usable || workers == 0) {
+    return BadInput("usage: switch_bench SCENARIO [WORKERS [WINDOWS [SWITCH]]]");
+  }
+  NP_ASSIGN_OR_RETURN(const auto scenario, traffic::Scenario::Load(args[0]));
+  NP_ASSIGN_OR_RETURN(const auto queries, query::Compile({scenario->Queries()}));
+  const Config& config = scenario->config();
+  const Traffic traffic = scenario->traffic();
+  if (index >= traffic.topology.switches.size()) return BadInput("there is no switch {}", index);
+  const Window first = traffic.timeline.stretches[0].first;
+  const auto program = std::make_shared<const pipeline::Program>(
+      planning::Planner::Create(config, traffic.topology, scenario->SampleTraining(kSamplePackets))
+          ->Start(queries, first, Mix(1))
+          .plan.program);
+  const auto plane = pipeline::DataPlane::Create(config.limits, config.window_length,
+                                                 traffic.topology, index, workers);
+  const Clock::time_point start = Clock::now();
+  NP_RETURN_IF_ERROR(plane->Install(program));
+  const Milliseconds install = Clock::now() - start;
+  NP_ASSIGN_OR_RETURN(Lanes lanes, traffic.open(index));
+  fmt::print("{} queries, {} tables, {} views, {} lanes; install {:.1f} ms\n", queries.size(),
+             program->tables.size(), program->views.size(), lanes.size(), install.count());
+  for (Window window = first; window < first + windows; ++window) {
+    RunWindow(*program, window, config.window_length, lanes, *plane, workers);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+}  // namespace needlepoint::switches
+
+int main(int argc, char** argv) {
+  const absl::Status status = needlepoint::switches::Run({argv + 1, argv + argc});
+  if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());
+  return status.ok() ? 0 : 1;
+}

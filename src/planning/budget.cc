@@ -6,9 +6,11 @@
 namespace needlepoint::planning {
 namespace {
 
-constexpr double kUsableWindowShare = 2.0 / 3;  // The rest absorbs failover and slow switches.
+// Of a window: how long one query may keep its node busy, and all of them the cluster.
+constexpr double kNodeBusyShare = 2.0 / 3;
+constexpr double kClusterBusyShare = 0.85;
 constexpr double kReserveShare = 0.02;
-constexpr double kBusyNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
+constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
 constexpr double kImbalance = 1.25;
 
 std::vector<int64_t> WorkOfNodes(const std::vector<PlannedQuery>& queries, const Config& config) {
@@ -22,11 +24,11 @@ std::vector<int64_t> WorkOfNodes(const std::vector<PlannedQuery>& queries, const
 }  // namespace
 
 Capacity CapacityOf(const Config& config) {
-  const double seconds = kUsableWindowShare * static_cast<double>(config.window_length) / kSecond;
+  const double seconds = static_cast<double>(config.window_length) / kSecond;
   const auto nodes = static_cast<double>(config.stream_nodes);
   const double node = static_cast<double>(config.budget) / nodes * seconds;
-  const double cluster = node * std::max(1.0, nodes - 1);
-  return {static_cast<int64_t>(node), static_cast<int64_t>(cluster),
+  const double cluster = kClusterBusyShare * node * std::max(1.0, nodes - 1);
+  return {static_cast<int64_t>(kNodeBusyShare * node), static_cast<int64_t>(cluster),
           static_cast<int64_t>(cluster * (1 - kReserveShare))};
 }
 
@@ -81,8 +83,8 @@ bool Rebalance(std::vector<PlannedQuery>& queries, const Config& config) {
     ++versions[query.name];
     mean += static_cast<double>(query.expected_tuples) / static_cast<double>(work.size());
   }
-  const double busy =
-      std::max(kImbalance * mean, kBusyNodeShare * static_cast<double>(CapacityOf(config).node));
+  const double busy = std::max(kImbalance * mean,
+                               kRelievedNodeShare * static_cast<double>(CapacityOf(config).node));
   bool moved = false;
   for (PlannedQuery& query : queries) {
     const auto idlest = std::ranges::min_element(work);

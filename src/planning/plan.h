@@ -11,6 +11,8 @@
 
 namespace needlepoint::planning {
 
+inline constexpr Window kNeverRevised = std::numeric_limits<Window>::min();
+
 struct PlannedQuery {
   std::string name;
   int64_t version = 1;
@@ -32,6 +34,8 @@ struct PlannedQuery {
   bool expires = false;    // It may draw on the reserve.
   uint8_t coarseness = 0;  // Above 0 if `coarse`; each step gives it a quarter of the room.
   std::vector<Tap> taps;
+  std::optional<int64_t> live_tuples;  // A window, when it was last revised.
+  Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
 };
 
 struct Plan {

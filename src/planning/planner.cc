@@ -10,6 +10,7 @@
 #include "planning/chooser.h"
 #include "planning/explain.h"
 #include "planning/layout.h"
+#include "planning/replanner.h"
 #include "query/compile.h"
 
 namespace needlepoint::planning {
@@ -71,7 +72,8 @@ class TrainedPlanner : public Planner {
   TrainedPlanner(const Config& config, const Topology& topology, TrafficSample sample)
       : network_{config, topology},
         training_(std::move(sample), config.window_length),
-        chooser_(training_, network_) {}
+        chooser_(training_, network_),
+        replanner_(training_, network_) {}
 
   Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
     Decision decision{.plan = {.from = from, .program = {.secret = secret}}};
@@ -113,15 +115,26 @@ class TrainedPlanner : public Planner {
     return decision;
   }
 
-  void Observe(const std::string&, int64_t, Window, const dataflow::Usage&) override {}
+  void Observe(const std::string& name, int64_t version, Window window,
+               const dataflow::Usage& usage) override {
+    if (Adapts()) log_.Add(name, version, window, usage);
+  }
 
-  std::optional<Plan> Replan(const Plan&) override { return std::nullopt; }
+  std::optional<Plan> Replan(const Plan& current) override {
+    if (!Adapts()) return std::nullopt;
+    std::optional<Plan> plan = replanner_.Improve(current, log_.Of(current));
+    if (plan) SeedViews(current.program.views, *plan);
+    return plan;
+  }
 
   std::string Explain(const Plan& plan, const PlannedQuery& query) override {
     return Describe(plan, query, network_);
   }
 
  private:
+  // The baselines plan once, from training.
+  bool Adapts() const { return network_.config.levers.replan && !network_.IsBaseline(); }
+
   static Verdict Remove(const std::string& name, Plan& plan) {
     const PlannedQuery* latest = LatestVersion(name, plan.queries);
     if (latest == nullptr) return {.name = name, .kind = Verdict::Kind::kNotFound};
@@ -188,6 +201,8 @@ class TrainedPlanner : public Planner {
   const Network network_;
   const Training training_;
   const Chooser chooser_;
+  Replanner replanner_;
+  UsageLog log_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "pipeline/limits.h"
+#include "planning/budget.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -19,6 +20,7 @@ constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out
 constexpr double kCellsPerKey = 3;
 constexpr int64_t kFewestCells = 16;
 constexpr int64_t kFewestWantedCells = 64;
+constexpr int64_t kMostNeededFollowerCells = 128;  // Its pins settle the keys that stay in doubt.
 constexpr int64_t kMostSpareCells = 16'384;
 constexpr int64_t kCellsPerPart = 96;
 constexpr uint32_t kFewestWideParts = 8;
@@ -43,6 +45,7 @@ constexpr double kSmallSharesOfMirrors = 8;
 
 constexpr double kQuietTuplesPerSwitch = 1;
 constexpr double kReservedTuplesPerSwitch = 0.25;
+constexpr double kReservedDoubtShare = 0.01;  // Of a node's budget; the pool pays for the rest.
 constexpr int64_t kFewestTuples = 32;
 constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter at any switch.
 constexpr double kLargestAmount = 1 << 28;
@@ -58,7 +61,8 @@ bool OnlyOpens(const pipeline::Table& shape) {
 }
 
 double Thresholds(const Tap& tap) {
-  return tap.load.volume / static_cast<double>(std::max<int64_t>(tap.threshold, 1));
+  return tap.load.volume * tap.load.cell_share /
+         static_cast<double>(std::max<int64_t>(tap.threshold, 1));
 }
 
 // A key at the threshold has about this many packets, or pairs.
@@ -91,7 +95,7 @@ void SizeFollower(Tap& tap, const Tap& leader) {
       kWantedHotCellsPerThreshold * tap.load.packets / std::max(1.0, PacketsAtThreshold(leader));
   const int64_t cheap = std::min(8 * leader.want.cells, kMostSpareCells);
   const bool counts = tap.source.shape.kind == TableKind::kReduce;
-  tap.need.cells = leader.need.cells;
+  tap.need.cells = std::min(leader.need.cells, kMostNeededFollowerCells + 4 * leader.need.pins);
   tap.want.cells = std::max(leader.want.cells, counts ? std::min(Whole(quiet), cheap) : 0);
   tap.want.cells = Whole(tap.load.crowding * static_cast<double>(tap.want.cells));
   tap.need.pins = leader.need.pins;
@@ -180,6 +184,7 @@ void ApplyFloors(Tap& tap, const Network& network) {
       tap.want.cache_slots = std::max(tap.want.cache_slots, kSmallRoom.cache_slots);
     }
   }
+  tap.want.spills = std::max(tap.want.spills, Whole(tap.load.spills));
   if (shape.keys.empty()) tap.need.cells = tap.want.cells = 1;
   const bool pins = network.config.levers.pins && !network.IsBaseline();
   if (shape.keys.empty() || !(pins || zooms)) tap.need.pins = tap.want.pins = 0;
@@ -204,26 +209,56 @@ void Coarsen(Tap& tap, uint8_t coarseness) {
 }
 
 // The fewest tuples that deliver what the tap is read for.
-double LeastTuples(const Tap& tap, const Tap* leader, const Network& network) {
+double LeastTuples(const Tap& tap, const PlannedQuery& query, const Network& network) {
   const Load& load = tap.load;
   const TableKind kind = tap.source.shape.kind;
   if (kind == TableKind::kMirror) return load.packets / tap.thinning;
   const double pairs = kind == TableKind::kDistinct ? load.volume : 0;
   if (tap.role == Role::kWhole) return load.key_sightings + pairs;
 
-  const Load& led = leader->load;
-  const double proof = std::ldexp(static_cast<double>(leader->threshold), -tap.sample_shift);
-  const double elements =
-      std::min(pairs, led.rows * std::min(proof / tap.thinning, 4 * kSampledThreshold));
+  // A key's elements are fetched only if no other leaf rules it out, which one mostly does.
+  const Tap& leader = *LeaderOf(query);
+  const double rows =
+      query.split.leaves.size() > 1 ? std::min(leader.load.rows, 1.0) : leader.load.rows;
+  const double proof = std::ldexp(PacketsAtThreshold(leader), -tap.sample_shift) / tap.thinning;
+  const double elements = std::min(pairs, rows * std::min(proof, 2 * kSampledThreshold));
   if (!tap.source.shape.zoom_levels.empty()) return load.row_sightings + elements;
   if (network.IsBaseline()) return load.key_sightings + elements;
-  const double every_cell =
-      std::min(load.key_sightings, static_cast<double>(tap.need.cells) * network.Switches());
-  if (tap.role == Role::kFollower) return led.row_sightings + elements;
-  // With a threshold under one packet a switch, no switch can keep quiet about anything.
-  const bool quiet =
-      network.config.levers.local_bounds && PacketsAtThreshold(tap) > network.Switches();
-  return std::max(load.row_sightings, quiet ? 0 : every_cell) + elements;
+  return leader.load.row_sightings + elements;
+}
+
+// Cells that chance lifts over a switch's cutoff. At under a packet a switch, that is every cell.
+double NoiseTuples(const Tap& leader, const Network& network) {
+  if (network.IsBaseline()) return 0;
+  const double used = std::min(leader.load.key_sightings,
+                               static_cast<double>(leader.need.cells) * network.Switches());
+  const double cutoff =
+      std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / network.Switches();
+  return used * (network.config.levers.local_bounds ? std::exp(-cutoff) : 1);
+}
+
+void PriceTuples(PlannedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
+  // Keys that only pass the first of several tests are not the answer, and may not all be read.
+  const bool screens = query.split.leaves.size() > 1 && !network.IsBaseline();
+  double certain = 0;
+  double doubtful = leader == nullptr ? 0 : NoiseTuples(*leader, network);
+  for (const Tap& tap : query.taps) {
+    (screens && tap.role != Role::kWhole ? doubtful : certain) += LeastTuples(tap, query, network);
+  }
+  const auto node = static_cast<double>(CapacityOf(network.config).node);
+  double reserved = certain + std::min(doubtful, kReservedDoubtShare * node);
+  double expected = certain + doubtful + kQuietTuplesPerSwitch * network.Switches();
+  if (query.coarse) {
+    reserved = expected =
+        query.coarseness == kCoarsest ? 0 : std::ldexp(reserved, -2 * query.coarseness);
+  } else if (query.live_tuples) {
+    reserved = expected = static_cast<double>(*query.live_tuples);
+  }
+  const int64_t floor = kFewestTuples + Whole(kReservedTuplesPerSwitch * network.Switches());
+  query.reservation = floor + std::llround(reserved);
+  query.expected_tuples =
+      floor + std::llround(network.IsBaseline() ? expected : std::min(expected, node));
 }
 
 }  // namespace
@@ -254,18 +289,11 @@ void Size(PlannedQuery& query, const Network& network) {
       ApplyFloors(tap, network);
     }
   }
-  double least = 0;
-  for (const Tap& tap : query.taps) least += LeastTuples(tap, leader, network);
   query.coarse = query.coarseness > 0;
-  if (query.coarse) {
-    for (Tap& tap : query.taps) Coarsen(tap, query.coarseness);
-    least = query.coarseness == kCoarsest ? 0 : std::ldexp(least, -2 * query.coarseness);
+  PriceTuples(query, network);
+  for (Tap& tap : query.taps) {
+    if (query.coarse) Coarsen(tap, query.coarseness);
   }
-  const auto tuples = [&](double factor, double per_switch) {
-    return kFewestTuples + std::llround(factor * least + per_switch * network.Switches());
-  };
-  query.reservation = tuples(1, kReservedTuplesPerSwitch);
-  query.expected_tuples = tuples(network.IsBaseline() ? 1 : 1.5, kQuietTuplesPerSwitch);
 }
 
 uint32_t PartsFor(const Tap& tap, const Network& network) {

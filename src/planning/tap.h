@@ -1,6 +1,7 @@
 // A source that one query reads, with the traffic expected of it and the room that it asks for.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -11,7 +12,8 @@ namespace needlepoint::planning {
 // For one window, over the whole network. From training at first, and later from live usage.
 struct Load {
   double packets = 0;
-  double volume = 0;  // In the tap's measure; for kDistinct, key-element pairs.
+  double volume = 0;      // In the tap's measure; for kDistinct, key-element pairs.
+  double cell_share = 1;  // Of the volume, outside pins.
   double keys = 0;
   double busiest_share = 1;  // Of the packets, at the switch that sees most.
   double busiest_keys = 0;
@@ -20,6 +22,7 @@ struct Load {
   double rows = 0;           // Keys over the threshold.
   double row_sightings = 0;  // Those, or the cells of zoomed prefixes, once for each switch.
   double crowding = 1;       // How many times more cells it has turned out to need.
+  double spills = 0;         // That the busiest switch wanted while results were inexact.
   bool hot = false;          // Its table counts a large share of all packets.
   // The network is small or was never measured, so there may be room to hold every packet.
   bool small = true;
@@ -34,6 +37,9 @@ struct Room {
   int64_t burst = 0;  // More spills, in each region, as an attack can fall in any.
   bool operator==(const Room&) const = default;
 };
+
+inline constexpr std::array kRoomParts = {&Room::cells, &Room::pins, &Room::cache_slots,
+                                          &Room::spills, &Room::burst};
 
 enum class Role : uint8_t {
   kLeader,    // Switches keep quiet below their share of its threshold.

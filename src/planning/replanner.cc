@@ -1,0 +1,167 @@
+#include "planning/replanner.h"
+
+#include <algorithm>
+
+#include "base/wire.h"
+#include "planning/budget.h"
+#include "planning/candidates.h"
+#include "planning/chooser.h"
+#include "planning/layout.h"
+
+namespace needlepoint::planning {
+namespace {
+
+// Growth stops at this share of the registers and of the stream budget, so that a surge does not
+// shut out new queries.
+constexpr int64_t kGrowthPercent = 88;
+constexpr Window kLazyWindows = 10;  // Between plans that only save room or tuples.
+constexpr int kMaxRefinements = 16;  // Coarse queries tried in one call.
+constexpr int kWorthwhileThriftSteps = 2;
+
+Network WithHeadroom(Network network) {
+  int64_t& bits = network.config.limits.register_bits_per_stage;
+  bits = bits / 100 * kGrowthPercent;
+  return network;
+}
+
+// The revised query, needing no more than it did before.
+PlannedQuery WithinNeeds(PlannedQuery revised, const PlannedQuery& before) {
+  for (size_t i = 0; i < revised.taps.size(); ++i) {
+    for (const auto part : kRoomParts) {
+      int64_t& need = revised.taps[i].need.*part;
+      need = std::min(need, before.taps[i].need.*part);
+    }
+  }
+  return revised;
+}
+
+int64_t NeededSlots(const PlannedQuery& query) {
+  int64_t slots = 0;
+  for (const Tap& tap : query.taps) {
+    for (const auto part : kRoomParts) slots += tap.need.*part;
+  }
+  return slots;
+}
+
+uint64_t RosterOf(const Plan& plan) {
+  uint64_t hash = 0;
+  for (const PlannedQuery& query : plan.queries) {
+    hash = Mix(hash,
+               wire::Fingerprint(query.name, query.version, query.coarseness, query.revised_for));
+  }
+  return hash;
+}
+
+}  // namespace
+
+Replanner::Replanner(const Training& training, const Network& network)
+    : training_(training), network_(network), with_headroom_(WithHeadroom(network)) {}
+
+std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<History>& histories) {
+  const std::vector<Revised> revisions = FindRevisions(current, histories);
+  const bool new_roster = last_roster_.exchange(RosterOf(current)) != RosterOf(current);
+  if (revisions.empty() && !new_roster) return std::nullopt;
+
+  Plan plan = current;
+  bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
+  if (changed) ApplyReservations(revisions, plan);
+  changed |= Refine(plan);
+  changed |= Rebalance(plan.queries, network_.config);
+  if (!changed && current.thrift < kWorthwhileThriftSteps) return std::nullopt;
+
+  // A new thrift moves every view, which costs a window's standing bounds.
+  plan.thrift = 0;
+  if (!LayOut(plan, training_, network_).ok()) return std::nullopt;
+  if (plan.thrift + kWorthwhileThriftSteps <= current.thrift) return plan;
+  if (!changed) return std::nullopt;
+  if (plan.thrift < current.thrift) {
+    plan.thrift = current.thrift;
+    if (!LayOut(plan, training_, network_).ok()) return std::nullopt;
+  }
+  return plan;
+}
+
+std::vector<Replanner::Revised> Replanner::FindRevisions(
+    const Plan& plan, const std::vector<History>& histories) const {
+  bool small = true;
+  Window now = kNeverRevised;
+  Window last_revision = kNeverRevised;
+  for (size_t i = 0; i < histories.size(); ++i) {
+    small &= network_.IsSmall(BusiestPackets(histories[i]));
+    if (!histories[i].recent.empty()) now = std::max(now, histories[i].recent.back().window);
+    last_revision = std::max(last_revision, plan.queries[i].revised_for);
+  }
+  std::vector<Revised> revisions;
+  bool due = last_revision + kLazyWindows <= now && plan.from + kLazyWindows <= now;
+  for (size_t i = 0; i < histories.size(); ++i) {
+    if (auto revision = Revise(plan.queries[i], histories[i], small, plan.program, network_)) {
+      due |= revision->urgent;
+      revisions.push_back({i, *std::move(revision)});
+    }
+  }
+  if (!due) revisions.clear();
+  return revisions;
+}
+
+// Every revised query gets its new wants and gives up what it no longer needs. Needs then grow,
+// the smallest first, as far as they fit.
+bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
+  std::ranges::stable_sort(revisions, {}, [&](const Revised& one) {
+    return NeededSlots(one.revision.query) - NeededSlots(plan.queries[one.index]);
+  });
+  const auto growing = [&](size_t count) {
+    std::vector<PlannedQuery> queries = plan.queries;
+    for (size_t i = 0; i < revisions.size(); ++i) {
+      const PlannedQuery& before = plan.queries[revisions[i].index];
+      const PlannedQuery& revised = revisions[i].revision.query;
+      PlannedQuery& query = queries[revisions[i].index];
+      query = i < count ? revised : WithinNeeds(revised, before);
+      query.reservation = std::min(revised.reservation, before.reservation);
+    }
+    return queries;
+  };
+  size_t fitting = 0;
+  size_t too_many = revisions.size() + 1;
+  for (size_t count = revisions.size(); fitting + 1 < too_many; count = (fitting + too_many) / 2) {
+    (CheckNeeds(growing(count), training_, with_headroom_).ok() ? fitting : too_many) = count;
+  }
+  std::vector<PlannedQuery> queries = growing(fitting);
+  if (!CheckNeeds(queries, training_, network_).ok()) return false;
+  plan.queries = std::move(queries);
+  return true;
+}
+
+void Replanner::ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const {
+  const Capacity capacity = CapacityOf(network_.config);
+  int64_t left = capacity.standing / 100 * kGrowthPercent;
+  for (const PlannedQuery& query : plan.queries) left -= query.reservation;
+  auto waiting = std::ssize(revisions);
+  for (const auto& [index, revision] : revisions) {
+    int64_t& reservation = plan.queries[index].reservation;
+    const int64_t wanted = std::min(revision.query.reservation, capacity.node) - reservation;
+    const int64_t more = std::max<int64_t>(0, std::min(wanted, left / waiting--));
+    reservation += more;
+    left -= more;
+  }
+}
+
+bool Replanner::Refine(Plan& plan) const {
+  const Chooser chooser(training_, network_);
+  bool refined = false;
+  int tries = kMaxRefinements;
+  for (PlannedQuery& query : plan.queries) {
+    if (!query.coarse || tries-- <= 0) continue;
+    const PlannedQuery coarse = query;
+    query.coarseness = 0;
+    query.live_tuples.reset();
+    Size(query, network_);
+    for (const PlannedQuery& form : CoarserForms(query, network_)) {
+      query = form.coarseness < coarse.coarseness ? form : coarse;
+      if (query.coarseness == coarse.coarseness || chooser.Fits(plan.queries).ok()) break;
+    }
+    refined |= query.coarseness < coarse.coarseness;
+  }
+  return refined;
+}
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,37 @@
+// Improves a plan from live usage and freed room, without changing what any query computes.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "planning/revision.h"
+#include "planning/training.h"
+
+namespace needlepoint::planning {
+
+// Thread-safe.
+class Replanner {
+ public:
+  Replanner(const Training& training, const Network& network);
+
+  // `histories` has one for each query. The new plan's views have no first pins yet.
+  std::optional<Plan> Improve(const Plan& current, const std::vector<History>& histories);
+
+ private:
+  struct Revised {
+    size_t index;  // In the plan.
+    Revision revision;
+  };
+
+  std::vector<Revised> FindRevisions(const Plan& plan, const std::vector<History>& histories) const;
+  bool ApplyRooms(std::vector<Revised> revisions, Plan& plan) const;
+  void ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const;
+  bool Refine(Plan& plan) const;
+
+  const Training& training_;
+  const Network& network_;
+  const Network with_headroom_;
+  std::atomic<uint64_t> last_roster_ = 0;  // A hash of the queries that room was last sought for.
+};
+
+}  // namespace needlepoint::planning

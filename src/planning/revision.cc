@@ -1,0 +1,214 @@
+#include "planning/revision.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace needlepoint::planning {
+namespace {
+
+using dataflow::LeafUsage;
+using pipeline::TableKind;
+
+// From a window's usage to the first window under a plan made from it.
+constexpr Window kPlanDelayWindows = 4;
+// An attack leaves its victim in doubt for two windows, until it is pinned.
+constexpr int kInexactWindows = 3;
+constexpr int kCrowdedWindows = 2;
+constexpr int64_t kCalmWindows = 100;  // Exact for so long, a query gives back what crowding won.
+constexpr double kGrowth = 2;
+constexpr double kShrinkage = 4;
+constexpr double kNoticeableTuples = 1'000;
+constexpr double kNoticeableCells = 64;
+constexpr double kMostCrowding = 64;
+constexpr size_t kMaxCrowdedRoutes = 32;
+constexpr double kMostKeysPerCell = 8;
+
+// Whether the last `count` windows were all under the present layout, and all show the symptom.
+template <typename Symptom>
+bool Persists(const PlannedQuery& query, const History& history, int count, Symptom symptom) {
+  const auto shows = [&](const Observation& seen) {
+    return seen.window >= query.revised_for && !seen.usage.exact && symptom(seen.usage);
+  };
+  return std::ranges::count_if(history.recent | std::views::reverse | std::views::take(count),
+                               shows) == count;
+}
+
+bool IsStruggling(const PlannedQuery& query, const History& history) {
+  const auto crowded = [](const dataflow::Usage& usage) {
+    return usage.throttled || std::ranges::any_of(usage.leaves, &LeafUsage::crowded_cells);
+  };
+  return Persists(query, history, kCrowdedWindows, crowded) ||
+         Persists(query, history, kInexactWindows, [](const dataflow::Usage&) { return true; });
+}
+
+const LeafUsage* LastMeasured(const PlannedQuery& query, const History& history, const Tap& tap) {
+  for (const Observation& seen : history.recent | std::views::reverse) {
+    if (seen.window < query.revised_for) break;
+    for (const LeafUsage& leaf : seen.usage.leaves) {
+      if (leaf.tap == tap.id && leaf.measured) return &leaf;
+    }
+  }
+  return nullptr;
+}
+
+// What a tap was really given. Other readers of its regions can have made them finer.
+struct Given {
+  double entries = 0;
+  int sample_shift = 0;
+  bool counts_packets = true;  // kDistinct: repeats of a pair count too.
+};
+
+Given GivenTo(const Tap& tap, const pipeline::Program& program) {
+  Given given{.sample_shift = tap.sample_shift};
+  const auto view = std::ranges::find(program.views, tap.id, &pipeline::View::tap);
+  if (view == program.views.end()) return given;
+  for (const uint32_t index : view->regions) {
+    const pipeline::Region& region = program.tables[view->table].regions[index];
+    given.entries += region.cells;
+    given.sample_shift = std::min<int>(given.sample_shift, region.sample_shift);
+    given.counts_packets &= region.cache_slots == 0 || region.thinning > 1;
+  }
+  return given;
+}
+
+void MeasureVolume(const LeafUsage& usage, const Given& given, Tap& tap) {
+  Load& load = tap.load;
+  const double counted = std::ldexp(static_cast<double>(usage.packets), given.sample_shift);
+  const auto in_cells = static_cast<double>(usage.cell_volume);
+  const double per_packet = load.volume > 0 && load.packets > 0 ? load.volume / load.packets : 0;
+  if (tap.source.shape.kind != TableKind::kDistinct) {
+    load.packets = counted;
+    load.volume = tap.measure == 0 ? counted : std::max(in_cells, per_packet * counted);
+  } else if (given.counts_packets) {
+    load.packets = std::max(counted, in_cells);
+    load.volume = load.packets * (per_packet > 0 ? per_packet : 1);
+  } else {
+    load.volume = std::max(counted, in_cells);
+    load.packets = std::max(load.packets, load.volume);
+  }
+  load.cell_share = load.volume > 0 ? std::min(1.0, in_cells / load.volume) : 1;
+  if (usage.packets > 0) {
+    load.busiest_share =
+        static_cast<double>(usage.busiest_packets) / static_cast<double>(usage.packets);
+  }
+}
+
+// Linear counting: the share of cells left empty tells how many keys fell into them.
+void MeasureKeys(const LeafUsage& usage, const Given& given, const Network& network, Load& load) {
+  const double empty = 1 - usage.busiest_entries_used / std::max(given.entries, 1.0);
+  const bool full = empty <= std::exp(-kMostKeysPerCell);
+  const double keys = given.entries * (full ? kMostKeysPerCell : -std::log(empty));
+  load.busiest_keys = std::min(keys, static_cast<double>(usage.busiest_packets));
+  load.key_sightings = std::min(load.packets, load.busiest_keys * network.Switches());
+  load.keys = full ? load.packets : load.key_sightings;
+}
+
+void Measure(const LeafUsage& usage, const Given& given, const Network& network, Tap& tap) {
+  if (usage.packets != pipeline::kUnbounded && usage.cell_volume != pipeline::kUnbounded) {
+    MeasureVolume(usage, given, tap);
+    MeasureKeys(usage, given, network, tap.load);
+  }
+  if (tap.source.shape.zoom_levels.empty()) {
+    tap.load.heavy_keys = std::max<double>(tap.load.heavy_keys / 2, usage.pins_wanted);
+  }
+}
+
+// For what the volumes alone do not explain.
+void Relieve(const LeafUsage& usage, bool grew, Tap& tap) {
+  Load& load = tap.load;
+  load.rows = std::max(load.rows, usage.pins_wanted / 2.0);
+  load.spills = static_cast<double>(usage.busiest_spills_wanted);
+  if (usage.crowded_cells == 0) return;
+  if (!grew) load.crowding = std::min(kMostCrowding, load.crowding * kGrowth);
+  for (const Prefix& route : usage.crowded_prefixes) {
+    if (std::ranges::count(tap.crowded, route) > 0) continue;
+    if (tap.crowded.size() == kMaxCrowdedRoutes) tap.crowded.erase(tap.crowded.begin());
+    tap.crowded.push_back(route);
+  }
+}
+
+bool Differs(double before, double after, double noticeable) {
+  return std::abs(after - before) > noticeable &&
+         (after > kGrowth * before || before > kShrinkage * after);
+}
+
+bool DiffersMuch(const PlannedQuery& before, const PlannedQuery& after) {
+  const auto moved = [](const Tap& a, const Tap& b) {
+    const auto differs = [&](int64_t Room::*part) {
+      return Differs(static_cast<double>(a.want.*part), static_cast<double>(b.want.*part),
+                     kNoticeableCells);
+    };
+    return std::ranges::any_of(kRoomParts, differs);
+  };
+  return !std::ranges::equal(before.taps, after.taps, std::not_fn(moved)) ||
+         Differs(static_cast<double>(before.expected_tuples),
+                 static_cast<double>(after.expected_tuples), kNoticeableTuples);
+}
+
+int64_t MedianTuples(const History& history) {
+  std::vector<int64_t> tuples;
+  for (const Observation& seen : history.recent) tuples.push_back(seen.usage.tuples);
+  std::ranges::sort(tuples);
+  return tuples[(tuples.size() - 1) / 2];
+}
+
+bool HasFixedThreshold(const PlannedQuery& query) {
+  return std::ranges::any_of(query.split.leaves,
+                             [](const dataflow::Leaf& leaf) { return leaf.threshold.has_value(); });
+}
+
+}  // namespace
+
+double BusiestPackets(const History& history) {
+  double packets = 0;
+  for (const Observation& seen : history.recent) {
+    for (const LeafUsage& leaf : seen.usage.leaves) {
+      packets = std::max(packets, static_cast<double>(leaf.busiest_packets));
+    }
+  }
+  return packets;
+}
+
+std::optional<Revision> Revise(const PlannedQuery& query, const History& history, bool small,
+                               const pipeline::Program& program, const Network& network) {
+  if (history.recent.empty() || history.recent.back().window < query.revised_for)
+    return std::nullopt;
+  const bool struggling = !query.coarse && IsStruggling(query, history);
+  Revision revision{query, struggling};
+  PlannedQuery& revised = revision.query;
+  bool outgrown = false;
+  for (Tap& tap : revised.taps) {
+    const LeafUsage* usage = LastMeasured(query, history, tap);
+    if (usage == nullptr) continue;
+    const double volume = tap.load.volume * tap.load.cell_share;
+    Measure(*usage, GivenTo(tap, program), network, tap);
+    if (tap.role == Role::kLeader && !HasFixedThreshold(query) && usage->threshold > 0) {
+      tap.threshold = usage->threshold;
+    }
+    if (struggling) Relieve(*usage, tap.load.volume * tap.load.cell_share > kGrowth * volume, tap);
+    if (history.exact_streak >= kCalmWindows) {
+      tap.load.crowding = 1;
+      tap.load.spills = 0;
+      tap.crowded.clear();
+    }
+    outgrown |= tap.load.small && !small;
+  }
+  for (Tap& tap : revised.taps) tap.load.small &= !outgrown;
+  revised.live_tuples = MedianTuples(history);
+  revised.revised_for = history.recent.back().window + kPlanDelayWindows;
+  Size(revised, network);
+  for (Tap& tap : revised.taps) {
+    if (outgrown) tap.parts = PartsFor(tap, network);
+  }
+
+  const bool changed = DiffersMuch(query, revised);
+  const auto same_room = [](const Tap& a, const Tap& b) {
+    return a.need == b.need && a.want == b.want && a.crowded == b.crowded;
+  };
+  if (struggling && !std::ranges::equal(query.taps, revised.taps, same_room)) return revision;
+  revision.urgent = outgrown || (!query.live_tuples && !small);
+  return changed || outgrown ? std::optional(revision) : std::nullopt;
+}
+
+}  // namespace needlepoint::planning

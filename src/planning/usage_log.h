@@ -1,0 +1,38 @@
+// The last few windows' usage of each running query.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "dataflow/query_run.h"
+#include "planning/plan.h"
+
+namespace needlepoint::planning {
+
+struct Observation {
+  Window window = 0;
+  dataflow::Usage usage;
+};
+
+struct History {
+  std::deque<Observation> recent;  // Oldest first.
+  int64_t exact_streak = 0;        // Windows.
+};
+
+// Thread-safe.
+class UsageLog {
+ public:
+  // Ignores a window that is not newer than the query's last.
+  void Add(const std::string& name, int64_t version, Window window, const dataflow::Usage& usage);
+
+  // One for each of the plan's queries. Forgets all others.
+  std::vector<History> Of(const Plan& plan);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<std::string, int64_t>, History> histories_;
+};
+
+}  // namespace needlepoint::planning

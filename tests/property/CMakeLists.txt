@@ -1,1 +1,1 @@
-needlepoint_module(property USES query config)
+needlepoint_module(property USES planning reference)

@@ -1,0 +1,226 @@
+#include "property/run_trial.h"
+
+#include <algorithm>
+
+#include "dataflow/local_run.h"
+#include "planning/planner.h"
+#include "query/compile.h"
+#include "reference/evaluator.h"
+#include "reference/judge.h"
+
+namespace needlepoint::property {
+namespace {
+
+using planning::Plan;
+using planning::PlannedQuery;
+
+constexpr Window kFocusDelay = 2;
+constexpr size_t kMaxShownBytes = 1'500;
+
+template <typename... Args>
+absl::Status Broken(fmt::format_string<Args...> format, Args&&... args) {
+  return absl::InternalError(fmt::format(format, std::forward<Args>(args)...));
+}
+
+class Runner {
+ public:
+  Runner(const Trial& trial, Tally& tally)
+      : trial_(trial),
+        tally_(tally),
+        planner_(planning::Planner::Create(
+            trial.config, trial.topology,
+            MemorySample(trial.topology, trial.config.window_length, trial.training))) {
+    for (uint32_t i = 0; i < trial.topology.switches.size(); ++i) {
+      planes_.push_back(pipeline::DataPlane::Create(trial.config.limits, trial.config.window_length,
+                                                    trial.topology, i));
+    }
+  }
+
+  absl::Status Run() {
+    std::vector<query::SourceFile> files;
+    files.reserve(trial_.queries.size());
+    for (const std::string& text : trial_.queries) files.push_back({"random", text});
+    NP_ASSIGN_OR_RETURN(queries_, query::Compile(files));
+    NP_RETURN_IF_ERROR(FindTruths());
+    for (Window window = trial_.windows.first; window <= trial_.windows.last; ++window) {
+      NP_RETURN_IF_ERROR(ChoosePlan(window));
+      for (uint32_t i = 0; i < planes_.size(); ++i) NP_RETURN_IF_ERROR(Count(i, window));
+      for (const PlannedQuery& planned : plans_[window]->queries) {
+        if (window >= planned.first_window) NP_RETURN_IF_ERROR(Answer(planned, window));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::Status FindTruths() {
+    Traffic traffic = MemoryTraffic(trial_.topology, trial_.config.window_length, trial_.packets);
+    traffic.timeline = {{trial_.windows}};
+    NP_ASSIGN_OR_RETURN(auto truths, reference::EvaluateAll(traffic, queries_));
+    for (query::Result& truth : truths)
+      truths_.emplace(std::pair(truth.query, truth.window), truth);
+    return absl::OkStatus();
+  }
+
+  absl::Status Adopt(planning::Decision decision, Window window) {
+    plans_[window] = std::make_shared<const Plan>(std::move(decision.plan));
+    for (const planning::Verdict& verdict : decision.verdicts) {
+      const bool refused = verdict.kind == planning::Verdict::Kind::kRefused;
+      if (refused && trial_.must_be_exact)
+        return Broken("{} refused: {}", verdict.name, verdict.why);
+      ++tally_[refused ? "refused" : "admitted"];
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status ChoosePlan(Window window) {
+    const auto late = queries_.end() - static_cast<ptrdiff_t>(trial_.late_queries);
+    if (window == trial_.windows.first) {
+      return Adopt(planner_->Start({queries_.begin(), late}, window, Mix(trial_.seed)), window);
+    }
+    const Plan& current = *plans_[window - 1];
+    if (window == trial_.windows.first + 1 && late != queries_.end()) {
+      std::vector<planning::Change> changes;
+      for (auto query = late; query != queries_.end(); ++query) {
+        changes.push_back({query->name, *query});
+      }
+      return Adopt(planner_->Admit(current, changes, window), window);
+    }
+    if (std::optional<Plan> better = planner_->Replan(current)) {
+      ++tally_["replanned"];
+      better->from = window;
+      return Adopt({*std::move(better)}, window);
+    }
+    plans_[window] = plans_[window - 1];
+    return absl::OkStatus();
+  }
+
+  absl::Status Count(uint32_t index, Window window) {
+    pipeline::DataPlane& plane = *planes_[index];
+    const std::shared_ptr<const Plan>& plan = plans_[window];
+    if (plan != plans_[window - 1]) {
+      const absl::Status installed = plane.Install({plan, &plan->program});
+      if (!installed.ok()) return Broken("a switch refused the plan: {}", installed.ToString());
+    }
+    for (const pipeline::Focus& focus : focus_[window]) plane.Apply(focus);
+
+    const auto outage = trial_.outages.find({index, window});
+    const bool failed = outage != trial_.outages.end();
+    const Nanos length = trial_.config.window_length;
+    const Traffic traffic = MemoryTraffic(trial_.topology, length, trial_.packets);
+    NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic.open(index));
+    plane.Begin(window);
+    const auto batch = std::make_unique<PacketBatch>();
+    for (const std::unique_ptr<PacketSource>& lane : lanes) {
+      lane->SkipTo(window * length + (failed ? length / 2 : 0));
+      do {
+        NP_RETURN_IF_ERROR(lane->Read((window + 1) * length, *batch));
+        plane.Process(*batch);
+      } while (batch->size > 0);
+    }
+    std::unique_ptr<pipeline::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
+    if (failed) snapshot->MarkPartial();
+    if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
+    return absl::OkStatus();
+  }
+
+  dataflow::RunSetup SetUp(const PlannedQuery& planned, Window window) {
+    dataflow::RunSetup setup{.topology = &trial_.topology,
+                             .strategy = trial_.config.strategy,
+                             .levers = trial_.config.levers,
+                             .window = window,
+                             .coarse = planned.coarse,
+                             .hints = hints_[planned.name]};
+    const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
+    for (int lag = 0; lag <= query::Lookback(query); ++lag) {
+      dataflow::Layout& layout = setup.layouts.emplace_back();
+      const std::shared_ptr<const Plan>& plan = plans_[window - lag];
+      if (plan == nullptr) continue;
+      const auto then = std::ranges::find(plan->queries, planned.name, &PlannedQuery::name);
+      NP_CHECK(then != plan->queries.end());
+      layout = {{plan, &plan->program}, {plan, &then->split}};
+    }
+    return setup;
+  }
+
+  absl::Status Answer(const PlannedQuery& planned, Window window) {
+    const int64_t budget = trial_.budget.value_or(planned.reservation);
+    const auto snapshot_at = [&](uint32_t index, Window w) { return snapshots_[{index, w}].get(); };
+    dataflow::Outcome outcome = dataflow::RunLocally(SetUp(planned, window), snapshot_at, budget,
+                                                     trial_.grant, trial_.max_rows)
+                                    .outcome;
+    hints_[planned.name] = outcome.hints;
+    planner_->Observe(planned.name, planned.version, window, outcome.usage);
+    for (pipeline::Focus& focus : outcome.focus) {
+      tally_["pins"] += std::ssize(focus.pins);
+      tally_["zooms"] += std::ssize(focus.zooms);
+      focus_[window + kFocusDelay].push_back(std::move(focus));
+    }
+    const query::Result& truth = truths_.at({planned.name, window});
+    const absl::Status verdict = outcome.usage.tuples > budget
+                                     ? Broken("it took {} tuples", outcome.usage.tuples)
+                                     : Judge(outcome.result, truth);
+    if (verdict.ok()) return verdict;
+    return Broken(
+        "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,
+        std::string(verdict.message()), FormatResult(outcome.result).substr(0, kMaxShownBytes),
+        FormatResult(truth).substr(0, kMaxShownBytes), planner_->Explain(*plans_[window], planned));
+  }
+
+  // Judges what a client would read.
+  absl::Status Judge(const query::Result& made, const query::Result& truth) {
+    NP_ASSIGN_OR_RETURN(const query::Result result, ParseResult(FormatResult(made), truth.columns));
+    if (const auto fault = reference::FindFault(result, truth)) return Broken("{}", *fault);
+    if (std::max(result.rows.size(), result.affected.size()) > trial_.max_rows) {
+      return Broken("it is over the limit on rows");
+    }
+    if (trial_.must_be_exact && !result.affected.empty()) return Broken("it is not exact");
+    ++tally_[fmt::format("{}, {}", result.affected.empty() ? "exact" : "degraded",
+                         truth.rows.empty() ? "empty" : "with rows")];
+    if (!result.affected.empty()) ++tally_[std::string(ReasonName(result.affected[0].reason))];
+    return absl::OkStatus();
+  }
+
+  const Trial& trial_;
+  Tally& tally_;
+  std::vector<query::Query> queries_;
+  std::map<std::pair<std::string, Window>, query::Result> truths_;
+  std::unique_ptr<planning::Planner> planner_;
+  std::map<Window, std::shared_ptr<const Plan>> plans_;
+  std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
+  std::map<std::pair<uint32_t, Window>, std::unique_ptr<pipeline::Snapshot>> snapshots_;
+  std::map<Window, std::vector<pipeline::Focus>> focus_;
+  std::map<std::string, std::shared_ptr<const dataflow::Hints>> hints_;
+};
+
+// Removes ever shorter runs of one of the trial's lists, as long as it still fails.
+template <typename T>
+void ShrinkList(Trial& failing, std::vector<T> Trial::*list) {
+  constexpr int kMaxAttempts = 150;
+  int attempts = 0;
+  for (ptrdiff_t run = std::ssize(failing.*list); run > 0; run /= 2) {
+    for (ptrdiff_t at = 0; at < std::ssize(failing.*list) && ++attempts <= kMaxAttempts;) {
+      Trial smaller = failing;
+      std::vector<T>& items = smaller.*list;
+      items.erase(items.begin() + at, items.begin() + std::min(at + run, std::ssize(items)));
+      smaller.late_queries = std::min(smaller.late_queries, smaller.queries.size());
+      if (Tally unused; RunTrial(smaller, unused).ok()) {
+        at += run;
+      } else {
+        failing = std::move(smaller);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+absl::Status RunTrial(const Trial& trial, Tally& tally) { return Runner(trial, tally).Run(); }
+
+Trial Shrink(Trial failing) {
+  ShrinkList(failing, &Trial::queries);
+  ShrinkList(failing, &Trial::packets);
+  return failing;
+}
+
+}  // namespace needlepoint::property

@@ -1,0 +1,45 @@
+// NEEDLEPOINT_SEEDS=17 replays one seed, and NEEDLEPOINT_SEEDS=1000-9000 runs a range.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include "property/run_trial.h"
+
+namespace needlepoint::property {
+namespace {
+
+// Runs seeds until one fails. Over the usual ones, each of `expected` must happen.
+void RunSeeds(Trial (*make)(uint64_t), uint64_t usual_count,
+              const std::vector<std::string>& expected) {
+  uint64_t first = 1;
+  uint64_t last = usual_count;
+  const char* chosen = std::getenv("NEEDLEPOINT_SEEDS");
+  if (chosen != nullptr) {
+    const std::vector<std::string> ends = absl::StrSplit(chosen, '-');
+    ASSERT_TRUE(absl::SimpleAtoi(ends.front(), &first) && absl::SimpleAtoi(ends.back(), &last));
+  }
+  Tally tally;
+  for (uint64_t seed = first; seed <= last; ++seed) {
+    const Trial trial = make(seed);
+    if (RunTrial(trial, tally).ok()) continue;
+    const Trial small = Shrink(trial);
+    FAIL() << "NEEDLEPOINT_SEEDS=" << seed << " fails. Made smaller:\n"
+           << RunTrial(small, tally).message() << "\n"
+           << Describe(small);
+  }
+  fmt::print("{}\n", tally);
+  if (chosen != nullptr) return;
+  for (const std::string& event : expected) EXPECT_GT(tally[event], 0) << event;
+}
+
+TEST(Results, AreExactWithAmpleLimits) { RunSeeds(AmpleTrial, 100, {"exact, with rows"}); }
+
+TEST(Results, HoldTheTruthUnderHarshLimits) {
+  RunSeeds(HarshTrial, 300,
+           {"exact, with rows", "degraded, with rows", "refused", "replanned", "pins", "zooms",
+            "refining", "overflow", "throttled", "switch_missing"});
+}
+
+}  // namespace
+}  // namespace needlepoint::property

@@ -1,0 +1,128 @@
+#include "property/trial.h"
+
+#include <fmt/format.h>
+
+#include "property/random_query.h"
+#include "query/result.h"
+
+namespace needlepoint::property {
+namespace {
+
+constexpr Window kFirstWindow = 1'000;
+constexpr size_t kMaxDescribedPackets = 30;
+
+TrafficShape RandomShape(const Trial& trial, Dice& dice) {
+  return {.switches = static_cast<uint32_t>(trial.topology.switches.size()),
+          .first_window = trial.windows.first,
+          .windows = trial.windows.last - trial.windows.first + 1,
+          .window_length = trial.config.window_length,
+          .packets_per_window = dice.Pick({10, 100, 300, 300, 1'000}),
+          .hosts = 2 + dice.Magnitude(2'000),
+          .skewed = dice.Percent(60),
+          .ipv6_percent = dice.Pick({0, 15, 50}),
+          .roaming_percent = dice.Pick({0, 5, 50})};
+}
+
+Trial RandomTrial(uint64_t seed, Dice& dice) {
+  Trial trial{.seed = seed, .windows = {kFirstWindow, kFirstWindow + dice.Between(1, 6)}};
+  Config& config = trial.config;
+  config.window_length = kSecond;
+  config.sites = {{"west", {"s0", "s2"}}};
+  std::vector<std::string> names;
+  for (int64_t i = dice.Between(1, 5); i > 0; --i)
+    names.push_back(fmt::format("s{}", names.size()));
+  if (dice.Percent(15)) config.core_ports["s0"] = {1};
+  trial.topology = MakeTopology(config, names);
+  for (bool* lever :
+       {&config.levers.share, &config.levers.local_bounds, &config.levers.pins,
+        &config.levers.standing_bounds, &config.levers.sampled_distinct, &config.levers.replan}) {
+    *lever = dice.Percent(80);
+  }
+  // The solver has a time limit, so with it a seed may not replay exactly.
+  config.levers.solver = dice.Percent(10);
+
+  const TrafficShape shape = RandomShape(trial, dice);
+  trial.packets = RandomTraffic(shape, dice);
+  if (dice.Percent(70)) {
+    trial.training = RandomTraffic(dice.Percent(70) ? shape : RandomShape(trial, dice), dice);
+  }
+  trial.queries = RandomQueries(1 + dice.Magnitude(5), dice);
+  if (dice.Percent(30)) trial.late_queries = dice.Below(trial.queries.size() + 1);
+  return trial;
+}
+
+std::string DescribePacket(const MemoryPacket& held, Nanos window_length) {
+  std::string text = fmt::format("window {} s{}", held.time / window_length, held.switch_index);
+  for (const Field field : {Field::kInPort, Field::kNetSrc, Field::kNetDst, Field::kNetProto,
+                            Field::kNetLen, Field::kIpTtl, Field::kTcpSrcPort, Field::kTcpDstPort,
+                            Field::kTcpFlags, Field::kUdpSrcPort, Field::kUdpDstPort}) {
+    const Value value = ReadField(field, held.packet, held.payload);
+    if (IsAbsent(value)) continue;
+    text += fmt::format(" {}={}", Info(field).name, query::FormatValue(value, Info(field).type));
+  }
+  return text + "\n";
+}
+
+}  // namespace
+
+Trial AmpleTrial(uint64_t seed) {
+  Dice dice(Mix(seed, 1));
+  Trial trial = RandomTrial(seed, dice);
+  if (dice.Percent(25)) {
+    trial.config.strategy =
+        dice.Pick({Strategy::kAllStream, Strategy::kFilterOnly, Strategy::kNoRefinement});
+  }
+  trial.budget = trial.config.budget / trial.config.stream_nodes;
+  trial.must_be_exact = true;
+  return trial;
+}
+
+Trial HarshTrial(uint64_t seed) {
+  Dice dice(Mix(seed, 2));
+  Trial trial = RandomTrial(seed, dice);
+  Config& config = trial.config;
+  if (dice.Percent(40)) {
+    config.strategy =
+        dice.Pick({Strategy::kAllStream, Strategy::kFilterOnly, Strategy::kNoRefinement,
+                   Strategy::kFixedRefinement, Strategy::kFixedRefinement, Strategy::kSonata,
+                   Strategy::kSonata, Strategy::kSampling});
+  }
+  SwitchLimits& limits = config.limits;
+  if (dice.Percent(75)) limits.register_bits_per_stage = 2'000 * (1 + dice.Magnitude(100));
+  if (dice.Percent(20)) limits.stateful_per_stage = dice.Between(1, 4);
+  if (dice.Percent(20)) limits.cell_bits = 64;
+  if (dice.Percent(65)) limits.mirrors_per_second = dice.Magnitude(1'000);
+  if (dice.Percent(10)) limits.entry_writes_per_second = 1 + dice.Magnitude(1'000);
+  if (dice.Percent(10)) limits.register_read_bytes_per_second = 100 + dice.Magnitude(100'000);
+  if (dice.Percent(40)) config.budget = 500 * (1 + dice.Magnitude(100));
+  if (dice.Percent(80)) trial.budget = dice.Percent(50) ? dice.Magnitude(1'000) : 100'000;
+  if (dice.Percent(30)) trial.grant = 1 + dice.Magnitude(200);
+  if (dice.Percent(10)) trial.max_rows = 1 + dice.Magnitude(20);
+  for (int64_t n = dice.Percent(25) ? dice.Between(1, 4) : 0; n > 0; --n) {
+    const uint32_t index = dice.Below(trial.topology.switches.size());
+    const Window window = dice.Between(trial.windows.first, trial.windows.last);
+    trial.outages[{index, window}] = dice.Pick({Outage::kSilent, Outage::kRestarted});
+  }
+  return trial;
+}
+
+std::string Describe(const Trial& trial) {
+  const Config& config = trial.config;
+  std::string text = fmt::format(
+      "{}\nstrategy {}, {} switches, {} register bits, {} mirrors, cluster budget {}, budget {}, "
+      "grant {}, max rows {}, {} late queries, {} training packets, {} packets\n",
+      fmt::join(trial.queries, "\n"), StrategyName(config.strategy), trial.topology.switches.size(),
+      config.limits.register_bits_per_stage, config.limits.mirrors_per_second, config.budget,
+      trial.budget ? std::to_string(*trial.budget) : "reserved", trial.grant, trial.max_rows,
+      trial.late_queries, trial.training.size(), trial.packets.size());
+  for (const auto& [where, outage] : trial.outages) {
+    text += fmt::format("window {} s{} is {}\n", where.second, where.first,
+                        outage == Outage::kSilent ? "silent" : "restarted");
+  }
+  for (size_t i = 0; i < std::min(trial.packets.size(), kMaxDescribedPackets); ++i) {
+    text += DescribePacket(trial.packets[i], config.window_length);
+  }
+  return text;
+}
+
+}  // namespace needlepoint::property

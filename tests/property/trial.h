@@ -1,0 +1,46 @@
+// One random test of the per-window path: planner, data planes, stream side and result.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "property/random_traffic.h"
+
+namespace needlepoint::property {
+
+enum class Outage : uint8_t {
+  kSilent,     // The switch does not answer for the window.
+  kRestarted,  // It counted only the window's second half, and says so.
+};
+
+struct Trial {
+  uint64_t seed = 0;
+  Config config;
+  Topology topology;
+  Timeline::Stretch windows;
+  std::vector<MemoryPacket> packets;
+  std::vector<MemoryPacket> training;
+  std::vector<std::string> queries;
+  size_t late_queries = 0;  // The last so many are admitted after the first window.
+  std::map<std::pair<uint32_t, Window>, Outage> outages;
+
+  // What one query may spend in a window, and in a round. Without a budget, its reservation.
+  std::optional<int64_t> budget;
+  int64_t grant = 1'000'000;
+  size_t max_rows = 1'000'000;
+  bool must_be_exact = false;
+};
+
+// Limits, budgets and switches are ample and sound, so nothing may be refused or degraded.
+Trial AmpleTrial(uint64_t seed);
+
+// Any strategy and levers, with tiny registers and budgets, and switches that fail.
+Trial HarshTrial(uint64_t seed);
+
+// For a person who is looking into a failure.
+std::string Describe(const Trial& trial);
+
+}  // namespace needlepoint::property

@@ -160,8 +160,9 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
     pipeline::Ask* ask = round.Buy(unread[i], blank_, 1);
     if (ask == nullptr) return;
     ask->probes.push_back({key.key, cutoffs[i]});
+    // Also if the grant runs out partway, or the first switches would be asked the same for ever.
+    if (i == 0 && tighten && !round.rehearsal()) ++key.tightenings;
   }
-  if (tighten && !round.rehearsal()) ++key.tightenings;
 }
 
 void KeyedReader::FetchCell(const CellRecord& cell, RoundBuilder& round) {

@@ -62,6 +62,7 @@ std::optional<Picks> Solve(const Problem& problem, double seconds) {
   const std::scoped_lock lock(mutex);
 
   CoinModel formulation = Formulate(problem);
+  if (formulation.numberColumns() == 0) return std::nullopt;  // The library would abort.
   OsiClpSolverInterface relaxation;
   relaxation.messageHandler()->setLogLevel(0);
   relaxation.loadFromCoinModel(formulation);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataflow/local_run.h"
+#include "pipeline/limits.h"
 #include "planning/planner.h"
 #include "query/compile.h"
 #include "reference/evaluator.h"
@@ -15,6 +16,7 @@ using planning::Plan;
 using planning::PlannedQuery;
 
 constexpr Window kFocusDelay = 2;
+constexpr int64_t kMaxReads = 100'000;  // Of snapshots, by one run.
 constexpr size_t kMaxShownBytes = 1'500;
 
 template <typename... Args>
@@ -63,6 +65,12 @@ class Runner {
   }
 
   absl::Status Adopt(planning::Decision decision, Window window) {
+    current_ = decision.plan;
+    if (trial_.squeezed) {
+      Dice dice(Mix(trial_.seed, window));
+      Squeeze(decision.plan.program, dice);
+      NP_RETURN_IF_ERROR(pipeline::Place(decision.plan.program, trial_.config.limits));
+    }
     plans_[window] = std::make_shared<const Plan>(std::move(decision.plan));
     for (const planning::Verdict& verdict : decision.verdicts) {
       const bool refused = verdict.kind == planning::Verdict::Kind::kRefused;
@@ -78,15 +86,14 @@ class Runner {
     if (window == trial_.windows.first) {
       return Adopt(planner_->Start({queries_.begin(), late}, window, Mix(trial_.seed)), window);
     }
-    const Plan& current = *plans_[window - 1];
     if (window == trial_.windows.first + 1 && late != queries_.end()) {
       std::vector<planning::Change> changes;
       for (auto query = late; query != queries_.end(); ++query) {
         changes.push_back({query->name, *query});
       }
-      return Adopt(planner_->Admit(current, changes, window), window);
+      return Adopt(planner_->Admit(current_, changes, window), window);
     }
-    if (std::optional<Plan> better = planner_->Replan(current)) {
+    if (std::optional<Plan> better = planner_->Replan(current_)) {
       ++tally_["replanned"];
       better->from = window;
       return Adopt({*std::move(better)}, window);
@@ -145,10 +152,14 @@ class Runner {
 
   absl::Status Answer(const PlannedQuery& planned, Window window) {
     const int64_t budget = trial_.budget.value_or(planned.reservation);
-    const auto snapshot_at = [&](uint32_t index, Window w) { return snapshots_[{index, w}].get(); };
+    int64_t reads = 0;
+    const auto snapshot_at = [&](uint32_t index, Window w) {
+      return ++reads > kMaxReads ? nullptr : snapshots_[{index, w}].get();
+    };
     dataflow::Outcome outcome = dataflow::RunLocally(SetUp(planned, window), snapshot_at, budget,
                                                      trial_.grant, trial_.max_rows)
                                     .outcome;
+    if (reads > kMaxReads) return Broken("{} never ends in window {}", planned.name, window);
     hints_[planned.name] = outcome.hints;
     planner_->Observe(planned.name, planned.version, window, outcome.usage);
     for (pipeline::Focus& focus : outcome.focus) {
@@ -186,6 +197,7 @@ class Runner {
   std::vector<query::Query> queries_;
   std::map<std::pair<std::string, Window>, query::Result> truths_;
   std::unique_ptr<planning::Planner> planner_;
+  Plan current_;  // As the planner made it.
   std::map<Window, std::shared_ptr<const Plan>> plans_;
   std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
   std::map<std::pair<uint32_t, Window>, std::unique_ptr<pipeline::Snapshot>> snapshots_;

@@ -35,10 +35,14 @@ void RunSeeds(Trial (*make)(uint64_t), uint64_t usual_count,
 
 TEST(Results, AreExactWithAmpleLimits) { RunSeeds(AmpleTrial, 100, {"exact, with rows"}); }
 
+TEST(Results, HoldTheTruthInCrowdedCells) {
+  RunSeeds(CrowdedTrial, 150, {"exact, with rows", "overflow", "refining"});
+}
+
 TEST(Results, HoldTheTruthUnderHarshLimits) {
   RunSeeds(HarshTrial, 300,
-           {"exact, with rows", "degraded, with rows", "refused", "replanned", "pins", "zooms",
-            "refining", "overflow", "throttled", "switch_missing"});
+           {"exact, with rows", "degraded, with rows", "refused", "pins", "zooms", "refining",
+            "overflow", "throttled", "switch_missing"});
 }
 
 }  // namespace

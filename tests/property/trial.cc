@@ -106,6 +106,30 @@ Trial HarshTrial(uint64_t seed) {
   return trial;
 }
 
+Trial CrowdedTrial(uint64_t seed) {
+  Dice dice(Mix(seed, 3));
+  Trial trial = RandomTrial(seed, dice);
+  trial.squeezed = true;
+  trial.budget = dice.Percent(80) ? 100'000 : dice.Magnitude(1'000);
+  return trial;
+}
+
+void Squeeze(pipeline::Program& program, Dice& dice) {
+  for (pipeline::Table& table : program.tables) {
+    for (pipeline::Region& region : table.regions) {
+      const auto cut = [&](uint32_t& size, int64_t least, int64_t most) {
+        if (dice.Percent(70)) size = std::min<int64_t>(size, least + dice.Magnitude(most));
+      };
+      cut(region.spill_quota, 0, 300);
+      if (table.zoom_levels.empty()) cut(region.cells, 1, 60);
+      if (table.kind != pipeline::TableKind::kDistinct) continue;
+      cut(region.cache_slots, 1, 60);
+      if (dice.Percent(25)) region.sample_shift = dice.Between(1, 2);
+      if (dice.Percent(25)) region.thinning = dice.Pick({2, 4});
+    }
+  }
+}
+
 std::string Describe(const Trial& trial) {
   const Config& config = trial.config;
   std::string text = fmt::format(

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "pipeline/program.h"
 #include "property/random_traffic.h"
 
 namespace needlepoint::property {
@@ -31,6 +32,7 @@ struct Trial {
   std::optional<int64_t> budget;
   int64_t grant = 1'000'000;
   size_t max_rows = 1'000'000;
+  bool squeezed = false;  // Each plan's regions are cut down at random before switches get it.
   bool must_be_exact = false;
 };
 
@@ -39,6 +41,12 @@ Trial AmpleTrial(uint64_t seed);
 
 // Any strategy and levers, with tiny registers and budgets, and switches that fail.
 Trial HarshTrial(uint64_t seed);
+
+// Sound switches and an ample budget, but squeezed plans: many keys share each cell.
+Trial CrowdedTrial(uint64_t seed);
+
+// Regions that a planner would hardly choose, but that readers must still bound.
+void Squeeze(pipeline::Program& program, Dice& dice);
 
 // For a person who is looking into a failure.
 std::string Describe(const Trial& trial);

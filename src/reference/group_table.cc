@@ -11,15 +11,10 @@ namespace {
 using KeySize = uint32_t;
 
 template <typename T>
-T LoadAt(const std::string& bytes, size_t offset) {
+T Load(const char* bytes) {
   T value;
-  std::memcpy(&value, &bytes[offset], sizeof(T));
+  std::memcpy(&value, bytes, sizeof(T));
   return value;
-}
-
-template <typename T>
-void StoreAt(std::string& bytes, size_t offset, T value) {
-  std::memcpy(&bytes[offset], &value, sizeof(T));
 }
 
 int64_t Combine(query::Fold fold, int64_t a, int64_t b) {
@@ -30,46 +25,50 @@ int64_t Combine(query::Fold fold, int64_t a, int64_t b) {
 
 }  // namespace
 
-std::string_view GroupTable::KeyAt(size_t key_offset) const {
-  return {&groups_[key_offset], LoadAt<KeySize>(groups_, key_offset - sizeof(KeySize))};
+int64_t GroupTable::Group::Value(size_t i) const {
+  return Load<int64_t>(values + i * sizeof(int64_t));
 }
 
-void GroupTable::Fold(std::string_view key, uint32_t hash, Aggregates aggregates,
-                      const int64_t* values) {
-  if (4 * size_ >= 3 * slots_.size()) Grow();
+std::string_view GroupTable::KeyAt(size_t key_offset) const {
+  return {&groups_[key_offset], Load<KeySize>(&groups_[key_offset - sizeof(KeySize)])};
+}
+
+void GroupTable::Fold(std::span<const Group> groups, Aggregates aggregates) {
+  while (4 * (size_ + groups.size()) > 3 * slots_.size()) Grow();
+  const size_t mask = slots_.size() - 1;
+  for (const Group& group : groups) __builtin_prefetch(&slots_[group.hash & mask]);
+  for (const Group& group : groups)
+    __builtin_prefetch(&groups_[slots_[group.hash & mask].key_offset]);
+  for (const Group& group : groups) FoldOne(group, aggregates);
+}
+
+inline void GroupTable::FoldOne(const Group& group, Aggregates aggregates) {
+  const auto hash = static_cast<uint32_t>(group.hash);
   const size_t mask = slots_.size() - 1;
   size_t i = hash & mask;
-  while (slots_[i].key_offset != 0 &&
-         (slots_[i].hash != hash || KeyAt(slots_[i].key_offset) != key)) {
-    i = (i + 1) & mask;
+  for (; slots_[i].key_offset != 0; i = (i + 1) & mask) {
+    if (slots_[i].hash != hash || KeyAt(slots_[i].key_offset) != group.key) continue;
+    char* stored = &groups_[slots_[i].key_offset + group.key.size()];
+    for (size_t a = 0; a < aggregates.size(); ++a, stored += sizeof(int64_t)) {
+      const int64_t folded = Combine(aggregates[a].fold, Load<int64_t>(stored), group.Value(a));
+      std::memcpy(stored, &folded, sizeof(folded));
+    }
+    return;
   }
 
-  const bool is_new = slots_[i].key_offset == 0;
-  if (is_new) {
-    const size_t key_offset = groups_.size() + sizeof(KeySize);
-    NP_CHECK(key_offset <= UINT32_MAX);
-    slots_[i] = {hash, static_cast<uint32_t>(key_offset)};
-    groups_.resize(key_offset + key.size() + aggregates.size() * sizeof(int64_t));
-    StoreAt<KeySize>(groups_, key_offset - sizeof(KeySize), key.size());
-    key.copy(&groups_[key_offset], key.size());
-    ++size_;
-  }
-  size_t at = slots_[i].key_offset + key.size();
-  for (size_t a = 0; a < aggregates.size(); ++a, at += sizeof(int64_t)) {
-    StoreAt(
-        groups_, at,
-        is_new ? values[a] : Combine(aggregates[a].fold, LoadAt<int64_t>(groups_, at), values[a]));
-  }
+  const KeySize key_size = group.key.size();
+  groups_.append(reinterpret_cast<const char*>(&key_size), sizeof(key_size));
+  NP_CHECK(groups_.size() <= UINT32_MAX);
+  slots_[i] = {hash, static_cast<uint32_t>(groups_.size())};
+  groups_.append(group.key);
+  if (!aggregates.empty()) groups_.append(group.values, aggregates.size() * sizeof(int64_t));
+  ++size_;
 }
 
-size_t GroupTable::Read(size_t offset, std::string_view& key, std::span<int64_t> values) const {
-  key = KeyAt(offset + sizeof(KeySize));
-  offset += sizeof(KeySize) + key.size();
-  for (int64_t& value : values) {
-    value = LoadAt<int64_t>(groups_, offset);
-    offset += sizeof(int64_t);
-  }
-  return offset;
+GroupTable::Group GroupTable::Next(size_t& offset, Aggregates aggregates) const {
+  const std::string_view key = KeyAt(offset + sizeof(KeySize));
+  offset += sizeof(KeySize) + key.size() + aggregates.size() * sizeof(int64_t);
+  return {key, key.data() + key.size()};
 }
 
 void GroupTable::Clear() {

@@ -15,17 +15,19 @@ class GroupTable {
  public:
   using Aggregates = std::span<const query::Aggregate>;
 
-  // Folds `values`, one for each aggregate, into the key's group. `hash` is the key's.
-  void Fold(std::string_view key, uint32_t hash, Aggregates aggregates, const int64_t* values);
+  struct Group {
+    std::string_view key;
+    const char* values = nullptr;  // An int64_t for each aggregate, not aligned.
+    uint64_t hash = 0;             // Of the key; only Fold needs it.
 
-  // Hides the cache miss of a Fold that is about to come.
-  void Prefetch(uint32_t hash) const {
-    if (!slots_.empty()) __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]);
-  }
+    int64_t Value(size_t i) const;
+  };
 
-  // Reads the group at `offset`, where 0 is the first and end() is past the last. Returns the
-  // offset of the next one.
-  size_t Read(size_t offset, std::string_view& key, std::span<int64_t> values) const;
+  // Folds each group into the one with its key. Given many at once, their cache misses overlap.
+  void Fold(std::span<const Group> groups, Aggregates aggregates);
+
+  // Reads the group at `offset`, and moves that to the next. The first is at 0.
+  Group Next(size_t& offset, Aggregates aggregates) const;
   size_t end() const { return groups_.size(); }
 
   size_t size() const { return size_; }
@@ -38,6 +40,7 @@ class GroupTable {
   };
 
   std::string_view KeyAt(size_t key_offset) const;
+  void FoldOne(const Group& group, Aggregates aggregates);
   void Grow();
 
   std::vector<Slot> slots_;  // Probed linearly. The size is a power of two.

@@ -17,7 +17,7 @@ size_t ShardOf(uint64_t hash) { return (hash >> 32) % kShards; }
 class Groups::Writer : public Consumer {
  public:
   Writer(Groups& groups, const Scope& input)
-      : groups_(groups), aggregates_(groups.step_.aggregates), values_(aggregates_.size()) {
+      : groups_(groups), aggregates_(groups.step_.aggregates) {
     for (const query::Item& item : groups.step_.items) keys_.Add(Bind(item.expr, input));
     for (const query::Aggregate& each : aggregates_) arguments_.Add(Bind(each.argument, input));
   }
@@ -26,46 +26,48 @@ class Groups::Writer : public Consumer {
     Selection complete = rows;
     const auto& keys = keys_.ReadComplete(complete);
     const auto& arguments = arguments_.ReadComplete(complete);
+    thread_local Chunk chunk;
+    size_t count = 0;
+    chunk.values.resize(kChunkRows * arguments.size());
+    int64_t* value = chunk.values.data();
     for (const size_t row : complete) {
-      EncodeRow(keys, row, key_);
-      for (size_t i = 0; i < values_.size(); ++i) values_[i] = arguments[i]->numbers[row];
-      local_.Fold(key_, HashBytes(key_), aggregates_, values_.data());
+      std::string& key = chunk.keys[count];
+      EncodeRow(keys, row, key);
+      chunk.groups[count++] = {key, reinterpret_cast<const char*>(value), HashBytes(key)};
+      for (const Cells* argument : arguments) *value++ = argument->numbers[row];
     }
+    local_.Fold({chunk.groups.data(), count}, aggregates_);
     if (local_.size() >= kLocalGroups) Merge();
   }
 
   void Finish() override { Merge(); }
 
  private:
-  struct Pending {
-    uint32_t hash;
-    size_t offset;
+  // Scratch space is shared by a thread's writers, so that it stays in the cache.
+  struct Chunk {
+    std::array<std::string, kChunkRows> keys;
+    std::vector<int64_t> values;
+    std::array<GroupTable::Group, kChunkRows> groups;
   };
 
   void Merge() {
-    std::string_view key;
-    uint64_t hash = 0;
-    for (size_t offset = 0, next = 0; offset < local_.end(); offset = next) {
-      next = local_.Read(offset, key, values_);
-      hash = HashBytes(key);
-      pending_[ShardOf(hash)].push_back({static_cast<uint32_t>(hash), offset});
+    thread_local std::array<std::vector<GroupTable::Group>, kShards> by_shard;
+    GroupTable::Group group;
+    for (size_t offset = 0; offset < local_.end();) {
+      group = local_.Next(offset, aggregates_);
+      group.hash = HashBytes(group.key);
+      by_shard[ShardOf(group.hash)].push_back(group);
     }
-    // Starting anywhere keeps the threads from queueing behind each other.
-    for (size_t i = 0; i < kShards; ++i) MergeShard((hash + i) % kShards);
+    for (size_t i = 0; i < kShards; ++i) {
+      // Starting anywhere keeps the threads from queueing behind each other.
+      const size_t index = (group.hash + i) % kShards;
+      if (by_shard[index].empty()) continue;
+      Shard& shard = groups_.shards_[index];
+      const std::lock_guard lock(shard.mutex);
+      shard.table.Fold(by_shard[index], aggregates_);
+      by_shard[index].clear();
+    }
     local_.Clear();
-  }
-
-  void MergeShard(size_t index) {
-    if (pending_[index].empty()) return;
-    Shard& shard = groups_.shards_[index];
-    const std::lock_guard lock(shard.mutex);
-    for (const Pending& group : pending_[index]) shard.table.Prefetch(group.hash);
-    for (const Pending& group : pending_[index]) {
-      std::string_view key;
-      local_.Read(group.offset, key, values_);
-      shard.table.Fold(key, group.hash, aggregates_, values_.data());
-    }
-    pending_[index].clear();
   }
 
   Groups& groups_;
@@ -73,9 +75,6 @@ class Groups::Writer : public Consumer {
   ExpressionList keys_;
   ExpressionList arguments_;
   GroupTable local_;
-  std::string key_;
-  std::vector<int64_t> values_;
-  std::array<std::vector<Pending>, kShards> pending_;
 };
 
 std::unique_ptr<Consumer> Groups::NewWriter(const Scope& input) {
@@ -92,14 +91,13 @@ void Groups::Scan(size_t part, const std::vector<Cells*>& columns,
                   const std::function<void(size_t)>& emit) const {
   const GroupTable& table = shards_[part].table;
   const size_t keys = step_.items.size();
-  std::vector<int64_t> values(step_.aggregates.size());
   for (size_t offset = 0; offset < table.end();) {
     size_t row = 0;
     for (; row < kChunkRows && offset < table.end(); ++row) {
-      std::string_view key;
-      offset = table.Read(offset, key, values);
-      for (size_t i = 0; i < keys; ++i) columns[i]->Decode(row, key);
-      for (size_t i = 0; i < values.size(); ++i) columns[keys + i]->SetNumber(row, values[i]);
+      GroupTable::Group group = table.Next(offset, step_.aggregates);
+      for (size_t i = 0; i < keys; ++i) columns[i]->Decode(row, group.key);
+      for (size_t i = keys; i < columns.size(); ++i)
+        columns[i]->SetNumber(row, group.Value(i - keys));
     }
     emit(row);
   }

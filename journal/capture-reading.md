@@ -1,0 +1,45 @@
+# Reading captures
+
+## libpcap or our own reader
+
+One of the public test captures has Ethernet, loopback and raw IP interfaces in one pcapng file.
+libpcap has one link type for each handle and does not say which interface a packet came from, which
+`in_port` needs. It also cannot return to an earlier record. So pcapng needed our own reader, and
+classic pcap is 30 lines more on the same buffer; libpcap was not timed against it. libpcap writes
+files and reads interfaces, and zlib's `gzread` reads plain and compressed files alike.
+
+## Unsorted timestamps
+
+The timeline has to be known before the first window, so every file is read once in any case. That
+pass records where each window's packets start and end. The options for the replay were:
+
+| option | cost |
+|---|---|
+| load and sort the file | memory grows with every file, sorted or not |
+| read each window's byte range | one stray packet makes many windows read the whole file |
+| hold early packets in memory | unbounded when two captures are joined end to end |
+
+The reader holds early packets up to 32 MiB, then forgets the latest windows and seeks back for them.
+A sorted file holds nothing.
+
+`capture_bench` on a shared 32-core machine gave, in million packets a second on one core, in two runs:
+
+| payload bytes kept | index | replay |
+|---|---|---|
+| 0 | 45, 65 | 23, 30 |
+| 64 | 25, 38 | 12, 20 |
+| 700 | 10, 9 | 6, 4 |
+
+## What tshark corrected
+
+The first parser differed from tshark in 5 of 464,254 values on the 22 public captures. Four were
+`ip.dst` under a source route. The fifth was the comparison's own: tshark calls a reset's payload its
+cause. Frames made to be odd then showed these guesses to be wrong:
+
+- that names escape every non-ASCII byte (valid UTF-8 is kept), and that an overlong name is absent;
+- that `dns.a` needs the Internet class, and that an update has a count of answers;
+- that `udp.length` ends the payload (the IP length does);
+- that IPv6 is read behind IPv4's EtherType.
+
+tshark also gives the leading fields of an IP header that is cut short. That would take a presence
+bit for each field, which the switch's tables would have to match on, so it was left.

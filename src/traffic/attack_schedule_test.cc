@@ -72,6 +72,11 @@ TEST(Attacks, DrawnOnesFireDrawnQueries) {
   EXPECT_EQ(kinds.size(), kKinds);
 }
 
+TEST(Attacks, DemoShowsItsThreeInTheFirstEightWindows) {
+  EXPECT_EQ(Caught(*Must(Scenario::Load(ShippedPath("demo"), {.windows = 8}))),
+            std::set<std::string>({"slow_connections", "suddenly_popular", "syn_flood"}));
+}
+
 TEST(Attacks, StormHasItsRhythm) {
   const auto scenario = ParseScenario(R"(
     windows = 1_000

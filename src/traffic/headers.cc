@@ -10,7 +10,7 @@
 namespace needlepoint::traffic {
 namespace {
 
-using std::string_view_literals::operator""sv;
+using namespace std::string_view_literals;
 
 constexpr uint32_t kFirstFragmentBytes = 1'400;  // With the UDP header.
 constexpr uint32_t kLastFragmentBytes = 600;

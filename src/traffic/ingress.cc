@@ -34,8 +34,8 @@ Ingress::Ingress(uint64_t seed, uint32_t switches, const Destinations& destinati
   std::vector<uint32_t> orders(switches);
   std::iota(orders.begin(), orders.end(), 0);
   random.Shuffle(orders);
-  std::vector<double> loads;
-  for (const uint32_t order : orders) loads.push_back(RelativeLoad(order, switches));
+  std::vector<double> loads(switches);
+  for (uint32_t i = 0; i < switches; ++i) loads[i] = RelativeLoad(orders[i], switches);
   ScaleTo(1, loads);
   const std::vector<double> at_home = DrawHomes(loads, destinations, random);
 

@@ -20,7 +20,8 @@ int64_t Random::Poisson(double mean) {
   if (mean > kNearlyNormal) return std::max(0L, std::lround(mean + std::sqrt(mean) * Normal()));
   const double limit = std::exp(-mean);
   int64_t count = 0;
-  for (double product = Unit(); product > limit; product *= Unit()) ++count;
+  double product = Unit();
+  for (; product > limit; ++count) product *= Unit();
   return count;
 }
 

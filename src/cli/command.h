@@ -23,6 +23,15 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
                      const std::string& examples, std::function<absl::Status()> action);
 
 void AddCertsCommand(CLI::App& program);
+void AddDemoCommand(CLI::App& program);
+void AddRunCommand(CLI::App& program);
+void AddUpCommand(CLI::App& program);
+void AddDownCommand(CLI::App& program);
+void AddStatusCommand(CLI::App& program);
+void AddInitCommand(CLI::App& program);
+void AddHostCommand(CLI::App& program);
+void AddCollectCommand(CLI::App& program);
+void AddRoleCommands(CLI::App& program);
 void AddDrainCommands(CLI::App& program);
 void AddQueryCommand(CLI::App& program);
 void AddWatchCommand(CLI::App& program);

@@ -1,1 +1,1 @@
-needlepoint_module(launch USES traffic store)
+needlepoint_module(launch USES traffic switch stream api)

@@ -281,6 +281,17 @@ std::vector<net::Address> ClusterFile::AllAddresses() const {
   return all;
 }
 
+store::EtcdOptions ClusterFile::EtcdOptionsOf(size_t member, fs::path folder) const {
+  return {.cluster_id = id,
+          .members = etcd,
+          .self = member,
+          .folder = std::move(folder),
+          .credentials = StoreCredentials(),
+          .election_timeout = election_timeout,
+          .quota_bytes = store_quota_bytes,
+          .scratch = scratch};
+}
+
 absl::StatusOr<ClusterFile> ReadClusterFile(const fs::path& path) {
   NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, kMaxConfigBytes));
   ClusterFile cluster;

@@ -55,6 +55,7 @@ struct ClusterFile {
   Topology MakeTopology() const;
   std::vector<net::Address> ApiAddresses() const;
   std::vector<net::Address> StoreAddresses() const;
+  store::EtcdOptions EtcdOptionsOf(size_t member, std::filesystem::path folder) const;
   const std::string& StoreCredentials() const {
     return credentials.empty() ? store_credentials : credentials;
   }

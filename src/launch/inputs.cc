@@ -16,16 +16,6 @@ absl::StatusOr<Traffic> OpenFolder(const std::string& path, const Config& config
   });
 }
 
-Timeline FirstWindows(const Timeline& timeline, int64_t count) {
-  Timeline kept;
-  for (const Timeline::Stretch& stretch : timeline.stretches) {
-    const int64_t length = std::min(count, stretch.last - stretch.first + 1);
-    if (length > 0) kept.stretches.push_back({stretch.first, stretch.first + length - 1});
-    count -= length;
-  }
-  return kept;
-}
-
 // Training captures are matched to switches by name; the rest stand in for switches in turn.
 void AssignToSwitches(TrafficSample& sample, const Topology& trained, const Topology& topology) {
   std::vector<uint32_t> index_of;
@@ -41,6 +31,17 @@ void AssignToSwitches(TrafficSample& sample, const Topology& trained, const Topo
 }
 
 }  // namespace
+
+Timeline FirstWindows(const Timeline& timeline, int64_t count) {
+  if (count == kNever) return timeline;
+  Timeline kept;
+  for (const Timeline::Stretch& stretch : timeline.stretches) {
+    const int64_t length = std::min(count - 1, stretch.last - stretch.first) + 1;
+    if (length > 0) kept.stretches.push_back({stretch.first, stretch.first + length - 1});
+    count -= length;
+  }
+  return kept;
+}
 
 absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadScenario(const InputOptions& options) {
   if (options.scenario.empty()) return nullptr;

@@ -37,6 +37,8 @@ struct Inputs {
 // Reads every capture once, to find the timeline.
 absl::StatusOr<Inputs> LoadInputs(const InputOptions& options);
 
+Timeline FirstWindows(const Timeline& timeline, int64_t count);
+
 // The parts of LoadInputs, for those who need only one. The scenario is null without the option.
 absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadScenario(const InputOptions& options);
 absl::StatusOr<Config> LoadConfig(const InputOptions& options, const traffic::Scenario* scenario);

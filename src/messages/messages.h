@@ -104,6 +104,7 @@ struct Vitals {
   Nanos cpu = 0;
   int64_t peak_memory_bytes = 0;
   int64_t packets = 0;
+  std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
 };
 
 using Message =

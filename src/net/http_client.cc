@@ -43,7 +43,6 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.body() = std::move(request.body);
     request_.prepare_payload();
     parser_.body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes);
-    parser_.eager(true);
     buffer_.reserve(kReadBytes);
   }
 

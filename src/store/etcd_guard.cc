@@ -140,15 +140,14 @@ class Guard {
     Nanos last_quorum = net::SteadyNow();
     bool is_voter = false;
     while (true) {
-      const absl::Status waited = loop_.RunUntil([&] { return etcd.Poll().has_value(); },
-                                                 is_voter ? kTendPeriod : kPollPeriod);
-      if (!absl::IsDeadlineExceeded(waited)) NP_RETURN_IF_ERROR(waited);
+      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
       if (const std::optional<Exit> exit = etcd.Poll()) {
         if (exit->signal != 0) return absl::AbortedError("etcd " + exit->ToString());
         spdlog::error("etcd {}; starting over", exit->ToString());
         ++failed_attempts_;
         return loop_.Sleep(kRestartDelay);
       }
+      if (is_voter && net::SteadyNow() - last_quorum < kTendPeriod) continue;
       if (admin_.HasQuorum(options_.self)) {
         last_quorum = net::SteadyNow();
         failed_attempts_ = 0;

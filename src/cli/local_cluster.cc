@@ -1,0 +1,102 @@
+#include "cli/local_cluster.h"
+
+#include <thread>
+
+#include "launch/layout.h"
+#include "launch/supervisor.h"
+
+namespace needlepoint::cli {
+namespace {
+
+constexpr double kMaxSpeed = 1e6;
+constexpr int64_t kMaxDefaultThreads = 8;
+constexpr int kMaxRestarts = 3;  // Of each node.
+
+void NoteSkippedWindows(const Timeline& timeline) {
+  for (size_t i = 1; i < timeline.stretches.size(); ++i) {
+    fmt::print(stderr, "Skipping windows {} to {}, which have no packet anywhere.\n",
+               timeline.stretches[i - 1].last + 1, timeline.stretches[i].first - 1);
+  }
+}
+
+absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recording& recording) {
+  const TemporaryFolder temporary;
+  const launch::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
+  NP_RETURN_IF_ERROR(folder.Claim());
+  launch::PortReservations ports;
+  NP_RETURN_IF_ERROR(launch::CreateLocalCluster(cluster, folder.path, ports));
+  NP_RETURN_IF_ERROR(recording.OpenFiles());
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      launch::Participant::Join(cluster, {messages::Role::kConductor, 0}));
+  self->loop().StopOnSignals();
+  // A replay without a clock is meant to be complete, and only a stream node loses nothing by
+  // dying.
+  const auto may_restart = [&](const launch::NodeName& node, int restarts) {
+    return self->start().wall != 0 && restarts < kMaxRestarts &&
+           (cluster.speed > 0 || node.role == RoleName(messages::Role::kStream));
+  };
+  launch::Supervisor supervisor(self->loop(),
+                                {.cluster_file = folder.path / launch::kClusterFileName,
+                                 .folder = folder,
+                                 .may_restart = may_restart});
+  for (const launch::NodeName& node : launch::ListNodes(cluster)) {
+    NP_RETURN_IF_ERROR(supervisor.Start(node));
+  }
+  NP_RETURN_IF_ERROR(recording.Follow(*self));
+  recording.statistics().NoteOther(std::string(launch::kEtcdRole), supervisor.StoreUse());
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddSpeedOption(CLI::App& command, ClusterOptions& options) {
+  command.add_option("--speed", options.speed, "Trace seconds per wall second; 0 is unpaced")
+      ->type_name("X")
+      ->capture_default_str();
+}
+
+void AddClusterInputs(CLI::App& command, ClusterOptions& options) {
+  AddInputOptions(command, options.inputs);
+  AddSpeedOption(command, options);
+  command.add_option("--threads", options.threads, "Packet threads for each switch")
+      ->type_name("N");
+}
+
+absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing) {
+  if (!(options.speed >= 0 && options.speed <= kMaxSpeed) || (standing && options.speed == 0)) {
+    return BadInput("--speed must be above 0 and at most {}", kMaxSpeed);
+  }
+  ProgressLine progress;
+  progress.Show("Reading the inputs");
+  // A scenario's own queries are sound, and slow to draw.
+  NP_RETURN_IF_ERROR(launch::LoadQueries(options.inputs, nullptr).status());
+  NP_ASSIGN_OR_RETURN(const launch::Inputs inputs, launch::LoadInputs(options.inputs));
+  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
+                      launch::DescribeCluster(options.inputs, inputs, standing));
+  progress.Clear();
+  NoteSkippedWindows(cluster.timeline);
+  cluster.speed = options.speed;
+  const int64_t fair_share = std::thread::hardware_concurrency() / cluster.switches.size();
+  for (launch::SwitchNode& node : cluster.switches) {
+    node.threads = options.threads != 0 ? options.threads
+                                        : std::clamp<int64_t>(fair_share, 1, kMaxDefaultThreads);
+  }
+  return cluster;
+}
+
+absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& recording_options,
+                      const std::string& dir) {
+  const Nanos began = net::SteadyNow();
+  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster, PrepareCluster(options, /*standing=*/false));
+  if (options.inputs.queries.empty() && options.inputs.scenario.empty()) {
+    return BadInput("there are no queries: give --queries PATH");
+  }
+  cluster.scratch = true;
+  Recording recording(recording_options, cluster);
+  const bool no_packets = cluster.timeline.stretches.empty();
+  if (no_packets) fmt::print(stderr, "The captures hold no packet, so there is no window.\n");
+  NP_RETURN_IF_ERROR(no_packets ? recording.OpenFiles() : Conduct(cluster, dir, recording));
+  return recording.Finish(net::SteadyNow() - began);
+}
+
+}  // namespace needlepoint::cli

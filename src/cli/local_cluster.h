@@ -1,0 +1,28 @@
+// What `run`, `demo`, `up` and `init` share.
+#pragma once
+
+#include "cli/inputs.h"
+#include "cli/recording.h"
+
+namespace needlepoint::cli {
+
+struct ClusterOptions {
+  launch::InputOptions inputs;
+  double speed = 0;
+  int64_t threads = 0;  // For each switch; 0 shares out this machine's cores.
+};
+
+void AddSpeedOption(CLI::App& command, ClusterOptions& options);
+
+// The input options, --speed and --threads.
+void AddClusterInputs(CLI::App& command, ClusterOptions& options);
+
+// Checks the inputs, so that no process is started for bad ones. The nodes have no addresses yet.
+absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing);
+
+// Starts a cluster in `dir`, or in a temporary folder if that is empty, records its windows, and
+// stops it.
+absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& recording,
+                      const std::string& dir);
+
+}  // namespace needlepoint::cli

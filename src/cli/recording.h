@@ -1,0 +1,54 @@
+// Results and statistics on their way from a cluster to files and the terminal.
+#pragma once
+
+#include <fstream>
+
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "launch/conductor.h"
+
+namespace needlepoint::cli {
+
+struct RecordingOptions {
+  std::string out;
+  std::string stats;
+  bool json = false;
+  // If set, it is told of each window as it begins, and results are shown as text.
+  std::function<void(Window)> narrate;
+};
+
+// --out, --stats and --json.
+void AddRecordingOptions(CLI::App& command, RecordingOptions& options);
+
+// Prints the queries that were refused or made coarser. kResourceExhausted if any was refused.
+absl::Status ReportAdmission(const std::vector<std::string>& refusals,
+                             const std::vector<std::string>& coarse);
+
+class Recording {
+ public:
+  // `cluster` outlives this.
+  Recording(RecordingOptions options, const launch::ClusterFile& cluster)
+      : options_(std::move(options)), statistics_(cluster) {}
+
+  absl::Status OpenFiles();
+
+  // Waits for the cluster to start, and follows at most `windows` of it.
+  absl::Status Follow(launch::Participant& self, int64_t windows = kNever);
+
+  // Writes the statistics and the summary. kResourceExhausted if a query was refused.
+  absl::Status Finish(Nanos wall_duration);
+
+  launch::Statistics& statistics() { return statistics_; }
+
+ private:
+  absl::Status Deliver(const store::ResultReader::Page& page);
+
+  const RecordingOptions options_;
+  launch::Statistics statistics_;
+  std::vector<std::string> coarse_;
+  std::ofstream out_;
+  std::ofstream stats_;
+  ProgressLine progress_;
+};
+
+}  // namespace needlepoint::cli

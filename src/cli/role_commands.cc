@@ -1,0 +1,67 @@
+#include <algorithm>
+
+#include "cli/inputs.h"
+#include "launch/node_name.h"
+#include "launch/roles.h"
+
+namespace needlepoint::cli {
+namespace {
+
+struct Options {
+  ClusterChoice cluster;
+  std::string id;
+  bool trust_disk = false;
+  bool start_alone = false;
+};
+
+using Runner = std::function<absl::Status(launch::ClusterFile, uint32_t index)>;
+
+absl::Status RunRole(const std::string& role, const Options& options, const Runner& run) {
+  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster, options.cluster.Read());
+  for (const launch::NodeName& node : launch::ListNodes(cluster)) {
+    if (node.role == role && node.id == options.id) return run(std::move(cluster), node.index);
+  }
+  return BadInput("{} has no {} {}", options.cluster.Path().string(), role, options.id);
+}
+
+CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,
+                  const std::string& example_id, const std::shared_ptr<Options>& options,
+                  const Runner& run) {
+  CLI::App& command =
+      AddCommand(program, role, description,
+                 fmt::format("needlepoint {} --cluster cluster.toml --id {}", role, example_id),
+                 [=] { return RunRole(role, *options, run); });
+  AddClusterOptions(command, options->cluster);
+  command.add_option("--id", options->id, "A switch's name; for other roles, a number from 0")
+      ->type_name("ID")
+      ->required();
+  return command;
+}
+
+}  // namespace
+
+void AddRoleCommands(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+  AddRole(program, "planner", "Run one planner in the foreground", "0", options,
+          launch::RunPlanner);
+  AddRole(program, "stream", "Run one stream node in the foreground", "17", options,
+          launch::RunStream);
+  AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options,
+          launch::RunSwitch);
+  CLI::App& etcd = AddRole(
+      program, "etcd", "Run one etcd member in the foreground, guarded against a stale disk",
+      "0 --dir /var/lib/needlepoint", options,
+      [options](const launch::ClusterFile& cluster, uint32_t index) {
+        return launch::RunEtcd(cluster, index, options->cluster.dir,
+                               options->start_alone  ? store::Override::kStartAlone
+                               : options->trust_disk ? store::Override::kTrustDisk
+                                                     : store::Override::kNone);
+      });
+  auto* trust = etcd.add_flag("--trust-disk", options->trust_disk,
+                              "Start without comparing disks. Can lose acknowledged changes");
+  etcd.add_flag("--start-alone", options->start_alone,
+                "Make this disk the whole store. Can lose acknowledged changes")
+      ->excludes(trust);
+}
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,32 @@
+#include "cli/terminal.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <utility>
+
+namespace needlepoint::cli {
+namespace {
+
+constexpr char kEraseLine[] = "\r\033[K";
+
+}  // namespace
+
+bool IsTerminal(FILE* stream) { return isatty(fileno(stream)) != 0; }
+
+std::string GroupDigits(int64_t number) {
+  std::string text = std::to_string(number);
+  for (auto at = std::ssize(text) - 3; at > (number < 0 ? 1 : 0); at -= 3) text.insert(at, ",");
+  return text;
+}
+
+void ProgressLine::Show(const std::string& text) {
+  shown_ = IsTerminal(stderr);
+  if (shown_) fmt::print(stderr, "{}{}", kEraseLine, text);
+}
+
+void ProgressLine::Clear() {
+  if (std::exchange(shown_, false)) fmt::print(stderr, kEraseLine);
+}
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,149 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "cli/local_cluster.h"
+#include "launch/layout.h"
+#include "launch/supervisor.h"
+
+namespace needlepoint::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Nanos kReadyTimeout = 300 * kSecond;  // The first plan of a large cluster takes minutes.
+constexpr Nanos kRoundTimeout = 200 * kMillisecond;
+
+struct Options {
+  ClusterOptions wanted{.speed = 1};
+  ClusterChoice cluster;
+};
+
+// What cannot change during a cluster's life.
+std::vector<std::string> FixedInputs(const launch::ClusterFile& cluster) {
+  std::vector<std::string> inputs = {FormatConfig(cluster.config), cluster.inputs.scenario,
+                                     std::to_string(cluster.inputs.seed.value_or(0))};
+  for (const launch::SwitchNode& node : cluster.switches) inputs.push_back(node.capture);
+  return inputs;
+}
+
+absl::Status CheckSameInputs(const Options& options, const launch::ClusterFile& existing) {
+  const launch::InputOptions& inputs = options.wanted.inputs;
+  if (!inputs.queries.empty()) {
+    fmt::print(stderr, "The cluster keeps the queries that it has; `query add` changes them.\n");
+  }
+  if (inputs.traces.empty() && inputs.scenario.empty() && inputs.config.empty()) {
+    return absl::OkStatus();
+  }
+  NP_ASSIGN_OR_RETURN(const auto wanted, PrepareCluster(options.wanted, /*standing=*/true));
+  if (FixedInputs(wanted) == FixedInputs(existing)) return absl::OkStatus();
+  return BadInput(
+      "{} holds a cluster with other traffic or settings: leave out the inputs to start that one, "
+      "choose another --dir, or discard it with `needlepoint down --purge`",
+      options.cluster.dir);
+}
+
+// Starts whatever is down, until every node runs. Gives how many it started.
+absl::StatusOr<size_t> Raise(launch::Participant& self, launch::Supervisor& supervisor,
+                             const launch::StateFolder& folder) {
+  ProgressLine progress;
+  size_t started = 0;
+  std::string awaited;
+  for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < kReadyTimeout;) {
+    for (const launch::NodeName& node : launch::ListNodes(self.cluster())) {
+      if (LockHolder(folder.Lock(node))) continue;
+      NP_RETURN_IF_ERROR(supervisor.Start(node));
+      ++started;
+    }
+    NP_ASSIGN_OR_RETURN(const auto behind,
+                        self.AwaitStage(launch::Participant::Stage::kRunning, kRoundTimeout));
+    awaited = launch::Enumerate(self.cluster(), behind);
+    for (size_t member = 0; awaited.empty() && member < self.cluster().etcd.size(); ++member) {
+      if (!self.StoreMemberServes(member)) awaited = fmt::format("etcd {}", member);
+    }
+    if (awaited.empty()) return started;
+    progress.Show("Waiting for " + awaited);
+    if (behind.empty()) NP_RETURN_IF_ERROR(self.loop().Sleep(kRoundTimeout));
+  }
+  return absl::DeadlineExceededError(fmt::format("gave up waiting for {}", awaited));
+}
+
+absl::Status Start(const launch::ClusterFile& cluster, const launch::StateFolder& folder,
+                   bool is_new) {
+  NP_ASSIGN_OR_RETURN(const auto self, launch::Participant::Observe(cluster));
+  self->loop().StopOnSignals();
+  launch::Supervisor supervisor(self->loop(),
+                                {.cluster_file = folder.path / launch::kClusterFileName,
+                                 .folder = folder,
+                                 .detached = true,
+                                 .may_restart = [](auto&, int) { return false; }});
+  const absl::StatusOr<size_t> started = Raise(*self, supervisor, folder);
+  if (started.ok() || !is_new) supervisor.Release();
+  NP_RETURN_IF_ERROR(started.status());
+  NP_RETURN_IF_ERROR(self->AwaitCluster().status());
+  fmt::print("The cluster in {} is ready; nodes started: {}. Its web page is http://{}/\n",
+             folder.path.string(), *started, cluster.planners[0].api.ToString());
+  return is_new ? ReportAdmission(self->start().refusals, self->start().coarse) : absl::OkStatus();
+}
+
+absl::Status Up(const Options& options) {
+  const launch::StateFolder folder{options.cluster.dir};
+  std::optional<launch::ClusterFile> fresh;
+  const auto prepare = [&]() -> absl::Status {
+    NP_ASSIGN_OR_RETURN(fresh, PrepareCluster(options.wanted, /*standing=*/true));
+    return absl::OkStatus();
+  };
+  if (!fs::exists(options.cluster.Path())) NP_RETURN_IF_ERROR(prepare());
+  NP_RETURN_IF_ERROR(MakeFolder(folder.path));
+  const Descriptor turn(open(folder.path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(turn.number(), LOCK_EX) != 0) return SystemError("cannot lock " + options.cluster.dir);
+
+  if (fs::exists(options.cluster.Path())) {
+    NP_ASSIGN_OR_RETURN(const launch::ClusterFile existing, options.cluster.Read());
+    if (!existing.scratch) {
+      NP_RETURN_IF_ERROR(CheckSameInputs(options, existing));
+      return Start(existing, folder, /*is_new=*/false);
+    }
+    NP_RETURN_IF_ERROR(prepare());
+  }
+  NP_RETURN_IF_ERROR(folder.Claim());
+  launch::PortReservations ports;
+  NP_RETURN_IF_ERROR(launch::CreateLocalCluster(*fresh, folder.path, ports));
+  absl::Status started = Start(*fresh, folder, /*is_new=*/true);
+  // A cluster that never ran must not stand in the way of corrected inputs.
+  if (!started.ok() && !folder.InUse()) folder.Clear();
+  return started;
+}
+
+absl::Status Down(const ClusterChoice& cluster, bool purge) {
+  const launch::StateFolder folder{cluster.dir};
+  NP_ASSIGN_OR_RETURN(const size_t stopped, folder.StopAll());
+  if (purge) folder.Clear();
+  fmt::print("{} in {}.\n", stopped == 0 ? "Nothing was running" : "Stopped the cluster",
+             cluster.dir);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddUpCommand(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      AddCommand(program, "up", "Start a standing local cluster, or restart whatever is down",
+                 "needlepoint up --scenario scenarios/demo.toml\nneedlepoint up --dir lab",
+                 [options] { return Up(*options); });
+  AddClusterInputs(command, options->wanted);
+  AddDirOption(command, options->cluster);
+}
+
+void AddDownCommand(CLI::App& program) {
+  const auto cluster = std::make_shared<ClusterChoice>();
+  const auto purge = std::make_shared<bool>();
+  CLI::App& command = AddCommand(
+      program, "down", "Stop a local cluster; `up` brings it back with its queries and results",
+      "needlepoint down\nneedlepoint down --dir lab --purge",
+      [=] { return Down(*cluster, *purge); });
+  AddDirOption(command, *cluster);
+  command.add_flag("--purge", *purge, "Also delete its queries, results and logs");
+}
+
+}  // namespace needlepoint::cli

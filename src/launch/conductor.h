@@ -1,0 +1,74 @@
+// Sees a cluster through its windows from the outside: collects results and statistics, and in an
+// unpaced replay takes the place of the clock.
+#pragma once
+
+#include <set>
+
+#include "launch/statistics.h"
+#include "store/plan_follower.h"
+#include "store/result_reader.h"
+
+namespace needlepoint::launch {
+
+class Conductor {
+ public:
+  struct Hooks {
+    // Each query's come in window order. An error ends the run.
+    std::function<absl::Status(const store::ResultReader::Page&)> deliver;
+    // Before each window, and once after the last. `total` is kNever if there is no end.
+    std::function<void(Window window, int64_t finished, int64_t total)> progress;
+  };
+
+  // `self` has joined as conductor 0, and its clock is set. `cluster.timeline` may be cut short.
+  Conductor(Participant& self, net::Cluster cluster, Statistics& statistics, Hooks hooks);
+
+  // Returns once every result of the timeline is delivered. The loop must not run afterwards.
+  absl::Status Run();
+
+ private:
+  // The nodes of one role, and the window that they were last told to do.
+  struct Section {
+    messages::Role role;
+    size_t size = 0;
+    Window window = 0;
+    std::set<uint32_t> busy;
+  };
+
+  absl::Status Replay();
+  absl::Status FollowClock();
+  void Progress(Window window, int64_t finished);
+
+  void Cue(Section& section, Window window);
+  void Remind(const Section& section);
+  absl::Status AwaitDone(Section& section);
+  bool MadeProgress();
+
+  void Receive(messages::NodeId from, const messages::Message& message);
+  void ReadResults();
+  Nanos DelayOf(const store::StoredResult& result);
+
+  absl::Status AwaitDelivered(const std::map<std::string, Window>& last_by_query, Nanos timeout);
+  absl::Status AwaitCommittedResults();
+  absl::Status AwaitLastResults();
+
+  Participant& self_;
+  net::EventLoop& loop_;
+  const net::Cluster cluster_;
+  Statistics& statistics_;
+  const Hooks hooks_;
+  const Window first_;
+  const Window last_;
+  const Nanos began_;
+
+  Section switches_;
+  Section streams_;
+  Section planners_;
+  std::map<Window, Nanos> sealed_at_;  // In a replay, the recent windows' closes.
+  std::map<uint64_t, Participant::Answer> earlier_answers_;
+
+  store::ResultReader reader_;
+  store::PlanFollower last_plans_;  // Started at the end, to learn which results are still owed.
+  std::map<std::string, Window> delivered_;
+};
+
+}  // namespace needlepoint::launch

@@ -1,0 +1,101 @@
+#include "launch/first_plan.h"
+
+#include <spdlog/spdlog.h>
+
+#include "launch/node_name.h"
+#include "store/plan_log.h"
+
+namespace needlepoint::launch {
+namespace {
+
+// After this, the cluster starts without the missing nodes, and results name the missing switches.
+constexpr Nanos kReadinessTimeout = 60 * kSecond;
+constexpr Nanos kRetryDelay = 200 * kMillisecond;
+constexpr size_t kMaxNoteBytes = 200'000;  // For each list in the start record.
+
+// Runs `work` on the pool, so that the loop goes on answering probes.
+template <typename T>
+absl::StatusOr<T> Compute(net::EventLoop& loop, std::function<absl::StatusOr<T>()> work) {
+  return loop.Await<absl::StatusOr<T>>([&](auto done) {
+    const auto value = std::make_shared<absl::StatusOr<T>>();
+    loop.Offload([value, work] { *value = work(); }, [value, done] { done(std::move(*value)); });
+  });
+}
+
+absl::StatusOr<TrafficSample> LoadSample(const ClusterFile& cluster) {
+  NP_ASSIGN_OR_RETURN(const auto scenario, LoadScenario(cluster.inputs));
+  return LoadTraining(cluster.inputs, cluster.config, cluster.MakeTopology(), scenario.get());
+}
+
+// Planning can take long, so the plan is made first and moved to the first window afterwards.
+void MoveTo(planning::Plan& plan, Window first) {
+  for (planning::PlannedQuery& query : plan.queries) query.first_window += first - plan.from;
+  plan.from = first;
+}
+
+std::vector<std::string> Notes(const planning::Decision& decision, planning::Verdict::Kind kind) {
+  std::vector<std::string> notes;
+  size_t bytes = 0;
+  for (const planning::Verdict& verdict : decision.verdicts) {
+    if (verdict.kind != kind) continue;
+    notes.push_back(bytes < kMaxNoteBytes ? verdict.name + ": " + verdict.why : verdict.name);
+    bytes += notes.back().size();
+  }
+  return notes;
+}
+
+// Succeeds also if another process has started the cluster meanwhile.
+absl::Status Commit(Participant& self, planning::Decision decision) {
+  net::EventLoop& loop = self.loop();
+  const Topology topology = self.cluster().MakeTopology();
+  while (true) {
+    StartRecord start = ChooseStart(self.cluster(), net::WallNow());
+    start.refusals = Notes(decision, planning::Verdict::Kind::kRefused);
+    start.coarse = Notes(decision, planning::Verdict::Kind::kCoarse);
+    MoveTo(decision.plan, start.first_window);
+    store::Publication publication = store::PreparePlan(
+        decision.plan, store::MakeCatalog(decision.plan, topology), nullptr, loop.Random());
+    publication.commit.then.push_back(PutStart(start));
+    const auto published = loop.Await<absl::StatusOr<store::TxnResult>>(
+        [&](auto done) { store::Publish(self.store(), std::move(publication), done); });
+    if (!absl::IsUnavailable(published.status())) return published.status();
+    NP_RETURN_IF_ERROR(loop.Sleep(kRetryDelay));
+  }
+}
+
+absl::Status StartCluster(Participant& self, const std::shared_ptr<planning::Planner>& planner) {
+  const ClusterFile& cluster = self.cluster();
+  const auto plan = [&cluster, planner,
+                     secret = self.loop().Random()]() -> absl::StatusOr<planning::Decision> {
+    NP_ASSIGN_OR_RETURN(const auto scenario, LoadScenario(cluster.inputs));
+    NP_ASSIGN_OR_RETURN(const auto queries, LoadQueries(cluster.inputs, scenario.get()));
+    return planner->Start(queries, ChooseStart(cluster, net::WallNow()).first_window, secret);
+  };
+  NP_ASSIGN_OR_RETURN(planning::Decision decision, Compute<planning::Decision>(self.loop(), plan));
+  NP_ASSIGN_OR_RETURN(const auto missing,
+                      self.AwaitStage(Participant::Stage::kReady, kReadinessTimeout));
+  if (!missing.empty()) spdlog::warn("starting without {}", Enumerate(cluster, missing));
+  return Commit(self, std::move(decision));
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<planning::Planner>> TrainAndStart(Participant& self,
+                                                                 bool may_start) {
+  const ClusterFile& cluster = self.cluster();
+  absl::StatusOr<TrafficSample> sample =
+      Compute<TrafficSample>(self.loop(), [&cluster] { return LoadSample(cluster); });
+  NP_ASSIGN_OR_RETURN(const auto started, ReadStart(self.loop(), self.store()));
+  if (!sample.ok()) {
+    // Training affects only cost, so a running cluster need not lose a planner over it.
+    if (!started) return sample.status();
+    spdlog::warn("planning without training: {}", std::string(sample.status().message()));
+    sample = TrafficSample{};
+  }
+  const std::shared_ptr<planning::Planner> planner =
+      planning::Planner::Create(cluster.config, cluster.MakeTopology(), *std::move(sample));
+  if (may_start && !started) NP_RETURN_IF_ERROR(StartCluster(self, planner));
+  return planner;
+}
+
+}  // namespace needlepoint::launch

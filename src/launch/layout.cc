@@ -1,0 +1,126 @@
+#include "launch/layout.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <random>
+
+#include "net/credentials.h"
+#include "packet/captures.h"
+
+namespace needlepoint::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kLoopback[] = "127.0.0.1";
+constexpr uint16_t kFirstLocalPort = 16'384;
+constexpr uint16_t kLastLocalPort = 32'767;  // Linux's outgoing ports start after it.
+constexpr int kMaxPortTries = 1'000;
+constexpr size_t kIdBytes = 8;
+
+std::string Absolute(const std::string& path) {
+  return path.empty() ? path : fs::absolute(path).lexically_normal().string();
+}
+
+}  // namespace
+
+PortPicker PortsFrom(uint16_t base) {
+  return [base, used = std::map<std::string, int>()](
+             const std::string& host) mutable -> absl::StatusOr<uint16_t> {
+    const int port = base + used[host]++;
+    if (port > UINT16_MAX) return BadInput("{} needs more ports than follow {}", host, base);
+    return static_cast<uint16_t>(port);
+  };
+}
+
+absl::StatusOr<uint16_t> PortReservations::Reserve() {
+  std::random_device random;
+  for (int tries = 0; tries < kMaxPortTries; ++tries) {
+    const uint16_t port = std::uniform_int_distribution(kFirstLocalPort, kLastLocalPort)(random);
+    Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    if (bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+      continue;
+    }
+    // Set only now: the bind above had to be exclusive, and the node's own must not conflict.
+    const int reuse = 1;
+    setsockopt(socket.number(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+    held_.push_back(std::move(socket));
+    return port;
+  }
+  return SystemError("cannot find a free port");
+}
+
+absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const Inputs& inputs,
+                                            bool standing) {
+  ClusterFile cluster{.id = net::RandomHex(kIdBytes),
+                      .config = inputs.config,
+                      .inputs = {.queries = Absolute(options.queries),
+                                 .train = Absolute(options.train),
+                                 .scenario = Absolute(options.scenario),
+                                 .windows = options.windows,
+                                 .seed = options.seed},
+                      .timeline = inputs.traffic.timeline};
+  if (cluster.config.store_nodes == 0) cluster.config.store_nodes = standing ? 3 : 1;
+  for (const Topology::Switch& node : inputs.traffic.topology.switches) {
+    cluster.switches.push_back({node.name});
+  }
+  if (!options.traces.empty()) {
+    NP_ASSIGN_OR_RETURN(const auto captures, ListCaptures(options.traces));
+    if (captures.size() != cluster.switches.size()) {
+      return BadInput("{} changed while it was being read", options.traces);
+    }
+    for (size_t i = 0; i < captures.size(); ++i) {
+      cluster.switches[i].capture = Absolute(captures[i].path);
+    }
+  }
+  if (standing && inputs.scenario && !options.first_window) cluster.timeline = {};
+  if (standing && !options.windows && !cluster.timeline.stretches.empty()) {
+    cluster.timeline.stretches.back().last = kNever;
+  }
+  return cluster;
+}
+
+absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPicker& pick_port) {
+  absl::Status status;
+  const auto place = [&](auto& nodes, const std::vector<std::string>& on, const auto& addresses) {
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      const std::string& host = on[i * on.size() / nodes.size()];
+      for (net::Address* address : addresses(nodes[i])) {
+        const absl::StatusOr<uint16_t> port = status.ok() ? pick_port(host) : status;
+        status = port.status();
+        *address = {host, port.value_or(0)};
+      }
+    }
+  };
+  cluster.etcd.resize(cluster.config.store_nodes);
+  cluster.planners.resize(cluster.config.planner_nodes);
+  cluster.streams.resize(cluster.config.stream_nodes);
+  place(cluster.etcd, hosts.etcd, [](store::EtcdMember& node) {
+    return std::array{&node.address, &node.peer, &node.guard};
+  });
+  place(cluster.planners, hosts.planners, [](PlannerNode& node) {
+    return std::array{&node.api, &node.address};
+  });
+  place(cluster.streams, hosts.streams, [](net::Address& node) { return std::array{&node}; });
+  place(cluster.switches, hosts.switches,
+        [](SwitchNode& node) { return std::array{&node.address}; });
+  return status;
+}
+
+absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,
+                                PortReservations& ports) {
+  RaiseOpenFileLimit();
+  const std::vector<std::string> here = {kLoopback};
+  NP_RETURN_IF_ERROR(PlaceNodes(cluster, {here, here, here, here},
+                                [&](const std::string&) { return ports.Reserve(); }));
+  cluster.store_credentials = "store-credentials";
+  NP_RETURN_IF_ERROR(cluster.Validate());
+  NP_RETURN_IF_ERROR(net::IssueCredentials(dir / cluster.store_credentials, {}));
+  NP_RETURN_IF_ERROR(WriteClusterFile(cluster, dir / kClusterFileName));
+  NP_ASSIGN_OR_RETURN(cluster, ReadClusterFile(dir / kClusterFileName));
+  return absl::OkStatus();
+}
+
+}  // namespace needlepoint::launch

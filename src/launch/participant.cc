@@ -1,0 +1,115 @@
+#include "launch/participant.h"
+
+#include <unistd.h>
+
+#include <set>
+
+#include "base/process.h"
+
+namespace needlepoint::launch {
+namespace {
+
+using messages::NodeId;
+using messages::Role;
+
+constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
+constexpr Nanos kMaxProbeGap = 250 * kMillisecond;
+
+}  // namespace
+
+std::map<NodeId, net::Address> NodeAddresses(const ClusterFile& cluster) {
+  std::map<NodeId, net::Address> addresses;
+  for (uint32_t i = 0; i < cluster.switches.size(); ++i) {
+    addresses[{Role::kSwitch, i}] = cluster.switches[i].address;
+  }
+  for (uint32_t i = 0; i < cluster.streams.size(); ++i) {
+    addresses[{Role::kStream, i}] = cluster.streams[i];
+  }
+  for (uint32_t i = 0; i < cluster.planners.size(); ++i) {
+    addresses[{Role::kPlanner, i}] = cluster.planners[i].address;
+  }
+  return addresses;
+}
+
+absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(ClusterFile cluster, NodeId self,
+                                                               size_t pool_threads) {
+  RaiseOpenFileLimit();
+  NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
+                      net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual));
+  net::Tls node_tls = cluster.credentials.empty() ? nullptr : store_tls;
+  std::unique_ptr<Participant> joined(
+      new Participant(std::move(cluster), self, pool_threads, std::move(node_tls), store_tls));
+  if (self.role != Role::kConductor) NP_RETURN_IF_ERROR(joined->transport_.Listen());
+  return joined;
+}
+
+absl::StatusOr<std::unique_ptr<Participant>> Participant::Observe(ClusterFile cluster) {
+  return Join(std::move(cluster), {Role::kConductor, std::random_device()() | 1U});
+}
+
+Participant::Participant(ClusterFile cluster, NodeId self, size_t pool_threads, net::Tls node_tls,
+                         const net::Tls& store_tls)
+    : cluster_(std::move(cluster)),
+      self_(self),
+      nodes_(NodeAddresses(cluster_)),
+      loop_(pool_threads),
+      transport_(loop_, {cluster_.id, self, nodes_, std::move(node_tls)},
+                 std::bind_front(&Participant::Receive, this)),
+      store_(loop_, {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout}),
+      store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
+      vitals_{.incarnation = loop_.Random(), .pid = getpid()} {}
+
+void Participant::ConnectToAll(Role role) {
+  for (const auto& [node, address] : nodes_) {
+    if (node.role == role) transport_.Connect(node);
+  }
+}
+
+void Participant::Receive(NodeId from, messages::Message message, size_t bytes) {
+  if (std::holds_alternative<messages::Probe>(message)) {
+    const ResourceUse use = ResourceUseOf(getpid());
+    vitals_.cpu = use.cpu;
+    vitals_.peak_memory_bytes = use.peak_memory_bytes;
+    if (before_answering_) before_answering_(vitals_);
+    transport_.Send(from, vitals_);
+  } else if (const auto* vitals = std::get_if<messages::Vitals>(&message)) {
+    answers_[vitals->incarnation] = {from, *vitals};
+    if (on_stage_) on_stage_(from, vitals->stage);
+  } else if (receiver_) {
+    receiver_(from, std::move(message), bytes);
+  }
+}
+
+void Participant::ProbeAll() {
+  for (const auto& [node, address] : nodes_) transport_.Send(node, messages::Probe{});
+}
+
+absl::StatusOr<std::vector<NodeId>> Participant::AwaitStage(Stage stage, Nanos timeout) {
+  std::set<NodeId> behind;
+  for (const auto& [node, address] : nodes_) {
+    if (node != self_) behind.insert(node);
+  }
+  on_stage_ = [&](NodeId node, Stage reached) {
+    if (reached >= stage) behind.erase(node);
+  };
+  absl::Status waited = absl::DeadlineExceededError("");
+  const Nanos began = net::SteadyNow();
+  while (absl::IsDeadlineExceeded(waited) && net::SteadyNow() - began < timeout) {
+    for (const NodeId node : behind) transport_.Send(node, messages::Probe{});
+    const Nanos gap = std::clamp((net::SteadyNow() - began) / 8, kFirstProbeGap, kMaxProbeGap);
+    waited = loop_.RunUntil([&] { return behind.empty(); }, gap);
+  }
+  on_stage_ = nullptr;
+  if (!absl::IsDeadlineExceeded(waited)) NP_RETURN_IF_ERROR(waited);
+  return std::vector(behind.begin(), behind.end());
+}
+
+absl::StatusOr<net::Cluster> Participant::AwaitCluster() {
+  vitals_.stage = Stage::kReady;
+  NP_ASSIGN_OR_RETURN(start_, AwaitStart(loop_, store_));
+  loop_.SetClock(start_.ClockOf(cluster_));
+  return net::Cluster{cluster_.config, cluster_.MakeTopology(), start_.TimelineOf(cluster_),
+                      cluster_.speed == 0};
+}
+
+}  // namespace needlepoint::launch

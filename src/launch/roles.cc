@@ -1,0 +1,150 @@
+#include "launch/roles.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "api/server.h"
+#include "launch/change_player.h"
+#include "launch/first_plan.h"
+#include "launch/participant.h"
+#include "packet/captures.h"
+#include "packet/live_source.h"
+#include "packet/timeline.h"
+#include "stream/stream_node.h"
+#include "switch/switch_node.h"
+
+namespace needlepoint::launch {
+namespace {
+
+using messages::Role;
+
+constexpr size_t kPlannerThreads = 6;
+constexpr size_t kSpareThreads = 1;  // Plans are decoded off the role's thread.
+constexpr Nanos kHealthPeriod = 100 * kMillisecond;
+
+// The scenario, moved to where the cluster's windows are.
+absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
+    InputOptions inputs, const Timeline& timeline) {
+  inputs.first_window = timeline.AtOrAfter(0);
+  inputs.windows = CountWindows(timeline);
+  return LoadScenario(inputs);
+}
+
+absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const net::Cluster& cluster,
+                                 uint32_t index) {
+  const SwitchNode& node = file.switches[index];
+  const uint32_t site = cluster.topology.switches[index].site;
+  if (!node.capture.empty()) {
+    return OpenCapture(node.capture, file.config.window_length, index, site);
+  }
+  if (!node.interface.empty()) {
+    Lanes lanes(1);
+    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface, 0, index, site}));
+    return lanes;
+  }
+  NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, cluster.timeline));
+  const Traffic traffic = scenario->traffic();
+  if (!std::ranges::equal(traffic.topology.switches, file.switches, {}, &Topology::Switch::name,
+                          &SwitchNode::name)) {
+    return BadInput("{} has other switches than the cluster file", file.inputs.scenario);
+  }
+  return traffic.open(index);
+}
+
+absl::Status Serve(Participant& self, net::Node& node,
+                   std::function<void(messages::Vitals&)> fill = nullptr) {
+  const absl::Cleanup drain = [&] { self.loop().Drain(); };
+  self.OnMessage(std::bind_front(&net::Node::Receive, &node));
+  node.Start();
+  self.MarkRunning(std::move(fill));
+  return self.loop().Run();
+}
+
+// In an unpaced replay, a planner hears that a window is finished only after the changes that must
+// precede its next plan.
+class ReplayedPlanner : public net::Node {
+ public:
+  ReplayedPlanner(planner::PlannerNode& node, ChangePlayer& player)
+      : node_(node), player_(player) {}
+
+  void Start() override {}
+  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override {
+    const auto* proceed = std::get_if<messages::Proceed>(&message);
+    if (proceed == nullptr) return node_.Receive(from, std::move(message), bytes);
+    if (std::exchange(playing_, true)) return;
+    player_.PlayThrough(proceed->window + planner::kReplayLead, [=, this] {
+      playing_ = false;
+      node_.Receive(from, message, bytes);
+    });
+  }
+
+ private:
+  planner::PlannerNode& node_;
+  ChangePlayer& player_;
+  bool playing_ = false;
+};
+
+}  // namespace
+
+absl::Status RunSwitch(ClusterFile file, uint32_t index) {
+  const auto threads = static_cast<size_t>(file.switches[index].threads);
+  NP_ASSIGN_OR_RETURN(const auto self, Participant::Join(std::move(file), {Role::kSwitch, index},
+                                                         threads + kSpareThreads));
+  NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
+  const auto open = [&] { return OpenSource(self->cluster(), cluster, index); };
+  NP_ASSIGN_OR_RETURN(Lanes lanes, open());
+  switches::SwitchNode node(cluster, index, self->loop(), self->store(), std::move(lanes),
+                            static_cast<int>(threads), open);
+  self->loop().Every(kHealthPeriod, [&] {
+    // On a clock the switch recovers by itself, and results name the windows that it missed.
+    if (cluster.unpaced && !node.status().ok()) self->loop().Stop(node.status());
+  });
+  return Serve(*self, node, [&](messages::Vitals& vitals) { vitals.packets = node.packets(); });
+}
+
+absl::Status RunStream(ClusterFile file, uint32_t index) {
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
+  self->ConnectToAll(Role::kSwitch);
+  NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
+  self->ConnectToAll(Role::kSwitch);  // Those that were not up then are due another try now.
+  self->ConnectToAll(Role::kPlanner);
+  stream::StreamNode node(cluster, index, self->loop(), self->store());
+  return Serve(*self, node);
+}
+
+absl::Status RunPlanner(ClusterFile file, uint32_t index) {
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kPlanner, index}, kPlannerThreads));
+  const ClusterFile& own = self->cluster();
+  NP_ASSIGN_OR_RETURN(const auto trained, TrainAndStart(*self, /*may_start=*/index == 0));
+  NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
+  NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(own.inputs, cluster.timeline));
+  planner::PlannerNode node(cluster, index, self->loop(), self->store(), trained);
+  NP_ASSIGN_OR_RETURN(
+      const auto server,
+      api::Server::Open(self->loop().io(), node, own.planners[index].api, own.credentials));
+  const Window first = self->start().first_window;
+  ChangePlayer player(node, own.inputs, scenario, first);
+  const auto fill = [&](messages::Vitals& vitals) { vitals.refusals = player.refusals(); };
+  if (scenario && cluster.unpaced && index == 0) {
+    node.Start();
+    const absl::Cleanup drain = [&] { self->loop().Drain(); };
+    NP_RETURN_IF_ERROR(self->loop().Await<absl::Status>([&](auto done) {
+      player.PlayThrough(first + planner::kReplayLead - 1, [done] { done(absl::OkStatus()); });
+    }));
+    ReplayedPlanner replayed(node, player);
+    return Serve(*self, replayed, fill);
+  }
+  if (scenario && !cluster.unpaced) player.PlayOnClock();
+  return Serve(*self, node, fill);
+}
+
+absl::Status RunEtcd(const ClusterFile& cluster, uint32_t index, const std::filesystem::path& dir,
+                     store::Override override) {
+  RaiseOpenFileLimit();
+  net::EventLoop loop;
+  return store::GuardEtcd(loop, cluster.EtcdOptionsOf(index, EtcdFolder(dir, index)), override);
+}
+
+}  // namespace needlepoint::launch

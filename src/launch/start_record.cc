@@ -1,0 +1,79 @@
+#include "launch/start_record.h"
+
+#include <spdlog/spdlog.h>
+
+#include "packet/timeline.h"
+#include "store/keys.h"
+#include "store/record.h"
+
+namespace needlepoint::launch {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartRecord, first_window, wall, refusals, coarse)
+
+namespace {
+
+constexpr char kStartKey[] = "start";
+constexpr Nanos kLeastLead = kSecond;
+constexpr Nanos kLeadPerNode = 20 * kMillisecond;  // They may all share one machine.
+constexpr Nanos kRetryDelay = 20 * kMillisecond;
+constexpr Nanos kNoticeGap = 15 * kSecond;
+
+// Tries until the store answers.
+absl::StatusOr<store::TxnResult> ReadKey(net::EventLoop& loop, store::Store& store) {
+  for (Nanos last_notice = net::SteadyNow();;) {
+    auto read = loop.Await<absl::StatusOr<store::TxnResult>>(
+        [&](auto done) { store.Run({.then = {store::Get({kStartKey})}}, done); });
+    if (read.ok()) return read;
+    NP_RETURN_IF_ERROR(loop.Sleep(kRetryDelay));
+    if (net::SteadyNow() - last_notice < kNoticeGap) continue;
+    last_notice = net::SteadyNow();
+    spdlog::warn("waiting for the store: {}", std::string(read.status().message()));
+  }
+}
+
+}  // namespace
+
+Timeline StartRecord::TimelineOf(const ClusterFile& cluster) const {
+  if (!cluster.timeline.stretches.empty()) return cluster.timeline;
+  const int64_t windows = cluster.inputs.windows.value_or(kNever);
+  return {{{first_window, windows > kNever - first_window ? kNever : first_window + windows - 1}}};
+}
+
+net::TraceClock StartRecord::ClockOf(const ClusterFile& cluster) const {
+  if (cluster.speed == 0) return {};
+  const Nanos length = cluster.config.window_length;
+  return {wall, first_window * length, cluster.speed, TimelineOf(cluster), length};
+}
+
+StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now) {
+  const Nanos lead =
+      kLeastLead + kLeadPerNode * (std::ssize(cluster.switches) + std::ssize(cluster.streams));
+  const Nanos earliest = std::max(wall_now + lead, cluster.start.value_or(0));
+  if (!cluster.timeline.stretches.empty()) return {cluster.timeline.AtOrAfter(0), earliest};
+  const Window first = WindowOf(earliest - 1, cluster.config.window_length) + 1;
+  return {first, cluster.speed == 1 ? first * cluster.config.window_length : earliest};
+}
+
+store::Operation PutStart(const StartRecord& start) {
+  return store::Put(kStartKey, store::FormatRecord(start));
+}
+
+absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store::Store& store) {
+  NP_ASSIGN_OR_RETURN(const store::TxnResult read, ReadKey(loop, store));
+  if (read.entries.at(0).empty()) return std::nullopt;
+  return store::ParseRecord<StartRecord>(read.entries[0][0].value);
+}
+
+absl::StatusOr<StartRecord> AwaitStart(net::EventLoop& loop, store::Store& store) {
+  while (true) {
+    NP_ASSIGN_OR_RETURN(const store::TxnResult read, ReadKey(loop, store));
+    if (!read.entries.at(0).empty()) {
+      return store::ParseRecord<StartRecord>(read.entries[0][0].value);
+    }
+    loop.Await<absl::StatusOr<store::Changes>>(
+            [&](auto done) { store.Wait({kStartKey}, read.revision, done); })
+        .IgnoreError();
+  }
+}
+
+}  // namespace needlepoint::launch

@@ -1,0 +1,32 @@
+// When a cluster's first window is. It is committed with the first plan, once for good.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launch/cluster_file.h"
+#include "net/event_loop.h"
+#include "store/store.h"
+
+namespace needlepoint::launch {
+
+struct StartRecord {
+  Window first_window = 0;
+  Nanos wall = 0;                     // When that window begins.
+  std::vector<std::string> refusals;  // Of the first queries, for a person.
+  std::vector<std::string> coarse;
+
+  Timeline TimelineOf(const ClusterFile& cluster) const;
+  net::TraceClock ClockOf(const ClusterFile& cluster) const;
+};
+
+// The earliest start that leaves every node time to load the plan.
+StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now);
+
+store::Operation PutStart(const StartRecord& start);
+
+// These run the loop. The first gives none if the cluster has not started; the second waits for it.
+absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store::Store& store);
+absl::StatusOr<StartRecord> AwaitStart(net::EventLoop& loop, store::Store& store);
+
+}  // namespace needlepoint::launch

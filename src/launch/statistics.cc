@@ -1,0 +1,139 @@
+#include "launch/statistics.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "launch/node_name.h"
+
+namespace needlepoint::launch {
+namespace {
+
+using nlohmann::ordered_json;
+
+constexpr int64_t kTenthsPerSecond = 10;
+
+double Seconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
+
+}  // namespace
+
+void Statistics::NoteResult(const store::StoredResult& result, Nanos delay) {
+  ++results_;
+  exact_ += nlohmann::json::parse(result.line).at("status") == "exact" ? 1 : 0;
+  // Without a clock there is no deadline.
+  late_ += cluster_.speed > 0 && delay > kDeadlineWindows * cluster_.config.window_length ? 1 : 0;
+  ++results_by_delay_[(std::max<Nanos>(delay, 0) + kMillisecond - 1) / kMillisecond];
+}
+
+void Statistics::NoteUsage(uint32_t stream_node, const messages::UsageReport& usage) {
+  tuples_ += usage.tuples;
+  tuple_bytes_ += usage.tuple_bytes;
+  tuples_by_node_[stream_node] += usage.tuples;
+  node_peak_ = std::max(node_peak_, usage.peak_tuples_per_second);
+  for (const auto& [tenth, tuples] : usage.tuples_by_tenth) tuples_by_tenth_[tenth] += tuples;
+}
+
+void Statistics::NoteProcesses(const std::map<uint64_t, Participant::Answer>& answers) {
+  answers_ = answers;
+  for (const auto& [incarnation, answer] : answers) NoteRefusals(answer.vitals.refusals);
+}
+
+void Statistics::NoteRefusals(const std::vector<std::string>& refusals) {
+  refusals_.insert(refusals.begin(), refusals.end());
+}
+
+int64_t Statistics::Packets() const {
+  int64_t packets = 0;
+  for (const auto& [incarnation, answer] : answers_) packets += answer.vitals.packets;
+  return packets;
+}
+
+double Statistics::DelaySeconds(double quantile) const {
+  auto rank = static_cast<int64_t>(std::ceil(quantile * static_cast<double>(results_)));
+  for (const auto& [milliseconds, count] : results_by_delay_) {
+    if ((rank -= count) <= 0) return Seconds(milliseconds * kMillisecond);
+  }
+  return 0;
+}
+
+int64_t Statistics::PeakTuplesPerSecond() const {
+  int64_t peak = 0;
+  int64_t in_span = 0;
+  auto oldest = tuples_by_tenth_.begin();
+  for (const auto& [tenth, tuples] : tuples_by_tenth_) {
+    for (; oldest->first <= tenth - kTenthsPerSecond; ++oldest) in_span -= oldest->second;
+    peak = std::max(peak, in_span += tuples);
+  }
+  return std::max(peak, node_peak_);
+}
+
+// A node that was restarted is the sum of its processes.
+ordered_json Statistics::Processes() const {
+  std::map<messages::NodeId, std::vector<const messages::Vitals*>> lives;
+  for (const auto& [incarnation, answer] : answers_) lives[answer.node].push_back(&answer.vitals);
+  ordered_json list = ordered_json::array();
+  const auto add = [&](const std::string& role, ResourceUse use) -> ordered_json& {
+    list.push_back({{"role", role},
+                    {"cpu_seconds", Seconds(use.cpu)},
+                    {"peak_memory_bytes", use.peak_memory_bytes}});
+    return list.back();
+  };
+  for (const auto& [node, processes] : lives) {
+    ResourceUse use;
+    int64_t packets = 0;
+    for (const messages::Vitals* vitals : processes) {
+      use = {use.cpu + vitals->cpu, std::max(use.peak_memory_bytes, vitals->peak_memory_bytes)};
+      packets += vitals->packets;
+    }
+    const NodeName name = NameOf(cluster_, node);
+    ordered_json& entry = add(name.role, use);
+    entry.update({{"id", name.id}, {"restarts", processes.size() - 1}});
+    if (node.role == messages::Role::kSwitch) entry["packets"] = packets;
+    if (node.role == messages::Role::kStream && tuples_by_node_.contains(node.index)) {
+      entry["tuples"] = tuples_by_node_.at(node.index);
+    }
+  }
+  for (const auto& [role, use] : others_) add(role, use);
+  return list;
+}
+
+ordered_json Statistics::ToJson(Nanos wall_duration) const {
+  const ordered_json processes = Processes();
+  ordered_json roles = ordered_json::object();
+  double cpu_seconds = 0;
+  for (const ordered_json& process : processes) {
+    ordered_json& role = *roles.emplace(process["role"], ordered_json::object()).first;
+    const double cpu = process["cpu_seconds"];
+    cpu_seconds += cpu;
+    role["cpu_seconds"] = role.value("cpu_seconds", 0.0) + cpu;
+    role["busiest_cpu_seconds"] = std::max(role.value("busiest_cpu_seconds", 0.0), cpu);
+    role["peak_memory_bytes"] = std::max<int64_t>(role.value("peak_memory_bytes", int64_t{0}),
+                                                  process["peak_memory_bytes"]);
+  }
+  const double trace_seconds =
+      static_cast<double>(windows_) * Seconds(cluster_.config.window_length);
+  const auto rate = [&](int64_t count) {
+    return windows_ == 0 ? 0 : static_cast<double>(count) / trace_seconds;
+  };
+  return {{"packets", Packets()},
+          {"wall_seconds", Seconds(wall_duration)},
+          {"cpu_seconds", cpu_seconds},
+          {"speed", cluster_.speed},
+          {"first_window", first_window_},
+          {"windows", windows_},
+          {"results", results_},
+          {"exact", exact_},
+          {"late", late_},
+          {"refused", refusals_.size()},
+          {"tuples", tuples_},
+          {"tuple_bytes", tuple_bytes_},
+          {"tuples_per_second_mean", rate(tuples_)},
+          {"tuples_per_second_peak", PeakTuplesPerSecond()},
+          {"node_tuples_per_second_peak", node_peak_},
+          {"delivery_seconds_p50", DelaySeconds(0.5)},
+          {"delivery_seconds_p99", DelaySeconds(0.99)},
+          {"delivery_seconds_worst", DelaySeconds(1)},
+          {"roles", roles},
+          {"processes", processes}};
+}
+
+}  // namespace needlepoint::launch

@@ -1,0 +1,61 @@
+// What a run did, for --stats and the summary.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/process.h"
+#include "launch/participant.h"
+#include "store/result_log.h"
+
+namespace needlepoint::launch {
+
+class Statistics {
+ public:
+  // A result is late after this many windows from its window's close.
+  static constexpr int kDeadlineWindows = 2;
+
+  explicit Statistics(const ClusterFile& cluster) : cluster_(cluster) {}
+
+  // `delay` runs from the window's close to the result's arrival.
+  void NoteResult(const store::StoredResult& result, Nanos delay);
+  void NoteUsage(uint32_t stream_node, const messages::UsageReport& usage);
+  void NoteProcesses(const std::map<uint64_t, Participant::Answer>& answers);
+  // Of processes that answer no probes.
+  void NoteOther(const std::string& role, ResourceUse use) { others_[role] = use; }
+  void NoteRefusals(const std::vector<std::string>& refusals);
+  void SetWindows(Window first, int64_t count) { first_window_ = first, windows_ = count; }
+
+  const std::set<std::string>& refusals() const { return refusals_; }
+  int64_t results() const { return results_; }
+  int64_t Packets() const;
+
+  // The keys are listed in docs/operations.md.
+  nlohmann::ordered_json ToJson(Nanos wall_duration) const;
+
+ private:
+  double DelaySeconds(double quantile) const;
+  int64_t PeakTuplesPerSecond() const;
+  nlohmann::ordered_json Processes() const;
+
+  const ClusterFile& cluster_;
+  Window first_window_ = 0;
+  int64_t windows_ = 0;
+  int64_t results_ = 0;
+  int64_t exact_ = 0;
+  int64_t late_ = 0;
+  std::map<int64_t, int64_t> results_by_delay_;  // In milliseconds, rounded up.
+  std::set<std::string> refusals_;
+
+  int64_t tuples_ = 0;
+  int64_t tuple_bytes_ = 0;
+  int64_t node_peak_ = 0;
+  std::map<int64_t, int64_t> tuples_by_tenth_;
+  std::map<uint32_t, int64_t> tuples_by_node_;
+
+  std::map<uint64_t, Participant::Answer> answers_;
+  std::map<std::string, ResourceUse> others_;
+};
+
+}  // namespace needlepoint::launch

@@ -1,0 +1,69 @@
+// Starts a cluster's nodes on this machine, and keeps them running.
+#pragma once
+
+#include <list>
+
+#include "base/process.h"
+#include "launch/node_name.h"
+#include "net/event_loop.h"
+
+namespace needlepoint::launch {
+
+// Where the nodes on one machine keep their logs, locks and data.
+struct StateFolder {
+  std::filesystem::path path;
+
+  std::filesystem::path Log(const NodeName& node) const;
+  std::filesystem::path Lock(const NodeName& node) const;
+
+  // The process that does the node's work: for etcd, the server rather than its guard.
+  std::optional<pid_t> Worker(const NodeName& node) const;
+
+  // Ends every process that was started in this folder, and gives their number.
+  absl::StatusOr<size_t> StopAll() const;
+  bool InUse() const;
+
+  // Deletes what a stopped cluster left here, and nothing else.
+  void Clear() const;
+
+  // For a new cluster. A finished replay's leftovers are cleared; any other cluster is an error.
+  absl::Status Claim() const;
+};
+
+// Its processes end with it, and with this process however that ends, unless they are detached.
+class Supervisor {
+ public:
+  struct Options {
+    std::filesystem::path cluster_file;
+    StateFolder folder;
+    bool detached = false;  // Processes stay after Release.
+    // Asked when a process ends. If it says no, the loop is stopped with the process's last words.
+    std::function<bool(const NodeName&, int earlier_restarts)> may_restart;
+  };
+
+  Supervisor(net::EventLoop& loop, Options options);
+  ~Supervisor();
+
+  absl::Status Start(const NodeName& node);
+  void Release();
+
+  // Of the etcd servers, which answer no probes.
+  ResourceUse StoreUse() const;
+
+ private:
+  struct Child {
+    NodeName node;
+    std::optional<Process> process;  // None while it waits to be restarted.
+    Nanos started = 0;
+    int restarts = 0;
+  };
+
+  absl::Status Launch(Child& child);
+  void Check(Child& child);
+
+  net::EventLoop& loop_;
+  const Options options_;
+  std::list<Child> children_;
+};
+
+}  // namespace needlepoint::launch

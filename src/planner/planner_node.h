@@ -49,7 +49,8 @@ class PlannerNode : public net::Node {
   Calendar calendar_{context_};
   Leadership leadership_{context_};
   LatestPlan latest_{context_};
-  Scheduler scheduler_{context_, latest_, calendar_};
+  ClockWitness witness_{context_};
+  Scheduler scheduler_{context_, latest_, calendar_, witness_};
   Replanner replanner_{context_, latest_, scheduler_, calendar_};
   Feed results_{context_, Log::Results()};
   Feed events_{context_, Log::Events()};

@@ -45,7 +45,7 @@ void Scheduler::Begin() {
   latest_.Read([this](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return FailAll(base.status());
     TakeBatch();
-    if (batch_[0].layout || batch_[0].request.dry_run) return Prepare(*base);
+    if (batch_[0].layout || batch_[0].request.dry_run) return CheckClock(*base);
     ReadReceipts(*base);
   });
 }
@@ -78,12 +78,23 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
         jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));
       }
     }
-    batch_.empty() ? Finish({}) : Prepare(base);
+    batch_.empty() ? Finish({}) : CheckClock(base);
+  });
+}
+
+void Scheduler::CheckClock(const SharedSnapshot& base) {
+  witness_.Ask([this, base](ClockWitness::Finding finding) {
+    if (finding == ClockWitness::Finding::kWrong) {
+      return FailBatch(absl::UnavailableError(
+          fmt::format("planner {}'s clock disagrees with the switches'", context_.index)));
+    }
+    const absl::Status plausible =
+        finding == ClockWitness::Finding::kRight ? absl::OkStatus() : calendar_.CheckClock();
+    plausible.ok() ? Prepare(base) : FailBatch(plausible);
   });
 }
 
 absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
-  NP_RETURN_IF_ERROR(calendar_.CheckClock());
   const Job& job = batch_[0];
   const Window earliest = std::max(base.head.from, earliest_);
   if (!job.request.window) {

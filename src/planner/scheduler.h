@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "planner/calendar.h"
+#include "planner/clock_witness.h"
 #include "planner/revision.h"
 
 namespace needlepoint::planner {
@@ -14,8 +15,9 @@ inline constexpr size_t kMaxQueuedRequests = 512;
 
 class Scheduler {
  public:
-  Scheduler(const Context& context, LatestPlan& latest, const Calendar& calendar)
-      : context_(context), latest_(latest), calendar_(calendar) {}
+  Scheduler(const Context& context, LatestPlan& latest, const Calendar& calendar,
+            ClockWitness& witness)
+      : context_(context), latest_(latest), calendar_(calendar), witness_(witness) {}
 
   // An answer means that the change is durable. After kUnavailable it may or may not have been
   // made: ask again with the same id. Requests that wait together share one plan.
@@ -42,6 +44,7 @@ class Scheduler {
   void Begin();
   void TakeBatch();
   void ReadReceipts(const SharedSnapshot& base);
+  void CheckClock(const SharedSnapshot& base);
   void Prepare(const SharedSnapshot& base);
   absl::StatusOr<Window> ChooseFrom(const Snapshot& base) const;
   void Commit(const std::shared_ptr<Prepared>& prepared);
@@ -54,6 +57,7 @@ class Scheduler {
   const Context& context_;
   LatestPlan& latest_;
   const Calendar& calendar_;
+  ClockWitness& witness_;
   std::deque<Job> queue_;
   std::vector<Job> batch_;
   bool busy_ = false;

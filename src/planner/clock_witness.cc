@@ -1,0 +1,49 @@
+#include "planner/clock_witness.h"
+
+namespace needlepoint::planner {
+namespace {
+
+constexpr size_t kWitnesses = 5;
+constexpr Nanos kLongestWait = 300 * kMillisecond;
+constexpr Nanos kTolerance = 250 * kMillisecond;
+
+}  // namespace
+
+void ClockWitness::Ask(std::function<void(Finding)> done) {
+  net::Environment& environment = context_.environment;
+  if (context_.cluster.unpaced) return done(Finding::kNoWitness);
+  done_ = std::move(done);
+  id_ = environment.Random();
+  sent_ = environment.Now();
+  agreeing_.clear();
+  dissenting_.clear();
+  const size_t switches = context_.cluster.topology.switches.size();
+  asked_ = std::min(switches, kWitnesses);
+  for (size_t i = 0; i < asked_; ++i) {
+    const auto index = static_cast<uint32_t>((id_ % switches + i * switches / asked_) % switches);
+    environment.Send({messages::Role::kSwitch, index},
+                     messages::Pull{.id = id_, .sent = sent_, .expires = kNever});
+  }
+  environment.After(kLongestWait, [this, id = id_] {
+    if (done_ && id == id_) Conclude();
+  });
+}
+
+void ClockWitness::Receive(uint32_t switch_index, const messages::Report& report) {
+  if (!done_ || report.id != id_) return;
+  const Nanos now = context_.environment.Now();
+  const bool agrees = sent_ - kTolerance <= report.clock && report.clock <= now + kTolerance;
+  (agrees ? agreeing_ : dissenting_).insert(switch_index);
+  if (2 * std::max(agreeing_.size(), dissenting_.size()) > asked_) Conclude();
+}
+
+void ClockWitness::Conclude() {
+  // After a pause or a step in mid-question, the answers say nothing about the present.
+  const Nanos took = context_.environment.Now() - sent_;
+  if (took < 0 || took > 2 * kLongestWait) return Ask(std::exchange(done_, nullptr));
+  Finding finding = dissenting_.size() > agreeing_.size() ? Finding::kWrong : Finding::kRight;
+  if (agreeing_.empty() && dissenting_.empty()) finding = Finding::kNoWitness;
+  std::exchange(done_, nullptr)(finding);
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,34 @@
+// Checks this node's clock against a few switches'. A plan scheduled by a slow clock would start in
+// a window that has begun, and one scheduled by a fast clock would hold up every later change.
+#pragma once
+
+#include <set>
+
+#include "planner/context.h"
+
+namespace needlepoint::planner {
+
+class ClockWitness {
+ public:
+  enum class Finding : uint8_t { kRight, kWrong, kNoWitness };
+
+  explicit ClockWitness(const Context& context) : context_(context) {}
+
+  // One call at a time. Takes a round trip, or a little longer if switches are silent.
+  void Ask(std::function<void(Finding)> done);
+
+  void Receive(uint32_t switch_index, const messages::Report& report);
+
+ private:
+  void Conclude();
+
+  const Context& context_;
+  std::function<void(Finding)> done_;
+  uint64_t id_ = 0;
+  Nanos sent_ = 0;
+  size_t asked_ = 0;
+  std::set<uint32_t> agreeing_;
+  std::set<uint32_t> dissenting_;
+};
+
+}  // namespace needlepoint::planner

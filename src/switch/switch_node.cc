@@ -112,7 +112,7 @@ void SwitchNode::NoteClock(Nanos now) {
 bool SwitchNode::ShouldRewind(Nanos now) const {
   const Window due = cluster_.timeline.AtOrAfter(WindowAt(now));
   return pump_.CanReopen() && WindowAt(now) + kWindowsAheadToRewind < gap_through_ &&
-         due < window_ && due > archive_.last_read();
+         due > archive_.last_read();
 }
 
 void SwitchNode::StepOnClock() {

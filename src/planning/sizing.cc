@@ -106,6 +106,10 @@ void SizeWhole(Tap& tap) {
   tap.need.cells = Whole(tap.load.crowding * tap.load.busiest_keys);
   tap.want.cells = Whole(kCellsPerKey * static_cast<double>(tap.need.cells));
   tap.want.pins = kFewestWantedPins;
+  // Without these, newcomers could take all that tells apart two keys in one cell.
+  if (tap.source.shape.keys.empty()) return;
+  tap.need.pins = kFewestPins;
+  tap.need.burst = kFewestSpills;
 }
 
 // Each zoomed prefix takes a block of cells.

@@ -76,7 +76,11 @@ int64_t Job::Wanted(int64_t budget) {
 }
 
 void Job::BeginRound(int64_t grant) {
-  const int64_t wanted = std::exchange(wanted_, std::nullopt).value_or(0);
+  const int64_t wanted = wanted_.value_or(0);
+  throttled_ |= grant < wanted;
+  if (grant == 0) return;
+  wanted_.reset();
+  context_.wake();
   dataflow::Round round = run_->Next(grant);
 
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
@@ -90,6 +94,7 @@ void Job::BeginRound(int64_t grant) {
     questions_[index] = {std::move(errand)};
   }
   const bool asked = awaited_ > 0;
+
   least_useful_ = asked ? 0 : 2 * grant;
   if (!asked && grant >= wanted) wanted_ = 0;
 }
@@ -112,7 +117,9 @@ bool Job::ExpectsAnswers() const {
 bool Job::LacksMostSwitches() const {
   const auto lacking = std::ranges::count_if(
       questions_, [](const Question& question) { return question.Open() && question.given_up; });
-  return 2 * static_cast<size_t>(lacking) + debt_.plan->drained.size() > questions_.size();
+  if (lacking == 0) return false;
+  return !puller_.ReachesMostSwitches() ||
+         2 * static_cast<size_t>(lacking) + debt_.plan->drained.size() > questions_.size();
 }
 
 Finished Job::Finish(std::shared_ptr<const dataflow::Hints>& hints) {
@@ -121,7 +128,8 @@ Finished Job::Finish(std::shared_ptr<const dataflow::Hints>& hints) {
   });
   std::optional<query::Reason> stopped;
   if (awaited_ > 0 || wanted_ != 0) {
-    stopped = awaited_ > 0 && !unsent ? query::Reason::kDeadline : query::Reason::kThrottled;
+    const bool out_of_time = awaited_ > 0 && !unsent && !throttled_;
+    stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
   }
   for (size_t max_rows = kMaxRows;; max_rows = std::max<size_t>(max_rows / kRowCutFactor, 1)) {
     dataflow::Outcome outcome = run_->Finish(stopped, max_rows);

@@ -40,6 +40,7 @@ class Job {
   int64_t Wanted(int64_t budget);
   // A grant below this has bought nothing.
   int64_t least_useful() const { return least_useful_; }
+  // With a grant of 0 the round waits.
   void BeginRound(int64_t grant);
 
   // A switch has yet to answer that is not known to be silent.
@@ -68,6 +69,7 @@ class Job {
   size_t awaited_ = 0;               // Open questions that are not given up.
   Nanos deadline_;
   bool made_up_ = false;
+  bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
   int64_t spent_ = 0;
   int64_t least_useful_ = 0;
   std::optional<int64_t> wanted_;  // None if the next round has to be priced.

@@ -79,7 +79,9 @@ bool Puller::SendErrands(uint32_t switch_index) {
 bool Puller::NeedsProbe(const Link& link) const {
   const Nanos interval = context_.cluster.unpaced ? kSecond : context_.timing.probe_interval;
   if (link.last_sent && context_.clock.Awake() - *link.last_sent < interval) return false;
-  return link.unanswered_since || context_.clock.InDoubt() ||
+  // Whether one switch is down or this node is cut off shows only by asking the others.
+  const bool untried = lapse_ && link.last_sent <= lapse_;
+  return link.unanswered_since || untried || context_.clock.InDoubt() ||
          std::ranges::any_of(link.errands, [](const auto& e) { return e.lock()->pull != 0; });
 }
 
@@ -117,6 +119,7 @@ void Puller::Tick() {
   }
   if (context_.cluster.unpaced) return;
   for (Link& link : links_) {
+    if (Overdue(link)) lapse_ = std::max(lapse_, link.unanswered_since);
     link.silent =
         link.unanswered_since && awake - *link.unanswered_since > context_.timing.silent_after;
   }
@@ -138,6 +141,7 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
   if (sent.window > 0 || link.errands.empty()) {
+    if (Overdue(link) && !ReachesMostSwitches()) ForgiveSilence();
     link.unanswered_since.reset();
     link.silent = false;
   }
@@ -179,11 +183,22 @@ int64_t Puller::Backlog() const {
   return tuples;
 }
 
+bool Puller::Overdue(const Link& link) const {
+  return link.unanswered_since &&
+         context_.clock.Awake() - *link.unanswered_since > context_.timing.straggler_wait;
+}
+
+// When most switches were silent and one comes back, the fault was probably this node's.
+void Puller::ForgiveSilence() {
+  for (Link& link : links_) {
+    if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
+    link.silent = false;
+  }
+}
+
 bool Puller::ReachesMostSwitches() const {
-  const Nanos long_ago = context_.clock.Awake() - context_.timing.straggler_wait;
-  const auto overdue = std::ranges::count_if(links_, [&](const Link& link) {
-    return link.unanswered_since && *link.unanswered_since < long_ago;
-  });
+  const auto overdue =
+      std::ranges::count_if(links_, [&](const Link& link) { return Overdue(link); });
   return 2 * overdue <= std::ssize(links_);
 }
 

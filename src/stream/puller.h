@@ -68,6 +68,8 @@ class Puller {
     std::vector<Part> parts;
   };
 
+  bool Overdue(const Link& link) const;
+  void ForgiveSilence();
   bool SendErrands(uint32_t switch_index);
   bool NeedsProbe(const Link& link) const;
   void Probe(uint32_t switch_index);
@@ -77,6 +79,7 @@ class Puller {
   const Context& context_;
   std::vector<Link> links_;
   std::map<uint64_t, Sent> sent_;
+  std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
   uint64_t next_id_;
   uint32_t first_in_turn_ = 0;
 };

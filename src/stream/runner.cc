@@ -192,11 +192,7 @@ void Runner::Grant(std::vector<Job*> ready, Window closed) {
   // A round that would never fit in the pool at once goes out switch by switch, in its turn.
   const bool stuck = std::ranges::count(grants, 0) == std::ssize(grants);
   if (stuck && backlog == 0 && claims[0].least + switches > share / 2) grants[0] = claims[0].least;
-  for (size_t i = 0; i < ready.size(); ++i) {
-    if (grants[i] == 0) continue;
-    ready[i]->BeginRound(grants[i]);
-    context_.wake();
-  }
+  for (size_t i = 0; i < ready.size(); ++i) ready[i]->BeginRound(grants[i]);
 }
 
 void Runner::MakeUpForPause() {

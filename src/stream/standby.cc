@@ -2,6 +2,12 @@
 
 namespace needlepoint::stream {
 
+namespace {
+
+constexpr int kLongestPingGapWindows = 2;
+
+}  // namespace
+
 int64_t Standby::MessagesPerSecond(const Timing& timing, int64_t nodes) {
   return 2 * (nodes - 1) * (kSecond / timing.ping_interval + 1);
 }
@@ -54,10 +60,15 @@ Standby::Health Standby::Check(uint32_t node) {
   const Timing& timing = context_.timing;
   const Nanos awake = context_.clock.Awake();
   Peer& peer = peers_[node];
-  if (!peer.pinged || awake - *peer.pinged >= timing.ping_interval) {
-    // A ping from long ago may just have been lost.
-    const bool resumed = peer.pinged && awake - *peer.pinged > 2 * timing.window;
-    if (!peer.unanswered_since || resumed) peer.unanswered_since = awake;
+  // A ping from long ago may just have been lost.
+  if (peer.checked && awake - *peer.checked > 2 * timing.window) peer.unanswered_since.reset();
+  peer.checked = awake;
+  // Pings pile up at a paused node, and count against its budget when it wakes, so they thin out.
+  const Nanos silence = peer.unanswered_since ? *peer.pinged - *peer.unanswered_since : 0;
+  const Nanos interval =
+      std::max(timing.ping_interval, std::min(silence, kLongestPingGapWindows * timing.window));
+  if (!peer.pinged || awake - *peer.pinged >= interval) {
+    if (!peer.unanswered_since) peer.unanswered_since = awake;
     peer.pinged = awake;
     context_.environment.Send({messages::Role::kStream, node},
                               messages::Ping{context_.environment.Now()});

@@ -30,6 +30,7 @@ class Standby {
  private:
   enum class Health : uint8_t { kUnknown, kAble, kUnable, kSilent };
   struct Peer {  // In awake time.
+    std::optional<Nanos> checked;
     std::optional<Nanos> pinged;
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> ponged;

@@ -57,6 +57,7 @@ void StreamNode::Tick() {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   puller_.Tick();
+  AnswerPings();
   cluster_.unpaced ? StepUnpaced() : StepPaced();
 }
 
@@ -74,14 +75,21 @@ void StreamNode::Receive(messages::NodeId from, messages::Message message, size_
   if (auto* report = std::get_if<messages::Report>(&message); report && from_switch) {
     puller_.Receive(from.index, std::move(*report), bytes);
   } else if (const auto* ping = std::get_if<messages::Ping>(&message); ping && from_peer) {
-    budget_.ReceiveFromHeadroom(bytes);
-    if (!clock_.Trusted()) return;
-    context_.environment.Send(from, messages::Pong{ping->sent, context_.environment.Now(), Able()});
+    budget_.ReceiveUngranted(bytes);
+    pings_[from] = *ping;
+    AnswerPings();
   } else if (const auto* pong = std::get_if<messages::Pong>(&message); pong && from_peer) {
-    budget_.ReceiveFromHeadroom(bytes);
+    budget_.ReceiveUngranted(bytes);
     standby_.Receive(from.index, *pong);
   } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
     if (cluster_.unpaced) Proceed(proceed->window);
+  }
+}
+
+void StreamNode::AnswerPings() {
+  if (!clock_.Trusted()) return;
+  for (const auto& [peer, ping] : std::exchange(pings_, {})) {
+    context_.environment.Send(peer, messages::Pong{ping.sent, context_.environment.Now(), Able()});
   }
 }
 

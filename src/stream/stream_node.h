@@ -23,6 +23,7 @@ class StreamNode : public net::Node {
   void StepPaced();
   void StepUnpaced();
   void Work(Window closed);
+  void AnswerPings();
   bool Able() const;
   void Proceed(Window window);
   void HoldForEarlierProcess();
@@ -38,6 +39,7 @@ class StreamNode : public net::Node {
   Committer committer_;
   Runner runner_;
 
+  std::map<messages::NodeId, messages::Ping> pings_;  // They wait while the clock is in doubt.
   bool waking_ = false;
   int64_t held_for_earlier_process_ = 0;  // Tuples.
 

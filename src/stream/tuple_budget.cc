@@ -37,7 +37,10 @@ std::optional<Nanos> SlidingSum::NextEnd() const {
 
 TupleBudget::TupleBudget(const NodeClock& clock, const Timing& timing, int64_t share,
                          int64_t headroom)
-    : clock_(clock), share_(share - headroom), span_(kSecond + 2 * timing.tick) {}
+    : clock_(clock),
+      share_(share - headroom),
+      headroom_(headroom),
+      span_(kSecond + 2 * timing.tick) {}
 
 int64_t TupleBudget::Available() { return share_ - outstanding_ - recent_.At(clock_.Metered()); }
 
@@ -51,6 +54,12 @@ void TupleBudget::Receive(int64_t tuples, size_t bytes) {
   const Nanos whole_millisecond = (clock_.Metered() / kMillisecond + 1) * kMillisecond;
   recent_.Add(tuples, whole_millisecond + span_);
   Count(tuples, bytes);
+}
+
+void TupleBudget::ReceiveUngranted(size_t bytes) {
+  if (ungranted_.At(clock_.Metered()) >= headroom_) return Receive(1, bytes);
+  ungranted_.Add(1, clock_.Metered() + span_);
+  Count(1, bytes);
 }
 
 void TupleBudget::Count(int64_t tuples, size_t bytes) {

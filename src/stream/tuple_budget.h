@@ -48,7 +48,7 @@ class TupleBudget {
   void Grant(int64_t tuples) { outstanding_ += tuples; }
   void Release(int64_t tuples) { outstanding_ -= tuples; }
   void Receive(int64_t tuples, size_t bytes);
-  void ReceiveFromHeadroom(size_t bytes) { Count(1, bytes); }
+  void ReceiveUngranted(size_t bytes);  // One tuple, from the headroom while that lasts.
 
   // The intake since the last call.
   messages::UsageReport TakeUsage();
@@ -58,9 +58,11 @@ class TupleBudget {
 
   const NodeClock& clock_;
   const int64_t share_;
+  const int64_t headroom_;
   const Nanos span_;
   int64_t outstanding_ = 0;
   SlidingSum recent_;
+  SlidingSum ungranted_;
   SlidingSum last_second_;
   messages::UsageReport usage_;
 };

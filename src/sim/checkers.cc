@@ -1,0 +1,217 @@
+#include "sim/checkers.h"
+
+#include <algorithm>
+
+#include "reference/evaluator.h"
+#include "reference/judge.h"
+#include "stream/timing.h"
+
+namespace needlepoint::sim {
+namespace {
+
+using planning::Verdict;
+using Slot = std::pair<std::string, Window>;
+
+constexpr Window kMaxStartDelayWindows = 10;  // From an acknowledgement to the change.
+
+bool Installs(const Verdict& verdict) {
+  return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
+}
+
+// The versions that the acknowledgements promise, and their windows.
+std::vector<reference::Assignment> Promised(const History& history) {
+  std::vector<reference::Assignment> promised;
+  for (const auto& [query, verdict, time] : history.changes) {
+    const bool installs = Installs(verdict);
+    if (!installs && verdict.kind != Verdict::Kind::kRemoved) continue;
+    for (reference::Assignment& older : promised) {
+      if (older.query.name != verdict.name) continue;
+      older.windows.last = std::min(older.windows.last, verdict.first_window - 1);
+    }
+    if (installs) promised.push_back({*query, verdict.version, {verdict.first_window, kNever}});
+  }
+  return promised;
+}
+
+class Checker {
+ public:
+  Checker(const Workload& workload, Severity severity, const History& history)
+      : workload_(workload), severity_(severity), history_(history) {
+    Traffic traffic = MemoryTraffic(workload.cluster.topology, kWindowLength, workload.packets);
+    traffic.timeline.stretches = {{kFirstWindow, kLastWindow}};
+    const absl::Status evaluated =
+        reference::Evaluate(traffic, Promised(history), {.threads = 1}, [&](query::Result truth) {
+          const Slot slot{truth.query, truth.window};
+          truths_.emplace(slot, std::move(truth));
+          return absl::OkStatus();
+        });
+    NP_CHECK(evaluated.ok());
+    for (const History::Commit& commit : history.commits) {
+      commits_.emplace(Slot{commit.result.query, commit.result.window}, &commit);
+    }
+  }
+
+  void OneResultPerWindow() {
+    const Promise promise = Promise::kOneResultPerWindow;
+    std::map<std::string, std::vector<std::string>> committed;
+    std::map<std::string, Window> last;
+    for (const auto& [result, time, node] : history_.commits) {
+      const Slot slot{result.query, result.window};
+      if (std::exchange(last[result.query], result.window) >= result.window) {
+        Fail(promise, slot, "repeated or out of order");
+      }
+      const Nanos delay = time - CloseOf(result.window);
+      const bool owed_on_time = severity_ < Severity::kAnything || result.window >= kCalmWindow;
+      if (delay < -stream::Timing(kWindowLength).clock_tolerance ||
+          (owed_on_time && delay > 2 * kWindowLength)) {
+        Fail(promise, slot, fmt::format("committed {} s after the close", delay / 1e9));
+      }
+      if (result.window <= kLastWindow) committed[result.query].push_back(result.line);
+    }
+    for (const auto& [slot, truth] : truths_) {
+      if (!commits_.contains(slot)) Fail(promise, slot, "missing");
+    }
+    std::map<std::string, std::vector<std::string>> watched;
+    for (const store::StoredResult& result : history_.watched) {
+      if (result.window <= kLastWindow) watched[result.query].push_back(result.line);
+    }
+    if (watched != committed)
+      Fail(promise, "watch did not give each committed result once, in order");
+  }
+
+  void ExactOrMarked(Counters& counters) {
+    for (const auto& [slot, truth] : truths_) {
+      const std::optional<query::Result> result = ResultFor(slot);
+      if (!result) continue;
+      ++counters[result->affected.empty()
+                     ? "results: exact"
+                     : fmt::format("results: {}", ReasonName(result->affected[0].reason))];
+      if (const auto fault = reference::FindFault(*result, truth)) {
+        Fail(Promise::kExactOrMarked, slot, *fault);
+      }
+      if (!Undisturbed(slot.second)) continue;
+      // A result that is needlessly degraded is honest, but hides an attack just as well.
+      for (const query::Affected& entry : result->affected) {
+        const bool blames_a_fault = entry.reason == query::Reason::kSwitchMissing ||
+                                    entry.reason == query::Reason::kDeadline;
+        if (workload_.tight && !blames_a_fault) continue;
+        Fail(Promise::kExactOrMarked, slot,
+             fmt::format("{} for no cause", ReasonName(entry.reason)));
+        break;
+      }
+    }
+  }
+
+  void ChangesAtBoundaries() {
+    const Promise promise = Promise::kChangesAtBoundaries;
+    for (const auto& [slot, commit] : commits_) {
+      if (slot.second > kLastWindow) continue;
+      const auto truth = truths_.find(slot);
+      if (truth == truths_.end()) {
+        Fail(promise, slot, "no version was acknowledged for this window");
+        continue;
+      }
+      const std::optional<query::Result> result = ResultFor(slot);
+      if (!result) {
+        Fail(promise, slot, "not a result of the acknowledged version: " + commit->result.line);
+      } else if (slot.first == kCanary && AtAChange(slot.second) &&
+                 reference::FindFault(*result, truth->second)) {
+        Fail(promise, slot, "packets were missed or counted twice across a change");
+      }
+    }
+  }
+
+  void Budget() {
+    const Config& config = workload_.cluster.config;
+    const int64_t share = config.budget / config.stream_nodes;
+    for (size_t node = 0; node < history_.intake.size(); ++node) {
+      const std::vector<History::Intake>& intake = history_.intake[node];
+      int64_t second = 0;
+      auto oldest = intake.begin();
+      for (const History::Intake& newest : intake) {
+        second += newest.tuples;
+        for (; oldest->time < newest.time - kSecond; ++oldest) second -= oldest->tuples;
+        if (second <= share) continue;
+        Fail(Promise::kBudget,
+             fmt::format("stream {} took {} tuples in the second before {}, of {}", node, second,
+                         Seconds(newest.time), share));
+        break;
+      }
+    }
+    for (Window window = kFirstWindow; window <= kLastWindow; ++window) {
+      const std::optional<query::Result> result = ResultFor({kCanary, window});
+      if (result && Undisturbed(window) && !result->affected.empty()) {
+        Fail(Promise::kBudget, {kCanary, window}, "starved");
+      }
+    }
+  }
+
+  void DurableQueries() {
+    const Promise promise = Promise::kDurableQueries;
+    if (history_.unanswered_requests > 0) Fail(promise, "a request was never answered");
+    std::map<std::string, int64_t> versions;
+    for (const auto& [query, verdict, time] : history_.changes) {
+      if (verdict.first_window > time / kWindowLength + kMaxStartDelayWindows) {
+        Fail(promise, {verdict.name, verdict.first_window}, "the change is put off until then");
+      }
+      if (Installs(verdict) && verdict.version != ++versions[verdict.name]) {
+        Fail(promise, {verdict.name, verdict.first_window}, "a retry was not exactly one change");
+      }
+    }
+    for (const auto& [slot, truth] : truths_) {
+      if (slot.second == kLastWindow && !ResultFor(slot)) Fail(promise, slot, "no longer runs");
+    }
+  }
+
+  std::vector<Violation> violations() && { return std::move(violations_); }
+
+ private:
+  // None unless a result of the promised version was committed.
+  std::optional<query::Result> ResultFor(const Slot& slot) const {
+    const auto commit = commits_.find(slot);
+    const auto truth = truths_.find(slot);
+    if (commit == commits_.end() || truth == truths_.end()) return std::nullopt;
+    auto result = query::ParseResult(commit->second->result.line, truth->second.columns);
+    if (!result.ok() || result->version != truth->second.version) return std::nullopt;
+    return *std::move(result);
+  }
+
+  bool Undisturbed(Window window) const {
+    return severity_ == Severity::kNodes || window >= kCalmWindow;
+  }
+
+  bool AtAChange(Window window) const {
+    return std::ranges::any_of(history_.plans, [&](const History::Plan& plan) {
+      return window == plan.from || window + 1 == plan.from;
+    });
+  }
+
+  void Fail(Promise promise, std::string what) {
+    violations_.push_back({promise, std::move(what)});
+  }
+  void Fail(Promise promise, const Slot& slot, const std::string& what) {
+    Fail(promise, fmt::format("{}, window {}: {}", slot.first, slot.second - kFirstWindow, what));
+  }
+
+  const Workload& workload_;
+  const Severity severity_;
+  const History& history_;
+  std::map<Slot, query::Result> truths_;
+  std::map<Slot, const History::Commit*> commits_;
+  std::vector<Violation> violations_;
+};
+
+}  // namespace
+
+std::vector<Violation> Check(const Workload& workload, Severity severity, const History& history,
+                             Counters& counters) {
+  Checker checker(workload, severity, history);
+  checker.OneResultPerWindow();
+  checker.ExactOrMarked(counters);
+  checker.ChangesAtBoundaries();
+  checker.Budget();
+  checker.DurableQueries();
+  return std::move(checker).violations();
+}
+
+}  // namespace needlepoint::sim

@@ -1,0 +1,26 @@
+// Draws a seed's faults, and schedules them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/world.h"
+
+namespace needlepoint::sim {
+
+// Each includes the faults of those before it. docs/results.md says what is promised under each.
+enum class Severity : uint8_t {
+  kNodes,     // Two stream nodes and one planner at a time, and elections in the store.
+  kSwitches,  // Any switches, and a network that loses, repeats, reorders and delays.
+  kAnything,  // Any number of nodes, long outages of the store, and a restart of everything.
+};
+
+struct Schedule {
+  Severity severity = Severity::kNodes;
+  std::vector<std::string> log;  // A line for each fault.
+};
+
+// Every fault has ended when kHealWindow starts.
+Schedule ScheduleFaults(World& world, Dice dice);
+
+}  // namespace needlepoint::sim

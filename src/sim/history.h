@@ -1,0 +1,47 @@
+// What the outside world saw of one run.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "planning/planner.h"
+#include "store/result_log.h"
+
+namespace needlepoint::sim {
+
+// How often each rare thing happened, by name.
+using Counters = std::map<std::string, int64_t>;
+
+struct History {
+  struct Acknowledged {
+    std::optional<query::Query> query;
+    planning::Verdict verdict;
+    Nanos time = 0;
+  };
+  struct Commit {
+    store::StoredResult result;
+    Nanos time = 0;  // True, not on the committer's clock.
+    uint32_t node = 0;
+  };
+  struct Plan {
+    Window from = 0;
+    Nanos time = 0;  // Of its publication.
+  };
+  struct Intake {
+    Nanos time = 0;
+    int64_t tuples = 0;
+  };
+
+  std::vector<Acknowledged> changes;  // Each name's in order.
+  int unanswered_requests = 0;
+  std::vector<Commit> commits;
+  std::vector<store::StoredResult> watched;  // What a client of `watch` got.
+  std::vector<std::vector<Intake>> intake;   // By stream node.
+  std::vector<Plan> plans;
+  std::vector<Nanos> stream_crashes;
+  Counters counters;
+};
+
+}  // namespace needlepoint::sim

@@ -1,0 +1,55 @@
+#include "sim/remote_store.h"
+
+namespace needlepoint::sim {
+namespace {
+
+constexpr Nanos kLongestFailure = 600 * kMillisecond;
+constexpr Nanos kLongestLimbo = 4 * kSecond;  // Of a transaction that its sender has given up on.
+constexpr int kErraticPercent = 30;
+
+}  // namespace
+
+bool RemoteStore::Reachable() const {
+  return site_.conditions.store_down == 0 && !site_.conditions.cut_from_store.contains(node_);
+}
+
+template <typename Done>
+void RemoteStore::Fail(Done done) {
+  environment_.After(dice_.Between(kMillisecond, kLongestFailure),
+                     [done = std::move(done)] { done(absl::UnavailableError("no answer")); });
+}
+
+void RemoteStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) {
+  if (!Reachable()) return Fail(std::move(done));
+  const bool in_limbo = site_.conditions.store_erratic > 0 && dice_.Percent(kErraticPercent);
+  const Nanos there =
+      in_limbo ? dice_.Between(0, dice_.Percent(50) ? kLongestLimbo : 0) : Latency();
+  auto result = std::make_shared<absl::StatusOr<store::TxnResult>>();
+  // It goes ahead even if its sender has died.
+  site_.time.After(there, [site = site_, node = node_, txn = std::move(txn), result, in_limbo] {
+    const store::Revision before = site.database.revision();
+    site.writer = node;
+    *result = site.database.Apply(txn);
+    if (in_limbo && site.database.revision() > before) ++site.counters["unacknowledged writes"];
+    if (result->ok() && !(*result)->succeeded) ++site.counters["failed compare-and-swaps"];
+  });
+  if (in_limbo) return Fail(std::move(done));
+  environment_.After(there + Latency(), [this, result, done = std::move(done)]() mutable {
+    Reachable() ? done(std::move(*result)) : Fail(std::move(done));
+  });
+}
+
+void RemoteStore::Wait(store::KeyRange range, store::Revision after,
+                       std::function<void(absl::StatusOr<store::Changes>)> done) {
+  if (!Reachable()) return Fail(std::move(done));
+  local_.Wait(std::move(range), after, [this, done](absl::StatusOr<store::Changes> changes) {
+    if (!Reachable()) return Fail(done);
+    environment_.After(Latency(), [done, changes = std::move(changes)] { done(changes); });
+  });
+}
+
+void RemoteStore::Compact(store::Revision revision, std::function<void(absl::Status)> done) {
+  Reachable() ? local_.Compact(revision, std::move(done)) : Fail(std::move(done));
+}
+
+}  // namespace needlepoint::sim

@@ -1,0 +1,69 @@
+#include "sim/simulation.h"
+
+#include <mutex>
+
+#include "base/parallel.h"
+#include "base/wire.h"
+#include "planner/request.h"
+#include "sim/clients.h"
+
+namespace needlepoint::sim {
+namespace {
+
+std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule,
+                              const History& history) {
+  const Config& config = workload.cluster.config;
+  std::vector<std::string> story = {fmt::format(
+      "{} switches, {} stream nodes, budget {}, {} register bits a stage, {}, severity {}",
+      workload.cluster.topology.switches.size(), config.stream_nodes, config.budget,
+      config.limits.register_bits_per_stage, workload.training.empty() ? "untrained" : "trained",
+      static_cast<int>(schedule.severity))};
+  story.insert(story.end(), schedule.log.begin(), schedule.log.end());
+  for (const auto& [query, verdict, time] : history.changes) {
+    story.push_back(fmt::format("{:6.3f} {} {}", Seconds(time), nlohmann::json(verdict).dump(),
+                                query ? query->text : ""));
+  }
+  for (const History::Plan& plan : history.plans) {
+    story.push_back(
+        fmt::format("{:6.3f} plan from window {}", Seconds(plan.time), plan.from - kFirstWindow));
+  }
+  for (const auto& [result, time, node] : history.commits) {
+    story.push_back(fmt::format("{:6.3f} stream {} commits {}", Seconds(time), node, result.line));
+  }
+  return story;
+}
+
+}  // namespace
+
+Run Simulate(uint64_t seed, const Tamper& tamper) {
+  Dice dice(seed);
+  const Workload workload = MakeWorkload(dice.Fork());
+  World world(workload, dice.Fork(), tamper);
+  const Schedule schedule = ScheduleFaults(world, dice.Fork());
+  Operator first(world, "north", dice.Fork());
+  Operator second(world, "south", dice.Fork());
+  Watcher watcher(world, dice.Fork());
+  world.time().RunUntil(CloseOf(kLastWindow + 2));
+
+  const History& history = world.history();
+  Run run{.counters = history.counters, .story = Tell(workload, schedule, history)};
+  run.violations = Check(workload, schedule.severity, history, run.counters);
+  run.digest = wire::Fingerprint(run.story);
+  return run;
+}
+
+Campaign SimulateMany(uint64_t first_seed, size_t seeds, size_t threads, const Tamper& tamper) {
+  Campaign campaign;
+  std::mutex mutex;
+  const auto simulate = [&](size_t index, size_t /*thread*/) {
+    Run run = Simulate(first_seed + index, tamper);
+    const std::scoped_lock lock(mutex);
+    for (const auto& [name, count] : run.counters) campaign.counters[name] += count;
+    if (!run.violations.empty()) campaign.failures[first_seed + index] = std::move(run.violations);
+    return absl::OkStatus();
+  };
+  NP_CHECK(ParallelFor(seeds, threads, simulate).ok());
+  return campaign;
+}
+
+}  // namespace needlepoint::sim

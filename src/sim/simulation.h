@@ -1,0 +1,25 @@
+// Runs a whole cluster through one seed's traffic, changes and faults, and checks its promises.
+#pragma once
+
+#include "sim/checkers.h"
+
+namespace needlepoint::sim {
+
+struct Run {
+  std::vector<Violation> violations;
+  Counters counters;
+  uint64_t digest = 0;             // Of every commit and its time: equal for equal runs.
+  std::vector<std::string> story;  // The cluster, the faults, the changes and the results.
+};
+
+Run Simulate(uint64_t seed, const Tamper& tamper = nullptr);
+
+struct Campaign {
+  std::map<uint64_t, std::vector<Violation>> failures;  // By seed.
+  Counters counters;
+};
+
+Campaign SimulateMany(uint64_t first_seed, size_t seeds, size_t threads,
+                      const Tamper& tamper = nullptr);
+
+}  // namespace needlepoint::sim

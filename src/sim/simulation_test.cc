@@ -1,0 +1,83 @@
+#include "sim/simulation.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/parallel.h"
+
+namespace needlepoint::sim {
+namespace {
+
+constexpr size_t kSeeds = 200;
+constexpr uint64_t kSeedsToFindABug = 60;
+
+class Simulation : public testing::Test {
+ protected:
+  Simulation() { spdlog::set_level(spdlog::level::off); }
+
+  static bool Breaks(const Tamper& bug, Promise promise, std::string_view symptom) {
+    for (uint64_t seed = 0; seed < kSeedsToFindABug; ++seed) {
+      for (const Violation& violation : Simulate(seed, bug).violations) {
+        if (violation.promise == promise && violation.what.find(symptom) != std::string::npos)
+          return true;
+      }
+    }
+    return false;
+  }
+};
+
+TEST_F(Simulation, EveryPromiseHolds) {
+  Campaign campaign = SimulateMany(0, kSeeds, CoreCount());
+  for (const auto& [seed, violations] : campaign.failures) {
+    ADD_FAILURE() << "simulate --replay " << seed << ": " << violations[0].what;
+  }
+  for (const char* rare :
+       {"spills fetched", "program swaps", "takeovers and returns", "failed compare-and-swaps",
+        "unacknowledged writes", "requests retried", "watches resumed", "results: exact",
+        "results: throttled", "results: switch_missing", "fault: clock step"}) {
+    EXPECT_GT(campaign.counters[rare], 0) << rare;
+  }
+}
+
+TEST_F(Simulation, ASeedReplays) {
+  for (uint64_t seed = 0; seed < 5; ++seed) EXPECT_EQ(Simulate(seed).digest, Simulate(seed).digest);
+  EXPECT_NE(Simulate(0).digest, Simulate(1).digest);
+}
+
+TEST_F(Simulation, CatchesSpillsThatFloodAStreamNode) {
+  const Tamper switches_send_every_spill = [](const History&, Nanos, messages::Message& message) {
+    auto* pull = std::get_if<messages::Pull>(&message);
+    if (pull == nullptr) return;
+    for (pipeline::Ask& ask : pull->asks) {
+      ask.limit = 1'000'000;
+      ask.fetches.push_back({.limit = ask.limit});
+    }
+  };
+  EXPECT_TRUE(Breaks(switches_send_every_spill, Promise::kBudget, "tuples in the second"));
+}
+
+TEST_F(Simulation, CatchesCountsDoubledByAChangeOfProgram) {
+  const Tamper both_programs_count = [](const History&, Nanos, messages::Message& message) {
+    auto* report = std::get_if<messages::Report>(&message);
+    if (!report || report->window != report->plan_from || report->window == kFirstWindow) return;
+    for (pipeline::Section& section : report->sections) {
+      for (pipeline::Reading& entry : section.entries) entry.counted[0] *= 2;
+    }
+  };
+  EXPECT_TRUE(Breaks(both_programs_count, Promise::kChangesAtBoundaries, "counted twice"));
+}
+
+TEST_F(Simulation, CatchesFlaggedKeysLostInACrash) {
+  const Tamper keys_die_with_the_node = [](const History& so_far, Nanos now,
+                                           messages::Message& message) {
+    auto* report = std::get_if<messages::Report>(&message);
+    if (!report || so_far.stream_crashes.empty() ||
+        now > so_far.stream_crashes.back() + kWindowLength)
+      return;
+    for (pipeline::Section& section : report->sections) section.entries.clear();
+  };
+  EXPECT_TRUE(Breaks(keys_die_with_the_node, Promise::kExactOrMarked, "is left out"));
+}
+
+}  // namespace
+}  // namespace needlepoint::sim

@@ -1,0 +1,125 @@
+#include "sim/workload.h"
+
+#include <array>
+
+#include "packet/make_packet.h"
+#include "query/compile.h"
+
+namespace needlepoint::sim {
+namespace {
+
+constexpr uint32_t kSyn = 0x02;
+constexpr uint32_t kAck = 0x10;
+constexpr uint32_t kFin = 0x11;
+constexpr int kPacketsPerWindow = 160;
+constexpr int kSynPercent = 20;
+constexpr int kSurgeFactor = 50;
+constexpr int kTrainingWindows = 2;
+
+// Each takes a threshold.
+constexpr std::array kQueryBodies = {
+    "packets | filter tcp.flags & 0x12 == 0x02 | reduce syns = count() by ip.dst"
+    " | filter syns > {}",
+    "packets | reduce bytes = sum(ip.len), pkts = count() by ip.dst | filter bytes > 300 * {}",
+    "let opens = packets | filter tcp.flags & 0x12 == 0x02 | reduce syns = count() by ip.dst;"
+    " let closes = packets | filter tcp.flags & 0x05 != 0 | reduce ends = count() by ip.dst;"
+    " opens | left join closes on ip.dst | filter syns - ends > {}",
+    "packets | distinct ip.dst, ip.src | reduce sources = count() by ip.dst"
+    " | filter sources > {} | map ip.dst",
+    "let busy = packets | reduce pkts = count() by ip.dst | filter pkts > {};"
+    " busy | anti join previous(busy) on ip.dst",
+    "packets | filter ip.proto == 6 | reduce pkts = count() by net = prefix(ip.dst, 24)"
+    " | filter pkts > {}",
+    "packets | filter udp.dstport == 123 | filter payload contains \"mon\""
+    " | reduce asks = count() by ip.dst | filter asks * 8 > {}",
+};
+
+query::Query Compiled(const std::string& name, const std::string& body) {
+  auto queries = query::Compile({{name, fmt::format("query {} {{ {} }}", name, body)}});
+  NP_CHECK(queries.ok());
+  return std::move(queries->front());
+}
+
+// A few hosts get most of the traffic.
+Prefix Host(uint32_t network, uint32_t hosts, Dice& dice) {
+  const uint32_t rank = dice.Below(1 + dice.Below(1 + dice.Below(hosts)));
+  return Prefix::V4(network | (rank % 5) << 8 | rank);
+}
+
+MemoryPacket InWindow(Window window, size_t switches, Dice& dice) {
+  return {dice.Below(switches), dice.Between(StartOf(window), CloseOf(window) - 1)};
+}
+
+void AddBenign(Window window, size_t switches, Dice& dice, std::vector<MemoryPacket>& packets) {
+  for (int i = 0; i < kPacketsPerWindow; ++i) {
+    MemoryPacket& sent = packets.emplace_back(InWindow(window, switches, dice));
+    Flow flow{Host(0xc6120000, 200, dice), Host(0x0a010000, 60, dice), 40'000, 443};
+    if (dice.Percent(kSynPercent)) {
+      sent.packet = MakeTcp(flow, kSyn);
+    } else if (dice.Percent(10)) {
+      flow.destination_port = 123;
+      sent.payload = dice.Percent(50) ? "monlist" : "time";
+      sent.packet = MakeUdp(flow, sent.payload);
+    } else {
+      sent.packet = MakeTcp(flow, dice.Percent(20) ? kFin : kAck, dice.Below(1'000));
+    }
+  }
+}
+
+// Spoofed SYNs: a quarter at a few victims, and the rest over enough hosts to fill registers.
+void AddSurge(Window window, size_t switches, Dice& dice, std::vector<MemoryPacket>& packets) {
+  for (int i = 0; i < kPacketsPerWindow * kSynPercent / 100 * kSurgeFactor; ++i) {
+    const uint32_t victim = 0x0a020000 | dice.Below(dice.Percent(25) ? 4 : 700);
+    packets.push_back(InWindow(window, switches, dice));
+    packets.back().packet = MakeTcp(
+        {Prefix::V4(static_cast<uint32_t>(dice.Next())), Prefix::V4(victim), 40'000, 80}, kSyn);
+  }
+}
+
+Config MakeConfig(bool tight, Dice& dice) {
+  Config config{.window_length = kWindowLength, .stream_nodes = dice.Between(3, 5)};
+  config.levers.solver = false;  // Its time limit would make a seed's runs differ.
+  config.retention = kWindowLength * (kLastWindow - kFirstWindow) * 2;
+  config.limits.register_bits_per_stage = tight ? dice.Between(4'000, 40'000) : 400'000;
+  if (tight) {
+    config.budget = config.stream_nodes * dice.Between(300, 1'200);
+    config.limits.mirrors_per_second = dice.Between(50, 2'000);
+  }
+  return config;
+}
+
+}  // namespace
+
+query::Query RandomQuery(const std::string& name, Dice& dice) {
+  const char* body = dice.Pick(kQueryBodies);
+  return Compiled(name, fmt::format(fmt::runtime(body), dice.Between(2, 30)));
+}
+
+Workload MakeWorkload(Dice dice) {
+  Workload workload{.tight = dice.Percent(50)};
+  net::Cluster& cluster = workload.cluster;
+  cluster.config = MakeConfig(workload.tight, dice);
+  std::vector<std::string> names(dice.Between(3, 5));
+  for (size_t i = 0; i < names.size(); ++i) names[i] = fmt::format("s{}", i);
+  cluster.topology = MakeTopology(cluster.config, names);
+  cluster.timeline.stretches = {{kFirstWindow, kNever}};
+
+  const Window surge = dice.Between(kFirstWindow + 1, kHealWindow - 3);
+  for (Window window = kFirstWindow; window <= kLastWindow; ++window) {
+    AddBenign(window, names.size(), dice, workload.packets);
+    if (window == surge || window == surge + 1) {
+      AddSurge(window, names.size(), dice, workload.packets);
+    }
+  }
+  for (int back = dice.Percent(75) ? kTrainingWindows : 0; back > 0; --back) {
+    AddBenign(kFirstWindow - back, names.size(), dice, workload.training);
+  }
+
+  workload.first_queries = {Compiled(kCanary, "packets | reduce pkts = count() by ip.proto")};
+  for (int i = 0; i < 3; ++i) {
+    workload.first_queries.push_back(RandomQuery(fmt::format("standing_{}", i), dice));
+  }
+  return workload;
+}
+
+}  // namespace needlepoint::sim

@@ -1,0 +1,44 @@
+// The cluster, the traffic and the queries of one seed.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/environment.h"
+#include "packet/memory_source.h"
+#include "query/query.h"
+#include "sim/dice.h"
+
+namespace needlepoint::sim {
+
+inline constexpr Nanos kWindowLength = 3 * kSecond;
+inline constexpr Window kFirstWindow = 600'000'000;
+inline constexpr Window kHealWindow = kFirstWindow + 10;  // Faults and the surge end before it.
+inline constexpr Window kCalmWindow = kHealWindow + 5;    // The cluster has recovered by then.
+inline constexpr Window kLastWindow = kCalmWindow + 2;    // That is checked.
+
+constexpr Nanos StartOf(Window window) { return window * kWindowLength; }
+constexpr Nanos CloseOf(Window window) { return StartOf(window + 1); }
+
+// Since the first window began.
+constexpr double Seconds(Nanos time) {
+  return static_cast<double>(time - StartOf(kFirstWindow)) / kSecond;
+}
+
+// Counts every packet under a few keys. It is cheap, and never changed, so nothing but a fault of a
+// switch or of the network excuses it from being exact.
+inline constexpr const char* kCanary = "canary";
+
+struct Workload {
+  net::Cluster cluster;
+  bool tight = false;  // Registers and budget are so small that the surge overruns them.
+  std::vector<MemoryPacket> packets;
+  std::vector<MemoryPacket> training;  // May be empty.
+  std::vector<query::Query> first_queries;
+};
+
+Workload MakeWorkload(Dice dice);
+
+query::Query RandomQuery(const std::string& name, Dice& dice);
+
+}  // namespace needlepoint::sim

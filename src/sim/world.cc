@@ -1,0 +1,170 @@
+#include "sim/world.h"
+
+#include "store/plan_log.h"
+#include "stream/stream_node.h"
+#include "switch/switch_node.h"
+
+namespace needlepoint::sim {
+namespace {
+
+constexpr int kLossPercent = 5;
+constexpr int kRepeatPercent = 5;
+constexpr Nanos kLossyJitter = 100 * kMillisecond;
+constexpr Nanos kSlowestTransit = 1'500 * kMillisecond;
+
+}  // namespace
+
+World::World(const Workload& workload, Dice dice, Tamper tamper)
+    : workload_(workload),
+      traffic_([&] {
+        Traffic traffic = MemoryTraffic(workload.cluster.topology, kWindowLength, workload.packets);
+        traffic.timeline = workload.cluster.timeline;
+        return traffic;
+      }()),
+      tamper_(std::move(tamper)),
+      dice_(dice) {
+  conditions_.one_way = dice_.Percent(50) ? 40 * kMillisecond : 2 * kMillisecond;
+  history_.intake.resize(workload.cluster.config.stream_nodes);
+  PublishFirstPlan();
+  listener_ =
+      std::make_shared<store::MemoryDatabase::Listener>(std::bind_front(&World::NotePut, this));
+  database_.Listen(listener_);
+  for (const Role role : {Role::kSwitch, Role::kStream, Role::kPlanner}) {
+    for (const NodeId node : Nodes(role)) Boot(node);
+  }
+}
+
+std::vector<NodeId> World::Nodes(Role role) const {
+  const net::Cluster& cluster = workload_.cluster;
+  std::vector<NodeId> nodes(role == Role::kSwitch   ? std::ssize(cluster.topology.switches)
+                            : role == Role::kStream ? cluster.config.stream_nodes
+                                                    : cluster.config.planner_nodes);
+  for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index] = {role, index};
+  return nodes;
+}
+
+std::shared_ptr<planning::Planner> World::MakePlanner() const {
+  const net::Cluster& cluster = workload_.cluster;
+  return planning::Planner::Create(
+      cluster.config, cluster.topology,
+      MemorySample(cluster.topology, kWindowLength, workload_.training));
+}
+
+void World::PublishFirstPlan() {
+  const planning::Decision decision =
+      MakePlanner()->Start(workload_.first_queries, kFirstWindow, dice_.Next());
+  const store::Publication publication = store::PreparePlan(
+      decision.plan, store::MakeCatalog(decision.plan, workload_.cluster.topology), nullptr, 0);
+  for (const store::Txn& txn : publication.body) NP_CHECK(database_.Apply(txn).ok());
+  NP_CHECK(database_.Apply(publication.commit).ok());
+  for (size_t i = 0; i < decision.verdicts.size(); ++i) {
+    history_.changes.push_back({workload_.first_queries[i], decision.verdicts[i], time_.Now()});
+  }
+}
+
+void World::NotePut(const store::Entry& put) {
+  if (put.key.starts_with(store::PlanHeads().first)) {
+    history_.plans.push_back({store::ParsePlanHead(put)->from, time_.Now()});
+  } else if (put.key.starts_with("results/")) {
+    const store::StoredResult result = *store::DecodeResult(put);
+    history_.commits.push_back({result, time_.Now(), writer_.index});
+    uint32_t& last = last_committers_.try_emplace(result.query, writer_.index).first->second;
+    const bool same_plan =
+        std::ranges::count(history_.plans, result.window, &History::Plan::from) == 0;
+    if (std::exchange(last, writer_.index) != writer_.index && same_plan)
+      ++history_.counters["takeovers and returns"];
+  }
+}
+
+void World::Boot(NodeId node) {
+  Host& host = hosts_[node];
+  if (host.process) return;
+  host.process = std::make_unique<Process>();
+  Process& process = *host.process;
+  process.environment = std::make_unique<net::VirtualEnvironment>(
+      time_, std::bind_front(&World::Send, this, node), dice_.Next());
+  process.environment->SetClockError(host.clock_error);
+  process.store = std::make_unique<RemoteStore>(
+      RemoteStore::Site{time_, database_, conditions_, history_.counters, writer_}, node,
+      *process.environment, dice_.Fork());
+  process.node = MakeNode(node, process);
+  process.node->Start();
+}
+
+std::unique_ptr<net::Node> World::MakeNode(NodeId id, Process& process) const {
+  const net::Cluster& cluster = workload_.cluster;
+  net::Environment& environment = *process.environment;
+  if (id.role == Role::kSwitch) {
+    return std::make_unique<switches::SwitchNode>(cluster, id.index, environment, *process.store,
+                                                  *traffic_.open(id.index), 1,
+                                                  std::bind_front(traffic_.open, id.index));
+  }
+  if (id.role == Role::kStream) {
+    return std::make_unique<stream::StreamNode>(cluster, id.index, environment, *process.store);
+  }
+  return std::make_unique<planner::PlannerNode>(cluster, id.index, environment, *process.store,
+                                                MakePlanner());
+}
+
+void World::SetClockError(NodeId node, Nanos error) {
+  hosts_.at(node).clock_error = error;
+  if (Process* process = Find(node)) process->environment->SetClockError(error);
+}
+
+void World::Send(NodeId from, NodeId to, messages::Message message) {
+  if (!hosts_.contains(to) || conditions_.cuts.contains({from, to})) return;
+  Count(from, message);
+  if (tamper_) tamper_(history_, time_.Now(), message);
+  Nanos transit = dice_.Between(conditions_.one_way / 2, conditions_.one_way);
+  if (conditions_.slow.contains(from) || conditions_.slow.contains(to)) {
+    transit += dice_.Between(0, kSlowestTransit);
+  } else if (conditions_.lossy > 0) {
+    if (dice_.Percent(kLossPercent)) return;
+    if (dice_.Percent(kRepeatPercent)) Carry(from, to, transit + kLossyJitter, message, false);
+    transit += dice_.Between(0, kLossyJitter);
+  } else {
+    // A healthy connection keeps its order.
+    Nanos& last = last_arrival_[{from, to}];
+    last = std::max(last, time_.Now() + transit);
+    transit = last - time_.Now();
+  }
+  Carry(from, to, transit, std::move(message), true);
+}
+
+void World::Carry(NodeId from, NodeId to, Nanos transit, messages::Message message, bool original) {
+  // No receiver can budget for what the network copies, or holds back for longer than is assumed.
+  bool budgeted = original && transit <= stream::Timing(kWindowLength).transit;
+  if (const auto* report = std::get_if<messages::Report>(&message); report && original) {
+    budgeted &= reports_seen_.emplace(to, report->id).second;
+  }
+  time_.After(transit, [=, this, message = std::move(message)]() mutable {
+    Process* process = Find(to);
+    if (process == nullptr) return;
+    process->environment->After(0, [=, this, message = std::move(message)]() mutable {
+      if (budgeted && to.role == Role::kStream) NoteIntake(to, message);
+      process->node->Receive(from, std::move(message), 1);
+    });
+  });
+}
+
+void World::NoteIntake(NodeId to, const messages::Message& message) {
+  int64_t tuples = 1;
+  if (const auto* report = std::get_if<messages::Report>(&message)) {
+    for (const pipeline::Section& section : report->sections) tuples += section.Tuples();
+  }
+  history_.intake[to.index].push_back({time_.Now(), tuples});
+}
+
+void World::Count(NodeId from, const messages::Message& message) {
+  Counters& counters = history_.counters;
+  if (const auto* report = std::get_if<messages::Report>(&message)) {
+    for (const pipeline::Section& section : report->sections) {
+      counters["spills fetched"] += std::ssize(section.spills);
+    }
+    Window& plan_from = plan_from_.try_emplace(from, kFirstWindow).first->second;
+    if (report->plan_from > plan_from) ++counters["program swaps"];
+    plan_from = std::max(plan_from, report->plan_from);
+  }
+}
+
+}  // namespace needlepoint::sim

@@ -1,0 +1,73 @@
+// The real roles on virtual time, with a network and a store that can fail.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "planner/planner_node.h"
+#include "sim/remote_store.h"
+#include "sim/workload.h"
+
+namespace needlepoint::sim {
+
+// Changes a message on its way, to plant a bug.
+using Tamper = std::function<void(const History& so_far, Nanos now, messages::Message& message)>;
+
+class World {
+ public:
+  struct Process {
+    std::unique_ptr<net::VirtualEnvironment> environment;
+    std::unique_ptr<RemoteStore> store;
+    std::unique_ptr<net::Node> node;
+    std::vector<std::shared_ptr<void>> connections;  // Of clients. They die before the node.
+
+    planner::PlannerNode& AsPlanner() const { return static_cast<planner::PlannerNode&>(*node); }
+  };
+
+  // Publishes the first plan and starts every node.
+  World(const Workload& workload, Dice dice, Tamper tamper);
+
+  net::VirtualTime& time() { return time_; }
+  Conditions& conditions() { return conditions_; }
+  History& history() { return history_; }
+
+  std::vector<NodeId> Nodes(Role role) const;
+
+  Process* Find(NodeId node) { return hosts_.at(node).process.get(); }  // Null if it is down.
+  void Kill(NodeId node) { hosts_.at(node).process.reset(); }
+  void Boot(NodeId node);  // Unless it is up.
+  void SetClockError(NodeId node, Nanos error);
+
+ private:
+  struct Host {
+    std::unique_ptr<Process> process;
+    Nanos clock_error = 0;
+  };
+
+  std::shared_ptr<planning::Planner> MakePlanner() const;
+  std::unique_ptr<net::Node> MakeNode(NodeId id, Process& process) const;
+  void PublishFirstPlan();
+  void NotePut(const store::Entry& put);
+  void Send(NodeId from, NodeId to, messages::Message message);
+  void Carry(NodeId from, NodeId to, Nanos transit, messages::Message message, bool original);
+  void NoteIntake(NodeId to, const messages::Message& message);
+  void Count(NodeId from, const messages::Message& message);
+
+  const Workload& workload_;
+  const Traffic traffic_;
+  const Tamper tamper_;
+  Dice dice_;
+  net::VirtualTime time_{StartOf(kFirstWindow) - kSecond};
+  Conditions conditions_;
+  History history_;
+  store::MemoryDatabase database_;
+  NodeId writer_;
+  std::map<std::string, uint32_t> last_committers_;
+  std::shared_ptr<store::MemoryDatabase::Listener> listener_;
+  std::map<std::pair<NodeId, NodeId>, Nanos> last_arrival_;
+  std::set<std::pair<NodeId, uint64_t>> reports_seen_;
+  std::map<NodeId, Window> plan_from_;  // By switch.
+  std::map<NodeId, Host> hosts_;
+};
+
+}  // namespace needlepoint::sim

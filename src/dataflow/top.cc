@@ -31,6 +31,21 @@ bool ValuesBefore(const Row& a, const Row& b) {
   return std::ranges::lexicographical_compare(a.cells, b.cells, {}, &Bound::value, &Bound::value);
 }
 
+// A known row's place is unsure only because of its rivals, so it takes on their doubts.
+void BlameRivals(const std::vector<Row*>& known, const std::vector<Row*>& in_doubt, uint32_t by) {
+  Doubts doubts;
+  std::vector<Row*> unsure;
+  std::ranges::copy_if(known, std::back_inserter(unsure),
+                       [](const Row* row) { return !row->IsExact(); });
+  if (unsure.empty()) return;
+  // The last is the lowest, so it has the most rivals.
+  for (const Row* rival : in_doubt) {
+    if (rival->most == 0 || rival->cells[by].high() < unsure.back()->cells[by].low()) continue;
+    doubts.insert(doubts.end(), rival->doubts.begin(), rival->doubts.end());
+  }
+  for (Row* row : unsure) row->AddDoubts(doubts);
+}
+
 }  // namespace
 
 Relation Top(const query::Step& step, Relation input) {
@@ -41,6 +56,7 @@ Relation Top(const query::Step& step, Relation input) {
   // Ties can be broken only between rows whose every value is known.
   std::vector<Row*> known;
   std::vector<Row*> vague;
+  std::vector<Row*> in_doubt;
   Ladder certain;
   Ladder possible;
   for (Row& row : input.rows) {
@@ -50,6 +66,7 @@ Relation Top(const query::Step& step, Relation input) {
     if (row.most == 0) continue;
     rank = rank.Present();
     (std::ranges::all_of(row.cells, &Bound::IsExact) ? known : vague).push_back(&row);
+    if (!row.IsExact()) in_doubt.push_back(&row);
     certain.Add(rank.low(), capped(row.fewest));
     possible.Add(rank.high(), capped(row.most));
   }
@@ -85,6 +102,7 @@ Relation Top(const query::Step& step, Relation input) {
       ahead += fewest;
     }
   }
+  BlameRivals(known, in_doubt, by);
   return input;
 }
 

@@ -121,6 +121,8 @@ TEST(ReadSources, ReadsAFolderInNameOrderWithoutHiddenFiles) {
   fs::create_directories(folder / "a");
   fs::create_directories(folder / ".git");
   EXPECT_THAT(ReadSources(folder).status().ToString(), HasSubstr("no .npq files"));
+  std::ofstream(folder / "b.npq").close();
+  EXPECT_THAT(ReadSources(folder).status().ToString(), HasSubstr("it is empty"));
   for (const char* name : {"b.npq", "a/z.npq", ".git/c.npq", ".#b.npq", "notes.txt"}) {
     std::ofstream(folder / name) << name;
   }

@@ -43,6 +43,8 @@ absl::StatusOr<std::vector<SourceFile>> ReadSources(const fs::path& path) {
     NP_RETURN_IF_ERROR(CheckSourceSize(file.string(), bytes));
     files.push_back({file.string(), std::move(text)});
   }
+  // A failed copy must not pass for a wish to run no queries.
+  if (bytes == 0) return BadInput("{}: it is empty", path.string());
   return files;
 }
 

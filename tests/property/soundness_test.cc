@@ -45,5 +45,12 @@ TEST(Results, HoldTheTruthUnderHarshLimits) {
             "overflow", "throttled", "switch_missing"});
 }
 
+TEST(Results, RivalsOfATopRowAreLookedInto) {
+  for (const uint64_t seed : {3'167, 3'693}) {
+    Tally tally;
+    EXPECT_EQ(RunTrial(AmpleTrial(seed), tally), absl::OkStatus());
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::property

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "planner/packed_record.h"
 #include "store/keys.h"
 
@@ -10,6 +12,7 @@ namespace {
 
 constexpr const char* kCursorKey = "alerts/cursor";
 const std::string kStatePrefix = "alerts/state/";
+constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 1;
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
 
@@ -33,6 +36,7 @@ void ReadOpenAlerts(store::Store& store, Callback<OpenAlerts> done) {
 
 void Alerter::SetActive(bool active) {
   active_ = active;
+  beat_due_ = true;
   if (!active || std::exchange(running_, true)) return;
   context_.store.Run(
       {.then = {store::Get({kCursorKey}), store::Get(store::PrefixRange(kStatePrefix))}},
@@ -119,32 +123,37 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
   return true;
 }
 
-// A removed query's alerts end once all its results have been seen.
+// A removed query's alerts end once all its results have been seen. When no query is left, nothing
+// moves the settled window, and only the clock can tell.
 void Alerter::EndRemoved(Batch& batch) {
   const SharedSnapshot& latest = latest_.Cached();
-  if (!latest || position_.Oldest() == stored_low_) return;
+  if (!latest || !std::exchange(beat_due_, false)) return;
+  const Window overdue = calendar_.Current() - kOverdueWindows;
+  const bool quiet = std::ranges::none_of(
+      latest->plan->queries, [overdue](const auto& query) { return query.last_window >= overdue; });
   std::map<std::string, Window> removed;
   for (const auto& [query, alerts] : open_) {
     const planning::PlannedQuery* planned = FindQuery(*latest->plan, query);
-    if (planned != nullptr && planned->last_window == kNever) continue;
-    const auto known = removed_.find(query);
-    removed[query] = planned != nullptr        ? planned->last_window + 1
-                     : known != removed_.end() ? known->second
-                                               : latest->head.from;
+    if (planned == nullptr) {
+      removed[query] = removed_.contains(query) ? removed_[query] : latest->head.from;
+    } else if (planned->last_window != kNever) {
+      removed[query] = planned->last_window + 1;
+    }
   }
   removed_ = std::move(removed);
   for (const auto& [query, end] : removed_) {
-    if (position_.Oldest() < end) continue;
+    if (position_.Oldest() < end && !(quiet && end <= overdue)) continue;
+    const Window window = std::max(end, position_.Oldest());
     QueryAlerts next = open_[query];
-    auto events = EndAlerts(context_.cluster.config, query, position_.Oldest(), next);
-    Add(batch, query, position_.Oldest(), std::move(next), std::move(events));
+    auto events = EndAlerts(context_.cluster.config, query, window, next);
+    Add(batch, query, window, std::move(next), std::move(events));
   }
 }
 
 void Alerter::Commit(Batch batch) {
   store::Txn txn{.conditions = {{.range = {kCursorKey}, .revision = cursor_revision_}},
                  .then = {store::Put(kCursorKey, position_.ToString()),
-                          Log::Events().WriteSettled(position_.Oldest())}};
+                          Log::MarkEventsSettled(position_.Oldest())}};
   for (auto& [query, writes] : batch.writes) {
     std::ranges::move(writes, std::back_inserter(txn.then));
   }

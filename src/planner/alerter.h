@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "planner/alerts.h"
+#include "planner/calendar.h"
 #include "planner/latest_plan.h"
 #include "planner/subscription.h"
 
@@ -21,8 +22,8 @@ void ReadOpenAlerts(store::Store& store, Callback<OpenAlerts> done);
 
 class Alerter {
  public:
-  Alerter(const Context& context, const LatestPlan& latest, Feed& results)
-      : context_(context), latest_(latest), results_(results) {}
+  Alerter(const Context& context, const Calendar& calendar, const LatestPlan& latest, Feed& results)
+      : context_(context), calendar_(calendar), latest_(latest), results_(results) {}
 
   // Call every beat. After a failure, the next call starts again from what the store holds.
   void SetActive(bool active);
@@ -43,9 +44,11 @@ class Alerter {
   void Stop();
 
   const Context& context_;
+  const Calendar& calendar_;
   const LatestPlan& latest_;
   Feed& results_;
   bool active_ = false;
+  bool beat_due_ = false;
   bool running_ = false;
   std::shared_ptr<Subscription> subscription_;
   std::deque<Delivery> pending_;

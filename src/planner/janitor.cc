@@ -11,7 +11,6 @@
 namespace needlepoint::planner {
 namespace {
 
-constexpr int kMaxPlanLoadsPerSweep = 32;
 constexpr Window kSpareWindows = 4;            // Plans outlive their use by this much.
 constexpr Window kMaxWindowsPerDeletion = 50;  // A long deletion would stall commits.
 constexpr int kMaxDeletionsPerSweep = 40;
@@ -29,69 +28,32 @@ void Janitor::Sweep() {
   if (survey_) return;
   survey_.emplace();
   store::Txn read{.then = store::CursorReads()};
-  read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), Log::Results().ReadSettled(),
-                                     Log::Events().ReadSettled(), store::GetKeys(Receipts())});
+  read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), Log::Events().ReadSettled(),
+                                     store::GetKeys(Receipts())});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
-    Settle(kMaxPlanLoadsPerSweep);
+    DeletePlans();
   });
 }
 
 absl::Status Janitor::Read(store::TxnResult result) {
   NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
-  const auto found = std::span(result.entries).last(4);
+  const auto found = std::span(result.entries).last(3);
   for (const store::Entry& entry : found[0]) {
     NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
   }
   if (survey_->heads.empty()) return absl::UnavailableError("there is no plan yet");
-  survey_->settled = Log::DecodeSettled(found[1]);
-  survey_->alerted = Log::DecodeSettled(found[2]);
-  survey_->receipts = std::move(found[3]);
+  survey_->alerted = Log::DecodeSettled(found[1]);
+  survey_->receipts = std::move(found[2]);
   sweeps_.push_back(result.revision);
   if (sweeps_.size() > kReceiptLifeSweeps) sweeps_.pop_front();
   return absl::OkStatus();
 }
 
-// Walks the plans from the settled window on: a query that was removed may still owe results.
-void Janitor::Settle(int loads_left) {
-  const std::vector<store::PlanHead>& heads = survey_->heads;
-  auto next = std::ranges::upper_bound(heads, survey_->settled, {}, &store::PlanHead::from);
-  if (next == heads.begin()) ++next;
-  const store::PlanHead& head = *std::prev(next);
-  const Window end = next == heads.end() ? kNever : next->from;
-  const auto go_on = [this, loads_left, end](const planning::Plan& plan) {
-    SettleUnder(plan, end) && loads_left > 0 ? Settle(loads_left - 1) : DeletePlans();
-  };
-  const SharedSnapshot& latest = latest_.Cached();
-  if (latest && latest->head.published == head.published) return go_on(*latest->plan);
-  store::LoadPlan(context_.store, context_.environment, head, store::PlanParts::kWhole,
-                  [this, go_on](absl::StatusOr<store::StoredPlan> stored) {
-                    stored.ok() ? go_on(*stored->plan) : DeletePlans();
-                  });
-}
-
-// Judged by commits alone, so that a wrong clock deletes nothing. True if the plan owes no more.
-bool Janitor::SettleUnder(const planning::Plan& plan, Window end) {
-  const store::Cursors& cursors = survey_->cursors;
-  Window settled = 0;  // A new plan could still start past the last result.
-  for (const auto& [name, cursor] : cursors.by_query) settled = std::max(settled, cursor.last + 1);
-  settled = std::min(settled, end);
-  for (const planning::PlannedQuery& query : plan.queries) {
-    Window owed = std::max({query.first_window, plan.from, cursors.floor});
-    if (const auto cursor = cursors.by_query.find(query.name); cursor != cursors.by_query.end()) {
-      owed = std::max(owed, cursor->second.last + 1);
-    }
-    owed = context_.cluster.timeline.AtOrAfter(owed);
-    if (owed <= query.last_window) settled = std::min(settled, owed);
-  }
-  survey_->settled = std::max(survey_->settled, settled);
-  return settled == end;
-}
-
 void Janitor::DeletePlans() {
-  store::Txn txn{.then = {Log::Results().WriteSettled(survey_->settled)}};
+  store::Txn txn;
   const std::vector<store::PlanHead>& heads = survey_->heads;
-  const Window needed = survey_->settled - query::kMaxLookbackWindows - kSpareWindows;
+  const Window needed = survey_->cursors.settled - query::kMaxLookbackWindows - kSpareWindows;
   auto kept = std::ranges::upper_bound(heads, needed, {}, &store::PlanHead::from);
   if (kept != heads.begin()) --kept;
   txn.then.push_back(store::Delete({store::PlanHeads().first, store::PlanHeadKey(kept->from)}));
@@ -112,10 +74,12 @@ void Janitor::DeleteReceipts() {
   Run(std::move(txn), [this] { DeleteReceipts(); });
 }
 
+// Judged by commits alone, so that a wrong clock deletes nothing.
 Window Janitor::Horizon() {
   bytes_.erase(bytes_.begin(), bytes_.lower_bound(survey_->cursors.floor));
   const Nanos length = context_.WindowLength();
-  Window horizon = survey_->settled - (context_.cluster.config.retention + length - 1) / length;
+  Window horizon =
+      survey_->cursors.settled - (context_.cluster.config.retention + length - 1) / length;
   size_t bytes = 0;
   for (auto window = bytes_.rbegin(); window != bytes_.rend() && window->first >= horizon;
        ++window) {
@@ -124,7 +88,7 @@ Window Janitor::Horizon() {
     horizon = window->first + 1;
     spdlog::warn("results fill {} bytes: keeping fewer than the retention asks for", bytes);
   }
-  return std::min({horizon, survey_->settled, survey_->alerted});
+  return std::min({horizon, survey_->cursors.settled, survey_->alerted});
 }
 
 void Janitor::DeleteResults() {

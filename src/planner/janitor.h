@@ -4,8 +4,9 @@
 #include <deque>
 #include <map>
 
-#include "planner/latest_plan.h"
+#include "planner/context.h"
 #include "planner/log.h"
+#include "store/plan_log.h"
 #include "store/result_log.h"
 
 namespace needlepoint::planner {
@@ -17,8 +18,8 @@ inline constexpr int kReceiptLifeSweeps = 120;
 
 class Janitor {
  public:
-  Janitor(const Context& context, const LatestPlan& latest, size_t max_retained_bytes)
-      : context_(context), latest_(latest), max_retained_bytes_(max_retained_bytes) {}
+  Janitor(const Context& context, size_t max_retained_bytes)
+      : context_(context), max_retained_bytes_(max_retained_bytes) {}
 
   // Counts a record towards the limit. Every planner does, so that it can take over.
   void Weigh(const Record& record);
@@ -30,14 +31,11 @@ class Janitor {
   struct Survey {
     store::Cursors cursors;
     std::vector<store::PlanHead> heads;
-    Window settled = 0;  // Every result of an earlier window is committed.
-    Window alerted = 0;  // The same for events.
+    Window alerted = 0;  // Alerts have seen every result of an earlier window.
     std::vector<store::Entry> receipts;
   };
 
   absl::Status Read(store::TxnResult result);
-  void Settle(int loads_left);
-  bool SettleUnder(const planning::Plan& plan, Window end);
   void DeletePlans();
   void DeleteReceipts();
   void DeleteResults();
@@ -47,7 +45,6 @@ class Janitor {
   void Run(store::Txn txn, std::function<void()> then);
 
   const Context& context_;
-  const LatestPlan& latest_;
   const size_t max_retained_bytes_;
   std::optional<Survey> survey_;  // Of the sweep under way.
   std::map<Window, size_t> bytes_;

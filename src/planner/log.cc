@@ -14,12 +14,7 @@ struct EventLines {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventLines, events)
 
-struct Settled {
-  Window window = 0;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settled, window)
-
-constexpr const char* kSettledPrefix = "settled/";
+constexpr const char* kEventsSettledKey = "alerts/settled";
 
 }  // namespace
 
@@ -60,15 +55,17 @@ std::string Log::EncodeEvents(std::vector<std::string> lines) {
   return PackRecord(EventLines{std::move(lines)});
 }
 
-store::Operation Log::ReadSettled() const { return store::Get({kSettledPrefix + name_}); }
+store::Operation Log::ReadSettled() const {
+  return name_ == Events().name_ ? store::Get({kEventsSettledKey}) : store::SettledRead();
+}
 
-store::Operation Log::WriteSettled(Window window) const {
-  return store::Put(kSettledPrefix + name_, store::FormatRecord(Settled{window}));
+store::Operation Log::MarkEventsSettled(Window window) {
+  return store::Put(kEventsSettledKey, store::MarkSettled(window).value);
 }
 
 // 0 claims nothing, so it is always safe.
 Window Log::DecodeSettled(const std::vector<store::Entry>& found) {
-  return found.empty() ? 0 : store::ParseRecord<Settled>(found[0].value).value_or(Settled{}).window;
+  return store::DecodeSettled(found).value_or(0);
 }
 
 absl::Status PastRetention(Window window, Window oldest_kept) {

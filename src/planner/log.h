@@ -2,7 +2,6 @@
 //
 //   results/<window>/<query>   one result
 //   events/<window>/<query>    the alert events that the result caused
-//   settled/<log>              every record of an earlier window is in the log
 #pragma once
 
 #include <algorithm>
@@ -37,8 +36,9 @@ class Log {
   absl::StatusOr<Record> Decode(const store::Entry& entry) const;
   static std::string EncodeEvents(std::vector<std::string> lines);
 
+  // Every record of a window before the settled one is in the log.
   store::Operation ReadSettled() const;
-  store::Operation WriteSettled(Window window) const;
+  static store::Operation MarkEventsSettled(Window window);
   static Window DecodeSettled(const std::vector<store::Entry>& found);
 
  private:

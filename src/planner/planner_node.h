@@ -54,7 +54,7 @@ class PlannerNode : public net::Node {
   Replanner replanner_{context_, latest_, scheduler_, calendar_};
   Feed results_{context_, Log::Results()};
   Feed events_{context_, Log::Events()};
-  Alerter alerter_{context_, latest_, results_};
+  Alerter alerter_{context_, calendar_, latest_, results_};
   Janitor janitor_;
   UsageBoard usage_;
 

@@ -120,6 +120,10 @@ absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found) {
   return found.empty() ? 0 : DecodeValue<Window>(found.front());
 }
 
+Operation SettledRead() { return Get({kSettledKey}); }
+
+absl::StatusOr<Window> DecodeSettled(const std::vector<Entry>& found) { return DecodeFloor(found); }
+
 std::vector<Operation> CursorReads() {
   return {FloorRead(), Get(PrefixRange(kCursorPrefix)), Get({kSettledKey})};
 }

@@ -69,6 +69,8 @@ std::vector<Operation> CursorReads();
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result);
 Operation CursorRead(const std::string& query);
 absl::StatusOr<Cursor> DecodeCursor(const Entry& entry);
+Operation SettledRead();
+absl::StatusOr<Window> DecodeSettled(const std::vector<Entry>& found);
 Operation FloorRead();
 absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found);
 

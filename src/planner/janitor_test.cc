@@ -1,0 +1,73 @@
+#include "planner/test_planners.h"
+
+namespace needlepoint::planner {
+namespace {
+
+class JanitorTest : public PlannersTest {
+ protected:
+  // A change and a result in each window. Windows from `stuck` on never settle.
+  void Play(Window windows, Window stuck = kNever) {
+    for (Window window = kFirst; window < kFirst + windows; ++window) {
+      Change(TestChange(TestSource("q", static_cast<int>(window))));
+      time_.RunUntil((window + 1) * kLength);
+      PutResults(database_, {TestResult("q", window, {{"192.0.2.1", 1'000}})},
+                 std::min(window, stuck));
+    }
+    time_.RunFor(2 * kSweepInterval);
+  }
+  Window OldestResult() {
+    return store::ParseResultKey(Stored(store::ResultsFrom(0))[0].key)->window;
+  }
+  Window OldestPlan() { return store::ParsePlanHead(Stored(store::PlanHeads())[0])->from; }
+};
+
+TEST_F(JanitorTest, KeepsTheRetentionAndLittleMore) {
+  cluster_.config.retention = 20 * kLength;
+  Start();
+  const store::Revision early = database_.revision();
+  Play(60);
+  EXPECT_EQ(OldestResult(), kFirst + 59 - 20);
+  EXPECT_TRUE(Stored(Log::Events().From(0)).empty());
+  EXPECT_GT(OldestPlan(), kFirst + 40);
+  EXPECT_EQ(Stored(store::PlanBodies()).size(), 3 * Stored(store::PlanHeads()).size());
+  EXPECT_TRUE(absl::IsOutOfRange(database_.ChangesAfter(store::PlanHeads(), early).status()));
+}
+
+TEST_F(JanitorTest, KeepsAllThatAnUncommittedWindowNeeds) {
+  cluster_.config.retention = kLength;
+  Start();
+  Play(60, kFirst + 30);
+  EXPECT_EQ(OldestResult(), kFirst + 29);
+  EXPECT_LE(OldestPlan(), kFirst + 30 - 8);
+}
+
+TEST_F(JanitorTest, AClockThatLeapsDeletesNothing) {
+  Start();
+  Play(10);
+  planners_[0]->environment.SetClockError(100 * cluster_.config.retention);
+  time_.RunFor(4 * kSweepInterval);
+  EXPECT_EQ(OldestResult(), kFirst);
+}
+
+TEST_F(JanitorTest, ShortensTheRetentionRatherThanFillTheStore) {
+  max_bytes_ = 2'000;
+  Start();
+  Play(60);
+  size_t bytes = 0;
+  for (const auto& entry : Stored(store::ResultsFrom(0)))
+    bytes += entry.key.size() + entry.value.size();
+  EXPECT_LE(bytes, max_bytes_);
+  EXPECT_GT(bytes, max_bytes_ / 2);
+}
+
+TEST_F(JanitorTest, ReceiptsOutliveAnyRetryAndThenGo) {
+  Start();
+  Change({"q"});
+  time_.RunFor((kReceiptLifeSweeps - 2) * kSweepInterval);
+  EXPECT_EQ(Stored(Receipts()).size(), 1);
+  time_.RunFor(5 * kSweepInterval);
+  EXPECT_TRUE(Stored(Receipts()).empty());
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

@@ -1,0 +1,224 @@
+#include "planner/test_planners.h"
+
+namespace needlepoint::planner {
+namespace {
+
+using planning::Verdict;
+using testing::ElementsAre;
+using Kind = Verdict::Kind;
+
+constexpr const char* kUsesPrevious =
+    "query fresh { let now = packets | reduce n = count() by ip.dst | filter n > 9; "
+    "now | anti join previous(now) on ip.dst }";
+
+// Always has a new layout: the same one, marked in its secret.
+class EagerPlanner : public planning::Planner {
+ public:
+  explicit EagerPlanner(const net::Cluster& cluster) : real_(TestPlanner(cluster)) {}
+  planning::Decision Start(const std::vector<query::Query>& queries, Window from,
+                           uint64_t secret) override {
+    return real_->Start(queries, from, secret);
+  }
+  planning::Decision Admit(const planning::Plan& plan, const std::vector<planning::Change>& changes,
+                           Window from) override {
+    return real_->Admit(plan, changes, from);
+  }
+  void Observe(const std::string&, int64_t, Window, const dataflow::Usage&) override {}
+  std::optional<planning::Plan> Replan(const planning::Plan& plan) override { return plan; }
+  std::string Explain(const planning::Plan&, const planning::PlannedQuery&) override { return ""; }
+
+ private:
+  std::shared_ptr<planning::Planner> real_;
+};
+
+class SchedulerTest : public PlannersTest {
+ protected:
+  void ReplanEagerly() {
+    make_planner_ = [](const auto& cluster) { return std::make_shared<EagerPlanner>(cluster); };
+  }
+  std::vector<std::string> Standing(const store::Catalog& catalog) {
+    std::vector<std::string> names;
+    for (const auto& query : catalog.queries) {
+      if (query.last_window == kNever)
+        names.push_back(fmt::format("{}@{}", query.name, query.version));
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+  std::vector<std::string> Standing() { return Standing(Latest()->catalog); }
+};
+
+TEST_F(SchedulerTest, AChangeStartsAtTheNextBoundaryThatLeavesTimeToStage) {
+  Start();
+  EXPECT_EQ(Change(TestChange(TestSource("early"))).first_window, kFirst + 1);
+  time_.RunUntil((kFirst + 1) * kLength - 100 * kMillisecond);
+  EXPECT_EQ(Change(TestChange(TestSource("late"))).first_window, kFirst + 2);
+}
+
+TEST_F(SchedulerTest, VersionsRiseAcrossReplacementRemovalAndRestart) {
+  Start();
+  EXPECT_EQ(Change(TestChange(TestSource("q"))).version, 1);
+  EXPECT_EQ(Change(TestChange(TestSource("q")), 1).kind, Kind::kUnchanged);
+  EXPECT_EQ(Change(TestChange(TestSource("q", 200)), 2).version, 2);
+  EXPECT_EQ(Change({"q"}).kind, Kind::kRemoved);
+  EXPECT_EQ(Change({"q"}).kind, Kind::kNotFound);
+  time_.RunFor(10 * kLength);
+  Restart(0);
+  EXPECT_EQ(Change(TestChange(TestSource("q"))).version, 3);
+}
+
+TEST_F(SchedulerTest, ARetryAfterALostReplyGetsOneChangeAndTheSameAnswer) {
+  Start();
+  const Request request{"id", {TestChange(TestSource("q"))}};
+  planners_[0]->store.lose_reply_to = "plans/head/";
+  EXPECT_TRUE(absl::IsUnavailable(Submit(request).status()));
+  Change(TestChange(TestSource("q", 200)));
+  const Verdict verdict = Submit(request, 1).value().verdicts.at(0);
+  EXPECT_EQ(verdict.kind, Kind::kAdmitted);
+  EXPECT_EQ(verdict.version, 1);
+  EXPECT_THAT(Standing(), ElementsAre("q@2"));
+  EXPECT_TRUE(absl::IsInvalidArgument(Submit({"id", {{"q"}}}).status()));
+}
+
+TEST_F(SchedulerTest, ADelayedCopyOfARequestThatChangedNothingChangesNothing) {
+  Start();
+  const Request removal{"id", {{"q"}}};
+  EXPECT_EQ(Submit(removal).value().verdicts[0].kind, Kind::kNotFound);
+  Change(TestChange(TestSource("q")));
+  EXPECT_EQ(Submit(removal, 1).value().verdicts[0].kind, Kind::kNotFound);
+  EXPECT_THAT(Standing(), ElementsAre("q@1"));
+}
+
+TEST_F(SchedulerTest, ABurstAtThreePlannersIsCoalescedAndLosesNothing) {
+  Start();
+  int admitted = 0;
+  for (int i = 0; i < 100; ++i) {
+    const std::string name = fmt::format("q{}", i);
+    Node(i % 3).Submit({name, {TestChange(TestSource(name, 1'000'000 + i))}},
+                       [&](auto answer) { admitted += answer.value().verdicts.at(0).version; });
+  }
+  time_.RunFor(kSecond);
+  EXPECT_EQ(admitted, 100);
+  EXPECT_EQ(Standing().size(), 100);
+  EXPECT_LE(Latest()->head.sequence, 4);
+}
+
+TEST_F(SchedulerTest, NothingIsAcknowledgedWithoutTheStore) {
+  Start();
+  planners_[0]->store.cut_off = true;
+  EXPECT_TRUE(absl::IsUnavailable(Submit({.changes = {TestChange(TestSource("q"))}}).status()));
+  EXPECT_TRUE(Latest(1)->plan->queries.empty());
+}
+
+TEST_F(SchedulerTest, AClockThatIsBehindCannotChangeACommittedWindow) {
+  Start();
+  PutResults(database_, {TestResult("other", kFirst + 500)});
+  EXPECT_GT(Change(TestChange(TestSource("q"))).first_window, kFirst + 501);
+}
+
+TEST_F(SchedulerTest, AClockThatIsHoursAheadSchedulesNothing) {
+  Start();
+  planners_[0]->environment.SetClockError(7'200 * kSecond);
+  Node().Receive({messages::Role::kStream}, messages::UsageReport{kFirst}, 0);
+  EXPECT_TRUE(absl::IsUnavailable(Submit({.changes = {TestChange(TestSource("q"))}}).status()));
+  EXPECT_EQ(Latest()->head.from, kFirst);
+}
+
+TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {
+  Start();
+  planning::Change expiring = TestChange(TestSource("brief"));
+  expiring.windows = 5;
+  ASSERT_TRUE(Submit({.changes = {TestChange(TestSource("old")), expiring}}).ok());
+  Request apply{.changes = {TestChange(TestSource("new"))}, .prune = true, .dry_run = true};
+  const Answer preview = Submit(apply).value();
+  ASSERT_EQ(preview.verdicts.size(), 2);
+  EXPECT_EQ(preview.verdicts[1].kind, Kind::kRemoved);
+  EXPECT_FALSE(preview.explanations[0].empty());
+  EXPECT_THAT(Standing(), ElementsAre("old@1"));
+  apply.dry_run = false;
+  ASSERT_TRUE(Submit(apply).ok());
+  EXPECT_THAT(Standing(), ElementsAre("new@1"));
+  EXPECT_EQ(FindQuery(*Latest()->plan, "brief")->last_window, kFirst + 5);
+  EXPECT_FALSE(Latest()->catalog.last_versions.contains("brief"));
+}
+
+TEST_F(SchedulerTest, ADrainOutlastsOtherChanges) {
+  Start();
+  EXPECT_TRUE(absl::IsInvalidArgument(Submit({.drain = {"nowhere"}}).status()));
+  ASSERT_TRUE(Submit({.drain = {"fra-1"}}).ok());
+  Change(TestChange(TestSource("q")), 1);
+  EXPECT_THAT(Latest()->plan->drained, ElementsAre(1));
+  EXPECT_THAT(Latest()->catalog.drained, ElementsAre("fra-1"));
+  ASSERT_TRUE(Submit({.undrain = {"fra-1"}}).ok());
+  EXPECT_TRUE(Latest()->plan->drained.empty());
+}
+
+TEST_F(SchedulerTest, AScheduledQueryIsInstalledEarlyEnoughToAnswerInItsWindow) {
+  cluster_.unpaced = true;
+  Start();
+  const Answer opening = Submit({.changes = {TestChange(kUsesPrevious)}, .window = kFirst}).value();
+  EXPECT_EQ(opening.verdicts[0].first_window, kFirst);
+  ASSERT_TRUE(Submit({.changes = {{"fresh"}}, .window = kFirst + 3}).ok());
+  const Answer later =
+      Submit({.changes = {TestChange(kUsesPrevious)}, .window = kFirst + 9}).value();
+  EXPECT_EQ(later.from, kFirst + 8);
+  EXPECT_EQ(later.verdicts[0].first_window, kFirst + 9);
+}
+
+TEST_F(SchedulerTest, AReplayReplansFourWindowsOnAndKeepsScheduledChanges) {
+  cluster_.unpaced = true;
+  ReplanEagerly();
+  Start();
+  const auto proceed = [&](Window window) {
+    Node().Receive({messages::Role::kConductor}, messages::Proceed{window}, 0);
+    time_.RunFor(kSecond);
+    EXPECT_EQ(std::get<messages::Done>(sent_.back()).window, window);
+  };
+  proceed(kFirst + 1);
+  EXPECT_EQ(Latest()->head.from, kFirst + 1 + kReplayLead);
+  ASSERT_TRUE(Submit({.changes = {TestChange(TestSource("q"))}, .window = kFirst + 20}).ok());
+  proceed(kFirst + 2);
+  EXPECT_EQ(FindQuery(*Latest()->plan, "q")->first_window, kFirst + 20);
+}
+
+TEST_F(SchedulerTest, ALayoutOfAnOlderPlanTakesOnTheChangesMadeSince) {
+  Start();
+  for (const char* name : {"kept", "removed", "replaced"}) Change(TestChange(TestSource(name)));
+  const planning::Plan layout = *Latest()->plan;
+  time_.RunFor(2 * kLength);
+  ASSERT_TRUE(Submit({.changes = {{"removed"},
+                                  TestChange(TestSource("replaced", 5)),
+                                  TestChange(kUsesPrevious)},
+                      .drain = {"ams-1"}})
+                  .ok());
+  const SharedSnapshot base = Latest();
+  const Revision revision =
+      Rebase(*TestPlanner(cluster_), cluster_.topology, *base, layout, base->head.from + 1);
+  ASSERT_TRUE(revision.plan);
+  EXPECT_THAT(Standing(revision.catalog), ElementsAre("fresh@1", "kept@1", "replaced@2"));
+  EXPECT_EQ(revision.plan->drained, base->plan->drained);
+  for (const auto& query : revision.plan->queries) {
+    EXPECT_EQ(query.first_window, FindQuery(*base->plan, query.name)->first_window);
+  }
+}
+
+TEST_F(SchedulerTest, OnePlannerLeadsAndAnotherTakesOverItsReplanning) {
+  ReplanEagerly();
+  Start();
+  time_.RunFor(10 * kSecond);
+  EXPECT_TRUE(Node(0).leadership().Leading());
+  EXPECT_FALSE(Node(1).leadership().Leading() || Node(2).leadership().Leading());
+  planners_[0]->environment.Pause();
+  time_.RunFor(6 * kSecond);
+  planners_[0]->environment.Resume();
+  time_.RunFor(2 * kSecond);
+  for (int i = 0; i < 3; ++i) {
+    Node(i).Receive({messages::Role::kStream}, messages::UsageReport{kFirst + 5}, 0);
+  }
+  time_.RunFor(kLength);
+  EXPECT_EQ(Node(0).replans(), 0);
+  EXPECT_EQ(Node(1).replans() + Node(2).replans(), 1);
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

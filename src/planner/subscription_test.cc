@@ -1,0 +1,134 @@
+#include "planner/subscription.h"
+
+#include <random>
+
+#include "planner/test_planners.h"
+
+namespace needlepoint::planner {
+namespace {
+
+using testing::ElementsAre;
+using Seen = std::map<std::string, std::vector<Window>>;
+
+class SubscriptionTest : public PlannersTest {
+ protected:
+  absl::StatusOr<std::shared_ptr<Subscription>> Open(Subscription::Options options,
+                                                     int planner = 0) {
+    return Await<std::shared_ptr<Subscription>>(
+        [&](auto done) { Subscription::Open(Node(planner).results(), options, done); });
+  }
+  absl::StatusOr<Subscription::Page> Next(Subscription& subscription) {
+    return Await<Subscription::Page>([&](auto done) { subscription.Next(done); });
+  }
+  void ReadAll(Subscription& subscription, Seen& seen) {
+    const store::Revision end = database_.revision();
+    for (int pages = 0; subscription.position().done < end; ++pages) {
+      ASSERT_LT(pages, 1'000);
+      const Subscription::Page page = Next(subscription).value();
+      for (const Delivery& got : page) seen[got.record->query].push_back(got.record->window);
+    }
+  }
+  void Play(Window first, Window end) {
+    for (Window window = first; window < end; ++window) {
+      PutResults(database_, {TestResult("q", window)}, window);
+      time_.RunFor(kLength);
+    }
+  }
+};
+
+TEST_F(SubscriptionTest, StartsAtAWindowOrAtWhatComesNext) {
+  Start();
+  PutResults(database_, {TestResult("a", kFirst), TestResult("b", kFirst)});
+  PutResults(database_, {TestResult("a", kFirst + 1)});
+  const auto live = Open({}).value();
+  const auto from = Open({.from = kFirst + 1, .queries = {"a"}}).value();
+  PutResults(database_, {TestResult("a", kFirst + 2), TestResult("b", kFirst + 1)});
+  Seen seen_live;
+  Seen seen_from;
+  ReadAll(*live, seen_live);
+  ReadAll(*from, seen_from);
+  EXPECT_EQ(seen_live, (Seen{{"a", {kFirst + 2}}, {"b", {kFirst + 1}}}));
+  EXPECT_EQ(seen_from, (Seen{{"a", {kFirst + 1, kFirst + 2}}}));
+}
+
+// Queries run at uneven paces while the reader stops after any line and resumes at any planner.
+class ResumeTest : public SubscriptionTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ResumeTest, GivesEachResultOnceAndInOrderThroughCrashesAndCompaction) {
+  std::mt19937 random(GetParam());
+  Start();
+  Seen committed;
+  Seen seen;
+  std::vector<Window> next(40, kFirst);
+  Position position = Open({.from = kFirst}).value()->position();
+  for (int round = 0; round < 40; ++round) {
+    for (auto commits = random() % 10; commits > 0; --commits) {
+      std::vector<query::Result> results;
+      const Window settled = std::ranges::min(next);
+      for (size_t i = 0; i < next.size(); ++i) {
+        if (random() % 2 == 0) continue;
+        results.push_back(TestResult(fmt::format("q{}", i), next[i]));
+        committed[results.back().query].push_back(next[i]++);
+      }
+      PutResults(database_, results, settled);
+    }
+    if (random() % 3 == 0) database_.Compact(database_.revision()).IgnoreError();
+    if (random() % 3 == 0) Restart(random() % 3);
+    const auto reader =
+        Open({Position::Parse(position.ToString()).value()}, static_cast<int>(random() % 3))
+            .value();
+    size_t wanted = random() % 250;
+    for (int pages = 0; pages < 6 && wanted > 0; ++pages) {
+      const Subscription::Page page = Next(*reader).value();
+      for (size_t i = 0; i < page.size() && wanted > 0; ++i, --wanted) {
+        seen[page[i].record->query].push_back(page[i].record->window);
+        position = page[i].after;
+      }
+      if (wanted > 0) position = reader->position();
+    }
+  }
+  ReadAll(*Open({position}).value(), seen);
+  EXPECT_EQ(seen, committed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ResumeTest, testing::Range(0, 8));
+
+TEST_F(SubscriptionTest, WhatIsPastTheRetentionIsAnErrorNotAGap) {
+  cluster_.config.retention = 10 * kLength;
+  Start();
+  Play(kFirst, kFirst + 2);
+  const auto stalled = Open({.from = kFirst}).value();
+  const Position old = stalled->position();
+  Play(kFirst + 2, kFirst + 30);
+  EXPECT_TRUE(absl::IsOutOfRange(Open({.from = kFirst}).status()));
+  EXPECT_TRUE(absl::IsOutOfRange(Open({old}, 1).status()));
+  EXPECT_TRUE(absl::IsOutOfRange(Next(*stalled).status()));
+  Seen seen;
+  ReadAll(*Open({.from = 0, .from_oldest = true}).value(), seen);
+  EXPECT_GE(seen["q"].size(), 10);
+  EXPECT_EQ(seen["q"].back(), kFirst + 29);
+}
+
+TEST_F(SubscriptionTest, AReaderOfAQuietQueryStaysInsideTheRetention) {
+  cluster_.config.retention = 10 * kLength;
+  Start();
+  const auto reader = Open({.queries = {"rare"}}).value();
+  Seen seen;
+  for (Window window = kFirst; window < kFirst + 30; ++window) {
+    Play(window, window + 1);
+    ReadAll(*reader, seen);
+  }
+  Restart(1);
+  PutResults(database_, {TestResult("rare", kFirst + 30)});
+  ReadAll(*Open({reader->position()}, 1).value(), seen);
+  EXPECT_THAT(seen["rare"], ElementsAre(kFirst + 30));
+}
+
+TEST_F(SubscriptionTest, RefusesAPositionThatItDidNotGive) {
+  Start();
+  EXPECT_FALSE(Position::Parse("12").ok());
+  EXPECT_TRUE(absl::IsInvalidArgument(Open({Position{0, 9'999, 9'999}}).status()));
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

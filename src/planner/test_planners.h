@@ -1,0 +1,97 @@
+// For tests: three planners on virtual time, over a store that can fail.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "net/virtual_time.h"
+#include "planner/planner_node.h"
+#include "planner/test_support.h"
+#include "store/keys.h"
+
+namespace needlepoint::planner {
+
+class FaultyStore : public store::MemoryStore {
+ public:
+  FaultyStore(net::Environment& environment, store::MemoryDatabase& database)
+      : MemoryStore(environment, database), environment_(environment) {}
+
+  void Run(store::Txn txn, Callback<store::TxnResult> done) override {
+    const auto fail = [done] { done(absl::DeadlineExceededError("no answer")); };
+    if (cut_off) return environment_.After(kSecond, fail);
+    const bool lose = !lose_reply_to.empty() && std::ranges::any_of(txn.then, [&](const auto& op) {
+      return op.kind == store::Operation::Kind::kPut && op.range.first.starts_with(lose_reply_to);
+    });
+    if (!lose) return MemoryStore::Run(std::move(txn), done);
+    lose_reply_to.clear();
+    MemoryStore::Run(std::move(txn), [fail](const auto&) { fail(); });
+  }
+
+  bool cut_off = false;
+  std::string lose_reply_to;  // The next write under this prefix is applied, but reports failure.
+
+ private:
+  net::Environment& environment_;
+};
+
+class PlannersTest : public testing::Test {
+ protected:
+  static constexpr Window kFirst = 1'000;
+  static constexpr Nanos kLength = 3 * kSecond;
+
+  struct Process {
+    Process(PlannersTest& test, uint32_t index)
+        : environment(
+              test.time_, [&test](auto, messages::Message sent) { test.sent_.push_back(sent); },
+              ++test.seeds_),
+          store(environment, test.database_),
+          node(test.cluster_, index, environment, store, test.make_planner_(test.cluster_),
+               test.max_bytes_) {
+      node.Start();
+    }
+    net::VirtualEnvironment environment;
+    FaultyStore store;
+    PlannerNode node;
+  };
+
+  void Start() {
+    PutFirstPlan(database_, cluster_);
+    for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+    time_.RunFor(kMillisecond);
+  }
+  void Restart(uint32_t i) { planners_[i] = std::make_unique<Process>(*this, i); }
+  PlannerNode& Node(int i = 0) { return planners_[i]->node; }
+
+  template <typename T>
+  absl::StatusOr<T> Await(const std::function<void(Callback<T>)>& start) {
+    const auto value = std::make_shared<std::optional<absl::StatusOr<T>>>();
+    start([value](absl::StatusOr<T> got) { *value = std::move(got); });
+    for (int i = 0; i < 1'000 && !*value; ++i) time_.RunFor(10 * kMillisecond);
+    return value->value_or(absl::InternalError("no answer came"));
+  }
+
+  absl::StatusOr<Answer> Submit(Request request, int planner = 0) {
+    if (request.id.empty()) request.id = std::to_string(++seeds_);
+    return Await<Answer>([&](auto done) { Node(planner).Submit(request, done); });
+  }
+  planning::Verdict Change(const planning::Change& change, int planner = 0) {
+    return Submit({.changes = {change}}, planner).value().verdicts.at(0);
+  }
+  SharedSnapshot Latest(int planner = 0) {
+    return Await<SharedSnapshot>([&](auto done) { Node(planner).latest().Read(done); }).value();
+  }
+  std::vector<store::Entry> Stored(const store::KeyRange& range) {
+    return database_.Apply({.then = {store::Get(range)}}).value().entries[0];
+  }
+
+  net::Cluster cluster_ = TestCluster(kFirst);
+  std::function<std::shared_ptr<planning::Planner>(const net::Cluster&)> make_planner_ =
+      TestPlanner;
+  size_t max_bytes_ = kMaxRetainedBytes;
+  uint64_t seeds_ = 0;
+  net::VirtualTime time_{kFirst * kLength};
+  store::MemoryDatabase database_;
+  std::vector<messages::Message> sent_;
+  std::array<std::unique_ptr<Process>, 3> planners_;
+};
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,73 @@
+// For tests: a first plan, and results committed as stream nodes would.
+#pragma once
+
+#include "planner/request.h"
+#include "query/compile.h"
+#include "query/result.h"
+#include "store/memory_store.h"
+#include "store/plan_log.h"
+#include "store/result_log.h"
+
+namespace needlepoint::planner {
+
+inline net::Cluster TestCluster(Window first_window) {
+  net::Cluster cluster{.timeline = {{{first_window}}}};
+  cluster.topology = MakeTopology(cluster.config, {"ams-1", "fra-1"});
+  return cluster;
+}
+
+inline std::shared_ptr<planning::Planner> TestPlanner(const net::Cluster& cluster) {
+  return planning::Planner::Create(cluster.config, cluster.topology, {});
+}
+
+inline std::string TestSource(const std::string& name, int threshold = 100) {
+  return fmt::format("query {} {{ packets | reduce n = count() by ip.dst | filter n > {} }}", name,
+                     threshold);
+}
+
+inline planning::Change TestChange(const std::string& source) {
+  const query::Query query = query::Compile({{"test.npq", source}}).value().at(0);
+  return {query.name, query};
+}
+
+inline void PutFirstPlan(store::MemoryDatabase& database, const net::Cluster& cluster) {
+  const planning::Plan plan =
+      TestPlanner(cluster)->Start({}, cluster.timeline.AtOrAfter(0), 1).plan;
+  store::Publication first = store::PreparePlan(plan, {}, nullptr, 1);
+  first.body.push_back(first.commit);
+  for (const store::Txn& txn : first.body) NP_CHECK(database.Apply(txn).ok());
+}
+
+// A result of TestSource's query. Each of `doubts` is a prefix that it is degraded in.
+inline query::Result TestResult(const std::string& name, Window window,
+                                const std::map<std::string, int64_t>& rows = {},
+                                const std::vector<std::string>& doubts = {}) {
+  query::Result result{.query = name,
+                       .window = window,
+                       .columns = {{"ip.dst", Type::kAddress}, {"n", Type::kNumber, true}}};
+  for (const auto& [address, count] : rows) result.rows.push_back({*ParsePrefix(address), count});
+  for (const std::string& prefix : doubts) {
+    result.affected.push_back({.keys = {{"ip.dst", Value(*ParsePrefix(prefix))}},
+                               .bounds = {{"n", {0, ParsePrefix(prefix)->length}}}});
+  }
+  return result;
+}
+
+inline store::Cursors TestCursors(store::MemoryDatabase& database) {
+  return store::DecodeCursors(database.Apply({.then = store::CursorReads()}).value()).value();
+}
+
+// In one transaction.
+inline void PutResults(store::MemoryDatabase& database, const std::vector<query::Result>& results,
+                       std::optional<Window> settled = std::nullopt) {
+  store::Txn txn;
+  const store::Cursors known = TestCursors(database);
+  for (const query::Result& result : results) {
+    const store::PackedLine line = store::PackLine(query::FormatResult(result)).value();
+    store::AddCommit(txn, known, result.query, {{{result.window, &line}}}, 0);
+  }
+  if (settled) txn.then.push_back(store::MarkSettled(*settled));
+  NP_CHECK(database.Apply(txn).value().succeeded);
+}
+
+}  // namespace needlepoint::planner

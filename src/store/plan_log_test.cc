@@ -1,0 +1,147 @@
+#include "store/plan_log.h"
+
+#include <gmock/gmock.h>
+
+#include "base/wire.h"
+#include "net/virtual_time.h"
+#include "store/keys.h"
+#include "store/memory_store.h"
+#include "store/plan_follower.h"
+#include "store/result_log.h"
+
+namespace needlepoint::store {
+namespace {
+
+using testing::HasSubstr;
+
+class PlanLogTest : public testing::Test {
+ protected:
+  static planning::Plan PlanOf(Window from, std::string text = "text") {
+    return {from, {.secret = 7}, {{.name = "q", .text = std::move(text)}}};
+  }
+
+  std::optional<PlanHead> Put(const planning::Plan& plan, const std::optional<PlanHead>& base) {
+    Publication publication =
+        PreparePlan(plan, MakeCatalog(plan, {}), base ? &*base : nullptr, environment_.Random());
+    PlanHead head = publication.head;
+    Publish(store_, std::move(publication), [&](absl::StatusOr<TxnResult> result) {
+      if (result.value().succeeded) head.published = result->revision;
+    });
+    time_.RunFor(kSecond);
+    return head.published > 0 ? std::optional(head) : std::nullopt;
+  }
+
+  absl::StatusOr<StoredPlan> Load(const PlanHead& head, PlanParts parts) {
+    absl::StatusOr<StoredPlan> loaded;
+    LoadPlan(store_, environment_, head, parts, [&](auto stored) { loaded = stored; });
+    time_.RunFor(kSecond);
+    return loaded;
+  }
+
+  bool Holds(const Condition& guard) { return database_.Apply({{guard}})->succeeded; }
+
+  net::VirtualTime time_;
+  net::VirtualEnvironment environment_{time_};
+  MemoryDatabase database_;
+  MemoryStore store_{environment_, database_};
+  PlanFollower follower_{store_, environment_, PlanParts::kWhole, [] {}};
+};
+
+TEST_F(PlanLogTest, KeepsAPlanLargerThanATransaction) {
+  std::string text;
+  while (text.size() < 3 * kMaxTxnBytes) text += fmt::format("{:x}", environment_.Random());
+  const planning::Plan plan = PlanOf(10, text);
+  const auto stored = Load(Put(plan, {}).value(), PlanParts::kWithCatalog);
+  EXPECT_TRUE(wire::Encode(*stored.value().plan) == wire::Encode(plan));
+  EXPECT_TRUE(stored->catalog == MakeCatalog(plan, {}));
+}
+
+TEST_F(PlanLogTest, ASwitchLoadsOnlyTheProgram) {
+  const auto stored = Load(Put(PlanOf(10), {}).value(), PlanParts::kProgram);
+  EXPECT_EQ(stored.value().plan->from, 10);
+  EXPECT_EQ(stored->plan->program.secret, 7);
+  EXPECT_TRUE(stored->plan->queries.empty());
+}
+
+TEST_F(PlanLogTest, RefusesAChangeToAPlanThatIsNotTheLatest) {
+  const auto first = Put(PlanOf(10), {});
+  EXPECT_FALSE(Put(PlanOf(11), {}));
+  EXPECT_TRUE(Put(PlanOf(12), first));
+  EXPECT_FALSE(Put(PlanOf(13), first));
+}
+
+TEST_F(PlanLogTest, RefusesAChangeToAWindowWithAResult) {
+  const auto first = Put(PlanOf(10), {});
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(ResultKey(12, "q"), "")}}).ok());
+  EXPECT_FALSE(Put(PlanOf(11), first));
+  EXPECT_FALSE(Put(PlanOf(12), first));
+  EXPECT_TRUE(Put(PlanOf(13), first));
+}
+
+TEST_F(PlanLogTest, AGuardFailsOnlyOnAnUnseenPlanForItsWindow) {
+  auto head = Put(PlanOf(10), {});
+  follower_.Start();
+  time_.RunFor(kSecond);
+  const Condition before = follower_.Guard(11);
+  const Condition after = follower_.Guard(12);
+  head = Put(PlanOf(12, "second"), head);
+  EXPECT_TRUE(Holds(before));
+  EXPECT_FALSE(Holds(after));
+
+  const Condition replaced = follower_.Guard(12);
+  EXPECT_TRUE(Holds(replaced));
+  Put(PlanOf(12, "third"), head);
+  EXPECT_FALSE(Holds(replaced));
+  EXPECT_EQ(follower_.At(12)->queries[0].text, "third");
+}
+
+TEST_F(PlanLogTest, AFollowerLoadsOldPlansOnDemandAndOutlivesCompaction) {
+  std::optional<PlanHead> head;
+  for (Window from = 10; from < 20; ++from) head = Put(PlanOf(from), head);
+  follower_.Start();
+  time_.RunFor(kSecond);
+  EXPECT_EQ(follower_.At(25)->from, 19);
+  EXPECT_EQ(follower_.At(9), nullptr);
+  EXPECT_EQ(follower_.At(11), nullptr);
+  time_.RunFor(kSecond);
+  EXPECT_EQ(follower_.At(11)->from, 11);
+
+  net::VirtualEnvironment other(time_);
+  MemoryStore other_store(other, database_);
+  environment_.Pause();
+  Publish(other_store, PreparePlan(PlanOf(30), {}, &*head, 1), [](auto) {});
+  time_.RunFor(kSecond);
+  ASSERT_TRUE(database_.Apply({.then = {store::Put("other", "")}}).ok());
+  ASSERT_TRUE(database_.Compact(database_.revision()).ok());
+  environment_.Resume();
+  time_.RunFor(kSecond);
+  EXPECT_EQ(follower_.At(30)->from, 30);
+}
+
+// Written by release 0.1.0. Every later release must read these bytes; never edit them.
+TEST(CatalogTest, ReadsFormatOne) {
+  const auto catalog =
+      ParseCatalog(R"({"drained":["ams-1"],"format":1,"last_versions":{"gone":4,"q":2},"queries":[)"
+                   R"({"first_window":10,"last_window":9223372036854775807,"name":"q",)"
+                   R"("text":"query q { packets | reduce n = count() }","version":2}]})");
+  const Catalog expected{{{"q", 2, "query q { packets | reduce n = count() }", 10, kNever}},
+                         {{"gone", 4}, {"q", 2}},
+                         {"ams-1"}};
+  EXPECT_TRUE(catalog.value() == expected);
+
+  const auto head = ParsePlanHead(
+      {.value = R"({"body":"plans/body/00000000000000000003-00000000000000ff/","catalog_bytes":3,)"
+                R"("format":1,"from":10,"layout":1,"program_bytes":1,"queries_bytes":2,)"
+                R"("sequence":3})"});
+  EXPECT_EQ(head.value().from, 10);
+  EXPECT_EQ(head->sequence, 3);
+  EXPECT_EQ(head->catalog_bytes, 3);
+}
+
+TEST(CatalogTest, RefusesANewerFormatAndDamage) {
+  EXPECT_THAT(ParseCatalog(R"({"format":2})").status().ToString(), HasSubstr("upgrade this node"));
+  EXPECT_TRUE(absl::IsDataLoss(ParseCatalog(R"({"format":1,"queries":)").status()));
+}
+
+}  // namespace
+}  // namespace needlepoint::store

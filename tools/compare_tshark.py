@@ -25,7 +25,14 @@ FIELDS = """
     icmp.type icmp.code icmpv6.type
     dns.flags.response dns.count.answers dns.qry.name dns.qry.type dns.a payload in_port
 """.split()
-RENAMED = {"tcp.reset_cause": "payload", "ieee8021ad.id": "vlan.id", "ieee8021ad.svid": "vlan.id", "tcp.payload": "payload", "udp.payload": "payload", "frame.interface_id": "in_port"}
+RENAMED = {
+    "frame.interface_id": "in_port",
+    "ieee8021ad.id": "vlan.id",
+    "ieee8021ad.svid": "vlan.id",
+    "tcp.payload": "payload",
+    "tcp.reset_cause": "payload",
+    "udp.payload": "payload",
+}
 OPTIONS = ["ip.defragment:FALSE", "ipv6.defragment:FALSE", "tcp.desegment_tcp_streams:FALSE"]
 LINK_LAYERS = {"geninfo", "frame", "eth", "raw", "null", "sll", "vlan", "ieee8021ad", "mpls", "llc"}
 
@@ -97,10 +104,10 @@ def our_bags(program: Path, capture: Path, folder: Path) -> dict[str, Bag]:
     queries = [f"query q{i} {{ packets | map v = {name} }}" for i, name in enumerate(FIELDS)]
     (folder / "fields.npq").write_text("\n".join(queries))
     (folder / "config.toml").write_text('window = "1s"')
-    command = [program, "reference", "--queries", folder / "fields.npq", "--traces", capture]
-    command += ["--config", folder / "config.toml"]
+    command = [str(program), "reference", "--traces", str(capture)]
+    command += ["--queries", f"{folder}/fields.npq", "--config", f"{folder}/config.toml"]
     bags: dict[str, Bag] = collections.defaultdict(collections.Counter)
-    with subprocess.Popen(map(str, command), stdout=subprocess.PIPE) as reference:
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as reference:
         assert reference.stdout is not None
         for line in reference.stdout:
             if b'"rows":[]' in line:
@@ -127,10 +134,11 @@ def main() -> int:
         print(f"{capture.name}: {theirs['frame.len'].total()} packets", flush=True)
         for name in FIELDS:
             compared += theirs[name].total()
-            for side, extra in ("us", ours[name] - theirs[name]), ("tshark", theirs[name] - ours[name]):
+            extras = {"us": ours[name] - theirs[name], "tshark": theirs[name] - ours[name]}
+            for side, extra in extras.items():
                 if extra:
                     differences += extra.total()
-                    print(f"  {name}: {extra.total()} only from {side}, such as {min(extra)!s:.150}")
+                    print(f"  {name}: {extra.total()} only from {side}: {min(extra)!s:.150}")
     print(f"{compared} values compared, {differences} differences")
     return 0 if compared > 0 and differences == 0 else 1
 

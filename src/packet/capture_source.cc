@@ -1,5 +1,7 @@
 #include "packet/capture_source.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include "packet/memory_source.h"
 #include "packet/timeline.h"
 
@@ -127,8 +129,7 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(const std::file
   NP_RETURN_IF_ERROR(reader.status());
 
   const CaptureReader::Position* later = nullptr;
-  for (auto window = index->windows.rbegin(); window != index->windows.rend(); ++window) {
-    CaptureIndex::Span& earlier = window->second;
+  for (auto& [window, earlier] : boost::adaptors::reverse(index->windows)) {
     if (later != nullptr && later->offset < earlier.start.offset) earlier.start = *later;
     later = &earlier.start;
   }

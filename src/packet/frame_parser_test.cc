@@ -92,9 +92,10 @@ TEST(ParseFrame, OnlyTheFirstFragmentHasTransportFields) {
   EXPECT_EQ(first["net.fragment"], Value(1));
   EXPECT_EQ(first["tcp.flags.syn"], Value(1));
   EXPECT_TRUE(IsAbsent(first["tcp.len"]));
-  for (const Parsed& last :
-       {Parsed("4500 0028 0000 00b9 4006 0000" + kV4Addresses + kSyn),
-        Parsed("60000000 001c 2c 40" + kV6Addresses + "0600 05c8 00000001" + kSyn)}) {
+  const std::vector<Parsed> later = {
+      Parsed("4500 0028 0000 00b9 4006 0000" + kV4Addresses + kSyn),
+      Parsed("60000000 001c 2c 40" + kV6Addresses + "0600 05c8 00000001" + kSyn)};
+  for (const Parsed& last : later) {
     EXPECT_EQ(last["net.fragment"], Value(1));
     EXPECT_EQ(last["net.proto"], Value(6));
     EXPECT_TRUE(IsAbsent(last["tcp.srcport"]));
@@ -162,14 +163,16 @@ TEST(WriteFrame, IsTheInverseOfParsing) {
     ExpectRoundTrip(MakeTcp(flow, 0x18, 1'000), "cut short");
     ExpectRoundTrip(MakeUdp(flow, "twelve bytes"), "twelve bytes");
   }
-  for (const std::string& hex : std::vector<std::string>{
-           "8100 0005 0800" + kIpv4Syn, "0806 0001",
-           "0800 4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSyn,
-           "0800 4500 0028 0000 20b9 4011 0000" + kV4Addresses + kSyn,
-           "0800 4500 001c 0000 0000 4001 0000" + kV4Addresses + "0800 0000 00000000",
-           "86dd 60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSyn,
-           "86dd 60000000 0010 2c 40" + kV6Addresses + "1100 0001 00000001 0001 0002 0800 0000",
-           "86dd 60000000 001c 2c 40" + kV6Addresses + "1100 05c8 00000001" + kSyn}) {
+  const std::vector<std::string> frames = {
+      "8100 0005 0800" + kIpv4Syn,
+      "0806 0001",
+      "0800 4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSyn,
+      "0800 4500 0028 0000 20b9 4011 0000" + kV4Addresses + kSyn,
+      "0800 4500 001c 0000 0000 4001 0000" + kV4Addresses + "0800 0000 00000000",
+      "86dd 60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSyn,
+      "86dd 60000000 0010 2c 40" + kV6Addresses + "1100 0001 00000001 0001 0002 0800 0000",
+      "86dd 60000000 001c 2c 40" + kV6Addresses + "1100 05c8 00000001" + kSyn};
+  for (const std::string& hex : frames) {
     SCOPED_TRACE(hex);
     const Parsed frame(kMacs + hex, Link::kEthernet);
     ExpectRoundTrip(frame.packet, frame.payload);

@@ -8,6 +8,7 @@
 
 namespace needlepoint {
 
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): in the order that tests write it.
 struct MemoryPacket {
   uint32_t switch_index = 0;
   Nanos time = 0;

@@ -44,8 +44,8 @@ TEST(SampleTraffic, LeavesOutCorePortsAndSkippedWindows) {
 }
 
 TEST(SampleTraffic, DrawsEvenlyAndScalesItsWindows) {
-  std::vector<MemoryPacket> packets;
-  for (int i = 0; i < 20'000; ++i) packets.push_back(At(i % 4 == 0 ? 1 : 0, i));
+  std::vector<MemoryPacket> packets(20'000);
+  for (int i = 0; i < 20'000; ++i) packets[i] = At(i % 4 == 0 ? 1 : 0, i);
   const auto sample = SampleTraffic(MemoryTraffic(kTwoSwitches, 1'000, packets), 2'000);
   ASSERT_TRUE(sample.ok());
   std::array<int, 2> kept = {};

@@ -71,13 +71,13 @@ struct PacketBatch {
     uint32_t length;
   };
 
-  uint32_t switch_index = 0;
-  uint32_t site_index = 0;
-  uint32_t size = 0;
   std::array<Packet, kCapacity> packets;
   std::array<Nanos, kCapacity> times;
   std::array<Extent, kCapacity> payloads;  // Into `bytes`.
   std::string bytes;
+  uint32_t switch_index = 0;
+  uint32_t site_index = 0;
+  uint32_t size = 0;
 
   std::string_view Payload(uint32_t i) const {
     return std::string_view(bytes).substr(payloads[i].offset, payloads[i].length);

@@ -6,7 +6,7 @@ namespace needlepoint::reference {
 namespace {
 
 // An encoding's first byte.
-enum Tag : char { kAbsentTag, kShortTag, kNumberTag, kIpv4Tag, kPrefixTag, kTextTag };
+enum Tag : uint8_t { kAbsentTag, kShortTag, kNumberTag, kIpv4Tag, kPrefixTag, kTextTag };
 
 void Put(uint64_t value, size_t count, std::string& bytes) {
   AppendBig(bytes, value, static_cast<int>(count));
@@ -52,20 +52,20 @@ void Cells::Set(size_t row, Value value) {
 
 void Cells::Encode(size_t row, std::string& bytes) const {
   if (!present[row]) {
-    bytes += kAbsentTag;
+    Put(kAbsentTag, 1, bytes);
   } else if (type == Type::kNumber) {
     const bool is_short = numbers[row] >= 0 && numbers[row] <= UINT16_MAX;
-    bytes += is_short ? kShortTag : kNumberTag;
+    Put(is_short ? kShortTag : kNumberTag, 1, bytes);
     Put(numbers[row], is_short ? 2 : 8, bytes);
   } else if (type == Type::kText) {
-    bytes += kTextTag;
+    Put(kTextTag, 1, bytes);
     Put(texts[row].size(), 4, bytes);
     bytes += texts[row];
   } else if (const Prefix& prefix = prefixes[row]; !prefix.v6 && prefix.IsAddress()) {
-    bytes += kIpv4Tag;
+    Put(kIpv4Tag, 1, bytes);
     Put(prefix.high >> 32, 4, bytes);
   } else {
-    bytes += kPrefixTag;
+    Put(kPrefixTag, 1, bytes);
     Put(prefix.v6 ? 1 : 0, 1, bytes);
     Put(prefix.length, 1, bytes);
     Put(prefix.high, 8, bytes);

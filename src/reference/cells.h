@@ -45,7 +45,7 @@ class Selection {
 struct Cells {
   explicit Cells(Type type);
 
-  bool IsTrue(size_t row) const { return present[row] & (numbers[row] != 0); }
+  bool IsTrue(size_t row) const { return present[row] && numbers[row] != 0; }
   void SetNumber(size_t row, int64_t number) {
     present[row] = true;
     numbers[row] = number;

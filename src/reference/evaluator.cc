@@ -210,6 +210,7 @@ absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& ass
 absl::StatusOr<std::vector<query::Result>> EvaluateAll(const Traffic& traffic,
                                                        const std::vector<query::Query>& queries) {
   std::vector<Assignment> assignments;
+  assignments.reserve(queries.size());
   for (const query::Query& query : queries) assignments.push_back({query});
   std::vector<query::Result> results;
   NP_RETURN_IF_ERROR(Evaluate(traffic, assignments, {.threads = 1}, [&](query::Result result) {

@@ -198,7 +198,7 @@ class InPrefixes : public Condition {
   void Narrow(const Selection& rows, Selection& passed) override {
     const Cells& cells = arg_->Read(rows);
     passed.SelectIf(rows, [&](size_t row) {
-      return cells.present[row] & block_has_member_[Block(cells.prefixes[row])];
+      return block_has_member_[Block(cells.prefixes[row])] && cells.present[row];
     });
     passed.SelectIf(passed, [&](size_t row) {
       return std::ranges::any_of(

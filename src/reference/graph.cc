@@ -90,6 +90,7 @@ std::vector<Graph::Pass> Graph::NextPasses(Window window) {
 
   // Packets are dear to read, so their pass waits until as many tables as possible can join it.
   std::vector<Pass> passes;
+  passes.reserve(over_tables.size());
   for (auto& [id, pass] : over_tables) passes.push_back(std::move(pass));
   if (passes.empty() && !over_packets.empty()) passes.push_back(over_packets.begin()->second);
   if (passes.empty())

@@ -15,7 +15,9 @@ const std::vector<query::Column> kColumns = {{"ip.dst", Type::kAddress},
                                              {"n", Type::kNumber, true},
                                              {"m", Type::kNumber, true}};
 
-Row At(const char* address, Value n, Value m = 0) { return {*ParsePrefix(address), 80, n, m}; }
+Row At(const char* address, const Value& n, const Value& m = 0) {
+  return {*ParsePrefix(address), 80, n, m};
+}
 
 Affected Under(const char* prefix, Range n = {}) {
   return {.keys = {{"ip.dst", Value(*ParsePrefix(prefix))}}, .bounds = {{"n", n}}};

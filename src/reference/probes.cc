@@ -116,6 +116,7 @@ std::vector<bool> AreReached(const std::vector<const Query*>& queries,
     }
   }
   std::vector<MemoryPacket> window;
+  window.reserve(packets.size());
   for (const Packet& packet : packets) window.push_back({.packet = packet});
   const auto results = EvaluateAll(MemoryTraffic({{{}}, {""}}, kSecond, std::move(window)), counts);
   NP_CHECK(results.ok());

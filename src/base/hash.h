@@ -7,10 +7,12 @@
 
 namespace needlepoint {
 
+inline constexpr uint64_t kMixMultiplier = 0xd6e8feb86659fd93ULL;
+
 // A bijection in which every input bit reaches every output bit.
 constexpr uint64_t Mix(uint64_t x) {
-  x = (x ^ (x >> 32)) * 0xd6e8feb86659fd93ULL;
-  x = (x ^ (x >> 32)) * 0xd6e8feb86659fd93ULL;
+  x = (x ^ (x >> 32)) * kMixMultiplier;
+  x = (x ^ (x >> 32)) * kMixMultiplier;
   return x ^ (x >> 32);
 }
 

@@ -5,6 +5,10 @@
 namespace needlepoint::pipeline {
 namespace {
 
+// Vectors walk the trie for the whole batch, which pays from one packet in so many.
+constexpr uint32_t kShareToWalkTogether = 4;
+
+static_assert(kTrieNodeBits == 8);
 uint32_t ByteAt(const uint32_t* address, uint32_t bit) {
   return (address[bit / 32] >> (24 - bit % 32)) & 0xff;
 }
@@ -12,7 +16,7 @@ uint32_t ByteAt(const uint32_t* address, uint32_t bit) {
 }  // namespace
 
 AddressClasses::AddressClasses(std::vector<Prefix> prefixes)
-    : prefixes_(std::move(prefixes)), entries_(2U << kRootBits) {
+    : prefixes_(std::move(prefixes)), entries_(2U << kTrieRootBits) {
   prefixes_.insert(prefixes_.end(), {Prefix::All(false), Prefix::All(true)});
   std::ranges::sort(prefixes_);
   prefixes_.erase(std::ranges::unique(prefixes_).begin(), prefixes_.end());
@@ -24,48 +28,37 @@ void AddressClasses::Insert(const Prefix& prefix, uint32_t value) {
   Packet holder{};
   holder.SetAddress(Field::kNetSrc, prefix);
   const uint32_t* address = &holder.words[kSrcWord];
-  uint32_t at = uint32_t{prefix.v6} << kRootBits | address[0] >> (32 - kRootBits);
-  uint32_t bits = kRootBits;
-  for (; bits < prefix.length; bits += 8) {
-    if (const uint32_t inherited = entries_[at]; (inherited & kNode) == 0) {
-      entries_[at] = kNode | entries_.size();
-      entries_.resize(entries_.size() + 256, inherited);
+  uint32_t at = uint32_t{prefix.v6} << kTrieRootBits | address[0] >> (32 - kTrieRootBits);
+  uint32_t bits = kTrieRootBits;
+  for (; bits < prefix.length; bits += kTrieNodeBits) {
+    if (const uint32_t inherited = entries_[at]; (inherited & kTrieNode) == 0) {
+      entries_[at] = kTrieNode | entries_.size();
+      entries_.resize(entries_.size() + (1U << kTrieNodeBits), inherited);
     }
-    at = (entries_[at] & ~kNode) + ByteAt(address, bits);
+    at = (entries_[at] & ~kTrieNode) + ByteAt(address, bits);
   }
   std::fill_n(entries_.begin() + at, 1U << (bits - prefix.length), value);
 }
 
 uint32_t AddressClasses::Find(bool v6, const uint32_t* address) const {
-  uint32_t entry = entries_[uint32_t{v6} << kRootBits | address[0] >> (32 - kRootBits)];
-  for (uint32_t bit = kRootBits; (entry & kNode) != 0; bit += 8) {
-    entry = entries_[(entry & ~kNode) + ByteAt(address, bit)];
+  uint32_t entry = entries_[uint32_t{v6} << kTrieRootBits | address[0] >> (32 - kTrieRootBits)];
+  for (uint32_t bit = kTrieRootBits; (entry & kTrieNode) != 0; bit += kTrieNodeBits) {
+    entry = entries_[(entry & ~kTrieNode) + ByteAt(address, bit)];
   }
   return entry;
 }
 
-// Goes down a level at a time with the packets that are left, so that no branch depends on one.
-void AddressClasses::FindAll(const PacketBatch& batch, Word field, std::span<uint32_t> selection,
-                             uint32_t* classes) const {
-  const uint32_t* entries = entries_.data();
-  size_t left = 0;
-  for (const uint32_t i : selection) {
-    const auto& words = batch.packets[i].words;
-    const uint32_t root = (words[kPresentWord] & kHasIpv6) / kHasIpv6 << kRootBits;
-    const uint32_t entry = entries[root | words[field] >> (32 - kRootBits)];
-    classes[i] = entry;
-    selection[left] = i;
-    left += entry / kNode;
+void AddressClasses::FindAll(const PacketBatch& batch, const Columns& columns, Word field,
+                             const PacketMask& mask, Column& scratch, Column& classes) const {
+  uint32_t count = Select(mask, scratch);
+  if (count >= batch.size / kShareToWalkTogether) {
+    const PacketMask left =
+        WalkTrie(entries_.data(), columns[field], columns[kPresentWord], batch.size, classes);
+    count = Select(left, scratch);
   }
-  for (uint32_t bit = kRootBits; left > 0; bit += 8) {
-    const std::span<uint32_t> deeper = selection.first(std::exchange(left, 0));
-    for (const uint32_t i : deeper) {
-      const uint32_t entry =
-          entries[(classes[i] & ~kNode) + ByteAt(&batch.packets[i].words[field], bit)];
-      classes[i] = entry;
-      selection[left] = i;
-      left += entry / kNode;
-    }
+  for (const uint32_t i : std::span(scratch).first(count)) {
+    const auto& words = batch.packets[i].words;
+    classes[i] = Find((words[kPresentWord] & kHasIpv6) != 0, &words[field]);
   }
 }
 

@@ -19,19 +19,16 @@ class AddressClasses {
   // `address` has one word for IPv4 and four for IPv6.
   uint32_t Find(bool v6, const uint32_t* address) const;
 
-  // Sets classes[i] for each packet i of the selection, which it uses up.
-  void FindAll(const PacketBatch& batch, Word field, std::span<uint32_t> selection,
-               uint32_t* classes) const;
+  // Sets the class of each packet of the mask. It may set other packets' too.
+  void FindAll(const PacketBatch& batch, const Columns& columns, Word field, const PacketMask& mask,
+               Column& scratch, Column& classes) const;
 
  private:
-  // A trie: a root of 16 bits for each IP version, then nodes of 8 bits. An entry is a class, or
-  // kNode and where a node starts.
-  static constexpr uint32_t kNode = 1U << 31;
-  static constexpr uint32_t kRootBits = 16;
-
   void Insert(const Prefix& prefix, uint32_t value);
 
   std::vector<Prefix> prefixes_;
+  // A trie: a root for each IP version, then nodes. An entry is a class, or kTrieNode and where a
+  // node starts.
   std::vector<uint32_t> entries_;
 };
 

@@ -71,7 +71,8 @@ class Answerer {
   Place PlaceIn(uint32_t region, Words key) const {
     const uint64_t hash = HashKey(key, layout_.secret);
     const Refinement& refinement = table_.refinement();
-    return {region, refinement.CellOf(region, key, hash), refinement.PinOf(region, key, hash)};
+    return {region, refinement.CellOf(region, key, hash),
+            refinement.PinOf(region, key, TagOf(hash))};
   }
 
   // Where the view counts the key: one place or none, but for a mirror one in each region.

@@ -33,28 +33,8 @@ Test NoneOf(Field field, uint32_t mask, const std::vector<uint32_t>& values) {
   return test;
 }
 
-PacketMask FirstPackets(uint32_t count) {
-  PacketMask mask;
-  for (uint32_t w = 0; w * 64 < count; ++w) {
-    mask.words[w] = count - w * 64 >= 64 ? ~0ULL : (1ULL << count % 64) - 1;
-  }
-  return mask;
-}
-
 void Include(const PacketMask& more, PacketMask& mask) {
   for (uint32_t w = 0; w < PacketMask::kWords; ++w) mask.words[w] |= more.words[w];
-}
-
-// The packets of `mask` for which all the literals hold.
-PacketMask Narrowed(PacketMask mask, const auto& literals, const PacketMask* passed) {
-  for (const auto& literal : literals) {
-    const uint64_t flip = literal.negated ? ~0ULL : 0;
-#pragma GCC unroll 8
-    for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
-      mask.words[w] &= (passed[literal.present].words[w] & passed[literal.test].words[w]) ^ flip;
-    }
-  }
-  return mask;
 }
 
 }  // namespace
@@ -81,14 +61,17 @@ class Classifier::Builder {
   }
 
   void Add(const Table& table) {
-    TableMatch match;
+    Formula match;
+    if (!origin_.core_ports.empty()) {
+      match.required.push_back(Compile(NoneOf(Field::kInPort, ~0U, origin_.core_ports)));
+    }
     for (const Rule& rule : table.match) {
       match.rules.emplace_back();
       for (const Test& test : rule) match.rules.back().push_back(Compile(test));
     }
     for (const Field field : NeededFields(table)) {
       const uint32_t present = Presence(Info(field).present);
-      if (std::ranges::count(match.required, present, &Literal::present) == 0) {
+      if (std::ranges::count(match.required, present, &Literal::test) == 0) {
         match.required.push_back({present, present});
       }
     }
@@ -138,25 +121,19 @@ class Classifier::Builder {
 
 Classifier::Classifier(const Program& program, const Origin& origin) {
   Builder builder(*this, origin);
-  has_address_ = builder.Presence(kHasIp);
-  if (!origin.core_ports.empty()) {
-    counted_.push_back(builder.Compile(NoneOf(Field::kInPort, ~0U, origin.core_ports)));
-  }
   for (const Table& table : program.tables) builder.Add(table);
   for (size_t side = 0; side < kAddressSides; ++side) builder.FinishSide(side);
 }
 
 void Classifier::FindClasses(const PacketBatch& batch, size_t side, const PacketMask& mask,
                              Classified& out) const {
-  const std::span selection(out.selection.data(), Select(mask, out.selection));
-  sides_[side].classes->FindAll(batch, side == 0 ? kSrcWord : kDstWord, selection,
-                                out.classes[side].data());
+  sides_[side].classes->FindAll(batch, out.columns, side == 0 ? kSrcWord : kDstWord, mask,
+                                out.scratch, out.classes[side]);
 }
 
 void Classifier::RunAddressTests(const PacketBatch& batch, size_t side, Classified& out) const {
-  const std::array<Literal, 1> has_address = {{{has_address_, has_address_}}};
-  out.classes[side].fill(0);
-  FindClasses(batch, side, Narrowed(FirstPackets(batch.size), has_address, out.passed.data()), out);
+  FindClasses(batch, side, PacketMask::First(batch.size), out);
+  std::fill(out.classes[side].begin() + batch.size, out.classes[side].end(), 0);
   for (const AddressTest& test : sides_[side].tests) {
     for (uint32_t w = 0; w * 64 < batch.size; ++w) {
       uint64_t bits = 0;
@@ -174,14 +151,7 @@ void Classifier::Run(const PacketBatch& batch, Classified& out) const {
   for (size_t side = 0; side < kAddressSides; ++side) {
     if (!sides_[side].tests.empty()) RunAddressTests(batch, side, out);
   }
-  const PacketMask* passed = out.passed.data();
-  const PacketMask counted = Narrowed(FirstPackets(batch.size), counted_, passed);
-  for (size_t t = 0; t < tables_.size(); ++t) {
-    const PacketMask eligible = Narrowed(counted, tables_[t].required, passed);
-    PacketMask matched;
-    for (const auto& rule : tables_[t].rules) Include(Narrowed(eligible, rule, passed), matched);
-    out.tables[t] = matched;
-  }
+  Evaluate(tables_, out.passed.data(), PacketMask::First(batch.size), out.tables.data());
   for (size_t side = 0; side < kAddressSides; ++side) {
     if (!sides_[side].tests.empty() || sides_[side].routed_tables.empty()) continue;
     PacketMask routed;

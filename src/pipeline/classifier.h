@@ -30,11 +30,11 @@ constexpr size_t SideOf(Field field) { return Info(field).word == kDstWord ? 1 :
 struct Classified {
   std::vector<PacketMask> tables;
   // Set for the packets of the tables that route on that side.
-  std::array<std::array<uint32_t, PacketBatch::kCapacity>, kAddressSides> classes;
+  std::array<Column, kAddressSides> classes{};
+  Columns columns;
 
   std::vector<PacketMask> passed;  // By test.
-  Columns columns;
-  Selection selection;
+  Column scratch;
 };
 
 // Immutable. Tests that several tables have are run once.
@@ -48,12 +48,6 @@ class Classifier {
   const AddressClasses& ClassesOf(Field field) const { return *sides_[SideOf(field)].classes; }
 
  private:
-  // Holds if the packet has a field and passes a test on it, or if negated, otherwise.
-  struct Literal {
-    uint32_t present = 0;  // Both are indexes into Classified::passed.
-    uint32_t test = 0;
-    bool negated = false;
-  };
   struct AddressTest {
     uint32_t test = 0;
     std::vector<uint8_t> passes;  // By class.
@@ -63,10 +57,6 @@ class Classifier {
     std::vector<AddressTest> tests;
     std::vector<uint32_t> routed_tables;
   };
-  struct TableMatch {
-    std::vector<Literal> required;
-    std::vector<std::vector<Literal>> rules;
-  };
   class Builder;
 
   void RunAddressTests(const PacketBatch& batch, size_t side, Classified& out) const;
@@ -75,9 +65,7 @@ class Classifier {
 
   std::vector<WordTest> tests_;  // An address test has one with no ranges, to hold its place.
   std::array<Side, kAddressSides> sides_;
-  std::vector<Literal> counted_;
-  uint32_t has_address_ = 0;
-  std::vector<TableMatch> tables_;
+  std::vector<Formula> tables_;
 };
 
 }  // namespace needlepoint::pipeline

@@ -2,141 +2,188 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 // Highway includes this file once for each instruction set.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "pipeline/column_scan.cc"
 #include <hwy/foreach_target.h>
-#include <hwy/highway.h>
+
+#include "pipeline/simd_inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace needlepoint::pipeline::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
+constexpr uint32_t kHalf = kPacketWords / 2;
+constexpr uint32_t kVectorsPerMaskWord = 64 / kLanes;
+constexpr size_t kMostRangesToScan = 64;  // With more, a binary search is quicker.
 
-using Tag = hn::CappedTag<uint32_t, 16>;
-using Vector = hn::Vec<Tag>;
-constexpr uint32_t kLanes = hn::MaxLanes(Tag());
-constexpr size_t kMostRangesToScan = 32;  // With more, a binary search is quicker.
-
-// The `index`th vector of the numeric words of consecutive packets, laid end to end.
-HWY_INLINE Vector LoadNumbers(const Packet* packets, uint32_t index) {
-  const Tag tag;
+// The `index`th vector of the halves of consecutive packets, laid end to end.
+template <uint32_t kFirstWord>
+HWY_INLINE Vector LoadHalves(const Packet* packets, uint32_t index) {
 #if HWY_TARGET != HWY_SCALAR
   if constexpr (kLanes == kPacketWords) {
-    return hn::ConcatUpperUpper(tag, hn::Load(tag, packets[2 * index + 1].words.data()),
-                                hn::Load(tag, packets[2 * index].words.data()));
+    const Vector even = Load(packets[2 * index].words.data());
+    const Vector odd = Load(packets[2 * index + 1].words.data());
+    return kFirstWord == 0 ? hn::ConcatLowerLower(Tag(), odd, even)
+                           : hn::ConcatUpperUpper(Tag(), odd, even);
   }
 #endif
-  const uint32_t first = index * kLanes;
-  return hn::Load(tag,
-                  &packets[first / Columns::kCount].words[kPortsWord + first % Columns::kCount]);
+  return Load(&packets[index * kLanes / kHalf].words[kFirstWord + index * kLanes % kHalf]);
 }
 
-void Transpose(const PacketBatch& batch, uint32_t size, Columns& columns) {
-  constexpr uint32_t kCount = Columns::kCount;
-  const Tag tag;
-  for (uint32_t i = 0; i < size; i += kLanes) {
-    std::array<Vector, kCount> rows;
+template <uint32_t kFirstWord>
+HWY_INLINE void TransposeHalves(const PacketBatch& batch, uint32_t i, Columns& columns) {
+  std::array<Vector, kHalf> rows;
 #pragma GCC unroll 8
-    for (uint32_t r = 0; r < kCount; ++r) rows[r] = LoadNumbers(&batch.packets[i], r);
+  for (uint32_t r = 0; r < kHalf; ++r) rows[r] = LoadHalves<kFirstWord>(&batch.packets[i], r);
 #if HWY_TARGET != HWY_SCALAR
-      // Each round deals even and odd words apart.
+    // Each round deals even and odd words apart.
 #pragma GCC unroll 3
-    for (uint32_t round = 1; round < kCount; round *= 2) {
-      const std::array<Vector, kCount> before = rows;
+  for (uint32_t round = 1; round < kHalf; round *= 2) {
+    const std::array<Vector, kHalf> before = rows;
 #pragma GCC unroll 4
-      for (uint32_t r = 0; r < kCount / 2; ++r) {
-        rows[r] = hn::ConcatEven(tag, before[2 * r + 1], before[2 * r]);
-        rows[r + kCount / 2] = hn::ConcatOdd(tag, before[2 * r + 1], before[2 * r]);
-      }
+    for (uint32_t r = 0; r < kHalf / 2; ++r) {
+      rows[r] = hn::ConcatEven(Tag(), before[2 * r + 1], before[2 * r]);
+      rows[r + kHalf / 2] = hn::ConcatOdd(Tag(), before[2 * r + 1], before[2 * r]);
     }
+  }
 #endif
 #pragma GCC unroll 8
-    for (uint32_t r = 0; r < kCount; ++r) hn::Store(rows[r], tag, &columns.words[r][i]);
+  for (uint32_t r = 0; r < kHalf; ++r) {
+    if (HasColumn(kFirstWord + r)) Store(rows[r], &columns[kFirstWord + r][i]);
   }
 }
 
-// A bit for each of 64 values.
-template <typename Passes>
-HWY_INLINE uint64_t BitsWhere(const uint32_t* values, Passes passes) {
-  const Tag tag;
+// A bit for each of 64 words.
+HWY_INLINE uint64_t ScanRanges(const uint32_t* words, const WordTest& test) {
+  std::array<Vector, kVectorsPerMaskWord> values;
+  std::array<Mask, kVectorsPerMaskWord> outside;
+#pragma GCC unroll 8
+  for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
+    values[v] = hn::And(Load(words + v * kLanes), Broadcast(test.mask));
+    outside[v] = hn::FirstN(Tag(), kLanes);
+  }
+  for (const auto [low, high] : test.ranges) {
+#pragma GCC unroll 8
+    for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
+      const Vector above_low = hn::Sub(values[v], Broadcast(low));
+      outside[v] = hn::And(outside[v], hn::Lt(Broadcast(high - low), above_low));
+    }
+  }
   uint64_t bits = 0;
-#pragma GCC unroll 16
-  for (uint32_t i = 0; i < 64; i += kLanes) {
-    uint64_t part = 0;
-    hn::StoreMaskBits(tag, passes(hn::Load(tag, values + i)), reinterpret_cast<uint8_t*>(&part));
-    bits |= part << i;
+#pragma GCC unroll 8
+  for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) bits |= BitsOf(outside[v]) << v * kLanes;
+  return ~bits;
+}
+
+uint64_t SearchRanges(const uint32_t* words, const WordTest& test) {
+  uint64_t bits = 0;
+  for (uint32_t i = 0; i < 64; ++i) {
+    const uint32_t value = words[i] & test.mask;
+    const auto range = std::ranges::lower_bound(test.ranges, value, {}, &Test::Range::high);
+    bits |= uint64_t{range != test.ranges.end() && range->low <= value} << i;
   }
   return bits;
 }
 
-void ScanRange(const uint32_t* column, uint32_t size, uint32_t mask, Test::Range range,
-               PacketMask& passed) {
-  const Tag tag;
-  const Vector kept = hn::Set(tag, mask);
-  const Vector low = hn::Set(tag, range.low);
-  const Vector span = hn::Set(tag, range.high - range.low);
-  for (uint32_t i = 0; i < size; i += 64) {
-    passed.words[i / 64] |= ~BitsWhere(column + i, [&](Vector words) HWY_ATTR {
-      return hn::Lt(span, hn::Sub(hn::And(words, kept), low));
-    });
-  }
-}
+using MaskTag = hn::CappedTag<uint64_t, PacketMask::kWords>;
 
-void SearchRanges(const uint32_t* column, uint32_t size, const WordTest& test, PacketMask& passed) {
-  for (uint32_t i = 0; i < size; ++i) {
-    const uint32_t value = column[i] & test.mask;
-    const auto range = std::ranges::lower_bound(test.ranges, value, {}, &Test::Range::high);
-    passed.words[i / 64] |= uint64_t{range != test.ranges.end() && range->low <= value} << (i % 64);
+// Those of `bits`, which start at word `w`, for which all the literals hold.
+HWY_INLINE hn::Vec<MaskTag> Narrow(hn::Vec<MaskTag> bits, std::span<const Literal> literals,
+                                   const PacketMask* passed, uint32_t w) {
+  const MaskTag tag;
+  for (const Literal& literal : literals) {
+    const auto both = hn::And(hn::Load(tag, &passed[literal.present].words[w]),
+                              hn::Load(tag, &passed[literal.test].words[w]));
+    bits = hn::And(bits, hn::Xor(both, hn::Set(tag, -uint64_t{literal.negated})));
   }
+  return bits;
 }
 
 }  // namespace
 
-void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& scratch,
+void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
                PacketMask* passed) {
   const uint32_t size = (batch.size + 63) / 64 * 64;
-  Transpose(batch, size, scratch);
+  for (uint32_t i = 0; i < size; i += kLanes) {
+    TransposeHalves<0>(batch, i, columns);
+    TransposeHalves<kHalf>(batch, i, columns);
+  }
   for (const WordTest& test : tests) {
-    const uint32_t* column = scratch.words[test.word - kPortsWord].data();
-    *passed = {};
-    if (test.ranges.size() > kMostRangesToScan) {
-      SearchRanges(column, size, test, *passed);
-    } else {
-      for (const Test::Range range : test.ranges)
-        ScanRange(column, size, test.mask, range, *passed);
+    const bool searches = test.ranges.size() > kMostRangesToScan;
+    for (uint32_t i = 0; i < size; i += 64) {
+      const uint32_t* words = &columns[test.word][i];
+      passed->words[i / 64] = searches ? SearchRanges(words, test) : ScanRanges(words, test);
     }
     ++passed;
   }
 }
 
-uint32_t Select(const PacketMask& mask, Selection& selection) {
-  uint32_t* out = selection.data();
-  for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
-    uint64_t bits = mask.words[w];
-    const int count = std::popcount(bits);
-    // A fixed number of steps, whatever the bits are, spares the branch predictor.
-    if (count <= 4) {
-#pragma GCC unroll 4
-      for (int i = 0; i < 4; ++i, bits &= bits - 1) out[i] = 64 * w + std::countr_zero(bits);
-      out += count;
-      continue;
+void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
+              PacketMask* held) {
+  const MaskTag tag;
+  for (const Formula& formula : formulas) {
+    for (uint32_t w = 0; w < PacketMask::kWords; w += hn::Lanes(tag)) {
+      const auto eligible = Narrow(hn::Load(tag, &among.words[w]), formula.required, passed, w);
+      auto bits = hn::Zero(tag);
+      for (const auto& rule : formula.rules) bits = hn::Or(bits, Narrow(eligible, rule, passed, w));
+      hn::Store(bits, tag, &held->words[w]);
     }
-    const Tag tag;
-    Vector indexes = hn::Iota(tag, 64 * w);
+    ++held;
+  }
+}
+
+uint32_t Select(const PacketMask& mask, Column& selection) {
+  uint32_t* out = selection.data();
+  int most = 0;
+  for (const uint64_t bits : mask.words) most = std::max(most, std::popcount(bits));
+  // Either way the number of steps does not depend on the bits, which spares the branch predictor.
+  if (most <= 2) {
+    for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
+      const uint64_t bits = mask.words[w];
+      out[0] = 64 * w + std::countr_zero(bits);
+      out[1] = 64 * w + std::countr_zero(bits & (bits - 1));
+      out += std::popcount(bits);
+    }
+    return out - selection.data();
+  }
+  Vector indexes = hn::Iota(Tag(), 0);
+  for (const uint64_t bits : mask.words) {
 #pragma GCC unroll 8
-    for (uint32_t i = 0; i < 64; i += kLanes, bits >>= kLanes) {
-      const uint64_t part = bits & ((1U << kLanes) - 1);
-      const auto chosen = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&part));
-      hn::StoreU(hn::Compress(indexes, chosen), tag, out);
-      out += std::popcount(part);
-      indexes = hn::Add(indexes, hn::Set(tag, kLanes));
+    for (uint32_t i = 0; i < 64; i += kLanes) {
+      out = StoreChosen(indexes, bits >> i, out);
+      indexes = hn::Add(indexes, Broadcast(kLanes));
     }
   }
   return out - selection.data();
+}
+
+PacketMask WalkTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
+                    uint32_t size, Column& reached) {
+  constexpr int kVersionShift = kTrieRootBits - std::countr_zero<uint32_t>(kHasIpv6);
+  const Vector node = Broadcast(kTrieNode);
+  for (uint32_t i = 0; i < size; i += kLanes) {
+    const Vector root =
+        hn::ShiftLeft<kVersionShift>(hn::And(Load(&presence[i]), Broadcast(kHasIpv6)));
+    const Vector top = hn::ShiftRight<32 - kTrieRootBits>(Load(&addresses[i]));
+    Store(Gather(trie, hn::Or(root, top)), &reached[i]);
+  }
+  PacketMask unfinished;
+  for (int shift = 32 - kTrieRootBits - kTrieNodeBits; shift >= 0; shift -= kTrieNodeBits) {
+    unfinished = {};
+    for (uint32_t i = 0; i < size; i += kLanes) {
+      Vector entries = Load(&reached[i]);
+      const Mask descends = hn::TestBit(entries, node);
+      const Vector branch = hn::And(hn::ShiftRightSame(Load(&addresses[i]), shift),
+                                    Broadcast((1U << kTrieNodeBits) - 1));
+      const Vector at = hn::IfThenElseZero(descends, hn::Add(hn::AndNot(node, entries), branch));
+      entries = hn::IfThenElse(descends, Gather(trie, at), entries);
+      Store(entries, &reached[i]);
+      unfinished.words[i / 64] |= BitsOf(hn::TestBit(entries, node)) << i % 64;
+    }
+  }
+  return unfinished;
 }
 
 }  // namespace needlepoint::pipeline::HWY_NAMESPACE
@@ -146,15 +193,27 @@ HWY_AFTER_NAMESPACE();
 namespace needlepoint::pipeline {
 
 HWY_EXPORT(ScanBatch);
+HWY_EXPORT(Evaluate);
 HWY_EXPORT(Select);
+HWY_EXPORT(WalkTrie);
 
-void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& scratch,
+void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
                PacketMask* passed) {
-  HWY_DYNAMIC_DISPATCH(ScanBatch)(batch, tests, scratch, passed);
+  HWY_DYNAMIC_DISPATCH(ScanBatch)(batch, tests, columns, passed);
 }
 
-uint32_t Select(const PacketMask& mask, Selection& selection) {
+void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
+              PacketMask* held) {
+  HWY_DYNAMIC_DISPATCH(Evaluate)(formulas, passed, among, held);
+}
+
+uint32_t Select(const PacketMask& mask, Column& selection) {
   return HWY_DYNAMIC_DISPATCH(Select)(mask, selection);
+}
+
+PacketMask WalkTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
+                    uint32_t size, Column& reached) {
+  return HWY_DYNAMIC_DISPATCH(WalkTrie)(trie, addresses, presence, size, reached);
 }
 
 }  // namespace needlepoint::pipeline

@@ -1,4 +1,4 @@
-// Tests on the numeric fields of a whole batch at once, with the widest vectors that the CPU has.
+// Tests on the fields of a whole batch at once, with the widest vectors that the CPU has.
 #pragma once
 
 #include <array>
@@ -14,38 +14,71 @@ namespace needlepoint::pipeline {
 // A bit for each packet of a batch.
 struct alignas(64) PacketMask {
   static constexpr uint32_t kWords = PacketBatch::kCapacity / 64;
-  std::array<uint64_t, kWords> words{};
+
+  static PacketMask First(uint32_t count) {
+    PacketMask mask;
+    for (uint32_t w = 0; w * 64 < count; ++w) {
+      mask.words[w] = count - w * 64 >= 64 ? ~0ULL : (1ULL << count % 64) - 1;
+    }
+    return mask;
+  }
 
   bool Any() const {
     uint64_t any = 0;
     for (const uint64_t word : words) any |= word;
     return any != 0;
   }
+
+  std::array<uint64_t, kWords> words{};
 };
+
+// A word for each packet of a batch, with room for a last vector to overrun.
+struct alignas(64) Column : std::array<uint32_t, PacketBatch::kCapacity + 16> {};
+
+// A batch, word by word. It has only the first word of each address.
+using Columns = std::array<Column, kPacketWords>;
+constexpr bool HasColumn(uint32_t word) { return word >= kPortsWord || word % kDstWord == 0; }
 
 // Passes if a packet's word, under `mask`, lies in one of the ranges, which ascend and are
 // disjoint.
 struct WordTest {
-  uint8_t word = kPresentWord;  // From kPortsWord on.
+  uint8_t word = kPresentWord;
   uint32_t mask = 0;
   std::vector<Test::Range> ranges;
   auto operator<=>(const WordTest&) const = default;
 };
 
-// The words of a batch that hold numbers, one after the other.
-struct alignas(64) Columns {
-  static constexpr uint32_t kCount = kPacketWords - kPortsWord;
-  std::array<std::array<uint32_t, PacketBatch::kCapacity>, kCount> words;
-};
-
-// Sets a mask for each test. Bits past the batch's size mean nothing.
-void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& scratch,
+// Fills the columns, and a mask for each test. What lies past the batch's size means nothing.
+void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
                PacketMask* passed);
 
-// The indexes of some of a batch's packets, with room for a last vector store to overrun.
-using Selection = std::array<uint32_t, PacketBatch::kCapacity + 64>;
+// Holds if the packet passes both tests, the first being for a field's presence; or if negated,
+// otherwise.
+struct Literal {
+  uint32_t present = 0;
+  uint32_t test = 0;
+  bool negated = false;
+};
+
+// Holds if all of `required` do, and all of some rule.
+struct Formula {
+  std::vector<Literal> required;
+  std::vector<std::vector<Literal>> rules;
+};
+
+// Sets a mask for each formula: the packets of `among` for which it holds.
+void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
+              PacketMask* held);
 
 // Lists the mask's bits, and returns how many there are.
-uint32_t Select(const PacketMask& mask, Selection& selection);
+uint32_t Select(const PacketMask& mask, Column& selection);
+
+// The first 32 bits of each packet's walk down a trie; see AddressClasses. Returns the packets that
+// are then still at a node.
+inline constexpr uint32_t kTrieNode = 1U << 31;
+inline constexpr uint32_t kTrieRootBits = 16;
+inline constexpr uint32_t kTrieNodeBits = 8;
+PacketMask WalkTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
+                    uint32_t size, Column& reached);
 
 }  // namespace needlepoint::pipeline

@@ -107,7 +107,7 @@ class Emulator final : public DataPlane {
     for (const Focus& focus : std::exchange(focus_, {})) taps_.Apply(focus);
     const std::vector<std::shared_ptr<const Refinement>> refinements = taps_.Refine(writes);
     for (size_t t = 0; t < states_.size(); ++t) {
-      states_[t].Begin(refinements[t], window, switch_index_);
+      states_[t].Begin(refinements[t], window);
     }
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
     for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
@@ -119,13 +119,9 @@ class Emulator final : public DataPlane {
     layout_->classifier.Run(batch, classified);
     for (uint32_t t = 0; t < kernels_.size(); ++t) {
       if (!classified.tables[t].Any()) continue;
-      const uint32_t count = kernels_[t]->Prepare(batch, classified.tables[t], classified, scratch);
-      if (count == 0) continue;
-      if (exchange_) {
-        exchange_->Add(worker_index, t, count, scratch);
-      } else {
-        kernels_[t]->Apply(scratch.updates.data(), count, 0, scratch);
-      }
+      kernels_[t]->Prepare(batch, classified.tables[t], classified, scratch);
+      if (scratch.prepared.count == 0) continue;
+      exchange_ ? exchange_->Add(worker_index, t, scratch.prepared) : kernels_[t]->Apply(scratch);
     }
     if (exchange_) exchange_->EndBatch(worker_index, scratch);
   }
@@ -168,7 +164,8 @@ class Emulator final : public DataPlane {
       next += TableState::BytesOf(table);
     }
     for (Worker& worker : workers_) {
-      worker.scratch.updates.resize(update_words * PacketBatch::kCapacity);
+      worker.scratch.prepared.words.resize(update_words);
+      worker.scratch.fresh.words.resize(update_words);
     }
     if (workers_.size() > 1) exchange_.emplace(*layout_, kernels_, workers_.size());
   }

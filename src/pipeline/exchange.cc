@@ -13,18 +13,18 @@ Exchange::Exchange(const ProgramLayout& layout, const std::vector<std::unique_pt
   }
 }
 
-void Exchange::Add(int worker, uint32_t table, uint32_t count, const KernelScratch& scratch) {
+void Exchange::Add(int worker, uint32_t table, const Updates& prepared) {
   Sender& sender = senders_[worker];
-  const size_t most = count * UpdateWords(layout_.tables[table]);
+  const size_t most = prepared.count * UpdateWords(layout_.tables[table]);
   for (size_t shard = 0; shard < shards_.size(); ++shard) {
-    Updates& updates = sender.open[shard][table];
-    if (updates.words.size() < updates.used + most) updates.words.resize(updates.used + most);
-    sender.ends[shard] = updates.words.data() + updates.used;
+    Rows& rows = sender.open[shard][table];
+    if (rows.words.size() < rows.used + most) rows.words.resize(rows.used + most);
+    sender.ends[shard] = rows.words.data() + rows.used;
   }
-  kernels_[table]->Deal(scratch.updates.data(), count, sender.ends);
+  kernels_[table]->Deal(prepared, sender.ends);
   for (size_t shard = 0; shard < shards_.size(); ++shard) {
-    Updates& updates = sender.open[shard][table];
-    updates.used = sender.ends[shard] - updates.words.data();
+    Rows& rows = sender.open[shard][table];
+    rows.used = sender.ends[shard] - rows.words.data();
   }
 }
 
@@ -57,14 +57,12 @@ void Exchange::Drain(int index, KernelScratch& scratch) {
     shard.taken.swap(shard.inbox);
   }
   for (size_t table = 0; table < kernels_.size(); ++table) {
-    const size_t stride = UpdateWords(layout_.tables[table]);
+    const size_t most = PacketBatch::kCapacity * UpdateWords(layout_.tables[table]);
     for (Parcel& parcel : shard.taken) {
-      Updates& updates = parcel[table];
-      const size_t count = std::exchange(updates.used, 0) / stride;
-      for (size_t done = 0; done < count; done += PacketBatch::kCapacity) {
-        kernels_[table]->Apply(&updates.words[done * stride],
-                               std::min<size_t>(count - done, PacketBatch::kCapacity), index,
-                               scratch);
+      Words left = Words(parcel[table].words).first(std::exchange(parcel[table].used, 0));
+      for (size_t size = 0; !left.empty(); left = left.subspan(size)) {
+        size = std::min(left.size(), most);
+        kernels_[table]->ApplyRows(left.first(size), index, scratch);
       }
     }
   }

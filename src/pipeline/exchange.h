@@ -20,8 +20,7 @@ class Exchange {
   Exchange(const ProgramLayout& layout, const std::vector<std::unique_ptr<Kernel>>& kernels,
            int workers);
 
-  // Takes the updates that the worker's Prepare left in `scratch`.
-  void Add(int worker, uint32_t table, uint32_t count, const KernelScratch& scratch);
+  void Add(int worker, uint32_t table, const Updates& prepared);
   void EndBatch(int worker, KernelScratch& scratch);
 
   // Applies everything. No worker may be running.
@@ -31,11 +30,11 @@ class Exchange {
   static constexpr int kBatchesPerParcel = 8;
   static constexpr size_t kParcelsWaitingPerWorker = 8;
 
-  struct Updates {
+  struct Rows {
     std::vector<uint32_t> words;
     size_t used = 0;
   };
-  using Parcel = std::vector<Updates>;  // By table.
+  using Parcel = std::vector<Rows>;  // By table.
 
   struct alignas(64) Sender {
     std::vector<Parcel> open;  // By shard.

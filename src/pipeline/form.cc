@@ -75,6 +75,7 @@ absl::Status CheckOperands(const Table& table) {
 
 absl::Status CheckRegions(const Table& table) {
   if (table.regions.empty()) return BadInput("it has no region");
+  if (table.regions.size() >= 1U << kRegionBits) return BadInput("it has too many regions");
   int64_t slots = 0;
   for (const Region& region : table.regions) {
     if (region.cells == 0 || region.thinning == 0)

@@ -4,22 +4,18 @@
 
 #include <atomic>
 #include <memory>
-#include <vector>
+#include <span>
 
 #include "pipeline/table_state.h"
+#include "pipeline/updates.h"
 
 namespace needlepoint::pipeline {
 
-// An update is a row of 32-bit words: these, then what the layout's sources read.
-enum UpdateWord : uint8_t { kUpdateRegion, kUpdateSlot, kUpdateTag, kUpdateKey };
-
 // Room for one batch. Each worker has its own.
 struct KernelScratch {
-  Selection packets;
-  Selection regions;
-  Selection doubtful;
-  std::array<uint64_t, PacketBatch::kCapacity> hashes;
-  std::vector<uint32_t> updates;
+  Updates prepared;
+  Updates fresh;  // Those that a cache let through.
+  Column indexes;
   uint64_t draws = 0;  // For thinning.
 };
 
@@ -30,19 +26,17 @@ class Kernel {
   static std::unique_ptr<Kernel> For(TableState& state, std::atomic<int64_t>& payload_room);
   virtual ~Kernel() = default;
 
-  // Leaves updates for the packets of the mask in `scratch`, and returns how many.
-  virtual uint32_t Prepare(const PacketBatch& batch, const PacketMask& mask,
-                           const Classified& classified, KernelScratch& scratch) const = 0;
+  // Leaves updates for the packets of the mask in scratch.prepared.
+  virtual void Prepare(const PacketBatch& batch, const PacketMask& mask,
+                       const Classified& classified, KernelScratch& scratch) const = 0;
 
-  // Appends each update to the list of the shard that must apply it.
-  virtual void Deal(const uint32_t* updates, uint32_t count,
-                    std::span<uint32_t*> ends_by_shard) const = 0;
+  // Applies scratch.prepared, where there is only one shard.
+  virtual void Apply(KernelScratch& /*scratch*/) const {}
 
-  // Takes at most a batch's worth, and may overwrite them.
-  virtual void Apply(uint32_t* updates, uint32_t count, int shard,
-                     KernelScratch& scratch) const = 0;
+  // Where there are several: appends each update, as a row, to the list of its shard.
+  virtual void Deal(const Updates& /*updates*/, std::span<uint32_t*> /*ends_by_shard*/) const {}
+  // Takes at most a batch of rows.
+  virtual void ApplyRows(Words /*rows*/, int /*shard*/, KernelScratch& /*scratch*/) const {}
 };
-
-inline size_t UpdateWords(const TableLayout& layout) { return kUpdateKey + layout.sources.size(); }
 
 }  // namespace needlepoint::pipeline

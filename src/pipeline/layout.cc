@@ -64,11 +64,17 @@ TableLayout::TableLayout(const Table& table, const Classifier& classifier, const
     sets += regions.back().sets;
     thins |= region.thinning > 1;
   }
-  if (!table.route_field) return;
+  const auto route_to = [&](uint32_t region) {
+    return region == kNoRegion ? region : region | regions[region].sample_shift << kRegionBits;
+  };
+  if (!table.route_field) {
+    route_of_class = {route_to(0)};
+    return;
+  }
   classes = &classifier.ClassesOf(*table.route_field);
   const Router router(table.routes);
   for (const Prefix& prefix : classes->prefixes()) {
-    region_of_class.push_back(router.RegionOf(prefix));
+    route_of_class.push_back(route_to(router.RegionOf(prefix)));
   }
   if (const std::optional<uint32_t> key = RoutedKey(table)) {
     routed_word = WordsOf(std::span(table.keys).first(*key));
@@ -81,7 +87,7 @@ uint32_t TableLayout::RegionFor(const View& view, Words key) const {
   const uint32_t* address = &key[*routed_word];
   const uint32_t versions = Info(*table.route_field).present;
   const bool v6 = versions == kHasIp ? *address++ != 0 : versions == kHasIpv6;
-  const uint32_t region = region_of_class[classes->Find(v6, address)];
+  const uint32_t region = RegionOfClass(classes->Find(v6, address));
   return std::ranges::find(view.regions, region) == view.regions.end() ? kNoRegion : region;
 }
 

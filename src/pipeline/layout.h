@@ -7,8 +7,10 @@
 #include <span>
 #include <vector>
 
+#include "base/hash.h"
 #include "config/config.h"
 #include "pipeline/classifier.h"
+#include "pipeline/limits.h"
 
 namespace needlepoint::pipeline {
 
@@ -20,10 +22,6 @@ struct WordSource {
   uint8_t shift = 0;
   std::array<uint32_t, 2> masks{};  // For IPv4 and for IPv6.
   uint32_t constant = 0;
-
-  uint32_t Read(const Packet& packet, bool v6) const {
-    return ((packet.words[word] >> shift) & masks[v6 ? 1 : 0]) | constant;
-  }
 };
 
 // A table's registers are slots: each region's cells, then its pins. As regions pool their pins,
@@ -40,11 +38,19 @@ struct RegionLayout {
 
   uint32_t FirstPin() const { return first_slot + cells; }
   uint32_t EndSlot() const { return FirstPin() + pins; }
+  bool ThinsOut(uint64_t& draws) const {
+    return thinning > 1 && Spread(Mix(++draws), thinning) != 0;
+  }
 };
 
 struct TableLayout {
   TableLayout(const Table& table, const Classifier& classifier, const Origin& origin,
               const SwitchLimits& limits, uint64_t secret);
+
+  uint32_t RegionOfClass(uint32_t address_class) const {
+    const uint32_t route = route_of_class[address_class];
+    return route == kNoRegion ? kNoRegion : route & ((1U << kRegionBits) - 1);
+  }
 
   // The region that counts the key for the view, or kNoRegion.
   uint32_t RegionFor(const View& view, Words key) const;
@@ -67,7 +73,8 @@ struct TableLayout {
   const uint32_t most_votes;
 
   const AddressClasses* classes = nullptr;  // If it has routes.
-  std::vector<uint32_t> region_of_class;
+  // kNoRegion, or a region with its sample shift above it. Without routes there is one class.
+  std::vector<uint32_t> route_of_class;
   std::optional<uint32_t> routed_word;  // Where in a key the routed address starts, if it is there.
 };
 

@@ -16,6 +16,8 @@ inline constexpr uint32_t kMaxKeyWords = 24;  // Keys and elements together.
 inline constexpr uint32_t kMaxMeasures = 16;
 inline constexpr uint32_t kMaxMeasureBits = 62;
 inline constexpr uint32_t kMaxSampleShift = 31;
+inline constexpr uint32_t kRegionBits = 27;  // A table has fewer regions than these can number.
+static_assert(kMaxSampleShift < 1U << (32 - kRegionBits));
 inline constexpr uint32_t kMaxZoomStepBits = 24;
 inline constexpr uint32_t kFingerprintBits = 16;
 inline constexpr int64_t kSnapshotsHeld = 4;  // The agent must have memory for this many.

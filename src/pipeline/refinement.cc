@@ -8,7 +8,7 @@ namespace needlepoint::pipeline {
 namespace {
 
 constexpr size_t kBucketsPerPin = 4;
-constexpr size_t kFilterBitsPerPin = 32;
+constexpr size_t kFilterWordsPerPin = 2;
 
 // Up to 32 bits of an address, from bit `from` to before bit `to`.
 uint32_t BitsBetween(const uint32_t* address, int from, int to) {
@@ -23,6 +23,9 @@ Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
                        std::span<const Prefix> zooms)
     : layout_(layout), regions_(layout.regions) {
   AddPins(pins);
+  for (const RegionLayout& region : regions_) {
+    cell_ranges_.push_back(uint64_t{region.cells} << 32 | region.first_slot);
+  }
   const Table& table = layout.table;
   if (table.zoom_levels.empty()) return;
   zoom_word_ = WordsOf(std::span(table.keys).first(table.zoom_key));
@@ -34,20 +37,18 @@ Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
 void Refinement::AddPins(std::span<const Pin> pins) {
   const size_t most = std::min<size_t>(pins.size(), layout_.pins);
   buckets_ = 1 + kBucketsPerPin * most;
-  filter_mask_ = std::bit_ceil(std::max<size_t>(64, kFilterBitsPerPin * most)) - 1;
-  filter_.resize(filter_mask_ / 64 + 1);
+  filter_.resize(std::bit_ceil(kFilterWordsPerPin * most));
   entries_.resize((buckets_ + most) * (kEntryHeader + layout_.key_words), kNoSlot);
   std::vector<uint32_t*> added;
   for (const auto& [region, key] : pins) {
     if (added.size() == most) break;
-    const uint64_t hash = HashKey(key, layout_.secret);
-    uint32_t* entry = &entries_[Probe(region, key, hash)];
+    const uint32_t tag = TagOf(HashKey(key, layout_.secret));
+    uint32_t* entry = &entries_[Probe(region, key, tag)];
     if (entry[0] != kNoSlot) continue;
     entry[0] = regions_[region].pins++;
     entry[1] = region;
     std::ranges::copy(key, entry + kEntryHeader);
-    const uint32_t bit = static_cast<uint32_t>(hash >> 32) & filter_mask_;
-    filter_[bit / 64] |= uint64_t{1} << (bit % 64);
+    filter_[tag / 32 % filter_.size()] |= 1U << tag % 32;
     added.push_back(entry);
   }
   for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();
@@ -80,7 +81,7 @@ Refinement::Cell Refinement::Descend(const uint32_t* address, int length) const 
 }
 
 Refinement::Cell Refinement::CellOf(uint32_t region, Words key, uint64_t key_hash) const {
-  if (Zooms()) return Descend(&key[zoom_word_], 128);
+  if (Zooms()) return ZoomedCellOf(key);
   return {regions_[region].first_slot + pipeline::CellOf(key_hash, layout_.table.regions[region])};
 }
 

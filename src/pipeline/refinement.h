@@ -11,6 +11,13 @@ namespace needlepoint::pipeline {
 
 inline constexpr uint32_t kNoSlot = ~0U;
 
+// The half of a key's hash that does not pick its cell. It finds the key's pin, and its top bits
+// are the key's fingerprint, which is never 0.
+inline constexpr uint32_t kLowestTag = 1U << (32 - kFingerprintBits);
+constexpr uint32_t TagOf(uint64_t key_hash) {
+  return std::max<uint32_t>(key_hash >> 32, kLowestTag);
+}
+
 // Immutable. The layout outlives it.
 class Refinement {
  public:
@@ -25,16 +32,16 @@ class Refinement {
   const std::vector<RegionLayout>& regions() const { return regions_; }
   bool Zooms() const { return !blocks_.empty(); }
 
-  // False for most keys that are not pinned, and never for one that is.
-  bool MayBePinned(uint64_t key_hash) const {
-    const uint32_t bit = static_cast<uint32_t>(key_hash >> 32) & filter_mask_;
-    return ((filter_[bit / 64] >> (bit % 64)) & 1) != 0;
-  }
+  // By region: its first slot, and in the high half its number of cells.
+  const std::vector<uint64_t>& cell_ranges() const { return cell_ranges_; }
+
+  // Has the bit set that the low bits of each pinned key's tag number. Its size is a power of 2.
+  Words pin_filter() const { return filter_; }
 
   // The slot of a pinned key, or kNoSlot.
   template <size_t kExtent>
-  uint32_t PinOf(uint32_t region, std::span<const uint32_t, kExtent> key, uint64_t key_hash) const {
-    return entries_[Probe(region, key, key_hash)];
+  uint32_t PinOf(uint32_t region, std::span<const uint32_t, kExtent> key, uint32_t tag) const {
+    return entries_[Probe(region, key, tag)];
   }
 
   struct Cell {
@@ -42,6 +49,7 @@ class Refinement {
     uint8_t zoom_length = 0;
   };
   Cell CellOf(uint32_t region, Words key, uint64_t key_hash) const;
+  Cell ZoomedCellOf(Words key) const { return Descend(&key[zoom_word_], 128); }
 
   int64_t Bytes() const;
 
@@ -50,8 +58,8 @@ class Refinement {
 
   // Where the key's entry is, or would go.
   template <size_t kExtent>
-  size_t Probe(uint32_t region, std::span<const uint32_t, kExtent> key, uint64_t key_hash) const {
-    for (uint32_t bucket = Spread(key_hash >> 32, buckets_);; ++bucket) {
+  size_t Probe(uint32_t region, std::span<const uint32_t, kExtent> key, uint32_t tag) const {
+    for (uint32_t bucket = Spread(tag, buckets_);; ++bucket) {
       const size_t at = bucket * (kEntryHeader + key.size());
       uint32_t differs = entries_[at + 1] ^ region;
       for (size_t w = 0; w < key.size(); ++w) differs |= entries_[at + kEntryHeader + w] ^ key[w];
@@ -67,9 +75,9 @@ class Refinement {
 
   const TableLayout& layout_;
   std::vector<RegionLayout> regions_;
+  std::vector<uint64_t> cell_ranges_;
   uint32_t buckets_ = 0;
-  uint32_t filter_mask_ = 0;
-  std::vector<uint64_t> filter_;
+  std::vector<uint32_t> filter_;
   std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.
 
   uint32_t zoom_word_ = 0;

@@ -13,7 +13,7 @@ constexpr size_t kLineBytes = 64;
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
 size_t SlotBytes(const TableLayout& layout) {
-  return WholeLines(layout.slots * SlotWords(layout.key_words, layout.measures) * sizeof(uint64_t));
+  return WholeLines(layout.slots * SlotView::Bytes(layout.key_words, layout.measures));
 }
 
 }  // namespace
@@ -31,40 +31,32 @@ size_t TableState::BytesOf(const TableLayout& layout) {
 
 TableState::TableState(const TableLayout& layout, std::byte* memory, int shard_count)
     : layout(layout),
-      slots(reinterpret_cast<uint64_t*>(memory)),
+      slots(memory),
       cache(reinterpret_cast<uint32_t*>(memory + SlotBytes(layout))),
       spill_room(layout.regions.size()),
       shards(shard_count) {}
 
-void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
-                       uint32_t switch_index) {
+void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window) {
   refinement = std::move(refined);
   sample_seed = SampleSeed(layout.secret, window);
-  for (size_t region = 0; region < spill_room.size(); ++region) {
-    spill_room[region].store(layout.regions[region].spill_quota, std::memory_order_relaxed);
-  }
-  uint64_t draws = Mix(sample_seed, switch_index);
-  for (Shard& shard : shards) {
-    shard.spills_wanted.assign(layout.regions.size(), 0);
-    shard.draws = draws = Mix(draws);
+  for (Shard& shard : shards) shard.spill_credit.resize(layout.regions.size());
+  for (size_t region = 0; region < layout.regions.size(); ++region) {
+    const int64_t quota = layout.regions[region].spill_quota;
+    spill_room[region].store(quota, std::memory_order_relaxed);
+    for (Shard& shard : shards) shard.spill_credit[region] = quota;
   }
 }
 
-void TableState::MoveSlot(uint32_t slot, SealedTable::Contents& contents) const {
-  const size_t words = SlotWords(layout.key_words, layout.measures);
-  uint64_t* row = slots + slot * words;
-  const uint64_t* totals = row + 1;
-  const uint64_t* counted = totals + layout.measures;
-  if (totals[0] == 0) return;
-  contents.slots.push_back(slot);
+void TableState::MoveSlot(uint32_t index, SealedTable::Contents& contents) const {
+  const SlotView slot(slots, index, layout.key_words, layout.measures);
+  if (slot.totals[0] == 0) return;
+  contents.slots.push_back(index);
   for (uint32_t m = 0; m < layout.measures; ++m) {
-    const query::Fold fold = layout.table.measures[m].fold;
-    contents.totals.push_back(std::min(InvertIfMin(fold, totals[m]), layout.Ceiling(m)));
-    contents.counted.push_back(std::min(InvertIfMin(fold, counted[m]), layout.Ceiling(m)));
+    contents.totals.push_back(ReadCounter(layout, m, slot.totals[m]));
+    contents.counted.push_back(ReadCounter(layout, m, slot.counted[m]));
   }
-  const uint64_t* key = counted + layout.measures;
-  for (uint32_t w = 0; w < layout.key_words; ++w) contents.keys.push_back(key[w / 2] >> w % 2 * 32);
-  std::fill_n(row, words, 0);
+  contents.keys.insert(contents.keys.end(), slot.key, slot.key + layout.key_words);
+  std::memset(slot.start, 0, SlotView::Bytes(layout.key_words, layout.measures));
 }
 
 void TableState::ClearCache() {
@@ -99,7 +91,8 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
     contents.spills.insert(contents.spills.end(), shard.spills.begin(), shard.spills.end());
     shard.spills.clear();
     for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
-      contents.spills_wanted[region] += shard.spills_wanted[region];
+      contents.spills_wanted[region] +=
+          layout.regions[region].spill_quota - shard.spill_credit[region];
     }
   }
   return {layout, refinement, std::move(contents), scratch};

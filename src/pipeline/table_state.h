@@ -12,19 +12,46 @@
 
 namespace needlepoint::pipeline {
 
-// A slot is a row of 64-bit words: the elector, the totals, the incumbent's counts, and its key.
-// Counters are cut to their width when they leave, which gives what saturating them would.
-constexpr size_t SlotWords(size_t key_words, size_t measures) {
-  const size_t words = 1 + 2 * measures + (key_words + 1) / 2;
-  return words == 7 ? 8 : words;  // So that it lies in one cache line.
-}
+// Where the registers of one cell or pin lie.
+struct SlotView {
+  struct Elector {
+    uint32_t fingerprint;  // 0 while the slot is empty.
+    uint32_t votes;
+  };
 
-// A cache set is two ways of 32-bit words, each a nonzero tag and a key-element pair.
+  static constexpr size_t HeadBytes(size_t key_words) {
+    return sizeof(Elector) + (key_words + 1) / 2 * sizeof(uint64_t);
+  }
+  static constexpr size_t Bytes(size_t key_words, size_t measures) {
+    return HeadBytes(key_words) + 2 * measures * sizeof(uint64_t);
+  }
+
+  SlotView(std::byte* slots, size_t slot, size_t key_words, size_t measures)
+      : start(slots + slot * Bytes(key_words, measures)),
+        elector(reinterpret_cast<Elector*>(start)),
+        key(reinterpret_cast<uint32_t*>(start + sizeof(Elector))),
+        totals(reinterpret_cast<uint64_t*>(start + HeadBytes(key_words))),
+        counted(totals + measures) {}
+
+  std::byte* start;
+  Elector* elector;
+  uint32_t* key;  // The incumbent's.
+  uint64_t* totals;
+  uint64_t* counted;  // The incumbent's.
+};
+
+// A cache set is two ways of 32-bit words, each a 1 if it is in use, and a key-element pair.
 constexpr size_t SetWords(size_t pair_words) { return 2 * (1 + pair_words); }
 
 // Minima are kept inverted, so that an empty register is 0 for every fold.
 constexpr uint64_t InvertIfMin(query::Fold fold, uint64_t value) {
   return fold == query::Fold::kMin ? ~value : value;
+}
+
+// A counter is cut to its width as it leaves, which gives what saturating it would have.
+inline uint64_t ReadCounter(const TableLayout& layout, uint32_t measure, uint64_t stored) {
+  return std::min(InvertIfMin(layout.table.measures[measure].fold, stored),
+                  layout.Ceiling(measure));
 }
 
 // Lists the first few indexes that a window touched, so that a quiet one is quick to seal.
@@ -50,11 +77,11 @@ class TouchLog {
 // Each slot and cache set belongs to one shard, and a shard is worked on by one thread at a time.
 struct TableState {
   struct alignas(64) Shard {
-    std::vector<uint32_t> spills;         // See SpillWords.
-    std::vector<uint64_t> spills_wanted;  // By region.
+    std::vector<uint32_t> spills;  // See SpillWords.
+    // By region: its quota, less the spills that this shard wanted. Spares a look at the meter.
+    std::vector<int64_t> spill_credit;
     TouchLog slots;
     TouchLog sets;
-    uint64_t draws = 0;  // For thinning.
   };
 
   static size_t BytesOf(const TableLayout& layout);
@@ -62,29 +89,26 @@ struct TableState {
   // `memory` has BytesOf bytes, all 0, as they are again after each Seal.
   TableState(const TableLayout& layout, std::byte* memory, int shard_count);
 
-  void Begin(std::shared_ptr<const Refinement> refined, Window window, uint32_t switch_index);
+  void Begin(std::shared_ptr<const Refinement> refined, Window window);
   SealedTable Seal(std::vector<uint32_t>& scratch);
 
-  bool MeterIsOpen(uint32_t region) const {
-    return spill_room[region].load(std::memory_order_relaxed) > 0;
-  }
   bool PassMeter(uint32_t region) {
-    return spill_room[region].fetch_sub(1, std::memory_order_relaxed) > 0;
+    return shards.size() == 1 || spill_room[region].fetch_sub(1, std::memory_order_relaxed) > 0;
   }
 
   const TableLayout& layout;
-  uint64_t* const slots;
+  std::byte* const slots;
   uint32_t* const cache;
   std::shared_ptr<const Refinement> refinement;
   uint64_t sample_seed = 0;
-  std::vector<std::atomic<int32_t>> spill_room;  // By region.
+  std::vector<std::atomic<int64_t>> spill_room;  // By region.
   std::vector<Shard> shards;
 
   std::mutex mirror_mutex;  // A mirror has all in its first shard, under this lock.
   std::string payloads;
 
  private:
-  void MoveSlot(uint32_t slot, SealedTable::Contents& contents) const;
+  void MoveSlot(uint32_t index, SealedTable::Contents& contents) const;
   void ClearCache();
 };
 

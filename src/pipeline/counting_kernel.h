@@ -1,0 +1,261 @@
+// The kernel of kReduce and kDistinct tables. Its loops avoid branches that depend on a packet: a
+// row is written whether or not it is kept, and registers are updated through masks.
+#pragma once
+
+#include <algorithm>
+
+#include "pipeline/kernel.h"
+#include "pipeline/key.h"
+#include "pipeline/limits.h"
+
+namespace needlepoint::pipeline {
+
+inline constexpr size_t kAnyWidth = std::dynamic_extent;
+
+// The tail is the element, or the operands of the measures after the count. With widths other than
+// kAnyWidth, those measures are sums and no region thins.
+template <bool kDistinct, size_t kKeyWords, size_t kTailWords>
+class CountingKernel final : public Kernel {
+ public:
+  explicit CountingKernel(TableState& state) : state_(state), layout_(state.layout) {}
+
+  void Prepare(const PacketBatch& batch, const PacketMask& mask, const Classified& classified,
+               KernelScratch& scratch) const override {
+    ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, scratch.prepared);
+    if constexpr (!kDistinct) Locate(scratch.prepared, scratch);
+  }
+
+  void Apply(KernelScratch& scratch) const override {
+    ApplyAll(InColumns(scratch.prepared), scratch.prepared.count, state_.shards[0], scratch);
+  }
+
+  // A cache serves all the cells of its region, so they cannot be in different shards.
+  void Deal(const Updates& updates, std::span<uint32_t*> ends_by_shard) const override {
+    const size_t words = kUpdateKey + PairWords();
+    const uint32_t salt = layout_.slots;
+    ColumnCursor update = InColumns(updates);
+    for (uint32_t left = updates.count; left > 0; --left, update = update + 1) {
+      const uint32_t stripe =
+          kDistinct ? update[kUpdateRegion] + salt : update[kUpdateSlot] / kSlotsPerStripe;
+      uint32_t*& end = ends_by_shard[Spread(stripe * kGoldenRatio, ends_by_shard.size())];
+      uint32_t* row = std::exchange(end, end + words);
+#pragma GCC unroll 12
+      for (size_t w = 0; w < words; ++w) row[w] = update[w];
+    }
+  }
+
+  void ApplyRows(Words rows, int shard, KernelScratch& scratch) const override {
+    const size_t words = kUpdateKey + PairWords();
+    ApplyAll(RowCursor{rows.data(), words}, rows.size() / words, state_.shards[shard], scratch);
+  }
+
+ private:
+  static constexpr bool kFixed = kKeyWords != kAnyWidth;
+  static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
+  static constexpr uint32_t kSlotsPerStripe = 16;
+  static constexpr uint32_t kGoldenRatio = 0x9e3779b1;
+  static constexpr uint32_t kPrefetchAhead = 16;
+
+  // Points at one update, and steps to the next.
+  template <size_t kWordStep>
+  struct Cursor {
+    const uint32_t* first;
+    size_t step;
+
+    uint32_t operator[](size_t word) const { return first[word * kWordStep]; }
+    Cursor operator+(size_t updates) const { return {first + updates * step, step}; }
+  };
+  using ColumnCursor = Cursor<sizeof(Column) / sizeof(uint32_t)>;
+  using RowCursor = Cursor<1>;
+  using KeyBuffer = std::array<uint32_t, kFixed ? kKeyWords : kMaxKeyWords>;
+
+  static ColumnCursor InColumns(const Updates& updates) { return {updates.words[0].data(), 1}; }
+  static constexpr uint64_t AllIf(bool condition) { return -uint64_t{condition}; }
+
+  size_t KeyWords() const { return kFixed ? kKeyWords : layout_.key_words; }
+  size_t PairWords() const { return kFixed ? kKeyWords + kTailWords : layout_.sources.size(); }
+  size_t Measures() const { return kDistinct ? 1 : 1 + PairWords() - KeyWords(); }
+  query::Fold FoldOf(size_t m) const {
+    return kFixed ? query::Fold::kSum : layout_.table.measures[m].fold;
+  }
+  SlotView SlotAt(std::byte* slots, uint32_t slot) const {
+    return {slots, slot, KeyWords(), Measures()};
+  }
+  uint32_t ValueOf(auto update, size_t m) const {
+    return m == 0 ? 1 : update[kUpdateKey + KeyWords() + m - 1];
+  }
+  auto KeyOf(auto update, KeyBuffer& buffer) const {
+    for (size_t w = 0; w < KeyWords(); ++w) buffer[w] = update[kUpdateKey + w];
+    return std::span<const uint32_t, kKeyWords>(buffer.data(), KeyWords());
+  }
+
+  // Gives each update its slot and its key's tag.
+  void Locate(Updates& updates, KernelScratch& scratch) const {
+    if (updates.count == 0) return;
+    const Refinement& refinement = *state_.refinement;
+    const uint32_t doubtful = HashUpdates(layout_, refinement, updates, scratch.indexes);
+    const ColumnCursor first = InColumns(updates);
+    Column& slots = updates.words[kUpdateSlot];
+    KeyBuffer key;
+    for (uint32_t i = 0; refinement.Zooms() && i < updates.count; ++i) {
+      slots[i] = refinement.ZoomedCellOf(KeyOf(first + i, key)).slot;
+    }
+    for (const uint32_t i : std::span(scratch.indexes).first(doubtful)) {
+      const ColumnCursor update = first + i;
+      const uint32_t pin =
+          refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);
+      slots[i] = pin == kNoSlot ? slots[i] : pin;
+    }
+    for (uint32_t i = 0; !kFixed && layout_.thins && i < updates.count; ++i) {
+      uint32_t& index = updates.words[kUpdateRegion][i];
+      const RegionLayout& region = refinement.regions()[index];
+      if (slots[i] < region.FirstPin() && region.ThinsOut(scratch.draws)) index |= kMuted;
+    }
+  }
+
+  void ApplyAll(auto updates, uint32_t count, TableState::Shard& shard,
+                KernelScratch& scratch) const {
+    if constexpr (kDistinct) {
+      DropRepeats(updates, count, shard, scratch);
+      Locate(scratch.fresh, scratch);
+      CountAll(InColumns(scratch.fresh), scratch.fresh.count, shard);
+    } else {
+      CountAll(updates, count, shard);
+    }
+  }
+
+  bool UsesCache(auto update, const RegionLayout& region) const {
+    if (kFixed || region.sets == 0 || region.thinning == 1) return region.sets > 0;
+    KeyBuffer buffer;
+    const auto key = KeyOf(update, buffer);
+    const uint32_t tag = TagOf(HashKey(key, layout_.secret));
+    return state_.refinement->PinOf(update[kUpdateRegion], key, tag) != kNoSlot;
+  }
+
+  // The first way keeps the first pair that it gets, and the second the latest other one.
+  bool IsRepeat(auto update, uint32_t* set) const {
+    const size_t pair_words = PairWords();
+    uint32_t* second = set + 1 + pair_words;
+    uint32_t first_differs = set[0] ^ 1;
+    uint32_t second_differs = second[0] ^ 1;
+#pragma GCC unroll 10
+    for (size_t w = 0; w < pair_words; ++w) {
+      first_differs |= set[1 + w] ^ update[kUpdateKey + w];
+      second_differs |= second[1 + w] ^ update[kUpdateKey + w];
+    }
+    uint32_t* way = set + ((1 + pair_words) & AllIf(std::min(set[0], first_differs) != 0));
+    way[0] = 1;
+#pragma GCC unroll 10
+    for (size_t w = 0; w < pair_words; ++w) way[1 + w] = update[kUpdateKey + w];
+    return std::min(first_differs, second_differs) == 0;
+  }
+
+  // Leaves the others in scratch.fresh.
+  void DropRepeats(auto updates, uint32_t count, TableState::Shard& shard,
+                   KernelScratch& scratch) const {
+    const size_t pair_words = PairWords();
+    const RegionLayout* regions = layout_.regions.data();
+    uint32_t* const cache = state_.cache;
+    Column& sets = scratch.indexes;
+    for (uint32_t i = 0; i < count; ++i) {
+      const RegionLayout& region = regions[(updates + i)[kUpdateRegion]];
+      const uint32_t set = region.first_set + Spread((updates + i)[kUpdateTag], region.sets);
+      __builtin_prefetch(cache + set * SetWords(pair_words), 1);
+      sets[i] = set | AllIf(!UsesCache(updates + i, region));
+    }
+    if (shard.sets.Admits(count)) {
+      for (const uint32_t set : std::span(sets).first(count)) {
+        if (set != kNoSlot) shard.sets.Add(set);
+      }
+    }
+    Column* fresh = scratch.fresh.words.data();
+    uint32_t kept = 0;
+    for (uint32_t i = 0; i < count; ++i) {
+      const auto update = updates + i;
+      fresh[kUpdateRegion][kept] = update[kUpdateRegion];
+#pragma GCC unroll 10
+      for (size_t w = 0; w < pair_words; ++w) fresh[kUpdateKey + w][kept] = update[kUpdateKey + w];
+      kept += sets[i] == kNoSlot || !IsRepeat(update, cache + sets[i] * SetWords(pair_words));
+    }
+    scratch.fresh.count = kept;
+  }
+
+  // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
+  [[gnu::noinline, gnu::cold]] void Spill(auto update, bool ousts, TableState::Shard& shard) const {
+    if (!state_.PassMeter(update[kUpdateRegion])) return;
+    std::vector<uint32_t>& out = shard.spills;
+    out.push_back(update[kUpdateSlot]);
+    if constexpr (kDistinct) {
+      for (size_t w = 0; w < PairWords(); ++w) out.push_back(update[kUpdateKey + w]);
+      return;
+    }
+    const SlotView slot = SlotAt(state_.slots, update[kUpdateSlot]);
+    for (size_t w = 0; w < KeyWords(); ++w) {
+      out.push_back(ousts ? slot.key[w] : update[kUpdateKey + w]);
+    }
+    for (size_t m = 0; m < Measures(); ++m) {
+      const uint64_t value = ousts ? ReadCounter(layout_, m, slot.counted[m]) : ValueOf(update, m);
+      out.insert(out.end(), {static_cast<uint32_t>(value), static_cast<uint32_t>(value >> 32)});
+    }
+  }
+
+  // The elector sees only fingerprints, and decides only when a new key is seated. Counts go under
+  // the incumbent's name only if the whole key is the same.
+  void CountAll(auto update, uint32_t count, TableState::Shard& shard) const {
+    std::byte* const slots = state_.slots;
+    int64_t* const spill_credit = shard.spill_credit.data();
+    const uint64_t most_votes = layout_.most_votes;
+    const bool logs = shard.slots.Admits(count);
+    for (uint32_t i = 0; i < (logs ? count : std::min(count, kPrefetchAhead)); ++i) {
+      __builtin_prefetch(SlotAt(slots, (update + i)[kUpdateSlot]).elector, 1);
+      if (logs) shard.slots.Add((update + i)[kUpdateSlot]);
+    }
+    for (; count > 0; --count, update = update + 1) {
+      if (count > kPrefetchAhead) {
+        __builtin_prefetch(SlotAt(slots, (update + kPrefetchAhead)[kUpdateSlot]).elector, 1);
+      }
+      const SlotView slot = SlotAt(slots, update[kUpdateSlot]);
+      const auto [elected, votes] = *slot.elector;
+      const uint32_t fingerprint = update[kUpdateTag] >> (32 - kFingerprintBits);
+      const int64_t weight =
+          std::max(1U, ValueOf(update, kFixed ? Measures() - 1 : layout_.voting_measure));
+      const int64_t balance = votes - weight + (2 * weight & AllIf(elected == fingerprint));
+      const uint64_t seats = balance >> 63;
+      uint32_t differs = 0;
+      for (size_t w = 0; w < KeyWords(); ++w) differs |= slot.key[w] ^ update[kUpdateKey + w];
+
+      const uint32_t region = update[kUpdateRegion];
+      const auto spills = static_cast<int64_t>(
+          AllIf((kFixed || region < kMuted) & (kDistinct || std::min(differs, elected) != 0)));
+      int64_t& credit = spill_credit[kFixed ? region : region & ~kMuted];
+      if ((std::exchange(credit, credit + spills) & spills) > 0) [[unlikely]] {
+        Spill(update, seats != 0, shard);
+      }
+
+      slot.elector->fingerprint = elected ^ ((elected ^ fingerprint) & seats);
+      slot.elector->votes = std::min<uint64_t>((balance ^ seats) - seats, most_votes);
+      for (size_t w = 0; w < KeyWords(); ++w) {
+        slot.key[w] ^= (slot.key[w] ^ update[kUpdateKey + w]) & seats;
+      }
+      Fold(update, slot, seats, seats | AllIf(differs == 0));
+    }
+  }
+
+  [[gnu::always_inline]] void Fold(auto update, SlotView slot, uint64_t seats,
+                                   uint64_t named) const {
+    const size_t measures = Measures();
+#pragma GCC unroll 2
+    for (size_t m = 0; m < measures; ++m) {
+      const uint64_t value = InvertIfMin(FoldOf(m), ValueOf(update, m));
+      const bool adds = FoldOf(m) <= query::Fold::kSum;
+      const auto fold = [adds](uint64_t a, uint64_t b) { return adds ? a + b : std::max(a, b); };
+      slot.totals[m] = fold(slot.totals[m], value);
+      slot.counted[m] = fold(slot.counted[m] & ~seats, value & named);
+    }
+  }
+
+  TableState& state_;
+  const TableLayout& layout_;
+};
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,222 @@
+#include "pipeline/updates.h"
+
+#include <algorithm>
+
+// Highway includes this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "pipeline/updates.cc"
+#include <hwy/foreach_target.h>
+
+#include "pipeline/simd_inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace needlepoint::pipeline::HWY_NAMESPACE {
+namespace {
+
+// Hashes are 64 bits wide, so they take half as many updates at a time.
+using WideTag = hn::CappedTag<uint64_t, 8>;
+using NarrowTag = hn::Rebind<uint32_t, WideTag>;
+using Wide = hn::Vec<WideTag>;
+constexpr uint32_t kWideLanes = hn::MaxLanes(WideTag());
+
+// From this many packets on, squeezing a whole column is quicker than fetching each packet's word.
+constexpr uint32_t kFewestToSqueeze = PacketBatch::kCapacity / 5;
+
+HWY_INLINE Wide Widen(uint64_t value) { return hn::Set(WideTag(), value); }
+HWY_INLINE Wide LoadWide(const uint32_t* from) {
+  return hn::PromoteTo(WideTag(), hn::LoadU(NarrowTag(), from));
+}
+HWY_INLINE void StoreLow(Wide wide, uint32_t* to) {
+  hn::StoreU(hn::TruncateTo(NarrowTag(), wide), NarrowTag(), to);
+}
+HWY_INLINE Wide GatherWide(const uint64_t* table, Wide indexes) {
+  return hn::GatherIndex(WideTag(), table, hn::BitCast(hn::RebindToSigned<WideTag>(), indexes));
+}
+
+// HashWords, for the updates from `i` on.
+HWY_INLINE Wide Hash(const Column* words, size_t count, uint32_t i, uint64_t seed) {
+  Wide hash = Widen(seed);
+  for (size_t w = 0; w < count; w += 2) {
+    hash = hn::Xor(hash, LoadWide(&words[w][i]));
+    if (w + 1 < count) hash = hn::Xor(hash, hn::ShiftLeft<32>(LoadWide(&words[w + 1][i])));
+    hash = hn::Mul(hn::Xor(hash, hn::ShiftRight<32>(hash)), Widen(kMixMultiplier));
+    hash = hn::Mul(hn::Xor(hash, hn::ShiftRight<32>(hash)), Widen(kMixMultiplier));
+    hash = hn::Xor(hash, hn::ShiftRight<32>(hash));
+  }
+  return hash;
+}
+
+uint32_t CountBits(const PacketMask& mask) {
+  uint32_t count = 0;
+  for (const uint64_t bits : mask.words) count += std::popcount(bits);
+  return count;
+}
+
+// Lanes past the end are looked up with the rest, so they must be valid indexes.
+HWY_INLINE void EndIndexes(Column& column, uint32_t count) { Store(Broadcast(0), &column[count]); }
+
+// Keeps the words that the mask chooses among the first `size`. The columns may be the same.
+void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, Column& to) {
+  uint32_t* out = to.data();
+  for (uint32_t first = 0; first < size; first += 64) {
+    const uint64_t bits = mask.words[first / 64];
+#pragma GCC unroll 8
+    for (uint32_t i = 0; i < 64; i += kLanes)
+      out = StoreChosen(Load(&from[first + i]), bits >> i, out);
+  }
+}
+
+// Reads words of the packets that a mask chooses.
+class Picker {
+ public:
+  Picker(const PacketBatch& batch, const PacketMask& mask, const Columns& columns, Column& scratch)
+      : batch_(batch),
+        mask_(mask),
+        columns_(columns),
+        selection_(scratch),
+        count_(CountBits(mask)) {}
+
+  uint32_t count() const { return count_; }
+
+  void FromColumn(const Column& from, Column& to) {
+    if (count_ >= kFewestToSqueeze) return Squeeze(from, mask_, batch_.size, to);
+    Fetch(from.data(), 0, to);
+  }
+
+  void FromPackets(uint32_t word, Column& to) {
+    if (HasColumn(word)) return FromColumn(columns_[word], to);
+    Fetch(&batch_.packets[0].words[word], std::countr_zero<uint32_t>(kPacketWords), to);
+  }
+
+ private:
+  void Fetch(const uint32_t* words, int stride_shift, Column& to) {
+    if (!std::exchange(selected_, true))
+      EndIndexes(selection_, pipeline::Select(mask_, selection_));
+    for (uint32_t i = 0; i < count_; i += kLanes) {
+      Store(Gather(words, hn::ShiftLeftSame(Load(&selection_[i]), stride_shift)), &to[i]);
+    }
+  }
+
+  const PacketBatch& batch_;
+  const PacketMask& mask_;
+  const Columns& columns_;
+  Column& selection_;
+  const uint32_t count_;
+  bool selected_ = false;
+};
+
+void ReadOperand(const WordSource& source, Picker& picker, Column& scratch, Column& to) {
+  picker.FromPackets(source.word, to);
+  const auto [v4_mask, v6_mask] = source.masks;
+  if ((v4_mask & v6_mask) == ~0U) return;
+  if (v4_mask != v6_mask) picker.FromPackets(kPresentWord, scratch);
+  for (uint32_t i = 0; i < picker.count(); i += kLanes) {
+    const Mask is_v6 = hn::TestBit(Load(&scratch[i]), Broadcast(kHasIpv6));
+    const Vector kept = hn::IfThenElse(is_v6, Broadcast(v6_mask), Broadcast(v4_mask));
+    const Vector field = hn::And(hn::ShiftRightSame(Load(&to[i]), source.shift), kept);
+    Store(hn::Or(field, Broadcast(source.constant)), &to[i]);
+  }
+}
+
+// Turns classes into regions. With `hashes`, the high halves of pairs', also samples.
+PacketMask Route(const TableLayout& layout, const Column* hashes, Updates& updates) {
+  Column& regions = updates.words[kUpdateRegion];
+  const uint32_t* route_of_class = layout.route_of_class.data();
+  const uint32_t count = updates.count;
+  PacketMask kept = PacketMask::First(count);
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector route = Gather(route_of_class, Load(&regions[i]));
+    Store(hn::And(route, Broadcast((1U << kRegionBits) - 1)), &regions[i]);
+    Mask dropped = hn::Eq(route, Broadcast(kNoRegion));
+    if (hashes != nullptr) {
+      const Vector highest = hn::Shr(Broadcast(~0U), hn::ShiftRight<kRegionBits>(route));
+      dropped = hn::Or(dropped, hn::Lt(highest, Load(&(*hashes)[i])));
+    }
+    kept.words[i / 64] &= ~(BitsOf(dropped) << i % 64);
+  }
+  return kept;
+}
+
+}  // namespace
+
+void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
+                 const PacketMask& mask, const Classified& classified, Updates& updates) {
+  Column* words = updates.words.data();
+  Column& spare = words[kUpdateSlot];
+  Picker picker(batch, mask, classified.columns, words[kUpdateTag]);
+  const uint32_t count = updates.count = picker.count();
+  if (layout.classes != nullptr) {
+    picker.FromColumn(classified.classes[SideOf(*layout.table.route_field)], words[kUpdateRegion]);
+  } else {
+    std::fill_n(words[kUpdateRegion].begin(), count, 0);
+  }
+  EndIndexes(words[kUpdateRegion], count);
+  const size_t operands = layout.sources.size();
+  for (size_t w = 0; w < operands; ++w) {
+    ReadOperand(layout.sources[w], picker, spare, words[kUpdateKey + w]);
+  }
+  const bool samples = layout.table.kind == TableKind::kDistinct;
+  for (uint32_t i = 0; samples && i < count; i += kWideLanes) {
+    const Wide hash = Hash(words + kUpdateKey, operands, i, sample_seed);
+    StoreLow(hash, &words[kUpdateTag][i]);
+    StoreLow(hn::ShiftRight<32>(hash), &spare[i]);
+  }
+  const PacketMask kept = Route(layout, samples ? &spare : nullptr, updates);
+  updates.count = CountBits(kept);
+  if (updates.count == count || updates.count == 0) return;
+  Squeeze(words[kUpdateRegion], kept, count, words[kUpdateRegion]);
+  for (size_t w = samples ? kUpdateTag : kUpdateKey; w < kUpdateKey + operands; ++w) {
+    Squeeze(words[w], kept, count, words[w]);
+  }
+}
+
+uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
+                     Column& maybe_pinned) {
+  Column* words = updates.words.data();
+  const uint32_t count = updates.count;
+  const uint64_t* cell_ranges = refinement.cell_ranges().data();
+  const size_t key_words = layout.key_words;
+  const uint64_t secret = layout.secret;
+  EndIndexes(words[kUpdateRegion], count);
+  for (uint32_t i = 0; i < count; i += kWideLanes) {
+    const Wide hash = Hash(words + kUpdateKey, key_words, i, secret);
+    const Wide range = GatherWide(cell_ranges, LoadWide(&words[kUpdateRegion][i]));
+    const Wide spread = hn::Mul(hn::And(hash, Widen(~0U)), hn::ShiftRight<32>(range));
+    StoreLow(hn::Add(range, hn::ShiftRight<32>(spread)), &words[kUpdateSlot][i]);
+    StoreLow(hn::ShiftRight<32>(hash), &words[kUpdateTag][i]);
+  }
+  const std::span<const uint32_t> filter = refinement.pin_filter();
+  const Vector last_word = Broadcast(filter.size() - 1);
+  uint32_t* out = maybe_pinned.data();
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector tag = hn::Max(Load(&words[kUpdateTag][i]), Broadcast(kLowestTag));
+    Store(tag, &words[kUpdateTag][i]);
+    const Vector bits = Gather(filter.data(), hn::And(hn::ShiftRight<5>(tag), last_word));
+    const Mask listed = hn::TestBit(hn::Shr(bits, hn::And(tag, Broadcast(31))), Broadcast(1));
+    out = StoreChosen(hn::Iota(Tag(), i),
+                      BitsOf(hn::And(listed, hn::FirstN(Tag(), std::min(kLanes, count - i)))), out);
+  }
+  return out - maybe_pinned.data();
+}
+
+}  // namespace needlepoint::pipeline::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace needlepoint::pipeline {
+
+HWY_EXPORT(ReadUpdates);
+HWY_EXPORT(HashUpdates);
+
+void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
+                 const PacketMask& mask, const Classified& classified, Updates& updates) {
+  HWY_DYNAMIC_DISPATCH(ReadUpdates)(layout, sample_seed, batch, mask, classified, updates);
+}
+
+uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
+                     Column& maybe_pinned) {
+  return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
+}
+
+}  // namespace needlepoint::pipeline
+#endif

@@ -1,0 +1,230 @@
+#include "api/limits.h"
+#include "api/test_server.h"
+#include "api/web_files.h"
+#include "net/credentials.h"
+
+namespace needlepoint::api {
+namespace {
+
+using planner::TestResult;
+using planner::TestSource;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const std::string kJson = "Content-Type: application/json\r\n";
+
+ChangeRequest Adding(const std::string& name) { return {.sources = {{"q.npq", TestSource(name)}}}; }
+
+auto Status(int code) { return StartsWith(fmt::format("HTTP/1.1 {} ", code)); }
+
+TEST_F(ServerTest, AChangeAtOnePlannerIsVisibleAtAnother) {
+  Start();
+  EXPECT_EQ(Connect()->Change(Adding("flood")).value().verdicts.at(0).version, 1);
+  std::swap(addresses_[0], addresses_[1]);
+  const auto client = Connect();
+  EXPECT_EQ(client->Get({"queries"}).value()["queries"][0]["name"], "flood");
+  const Json query = client->Get({"queries", "flood"}).value();
+  EXPECT_THAT(query["text"], HasSubstr("ip.dst"));
+  EXPECT_NE(query["explanation"], "");
+  EXPECT_FALSE(query["leaves"][0]["regions"].empty());
+  EXPECT_THAT(client->Get({"queries", "flod"}).status().ToString(), HasSubstr("did you mean"));
+  EXPECT_EQ(client->Get({"status"}).value()["queries"]["running"], 1);
+  EXPECT_EQ(client->Get({"switches"}).value()["stages"].size(), cluster_.config.limits.stages);
+  ASSERT_TRUE(client->Change({.remove = {"flood"}}).ok());
+  EXPECT_TRUE(client->Get({"queries"}).value()["queries"].empty());
+}
+
+TEST_F(ServerTest, TheClientMovesOnFromADeadPlannerAndASilentOne) {
+  Start();
+  using net::asio::ip::tcp;
+  const tcp::endpoint any_port(net::asio::ip::address_v4::loopback(), 0);
+  const tcp::acceptor silent(client_io_, any_port);
+  const tcp::socket dead(client_io_, any_port);
+  addresses_.insert(addresses_.begin(), {{"127.0.0.1", dead.local_endpoint().port()},
+                                         {"127.0.0.1", silent.local_endpoint().port()}});
+  EXPECT_TRUE(Connect()->Change(Adding("q")).ok());
+}
+
+TEST_F(ServerTest, BadInputIsExplainedAndChangesNothing) {
+  Start();
+  const auto post = [&](const std::string& body) { return Http("POST /v1/changes", kJson, body); };
+  EXPECT_THAT(post(R"({"sources": [{"path": "a.npq", "text": "query q { pakets }"}]})"),
+              AllOf(Status(400), HasSubstr("a.npq:1")));
+  EXPECT_THAT(post(R"({"remov": ["q"]})"), AllOf(Status(400), HasSubstr("did you mean")));
+  EXPECT_THAT(post(R"({"prune": true})"), Status(400));
+  EXPECT_THAT(post(R"({"windows": 1.5})"), Status(400));
+  EXPECT_THAT(post(R"({"drain": "ams-1"})"), Status(400));
+  EXPECT_THAT(post("[]"), Status(400));
+  EXPECT_THAT(post(std::string(1'000'000, '[')), Status(400));
+  EXPECT_THAT(Http("GET /v1/results?form=1"), Status(400));
+  EXPECT_THAT(Http("GET /v1/results?from=soon"), Status(400));
+  EXPECT_THAT(Http("GET /v1/queries/%ff"), Status(404));
+  EXPECT_THAT(Http("GET /v1/changes"), Status(405));
+  EXPECT_EQ(Connect()->Get({"status"}).value()["plan"]["sequence"], 1);
+}
+
+TEST_F(ServerTest, RefusesALargeRequestBeforeReadingIt) {
+  Start();
+  EXPECT_THAT(
+      Http("POST /v1/changes", kJson + fmt::format("Content-Length: {}\r\n", kMaxBodyBytes + 1)),
+      Status(413));
+  EXPECT_THAT(Http("GET /v1/status", "Padding: " + std::string(kMaxHeaderBytes, 'x') + "\r\n"),
+              Status(431));
+}
+
+TEST_F(ServerTest, AnotherSitesPageCannotCallIt) {
+  Start();
+  const std::string drain = R"({"drain": ["ams-1"]})";
+  EXPECT_THAT(Http("GET /v1/status", "Host: rebound.example\r\n"), Status(403));
+  EXPECT_THAT(Http("GET /v1/status", "Host: 127.0.0.1.example\r\n"), Status(403));
+  EXPECT_THAT(Http("GET /v1/results", "Sec-Fetch-Site: cross-site\r\n"), Status(403));
+  EXPECT_THAT(Http("POST /v1/changes", kJson + "Origin: http://localhost:81\r\n", drain),
+              Status(403));
+  EXPECT_THAT(Http("POST /v1/changes", kJson + "Origin: null\r\n", drain), Status(403));
+  EXPECT_THAT(Http("POST /v1/changes", "Content-Type: text/plain\r\n", drain), Status(415));
+  EXPECT_TRUE(Connect()->Get({"status"}).value()["switches"]["drained"].empty());
+  EXPECT_THAT(
+      Http("POST /v1/changes", kJson + "Host: [::1]:80\r\nOrigin: http://[::1]:80\r\n", drain),
+      Status(200));
+}
+
+TEST_F(ServerTest, TokensHaveRoles) {
+  credentials_ = std::filesystem::path(testing::TempDir()) / ("api-" + net::RandomHex(8));
+  ASSERT_TRUE(net::IssueCredentials(credentials_, {"127.0.0.1"}).ok());
+  Start();
+  const auto reader = Connect(net::ReadToken(credentials_ / net::kReadTokenFile).value());
+  EXPECT_TRUE(reader->Get({"queries"}).ok());
+  EXPECT_TRUE(reader->DryRun(Adding("q")).ok());
+  EXPECT_TRUE(absl::IsPermissionDenied(reader->Change(Adding("q")).status()));
+  EXPECT_TRUE(absl::IsUnauthenticated(Connect("wrong")->Get({"queries"}).status()));
+  EXPECT_TRUE(Connect()->Change(Adding("q")).ok());
+  EXPECT_THAT(Http("GET /v1/status"), testing::Not(HasSubstr("HTTP")));
+  std::filesystem::remove_all(credentials_);
+}
+
+TEST_F(ServerTest, NeitherEndWorksOffLoopbackWithoutCredentials) {
+  Start();
+  OnLoop([&] {
+    EXPECT_FALSE(Server::Open(loop_.io(), planners_[0]->node, {"0.0.0.0", 0}, "").ok());
+  });
+  EXPECT_TRUE(absl::IsInvalidArgument(Client::Open({{{"planner.invalid", 1}}}).status()));
+}
+
+TEST(GateTest, LimitsEachAddressOnItsOwn) {
+  Gate gate(std::nullopt);
+  const auto allowed = [&](const std::string& peer, Nanos now) {
+    int64_t count = 0;
+    while (!gate.Check({.peer = peer, .headers = {{"host", "localhost"}}}, Access::kRead, now))
+      ++count;
+    return count;
+  };
+  EXPECT_EQ(allowed("a", kSecond), kRequestBurst);
+  EXPECT_EQ(allowed("b", kSecond), kRequestBurst);
+  EXPECT_EQ(allowed("a", 2 * kSecond), kRequestsPerSecond);
+}
+
+TEST_F(ServerTest, AClientThatNeverReadsHoldsUpNobody) {
+  Start();
+  const auto stalled = Send("GET /v1/results?from=oldest HTTP/1.1\r\nHost: localhost\r\n\r\n");
+  constexpr int kWindows = 40;  // Of 1 MB: more than the sockets and the feed hold.
+  const auto commit = [&](Window window) {
+    query::Result result = TestResult("q", window);
+    result.labels["padding"] = std::string(1'000'000, 'x');
+    Commit({result});
+  };
+  commit(first_);
+  Window next = first_;
+  ASSERT_TRUE(Connect()
+                  ->Watch("results", {{"from", "oldest"}},
+                          [&](const std::string& line) {
+                            EXPECT_EQ(Json::parse(line)["window"], next);
+                            commit(++next);
+                            return next < first_ + kWindows;
+                          })
+                  .ok());
+}
+
+TEST_F(ServerTest, SaysWhyAndWhatIsPastTheRetention) {
+  Start();
+  Commit({TestResult("q", first_)});
+  Commit({TestResult("q", first_ + 1, {{"192.0.2.7", 500}})});
+  OnLoop([&] { store::DeleteResultsBefore(planners_[0]->store, first_ + 1, [](auto) {}); });
+  const auto client = Connect();
+  const auto why = [&](Window window) {
+    return client->Get({"queries", "q", "why"},
+                       {{"key", "192.0.2.7"}, {"window", std::to_string(window)}});
+  };
+  EXPECT_EQ(why(first_ + 1).value()["answer"], "present");
+  EXPECT_TRUE(absl::IsNotFound(why(first_ + 2).status()));
+  EXPECT_TRUE(absl::IsOutOfRange(why(first_).status()));
+  EXPECT_EQ(client->Get({"queries", "q", "result"}).value()["window"], first_ + 1);
+  EXPECT_TRUE(absl::IsOutOfRange(
+      client->Watch("results", {{"from", std::to_string(first_)}}, [](auto) { return false; })));
+}
+
+TEST_F(ServerTest, MetricsShowOnlyTheLargestRows) {
+  Start();
+  ASSERT_TRUE(Connect()->Change(Adding("q")).ok());
+  query::Result result = TestResult("q", first_ + 2);
+  for (uint32_t i = 1; i <= 100; ++i) result.rows.push_back({Prefix::V4(i), i});
+  Commit({result});
+  const std::string metrics = Http("GET /metrics");
+  EXPECT_THAT(metrics, HasSubstr(R"(needlepoint_query_rows{query="q"} 100)"));
+  EXPECT_THAT(metrics,
+              HasSubstr(R"(needlepoint_query_value{query="q",key="0.0.0.91",column="n"} 91)"));
+  EXPECT_THAT(metrics, testing::Not(HasSubstr("0.0.0.90")));
+}
+
+TEST_F(ServerTest, AWebhookGetsEachEventInOrderDespiteFailures) {
+  std::vector<std::string> taken;
+  std::promise<void> ended;
+  int calls = 0;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    EXPECT_EQ(call.Parameter("to"), "noc");
+    EXPECT_EQ(call.Header("authorization"), "Basic YTpi");
+    if (++calls % 3 != 0) return respond({.status = 503});
+    taken.push_back(Json::parse(call.body)["event"]);
+    respond({});
+    if (taken.size() == 2) ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.webhooks = {fmt::format("http://a:b@127.0.0.1:{}?to=noc", receiver->port())};
+  Start();
+  Commit({TestResult("q", first_, {{"192.0.2.7", 500}})});
+  Commit({TestResult("q", first_ + 1)});
+  Commit({TestResult("q", first_ + 2)});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_THAT(taken, ElementsAre("start", "end"));
+  EXPECT_FALSE(Webhook::Create(loop_.io(), planners_[0]->node, "file:///tmp/events").ok());
+}
+
+TEST(OpenApiTest, DescribesExactlyTheRoutes) {
+  using Operations = std::map<std::string, std::pair<std::set<std::string>, std::string>>;
+  Operations served;
+  for (const Routes::Route& route : Routes::All()) {
+    served[route.method + ' ' + route.path] = {
+        {route.parameters.begin(), route.parameters.end()},
+        std::array{"none", "read", "write"}[static_cast<size_t>(route.access)]};
+  }
+  const Json file = Json::parse(WebFiles().at("openapi.json"));
+  Operations described;
+  for (const auto& [path, item] : file["paths"].items()) {
+    for (const auto& [method, operation] : item.items()) {
+      auto& [parameters, token] = described[(method == "get" ? "GET " : "POST ") + path];
+      token = operation["x-token"];
+      for (const Json& reference : operation.value("parameters", Json::array())) {
+        const Json& parameter =
+            file.at(Json::json_pointer(reference["$ref"].get<std::string>().substr(1)));
+        if (parameter["in"] == "query") parameters.insert(parameter["name"]);
+      }
+    }
+  }
+  EXPECT_EQ(described, served);
+}
+
+}  // namespace
+}  // namespace needlepoint::api

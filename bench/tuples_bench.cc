@@ -121,25 +121,12 @@ class Bench {
       tuples += outcome.usage.tuples;
       inexact += outcome.usage.exact ? 0 : 1;
       if (verbose_ && (!outcome.usage.exact || outcome.usage.tuples > 4 * query.expected_tuples)) {
-        Describe(query, outcome, rounds);
+        fmt::print("  {}: {} rows, {}\n", query.name, outcome.result.rows.size(),
+                   FormatUsage(outcome.usage));
       }
     }
     fmt::print("window {}: {} tuples, {} inexact\n", window, tuples, inexact);
     std::fflush(stdout);
-  }
-
-  static void Describe(const planning::PlannedQuery& query, const dataflow::Outcome& outcome,
-                       int rounds) {
-    fmt::print("  {}: {} tuples (expected {}), {} rounds, {} rows, {} affected{}\n", query.name,
-               outcome.usage.tuples, query.expected_tuples, rounds, outcome.result.rows.size(),
-               outcome.result.affected.size(), outcome.usage.throttled ? ", throttled" : "");
-    for (const dataflow::LeafUsage& leaf : outcome.usage.leaves) {
-      fmt::print(
-          "    threshold {} volume {} busiest: packets {} spills {} entries {}; crowded {} in "
-          "doubt {} pins {}\n",
-          leaf.threshold, leaf.cell_volume, leaf.busiest_packets, leaf.busiest_spills_wanted,
-          leaf.busiest_entries_used, leaf.crowded_cells, leaf.keys_in_doubt, leaf.pins_wanted);
-    }
   }
 
   const Config config_;

@@ -45,7 +45,8 @@ class KeyedReader : public Reader {
   bool Leads() const { return quiet_.has_value(); }
   const pipeline::Key& KeyOf(const Doubt& doubt) const { return ledger_.keys()[doubt.index].key; }
   bool Tracks(const pipeline::Key& key) const { return ledger_.Tracks(key); }
-  void Track(const pipeline::Key& key) { ledger_.Track(key); }
+  // Starts to track another reader's key.
+  void Follow(const KeyedReader& leader, const Doubt& key);
   void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
 
  private:
@@ -85,6 +86,7 @@ class KeyedReader : public Reader {
                                      const std::vector<uint32_t>& among) const;
   void Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);
   void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
+  void Glance(KeyRecord& key, RoundBuilder& round);
   void FetchCell(const CellRecord& cell, RoundBuilder& round);
   void FetchKey(KeyRecord& key, RoundBuilder& round);
 

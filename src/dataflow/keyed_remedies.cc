@@ -26,7 +26,32 @@ constexpr size_t kMaxKnownElements = 512;
 // A cell may have pinned keys besides its own entry.
 constexpr int64_t kEntriesPerCell = 2;
 
+// Most of a key's traffic enters at a few switches. A follower's count there alone often rules the
+// key out, as when a host has many SYNs but far more data.
+constexpr size_t kGlancedSwitches = 4;
+
 }  // namespace
+
+void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key) {
+  const KeyRecord& led = leader.ledger_.keys()[key.index];
+  KeyRecord& record = ledger_.Track(led.key);
+  if (ledger_.IsDistinct() || switches() <= 2 * kGlancedSwitches) return;
+  std::vector<std::pair<uint64_t, uint32_t>> sightings;
+  for (const auto& [s, at] : led.at) {
+    if (!at.counted.empty()) sightings.emplace_back(at.counted[leader.style_.measure], s);
+  }
+  std::ranges::sort(sightings, std::greater());
+  sightings.resize(std::min(sightings.size(), kGlancedSwitches));
+  for (const auto& [count, s] : sightings) record.likely_at.push_back(s);
+}
+
+void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
+  for (const uint32_t s : key.likely_at) {
+    if (!std::ranges::binary_search(askable_, s)) continue;
+    if (pipeline::Ask* ask = round.Buy(s, blank_, 1)) ask->probes.push_back({key.key, 0});
+  }
+  if (!round.rehearsal()) key.likely_at.clear();
+}
 
 std::vector<uint32_t> KeyedReader::Unread(const CellRecord& cell) const {
   std::vector<uint32_t> unread;
@@ -99,6 +124,8 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) const {
   }
   const Doubt doubt = About(Doubt::About::kKey, key.index);
   const auto weight = static_cast<double>(key.weight);
+  const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
+  if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, weight};
   if (!Unread(key).empty()) {
     const bool tighten = allowance_ > 0 && key.tightenings < kMaxTightenings &&
                          weight < kHopelessShare * static_cast<double>(QuietIn(*key.cell));
@@ -138,9 +165,7 @@ void KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
     if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
     pipeline::Ask* ask = round.Buy(s, blank_, kEntriesPerCell);
     if (ask == nullptr) return;
-    if (ask->cell_cutoffs.empty()) {
-      for (const KeyRecord* key : ledger_.sources()[s].listed) ask->except.push_back(key->key);
-    }
+    if (ask->except.empty()) ask->except = ledger_.sources()[s].listed;
     ask->cell_cutoffs.push_back({cell.name, cutoffs[i]});
   }
   if (tighten && !round.rehearsal()) ++cell.tightenings;
@@ -212,6 +237,7 @@ void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
   if (proposal.remedy == Remedy::kScan) return Scan(round);
   if (proposal.doubt.about == Doubt::About::kKey) {
     KeyRecord& key = ledger_.keys()[proposal.doubt.index];
+    if (tighten && !key.likely_at.empty()) return Glance(key, round);
     return proposal.remedy == Remedy::kFetch ? FetchKey(key, round) : Probe(key, tighten, round);
   }
   CellRecord& cell = ledger_.cells()[proposal.doubt.index];

@@ -152,7 +152,7 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
       round.Buy(s, blank_, std::min(limit, std::max<int64_t>(round.room() - 1, 1)));
   if (ask == nullptr) return;
   ask->cutoff = cutoffs_[s];
-  for (const KeyRecord* key : ledger_.sources()[s].listed) ask->except.push_back(key->key);
+  ask->except = ledger_.sources()[s].listed;
   for (const CellRecord* cell : exempt)
     ask->cell_cutoffs.push_back({cell->name, pipeline::kUnbounded});
   if (!exempt.empty()) return;

@@ -131,7 +131,7 @@ void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool pr
     in_cell.spills = {reading.spills, in_cell.spills.fetched, reading.whole};
   }
   if ((probed && !reading.pinned) || std::exchange(at.listed, true)) return;
-  sources_[s].listed.push_back(&key);
+  sources_[s].listed.push_back(key.key);
   if (!probed) in_cell.largest = std::max(in_cell.largest, at.counted[measure_] + rest[measure_]);
 }
 
@@ -218,44 +218,32 @@ void Ledger::Explain(const KeyRecord& key) {
   }
 }
 
-void Ledger::Count(Silence& silence, uint32_t s, int shift, int sign) const {
-  const uint64_t cutoff = sources_[s].cutoff;
-  if (cutoff == 0) return;
-  const auto bound = static_cast<int64_t>(std::min(cutoff >> shift, tally_.unknown()[measure_]));
-  if (bound == 0 && measure_ == 0) return;
-  silence.sum += Wide{sign} * bound;
-  silence.open += sign;
-}
-
-Counts Ledger::Total(const Silence& silence) const {
-  if (silence.open == 0) return tally_.none();
-  Counts total = tally_.unknown();
-  total[measure_] = static_cast<uint64_t>(std::min<Wide>(silence.sum, total[measure_]));
-  return total;
-}
-
-Counts Ledger::SumUnseen(const CellRecord& cell, const KeyRecord* key) const {
+void Ledger::SettleCell(CellRecord& cell) {
   const int shift = map_.Shift(cell.id.region);
-  Silence silence = silences_.at(shift);
-  Counts total = tally_.none();
-  const auto add = [&](uint32_t s) {
+  cell.unnamed_parts = silences_.at(shift);
+  const auto replace_silence = [&](uint32_t s) {
     if (absent_[s]) return;
-    Count(silence, s, shift, -1);
-    tally_.Add(total, key != nullptr ? UnseenAt(*key, s) : UnnamedAt(cell, s));
+    tally_.Remove(cell.unnamed_parts, tally_.Under(sources_[s].cutoff, shift));
+    tally_.Add(cell.unnamed_parts, UnnamedAt(cell, s));
   };
   if (map_.Zooms()) {
-    for (uint32_t s = 0; s < sources_.size(); ++s) add(s);
+    for (uint32_t s = 0; s < sources_.size(); ++s) replace_silence(s);
   } else {
-    for (const auto& [s, at] : cell.at) add(s);
+    for (const auto& [s, at] : cell.at) replace_silence(s);
   }
-  tally_.Add(total, Total(silence));
-  return total;
+  // An unread level of a table that zooms is covered by the level above it.
+  cell.unnamed = cell.read || !map_.Zooms() ? tally_.Total(cell.unnamed_parts) : tally_.none();
 }
 
 void Ledger::SettleKey(KeyRecord& key) {
   Counts named = tally_.none();
+  RunningTotal unseen = key.cell != nullptr ? key.cell->unnamed_parts : tally_.Zero();
   key.occurs = false;
   for (const auto& [s, at] : key.at) {
+    if (key.cell != nullptr && !absent_[s]) {
+      tally_.Remove(unseen, UnnamedAt(*key.cell, s));
+      tally_.Add(unseen, UnseenAt(key, s));
+    }
     if (!at.counted.empty()) tally_.Add(named, at.counted);
     if (!at.spilled.empty()) tally_.Add(named, at.spilled);
     key.occurs |= at.spills.count > 0 || at.spills_seen > 0;
@@ -263,7 +251,7 @@ void Ledger::SettleKey(KeyRecord& key) {
   key.occurs |= named[0] > 0;
   key.estimate.seen = IsDistinct() ? Counts{key.elements.size()} : named;
   key.weight = std::max(named[measure_], key.estimate.seen[measure_]);
-  key.estimate.unseen = key.cell != nullptr ? SumUnseen(*key.cell, &key) : tally_.none();
+  key.estimate.unseen = tally_.Total(unseen);
 }
 
 void Ledger::Settle(const std::vector<bool>& absent) {
@@ -271,19 +259,16 @@ void Ledger::Settle(const std::vector<bool>& absent) {
   settled_ = true;
   absent_ = absent;
   for (const int shift : map_.shifts()) {
-    Silence& silence = silences_[shift] = {};
+    RunningTotal& silence = silences_[shift] = tally_.Zero();
     for (uint32_t s = 0; s < sources_.size(); ++s) {
-      if (!absent[s]) Count(silence, s, shift, 1);
+      if (!absent[s]) tally_.Add(silence, tally_.Under(sources_[s].cutoff, shift));
     }
   }
   for (CellRecord& cell : cells_) {
     for (auto& [s, at] : cell.at) at.unexplained = at.rest;
   }
   for (const KeyRecord& key : keys_) Explain(key);
-  for (CellRecord& cell : cells_) {
-    // An unread level of a table that zooms is covered by the level above it.
-    cell.unnamed = cell.read || !map_.Zooms() ? SumUnseen(cell, nullptr) : tally_.none();
-  }
+  for (CellRecord& cell : cells_) SettleCell(cell);
   for (KeyRecord& key : keys_) SettleKey(key);
 }
 

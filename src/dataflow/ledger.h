@@ -8,7 +8,6 @@
 #include <deque>
 #include <vector>
 
-#include "dataflow/expression.h"
 #include "dataflow/tally.h"
 #include "dataflow/view_map.h"
 
@@ -41,6 +40,7 @@ struct CellRecord {
   bool read = false;
   std::vector<CellRecord*> parents;  // The wider cells of a table that zooms.
   Counts unnamed;                    // The most that a key with no record can have.
+  RunningTotal unnamed_parts;
   int tightenings = 0;
 };
 
@@ -66,6 +66,7 @@ struct KeyRecord {
   bool occurs = false;  // It certainly has a packet.
   int tightenings = 0;
   int fetches = 0;
+  std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
 };
 
 class Ledger {
@@ -76,7 +77,7 @@ class Ledger {
     uint32_t entries_scanned = 0;
     bool scanned = false;
     std::vector<CellRecord*> cells;  // Those with a cutoff of their own here.
-    std::vector<const KeyRecord*> listed;
+    std::vector<pipeline::Key> listed;
     absl::flat_hash_set<uint32_t> serials;
   };
 
@@ -94,7 +95,7 @@ class Ledger {
   void Settle(const std::vector<bool>& absent);
 
   // The most that a key can have in a cell with no record.
-  Counts Unrecorded(int shift) const { return Total(silences_.at(shift)); }
+  Counts Unrecorded(int shift) const { return tally_.Total(silences_.at(shift)); }
 
   // Of a key's spills at a switch, those that have been fetched or are known to be repeats.
   static uint32_t SpillsAccounted(const KeyRecord::AtSwitch& at);
@@ -114,12 +115,6 @@ class Ledger {
   const std::deque<KeyRecord>& keys() const { return keys_; }
 
  private:
-  // The sum of some switches' cutoffs, in a form that lets one be taken out again.
-  struct Silence {
-    Wide sum = 0;
-    int64_t open = 0;  // Switches that may hide a packet.
-  };
-
   void AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
@@ -127,10 +122,8 @@ class Ledger {
   CellRecord* Record(const CellId& id, const pipeline::Key& name);
 
   void Explain(const KeyRecord& key);
-  void Count(Silence& silence, uint32_t s, int shift, int sign) const;
-  Counts Total(const Silence& silence) const;
+  void SettleCell(CellRecord& cell);
   void SettleKey(KeyRecord& key);
-  Counts SumUnseen(const CellRecord& cell, const KeyRecord* key) const;
 
   const ViewMap& map_;
   const uint8_t measure_;
@@ -143,7 +136,7 @@ class Ledger {
 
   bool settled_ = false;
   std::vector<bool> absent_;
-  absl::flat_hash_map<int, Silence> silences_;  // Of all present switches, by sample shift.
+  absl::flat_hash_map<int, RunningTotal> silences_;  // Of all present switches, by sample shift.
 };
 
 }  // namespace needlepoint::dataflow

@@ -35,7 +35,7 @@ class Run : public QueryRun {
     for (size_t s = 0; s < round.asks.size(); ++s) {
       if (!round.asks[s].empty()) asked_[s] = true;
     }
-    begun_ |= round.granted > 0;
+    rounds_ += round.granted > 0 ? 1 : 0;
     answer_.reset();
     return round;
   }
@@ -68,6 +68,7 @@ class Run : public QueryRun {
     if (proposals_.empty()) stopped.reset();
     Outcome outcome;
     outcome.usage = {.tuples = tuples_,
+                     .rounds = rounds_,
                      .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
                      .throttled = stopped == Reason::kThrottled};
     outcome.result = Describe(stopped, max_rows);
@@ -110,7 +111,7 @@ class Run : public QueryRun {
         options.push_back(&offer->second);
         first = std::min(first, offer->second.remedy);
       }
-      if (first >= Remedy::kRead && readers_.ShareKeys(row)) changed = true;
+      if (first > Remedy::kScan && readers_.ShareKeys(row)) changed = true;
       for (const Proposal* option : options) {
         if (option->remedy == first && first != Remedy::kNone)
           chosen[option->doubt.Pack()] = *option;
@@ -146,7 +147,7 @@ class Run : public QueryRun {
       }
       readers_.all()[proposal.doubt.reader]->Pursue(proposal, round);
     }
-    if (begun_ || round.granted() == 0) return round;
+    if (rounds_ > 0 || round.granted() == 0) return round;
     for (const auto& reader : readers_.all()) reader->Summarize(round);
     return round;
   }
@@ -189,11 +190,25 @@ class Run : public QueryRun {
   std::optional<Relation> answer_;  // On the switches that are present; unset when out of date.
   std::vector<Proposal> proposals_;
   int64_t tuples_ = 0;
-  bool begun_ = false;
+  int rounds_ = 0;
   bool starved_ = false;
 };
 
 }  // namespace
+
+std::string FormatUsage(const Usage& usage) {
+  std::string text = fmt::format("{}{}, {} tuples, {} rounds", usage.exact ? "exact" : "inexact",
+                                 usage.throttled ? ", throttled" : "", usage.tuples, usage.rounds);
+  for (const LeafUsage& leaf : usage.leaves) {
+    text += fmt::format("; threshold {}, {} pins, {} cells and {} keys in doubt", leaf.threshold,
+                        leaf.pins_wanted, leaf.crowded_cells, leaf.keys_in_doubt);
+    if (!leaf.measured) continue;
+    text += fmt::format(", {} in cells, at most {} packets, {} spills and {} entries a switch",
+                        leaf.cell_volume, leaf.busiest_packets, leaf.busiest_spills_wanted,
+                        leaf.busiest_entries_used);
+  }
+  return text;
+}
 
 std::unique_ptr<QueryRun> QueryRun::Create(RunSetup setup) {
   return std::make_unique<Run>(std::move(setup));

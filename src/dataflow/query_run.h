@@ -30,10 +30,14 @@ struct LeafUsage {
 
 struct Usage {
   int64_t tuples = 0;
+  int rounds = 0;
   bool exact = false;  // Leaving missing switches aside.
   bool throttled = false;
   std::vector<LeafUsage> leaves;
 };
+
+// On one line, for logs.
+std::string FormatUsage(const Usage& usage);
 
 // A query as it was laid out in one window. The pointers share ownership of the plan.
 struct Layout {

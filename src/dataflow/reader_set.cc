@@ -162,7 +162,7 @@ bool ReaderSet::ShareKeys(const Row& row) {
       const KeyedReader& from = *Keyed(known.reader);
       if (from.map().table().keys != to->map().table().keys || to->Tracks(from.KeyOf(known)))
         continue;
-      to->Track(from.KeyOf(known));
+      to->Follow(from, known);
       shared = true;
     }
   }

@@ -74,6 +74,24 @@ void Tally::Tighten(Counts& bound, const Counts& other) const {
   }
 }
 
+void Tally::Add(RunningTotal& total, const Counts& part) const {
+  for (size_t i = 0; i < part.size(); ++i) total.sums[i] += part[i];
+  Add(total.extremes, part);
+}
+
+void Tally::Remove(RunningTotal& total, const Counts& part) const {
+  for (size_t i = 0; i < part.size(); ++i) total.sums[i] -= part[i];
+}
+
+Counts Tally::Total(const RunningTotal& total) const {
+  if (total.sums[0] == 0) return none_;
+  Counts counts = total.extremes;
+  for (size_t i = 0; i < counts.size(); ++i) {
+    if (Adds(i)) counts[i] = static_cast<uint64_t>(std::min<Wide>(total.sums[i], ceilings_[i]));
+  }
+  return counts;
+}
+
 Bound Tally::BoundOf(const Estimate& estimate, size_t measure) const {
   Counts most = estimate.seen;
   Add(most, estimate.unseen);

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "dataflow/bound.h"
+#include "dataflow/expression.h"
 #include "pipeline/readout.h"
 
 namespace needlepoint::dataflow {
@@ -14,6 +14,13 @@ using pipeline::Counts;
 struct Estimate {
   Counts seen;    // Certainly the key's.
   Counts unseen;  // The most that may be its as well; for a min, the least.
+};
+
+// A total over switches from which one switch's part can be taken out again. A min or a max cannot
+// be, and stays as the looser bound.
+struct RunningTotal {
+  absl::InlinedVector<Wide, 2> sums;
+  Counts extremes;
 };
 
 // Counts and sums stop at their ceilings, which then mean "unknown".
@@ -34,6 +41,11 @@ class Tally {
   void Remove(Counts& total, const Counts& part) const;    // `part` is certainly within `total`.
   void Loosen(Counts& bound, const Counts& other) const;   // To hold whichever is true.
   void Tighten(Counts& bound, const Counts& other) const;  // Both are true.
+
+  RunningTotal Zero() const { return {decltype(RunningTotal::sums)(none_.size()), none_}; }
+  void Add(RunningTotal& total, const Counts& part) const;
+  void Remove(RunningTotal& total, const Counts& part) const;
+  Counts Total(const RunningTotal& total) const;
 
   // The measure's value, given that the key has a packet.
   Bound BoundOf(const Estimate& estimate, size_t measure) const;

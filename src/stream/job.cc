@@ -1,5 +1,7 @@
 #include "stream/job.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace needlepoint::stream {
@@ -150,6 +152,10 @@ Finished Job::Finish(std::shared_ptr<const dataflow::Hints>& hints) {
     if (!line.ok()) continue;
     hints = std::move(outcome.hints);
     outcome.usage.tuples = spent_;
+    if (spdlog::should_log(spdlog::level::debug)) {
+      spdlog::debug("{} in window {}: {} rows, {}", result.query, result.window, result.rows.size(),
+                    FormatUsage(outcome.usage));
+    }
     return {debt_, *std::move(line), std::move(outcome.focus), std::move(outcome.usage)};
   }
 }

@@ -21,13 +21,16 @@ std::string NameOf(const std::string& item) { return item.substr(0, item.find(' 
 class Writer {
  public:
   Writer(uint64_t shape, uint64_t tuning)
-      : dice_(shape), tuning_(tuning), ip_(dice_.Pick({"ip", "ip", "ip", "ipv6", "net"})) {}
+      : dice_(shape),
+        unusual_(Mix(shape) % 10 == 0),
+        tuning_(tuning),
+        ip_(dice_.Pick({"ip", "ip", "ip", "ipv6", "net"})) {}
 
   std::string Query(const std::string& name) {
     if (dice_.Percent(12)) return fmt::format("query {} = {};", name, Stock());
     const std::string scope = dice_.Percent(50) ? fmt::format(" | filter {}", ScopeTest()) : "";
     inbound_ = Let("packets" + scope);
-    std::string output = dice_.Percent(12) ? Unreduced() : Reduced(Keys());
+    std::string output = unusual_ ? Unusual() : dice_.Percent(12) ? Unreduced() : Reduced(Keys());
     for (int64_t steps = dice_.Magnitude(3); steps > 0; --steps) output += Later(output);
     return fmt::format("query {} {{\n{}  {}\n}}", name, lets_, output);
   }
@@ -236,6 +239,42 @@ class Writer {
     return fmt::format("{} | {} {}", pipeline, dice_.Pick({"map", "distinct"}), Listed(keys));
   }
 
+  // Steps in an order that people seldom write.
+  std::string Unusual() {
+    const std::string source = Filtered();
+    const Names keys = With({}, dice_.Between(1, 2));
+    const std::string by = By(Bare(keys));
+    switch (dice_.Below(7)) {
+      case 0:  // Packets of the window before.
+        inbound_ = Let("previous(" + Let(source) + ")");
+        return Reduced(keys);
+      case 1:  // Renamed columns.
+        return fmt::format("{} | map {}, b = net.len | filter b > 60 | reduce bytes = sum(b){}",
+                           source, Listed(keys), by);
+      case 2:  // A filter between `distinct` and its count.
+        return fmt::format("{} | distinct {}, b = net.len | filter b > 60 | reduce n = count(){}",
+                           source, Listed(keys), by);
+      case 3:  // Sums over distinct rows.
+        return fmt::format("{} | distinct {}, b = ip.ttl | reduce n = count(), bytes = sum(b){}",
+                           source, Listed(keys), by);
+      case 4:
+        return fmt::format("{} | map {}, b = net.len | top 5 by b", source, Listed(keys));
+      case 5: {  // A bag on the right of a join.
+        const std::string bag = Let(source + " | map " + Listed(keys));
+        const std::string left = Thresholded(keys, 90);
+        return left + JoinWith(bag, Bare(keys));
+      }
+      default: {  // One aggregate, read with two thresholds.
+        const std::string counted = Let(source + " | reduce n = count()" + By(keys));
+        const std::string low =
+            Let(fmt::format("{} | filter n {} {} | map {}", counted, dice_.Pick({">", "<"}),
+                            Threshold("n"), Listed(Bare(keys))));
+        const std::string high = fmt::format("{} | filter n > {}", counted, Threshold("n"));
+        return high + JoinWith(low, Bare(keys));
+      }
+    }
+  }
+
   int64_t Threshold(const std::string& column) {
     return column.starts_with('b') ? 20 * tuning_.Magnitude(300) : tuning_.Magnitude(60);
   }
@@ -331,6 +370,7 @@ class Writer {
   }
 
   Dice dice_;
+  bool unusual_;
   Dice tuning_;
   std::string ip_;  // What address fields start with.
   std::string inbound_;

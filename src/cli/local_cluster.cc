@@ -4,6 +4,8 @@
 
 #include "launch/layout.h"
 #include "launch/supervisor.h"
+#include "packet/captures.h"
+#include "packet/timeline.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -12,18 +14,11 @@ constexpr double kMaxSpeed = 1e6;
 constexpr int64_t kMaxDefaultThreads = 8;
 constexpr int kMaxRestarts = 3;  // Of each node.
 
-void NoteSkippedWindows(const Timeline& timeline) {
-  for (size_t i = 1; i < timeline.stretches.size(); ++i) {
-    fmt::print(stderr, "Skipping windows {} to {}, which have no packet anywhere.\n",
-               timeline.stretches[i - 1].last + 1, timeline.stretches[i].first - 1);
-  }
-}
-
 absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recording& recording) {
   const TemporaryFolder temporary;
   const launch::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
   NP_RETURN_IF_ERROR(folder.Claim());
-  launch::PortReservations ports;
+  net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(cluster, folder.path, ports));
   NP_RETURN_IF_ERROR(recording.OpenFiles());
   NP_ASSIGN_OR_RETURN(const auto self,
@@ -42,9 +37,7 @@ absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recor
   for (const launch::NodeName& node : launch::ListNodes(cluster)) {
     NP_RETURN_IF_ERROR(supervisor.Start(node));
   }
-  NP_RETURN_IF_ERROR(recording.Follow(*self));
-  recording.statistics().NoteOther(std::string(launch::kEtcdRole), supervisor.StoreUse());
-  return absl::OkStatus();
+  return recording.Follow(*self);
 }
 
 }  // namespace
@@ -70,11 +63,13 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
   progress.Show("Reading the inputs");
   // A scenario's own queries are sound, and slow to draw.
   NP_RETURN_IF_ERROR(launch::LoadQueries(options.inputs, nullptr).status());
+  if (!options.inputs.train.empty())
+    NP_RETURN_IF_ERROR(ListCaptures(options.inputs.train).status());
   NP_ASSIGN_OR_RETURN(const launch::Inputs inputs, launch::LoadInputs(options.inputs));
   NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
                       launch::DescribeCluster(options.inputs, inputs, standing));
   progress.Clear();
-  NoteSkippedWindows(cluster.timeline);
+  LogSkippedWindows(cluster.timeline);
   cluster.speed = options.speed;
   const int64_t fair_share = std::thread::hardware_concurrency() / cluster.switches.size();
   for (launch::SwitchNode& node : cluster.switches) {

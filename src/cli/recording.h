@@ -38,8 +38,6 @@ class Recording {
   // Writes the statistics and the summary. kResourceExhausted if a query was refused.
   absl::Status Finish(Nanos wall_duration);
 
-  launch::Statistics& statistics() { return statistics_; }
-
  private:
   absl::Status Deliver(const store::ResultReader::Page& page);
 

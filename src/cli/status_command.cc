@@ -26,7 +26,7 @@ ordered_json DescribeProcess(launch::Participant& self, const launch::StateFolde
   std::string state = pid ? "unresponsive" : "down";
   if (node.role == launch::kEtcdRole) {
     const bool guarded = LockHolder(folder.Lock(node)).has_value();
-    state = self.StoreMemberServes(node.index) ? "up" : pid || guarded ? "no quorum" : state;
+    state = self.store_admin().HasQuorum(node.index) ? "up" : pid || guarded ? "no quorum" : state;
   }
   for (const auto& [incarnation, answer] : self.answers()) {
     if (RoleName(answer.node.role) != node.role || answer.node.index != node.index) continue;

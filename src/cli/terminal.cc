@@ -16,7 +16,7 @@ bool IsTerminal(FILE* stream) { return isatty(fileno(stream)) != 0; }
 
 std::string GroupDigits(int64_t number) {
   std::string text = std::to_string(number);
-  for (auto at = std::ssize(text) - 3; at > (number < 0 ? 1 : 0); at -= 3) text.insert(at, ",");
+  for (auto at = std::ssize(text) - 3; at > (number < 0 ? 1 : 0); at -= 3) text.insert(at, 1, ',');
   return text;
 }
 

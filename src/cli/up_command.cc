@@ -58,7 +58,7 @@ absl::StatusOr<size_t> Raise(launch::Participant& self, launch::Supervisor& supe
                         self.AwaitStage(launch::Participant::Stage::kRunning, kRoundTimeout));
     awaited = launch::Enumerate(self.cluster(), behind);
     for (size_t member = 0; awaited.empty() && member < self.cluster().etcd.size(); ++member) {
-      if (!self.StoreMemberServes(member)) awaited = fmt::format("etcd {}", member);
+      if (!self.store_admin().HasQuorum(member)) awaited = fmt::format("etcd {}", member);
     }
     if (awaited.empty()) return started;
     progress.Show("Waiting for " + awaited);
@@ -106,7 +106,7 @@ absl::Status Up(const Options& options) {
     NP_RETURN_IF_ERROR(prepare());
   }
   NP_RETURN_IF_ERROR(folder.Claim());
-  launch::PortReservations ports;
+  net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(*fresh, folder.path, ports));
   absl::Status started = Start(*fresh, folder, /*is_new=*/true);
   // A cluster that never ran must not stand in the way of corrected inputs.

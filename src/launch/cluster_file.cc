@@ -234,6 +234,13 @@ absl::Status ClusterFile::Validate() const {
     return BadInput("the store needs one etcd member or three, not {}", etcd.size());
   }
   if (speed == 0 && timeline.stretches.empty()) return BadInput("speed 0 needs a timeline");
+  Window previous = -1;
+  for (const Timeline::Stretch& stretch : timeline.stretches) {
+    if (stretch.first <= std::exchange(previous, stretch.last) || stretch.last < stretch.first) {
+      return BadInput("the timeline's windows must ascend from 0");
+    }
+  }
+  if (inputs.windows.value_or(1) < 1) return BadInput("windows must be at least 1");
   if (election_timeout < kMinElectionTimeout || election_timeout > kMaxElectionTimeout) {
     return BadInput("the election timeout must be from {}ms to {}s",
                     kMinElectionTimeout / kMillisecond, kMaxElectionTimeout / kSecond);

@@ -42,11 +42,18 @@ absl::Status Conductor::Run() {
   self_.OnMessage(
       [this](NodeId from, const messages::Message& message, size_t) { Receive(from, message); });
   self_.ProbeAll();
-  loop_.Every(kProbeGap, [this] { self_.ProbeAll(); });
+  loop_.Every(kProbeGap, [this] {
+    const bool counting = cluster_.unpaced || loop_.Now() >= first_ * cluster_.config.window_length;
+    if (counting) statistics_.NoteProcesses(self_.answers());
+    self_.ProbeAll();
+  });
   ReadResults();
-  const absl::Status status = cluster_.unpaced ? Replay() : FollowClock();
+  absl::Status status = cluster_.unpaced ? Replay() : FollowClock();
   self_.AwaitStage(Participant::Stage::kLoading, kLastProbeTimeout).IgnoreError();
   statistics_.NoteProcesses(self_.answers());
+  for (const auto& guard : self_.store_admin().AskGuards()) {
+    if (guard) statistics_.NoteOther(kEtcdRole, guard->use);
+  }
   return status;
 }
 

@@ -1,10 +1,6 @@
 #include "launch/layout.h"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
-#include <random>
-
+#include "base/process.h"
 #include "net/credentials.h"
 #include "packet/captures.h"
 
@@ -14,9 +10,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kLoopback[] = "127.0.0.1";
-constexpr uint16_t kFirstLocalPort = 16'384;
-constexpr uint16_t kLastLocalPort = 32'767;  // Linux's outgoing ports start after it.
-constexpr int kMaxPortTries = 1'000;
 constexpr size_t kIdBytes = 8;
 
 std::string Absolute(const std::string& path) {
@@ -32,24 +25,6 @@ PortPicker PortsFrom(uint16_t base) {
     if (port > UINT16_MAX) return BadInput("{} needs more ports than follow {}", host, base);
     return static_cast<uint16_t>(port);
   };
-}
-
-absl::StatusOr<uint16_t> PortReservations::Reserve() {
-  std::random_device random;
-  for (int tries = 0; tries < kMaxPortTries; ++tries) {
-    const uint16_t port = std::uniform_int_distribution(kFirstLocalPort, kLastLocalPort)(random);
-    Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-    if (bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-      continue;
-    }
-    // Set only now: the bind above had to be exclusive, and the node's own must not conflict.
-    const int reuse = 1;
-    setsockopt(socket.number(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
-    held_.push_back(std::move(socket));
-    return port;
-  }
-  return SystemError("cannot find a free port");
 }
 
 absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const Inputs& inputs,
@@ -110,7 +85,7 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
 }
 
 absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,
-                                PortReservations& ports) {
+                                net::PortReservations& ports) {
   RaiseOpenFileLimit();
   const std::vector<std::string> here = {kLoopback};
   NP_RETURN_IF_ERROR(PlaceNodes(cluster, {here, here, here, here},

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "base/file.h"
 #include "launch/cluster_file.h"
+#include "net/port_reservations.h"
 
 namespace needlepoint::launch {
 
@@ -24,16 +24,6 @@ using PortPicker = std::function<absl::StatusOr<uint16_t>(const std::string& hos
 // Counts up on each host.
 PortPicker PortsFrom(uint16_t base);
 
-// Free loopback ports, below those that the kernel gives to outgoing connections. While this
-// lives, no other launcher takes them, but nodes can listen on them.
-class PortReservations {
- public:
-  absl::StatusOr<uint16_t> Reserve();
-
- private:
-  std::vector<Descriptor> held_;
-};
-
 // The settings, inputs and switches of a cluster that runs `inputs`, without addresses. With
 // `standing`, it has no last window unless the options give one, and a scenario is on the wall
 // clock.
@@ -45,6 +35,6 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
 
 // Places the nodes on loopback, makes etcd's credentials and writes the cluster file, all in `dir`.
 absl::Status CreateLocalCluster(ClusterFile& cluster, const std::filesystem::path& dir,
-                                PortReservations& ports);
+                                net::PortReservations& ports);
 
 }  // namespace needlepoint::launch

@@ -73,7 +73,7 @@ void Participant::Receive(NodeId from, messages::Message message, size_t bytes) 
     if (before_answering_) before_answering_(vitals_);
     transport_.Send(from, vitals_);
   } else if (const auto* vitals = std::get_if<messages::Vitals>(&message)) {
-    answers_[vitals->incarnation] = {from, *vitals};
+    answers_[vitals->incarnation] = {from, *vitals, net::SteadyNow()};
     if (on_stage_) on_stage_(from, vitals->stage);
   } else if (receiver_) {
     receiver_(from, std::move(message), bytes);

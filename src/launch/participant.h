@@ -29,6 +29,7 @@ class Participant {
   const ClusterFile& cluster() const { return cluster_; }
   net::EventLoop& loop() { return loop_; }
   store::Store& store() { return store_; }
+  store::EtcdAdmin& store_admin() { return store_admin_; }
 
   void ConnectToAll(messages::Role role);
 
@@ -45,13 +46,11 @@ class Participant {
   struct Answer {
     messages::NodeId node;
     messages::Vitals vitals;
+    Nanos received = 0;  // On the steady clock.
   };
   const std::map<uint64_t, Answer>& answers() const { return answers_; }
 
   void ProbeAll();
-
-  // Runs the loop. Whether the etcd member votes in a quorum.
-  bool StoreMemberServes(size_t member) { return store_admin_.HasQuorum(member); }
 
   // Probes until every other node has answered anew that it is at `stage` or later. Gives those
   // that had not by the timeout.

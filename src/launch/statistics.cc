@@ -34,6 +34,7 @@ void Statistics::NoteUsage(uint32_t stream_node, const messages::UsageReport& us
 
 void Statistics::NoteProcesses(const std::map<uint64_t, Participant::Answer>& answers) {
   answers_ = answers;
+  first_answers_.insert(answers.begin(), answers.end());
   for (const auto& [incarnation, answer] : answers) NoteRefusals(answer.vitals.refusals);
 }
 
@@ -68,8 +69,8 @@ int64_t Statistics::PeakTuplesPerSecond() const {
 
 // A node that was restarted is the sum of its processes.
 ordered_json Statistics::Processes() const {
-  std::map<messages::NodeId, std::vector<const messages::Vitals*>> lives;
-  for (const auto& [incarnation, answer] : answers_) lives[answer.node].push_back(&answer.vitals);
+  std::map<messages::NodeId, std::vector<const Participant::Answer*>> lives;
+  for (const auto& [incarnation, answer] : answers_) lives[answer.node].push_back(&answer);
   ordered_json list = ordered_json::array();
   const auto add = [&](const std::string& role, ResourceUse use) -> ordered_json& {
     list.push_back({{"role", role},
@@ -80,13 +81,21 @@ ordered_json Statistics::Processes() const {
   for (const auto& [node, processes] : lives) {
     ResourceUse use;
     int64_t packets = 0;
-    for (const messages::Vitals* vitals : processes) {
-      use = {use.cpu + vitals->cpu, std::max(use.peak_memory_bytes, vitals->peak_memory_bytes)};
-      packets += vitals->packets;
+    Nanos watched = 1;
+    Nanos watched_cpu = 0;
+    for (const Participant::Answer* last : processes) {
+      const messages::Vitals& vitals = last->vitals;
+      use = {use.cpu + vitals.cpu, std::max(use.peak_memory_bytes, vitals.peak_memory_bytes)};
+      packets += vitals.packets;
+      const Participant::Answer& first = first_answers_.at(vitals.incarnation);
+      watched += last->received - first.received;
+      watched_cpu += vitals.cpu - first.vitals.cpu;
     }
     const NodeName name = NameOf(cluster_, node);
     ordered_json& entry = add(name.role, use);
-    entry.update({{"id", name.id}, {"restarts", processes.size() - 1}});
+    entry.update({{"id", name.id},
+                  {"restarts", processes.size() - 1},
+                  {"cores", Seconds(watched_cpu) / Seconds(watched)}});
     if (node.role == messages::Role::kSwitch) entry["packets"] = packets;
     if (node.role == messages::Role::kStream && tuples_by_node_.contains(node.index)) {
       entry["tuples"] = tuples_by_node_.at(node.index);
@@ -105,7 +114,9 @@ ordered_json Statistics::ToJson(Nanos wall_duration) const {
     const double cpu = process["cpu_seconds"];
     cpu_seconds += cpu;
     role["cpu_seconds"] = role.value("cpu_seconds", 0.0) + cpu;
-    role["busiest_cpu_seconds"] = std::max(role.value("busiest_cpu_seconds", 0.0), cpu);
+    if (process.contains("cores")) {
+      role["busiest_cores"] = std::max<double>(role.value("busiest_cores", 0.0), process["cores"]);
+    }
     role["peak_memory_bytes"] = std::max<int64_t>(role.value("peak_memory_bytes", int64_t{0}),
                                                   process["peak_memory_bytes"]);
   }

@@ -21,9 +21,10 @@ class Statistics {
   // `delay` runs from the window's close to the result's arrival.
   void NoteResult(const store::StoredResult& result, Nanos delay);
   void NoteUsage(uint32_t stream_node, const messages::UsageReport& usage);
+  // `cores` is a process's CPU use from the first call that has it to the last.
   void NoteProcesses(const std::map<uint64_t, Participant::Answer>& answers);
   // Of processes that answer no probes.
-  void NoteOther(const std::string& role, ResourceUse use) { others_[role] = use; }
+  void NoteOther(std::string_view role, ResourceUse use) { others_.emplace_back(role, use); }
   void NoteRefusals(const std::vector<std::string>& refusals);
   void SetWindows(Window first, int64_t count) { first_window_ = first, windows_ = count; }
 
@@ -54,8 +55,9 @@ class Statistics {
   std::map<int64_t, int64_t> tuples_by_tenth_;
   std::map<uint32_t, int64_t> tuples_by_node_;
 
+  std::map<uint64_t, Participant::Answer> first_answers_;
   std::map<uint64_t, Participant::Answer> answers_;
-  std::map<std::string, ResourceUse> others_;
+  std::vector<std::pair<std::string, ResourceUse>> others_;
 };
 
 }  // namespace needlepoint::launch

@@ -172,16 +172,4 @@ void Supervisor::Release() {
   children_.clear();
 }
 
-ResourceUse Supervisor::StoreUse() const {
-  ResourceUse total;
-  for (const Child& child : children_) {
-    const auto server =
-        child.node.role == kEtcdRole ? options_.folder.Worker(child.node) : std::nullopt;
-    if (!server) continue;
-    const ResourceUse use = ResourceUseOf(*server);
-    total = {total.cpu + use.cpu, std::max(total.peak_memory_bytes, use.peak_memory_bytes)};
-  }
-  return total;
-}
-
 }  // namespace needlepoint::launch

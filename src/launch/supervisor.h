@@ -47,9 +47,6 @@ class Supervisor {
   absl::Status Start(const NodeName& node);
   void Release();
 
-  // Of the etcd servers, which answer no probes.
-  ResourceUse StoreUse() const;
-
  private:
   struct Child {
     NodeName node;

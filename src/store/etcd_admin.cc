@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
+#include "net/connection.h"
+
 namespace needlepoint::store {
 namespace {
 
@@ -11,6 +14,8 @@ using nlohmann::json;
 
 constexpr int kElectionsOfPatience = 4;
 constexpr Nanos kMaintenancePatience = 600 * kSecond;
+constexpr Nanos kAskTimeout = 2 * kSecond;
+constexpr size_t kMaxStateBytes = 4'096;
 constexpr double kRoomyShare = 0.9;  // Of the quota.
 
 EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
@@ -22,7 +27,7 @@ EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
 }  // namespace
 
 EtcdAdmin::EtcdAdmin(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
-    : loop_(loop), options_(options), client_(loop, EndpointsOf(options, tls)) {}
+    : loop_(loop), options_(options), tls_(tls), client_(loop, EndpointsOf(options, tls)) {}
 
 absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json& body,
                                      Nanos patience) {
@@ -36,6 +41,36 @@ bool EtcdAdmin::HasQuorum(size_t member) {
   if (!Call(member, "/v3/kv/range", {{"key", "AA=="}}).ok()) return false;
   healthy_ = member;
   return true;
+}
+
+// A guard sends its state as soon as it accepts a connection.
+GuardStates EtcdAdmin::AskGuards() {
+  struct Round {
+    GuardStates states;
+    size_t pending;
+  };
+  const size_t members = options_.members.size();
+  const auto round = std::make_shared<Round>(Round{GuardStates(members), members});
+  for (size_t member = 0; member < members; ++member) {
+    const net::Connection::Handlers handlers = {
+        [round, member, id = options_.cluster_id](net::Connection& via, std::string_view payload) {
+          const auto state = wire::Decode<GuardState>(payload);
+          if (state.ok() && state->cluster_id == id) round->states[member] = *state;
+          via.Close();
+          --round->pending;
+        },
+        [round](net::Connection&) { --round->pending; }};
+    net::Dial(loop_.io(), options_.members[member].guard, tls_, kAskTimeout,
+              [round, handlers](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+                if (socket.ok()) {
+                  std::make_shared<net::Connection>(*socket, handlers, kMaxStateBytes)->Start();
+                } else {
+                  --round->pending;
+                }
+              });
+  }
+  loop_.RunUntil([&] { return round->pending == 0; }, kAskTimeout).IgnoreError();
+  return round->states;
 }
 
 bool EtcdAdmin::IsAt(const json& listed, size_t member) const {

@@ -1,10 +1,23 @@
-// What a guard asks of etcd: health, changes of membership, and space.
+// Questions and orders to etcd's members and their guards: health, membership and space.
 #pragma once
 
 #include "store/etcd_client.h"
+#include "store/etcd_log.h"
 #include "store/etcd_server.h"
 
 namespace needlepoint::store {
+
+// What a guard tells the others.
+struct GuardState {
+  std::string cluster_id;
+  // Not 0 while etcd is stopped. It differs each time, and the log stays as it is meanwhile.
+  uint64_t stop_id = 0;
+  LogEnd log;
+  std::vector<uint64_t> invited;  // The stops that this guard has decided may end.
+  ResourceUse use;                // Of the etcd process.
+};
+
+using GuardStates = std::vector<std::optional<GuardState>>;  // None for a guard that is silent.
 
 // Each call runs the loop until it has its answer. "Self" is the guard's own member.
 class EtcdAdmin {
@@ -13,6 +26,9 @@ class EtcdAdmin {
 
   // Whether the member can serve a linearizable read.
   bool HasQuorum(size_t member);
+
+  // Every member's guard, in order.
+  GuardStates AskGuards();
 
   // These three go through the member that last had a quorum.
   absl::Status RemoveSelf();
@@ -32,6 +48,7 @@ class EtcdAdmin {
 
   net::EventLoop& loop_;
   const EtcdOptions options_;
+  const net::Tls tls_;
   EtcdClient client_;
   size_t healthy_ = 0;
 };

@@ -18,14 +18,10 @@ namespace fs = std::filesystem;
 constexpr Nanos kPollPeriod = 100 * kMillisecond;
 constexpr Nanos kTendPeriod = kSecond;
 constexpr Nanos kRestartDelay = kSecond;
-constexpr Nanos kAskTimeout = 2 * kSecond;
 constexpr Nanos kNoticeGap = 10 * kSecond;
 constexpr int kElectionsBeforeStopping = 16;
 constexpr int kMaxStopDoublings = 5;
-constexpr size_t kMaxStateBytes = 4'096;
 constexpr uint64_t kMinFreeBytes = 192 << 20;  // etcd sets aside two log segments of 64 MB.
-
-using States = std::vector<std::optional<GuardState>>;  // None for a guard that did not answer.
 
 bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
 
@@ -65,8 +61,8 @@ class Guard {
     while (LockHolder(EtcdLock(options_.folder))) NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
     NoteStopped();
     last_notice_ = net::SteadyNow();
-    for (States earlier;;) {
-      const States states = AskGuards();
+    for (GuardStates earlier;;) {
+      const GuardStates states = admin_.AskGuards();
       if (std::ranges::all_of(states, IsStopped) && SameStops(states, earlier)) Decide(states);
       if (IsInvited(states) && HasRoom()) {
         spdlog::info("starting on this disk, whose log ends at term {}, index {}", state_.log.term,
@@ -93,14 +89,14 @@ class Guard {
   }
 
   // Two rounds that agree show that there was an instant when all were stopped.
-  static bool SameStops(const States& now, const States& earlier) {
+  static bool SameStops(const GuardStates& now, const GuardStates& earlier) {
     return std::ranges::equal(now, earlier, [](const auto& a, const auto& b) {
       return a && b && a->stop_id == b->stop_id;
     });
   }
 
   // Only the first of those with the furthest log decides, and only once for these stops.
-  void Decide(const States& states) {
+  void Decide(const GuardStates& states) {
     std::vector<LogEnd> logs;
     for (const auto& state : states) logs.push_back(state->log);
     const std::vector<size_t> starters = ChooseStarters(logs, failed_attempts_);
@@ -113,11 +109,11 @@ class Guard {
     for (const size_t starter : starters) state_.invited.push_back(states[starter]->stop_id);
   }
 
-  bool IsInvited(States states) const {
-    states[options_.self] = state_;
-    return std::ranges::any_of(states, [&](const auto& state) {
+  bool IsInvited(const GuardStates& states) const {
+    const auto invites = [&](const std::optional<GuardState>& state) {
       return state && std::ranges::count(state->invited, state_.stop_id) > 0;
-    });
+    };
+    return invites(state_) || std::ranges::any_of(states, invites);
   }
 
   bool OthersHaveQuorum() {
@@ -171,7 +167,7 @@ class Guard {
   }
 
   bool OthersAwaitComparison() {
-    const States states = AskGuards();
+    const GuardStates states = admin_.AskGuards();
     return std::ranges::any_of(states, IsStopped) &&
            std::ranges::all_of(states, &std::optional<GuardState>::has_value);
   }
@@ -184,36 +180,14 @@ class Guard {
   }
 
   void Answer(const std::shared_ptr<net::Socket>& socket) {
+    const std::optional<pid_t> etcd = LockHolder(EtcdLock(options_.folder));
+    state_.use = etcd ? ResourceUseOf(*etcd) : ResourceUse{};
     std::string frame;
     net::AppendFrame(frame, wire::Encode(state_));
     const auto connection = std::make_shared<net::Connection>(
         socket, net::Connection::Handlers{[](auto&, auto) {}, [](auto&) {}}, 0);
     connection->Start();
     connection->Write(std::move(frame));
-  }
-
-  States AskGuards() {
-    const auto states = std::make_shared<States>(everyone_.size());
-    const auto pending = std::make_shared<size_t>(everyone_.size() - 1);
-    for (const size_t other : everyone_) {
-      if (other == options_.self) continue;
-      const auto on_frame = [=, id = options_.cluster_id](auto& via, std::string_view payload) {
-        const auto state = wire::Decode<GuardState>(payload);
-        if (state.ok() && state->cluster_id == id) (*states)[other] = *state;
-        via.Close();
-        --*pending;
-      };
-      net::Dial(loop_.io(), options_.members[other].guard, tls_, kAskTimeout, [=](auto socket) {
-        if (!socket.ok()) return void(--*pending);
-        std::make_shared<net::Connection>(
-            *socket, net::Connection::Handlers{on_frame, [pending](auto&) { --*pending; }},
-            kMaxStateBytes)
-            ->Start();
-      });
-    }
-    loop_.RunUntil([&] { return *pending == 0; }, kAskTimeout).IgnoreError();
-    (*states)[options_.self] = state_;
-    return *states;
   }
 
   void Notice(const std::string& text) {

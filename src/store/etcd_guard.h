@@ -23,15 +23,6 @@ enum class Override : uint8_t {
   kStartAlone,  // Make this disk the whole cluster, for the others to join.
 };
 
-// What a guard tells the others.
-struct GuardState {
-  std::string cluster_id;
-  // Not 0 while etcd is stopped. It differs each time, and the log stays as it is meanwhile.
-  uint64_t stop_id = 0;
-  LogEnd log;
-  std::vector<uint64_t> invited;  // The stops that this guard has decided may end.
-};
-
 // The members that may start after all have stopped; the first has the furthest log. `attempt`
 // counts earlier choices that formed no quorum, as a member may hold an identity that was removed.
 std::vector<size_t> ChooseStarters(const std::vector<LogEnd>& logs, uint64_t attempt);

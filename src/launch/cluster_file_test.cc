@@ -1,0 +1,80 @@
+#include "launch/cluster_file.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "launch/layout.h"
+#include "launch/start_record.h"
+
+namespace needlepoint::launch {
+namespace {
+
+using testing::HasSubstr;
+
+class ClusterFileTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.config.store_nodes = 3;
+    const Hosts hosts = {{"a"}, {"a", "b"}, {"c"}, {"a", "b", "c"}};
+    ASSERT_TRUE(PlaceNodes(cluster_, hosts, PortsFrom(7'000)).ok());
+  }
+
+  absl::StatusOr<ClusterFile> ReadEdited(const std::string& from, const std::string& to) {
+    NP_RETURN_IF_ERROR(WriteClusterFile(cluster_, path_));
+    NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path_, kMaxConfigBytes));
+    NP_RETURN_IF_ERROR(ReplaceFile(path_, absl::StrReplaceAll(text, {{from, to}})));
+    return ReadClusterFile(path_);
+  }
+  std::string ErrorOf(const std::string& from, const std::string& to) {
+    return std::string(ReadEdited(from, to).status().message());
+  }
+
+  TemporaryFolder folder_;
+  const std::filesystem::path path_ = folder_.path() / "cluster.toml";
+  ClusterFile cluster_{.id = "id",
+                       .inputs = {.seed = UINT64_MAX},
+                       .timeline = {{{5, 9}, {2'000, kNever}}},
+                       .start = 1'900'000'000 * kSecond,
+                       .credentials = "credentials",
+                       .switches = {{.name = "ams \"1\"", .threads = 4, .capture = "/a.pcap"}}};
+};
+
+TEST_F(ClusterFileTest, ReadsBackWithWindowsLineEnds) {
+  const absl::StatusOr<ClusterFile> read = ReadEdited("\n", "\r\n");
+  ASSERT_TRUE(read.ok()) << read.status();
+  EXPECT_EQ(read->AllAddresses(), cluster_.AllAddresses());
+  EXPECT_EQ(read->switches[0].name, cluster_.switches[0].name);
+  EXPECT_EQ(read->switches[0].capture, "/a.pcap");
+  EXPECT_EQ(read->credentials, folder_.path() / "credentials");
+  EXPECT_EQ(read->inputs.seed, UINT64_MAX);
+  EXPECT_EQ(read->start, cluster_.start);
+  EXPECT_EQ(read->timeline.AtOrAfter(10), 2'000);
+}
+
+TEST_F(ClusterFileTest, DealsNodesToHostsInRuns) {
+  EXPECT_EQ(cluster_.streams,
+            (std::vector<net::Address>{{"a", 7'003}, {"a", 7'004}, {"b", 7'003}, {"b", 7'004}}));
+}
+
+TEST_F(ClusterFileTest, SaysWhatIsWrong) {
+  EXPECT_THAT(ErrorOf("threads", "thread"), HasSubstr("did you mean `threads`?"));
+  EXPECT_THAT(ErrorOf("credentials = ", "# "), HasSubstr("needs credentials"));
+  EXPECT_THAT(ErrorOf("b:7004", "b:7003"), HasSubstr("two nodes have the address b:7003"));
+  EXPECT_THAT(ErrorOf("b:7004", "b"), HasSubstr("'b' is not an address"));
+  EXPECT_THAT(ErrorOf("capture = ", "# "), HasSubstr("needs one source"));
+  EXPECT_THAT(ErrorOf("last = 9\n", "last = 4\n"), HasSubstr("timeline"));
+}
+
+TEST_F(ClusterFileTest, ALiveClusterStartsOnTheWallClockAtABoundary) {
+  cluster_.timeline = {};
+  cluster_.inputs.windows = 2;
+  const Nanos length = cluster_.config.window_length;
+  const StartRecord start = ChooseStart(cluster_, 0);
+  EXPECT_GE(start.wall, *cluster_.start);
+  EXPECT_LT(start.wall, *cluster_.start + length);
+  EXPECT_EQ(start.ClockOf(cluster_).At(start.wall + 1), start.wall + 1);
+  EXPECT_EQ(start.TimelineOf(cluster_).stretches.at(0).last, start.wall / length + 1);
+}
+
+}  // namespace
+}  // namespace needlepoint::launch

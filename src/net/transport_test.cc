@@ -1,0 +1,153 @@
+#include "net/transport.h"
+
+#include <gtest/gtest.h>
+
+#include "net/credentials.h"
+#include "net/port_reservations.h"
+
+namespace needlepoint::net {
+namespace {
+
+using messages::NodeId;
+using messages::Role;
+
+constexpr NodeId kSwitch{Role::kSwitch, 0};
+constexpr NodeId kStream{Role::kStream, 0};
+constexpr NodeId kConductor{Role::kConductor, 0};
+constexpr Nanos kSlice = kMillisecond;
+constexpr int kMaxSlices = 20'000;
+
+// Stands for a process: it has a loop of its own, which runs only when told to.
+struct Endpoint {
+  explicit Endpoint(Transport::Options options)
+      : transport(loop, std::move(options), [this](NodeId, messages::Message message, size_t) {
+          received.push_back(std::move(message));
+        }) {}
+
+  EventLoop loop;
+  Transport transport;
+  std::vector<messages::Message> received;
+};
+
+class TransportTest : public testing::Test {
+ protected:
+  std::unique_ptr<Endpoint> Start(NodeId self, Tls tls = nullptr, std::string cluster = "ours") {
+    auto made = std::make_unique<Endpoint>(
+        Transport::Options{std::move(cluster), self, addresses_, std::move(tls)});
+    if (addresses_.contains(self)) {
+      EXPECT_TRUE(made->transport.Listen().ok());
+    }
+    return made;
+  }
+
+  static bool RunUntil(Endpoint& a, Endpoint& b, const std::function<bool()>& condition) {
+    for (int slice = 0; slice < kMaxSlices && !condition(); ++slice) {
+      a.loop.Sleep(kSlice).IgnoreError();
+      b.loop.Sleep(kSlice).IgnoreError();
+    }
+    return condition();
+  }
+
+  // Sends again and again, as roles do.
+  static bool Reaches(Endpoint& from, Endpoint& to, NodeId id, int tries = kMaxSlices) {
+    RunUntil(from, to, [&] {
+      from.loop.Send(id, messages::Proceed{});
+      return !to.received.empty() || --tries <= 0;
+    });
+    return !std::exchange(to.received, {}).empty();
+  }
+
+  Tls Credentials(const std::string& name, TlsUse use = TlsUse::kMutual) {
+    EXPECT_TRUE(IssueCredentials(folder_.path() / name, {}).ok());
+    return *LoadTls(folder_.path() / name, use);
+  }
+
+  static constexpr int kTriesOfStranger = 100;
+  TemporaryFolder folder_;
+  PortReservations ports_;
+  std::map<NodeId, Address> addresses_ = {{kSwitch, {"127.0.0.1", *ports_.Reserve()}},
+                                          {kStream, {"127.0.0.1", *ports_.Reserve()}}};
+};
+
+messages::Message Bulky(size_t bytes) {
+  return messages::Vitals{.refusals = {std::string(bytes, 'x')}};
+}
+
+TEST_F(TransportTest, DeliversSmallAndLargeMessagesInOrder) {
+  const auto stream = Start(kStream);
+  const auto target = Start(kSwitch);
+  const std::vector<size_t> sizes = {0, 4'090, 3'000'000, 1, 4'096};
+  for (const size_t size : sizes) stream->loop.Send(kSwitch, Bulky(size));
+  ASSERT_TRUE(RunUntil(*stream, *target, [&] { return target->received.size() == sizes.size(); }));
+  for (size_t i = 0; i < sizes.size(); ++i) {
+    EXPECT_EQ(std::get<messages::Vitals>(target->received[i]).refusals[0].size(), sizes[i]);
+  }
+}
+
+TEST_F(TransportTest, AnswersANodeThatHasNoAddress) {
+  const auto conductor = Start(kConductor);
+  const auto target = Start(kSwitch);
+  ASSERT_TRUE(Reaches(*conductor, *target, kSwitch));
+  EXPECT_TRUE(Reaches(*target, *conductor, kConductor));
+}
+
+TEST_F(TransportTest, FindsARestartedNodeWithoutBeingAsked) {
+  const auto conductor = Start(kConductor);
+  auto target = Start(kSwitch);
+  ASSERT_TRUE(Reaches(*conductor, *target, kSwitch));
+  target.reset();
+  target = Start(kSwitch);
+  EXPECT_TRUE(Reaches(*target, *conductor, kConductor));
+}
+
+TEST_F(TransportTest, DropsMessagesForAPeerThatDoesNotRead) {
+  const auto stream = Start(kStream);
+  const auto target = Start(kSwitch);
+  ASSERT_TRUE(Reaches(*stream, *target, kSwitch));
+  constexpr size_t kBytes = 1 << 20;
+  constexpr size_t kFit = kMaxQueuedBytes / kBytes;
+  for (size_t i = 0; i < 3 * kFit; ++i) stream->loop.Send(kSwitch, Bulky(kBytes));
+  ASSERT_TRUE(RunUntil(*stream, *target, [&] {
+    stream->loop.Send(kSwitch, messages::Probe{});
+    return !target->received.empty() &&
+           std::holds_alternative<messages::Probe>(target->received.back());
+  }));
+  const auto bulky = std::ranges::count_if(target->received, [](const auto& message) {
+    return std::holds_alternative<messages::Vitals>(message);
+  });
+  EXPECT_GE(bulky, kFit);
+  EXPECT_LE(bulky, kFit + 1);
+}
+
+TEST_F(TransportTest, RefusesAnotherCluster) {
+  const auto target = Start(kSwitch);
+  EXPECT_FALSE(Reaches(*Start(kStream, nullptr, "theirs"), *target, kSwitch, kTriesOfStranger));
+  EXPECT_TRUE(Reaches(*Start(kStream), *target, kSwitch));
+}
+
+TEST_F(TransportTest, AdmitsOnlyHoldersOfItsOwnCertificates) {
+  const Tls ours = Credentials("ours");
+  const Tls theirs = Credentials("theirs");
+  theirs->set_verify_mode(asio::ssl::verify_none);
+  const auto target = Start(kSwitch, ours);
+  for (const Tls& stranger : {Tls(), theirs, Credentials("ours", TlsUse::kApiClient)}) {
+    EXPECT_FALSE(Reaches(*Start(kStream, stranger), *target, kSwitch, kTriesOfStranger));
+  }
+  // Issued anew, by the same authority.
+  EXPECT_TRUE(Reaches(*Start(kStream, Credentials("ours")), *target, kSwitch));
+}
+
+TEST_F(TransportTest, ChecksThatTheCertificateNamesTheHost) {
+  addresses_[kSwitch].host = "127.0.0.2";
+  const Tls tls = Credentials("ours");
+  EXPECT_FALSE(Reaches(*Start(kStream, tls), *Start(kSwitch, tls), kSwitch, kTriesOfStranger));
+}
+
+TEST_F(TransportTest, WillNotListenOffLoopbackWithoutCredentials) {
+  addresses_[kSwitch].host = "switch.example";
+  Endpoint exposed({"ours", kSwitch, addresses_, nullptr});
+  EXPECT_TRUE(absl::IsInvalidArgument(exposed.transport.Listen()));
+}
+
+}  // namespace
+}  // namespace needlepoint::net

@@ -1,0 +1,226 @@
+// Against real etcd processes.
+#include "store/etcd_store.h"
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "net/credentials.h"
+#include "net/port_reservations.h"
+#include "store/etcd_admin.h"
+#include "store/keys.h"
+
+namespace needlepoint::store {
+namespace {
+
+constexpr Nanos kPatience = 60 * kSecond;
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  void StartCluster(size_t size, int64_t quota_bytes = EtcdOptions().quota_bytes) {
+    ASSERT_TRUE(net::IssueCredentials(folder_.path(), {}).ok());
+    options_ = {.cluster_id = "test",
+                .credentials = folder_.path(),
+                .quota_bytes = quota_bytes,
+                .scratch = true};
+    EtcdEndpoints endpoints{.tls = *net::LoadTls(folder_.path(), net::TlsUse::kMutual)};
+    std::vector<size_t> everyone;
+    for (size_t i = 0; i < size; ++i) {
+      options_.members.push_back({FreeAddress(), FreeAddress()});
+      endpoints.members.push_back(options_.members[i].address);
+      everyone.push_back(i);
+    }
+    for (const size_t i : everyone) {
+      options_.self = i;
+      options_.folder = folder_.path() / EtcdOptions::MemberName(i);
+      ASSERT_TRUE(MakeFolder(options_.folder).ok());
+      absl::StatusOr<Process> member = StartEtcd(options_, EtcdStart::kAsIs, everyone);
+      ASSERT_TRUE(member.ok()) << member.status();
+      members_.push_back(*std::move(member));
+    }
+    store_.emplace(loop_, endpoints);
+    admin_.emplace(loop_, options_, endpoints.tls);
+    for (const size_t i : everyone) ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(i); }));
+  }
+
+  net::Address FreeAddress() { return {"127.0.0.1", *ports_.Reserve()}; }
+
+  bool Eventually(const std::function<bool()>& condition) {
+    for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < kPatience;) {
+      if (condition()) return true;
+      loop_.Sleep(10 * kMillisecond).IgnoreError();
+    }
+    return false;
+  }
+
+  absl::StatusOr<TxnResult> Run(Txn txn) {
+    return loop_.Await<absl::StatusOr<TxnResult>>([&](auto done) { store_->Run(txn, done); });
+  }
+  absl::StatusOr<Changes> Wait(KeyRange range, Revision after) {
+    return loop_.Await<absl::StatusOr<Changes>>(
+        [&](auto done) { store_->Wait(range, after, done); });
+  }
+  absl::Status Compact(Revision revision) {
+    return loop_.Await<absl::Status>([&](auto done) { store_->Compact(revision, done); });
+  }
+  bool Holds(Condition condition) { return Run({{std::move(condition)}}).value().succeeded; }
+
+  // Exactly once, however often it has to try. Gives the put's revision.
+  Revision Create(const std::string& key, const std::string& value = "v") {
+    absl::StatusOr<TxnResult> result;
+    EXPECT_TRUE(Eventually([&] {
+      return (result = Run({{NoKeyIn({key})}, {Put(key, value)}, {Get({key})}})).ok();
+    }));
+    return result.value().succeeded ? result->revision : result->entries[0][0].modified;
+  }
+
+  // Follows the range until `count` puts have come.
+  std::vector<std::string> Follow(const KeyRange& range, Revision& after, size_t count) {
+    std::vector<std::string> keys;
+    Eventually([&] {
+      const Changes changes = Wait(range, after).value();
+      for (const Entry& entry : changes.puts) keys.push_back(entry.key);
+      after = changes.through;
+      return keys.size() >= count;
+    });
+    return keys;
+  }
+
+  TemporaryFolder folder_;
+  net::PortReservations ports_;
+  EtcdOptions options_;
+  std::vector<Process> members_;
+  net::EventLoop loop_;
+  std::optional<EtcdStore> store_;
+  std::optional<EtcdAdmin> admin_;
+};
+
+using Keys = std::vector<std::string>;
+
+TEST_F(EtcdStoreTest, ReadsRangesOfAnyBytes) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const std::string binary = std::string("\0\xff\n\"", 4) + std::string(1'000'000, '\x80');
+  const Revision first = Create("a/1", binary);
+  Create("a/2");
+  Create("b");
+  const KeyRange range = PrefixRange("a/");
+  const TxnResult read =
+      *Run({.then = {Get(range), GetLast(range), GetKeys(range, 1), Get({"c"})}});
+  ASSERT_EQ(read.entries.size(), 4);
+  ASSERT_EQ(read.entries[0].size(), 2);
+  EXPECT_EQ(read.entries[0][0].value, binary);
+  EXPECT_EQ(read.entries[0][0].modified, first);
+  EXPECT_EQ(read.entries[1].at(0).key, "a/2");
+  ASSERT_EQ(read.entries[2].size(), 1);
+  EXPECT_EQ(read.entries[2][0].value, "");
+  EXPECT_TRUE(read.entries[3].empty());
+}
+
+TEST_F(EtcdStoreTest, AConditionMustHoldForTheWholeRange) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const KeyRange range = PrefixRange("a/");
+  EXPECT_TRUE(Holds(NoKeyIn(range)));
+  EXPECT_FALSE(Holds({Condition::Kind::kValueEquals, {"a/1"}}));
+  const Revision first = Create("a/1", "one");
+  const Revision second = Create("a/2", "two");
+  EXPECT_FALSE(Holds(NoKeyIn(range)));
+  EXPECT_FALSE(Holds(UnchangedSince(range, first)));
+  EXPECT_TRUE(Holds(UnchangedSince(range, second)));
+  EXPECT_TRUE(Holds({Condition::Kind::kValueEquals, {"a/1"}, 0, "one"}));
+  EXPECT_FALSE(Holds({Condition::Kind::kValueEquals, range, 0, "one"}));
+}
+
+TEST_F(EtcdStoreTest, WaitGivesEachPutOnceAndSaysWhenHistoryIsGone) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const KeyRange range = PrefixRange("a/");
+  const Revision origin = Create("b");
+  Revision through = origin;
+  Create("a/2");
+  Create("a/1");
+  EXPECT_EQ(Follow(range, through, 2), (Keys{"a/2", "a/1"}));
+  ASSERT_TRUE(Run({.then = {Delete({"a/1"})}}).ok());
+  const Revision last = Create("a/3");
+  EXPECT_EQ(Follow(range, through, 1), Keys{"a/3"});
+  EXPECT_TRUE(Compact(last).ok());
+  EXPECT_TRUE(Compact(last).ok());
+  EXPECT_TRUE(absl::IsOutOfRange(Wait(range, origin).status()));
+}
+
+TEST_F(EtcdStoreTest, TakesABurstOfTransactions) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  constexpr size_t kBurst = 200;
+  size_t answered = 0;
+  size_t applied = 0;
+  for (size_t i = 0; i < kBurst; ++i) {
+    store_->Run({.then = {Put("a/" + Padded(i), "v")}}, [&](const auto& result) {
+      ++answered;
+      applied += result.ok() ? 1 : 0;
+    });
+  }
+  ASSERT_TRUE(loop_.RunUntil([&] { return answered == kBurst; }).ok());
+  EXPECT_GE(applied, EtcdClient::kMaxCallsInFlight);
+  EXPECT_GE(Run({.then = {GetKeys(PrefixRange("a/"))}})->entries[0].size(), applied);
+}
+
+TEST_F(EtcdStoreTest, CarriesOnWhileEachMemberInTurnIsPaused) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  Revision through = Create("b");
+  for (size_t paused = 0; paused < members_.size(); ++paused) {
+    members_[paused].Signal(SIGSTOP);
+    const std::string key = "a/" + Padded(paused);
+    Create(key);
+    EXPECT_EQ(Follow(PrefixRange("a/"), through, 1), Keys{key});
+    members_[paused].Signal(SIGCONT);
+  }
+}
+
+TEST_F(EtcdStoreTest, AcknowledgesNothingWithoutAQuorum) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  members_.pop_back();
+  members_.pop_back();
+  EXPECT_TRUE(absl::IsUnavailable(Run({.then = {Put("a", "v")}}).status()));
+  EXPECT_TRUE(absl::IsUnavailable(Run({.conditions = {NoKeyIn({"a"})}}).status()));
+}
+
+TEST_F(EtcdStoreTest, TheSpaceAlarmLiftsOnceThereIsRoom) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1, 4 << 20));
+  auto fill = [&, count = 0]() mutable {
+    return Run({.then = {Put("a/" + Padded(count++), std::string(200'000, 'x'))}}).status();
+  };
+  ASSERT_TRUE(Eventually([&] { return absl::IsResourceExhausted(fill()); }));
+  admin_->ClearSpaceAlarm();
+  EXPECT_TRUE(absl::IsResourceExhausted(fill()));
+  ASSERT_TRUE(Run({.then = {Delete(PrefixRange("a/"))}}).ok());
+  EXPECT_TRUE(Eventually([&] {
+    admin_->ClearSpaceAlarm();
+    return fill().ok();
+  }));
+}
+
+TEST_F(EtcdStoreTest, TheLogsEndIsReadFromDiskAcrossSegments) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  EXPECT_FALSE(ReadLogEnd(folder_.path() / "absent").HasData());
+  Create("first");
+  const LogEnd before = ReadLogEnd(options_.DataFolder());
+  EXPECT_TRUE(before.HasData());
+  constexpr int kPuts = 70;  // A segment holds 64 MB.
+  for (int i = 0; i < kPuts; ++i) Create(Padded(i), std::string(1'000'000, 'x'));
+  members_.clear();
+  const LogEnd after = ReadLogEnd(options_.DataFolder());
+  EXPECT_EQ(after.term, before.term);
+  EXPECT_GE(after.index, before.index + kPuts);
+
+  // A torn last write does not count.
+  std::filesystem::path last;
+  for (const auto& file :
+       std::filesystem::directory_iterator(options_.DataFolder() / "member" / "wal")) {
+    if (file.path().extension() == ".wal") last = std::max(last, file.path());
+  }
+  std::string segment = *ReadFile(last, 1 << 30);
+  segment[segment.rfind("xxxxxxxxxxxxxxxx")] = '\0';
+  ASSERT_TRUE(ReplaceFile(last, segment).ok());
+  EXPECT_LT(ReadLogEnd(options_.DataFolder()), after);
+}
+
+}  // namespace
+}  // namespace needlepoint::store

@@ -1,0 +1,197 @@
+"""`run`, `up`, `down`, `status`, `demo` and deployment, as a user runs them."""
+
+import json
+import os
+import random
+import signal
+import struct
+
+from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
+
+COUNT = "query total { packets | reduce n = count() by switch }\n"
+STATS_KEYS = {
+    "packets",
+    "wall_seconds",
+    "cpu_seconds",
+    "windows",
+    "results",
+    "exact",
+    "late",
+    "refused",
+    "tuples",
+    "tuple_bytes",
+    "tuples_per_second_mean",
+    "tuples_per_second_peak",
+    "node_tuples_per_second_peak",
+    "delivery_seconds_p99",
+}
+
+
+def parse_lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+class RunTest(ClusterTestCase):
+    def capture(self, name, seconds):
+        """A capture with one ARP frame at each of the times."""
+        frame = bytes(12) + b"\x08\x06" + bytes(46)
+        data = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)
+        for second in seconds:
+            data += struct.pack("<IIII", second, 0, len(frame), len(frame)) + frame
+        traces = self.folder / "traces"
+        traces.mkdir(exist_ok=True)
+        (traces / f"{name}.pcap").write_bytes(data)
+        return ["--traces", traces, "--queries", self.write("count.npq", COUNT)]
+
+    def assert_agrees_with_reference(self, inputs, *options):
+        out = self.folder / "results.jsonl"
+        self.succeed("run", *inputs, "--out", out, *options)
+        checked = needlepoint("check", out, *inputs)
+        self.assertEqual(checked.returncode, 0, checked.stdout + checked.stderr)
+        return parse_lines(out.read_text())
+
+    def test_replays_captures_and_skips_a_long_silence(self):
+        self.capture("ams", [3001, 3000, 90000])
+        inputs = self.capture("-fra 1", [3007])
+        stats = self.folder / "stats.json"
+        results = self.assert_agrees_with_reference(inputs, "--stats", stats)
+        self.assertEqual([result["window"] for result in results], [1000, 1001, 1002, 30000])
+        self.assertEqual(results[0]["rows"], [{"switch": "ams", "n": 2}])
+        figures = json.loads(stats.read_text())
+        self.assertLessEqual(STATS_KEYS, figures.keys())
+        self.assertEqual([figures[key] for key in ("packets", "windows", "exact")], [4, 4, 4])
+        self.assertEqual(processes_using(self.dir), [])
+
+    def test_a_replay_outlasts_the_retention(self):
+        inputs = self.capture("ams", [3000, 3600, 900000])
+        config = self.write("short.toml", '[store]\nretention = "30s"')
+        self.assertEqual(len(self.assert_agrees_with_reference([*inputs, "--config", config])), 202)
+
+    def test_a_paced_replay_gives_the_same_windows(self):
+        inputs = self.capture("ams", [3000, 3004, 90000])
+        self.assertEqual(len(self.assert_agrees_with_reference(inputs, "--speed", 6)), 3)
+
+    def test_a_scenarios_changes_start_at_their_windows(self):
+        scenario = self.write(
+            "churn.toml",
+            "windows = 9\n[network]\nswitches = 2\nsites = 1\npackets_per_second = 10_000\n"
+            "destinations = 20_000\nsources = 20_000\ncustomers = 4\n"
+            "[queries]\ncount = 16\nnetwork_wide = 0\nchanges_per_minute = 60\n",
+        )
+        results = self.assert_agrees_with_reference(["--scenario", scenario])
+        self.assertTrue(any(result["version"] > 1 for result in results))
+
+    def test_captures_without_packets_give_no_window(self):
+        self.assertEqual(self.succeed("run", *self.capture("ams", [])), "")
+
+    def test_bad_input_is_status_2_and_spares_the_output_file(self):
+        inputs = self.capture("ams", [3000])
+        out = self.write("kept.jsonl", "kept")
+        for bad in (
+            [*inputs[:2], "--queries", self.write("bad.npq", "query q { packet }")],
+            [*inputs, "--config", self.write("bad.toml", "windw = '3s'")],
+            [*inputs, "--train", self.folder / "absent"],
+            [*inputs, "--strategy", "sonnata"],
+            [*inputs, "--speed", "-1"],
+            inputs[:2],
+            inputs[2:],
+        ):
+            done = needlepoint("run", *bad, "--out", out)
+            self.assertEqual((done.returncode, out.read_text()), (2, "kept"), (bad, done.stderr))
+
+    def test_a_refused_query_is_status_3_and_the_others_run(self):
+        inputs = self.capture("ams", [3000])
+        self.write("count.npq", COUNT + "query wide { packets | distinct ipv6.src, ipv6.dst }")
+        config = self.write("narrow.toml", "[switch]\nparsed_field_bits = 64")
+        done = needlepoint("run", *inputs, "--config", config)
+        self.assertEqual(done.returncode, 3, done.stderr)
+        self.assertIn("refused wide", done.stderr)
+        self.assertEqual([result["query"] for result in parse_lines(done.stdout)], ["total"])
+
+    def start_long_run(self):
+        out = self.folder / "results.jsonl"
+        out.unlink(missing_ok=True)
+        run = self.background(
+            "run", "--scenario", DEMO, "--windows", 10**6, "--out", out, "--dir", self.dir
+        )
+        eventually(lambda: out.exists() and out.stat().st_size > 0)
+        return run
+
+    def test_no_process_outlives_it(self):
+        for ending in (signal.SIGINT, signal.SIGKILL):
+            run = self.start_long_run()
+            run.send_signal(ending)
+            self.assertNotEqual(run.wait(), 0)
+            eventually(lambda: not processes_using(self.dir))
+
+    def test_a_dead_switch_is_reported(self):
+        run = self.start_long_run()
+        os.kill(self.processes("switch")[0]["pid"], signal.SIGKILL)
+        self.assertEqual(run.wait(), 1)
+        self.assertIn(b"switch switch-1 was ended by signal 9", run.stderr.read())
+
+    def test_the_demo_names_its_three_victims(self):
+        done = needlepoint("demo", "--speed", 0)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        for victim in ("198.51.100.7", "203.0.113.80", "192.0.2.44"):
+            self.assertIn(victim, done.stdout)
+
+
+class StandingClusterTest(ClusterTestCase):
+    def test_up_restarts_only_what_is_down(self):
+        self.succeed("up", "--scenario", DEMO)
+        before = self.processes("stream")
+        self.kill("stream", 0)
+        self.succeed("up", "--scenario", DEMO)
+        after = self.processes("stream")
+        self.assertEqual([process["state"] for process in after], ["up", "up"])
+        self.assertNotEqual(after[0]["pid"], before[0]["pid"])
+        self.assertEqual(after[1]["pid"], before[1]["pid"])
+
+    def test_queries_and_results_survive_down(self):
+        self.succeed("up", "--scenario", DEMO)
+        self.add_query("kept")
+        watch = ["watch", "kept", "--from", "oldest", "--json", "--count"]
+        (first,) = parse_lines(self.succeed(*watch, 1))
+        self.succeed("down")
+        self.assertEqual(processes_using(self.dir), [])
+        self.succeed("up")
+        results = parse_lines(self.succeed(*watch, 3))
+        self.assertEqual(results[0], first)
+        self.assertEqual([result["window"] - first["window"] for result in results], [0, 1, 2])
+
+    def test_a_folders_cluster_is_never_replaced_silently(self):
+        self.succeed("up", "--scenario", DEMO)
+        self.succeed("down")
+        for other in (["up", "--seed", 9], ["run"]):
+            done = needlepoint(*other, "--scenario", DEMO, "--dir", self.dir)
+            self.assertEqual(done.returncode, 2, done.stderr)
+        self.succeed("down", "--purge")
+        self.succeed("up", "--scenario", DEMO, "--seed", 9)
+
+
+class DeploymentTest(ClusterTestCase):
+    def test_two_hosts_run_a_scenario_and_restart_a_dead_node(self):
+        hosts = [f"127.0.{random.randrange(1, 255)}.{i}" for i in (1, 2)]
+        file = self.folder / "site" / "cluster.toml"
+        inputs = ["--scenario", DEMO, "--windows", 3]
+        placement = [
+            f"--{role}-hosts={','.join(hosts)}" for role in ("switch", "stream", "planner", "etcd")
+        ]
+        needlepoint("init", "--out", file, *inputs, *placement).check_returncode()
+        for host in hosts:
+            self.background("host", "--cluster", file, "--name", host, "--dir", self.folder / host)
+        out = self.folder / "results.jsonl"
+        stats = self.folder / "stats.json"
+        self.succeed("collect", "--cluster", file, "--out", out, "--stats", stats)
+        first_window = json.loads(stats.read_text())["first_window"]
+        checked = needlepoint("check", out, *inputs, "--first-window", first_window)
+        self.assertEqual(checked.returncode, 0, checked.stdout)
+        self.assertIn("syn_flood", self.succeed("query", "ls", "--cluster", file))
+
+        def last_process():
+            return json.loads(self.succeed("status", "--cluster", file, "--json"))["processes"][-1]
+
+        killed = last_process()["pid"]
+        os.kill(killed, signal.SIGKILL)
+        eventually(lambda: last_process()["pid"] not in (killed, None))

@@ -1,0 +1,89 @@
+"""Helpers for tests that drive `needlepoint` and a standing local cluster from outside."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+DEMO = Path(__file__).parent.parent / "scenarios" / "demo.toml"
+PATIENCE_SECONDS = 90
+
+
+def command(*arguments: object) -> list[str]:
+    return [os.environ["NEEDLEPOINT"], *map(str, arguments)]
+
+
+def needlepoint(*arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        command(*arguments), capture_output=True, text=True, check=False, timeout=600
+    )
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AssertionError("the condition never held")
+        time.sleep(0.05)
+
+
+def processes_using(folder: Path) -> list[int]:
+    """The live processes that have the folder on their command line."""
+    found = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        try:
+            if bytes(folder) in path.read_bytes():
+                found.append(int(path.parent.name))
+        except OSError:
+            continue
+    return found
+
+
+class ClusterTestCase(unittest.TestCase):
+    """Has a folder for a cluster, and stops the cluster afterwards."""
+
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.dir = self.folder / "cluster"
+        self.addCleanup(needlepoint, "down", "--dir", self.dir)
+
+    def write(self, name: str, text: str) -> Path:
+        path = self.folder / name
+        path.write_text(text)
+        return path
+
+    def succeed(self, *arguments: object) -> str:
+        done = needlepoint(*arguments, "--dir", self.dir)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
+
+    def background(self, *arguments: object) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen(
+            command(*arguments), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
+        )
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        return process
+
+    def processes(self, role: str) -> list[dict[str, Any]]:
+        status = json.loads(self.succeed("status", "--json"))
+        return [process for process in status["processes"] if process["role"] == role]
+
+    def kill(self, role: str, *indexes: int) -> None:
+        processes = self.processes(role)
+        for index in indexes:
+            os.kill(processes[index]["pid"], signal.SIGKILL)
+        eventually(lambda: all(self.processes(role)[i]["state"] == "down" for i in indexes))
+
+    def add_query(self, name: str) -> None:
+        text = f"query {name} {{ packets | reduce n = count() }}"
+        self.succeed("query", "add", self.write(f"{name}.npq", text))
+
+    def assert_runs(self, name: str) -> None:
+        self.assertIn(name, self.succeed("query", "ls"))

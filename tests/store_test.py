@@ -1,0 +1,123 @@
+"""An etcd member that returns with an old, empty or full disk loses no acknowledged query."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+
+
+class BadDiskTest(ClusterTestCase):
+    def setUp(self):
+        super().setUp()
+        self.succeed("up", "--scenario", DEMO)
+
+    def data(self, member):
+        return self.dir / f"etcd-{member}" / "data"
+
+    def log(self, member):
+        return (self.dir / "logs" / f"etcd-{member}.log").read_text()
+
+    def back_up(self, member):
+        pid = self.processes("etcd")[member]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        shutil.copytree(
+            self.data(member), self.folder / "backup", ignore=shutil.ignore_patterns("*.tmp")
+        )
+        os.kill(pid, signal.SIGCONT)
+
+    def restore(self, member):
+        shutil.rmtree(self.data(member))
+        shutil.move(self.folder / "backup", self.data(member))
+
+    def guard(self, member, *options):
+        return self.background("etcd", "--id", member, "--dir", self.dir, *options)
+
+    def states(self):
+        return [process["state"] for process in self.processes("etcd")]
+
+    def acknowledge_on_members_0_and_1_only(self):
+        self.kill("etcd", 2)
+        self.add_query("precious")
+
+    def test_an_old_disk_rejoins_under_a_new_identity(self):
+        self.back_up(1)
+        self.add_query("precious")
+        self.kill("etcd", 1)
+        self.restore(1)
+        self.succeed("up")
+        self.assertIn("rejoining as a learner", self.log(1))
+        self.kill("etcd", 0)
+        self.add_query("later")
+        self.assert_runs("precious")
+
+    def test_an_old_disk_forms_no_quorum_with_a_member_that_lags(self):
+        self.back_up(1)
+        self.acknowledge_on_members_0_and_1_only()
+        self.kill("etcd", 0, 1)
+        self.restore(1)
+        guards = [self.guard(1), self.guard(2)]
+        for guard in guards:
+            self.assertIn(b"waiting for all three members", guard.stderr.readline())
+        self.assertNotIn("up", self.states())
+        self.guard(0)
+        eventually(lambda: self.states() == ["up"] * 3)
+        self.assert_runs("precious")
+
+    def test_an_empty_disk_in_a_restart_of_everything(self):
+        self.acknowledge_on_members_0_and_1_only()
+        self.succeed("down")
+        shutil.rmtree(self.data(0))
+        self.succeed("up")
+        self.assert_runs("precious")
+
+    def test_an_old_disk_with_an_identity_that_was_removed(self):
+        self.back_up(1)
+        self.kill("etcd", 1)
+        self.succeed("up")
+        self.acknowledge_on_members_0_and_1_only()
+        self.succeed("down")
+        self.restore(1)
+        self.succeed("up")
+        self.assert_runs("precious")
+
+    def test_two_members_return_to_one_that_stayed(self):
+        self.acknowledge_on_members_0_and_1_only()
+        self.kill("etcd", 1)
+        refused = needlepoint("query", "rm", "precious", "--dir", self.dir, "--timeout", 2)
+        self.assertEqual(refused.returncode, 1)
+        shutil.rmtree(self.data(1))
+        self.succeed("up")
+        self.assert_runs("precious")
+
+    def test_an_operator_can_start_from_the_one_disk_that_is_left(self):
+        self.add_query("precious")
+        self.add_query("later")
+        self.kill("etcd", 0, 1, 2)
+        shutil.rmtree(self.data(1))
+        shutil.rmtree(self.data(2))
+        self.guard(0, "--start-alone")
+        self.guard(1)
+        self.guard(2)
+        eventually(lambda: self.states() == ["up"] * 3)
+        self.assert_runs("precious")
+
+    def test_a_member_with_a_full_disk_returns_with_the_space(self):
+        self.kill("etcd", 2)
+        disk = self.data(2).parent
+        mount = ["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", disk]
+        if subprocess.run(mount, capture_output=True, check=False).returncode != 0:
+            self.skipTest("this user cannot mount a small disk")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", disk], check=True)
+        self.succeed("up")
+        with self.assertRaises(OSError), open(disk / "filler", "wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(1 << 20))
+        names = (f"query_{i}" for i in range(10_000))
+        eventually(lambda: self.add_query(next(names)) or self.states()[2] != "up")
+        self.add_query("precious")
+        (disk / "filler").unlink()
+        eventually(lambda: self.states() == ["up"] * 3)
+        self.kill("etcd", 0)
+        self.assert_runs("precious")

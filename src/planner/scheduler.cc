@@ -131,18 +131,22 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
     return prepared;
   };
   const Nanos began = context_.environment.Now();
-  context_.Compute(work, [this, began, from = *from](std::shared_ptr<Prepared> prepared) {
+  context_.Compute(work, [this, began](std::shared_ptr<Prepared> prepared) {
     if (batch_[0].request.dry_run) return Finish(prepared->revision.answers);
     const bool has_plan = prepared->revision.plan.has_value();
     if (batch_[0].layout && !has_plan) return FailBatch(absl::AbortedError("overtaken"));
-    const bool scheduled = batch_[0].request.window.has_value();
-    if (has_plan && !scheduled && from < calendar_.FirstOpen(context_.WindowLength() / 6)) {
-      extra_lead_ = std::clamp<Nanos>(2 * (context_.environment.Now() - began), 0,
-                                      kMaxScheduleWindows * context_.WindowLength());
-      return Retry();
-    }
-    Commit(prepared);
+    prepared->began = began;
+    InTime(*prepared, context_.WindowLength() / 6) ? Commit(prepared) : Retry();
   });
+}
+
+// Whether switches will have `lead` to load the plan. If not, the next attempt aims further ahead.
+bool Scheduler::InTime(const Prepared& prepared, Nanos lead) {
+  const std::optional<planning::Plan>& plan = prepared.revision.plan;
+  if (!plan || batch_[0].request.window || plan->from >= calendar_.FirstOpen(lead)) return true;
+  extra_lead_ = std::clamp<Nanos>(2 * (context_.environment.Now() - prepared.began), 0,
+                                  kMaxScheduleWindows * context_.WindowLength());
+  return false;
 }
 
 void Scheduler::Commit(const std::shared_ptr<Prepared>& prepared) {
@@ -159,10 +163,12 @@ void Scheduler::Commit(const std::shared_ptr<Prepared>& prepared) {
   }
   store::Publication publication{.body = std::move(prepared->publication.body),
                                  .commit = std::move(commit)};
-  store::Publish(context_.store, std::move(publication),
-                 [this, prepared](absl::StatusOr<store::TxnResult> result) {
-                   Committed(*prepared, std::move(result));
-                 });
+  store::Publish(
+      context_.store, std::move(publication),
+      [this, prepared](absl::StatusOr<store::TxnResult> result) {
+        Committed(*prepared, std::move(result));
+      },
+      [this, prepared] { return InTime(*prepared, context_.WindowLength() / 10); });
 }
 
 void Scheduler::Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> result) {

@@ -38,6 +38,7 @@ class Scheduler {
   struct Prepared {
     Revision revision;
     store::Publication publication;  // With no plan, only the commit is set.
+    Nanos began = 0;
   };
 
   void Enqueue(Job job);
@@ -47,6 +48,7 @@ class Scheduler {
   void CheckClock(const SharedSnapshot& base);
   void Prepare(const SharedSnapshot& base);
   absl::StatusOr<Window> ChooseFrom(const Snapshot& base) const;
+  bool InTime(const Prepared& prepared, Nanos lead);
   void Commit(const std::shared_ptr<Prepared>& prepared);
   void Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> result);
   void Retry();

@@ -51,7 +51,7 @@ class Checker {
     }
   }
 
-  void OneResultPerWindow() {
+  void OneResultPerWindow(Counters& counters) {
     const Promise promise = Promise::kOneResultPerWindow;
     std::map<std::string, std::vector<std::string>> committed;
     std::map<std::string, Window> last;
@@ -66,6 +66,9 @@ class Checker {
           (owed_on_time && delay > 2 * kWindowLength)) {
         Fail(promise, slot, fmt::format("committed {} s after the close", delay / 1e9));
       }
+      if (severity_ == Severity::kNodes)
+        ++counters[delay > kWindowLength ? "node faults only: results after 3 s"
+                                         : "node faults only: results within 3 s"];
       if (result.window <= kLastWindow) committed[result.query].push_back(result.line);
     }
     for (const auto& [slot, truth] : truths_) {
@@ -206,7 +209,7 @@ class Checker {
 std::vector<Violation> Check(const Workload& workload, Severity severity, const History& history,
                              Counters& counters) {
   Checker checker(workload, severity, history);
-  checker.OneResultPerWindow();
+  checker.OneResultPerWindow(counters);
   checker.ExactOrMarked(counters);
   checker.ChangesAtBoundaries();
   checker.Budget();

@@ -131,7 +131,7 @@ Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, cons
 }
 
 void Publish(Store& store, Publication publication,
-             std::function<void(absl::StatusOr<TxnResult>)> done) {
+             std::function<void(absl::StatusOr<TxnResult>)> done, std::function<bool()> in_time) {
   if (publication.body.empty()) return store.Run(std::move(publication.commit), std::move(done));
   struct Progress {
     size_t left;
@@ -142,10 +142,11 @@ void Publish(Store& store, Publication publication,
   auto progress = std::make_shared<Progress>(
       Progress{publication.body.size(), {}, std::move(publication.commit), std::move(done)});
   for (Txn& txn : publication.body) {
-    store.Run(std::move(txn), [&store, progress](const absl::StatusOr<TxnResult>& result) {
+    store.Run(std::move(txn), [&store, progress, in_time](const absl::StatusOr<TxnResult>& result) {
       progress->status.Update(result.status());
       if (--progress->left > 0) return;
       if (!progress->status.ok()) return progress->done(progress->status);
+      if (in_time && !in_time()) return progress->done(TxnResult{});
       store.Run(std::move(progress->commit), std::move(progress->done));
     });
   }

@@ -75,8 +75,10 @@ Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, cons
 // Holds while `base` is the latest plan; for null, while there is none.
 Condition StillLatest(const PlanHead* base);
 
-// Runs the body's transactions, then the commit.
+// Runs the body's transactions, then the commit. If `in_time` then says no, the commit is not sent,
+// and counts as failed.
 void Publish(Store& store, Publication publication,
-             std::function<void(absl::StatusOr<TxnResult>)> done);
+             std::function<void(absl::StatusOr<TxnResult>)> done,
+             std::function<bool()> in_time = nullptr);
 
 }  // namespace needlepoint::store

@@ -23,10 +23,10 @@ Job::Job(const Context& context, Puller& puller, Debt debt, std::unique_ptr<data
 Nanos Job::DeadlineFromNow() const {
   const Timing& timing = context_.timing;
   const Nanos now = context_.clock.Trace();
-  for (const Nanos target : {timing.finish, timing.latest_finish}) {
-    const Nanos time = timing.Close(debt_.window) + target;
-    if (time - now >= timing.shortest_run) return std::min(time, now + timing.finish + timing.tick);
-  }
+  const Nanos prompt = timing.Close(debt_.window) + timing.finish;
+  const Nanos promised = timing.Close(debt_.window) + timing.latest_finish;
+  if (prompt - now >= timing.fair_run) return prompt;
+  if (promised - now >= timing.shortest_run) return std::min(promised, now + timing.finish);
   return now + timing.finish;
 }
 
@@ -59,7 +59,7 @@ bool Job::BetweenRounds() {
     }
   }
   // Going on without most switches would waste tuples, so that waits until time is short.
-  const bool time_is_short = deadline_ - context_.clock.Trace() < context_.timing.shortest_run;
+  const bool time_is_short = deadline_ - context_.clock.Trace() < context_.timing.fair_run;
   if (2 * stragglers.size() > questions_.size() && !time_is_short) return false;
   for (const uint32_t index : stragglers) GiveUp(index);
   return true;

@@ -27,9 +27,9 @@ Ledger::Ledger(const Context& context, store::Store& store)
 
 void Ledger::Advance(Window closed) {
   const Nanos now = context_.clock.Trace();
-  store_works_ =
-      !last_failed_ && (running_since_.empty() || context_.clock.Awake() - *running_since_.begin() <
-                                                      context_.timing.store_patience);
+  store_works_ = cursors_.revision > 0 && !last_failed_ &&
+                 (running_since_.empty() || context_.clock.Awake() - *running_since_.begin() <
+                                                context_.timing.store_patience);
   last_trouble_ = store_works_ ? std::min(last_trouble_, now) : now;
   if (!plans_.Ready()) return;
   if (cursors_.revision > 0) List(closed);

@@ -104,7 +104,7 @@ class Ledger {
 
   std::multiset<Nanos> running_since_;  // Transactions, in awake time.
   bool last_failed_ = false;
-  bool store_works_ = true;
+  bool store_works_ = false;
   Nanos last_trouble_ = 0;
 };
 

@@ -8,6 +8,7 @@ namespace {
 // A clock that was right, and has not leapt since, outvotes one switch that is wrong.
 constexpr int kConfirmedVotes = 2;
 constexpr int kVoteLifeWindows = 2;
+constexpr Nanos kLongestWork = 60 * kSecond;
 
 }  // namespace
 
@@ -20,6 +21,11 @@ NodeClock::NodeClock(net::Environment& environment, const Timing& timing, bool u
 Nanos NodeClock::Awake() const {
   const Nanos elapsed = std::clamp<Nanos>(environment_.Now() - now_at_tick_, 0, 2 * timing_.tick);
   return awake_ = std::max(awake_, awake_at_tick_ + elapsed);
+}
+
+void NodeClock::NoteWork(Nanos began) {
+  const Nanos took = environment_.Now() - began;
+  if (took > 0 && took < kLongestWork) worked_ += took;
 }
 
 bool NodeClock::Leaping() const {
@@ -36,7 +42,7 @@ bool NodeClock::Tick() {
   awake_at_tick_ = awake_;
   if (unpaced_) return false;
 
-  unconfirmed_leap_ += leap;
+  unconfirmed_leap_ += leap - std::clamp<Nanos>(leap, 0, std::exchange(worked_, 0));
   const bool lost = std::abs(unconfirmed_leap_) > std::max(timing_.window, kSecond);
   if (lost) {
     standing_ = Standing::kSuspect;

@@ -18,6 +18,9 @@ class NodeClock {
   // Whether the next Tick will say so.
   bool Leaping() const;
 
+  // The node has been computing since `began`: that casts no doubt on its clock.
+  void NoteWork(Nanos began);
+
   // Decides which windows have closed. Unpaced, it moves only by SkipTo.
   Nanos Trace() const { return unpaced_ ? skipped_to_ : environment_.Now(); }
   void SkipTo(Nanos time) { skipped_to_ = std::max(skipped_to_, time); }
@@ -60,6 +63,7 @@ class NodeClock {
 
   Standing standing_ = Standing::kUnchecked;
   Nanos unconfirmed_leap_ = 0;  // What the clock has gained on Awake since a witness last agreed.
+  Nanos worked_ = 0;            // Since the last tick.
   std::map<messages::NodeId, Vote> votes_;
   int margin_ = 0;  // Votes for, less votes against.
   Nanos witnessed_ = 0;

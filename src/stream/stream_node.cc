@@ -110,7 +110,9 @@ void StreamNode::StepPaced() {
 }
 
 void StreamNode::Work(Window closed) {
+  const Nanos began = context_.environment.Now();
   runner_.Advance(closed);
+  clock_.NoteWork(began);
   puller_.Flush();
   committer_.Flush();
   committer_.Announce(runner_.Windows());

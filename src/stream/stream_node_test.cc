@@ -120,6 +120,20 @@ TEST_F(StreamNodeTest, ANodeWithAWrongClockCommitsNothing) {
   EXPECT_EQ(Results("ahead").size(), 10);
 }
 
+TEST_F(StreamNodeTest, ARunThatComputesForLongerThanAWindowIsNotBegunAgain) {
+  Publish(kFirst, {Query("a", 0)});
+  // The clock moves on while no timer runs, as it does during a long computation.
+  Nanos lost = 0;
+  on_round_ = [&] {
+    lost += 4 * kSecond;
+    hosts_[0].process->environment->SetClockError(lost);
+    switches_[0].clock_error = lost;
+  };
+  Launch(1, 1);
+  time_.RunUntil(Close(kFirst) + 2 * kSecond);
+  EXPECT_FALSE(Results("a").empty());
+}
+
 TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   cluster_.config.budget = 2'000;
   planning::PlannedQuery modest = Query("modest", 0, 60);

@@ -15,8 +15,11 @@ namespace needlepoint::stream {
 // Needs `appetite` records from every switch, over three rounds or more.
 class ScriptedRun : public dataflow::QueryRun {
  public:
-  ScriptedRun(size_t switches, int64_t appetite)
-      : round_size_((appetite + 2) / 3), needed_(switches, appetite), away_(switches) {}
+  ScriptedRun(size_t switches, int64_t appetite, std::function<void()> on_round)
+      : on_round_(std::move(on_round)),
+        round_size_((appetite + 2) / 3),
+        needed_(switches, appetite),
+        away_(switches) {}
 
   int64_t Wanted(int64_t budget) override {
     int64_t wanted = 0;
@@ -26,6 +29,7 @@ class ScriptedRun : public dataflow::QueryRun {
     return std::min(wanted, budget);
   }
   dataflow::Round Next(int64_t grant) override {
+    if (on_round_) on_round_();
     dataflow::Round round;
     round.asks.resize(needed_.size());
     int64_t askable = 0;
@@ -51,6 +55,7 @@ class ScriptedRun : public dataflow::QueryRun {
   }
 
  private:
+  std::function<void()> on_round_;
   int64_t round_size_;
   std::vector<int64_t> needed_;
   std::vector<bool> away_;
@@ -135,7 +140,7 @@ class Rig : public testing::Test {
         cluster_, index, *environment, *store, [this, &host](const dataflow::RunSetup& setup) {
           ++host.runs;
           return std::make_unique<ScriptedRun>(switches_.size(),
-                                               setup.layouts[0].query->leaves[0].view);
+                                               setup.layouts[0].query->leaves[0].view, on_round_);
         });
     node->Start();
   }
@@ -215,6 +220,7 @@ class Rig : public testing::Test {
   std::vector<FakeSwitch> switches_;
   std::vector<Host> hosts_;
   std::vector<messages::Done> dones_;
+  std::function<void()> on_round_;
 };
 
 }  // namespace needlepoint::stream

@@ -19,8 +19,9 @@ struct Timing {
   Nanos regardless = OfWindow(3'400);     // The first successor stops trusting a live owner.
   Nanos next_in_line = OfWindow(900);     // And each further one, this much later.
   Nanos last_resort = OfWindow(4'800);    // A result that lacks most switches is committed.
-  Nanos latest_finish = OfWindow(5'300);  // Late runs end, to commit within two windows.
-  Nanos shortest_run = OfWindow(1'000);   // That has a fair chance of being exact.
+  Nanos latest_finish = OfWindow(5'400);  // Late runs end, to commit within two windows.
+  Nanos fair_run = OfWindow(1'000);       // Has time for a resend.
+  Nanos shortest_run = OfWindow(400);     // Has time for a few rounds.
 
   // These depend on the network: they shrink with shorter windows, but do not grow.
   Nanos tick = std::max(Short(20), kMillisecond);

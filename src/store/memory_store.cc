@@ -79,7 +79,7 @@ absl::Status MemoryDatabase::Compact(Revision revision) {
   return absl::OkStatus();
 }
 
-std::ranges::subrange<MemoryDatabase::Entries::const_iterator> MemoryDatabase::Select(
+boost::iterator_range<MemoryDatabase::Entries::const_iterator> MemoryDatabase::Select(
     const KeyRange& range) const {
   const auto first = entries_.lower_bound(range.first);
   if (range.end.empty()) return {first, entries_.upper_bound(range.first)};

@@ -1,10 +1,10 @@
 // etcd's semantics in memory, for tests and the simulator.
 #pragma once
 
+#include <boost/range/iterator_range_core.hpp>
 #include <deque>
 #include <map>
 #include <memory>
-#include <ranges>
 
 #include "net/environment.h"
 #include "store/store.h"
@@ -28,7 +28,7 @@ class MemoryDatabase {
  private:
   using Entries = std::map<std::string, Entry>;
 
-  std::ranges::subrange<Entries::const_iterator> Select(const KeyRange& range) const;
+  boost::iterator_range<Entries::const_iterator> Select(const KeyRange& range) const;
   bool Holds(const Condition& condition) const;
   std::vector<Entry> Get(const Operation& operation) const;
   void Put(Entry entry);

@@ -34,18 +34,19 @@ void ResultReader::Next(Done done) {
 
 // The cursors tell where the unread results begin, so a scan after a compaction is short.
 void ResultReader::BeginScan(Done done) {
-  ReadCursors(store_, OnSuccess<Cursors>(std::move(done), [this](Cursors log, const Done& done) {
-                if (through_ == 0) from_ = std::max(from_, log.floor);
-                Window start = kNever;
-                for (const auto& [query, cursor] : log.by_query) {
-                  const auto yielded = last_yielded_.find(query);
-                  const Window unread = std::max(
-                      from_, yielded == last_yielded_.end() ? cursor.first : yielded->second + 1);
-                  if (Wants(query) && unread <= cursor.last) start = std::min(start, unread);
-                }
-                scan_ = {log.revision, start, ResultsFrom(start).first};
-                ContinueScan(done);
-              }));
+  ReadCursors(
+      store_, OnSuccess<Cursors>(std::move(done), [this](const Cursors& log, const Done& done) {
+        if (through_ == 0) from_ = std::max(from_, log.floor);
+        Window start = kNever;
+        for (const auto& [query, cursor] : log.by_query) {
+          const auto yielded = last_yielded_.find(query);
+          const Window unread =
+              std::max(from_, yielded == last_yielded_.end() ? cursor.first : yielded->second + 1);
+          if (Wants(query) && unread <= cursor.last) start = std::min(start, unread);
+        }
+        scan_ = {log.revision, start, ResultsFrom(start).first};
+        ContinueScan(done);
+      }));
 }
 
 // Pages are read at different revisions. Results are written once, so leaving out the ones

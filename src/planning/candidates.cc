@@ -14,6 +14,7 @@ namespace {
 using pipeline::TableKind;
 
 constexpr double kHotShare = 0.1;
+constexpr uint8_t kSampledCountBits = 20;  // Far more than any sampled threshold.
 constexpr size_t kCommonElements = 32;
 constexpr int64_t kThresholdPerCommonElement = 3;
 // A leader that spills costs more than one that does not, so it must be this much more selective.
@@ -114,14 +115,20 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
     load.heavy_keys += 1;
     if (heavy.value <= threshold) continue;
     load.rows += 1;
-    load.row_sightings += Sightings(heavy.packets, network);
+    // A key that only just passes in training does so in about half of the windows.
+    const double chance = std::min(1.0, 0.5 + std::log2(heavy.value / threshold) / 2);
+    load.row_sightings += chance * Sightings(heavy.packets, network);
   }
   return load;
 }
 
-void SkipCommonElements(Tap& tap, const Training& training, const Network& network) {
-  if (tap.role != Role::kLeader || tap.exact_counts || network.IsBaseline() ||
-      network.IsSmall(training.busiest_switch_packets()) ||
+// Where a query only asks whether a distinct count passes, the table may count less.
+void TrimForVerdicts(Tap& tap, const Training& training, const Network& network) {
+  if (tap.source.shape.kind != TableKind::kDistinct || tap.role != Role::kLeader ||
+      tap.exact_counts || network.IsBaseline())
+    return;
+  if (network.config.levers.sampled_distinct) tap.source.shape.measures[0].bits = kSampledCountBits;
+  if (network.IsSmall(training.busiest_switch_packets()) ||
       tap.threshold < kThresholdPerCommonElement * int64_t{kCommonElements}) {
     return;
   }
@@ -154,6 +161,7 @@ std::vector<size_t> MakeTaps(const Split& split, const std::optional<Leader>& le
     if (tap.source.shape.kind != TableKind::kDistinct) continue;
     const MeasureUse use = TraceMeasure(split.query, i, 0);
     tap.exact_counts |= use.exact;
+    if (tap.role == Role::kFollower) tap.threshold = use.lowest_literal.value_or(0);
     if (tap.role == Role::kLeader && i != leader->leaf && use.lowest_literal) {
       tap.threshold = std::min(tap.threshold, *use.lowest_literal);
     }
@@ -179,7 +187,7 @@ PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method met
   planned.taps.clear();
   const std::vector<size_t> tap_of = MakeTaps(split, leader, planned.taps);
   for (Tap& tap : planned.taps) {
-    SkipCommonElements(tap, training, network);
+    TrimForVerdicts(tap, training, network);
     tap.load = LoadOf(tap, training, network);
     if (method.zoom_step_bits > 0 && tap.role != Role::kWhole) {
       AddZoomLevels(tap.source, method.zoom_step_bits);

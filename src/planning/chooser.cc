@@ -15,15 +15,19 @@ namespace {
 constexpr double kSolverSeconds = 2;
 constexpr int kSolverRounds = 5;
 constexpr double kFirstUnitsPerUnit = 2;  // Arrays that no packet touches together share a unit.
+constexpr double kUnledWorth = 0.7;
+constexpr double kCoarseWorth = 0.3;
 constexpr double kShrink = 0.75;
 // Each try is a layout of all the queries. Past this many, a batch that does not fit is given up.
 constexpr int kMaxTriesPerPass = 150;
 
-// Any whole query is worth more than any coarse one, and fewer tuples break ties.
+// Any whole query is worth more than any coarse one, and fewer tuples break ties. A mirror can be
+// cheap in training, but an attack overflows it.
 double WorthOf(const PlannedQuery& candidate, const Capacity& capacity) {
   const double tuples = static_cast<double>(candidate.expected_tuples) /
                         static_cast<double>(std::max<int64_t>(capacity.cluster, 1));
-  const double worth = candidate.coarse ? 0.3 / candidate.coarseness : 1;
+  const double whole = LeaderOf(candidate) != nullptr ? 1 : kUnledWorth;
+  const double worth = candidate.coarse ? kCoarseWorth / candidate.coarseness : whole;
   return worth * (1 - 0.5 * std::min(tuples, 1.0));
 }
 
@@ -102,8 +106,7 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
   problem.capacity[kUnits] =
       kFirstUnitsPerUnit *
       static_cast<double>(config.limits.stages * config.limits.stateful_per_stage);
-  problem.capacity[kSpills] =
-      static_cast<double>(pipeline::SpillsPerWindow(config.limits, config.window_length));
+  problem.capacity[kSpills] = network_.SpillsPerWindow();
   problem.capacity[kTuples] = static_cast<double>(capacity.standing);
   for (const PlannedQuery& query : running) {
     const Amounts uses = price(query).uses;

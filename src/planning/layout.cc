@@ -17,16 +17,20 @@ namespace {
 using pipeline::Program;
 using pipeline::Region;
 using pipeline::Table;
-using pipeline::TableKind;
 
 constexpr int64_t kFewestRegionCells = 8;
+constexpr double kGreatWant = 4'096;  // Cells, pins or cache slots.
 constexpr int kSignificantBits = 3;
 
 double SpareShare(uint8_t thrift) { return thrift >= kMostThrift ? 0 : std::exp2(-0.5 * thrift); }
 
-double Granted(const Tap& tap, int64_t Room::*part, double spare) {
-  const auto need = static_cast<double>(tap.need.*part);
-  return std::lerp(need, std::max(need, static_cast<double>(tap.want.*part)), spare);
+double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, double spare) {
+  const double need = reader.share * static_cast<double>(tap.need.*part);
+  const double want = reader.spare_share * static_cast<double>(tap.want.*part);
+  // Modest wants are cut last, so that a few great ones cannot take everything from the rest.
+  const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
+  const double kept = std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack)));
+  return std::lerp(need, std::max(need, want), kept);
 }
 
 // Rounds up coarsely, so that a small change of plan leaves most regions as they are.
@@ -37,22 +41,22 @@ uint32_t Quantize(double amount) {
 }
 
 uint32_t PinQuota(const Tap& tap, double spare) {
-  return static_cast<uint32_t>(Granted(tap, &Room::pins, spare));
+  return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, spare));
 }
 
 // The most demanding reader decides everything but pins, of which each has its own.
 Region RegionFor(const SharedTable& shared, const Atom& atom, double spare) {
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = pipeline::kMaxSampleShift, .thinning = ~0U};
-  for (const auto& [index, share] : atom.readers) {
-    const Tap& tap = *shared.taps[index];
-    region.cells = std::max(region.cells, Quantize(share * Granted(tap, &Room::cells, spare)));
+  for (const Atom::Reader& reader : atom.readers) {
+    const Tap& tap = *shared.taps[reader.tap];
+    region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
     region.cache_slots =
-        std::max(region.cache_slots, Quantize(share * Granted(tap, &Room::cache_slots, spare)));
+        std::max(region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)));
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {
-      region.pins += static_cast<uint32_t>(std::ceil(share * PinQuota(tap, spare)));
+      region.pins += static_cast<uint32_t>(std::ceil(reader.share * PinQuota(tap, spare)));
     }
   }
   region.cells = shape.keys.empty() ? 1 : std::max<uint32_t>(region.cells, kFewestRegionCells);
@@ -60,15 +64,15 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, double spare) {
 }
 
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom) {
-  SpillClaim claim{.all_or_nothing = shared.taps.front()->source.shape.kind == TableKind::kReduce};
-  for (const auto& [index, share] : atom.readers) {
-    const Tap& tap = *shared.taps[index];
-    const auto quota = [part = share](const Room& room) {
-      return std::llround(part * static_cast<double>(room.spills)) + room.burst;
+  SpillClaim claim{.use = SpillUse::kWholeOnly};
+  for (const Atom::Reader& reader : atom.readers) {
+    const Tap& tap = *shared.taps[reader.tap];
+    const auto quota = [](const Room& room, double share) {
+      return std::llround(share * static_cast<double>(room.spills)) + room.burst;
     };
-    claim.need = std::max<int64_t>(claim.need, quota(tap.need));
-    claim.want = std::max<int64_t>(claim.want, quota(tap.want));
-    if (tap.load.small) claim.all_or_nothing = false;
+    claim.need = std::max<int64_t>(claim.need, quota(tap.need, reader.share));
+    claim.want = std::max<int64_t>(claim.want, quota(tap.want, reader.spare_share));
+    claim.use = std::max(claim.use, tap.spill_use);
   }
   return claim;
 }

@@ -7,7 +7,7 @@
 namespace needlepoint::planning {
 
 // At a thrift of 0 taps get what they want, and at this one only the registers that they need.
-inline constexpr uint8_t kMostThrift = 12;
+inline constexpr uint8_t kMostThrift = 16;
 
 // Sets the plan's program and its leaves' views, at the least thrift that fits, from the plan's own
 // on. Views have no first pins yet. On failure names the limit, and leaves the plan as it was.

@@ -54,12 +54,16 @@ void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
       fmt::print("{}: {}\n", verdict.name, verdict.why);
     }
   }
+  std::map<std::string, int64_t> by_kind;
   int64_t reserved = 0;
   int64_t expected = 0;
   for (const PlannedQuery& query : plan.queries) {
+    if (query.labels.contains("kind")) by_kind[query.labels.at("kind")] += query.reservation;
     reserved += query.reservation;
     expected += query.expected_tuples;
   }
+  for (const auto& [kind, tuples] : by_kind)
+    fmt::print("{:9} tuples reserved for {}\n", tuples, kind);
   const pipeline::ProgramUsage usage = pipeline::UsageOf(plan.program, limits);
   int64_t units = 0;
   for (const pipeline::StageUsage& stage : usage.stages) units += stage.units;

@@ -3,20 +3,201 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/wire.h"
 #include "pipeline/limits.h"
-#include "query/compile.h"
+#include "planning/budget.h"
+#include "planning/test_inputs.h"
 
 namespace needlepoint::planning {
 namespace {
 
-TEST(Planner, AdmitsTheStockQueriesWithoutTraining) {
-  const Config config;
-  const auto planner = Planner::Create(config, MakeTopology(config, {"a", "b"}), {});
-  const Decision decision = planner->Start(*query::Compile(query::StockSources()), 7, 1);
-  for (const Verdict& verdict : decision.verdicts) {
-    EXPECT_EQ(verdict.kind, Verdict::Kind::kAdmitted) << verdict.name << ": " << verdict.why;
+using Kind = Verdict::Kind;
+using testing::HasSubstr;
+
+query::Query Syns(const std::string& name, const std::string& scope, int threshold = 100) {
+  return Named(name, fmt::format("packets | filter ip.dst in {} and tcp.flags.syn | "
+                                 "reduce n = count() by ip.dst | filter n > {}",
+                                 scope, threshold));
+}
+
+query::Query NewHosts(const std::string& name) {
+  return Named(name, R"(let now = packets | reduce n = count() by ip.dst | filter n > 900;
+                        now | anti join previous(now) on ip.dst)");
+}
+
+query::Query EveryHost(const std::string& name) {
+  return Named(name, "packets | reduce n = count() by ip.dst");
+}
+
+class PlannerTest : public testing::Test {
+ protected:
+  std::vector<Verdict> Start(const std::vector<query::Query>& queries) {
+    const auto scenario = SmallScenario(10'000, 1);
+    planner_ =
+        Planner::Create(config_, scenario->traffic().topology, scenario->SampleTraining(100'000));
+    return Take(planner_->Start(queries, 10, 1));
   }
-  EXPECT_TRUE(pipeline::Check(decision.plan.program, config.limits, config.window_length).ok());
+  Verdict Add(const query::Query& query, Window from, int64_t windows = 0) {
+    return Take(planner_->Admit(plan_, {{query.name, query, windows}}, from)).at(0);
+  }
+  Verdict Remove(const std::string& name, Window from) {
+    return Take(planner_->Admit(plan_, {{name}}, from)).at(0);
+  }
+  const PlannedQuery& Find(const std::string& name) const {
+    const auto query = std::ranges::find(plan_.queries, name, &PlannedQuery::name);
+    NP_CHECK(query != plan_.queries.end());
+    return *query;
+  }
+  // Room for about `count` of EveryHost on one node.
+  void LimitBudgetTo(double count) {
+    Start({EveryHost("probe")});
+    config_.stream_nodes = 1;
+    const double per_budget = static_cast<double>(CapacityOf(config_).standing) / config_.budget;
+    config_.budget = static_cast<int64_t>(count * Find("probe").reservation / per_budget);
+  }
+
+  Config config_;
+  std::unique_ptr<Planner> planner_;
+  Plan plan_;
+
+ private:
+  std::vector<Verdict> Take(Decision decision) {
+    plan_ = Must(wire::Decode<Plan>(wire::Encode(decision.plan)));
+    EXPECT_EQ(pipeline::Check(plan_.program, config_.limits, config_.window_length),
+              absl::OkStatus());
+    EXPECT_EQ(CheckBudget(plan_.queries, config_), absl::OkStatus());
+    for (const PlannedQuery& query : plan_.queries) {
+      EXPECT_LT(query.owner, config_.stream_nodes);
+      for (const dataflow::Leaf& leaf : query.split.leaves) {
+        EXPECT_EQ(std::ranges::count(plan_.program.views, leaf.view, &pipeline::View::id), 1);
+      }
+    }
+    return decision.verdicts;
+  }
+};
+
+TEST_F(PlannerTest, NestedAndWideScopesShareOneTable) {
+  const std::vector queries = {Syns("all", "0.0.0.0/0"), Syns("outer", "10.0.0.0/8"),
+                               Syns("inner", "10.1.0.0/16")};
+  Start(queries);
+  ASSERT_EQ(plan_.program.tables.size(), 1);
+  EXPECT_EQ(plan_.program.tables[0].regions.size(), 3);
+  EXPECT_EQ(Find("inner").split.leaves[0].threshold->value, 100);
+  config_.levers.share = false;
+  Start(queries);
+  EXPECT_EQ(plan_.program.tables.size(), 3);
+}
+
+TEST_F(PlannerTest, OverlappingScopesOffTheKeyTakeSeparateTables) {
+  Start(CompileText(R"(query a = superspreader(10.0.0.0/8);
+                       query b = superspreader(11.0.0.0/8);
+                       query c = superspreader(10.1.0.0/16);)"));
+  EXPECT_EQ(plan_.program.tables.size(), 2);
+}
+
+TEST_F(PlannerTest, AChangeLeavesOtherViewsAndOwnersAlone) {
+  Start({Syns("a", "10.0.0.0/8"), NewHosts("b")});
+  const std::string before = wire::Encode(Find("a"), Find("b"));
+  Add(Syns("c", "9.0.0.0/8"), 12);
+  EXPECT_EQ(wire::Encode(Find("a"), Find("b")), before);
+}
+
+TEST_F(PlannerTest, AViewThatIsCutAnewKeepsItsTapButNotItsId) {
+  Start({Syns("outer", "10.0.0.0/8")});
+  const dataflow::Leaf before = Find("outer").split.leaves[0];
+  Add(Syns("inner", "10.1.0.0/16"), 12);
+  EXPECT_EQ(Find("outer").split.leaves[0].tap, before.tap);
+  EXPECT_NE(Find("outer").split.leaves[0].view, before.view);
+}
+
+TEST_F(PlannerTest, AReplacedVersionAnswersUntilTheNewOneIsWarm) {
+  Start({Syns("q", "10.0.0.0/8")});
+  EXPECT_EQ(Add(Syns("q", "10.0.0.0/8"), 12).kind, Kind::kUnchanged);
+  const Verdict verdict = Add(NewHosts("q"), 12);
+  EXPECT_EQ(verdict.version, 2);
+  EXPECT_EQ(verdict.first_window, 13);
+  ASSERT_EQ(plan_.queries.size(), 2);
+  EXPECT_EQ(plan_.queries[0].last_window, 12);
+  EXPECT_EQ(plan_.queries[0].owner, plan_.queries[1].owner);
+  EXPECT_EQ(Remove("other", 13).kind, Kind::kNotFound);
+  EXPECT_EQ(plan_.queries.size(), 1);
+  EXPECT_EQ(Remove("q", 14).first_window, 14);
+  EXPECT_TRUE(plan_.program.tables.empty());
+}
+
+TEST_F(PlannerTest, AQueryThatExpiresHasAsManyResultsAsItAskedFor) {
+  Start({});
+  Add(NewHosts("q"), 12, 3);
+  EXPECT_EQ(Find("q").first_window, 13);
+  EXPECT_EQ(Find("q").last_window, 15);
+}
+
+TEST_F(PlannerTest, AFullBudgetCoarsensThenRefusesAndTakesNothingFromRunningQueries) {
+  LimitBudgetTo(2.5);
+  Start({EveryHost("a"), EveryHost("b")});
+  const int64_t reserved = Find("a").reservation;
+  const Verdict coarse = Add(EveryHost("c"), 12);
+  EXPECT_EQ(coarse.kind, Kind::kCoarse);
+  EXPECT_THAT(coarse.why, HasSubstr("left of the stream budget"));
+  Verdict last;
+  for (int i = 0; i < 100 && last.kind != Kind::kRefused; ++i) {
+    last = Add(EveryHost(fmt::format("more_{}", i)), 12);
+  }
+  EXPECT_EQ(last.kind, Kind::kRefused);
+  EXPECT_EQ(Find("a").reservation, reserved);
+  EXPECT_FALSE(Find("a").coarse);
+  EXPECT_NE(Add(Syns("look", "10.0.0.0/8"), 12, 5).kind, Kind::kRefused)
+      << "the reserve is for this";
+}
+
+TEST_F(PlannerTest, FreedRoomMakesACoarseQueryWhole) {
+  LimitBudgetTo(2.5);
+  Start({EveryHost("a"), EveryHost("b")});
+  Add(EveryHost("c"), 12);
+  EXPECT_FALSE(planner_->Replan(plan_));
+  Remove("a", 13);
+  plan_ = planner_->Replan(plan_).value();
+  EXPECT_FALSE(Find("c").coarse);
+}
+
+TEST_F(PlannerTest, ARefusedReplacementLeavesTheOldVersionRunning) {
+  config_.limits.parsed_field_bits = 64;
+  Start({Syns("q", "10.0.0.0/8")});
+  const Verdict verdict =
+      Add(Named("q", "packets | filter ipv6.dst in 2001:db8::/32 | reduce n = count()"), 12);
+  EXPECT_EQ(verdict.kind, Kind::kRefused);
+  EXPECT_THAT(verdict.why, HasSubstr("parsed_field_bits"));
+  EXPECT_EQ(Find("q").version, 1);
+  EXPECT_EQ(Find("q").last_window, kNever);
+}
+
+TEST_F(PlannerTest, TooFewUnitsRefuseSomeQueriesWithAReason) {
+  config_.limits.stages = 5;
+  config_.limits.stateful_per_stage = 2;
+  for (const bool solver : {true, false}) {
+    config_.levers.solver = solver;
+    for (const Verdict& verdict : Start(Must(query::Compile(query::StockSources())))) {
+      EXPECT_EQ(verdict.why.empty(), verdict.kind == Kind::kAdmitted) << verdict.name;
+      EXPECT_FALSE(verdict.why.starts_with(";")) << verdict.name;
+    }
+    EXPECT_GT(plan_.queries.size(), 4);
+    EXPECT_LT(plan_.queries.size(), 32);
+  }
+}
+
+TEST_F(PlannerTest, ABaselineRefusesWhatItCannotAfford) {
+  config_.budget = 8'000;
+  EXPECT_EQ(Start({Syns("q", "0.0.0.0/0")})[0].kind, Kind::kAdmitted);
+  config_.strategy = Strategy::kAllStream;
+  EXPECT_EQ(Start({Syns("q", "0.0.0.0/0")})[0].kind, Kind::kRefused);
+}
+
+TEST_F(PlannerTest, ExplainsTheSplit) {
+  Start({Syns("q", "10.0.0.0/8")});
+  EXPECT_THAT(
+      planner_->Explain(plan_, Find("q")),
+      testing::AllOf(HasSubstr("count() by ip.dst"), HasSubstr("10.0.0.0/8"), HasSubstr("(totals)"),
+                     HasSubstr("filter n > 100"), HasSubstr("expected")));
 }
 
 }  // namespace

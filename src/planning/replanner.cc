@@ -11,16 +11,17 @@
 namespace needlepoint::planning {
 namespace {
 
-// Growth stops at this share of the registers and of the stream budget, so that a surge does not
-// shut out new queries.
-constexpr int64_t kGrowthPercent = 88;
+// Needs and reservations grow only to these shares of the registers and of the stream budget, so
+// that a surge neither shuts out new queries nor takes all that is spare.
+constexpr int64_t kRegisterGrowthPercent = 65;
+constexpr int64_t kTupleGrowthPercent = 85;
 constexpr Window kLazyWindows = 10;  // Between plans that only save room or tuples.
 constexpr int kMaxRefinements = 16;  // Coarse queries tried in one call.
 constexpr int kWorthwhileThriftSteps = 2;
 
 Network WithHeadroom(Network network) {
   int64_t& bits = network.config.limits.register_bits_per_stage;
-  bits = bits / 100 * kGrowthPercent;
+  bits = bits / 100 * kRegisterGrowthPercent;
   return network;
 }
 
@@ -133,7 +134,7 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
 
 void Replanner::ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const {
   const Capacity capacity = CapacityOf(network_.config);
-  int64_t left = capacity.standing / 100 * kGrowthPercent;
+  int64_t left = capacity.standing / 100 * kTupleGrowthPercent;
   for (const PlannedQuery& query : plan.queries) left -= query.reservation;
   auto waiting = std::ssize(revisions);
   for (const auto& [index, revision] : revisions) {

@@ -34,11 +34,16 @@ bool Persists(const PlannedQuery& query, const History& history, int count, Symp
                                shows) == count;
 }
 
+bool IsNew(const PlannedQuery& query, const History& history) {
+  return !query.live_tuples && std::ssize(history.recent) <= kCrowdedWindows;
+}
+
 bool IsStruggling(const PlannedQuery& query, const History& history) {
   const auto crowded = [](const dataflow::Usage& usage) {
     return usage.throttled || std::ranges::any_of(usage.leaves, &LeafUsage::crowded_cells);
   };
-  return Persists(query, history, kCrowdedWindows, crowded) ||
+  // A query that is crowded from its start was planned for other traffic.
+  return Persists(query, history, IsNew(query, history) ? 1 : kCrowdedWindows, crowded) ||
          Persists(query, history, kInexactWindows, [](const dataflow::Usage&) { return true; });
 }
 
@@ -109,16 +114,16 @@ void Measure(const LeafUsage& usage, const Given& given, const Network& network,
     MeasureVolume(usage, given, tap);
     MeasureKeys(usage, given, network, tap.load);
   }
-  if (tap.source.shape.zoom_levels.empty()) {
-    tap.load.heavy_keys = std::max<double>(tap.load.heavy_keys / 2, usage.pins_wanted);
-  }
+  tap.load.heavy_keys = std::max<double>(tap.load.heavy_keys / 2, usage.pins_wanted);
+  tap.load.spills = static_cast<double>(usage.busiest_spills_wanted);
 }
 
 // For what the volumes alone do not explain.
 void Relieve(const LeafUsage& usage, bool grew, Tap& tap) {
   Load& load = tap.load;
   load.rows = std::max(load.rows, usage.pins_wanted / 2.0);
-  load.spills = static_cast<double>(usage.busiest_spills_wanted);
+  load.struggled = true;
+  load.restless |= usage.keys_in_doubt > 0 && !grew && tap.source.shape.kind == TableKind::kReduce;
   if (usage.crowded_cells == 0) return;
   if (!grew) load.crowding = std::min(kMostCrowding, load.crowding * kGrowth);
   for (const Prefix& route : usage.crowded_prefixes) {
@@ -144,6 +149,15 @@ bool DiffersMuch(const PlannedQuery& before, const PlannedQuery& after) {
   return !std::ranges::equal(before.taps, after.taps, std::not_fn(moved)) ||
          Differs(static_cast<double>(before.expected_tuples),
                  static_cast<double>(after.expected_tuples), kNoticeableTuples);
+}
+
+bool GainsRoom(const Tap& before, const Tap& after) {
+  const auto gains = [&](int64_t Room::*part) {
+    return 2 * after.need.*part > 3 * before.need.*part ||
+           2 * after.want.*part > 3 * before.want.*part;
+  };
+  return std::ranges::any_of(kRoomParts, gains) || after.crowded.size() > before.crowded.size() ||
+         after.spill_use > before.spill_use || after.parts < before.parts;
 }
 
 int64_t MedianTuples(const History& history) {
@@ -189,7 +203,7 @@ std::optional<Revision> Revise(const PlannedQuery& query, const History& history
     if (struggling) Relieve(*usage, tap.load.volume * tap.load.cell_share > kGrowth * volume, tap);
     if (history.exact_streak >= kCalmWindows) {
       tap.load.crowding = 1;
-      tap.load.spills = 0;
+      tap.load.struggled = false;
       tap.crowded.clear();
     }
     outgrown |= tap.load.small && !small;
@@ -198,17 +212,16 @@ std::optional<Revision> Revise(const PlannedQuery& query, const History& history
   revised.live_tuples = MedianTuples(history);
   revised.revised_for = history.recent.back().window + kPlanDelayWindows;
   Size(revised, network);
-  for (Tap& tap : revised.taps) {
-    if (outgrown) tap.parts = PartsFor(tap, network);
+  for (size_t i = 0; i < query.taps.size(); ++i) {
+    Tap& tap = revised.taps[i];
+    if (outgrown || tap.isolated != query.taps[i].isolated) tap.parts = PartsFor(tap, network);
   }
 
   const bool changed = DiffersMuch(query, revised);
-  const auto same_room = [](const Tap& a, const Tap& b) {
-    return a.need == b.need && a.want == b.want && a.crowded == b.crowded;
-  };
-  if (struggling && !std::ranges::equal(query.taps, revised.taps, same_room)) return revision;
-  revision.urgent = outgrown || (!query.live_tuples && !small);
-  return changed || outgrown ? std::optional(revision) : std::nullopt;
+  revision.urgent |= outgrown || (IsNew(query, history) && !small);
+  const bool helps =
+      struggling && !std::ranges::equal(query.taps, revised.taps, std::not_fn(GainsRoom));
+  return changed || outgrown || helps ? std::optional(revision) : std::nullopt;
 }
 
 }  // namespace needlepoint::planning

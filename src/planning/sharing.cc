@@ -14,7 +14,8 @@ using Taps = std::vector<const Tap*>;
 
 constexpr int kLongestV4Cut = 24;
 constexpr int kLongestV6Cut = 48;
-constexpr double kEvenShare = 0.15;        // Of a tap's room, spread without regard to training.
+constexpr double kEvenShare = 0.15;  // Of a tap's room, spread without regard to training.
+constexpr double kMostSlack = 4;     // Times its room, for a tap whose traffic could be anywhere.
 constexpr double kConvincingPackets = 64;  // In the sample, for it to be trusted halfway.
 
 // Whether a key, or a mirrored packet, tells which of several regions it belongs to.
@@ -138,9 +139,11 @@ class Cutter {
     });
   }
 
-  // Where traffic is unknown, each of n atoms gets 1/sqrt(n): it may all be in a few of them.
+  // Where traffic is unknown, each atom gets more than an even share, as it may all be in a few.
   void SetShares(uint32_t tap, const std::vector<size_t>& atoms) {
+    if (atoms.size() == 1) return;
     const auto count = static_cast<double>(atoms.size());
+    const double unknown = std::min(1 / std::sqrt(count), kMostSlack / count);
     const auto crowded = static_cast<double>(std::ranges::count_if(
         atoms, [&](size_t atom) { return IsCrowded(atoms_[atom], *taps_[tap]); }));
     const Weight& total = totals_[tap];
@@ -150,10 +153,11 @@ class Cutter {
       const double seen =
           std::lerp(weights_[atom].all / std::max(total.all, 1.0),
                     weights_[atom].matched / std::max(total.matched, 1.0), own_trust);
-      double share = std::lerp(1 / std::sqrt(count), std::lerp(seen, 1 / count, kEvenShare), trust);
-      if (IsCrowded(atoms_[atom], *taps_[tap])) share = std::max(share, 1 / (1 + crowded));
-      std::ranges::find(atoms_[atom].readers, tap, &Atom::Reader::tap)->share =
-          atoms.size() == 1 ? 1 : share;
+      Atom::Reader& reader = *std::ranges::find(atoms_[atom].readers, tap, &Atom::Reader::tap);
+      reader.share = std::lerp(unknown, std::lerp(seen, 1 / count, kEvenShare), trust);
+      reader.spare_share = std::max(reader.share, taps_[tap]->load.struggled ? unknown : 0);
+      if (IsCrowded(atoms_[atom], *taps_[tap]))
+        reader.spare_share = std::max(reader.spare_share, 1 / crowded);
     }
   }
 

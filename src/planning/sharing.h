@@ -11,8 +11,9 @@ namespace needlepoint::planning {
 // A future region: addresses that the same taps read.
 struct Atom {
   struct Reader {
-    uint32_t tap = 0;  // In its table.
-    double share = 1;  // Of that tap's room. A tap's shares add up to 1 or more.
+    uint32_t tap = 0;        // In its table.
+    double share = 1;        // Of that tap's needs. A tap's shares add up to 1 or more.
+    double spare_share = 1;  // Of its wants: larger where training has proved wrong.
   };
   std::vector<Prefix> routes;
   std::vector<Reader> readers;

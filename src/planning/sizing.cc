@@ -14,10 +14,12 @@ using pipeline::TableKind;
 
 // Cells are summed over switches, and a switch keeps quiet up to 0.6 of its share of the threshold.
 // These are cells for each threshold's worth of volume.
-constexpr double kNeededCellsPerThreshold = 3;
+constexpr double kNeededCellsPerThreshold = 1.75;
 constexpr double kWantedCellsPerThreshold = 16;
 constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out of the CPU's cache.
 constexpr double kCellsPerKey = 3;
+constexpr double kIsolatingCellsPerKey = 8;
+constexpr int64_t kIsolatingStages = 2;  // The most registers that one tap may want for that.
 constexpr int64_t kFewestCells = 16;
 constexpr int64_t kFewestWantedCells = 64;
 constexpr int64_t kMostNeededFollowerCells = 128;  // Its pins settle the keys that stay in doubt.
@@ -29,12 +31,20 @@ constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills
 
 constexpr int64_t kFewestPins = 8;
 constexpr int64_t kFewestWantedPins = 48;
+constexpr double kNeededPins = 64;  // For a query that has rows: its next ones are among these.
+constexpr double kNeededWidePins = 1'024;
 constexpr int64_t kMostPins = 4'096;
 constexpr int64_t kSurgeKeys =
     4'096;  // Heavy keys that a network-wide leader should have room for.
 
 constexpr double kSampledThreshold = 2'048;  // To twice that: decides a key at 1.2 thresholds.
-constexpr double kFollowerSpills = 2'000;    // From a key at the leader's threshold.
+constexpr double kFewestSamples = 256;
+constexpr double kVerdictsPerNode = 10;  // In a window.
+// What a key at the leader's threshold should spill, for each element that a follower must show.
+constexpr double kSpillsPerElement = 8;
+constexpr double kFewestFollowerSpills = 256;
+constexpr double kPairsPerPin = 32;  // At one switch. Pinned keys are not thinned.
+constexpr double kSpillMargin = 3;   // Over what was measured, as one large flow can double it.
 constexpr int64_t kFewestSpills = 32;
 constexpr int64_t kMirrorBurst = 1'024;
 constexpr uint32_t kBaselineSampling = 2'000;
@@ -44,21 +54,13 @@ constexpr Room kSmallRoom = {.cells = 1'024, .pins = 128, .cache_slots = 8'192, 
 constexpr double kSmallSharesOfMirrors = 8;
 
 constexpr double kQuietTuplesPerSwitch = 1;
-constexpr double kReservedTuplesPerSwitch = 0.25;
+constexpr double kReservedTuplesPerSwitch = 0.1;
 constexpr double kReservedDoubtShare = 0.01;  // Of a node's budget; the pool pays for the rest.
 constexpr int64_t kFewestTuples = 32;
 constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter at any switch.
 constexpr double kLargestAmount = 1 << 28;
 
 int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
-
-// Whether the match takes only what opens or probes a connection, where pairs hardly repeat.
-bool OnlyOpens(const pipeline::Table& shape) {
-  const pipeline::Table ongoing{
-      .match = {{{.field = Field::kTcpFlags, .mask = 0x10, .ranges = {{0x10, 0x10}}}},
-                {{.field = Field::kUdpSrcPort, .ranges = {{0, 0xffff}}}}}};
-  return pipeline::Reach(shape).Excludes(pipeline::Reach(ongoing));
-}
 
 double Thresholds(const Tap& tap) {
   return tap.load.volume * tap.load.cell_share /
@@ -75,12 +77,18 @@ double PacketsAtThreshold(const Tap& tap) {
 void SizeLeader(Tap& tap) {
   const Load& load = tap.load;
   const auto cells = [&](double per_threshold) {
-    return Whole(load.crowding * std::min(per_threshold * Thresholds(tap),
-                                          per_threshold / 2 * load.keys + kFewestCells));
+    return Whole(
+        std::min(per_threshold * Thresholds(tap), per_threshold * load.keys + kFewestCells));
   };
-  tap.need.cells = cells(kNeededCellsPerThreshold);
-  tap.want.cells = cells(load.hot ? kWantedHotCellsPerThreshold : kWantedCellsPerThreshold);
-  tap.need.pins = std::clamp(Whole(2 * load.rows), kFewestPins, kMostPins);
+  // Many cells are evenly loaded; a few are at the mercy of each heavy key.
+  tap.need.cells = std::min(cells(2 * kNeededCellsPerThreshold),
+                            cells(kNeededCellsPerThreshold) + kFewestWantedCells);
+  tap.want.cells =
+      cells(load.crowding * (load.hot ? kWantedHotCellsPerThreshold : kWantedCellsPerThreshold));
+  const double near =
+      std::min(load.heavy_keys, IsNetworkWide(tap.source) ? kNeededWidePins : kNeededPins);
+  tap.need.pins =
+      std::clamp(Whole(std::max(2 * load.rows, load.rows > 0 ? near : 0)), kFewestPins, kMostPins);
   tap.want.pins = std::clamp(Whole(2 * load.heavy_keys), kFewestWantedPins, kMostPins);
   if (IsNetworkWide(tap.source) && !load.small && !load.hot) {
     tap.want.cells = std::max(tap.want.cells, kSurgeKeys);
@@ -95,7 +103,7 @@ void SizeFollower(Tap& tap, const Tap& leader) {
       kWantedHotCellsPerThreshold * tap.load.packets / std::max(1.0, PacketsAtThreshold(leader));
   const int64_t cheap = std::min(8 * leader.want.cells, kMostSpareCells);
   const bool counts = tap.source.shape.kind == TableKind::kReduce;
-  tap.need.cells = std::min(leader.need.cells, kMostNeededFollowerCells + 4 * leader.need.pins);
+  tap.need.cells = std::min(leader.need.cells, kMostNeededFollowerCells);
   tap.want.cells = std::max(leader.want.cells, counts ? std::min(Whole(quiet), cheap) : 0);
   tap.want.cells = Whole(tap.load.crowding * static_cast<double>(tap.want.cells));
   tap.need.pins = leader.need.pins;
@@ -122,19 +130,36 @@ void SizeZooms(Tap& tap) {
   }
 }
 
-void ChooseSampling(Tap& tap, const Tap* leader, const Network& network) {
+// A verdict costs about as many tuples as the threshold has samples, and one node must afford it.
+uint8_t SampleShiftFor(const Tap& leader, const PlannedQuery& query, const Network& network) {
+  int64_t threshold = leader.threshold;
+  for (const dataflow::Leaf& leaf : query.split.leaves) {
+    // A second, lower threshold is tested for few keys, and may have half the samples.
+    if (leaf.threshold)
+      threshold = leaf.threshold->value / 2 < threshold ? leaf.threshold->value : 2 * threshold;
+  }
+  const double samples =
+      std::clamp(static_cast<double>(CapacityOf(network.config).node) / kVerdictsPerNode,
+                 kFewestSamples, kSampledThreshold);
+  const int shift = std::ilogb(std::max(static_cast<double>(threshold) / samples, 1.0));
+  return std::min<int>(shift, pipeline::kMaxSampleShift);
+}
+
+void ChooseSampling(Tap& tap, const PlannedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
   tap.sample_shift = 0;
   tap.thinning = network.config.strategy == Strategy::kSampling ? kBaselineSampling : 1;
   if (tap.source.shape.kind != TableKind::kDistinct || tap.load.small || network.IsBaseline())
     return;
   if (tap.role == Role::kLeader && !tap.exact_counts && network.config.levers.sampled_distinct) {
-    const double spare = static_cast<double>(tap.threshold) / kSampledThreshold;
-    tap.sample_shift =
-        std::clamp<int>(std::ilogb(std::max(spare, 1.0)), 0, pipeline::kMaxSampleShift);
+    tap.sample_shift = SampleShiftFor(tap, query, network);
   }
   if (tap.role == Role::kFollower && network.config.levers.pins) {
     // Thinning also bypasses the cache, so it must cut the spills by more than the cache would.
-    const double by_leader = PacketsAtThreshold(*leader) / kFollowerSpills;
+    const double proof = kSpillsPerElement * static_cast<double>(tap.threshold);
+    const double by_leader =
+        PacketsAtThreshold(*leader) /
+        (proof > 0 ? std::max(proof, kFewestFollowerSpills) : kSampledThreshold);
     tap.thinning = std::bit_floor(static_cast<uint32_t>(std::max<int64_t>(1, Whole(by_leader))));
     if (tap.load.packets / tap.thinning > tap.load.volume) tap.thinning = 1;
   }
@@ -144,7 +169,9 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   const Load& load = tap.load;
   const bool cached = !OnlyOpens(tap.source.shape);
   const double passed = cached && tap.thinning == 1 ? load.volume : load.packets;
-  const double pairs = load.busiest_share * std::ldexp(passed, -tap.sample_shift) / tap.thinning;
+  const double pinned = tap.thinning > 1 ? kPairsPerPin * leader->load.heavy_keys : 0;
+  const double pairs = load.busiest_share * std::ldexp(passed, -tap.sample_shift) / tap.thinning +
+                       std::min(pinned, load.busiest_share * load.volume);
   const double sampled = leader == nullptr ? 0 : PacketsAtThreshold(*leader) / tap.thinning;
   const double attack = std::min(std::ldexp(sampled, -tap.sample_shift), 2 * kSampledThreshold);
   // Where most keys stay quiet, a lost spill only weakens a lower bound that is seldom asked for.
@@ -169,9 +196,25 @@ void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
     return;
   }
   if (tap.source.shape.keys.empty()) return;
-  // An attack soon takes its cell's seat, so what spills is the usual traffic.
-  tap.want.spills = Whole(1.5 * busiest);
+  // An attack soon takes its cell's seat, so what spills is the usual traffic of colliding keys.
+  const double collided =
+      tap.load.busiest_keys / static_cast<double>(std::max(tap.need.cells, kFewestCells));
+  tap.want.spills = Whole(1.5 * busiest * std::min(1.0, collided));
+  if (tap.load.spills)
+    tap.want.spills = std::min(tap.want.spills, Whole(kSpillMargin * *tap.load.spills));
   tap.want.burst = 2 * kFewestSpills;
+}
+
+SpillUse SpillUseOf(const Tap& tap, const PlannedQuery& query, const Network& network) {
+  if (tap.load.small) return SpillUse::kStandby;
+  if (tap.role == Role::kWhole) return SpillUse::kRoutine;
+  if (tap.source.shape.kind == TableKind::kReduce) {
+    const bool attainable = 2 * tap.load.spills.value_or(0) <= network.SpillsPerWindow();
+    return tap.load.struggled && attainable ? SpillUse::kRoutine : SpillUse::kWholeOnly;
+  }
+  const bool screened = tap.role == Role::kLeader && query.split.leaves.size() > 1;
+  const bool fetched = tap.load.struggled || (LeaderOf(query)->load.rows > 0 && !screened);
+  return fetched ? SpillUse::kRoutine : SpillUse::kStandby;
 }
 
 void ApplyFloors(Tap& tap, const Network& network) {
@@ -188,10 +231,30 @@ void ApplyFloors(Tap& tap, const Network& network) {
       tap.want.cache_slots = std::max(tap.want.cache_slots, kSmallRoom.cache_slots);
     }
   }
-  tap.want.spills = std::max(tap.want.spills, Whole(tap.load.spills));
+  if (tap.load.struggled)
+    tap.want.spills = std::max(tap.want.spills, Whole(1.25 * tap.load.spills.value_or(0)));
   if (shape.keys.empty()) tap.need.cells = tap.want.cells = 1;
   const bool pins = network.config.levers.pins && !network.IsBaseline();
   if (shape.keys.empty() || !(pins || zooms)) tap.need.pins = tap.want.pins = 0;
+}
+
+// What is spare is cut for all taps alike, so a want that can never be met would starve the others.
+void LimitWants(Tap& tap, const SwitchLimits& limits) {
+  const pipeline::Prices prices = pipeline::PricesOf(tap.source.shape, limits);
+  for (const auto& [part, price] :
+       {std::pair(&Room::cells, prices.cell), std::pair(&Room::cache_slots, prices.cache_slot)}) {
+    const int64_t spare = limits.register_bits_per_stage / std::max<int64_t>(price, 1);
+    tap.want.*part = std::min(tap.want.*part, tap.need.*part + spare);
+  }
+}
+
+// With few collisions, incumbents count nearly everything and the spills of the rest stay whole.
+void Isolate(Tap& tap, const Network& network) {
+  const SwitchLimits& limits = network.config.limits;
+  const int64_t cells = Whole(kIsolatingCellsPerKey * tap.load.busiest_keys);
+  const int64_t bits = cells * pipeline::PricesOf(tap.source.shape, limits).cell;
+  tap.isolated = tap.load.restless && bits <= kIsolatingStages * limits.register_bits_per_stage;
+  if (tap.isolated) tap.want.cells = std::max(tap.want.cells, cells);
 }
 
 void Coarsen(Tap& tap, uint8_t coarseness) {
@@ -244,11 +307,15 @@ double NoiseTuples(const Tap& leader, const Network& network) {
 void PriceTuples(PlannedQuery& query, const Network& network) {
   const Tap* leader = LeaderOf(query);
   // Keys that only pass the first of several tests are not the answer, and may not all be read.
-  const bool screens = query.split.leaves.size() > 1 && !network.IsBaseline();
+  const bool screens = leader != nullptr && query.split.leaves.size() > 1 && !network.IsBaseline();
   double certain = 0;
   double doubtful = leader == nullptr ? 0 : NoiseTuples(*leader, network);
   for (const Tap& tap : query.taps) {
-    (screens && tap.role != Role::kWhole ? doubtful : certain) += LeastTuples(tap, query, network);
+    // Training overestimates distinct counts, so their keys pass less often than it says.
+    const bool overestimated = tap.role == Role::kLeader &&
+                               tap.source.shape.kind == TableKind::kDistinct &&
+                               !network.IsBaseline();
+    (screens || overestimated ? doubtful : certain) += LeastTuples(tap, query, network);
   }
   const auto node = static_cast<double>(CapacityOf(network.config).node);
   double reserved = certain + std::min(doubtful, kReservedDoubtShare * node);
@@ -267,9 +334,12 @@ void PriceTuples(PlannedQuery& query, const Network& network) {
 
 }  // namespace
 
+double Network::SpillsPerWindow() const {
+  return static_cast<double>(pipeline::SpillsPerWindow(config.limits, config.window_length));
+}
+
 bool Network::IsSmall(double busiest_packets) const {
-  return busiest_packets * kSmallSharesOfMirrors <=
-         static_cast<double>(pipeline::SpillsPerWindow(config.limits, config.window_length));
+  return busiest_packets * kSmallSharesOfMirrors <= SpillsPerWindow();
 }
 
 void Size(PlannedQuery& query, const Network& network) {
@@ -288,9 +358,12 @@ void Size(PlannedQuery& query, const Network& network) {
       } else {
         SizeFollower(tap, *leader);
       }
-      ChooseSampling(tap, leader, network);
+      ChooseSampling(tap, query, network);
       SizeSpills(tap, leader, network);
       ApplyFloors(tap, network);
+      LimitWants(tap, network.config.limits);
+      tap.spill_use = SpillUseOf(tap, query, network);
+      Isolate(tap, network);
     }
   }
   query.coarse = query.coarseness > 0;
@@ -301,7 +374,8 @@ void Size(PlannedQuery& query, const Network& network) {
 }
 
 uint32_t PartsFor(const Tap& tap, const Network& network) {
-  if (tap.load.small || network.IsBaseline() || !ScopedKey(tap.source)) return 1;
+  // One region pools its cells and spills, wherever the traffic falls.
+  if (tap.load.small || tap.isolated || network.IsBaseline() || !ScopedKey(tap.source)) return 1;
   const bool spills = tap.source.shape.kind == TableKind::kDistinct;
   const auto parts = static_cast<uint32_t>(tap.need.cells / kCellsPerPart / (spills ? 4 : 1));
   return std::clamp(std::bit_floor(parts), IsNetworkWide(tap.source) ? kFewestWideParts : 1,

@@ -17,6 +17,8 @@ struct Network {
   double Switches() const { return std::max(1.0, static_cast<double>(topology.switches.size())); }
   bool IsBaseline() const { return config.strategy != Strategy::kNeedlepoint; }
 
+  double SpillsPerWindow() const;  // At each switch.
+
   // Whether a switch with so many packets a window can afford to hold them for every table.
   bool IsSmall(double busiest_packets) const;
 };

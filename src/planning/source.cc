@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pipeline/key.h"
+#include "pipeline/match.h"
 #include "planning/match.h"
 
 namespace needlepoint::planning {
@@ -94,6 +95,13 @@ std::optional<uint32_t> ScopedKey(const Source& source) {
 
 bool IsNetworkWide(const Source& source) {
   return std::ranges::all_of(source.scope, [](const Prefix& prefix) { return prefix.length == 0; });
+}
+
+bool OnlyOpens(const pipeline::Table& shape) {
+  const pipeline::Table ongoing{
+      .match = {{{.field = Field::kTcpFlags, .mask = 0x10, .ranges = {{0x10, 0x10}}}},
+                {{.field = Field::kUdpSrcPort, .ranges = {{0, 0xffff}}}}}};
+  return pipeline::Reach(shape).Excludes(pipeline::Reach(ongoing));
 }
 
 std::vector<Field> CountedFields(const Table& shape) {

@@ -26,6 +26,9 @@ std::optional<uint32_t> ScopedKey(const Source& source);
 
 bool IsNetworkWide(const Source& source);
 
+// Whether the match takes only what opens or probes a connection, where pairs hardly repeat.
+bool OnlyOpens(const pipeline::Table& shape);
+
 // The fields that a packet must have to be counted.
 std::vector<Field> CountedFields(const pipeline::Table& shape);
 

@@ -7,15 +7,21 @@
 
 namespace needlepoint::planning {
 
+enum class SpillUse : uint8_t {
+  kWholeOnly,  // They make a count exact, but only if none is lost.
+  kStandby,    // They are fetched in an attack.
+  kRoutine,    // They are fetched in most windows.
+};
+
 struct SpillClaim {
   int64_t need = 0;
   int64_t want = 0;
-  bool all_or_nothing = false;  // Part of what it wants is of no use to it.
+  SpillUse use = SpillUse::kStandby;
 };
 
-// Returns a quota for each claim: its need, then fair shares of the rest for the claims that can
-// use any amount, then the smallest of the others in full. The quotas add up to at most `budget`,
-// unless the needs alone exceed it.
+// Returns a quota for each claim: its need; then a first share for routine claims, and all that
+// they want for the smallest whole-only claims; then fair shares of the rest, standby claims first.
+// The quotas add up to at most `budget`, unless the needs alone exceed it.
 std::vector<int64_t> DivideSpills(const std::vector<SpillClaim>& claims, int64_t budget);
 
 }  // namespace needlepoint::planning

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "planning/source.h"
+#include "planning/spill_quotas.h"
 
 namespace needlepoint::planning {
 
@@ -22,8 +23,11 @@ struct Load {
   double rows = 0;           // Keys over the threshold.
   double row_sightings = 0;  // Those, or the cells of zoomed prefixes, once for each switch.
   double crowding = 1;       // How many times more cells it has turned out to need.
-  double spills = 0;         // That the busiest switch wanted while results were inexact.
-  bool hot = false;          // Its table counts a large share of all packets.
+  std::optional<double> spills;  // That the busiest switch wanted; only known live.
+  bool struggled = false;        // Its results were inexact for several windows.
+  // Pins do not settle it, as its keys change too fast: each key should have a cell to itself.
+  bool restless = false;
+  bool hot = false;  // Its table counts a large share of all packets.
   // The network is small or was never measured, so there may be room to hold every packet.
   bool small = true;
 };
@@ -52,12 +56,14 @@ struct Tap {
   Source source;
   Role role = Role::kWhole;
   uint8_t measure = 0;
-  int64_t threshold = 0;  // A leader's: the lowest value that the query must tell keys apart at.
+  int64_t threshold = 0;      // The lowest value that the query tells its keys apart at, if known.
   bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
   Load load;
 
   Room need;  // Reserved: no later query takes from it.
   Room want;  // Given as far as there is room to spare.
+  SpillUse spill_use = SpillUse::kStandby;
+  bool isolated = false;  // It wants several cells for each key.
   uint8_t sample_shift = 0;
   uint32_t thinning = 1;
   uint32_t parts = 1;           // Regions of equal traffic that its scope is cut into, at least.

@@ -20,9 +20,10 @@ using pipeline::TableKind;
 constexpr size_t kMaxPacketsPerProfile = 300'000;
 constexpr size_t kMaxHeavyKeys = 4'096;
 constexpr size_t kPacketsForMean = 256;
-// A thin sample shows nearly every pair once, however often it repeats. But pairs cannot outnumber
-// flows, and this is the fewest packets that a network's mean flow is taken to have.
+// A thin sample shows nearly every pair once, however often it repeats. So the mean flow is taken
+// to have at least this many packets, and a filter to pass fewer of each flow's the rarer it is.
 constexpr double kPacketsPerFlow = 12;
+constexpr double kRepeatsByRarity = 0.25;  // An exponent.
 constexpr double kCommonElementShare = 0.0005;
 constexpr double kCommonElementsCover = 0.5;
 
@@ -41,9 +42,10 @@ class Census {
   // The chance that one more packet brings something new (Good and Turing).
   double Growth() const { return total_ == 0 ? 1 : singles_ / total_; }
 
-  // How many there are in the traffic that the sample is `fraction` of.
-  double Extrapolate(double fraction) const {
-    return Seen() - singles_ + singles_ * std::pow(fraction, -Growth());
+  // How many there are in the traffic that the sample is `fraction` of. A growth of 1 is the most
+  // that there can be.
+  double Extrapolate(double fraction, double growth) const {
+    return Seen() - singles_ + singles_ * std::pow(fraction, -growth);
   }
 
  private:
@@ -200,11 +202,18 @@ Profile Training::Estimate(const Source& source, uint8_t measure) const {
   const double unseen = tally.total.packets == 0 ? profile.packets : 0;
   profile.volume = profile.packets * mean;
   if (shape.kind == TableKind::kDistinct) {
-    const double flows = std::max(in_scope * scale() / kPacketsPerFlow, tally.pairs.Seen());
-    profile.volume =
-        std::min({tally.pairs.Extrapolate(fraction) / windows_ + unseen, flows, profile.packets});
+    const double repeats =
+        OnlyOpens(shape) ? 1 : kPacketsPerFlow * std::pow(profile.table_share, kRepeatsByRarity);
+    const double flows =
+        fraction < kThinFraction
+            ? std::max(profile.packets / std::max(repeats, 1.0), tally.pairs.Seen() / windows_)
+            : profile.packets;
+    profile.volume = std::min(
+        {tally.pairs.Extrapolate(fraction, 1) / windows_ + unseen, flows, profile.packets});
   }
-  profile.keys = std::min(tally.keys.Extrapolate(fraction) / windows_ + unseen, profile.packets);
+  profile.keys =
+      std::min(tally.keys.Extrapolate(fraction, std::sqrt(tally.keys.Growth())) / windows_ + unseen,
+               profile.packets);
   if (shape.keys.empty()) profile.keys = 1;
   profile.key_growth = shape.keys.empty() ? 0 : tally.keys.Growth();
   RankKeys(source, tally, profile);

@@ -45,12 +45,13 @@ class Training {
 
  private:
   struct Tally;
+  static constexpr double kThinFraction = 0.5;
   static constexpr size_t kMaxProfiles = 16'384;
 
   Tally Count(const Source& source, uint8_t measure, const SampleIndex::Selection& selection) const;
   Profile Estimate(const Source& source, uint8_t measure) const;
   void RankKeys(const Source& source, const Tally& tally, Profile& profile) const;
-  bool IsThin() const { return fraction_ < 0.5; }
+  bool IsThin() const { return fraction_ < kThinFraction; }
 
   const SampleIndex index_;
   const Nanos window_length_;

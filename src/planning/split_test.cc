@@ -1,0 +1,110 @@
+#include "planning/split.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/wire.h"
+#include "planning/test_inputs.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::TableKind;
+using testing::ElementsAre;
+
+Split SplitOf(const std::string& body, Depth depth = Depth::kAggregates) {
+  return SplitAt(depth, Named("q", body), MakeTopology({}, {"a", "b", "c"}));
+}
+
+Source OnlySource(const std::string& body) {
+  const Split split = SplitOf(body);
+  EXPECT_EQ(split.sources.size(), 1);
+  return split.sources.at(0);
+}
+
+std::string ShapeWith(const std::string& filters) {
+  return wire::Encode(OnlySource("packets | " + filters + " | reduce n = count() by ip.dst").shape);
+}
+
+TEST(Split, KeepsTheScopeOutOfTheShape) {
+  const std::string syns = "filter tcp.flags.syn";
+  EXPECT_EQ(ShapeWith(syns + " and ip.dst in 10.0.0.0/8"), ShapeWith(syns));
+  EXPECT_EQ(ShapeWith("filter ip.dst == 10.0.0.1 or ip.dst == 10.0.0.9 | " + syns),
+            ShapeWith(syns));
+  EXPECT_THAT(OnlySource("packets | filter ip.dst in 10.0.0.0/8 | filter ip.dst in {10.1.0.0/16, "
+                         "11.0.0.0/8} | reduce n = count() by ip.dst")
+                  .scope,
+              ElementsAre(*ParsePrefix("10.1.0.0/16")));
+}
+
+TEST(Split, GivesEquivalentFiltersOneShape) {
+  EXPECT_EQ(ShapeWith("filter tcp.len > 0 and tcp.len < 9 and tcp.dstport in {80, 81}"),
+            ShapeWith("filter tcp.dstport == 81 or tcp.dstport == 80 | filter 8 >= tcp.len | "
+                      "filter tcp.len >= 1"));
+}
+
+TEST(Split, NarrowsKeysToTheScopesVersion) {
+  const Source source =
+      OnlySource("packets | filter net.dst in 10.0.0.0/8 | reduce n = count() by net.src");
+  EXPECT_EQ(source.scope_field, Field::kIpDst);
+  EXPECT_EQ(source.shape.keys.at(0).field, Field::kIpSrc);
+  EXPECT_FALSE(ScopedKey(source));
+}
+
+TEST(Split, CountsDistinctElementsInTheSwitch) {
+  const Source source = OnlySource(
+      "packets | distinct ip.dst, ip.src | reduce n = count() by net = prefix(ip.dst, 24)");
+  EXPECT_EQ(source.shape.kind, TableKind::kDistinct);
+  EXPECT_EQ(source.shape.keys.at(0).v4_bits, 24);
+  EXPECT_EQ(source.shape.elements.size(), 2);
+}
+
+TEST(Split, GivesEachTermOfASumItsOwnCounter) {
+  const Source source = OnlySource("packets | reduce n = sum(ip.len * 8 - ip.ttl - 20) by ip.dst");
+  EXPECT_EQ(source.shape.kind, TableKind::kReduce);
+  EXPECT_EQ(source.shape.measures.size(), 3);
+}
+
+TEST(Split, MirrorsOnlyTheFieldsThatADeepFilterNeeds) {
+  const Source source =
+      OnlySource("packets | filter payload contains \"x\" | reduce n = count() by ip.dst");
+  EXPECT_EQ(source.shape.kind, TableKind::kMirror);
+  EXPECT_THAT(source.shape.carried, ElementsAre(Field::kIpDst, Field::kPayload));
+}
+
+TEST(Split, CountsABagOnlyOfFieldsThatAreCertainlyThere) {
+  EXPECT_TRUE(SplitOf("packets | reduce n = count() by size = ip.len / 100").query.leaves[0].bag);
+  EXPECT_EQ(OnlySource("packets | filter not (ip.len < ip.ttl) | reduce n = count()").shape.kind,
+            TableKind::kMirror);
+}
+
+TEST(Split, TurnsPreviousIntoLagsOfOneSource) {
+  const Split split = SplitOf(R"(
+    let now = packets | reduce n = count() by ip.dst;
+    let old = previous(now);
+    let twice = now | map ip.dst, m = n;
+    now | join twice on ip.dst | anti join previous(old) on ip.dst)");
+  ASSERT_EQ(split.query.leaves.size(), 2);
+  EXPECT_EQ(split.query.leaves[0].lag, 0);
+  EXPECT_EQ(split.query.leaves[1].lag, 2);
+  EXPECT_EQ(wire::Encode(split.sources[0]), wire::Encode(split.sources[1]));
+}
+
+TEST(Split, HasOneUnfilteredMirrorWhenNothingRunsInSwitches) {
+  const Split split = SplitOf(R"(
+    let a = packets | filter tcp.flags.syn | reduce n = count() by ip.dst;
+    let b = packets | filter udp.length > 9 | reduce m = count() by ip.dst;
+    a | join b on ip.dst)",
+                              Depth::kNothing);
+  ASSERT_EQ(split.sources.size(), 1);
+  EXPECT_THAT(split.sources[0].shape.match, ElementsAre(pipeline::Rule{}));
+}
+
+TEST(Split, StopsInliningMapsThatDoubleTheirExpression) {
+  std::string body = "packets | map x = ip.len";
+  for (int i = 0; i < 50; ++i) body += " | map x = x * x";
+  EXPECT_LT(wire::Encode(SplitOf(body + " | reduce n = count() by x").query).size(), 20'000);
+}
+
+}  // namespace
+}  // namespace needlepoint::planning

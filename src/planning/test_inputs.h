@@ -1,0 +1,48 @@
+// Queries and traffic for this folder's tests.
+#pragma once
+
+#include <string>
+
+#include "query/compile.h"
+#include "traffic/scenario.h"
+
+namespace needlepoint::planning {
+
+template <typename T>
+T Must(absl::StatusOr<T> result) {
+  if (!result.ok()) fmt::print(stderr, "{}\n", result.status().ToString());
+  NP_CHECK(result.ok());
+  return *std::move(result);
+}
+
+inline std::vector<query::Query> CompileText(const std::string& text) {
+  return Must(query::Compile({{"test.npq", text}}));
+}
+
+inline query::Query Named(const std::string& name, const std::string& body) {
+  return CompileText(fmt::format("query {} {{ {} }}", name, body)).front();
+}
+
+// Four switches and four customers, with 3 s windows. `more` is appended to the scenario's text.
+inline std::shared_ptr<const traffic::Scenario> SmallScenario(int packets_per_second, int windows,
+                                                              const std::string& more = "",
+                                                              int seed = 1) {
+  return Must(traffic::Scenario::Parse(fmt::format(R"(
+    seed = {}
+    windows = {}
+    training_windows = 1
+    [network]
+    switches = 4
+    sites = 2
+    packets_per_second = {}
+    rare_packets_per_second = 20
+    destinations = 20_000
+    sources = 50_000
+    customers = 4
+    nested_customers = 1
+    {})",
+                                                   seed, windows, packets_per_second, more),
+                                       "test.toml"));
+}
+
+}  // namespace needlepoint::planning

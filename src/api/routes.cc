@@ -66,6 +66,7 @@ const std::vector<Routes::Route>& Routes::All() {
   static const std::vector<Route> kRoutes = {
       {"GET", "/v1/status", kRead, {}, &Routes::Status},
       {"GET", "/v1/switches", kRead, {}, &Routes::Switches},
+      {"GET", "/v1/timeline", kRead, {}, &Routes::Timeline},
       {"GET", "/v1/queries", kRead, {}, &Routes::Queries},
       {"GET", "/v1/queries/{name}", kRead, {}, &Routes::Query},
       {"GET", "/v1/queries/{name}/result", kRead, {"window"}, &Routes::Result},
@@ -122,6 +123,10 @@ void Routes::Switches(const Call& /*call*/, const Respond& respond) {
   node_.latest().Read(OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
     respond(Reply::Of(Views(node_, results_, *snapshot).Switches()));
   }));
+}
+
+void Routes::Timeline(const Call& /*call*/, const Respond& respond) {
+  respond(Reply::Of(TimelineJson(results_)));
 }
 
 void Routes::Queries(const Call& /*call*/, const Respond& respond) {

@@ -30,6 +30,7 @@ class Routes {
  private:
   void Status(const Call& call, const Respond& respond);
   void Switches(const Call& call, const Respond& respond);
+  void Timeline(const Call& call, const Respond& respond);
   void Queries(const Call& call, const Respond& respond);
   void Query(const Call& call, const Respond& respond);
   void Result(const Call& call, const Respond& respond);

@@ -65,6 +65,21 @@ std::map<std::string, const PlannedQuery*> LiveQueries(const planning::Plan& pla
   return live;
 }
 
+Json TimelineJson(const ResultBoard& results) {
+  const Window first = results.window - planner::kUsageHistoryWindows + 1;
+  Json list = Json::array();
+  for (const auto& [name, query] : results.queries) {
+    std::string marks(planner::kUsageHistoryWindows, '.');
+    for (const ResultBoard::Summary& result : query.recent) {
+      if (result.window < first) continue;
+      const char* letters = result.exact ? "eE" : "dD";
+      marks[result.window - first] = letters[result.rows > 0 ? 1 : 0];
+    }
+    list.push_back({{"name", name}, {"marks", std::move(marks)}});
+  }
+  return {{"last_window", results.window}, {"queries", std::move(list)}};
+}
+
 Json Views::Status() const {
   const auto live = LiveQueries(plan_, node_.calendar().Current());
   const auto coarse = std::ranges::count_if(live, [](const auto& q) { return q.second->coarse; });
@@ -204,6 +219,11 @@ Json Views::Leaf(const PlannedQuery& query, const dataflow::Leaf& leaf) const {
   const pipeline::Table& table = plan_.program.tables[view->table];
   json["keys"] = Json::array();
   for (const pipeline::Operand& key : table.keys) json["keys"].push_back(Info(key.field).name);
+  if (!table.zoom_levels.empty()) {
+    json["address_field"] = Info(table.keys[table.zoom_key].field).name;
+  } else if (table.route_field) {
+    json["address_field"] = Info(*table.route_field).name;
+  }
   std::set<int> stages;
   for (const pipeline::Seat& seat : table.seats) stages.insert(seat.stage);
   json["stages"] = stages;

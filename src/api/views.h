@@ -10,6 +10,9 @@ namespace needlepoint::api {
 std::map<std::string, const planning::PlannedQuery*> LiveQueries(const planning::Plan& plan,
                                                                  Window now);
 
+// A letter for each recent window of each query, so that thousands of queries stay cheap to poll.
+Json TimelineJson(const ResultBoard& results);
+
 class Views {
  public:
   Views(const planner::PlannerNode& node, const ResultBoard& results,

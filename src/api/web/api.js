@@ -1,0 +1,55 @@
+// Calls the planner that served the page.
+
+const TIMEOUT_MS = 20_000;
+const TOKEN_KEY = "token"; // In sessionStorage, so it goes when the tab closes.
+
+export class ApiError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+
+// Results hold 64-bit integers, which a Number would round.
+function parse(text) {
+  return JSON.parse(text, (_name, value, context) =>
+    typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source)
+      ? BigInt(context.source)
+      : value,
+  );
+}
+
+async function send(path, options) {
+  const headers = { "Content-Type": "application/json" };
+  if (hasToken()) headers.Authorization = `Bearer ${encodeURI(sessionStorage.getItem(TOKEN_KEY))}`;
+  const response = await fetch(`v1/${path}`, { ...options, headers }).catch(() => {
+    throw new ApiError(0, "the planner does not answer; every planner serves this page");
+  });
+  if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
+  return response;
+}
+
+async function call(path, options) {
+  const response = await send(path, { ...options, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  return parse(await response.text());
+}
+
+export const get = (path) => call(path, {});
+export const post = (path, body) => call(path, { method: "POST", body: JSON.stringify(body) });
+
+// Yields server-sent events as {id, event, data}. EventSource cannot send a token.
+export async function* stream(path) {
+  const reader = (await send(path, {})).body.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = "";
+  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+    const blocks = (rest + piece.value).split("\n\n");
+    rest = blocks.pop();
+    for (const block of blocks) {
+      const fields = Object.fromEntries(block.split("\n").map((line) => line.split(/: (.*)/s)));
+      yield { ...fields, data: fields.data && parse(fields.data) };
+    }
+  }
+}

@@ -1,0 +1,62 @@
+// The main view: health, load, alerts, the queries, and one query in detail.
+
+import { alertsView, EventLog } from "./alerts.js";
+import { get } from "./api.js";
+import { byId, render } from "./dom.js";
+import { counted, duration, percent, short, whole } from "./format.js";
+import { loadByWindow, loadView } from "./load.js";
+import { followRemoveClick, loadDetail, showDetail } from "./query_detail.js";
+import { QueryList } from "./query_list.js";
+import { switchTile } from "./switches.js";
+import { followStripClick, Timeline } from "./timeline.js";
+import { tile, toneOfUse } from "./widgets.js";
+
+function tiles(status, timeline, alerts) {
+  const { exact, all } = timeline.tally();
+  const { queries, results, budget_tuples_per_second: budget } = status;
+  const loads = loadByWindow(status);
+  // Nodes may still be reporting on the latest window.
+  const load = loads.get(timeline.last - 1) ?? loads.get(timeline.last) ?? 0;
+  const firing = new Set(alerts.map((alert) => alert.query)).size;
+  return [
+    tile("Alerts firing", whole(alerts.length),
+      `in ${whole(firing)} of ${counted(queries.running, "query", "queries")}`,
+      alerts.length > 0 ? "alarm" : ""),
+    tile("Exact results", percent(exact, all), `${whole(exact)} of the last ${whole(all)}`,
+      exact < all ? "degraded" : "exact"),
+    tile("Tuples a second", short(load), `of a budget of ${short(budget)}`,
+      toneOfUse(load, budget)),
+    tile("Close to commit, p99", duration(results.delay_seconds_p99),
+      counted(results.late, "late result"), results.late > 0 ? "alarm" : ""),
+    switchTile(status),
+  ];
+}
+
+export class LiveView {
+  list = new QueryList();
+  events = new EventLog();
+  chosen = null;
+
+  constructor() {
+    byId("live").addEventListener("click", followStripClick);
+    byId("detail").addEventListener("click", followRemoveClick);
+  }
+
+  async load(status, place) {
+    this.events.follow(status.window);
+    const [{ queries }, marks, { alerts }] = await Promise.all(
+      ["queries", "timeline", "alerts"].map(get));
+    this.chosen = place.query ?? this.chosen ?? alerts[0]?.query ?? queries[0]?.name;
+    const detail = this.chosen && (await loadDetail(this.chosen, place.window));
+    return { status, queries, timeline: new Timeline(marks), alerts, detail };
+  }
+
+  show({ status, queries, timeline, alerts, detail }) {
+    render(byId("tiles"), tiles(status, timeline, alerts));
+    render(byId("load"), loadView(status, timeline));
+    render(byId("alerts"), alertsView(alerts));
+    render(byId("events"), this.events.view());
+    this.list.show({ queries, timeline, chosen: detail?.name });
+    showDetail(detail, timeline);
+  }
+}

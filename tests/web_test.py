@@ -1,0 +1,233 @@
+"""The web page in headless Chromium, against running clusters.
+
+With NEEDLEPOINT_SCREENSHOTS set to a folder, the tests leave pictures there.
+"""
+
+import os
+import shutil
+import socket
+import tomllib
+from pathlib import Path
+
+from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
+
+CHROMIUM_FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--window-size=1440,1080",
+]
+QUIET_SCENARIO = """
+window = "1s"
+[network]
+switches = 2
+packets_per_second = 2_000
+[planner]
+nodes = 1
+[store]
+nodes = 1
+[stream]
+nodes = 2
+"""
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+class PageTestCase(ClusterTestCase):
+    def setUp(self):
+        super().setUp()
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium")
+        options.accept_insecure_certs = True  # The test cluster is its own authority.
+        for flag in [*CHROMIUM_FLAGS, f"--user-data-dir={self.folder / 'browser'}"]:
+            options.add_argument(flag)
+        if os.geteuid() == 0:
+            options.add_argument("--no-sandbox")
+        self.browser = webdriver.Chrome(
+            service=Service(shutil.which("chromedriver")), options=options
+        )
+        self.addCleanup(self.browser.quit)
+
+    def tearDown(self):
+        # Refusals by the API are expected; exceptions and breaches of the content policy are not.
+        log = self.browser.get_log("browser")
+        self.assertEqual([entry for entry in log if entry["source"] != "network"], [])
+
+    def start(self, scenario):
+        self.succeed("up", "--scenario", scenario, "--threads", 1)
+        self.browser.get(f"http://{self.processes('planner')[0]['api']}/")
+
+    def start_quiet(self, more=""):
+        self.start(self.write("scenario.toml", QUIET_SCENARIO + more))
+
+    def find(self, selector):
+        return self.browser.find_element(By.CSS_SELECTOR, selector)
+
+    def texts(self, selector):
+        script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)"
+        return self.browser.execute_script(script, selector)
+
+    def see(self, selector, text):
+        try:
+            eventually(lambda: text in " ".join(self.texts(selector)))
+        except AssertionError:
+            self.fail(f"{text!r} never appeared in {selector}: {self.texts(selector)}")
+
+    def follow(self, link):
+        eventually(lambda: self.browser.find_elements(By.LINK_TEXT, link))
+        self.browser.find_element(By.LINK_TEXT, link).click()
+
+    def type(self, selector, text):
+        self.find(selector).clear()
+        self.find(selector).send_keys(text)
+
+    def screenshot(self, name):
+        if folder := os.environ.get("NEEDLEPOINT_SCREENSHOTS"):
+            self.browser.save_screenshot(str(Path(folder) / name))
+
+
+class LiveViewTest(PageTestCase):
+    def test_the_demo_attacks_are_shown(self):
+        self.start(DEMO)
+        self.follow("syn_flood")
+        self.see("#alerts", "198.51.100.7")
+        self.see("#result", "198.51.100.7")
+        self.see("#tiles", "of a budget of 2M")
+        self.see("#load rect title", "tuples a second")
+        # The victim hangs under the region that holds it.
+        self.see(".tree > li > ul > li > ul > li", "198.51.100.7named")
+        self.see("#events", "203.0.113.80")
+        self.see("#events", "192.0.2.44")
+        self.see("#events .badge", "end")
+
+        self.follow("slow_connections")
+        self.see("#detail h2", "slow_connections")
+        self.browser.find_elements(By.CSS_SELECTOR, "#events a[href*=syn_flood]")[-1].click()
+        self.see("#detail", "Follow live")
+        self.see("#result", "198.51.100.7")
+        self.follow("‹ Earlier")
+        self.see("#result", "No rows.")
+        self.follow("Later ›")
+        self.follow("Later ›")
+        self.see("#result", "24,000")
+        self.screenshot("web.png")
+
+    def test_a_lost_switch_degrades_the_timeline_and_a_lost_planner_is_said(self):
+        self.start_quiet()
+        self.add_query("total")
+        self.see("#detail .badge", "exact")
+        self.kill("switch", 1)
+        self.see("#result", "switch_missingswitch-2")
+        self.see("#tiles", "1 missing")
+        Select(self.find("#query-show")).select_by_value("degraded")
+        self.see("#queries", "total")
+        ActionChains(self.browser).click(self.find("#queries .fill.degraded[d^=M]")).perform()
+        self.see("#detail", "Follow live")
+        self.see("#detail .controls .badge", "degraded")
+        self.screenshot("degraded.png")
+
+        self.follow("Switches")
+        self.see("#sites", "switch-2 missing")
+        self.assertEqual(len(self.texts("#stages tbody tr")), 16)
+        self.see("#stages", "1 of 8")
+        self.screenshot("switches.png")
+        self.kill("planner", 0)
+        self.see("#trouble", "does not answer")
+        self.succeed("up")
+        eventually(lambda: not self.find("#trouble").is_displayed())
+
+    def test_500_queries_can_be_filtered_sorted_and_paged(self):
+        self.start_quiet("[queries]\ncount = 500\n")
+        self.see("#query-count", "500 of 500")
+        self.assertEqual(len(self.texts("#queries tbody tr")), 100)
+        self.find("#query-more").click()
+        self.assertEqual(len(self.texts("#queries tbody tr")), 200)
+
+        self.type("#query-filter", "KIND=syn_flood alert")
+        names = self.texts("#queries tbody a")
+        self.assertTrue(names and all("syn_flood" in name for name in names), names)
+        self.type("#query-filter", " ")
+        Select(self.find("#query-order")).select_by_value("rows")
+        eventually(lambda: self.texts("#queries tbody td:nth-child(4)")[0] != "0")
+        rows = [int(text.replace(",", "")) for text in self.texts("#queries td:nth-child(4)")]
+        self.assertEqual(rows, sorted(rows, reverse=True))
+        self.screenshot("many.png")
+
+
+class EditorTest(PageTestCase):
+    def test_a_query_is_corrected_added_edited_and_removed(self):
+        self.start_quiet()
+        self.follow("Editor")
+        self.see("#outcome", "syn_targets version 1")
+        self.screenshot("editor.png")
+        self.type("#source", "query wide {\n  packets | reduce n = count() by ip.dts }")
+        self.see("#outcome", "did you mean `ip.dst`?")
+        self.screenshot("error.png")
+        self.find("#outcome button").click()
+        caret = self.find("#source").get_property("selectionStart")
+        self.assertEqual(self.find("#source").get_property("value")[caret:], "ip.dts }")
+
+        text = (
+            f'query wide [note = "{MARKUP}"] {{ packets | reduce n = count()'
+            f' | map text = "{MARKUP}", big = 9007199254740993 }}'
+        )
+        self.type("#source", text)
+        self.see("#outcome", "In the switches")
+        self.assertNotIn("wide", self.succeed("query", "ls"))
+        self.find("#add").click()
+        self.follow("wide")
+        self.see("#result", MARKUP)
+        self.see("#result", "9007199254740993")
+        self.see("#detail h2", MARKUP)
+        self.see("#alerts", MARKUP)
+        self.assertEqual(self.texts("main img"), [])
+
+        self.follow("Edit")
+        self.see("#outcome", "unchanged")
+        self.assertIn(text, self.find("#source").get_property("value"))
+        self.follow("Live")
+        self.find("#detail button").click()
+        self.browser.switch_to.alert.accept()
+        self.see("#detail h2", "not running")
+        self.assertNotIn("wide", self.succeed("query", "ls"))
+
+
+class TokenTest(PageTestCase):
+    def test_reading_and_writing_need_their_tokens(self):
+        file = self.folder / "site" / "cluster.toml"
+        scenario = self.write("scenario.toml", QUIET_SCENARIO)
+        host = f"127.1.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+        hosts = [f"--{role}-hosts={host}" for role in ("switch", "stream", "planner", "etcd")]
+        needlepoint("init", "--out", file, "--scenario", scenario, *hosts).check_returncode()
+        self.background("host", "--cluster", file, "--name", host, "--dir", self.dir)
+        cluster = tomllib.loads(file.read_text())["cluster"]
+        address = cluster["nodes"]["planner"][0]["api"]
+
+        def listens():
+            with socket.socket() as probe:
+                return probe.connect_ex((host, int(address.split(":")[1]))) == 0
+
+        def token(name):
+            return (file.parent / cluster["credentials"] / name).read_text().strip()
+
+        eventually(listens)
+        self.browser.get(f"https://{address}/#view=editor")
+        self.see("#trouble", "Enter the cluster's read or write token")
+        self.type("#token", "wrong\n")
+        self.see("#trouble", "not valid")
+        self.type("#token", token("read.token") + "\n")
+        self.see("#outcome", "In the switches")
+        self.find("#add").click()
+        self.see("#outcome", "needs the write token")
+        self.type("#token", token("write.token") + "\n")
+        self.find("#add").click()
+        self.follow("syn_targets")
+        self.see("#result", "syns")

@@ -55,26 +55,50 @@ HWY_INLINE void TransposeHalves(const PacketBatch& batch, uint32_t i, Columns& c
   }
 }
 
-// A bit for each of 64 words.
-HWY_INLINE uint64_t ScanRanges(const uint32_t* words, const WordTest& test) {
+// Sets the bits of the 64 words that start at `words`.
+HWY_INLINE void MarkWhere(const uint32_t* words, uint64_t& bits, auto passes) {
+  if constexpr (kLanes < 8) bits = 0;
+#pragma GCC unroll 8
+  for (uint32_t i = 0; i < 64; i += kLanes) {
+    const Mask mask = passes(Load(words + i), i / kLanes);
+    if constexpr (kLanes < 8) {
+      bits |= BitsOf(mask) << i;
+    } else {
+      hn::StoreMaskBits(Tag(), mask, reinterpret_cast<uint8_t*>(&bits) + i / 8);
+    }
+  }
+}
+
+// The range must leave some value out.
+void ScanRange(const Column& column, uint32_t size, uint32_t mask, Test::Range range,
+               PacketMask& passed) {
+  const Vector kept = Broadcast(mask);
+  const Vector low = Broadcast(range.low);
+  const Vector width = Broadcast(range.high - range.low + 1);
+  for (uint32_t i = 0; i < size; i += 64) {
+    MarkWhere(&column[i], passed.words[i / 64], [&](Vector words, uint32_t) HWY_ATTR {
+      return hn::Lt(hn::Sub(hn::And(words, kept), low), width);
+    });
+  }
+}
+
+// Keeps for each word a miss that is 0 once a range has held it.
+HWY_INLINE void ScanRanges(const uint32_t* words, const WordTest& test, uint64_t& bits) {
   std::array<Vector, kVectorsPerMaskWord> values;
-  std::array<Mask, kVectorsPerMaskWord> outside;
+  std::array<Vector, kVectorsPerMaskWord> misses;
 #pragma GCC unroll 8
   for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
     values[v] = hn::And(Load(words + v * kLanes), Broadcast(test.mask));
-    outside[v] = hn::FirstN(Tag(), kLanes);
+    misses[v] = Broadcast(1);
   }
-  for (const auto [low, high] : test.ranges) {
+  for (const Test::Range& range : test.ranges) {
 #pragma GCC unroll 8
     for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
-      const Vector above_low = hn::Sub(values[v], Broadcast(low));
-      outside[v] = hn::And(outside[v], hn::Lt(Broadcast(high - low), above_low));
+      const Vector nearest = hn::Min(hn::Max(values[v], Broadcast(range.low)), Broadcast(range.high));
+      misses[v] = hn::Min(misses[v], hn::Xor(values[v], nearest));
     }
   }
-  uint64_t bits = 0;
-#pragma GCC unroll 8
-  for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) bits |= BitsOf(outside[v]) << v * kLanes;
-  return ~bits;
+  MarkWhere(words, bits, [&](Vector, uint32_t v) HWY_ATTR { return hn::Eq(misses[v], Broadcast(0)); });
 }
 
 uint64_t SearchRanges(const uint32_t* words, const WordTest& test) {
@@ -111,10 +135,13 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Column
     TransposeHalves<kHalf>(batch, i, columns);
   }
   for (const WordTest& test : tests) {
-    const bool searches = test.ranges.size() > kMostRangesToScan;
-    for (uint32_t i = 0; i < size; i += 64) {
-      const uint32_t* words = &columns[test.word][i];
-      passed->words[i / 64] = searches ? SearchRanges(words, test) : ScanRanges(words, test);
+    const Column& column = columns[test.word];
+    if (test.ranges.size() == 1 && test.ranges[0] != Test::Range()) {
+      ScanRange(column, size, test.mask, test.ranges[0], *passed);
+    } else if (test.ranges.size() <= kMostRangesToScan) {
+      for (uint32_t i = 0; i < size; i += 64) ScanRanges(&column[i], test, passed->words[i / 64]);
+    } else {
+      for (uint32_t i = 0; i < size; i += 64) passed->words[i / 64] = SearchRanges(&column[i], test);
     }
     ++passed;
   }

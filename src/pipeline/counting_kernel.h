@@ -13,7 +13,7 @@ namespace needlepoint::pipeline {
 inline constexpr size_t kAnyWidth = std::dynamic_extent;
 
 // The tail is the element, or the operands of the measures after the count. With widths other than
-// kAnyWidth, those measures are sums and no region thins.
+// kAnyWidth, those measures are sums, and a kReduce table does not thin.
 template <bool kDistinct, size_t kKeyWords, size_t kTailWords>
 class CountingKernel final : public Kernel {
  public:
@@ -51,7 +51,8 @@ class CountingKernel final : public Kernel {
 
  private:
   static constexpr bool kFixed = kKeyWords != kAnyWidth;
-  static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
+  static constexpr bool kMayThin = kDistinct || !kFixed;
+ static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
   static constexpr uint32_t kSlotsPerStripe = 16;
   static constexpr uint32_t kGoldenRatio = 0x9e3779b1;
   static constexpr uint32_t kPrefetchAhead = 16;
@@ -106,7 +107,7 @@ class CountingKernel final : public Kernel {
           refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);
       slots[i] = pin == kNoSlot ? slots[i] : pin;
     }
-    for (uint32_t i = 0; !kFixed && layout_.thins && i < updates.count; ++i) {
+    for (uint32_t i = 0; kMayThin && layout_.thins && i < updates.count; ++i) {
       uint32_t& index = updates.words[kUpdateRegion][i];
       const RegionLayout& region = refinement.regions()[index];
       if (slots[i] < region.FirstPin() && region.ThinsOut(scratch.draws)) index |= kMuted;
@@ -125,11 +126,12 @@ class CountingKernel final : public Kernel {
   }
 
   bool UsesCache(auto update, const RegionLayout& region) const {
-    if (kFixed || region.sets == 0 || region.thinning == 1) return region.sets > 0;
+    if (region.sets == 0 || region.thinning == 1) return region.sets > 0;
     KeyBuffer buffer;
     const auto key = KeyOf(update, buffer);
     const uint32_t tag = TagOf(HashKey(key, layout_.secret));
-    return state_.refinement->PinOf(update[kUpdateRegion], key, tag) != kNoSlot;
+    const Refinement& refinement = *state_.refinement;
+return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], key, tag) != kNoSlot;
   }
 
   // The first way keeps the first pair that it gets, and the second the latest other one.
@@ -226,8 +228,8 @@ class CountingKernel final : public Kernel {
 
       const uint32_t region = update[kUpdateRegion];
       const auto spills = static_cast<int64_t>(
-          AllIf((kFixed || region < kMuted) & (kDistinct || std::min(differs, elected) != 0)));
-      int64_t& credit = spill_credit[kFixed ? region : region & ~kMuted];
+          AllIf((!kMayThin || region < kMuted) & (kDistinct || std::min(differs, elected) != 0)));
+      int64_t& credit = spill_credit[kMayThin ? region & ~kMuted : region];
       if ((std::exchange(credit, credit + spills) & spills) > 0) [[unlikely]] {
         Spill(update, seats != 0, shard);
       }

@@ -73,7 +73,7 @@ std::unique_ptr<Kernel> CountingKernelFor(TableState& state) {
       return;
     kernel = std::make_unique<CountingKernel<kDistinct, kWidths.key, kWidths.tail>>(state);
   };
-  if (std::ranges::all_of(std::span(layout.table.measures).subspan(1), sums) && !layout.thins) {
+  if (std::ranges::all_of(std::span(layout.table.measures).subspan(1), sums) && (kDistinct || !layout.thins)) {
     (offer.template operator()<kCommon>(), ...);
   }
   return kernel ? std::move(kernel)

@@ -37,6 +37,7 @@ class Refinement {
 
   // Has the bit set that the low bits of each pinned key's tag number. Its size is a power of 2.
   Words pin_filter() const { return filter_; }
+ bool MayBePinned(uint32_t tag) const { return (filter_[FilterWord(tag)] >> tag % 32 & 1) != 0; }
 
   // The slot of a pinned key, or kNoSlot.
   template <size_t kExtent>
@@ -56,7 +57,9 @@ class Refinement {
  private:
   static constexpr size_t kEntryHeader = 2;  // The slot and the region come before the key.
 
-  // Where the key's entry is, or would go.
+  size_t FilterWord(uint32_t tag) const { return tag / 32 & (filter_.size() - 1); }
+
+// Where the key's entry is, or would go.
   template <size_t kExtent>
   size_t Probe(uint32_t region, std::span<const uint32_t, kExtent> key, uint32_t tag) const {
     for (uint32_t bucket = Spread(tag, buckets_);; ++bucket) {

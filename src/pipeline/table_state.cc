@@ -8,7 +8,7 @@
 namespace needlepoint::pipeline {
 namespace {
 
-constexpr size_t kLineBytes = 64;
+
 
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <bit>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -11,6 +12,8 @@
 #include "pipeline/sealed_table.h"
 
 namespace needlepoint::pipeline {
+
+inline constexpr size_t kLineBytes = 64;
 
 // Where the registers of one cell or pin lie.
 struct SlotView {
@@ -23,7 +26,8 @@ struct SlotView {
     return sizeof(Elector) + (key_words + 1) / 2 * sizeof(uint64_t);
   }
   static constexpr size_t Bytes(size_t key_words, size_t measures) {
-    return HeadBytes(key_words) + 2 * measures * sizeof(uint64_t);
+    const size_t bytes = HeadBytes(key_words) + 2 * measures * sizeof(uint64_t);
+ return bytes < kLineBytes ? std::bit_ceil(bytes) : bytes; // In one cache line, if it can be.
   }
 
   SlotView(std::byte* slots, size_t slot, size_t key_words, size_t measures)

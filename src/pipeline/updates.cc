@@ -52,6 +52,18 @@ uint32_t CountBits(const PacketMask& mask) {
   return count;
 }
 
+// A bit for each of `count` updates. `passes` takes the index of a vector's first.
+HWY_INLINE PacketMask Where(uint32_t count, auto passes) {
+  PacketMask mask;
+  for (uint32_t first = 0; first < count; first += 64) {
+    const uint32_t size = std::min(64U, count - first);
+    uint64_t bits = 0;
+    for (uint32_t i = 0; i < size; i += kLanes) bits |= BitsOf(passes(first + i)) << i;
+    mask.words[first / 64] = bits & (~0ULL >> (64 - size));
+  }
+  return mask;
+}
+
 // Lanes past the end are looked up with the rest, so they must be valid indexes.
 HWY_INLINE void EndIndexes(Column& column, uint32_t count) { Store(Broadcast(0), &column[count]); }
 
@@ -78,20 +90,34 @@ class Picker {
 
   uint32_t count() const { return count_; }
 
+  // Goes on with some of the packets, by their places among those picked so far.
+  void Narrow(const PacketMask& kept) {
+    List();
+    Squeeze(selection_, kept, count_, selection_);
+    count_ = CountBits(kept);
+    EndIndexes(selection_, count_);
+    narrowed_ = true;
+  }
+
   void FromColumn(const Column& from, Column& to) {
-    if (count_ >= kFewestToSqueeze) return Squeeze(from, mask_, batch_.size, to);
+    if (count_ >= kFewestToSqueeze && !narrowed_) return Squeeze(from, mask_, batch_.size, to);
     Fetch(from.data(), 0, to);
   }
 
-  void FromPackets(uint32_t word, Column& to) {
+  void Clear() { count_ = 0; }
+
+ void FromPackets(uint32_t word, Column& to) {
     if (HasColumn(word)) return FromColumn(columns_[word], to);
     Fetch(&batch_.packets[0].words[word], std::countr_zero<uint32_t>(kPacketWords), to);
   }
 
  private:
+  void List() {
+    if (!std::exchange(listed_, true)) EndIndexes(selection_, pipeline::Select(mask_, selection_));
+  }
+
   void Fetch(const uint32_t* words, int stride_shift, Column& to) {
-    if (!std::exchange(selected_, true))
-      EndIndexes(selection_, pipeline::Select(mask_, selection_));
+    List();
     for (uint32_t i = 0; i < count_; i += kLanes) {
       Store(Gather(words, hn::ShiftLeftSame(Load(&selection_[i]), stride_shift)), &to[i]);
     }
@@ -101,8 +127,9 @@ class Picker {
   const PacketMask& mask_;
   const Columns& columns_;
   Column& selection_;
-  const uint32_t count_;
-  bool selected_ = false;
+  uint32_t count_;
+ bool listed_ = false;
+ bool narrowed_ = false;
 };
 
 void ReadOperand(const WordSource& source, Picker& picker, Column& scratch, Column& to) {
@@ -118,23 +145,48 @@ void ReadOperand(const WordSource& source, Picker& picker, Column& scratch, Colu
   }
 }
 
-// Turns classes into regions. With `hashes`, the high halves of pairs', also samples.
-PacketMask Route(const TableLayout& layout, const Column* hashes, Updates& updates) {
-  Column& regions = updates.words[kUpdateRegion];
+// Sets each packet's entry of route_of_class, and drops those that have no region.
+void Route(const TableLayout& layout, const Classified& classified, Picker& picker, Column& routes) {
+  const uint32_t count = picker.count();
   const uint32_t* route_of_class = layout.route_of_class.data();
-  const uint32_t count = updates.count;
-  PacketMask kept = PacketMask::First(count);
-  for (uint32_t i = 0; i < count; i += kLanes) {
-    const Vector route = Gather(route_of_class, Load(&regions[i]));
-    Store(hn::And(route, Broadcast((1U << kRegionBits) - 1)), &regions[i]);
-    Mask dropped = hn::Eq(route, Broadcast(kNoRegion));
-    if (hashes != nullptr) {
-      const Vector highest = hn::Shr(Broadcast(~0U), hn::ShiftRight<kRegionBits>(route));
-      dropped = hn::Or(dropped, hn::Lt(highest, Load(&(*hashes)[i])));
-    }
-    kept.words[i / 64] &= ~(BitsOf(dropped) << i % 64);
+  if (layout.classes == nullptr) {
+    std::fill_n(routes.begin(), count, route_of_class[0]);
+    return;
   }
-  return kept;
+  picker.FromColumn(classified.classes[SideOf(*layout.table.route_field)], routes);
+  EndIndexes(routes, count);
+  for (uint32_t i = 0; i < count; i += kLanes) Store(Gather(route_of_class, Load(&routes[i])), &routes[i]);
+  const PacketMask kept = Where(count, [&](uint32_t i) HWY_ATTR {
+    return hn::Ne(Load(&routes[i]), Broadcast(kNoRegion));
+  });
+  const uint32_t left = CountBits(kept);
+  if (left == count) return;
+  if (left == 0) return picker.Clear();
+  picker.Narrow(kept);
+  Squeeze(routes, kept, count, routes);
+}
+
+// Also cuts routes down to their regions.
+void Sample(size_t pair_words, uint64_t seed, Updates& updates) {
+  Column* words = updates.words.data();
+  Column& high_halves = words[kUpdateSlot];
+  const uint32_t count = updates.count;
+  for (uint32_t i = 0; i < count; i += kWideLanes) {
+    const Wide hash = Hash(words + kUpdateKey, pair_words, i, seed);
+    StoreLow(hash, &words[kUpdateTag][i]);
+    StoreLow(hn::ShiftRight<32>(hash), &high_halves[i]);
+  }
+  const PacketMask kept = Where(count, [&](uint32_t i) HWY_ATTR {
+    const Vector route = Load(&words[kUpdateRegion][i]);
+    Store(hn::And(route, Broadcast((1U << kRegionBits) - 1)), &words[kUpdateRegion][i]);
+    const Vector highest = hn::Shr(Broadcast(~0U), hn::ShiftRight<kRegionBits>(route));
+    return hn::Not(hn::Lt(highest, Load(&high_halves[i])));
+  });
+  updates.count = CountBits(kept);
+  if (updates.count == count || updates.count == 0) return;
+  for (size_t w = 0; w < kUpdateKey + pair_words; ++w) {
+    if (w != kUpdateSlot) Squeeze(words[w], kept, count, words[w]);
+  }
 }
 
 }  // namespace
@@ -142,32 +194,16 @@ PacketMask Route(const TableLayout& layout, const Column* hashes, Updates& updat
 void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
                  const PacketMask& mask, const Classified& classified, Updates& updates) {
   Column* words = updates.words.data();
-  Column& spare = words[kUpdateSlot];
+  // Until they are filled, the columns of tags and slots serve as scratch.
   Picker picker(batch, mask, classified.columns, words[kUpdateTag]);
-  const uint32_t count = updates.count = picker.count();
-  if (layout.classes != nullptr) {
-    picker.FromColumn(classified.classes[SideOf(*layout.table.route_field)], words[kUpdateRegion]);
-  } else {
-    std::fill_n(words[kUpdateRegion].begin(), count, 0);
-  }
-  EndIndexes(words[kUpdateRegion], count);
+  Route(layout, classified, picker, words[kUpdateRegion]);
+  updates.count = picker.count();
+  if (updates.count == 0) return;
   const size_t operands = layout.sources.size();
   for (size_t w = 0; w < operands; ++w) {
-    ReadOperand(layout.sources[w], picker, spare, words[kUpdateKey + w]);
+    ReadOperand(layout.sources[w], picker, words[kUpdateSlot], words[kUpdateKey + w]);
   }
-  const bool samples = layout.table.kind == TableKind::kDistinct;
-  for (uint32_t i = 0; samples && i < count; i += kWideLanes) {
-    const Wide hash = Hash(words + kUpdateKey, operands, i, sample_seed);
-    StoreLow(hash, &words[kUpdateTag][i]);
-    StoreLow(hn::ShiftRight<32>(hash), &spare[i]);
-  }
-  const PacketMask kept = Route(layout, samples ? &spare : nullptr, updates);
-  updates.count = CountBits(kept);
-  if (updates.count == count || updates.count == 0) return;
-  Squeeze(words[kUpdateRegion], kept, count, words[kUpdateRegion]);
-  for (size_t w = samples ? kUpdateTag : kUpdateKey; w < kUpdateKey + operands; ++w) {
-    Squeeze(words[w], kept, count, words[w]);
-  }
+  if (layout.table.kind == TableKind::kDistinct) Sample(operands, sample_seed, updates);
 }
 
 uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,

@@ -33,7 +33,9 @@ struct alignas(64) PacketMask {
 };
 
 // A word for each packet of a batch, with room for a last vector to overrun.
-struct alignas(64) Column : std::array<uint32_t, PacketBatch::kCapacity + 16> {};
+inline constexpr size_t kColumnWords = PacketBatch::kCapacity + 16;
+struct alignas(64) Column : std::array<uint32_t, kColumnWords> {};
+static_assert(sizeof(Column) == kColumnWords * sizeof(uint32_t));
 
 // A batch, word by word. It has only the first word of each address.
 using Columns = std::array<Column, kPacketWords>;

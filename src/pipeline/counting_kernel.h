@@ -25,52 +25,36 @@ class CountingKernel final : public Kernel {
     if constexpr (!kDistinct) Locate(scratch.prepared, scratch);
   }
 
-  void Apply(KernelScratch& scratch) const override {
-    ApplyAll(InColumns(scratch.prepared), scratch.prepared.count, state_.shards[0], scratch);
-  }
-
-  // A cache serves all the cells of its region, so they cannot be in different shards.
-  void Deal(const Updates& updates, std::span<uint32_t*> ends_by_shard) const override {
-    const size_t words = kUpdateKey + PairWords();
-    const uint32_t salt = layout_.slots;
-    ColumnCursor update = InColumns(updates);
-    for (uint32_t left = updates.count; left > 0; --left, update = update + 1) {
-      const uint32_t stripe =
-          kDistinct ? update[kUpdateRegion] + salt : update[kUpdateSlot] / kSlotsPerStripe;
-      uint32_t*& end = ends_by_shard[Spread(stripe * kGoldenRatio, ends_by_shard.size())];
-      uint32_t* row = std::exchange(end, end + words);
-#pragma GCC unroll 12
-      for (size_t w = 0; w < words; ++w) row[w] = update[w];
+  void Apply(Updates& updates, int shard_index, KernelScratch& scratch) const override {
+    TableState::Shard& shard = state_.shards[shard_index];
+    if constexpr (kDistinct) {
+      DropRepeats(updates, shard, scratch.indexes);
+      Locate(updates, scratch);
     }
-  }
-
-  void ApplyRows(Words rows, int shard, KernelScratch& scratch) const override {
-    const size_t words = kUpdateKey + PairWords();
-    ApplyAll(RowCursor{rows.data(), words}, rows.size() / words, state_.shards[shard], scratch);
+    Count(Cursor(updates), std::exchange(updates.count, 0), shard);
   }
 
  private:
   static constexpr bool kFixed = kKeyWords != kAnyWidth;
   static constexpr bool kMayThin = kDistinct || !kFixed;
  static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
-  static constexpr uint32_t kSlotsPerStripe = 16;
-  static constexpr uint32_t kGoldenRatio = 0x9e3779b1;
   static constexpr uint32_t kPrefetchAhead = 16;
 
-  // Points at one update, and steps to the next.
-  template <size_t kWordStep>
+  // Points at one update.
   struct Cursor {
-    const uint32_t* first;
-    size_t step;
+    explicit Cursor(const Updates& updates) : first(updates.words[0].data()) {}
 
-    uint32_t operator[](size_t word) const { return first[word * kWordStep]; }
-    Cursor operator+(size_t updates) const { return {first + updates * step, step}; }
+    uint32_t operator[](size_t word) const { return first[word * kColumnWords]; }
+    Cursor operator+(size_t updates) const {
+      Cursor later = *this;
+      later.first += updates;
+      return later;
+    }
+
+    const uint32_t* first;
   };
-  using ColumnCursor = Cursor<sizeof(Column) / sizeof(uint32_t)>;
-  using RowCursor = Cursor<1>;
   using KeyBuffer = std::array<uint32_t, kFixed ? kKeyWords : kMaxKeyWords>;
 
-  static ColumnCursor InColumns(const Updates& updates) { return {updates.words[0].data(), 1}; }
   static constexpr uint64_t AllIf(bool condition) { return -uint64_t{condition}; }
 
   size_t KeyWords() const { return kFixed ? kKeyWords : layout_.key_words; }
@@ -82,10 +66,10 @@ class CountingKernel final : public Kernel {
   SlotView SlotAt(std::byte* slots, uint32_t slot) const {
     return {slots, slot, KeyWords(), Measures()};
   }
-  uint32_t ValueOf(auto update, size_t m) const {
+  uint32_t ValueOf(Cursor update, size_t m) const {
     return m == 0 ? 1 : update[kUpdateKey + KeyWords() + m - 1];
   }
-  auto KeyOf(auto update, KeyBuffer& buffer) const {
+  auto KeyOf(Cursor update, KeyBuffer& buffer) const {
     for (size_t w = 0; w < KeyWords(); ++w) buffer[w] = update[kUpdateKey + w];
     return std::span<const uint32_t, kKeyWords>(buffer.data(), KeyWords());
   }
@@ -95,14 +79,14 @@ class CountingKernel final : public Kernel {
     if (updates.count == 0) return;
     const Refinement& refinement = *state_.refinement;
     const uint32_t doubtful = HashUpdates(layout_, refinement, updates, scratch.indexes);
-    const ColumnCursor first = InColumns(updates);
+    const Cursor first(updates);
     Column& slots = updates.words[kUpdateSlot];
     KeyBuffer key;
     for (uint32_t i = 0; refinement.Zooms() && i < updates.count; ++i) {
       slots[i] = refinement.ZoomedCellOf(KeyOf(first + i, key)).slot;
     }
     for (const uint32_t i : std::span(scratch.indexes).first(doubtful)) {
-      const ColumnCursor update = first + i;
+      const Cursor update = first + i;
       const uint32_t pin =
           refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);
       slots[i] = pin == kNoSlot ? slots[i] : pin;
@@ -114,18 +98,7 @@ class CountingKernel final : public Kernel {
     }
   }
 
-  void ApplyAll(auto updates, uint32_t count, TableState::Shard& shard,
-                KernelScratch& scratch) const {
-    if constexpr (kDistinct) {
-      DropRepeats(updates, count, shard, scratch);
-      Locate(scratch.fresh, scratch);
-      CountAll(InColumns(scratch.fresh), scratch.fresh.count, shard);
-    } else {
-      CountAll(updates, count, shard);
-    }
-  }
-
-  bool UsesCache(auto update, const RegionLayout& region) const {
+  bool UsesCache(Cursor update, const RegionLayout& region) const {
     if (region.sets == 0 || region.thinning == 1) return region.sets > 0;
     KeyBuffer buffer;
     const auto key = KeyOf(update, buffer);
@@ -135,7 +108,7 @@ return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], ke
   }
 
   // The first way keeps the first pair that it gets, and the second the latest other one.
-  bool IsRepeat(auto update, uint32_t* set) const {
+  bool IsRepeat(Cursor update, uint32_t* set) const {
     const size_t pair_words = PairWords();
     uint32_t* second = set + 1 + pair_words;
     uint32_t first_differs = set[0] ^ 1;
@@ -152,13 +125,12 @@ return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], ke
     return std::min(first_differs, second_differs) == 0;
   }
 
-  // Leaves the others in scratch.fresh.
-  void DropRepeats(auto updates, uint32_t count, TableState::Shard& shard,
-                   KernelScratch& scratch) const {
+  void DropRepeats(Updates& all, TableState::Shard& shard, Column& sets) const {
+    const Cursor updates(all);
+    const uint32_t count = all.count;
     const size_t pair_words = PairWords();
     const RegionLayout* regions = layout_.regions.data();
     uint32_t* const cache = state_.cache;
-    Column& sets = scratch.indexes;
     for (uint32_t i = 0; i < count; ++i) {
       const RegionLayout& region = regions[(updates + i)[kUpdateRegion]];
       const uint32_t set = region.first_set + Spread((updates + i)[kUpdateTag], region.sets);
@@ -170,20 +142,20 @@ return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], ke
         if (set != kNoSlot) shard.sets.Add(set);
       }
     }
-    Column* fresh = scratch.fresh.words.data();
+    Column* fresh = all.words.data();
     uint32_t kept = 0;
     for (uint32_t i = 0; i < count; ++i) {
-      const auto update = updates + i;
+      const Cursor update = updates + i;
       fresh[kUpdateRegion][kept] = update[kUpdateRegion];
 #pragma GCC unroll 10
       for (size_t w = 0; w < pair_words; ++w) fresh[kUpdateKey + w][kept] = update[kUpdateKey + w];
       kept += sets[i] == kNoSlot || !IsRepeat(update, cache + sets[i] * SetWords(pair_words));
     }
-    scratch.fresh.count = kept;
+    all.count = kept;
   }
 
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
-  [[gnu::noinline, gnu::cold]] void Spill(auto update, bool ousts, TableState::Shard& shard) const {
+  [[gnu::noinline, gnu::cold]] void Spill(Cursor update, bool ousts, TableState::Shard& shard) const {
     if (!state_.PassMeter(update[kUpdateRegion])) return;
     std::vector<uint32_t>& out = shard.spills;
     out.push_back(update[kUpdateSlot]);
@@ -203,7 +175,7 @@ return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], ke
 
   // The elector sees only fingerprints, and decides only when a new key is seated. Counts go under
   // the incumbent's name only if the whole key is the same.
-  void CountAll(auto update, uint32_t count, TableState::Shard& shard) const {
+  void Count(Cursor update, uint32_t count, TableState::Shard& shard) const {
     std::byte* const slots = state_.slots;
     int64_t* const spill_credit = shard.spill_credit.data();
     const uint64_t most_votes = layout_.most_votes;
@@ -243,7 +215,7 @@ return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], ke
     }
   }
 
-  [[gnu::always_inline]] void Fold(auto update, SlotView slot, uint64_t seats,
+  [[gnu::always_inline]] void Fold(Cursor update, SlotView slot, uint64_t seats,
                                    uint64_t named) const {
     const size_t measures = Measures();
 #pragma GCC unroll 2

@@ -121,7 +121,11 @@ class Emulator final : public DataPlane {
       if (!classified.tables[t].Any()) continue;
       kernels_[t]->Prepare(batch, classified.tables[t], classified, scratch);
       if (scratch.prepared.count == 0) continue;
-      exchange_ ? exchange_->Add(worker_index, t, scratch.prepared) : kernels_[t]->Apply(scratch);
+      if (exchange_) {
+exchange_->Add(worker_index, t, scratch);
+} else {
+kernels_[t]->Apply(scratch.prepared, 0, scratch);
+}
     }
     if (exchange_) exchange_->EndBatch(worker_index, scratch);
   }
@@ -165,7 +169,7 @@ class Emulator final : public DataPlane {
     }
     for (Worker& worker : workers_) {
       worker.scratch.prepared.words.resize(update_words);
-      worker.scratch.fresh.words.resize(update_words);
+      
     }
     if (workers_.size() > 1) exchange_.emplace(*layout_, kernels_, workers_.size());
   }

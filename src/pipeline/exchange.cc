@@ -3,50 +3,94 @@
 #include <algorithm>
 
 namespace needlepoint::pipeline {
+namespace {
+
+constexpr size_t kRunHeaderWords = 2;
+
+
+bool HasRoom(const Updates& updates, uint32_t more) {
+  return updates.count + more <= PacketBatch::kCapacity;
+}
+
+// The columns of the new updates start `column_step` words apart.
+void Append(const uint32_t* first, size_t column_step, uint32_t count, Updates& updates) {
+  for (Column& column : updates.words) {
+    std::copy_n(first, count, column.begin() + updates.count);
+    first += column_step;
+  }
+  updates.count += count;
+}
+
+}  // namespace
 
 Exchange::Exchange(const ProgramLayout& layout, const std::vector<std::unique_ptr<Kernel>>& kernels,
                    int workers)
     : layout_(layout), kernels_(kernels), senders_(workers), shards_(workers) {
-  for (Sender& sender : senders_) {
-    sender.open.assign(workers, Parcel(layout.tables.size()));
-    sender.ends.resize(workers);
+  for (const TableLayout& table : layout.tables) {
+    const size_t longest_run = kRunHeaderWords + UpdateWords(table) * kColumnWords;
+    parcel_capacity_ = std::max(parcel_capacity_, kParcelWords + longest_run);
   }
+  for (Sender& sender : senders_) {
+    sender.gathered = RoomForEachTable();
+    sender.open.assign(workers, {std::vector<uint32_t>(parcel_capacity_)});
+  }
+  for (Shard& shard : shards_) shard.gathered = RoomForEachTable();
 }
 
-void Exchange::Add(int worker, uint32_t table, const Updates& prepared) {
+std::vector<Updates> Exchange::RoomForEachTable() const {
+  std::vector<Updates> room;
+  room.reserve(layout_.tables.size());
+  for (const TableLayout& table : layout_.tables) {
+    room.push_back({std::vector<Column>(UpdateWords(table))});
+  }
+  return room;
+}
+
+void Exchange::Add(int worker, uint32_t table, KernelScratch& scratch) {
   Sender& sender = senders_[worker];
-  const size_t most = prepared.count * UpdateWords(layout_.tables[table]);
-  for (size_t shard = 0; shard < shards_.size(); ++shard) {
-    Rows& rows = sender.open[shard][table];
-    if (rows.words.size() < rows.used + most) rows.words.resize(rows.used + most);
-    sender.ends[shard] = rows.words.data() + rows.used;
+  Updates& prepared = scratch.prepared;
+  if (prepared.count >= PacketBatch::kCapacity / 2) return Deal(sender, table, prepared, scratch);
+  Updates& gathered = sender.gathered[table];
+  if (!HasRoom(gathered, prepared.count)) Deal(sender, table, gathered, scratch);
+  Append(prepared.words[0].data(), kColumnWords, prepared.count, gathered);
+}
+
+void Exchange::Deal(Sender& sender, uint32_t table, Updates& updates, KernelScratch& scratch) {
+  const TableLayout& layout = layout_.tables[table];
+  Column owners;
+  AssignShards(layout, updates, shards_.size(), owners);
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    Parcel& parcel = sender.open[shard];
+    uint32_t* run = &parcel.words[parcel.used];
+    run[0] = table;
+    run[1] = CopyShard(layout, updates, owners, shard, run + kRunHeaderWords);
+    if (run[1] > 0) parcel.used += kRunHeaderWords + run[1] * UpdateWords(layout);
+    if (parcel.used >= kParcelWords) Post(parcel, shard, scratch);
   }
-  kernels_[table]->Deal(prepared, sender.ends);
-  for (size_t shard = 0; shard < shards_.size(); ++shard) {
-    Rows& rows = sender.open[shard][table];
-    rows.used = sender.ends[shard] - rows.words.data();
-  }
+  updates.count = 0;
 }
 
 void Exchange::EndBatch(int worker, KernelScratch& scratch) {
-  if (++senders_[worker].batches < kBatchesPerParcel) return;
-  Post(worker, scratch);
+  if (++senders_[worker].batches < kBatchesBetweenDrains) return;
+  senders_[worker].batches = 0;
   Drain(worker, scratch);
 }
 
-void Exchange::Post(int worker, KernelScratch& scratch) {
-  Sender& sender = senders_[worker];
-  sender.batches = 0;
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    Shard& shard = shards_[index];
-    std::unique_lock lock(shard.posting);
-    if (shard.spare.empty()) shard.spare.emplace_back(layout_.tables.size());
-    shard.inbox.push_back(std::exchange(sender.open[index], std::move(shard.spare.back())));
-    shard.spare.pop_back();
-    const bool full = shard.inbox.size() >= kParcelsWaitingPerWorker * senders_.size();
-    lock.unlock();
-    if (full) Drain(index, scratch);
-  }
+void Exchange::Post(Parcel& parcel, int index, KernelScratch& scratch) {
+  Shard& shard = shards_[index];
+  std::unique_lock lock(shard.posting);
+  if (shard.spare.empty()) shard.spare.push_back({std::vector<uint32_t>(parcel_capacity_)});
+  Parcel copy = std::move(shard.spare.back());
+  shard.spare.pop_back();
+  lock.unlock();
+  // One long copy into memory that another core has read costs far less than many short stores.
+  copy.used = std::exchange(parcel.used, 0);
+  std::copy_n(parcel.words.begin(), copy.used, copy.words.begin());
+  lock.lock();
+  shard.inbox.push_back(std::move(copy));
+  const bool full = shard.inbox.size() >= kParcelsWaitingPerWorker * senders_.size();
+  lock.unlock();
+  if (full) Drain(index, scratch);
 }
 
 void Exchange::Drain(int index, KernelScratch& scratch) {
@@ -56,14 +100,14 @@ void Exchange::Drain(int index, KernelScratch& scratch) {
     const std::scoped_lock lock(shard.posting);
     shard.taken.swap(shard.inbox);
   }
-  for (size_t table = 0; table < kernels_.size(); ++table) {
-    const size_t most = PacketBatch::kCapacity * UpdateWords(layout_.tables[table]);
-    for (Parcel& parcel : shard.taken) {
-      Words left = Words(parcel[table].words).first(std::exchange(parcel[table].used, 0));
-      for (size_t size = 0; !left.empty(); left = left.subspan(size)) {
-        size = std::min(left.size(), most);
-        kernels_[table]->ApplyRows(left.first(size), index, scratch);
-      }
+  for (Parcel& parcel : shard.taken) {
+    const uint32_t* run = parcel.words.data();
+    for (const uint32_t* end = run + std::exchange(parcel.used, 0); run != end;) {
+      const uint32_t count = run[1];
+      Updates& gathered = shard.gathered[run[0]];
+      if (!HasRoom(gathered, count)) kernels_[run[0]]->Apply(gathered, index, scratch);
+      Append(run + kRunHeaderWords, count, count, gathered);
+      run += kRunHeaderWords + count * gathered.words.size();
     }
   }
   const std::scoped_lock lock(shard.posting);
@@ -72,8 +116,18 @@ void Exchange::Drain(int index, KernelScratch& scratch) {
 }
 
 void Exchange::Finish(KernelScratch& scratch) {
-  for (size_t worker = 0; worker < senders_.size(); ++worker) Post(worker, scratch);
-  for (size_t shard = 0; shard < shards_.size(); ++shard) Drain(shard, scratch);
+  for (Sender& sender : senders_) {
+    for (uint32_t table = 0; table < kernels_.size(); ++table) {
+      if (sender.gathered[table].count > 0) Deal(sender, table, sender.gathered[table], scratch);
+    }
+    for (int shard = 0; shard < std::ssize(shards_); ++shard) Post(sender.open[shard], shard, scratch);
+  }
+  for (int shard = 0; shard < std::ssize(shards_); ++shard) {
+    Drain(shard, scratch);
+    for (uint32_t table = 0; table < kernels_.size(); ++table) {
+      kernels_[table]->Apply(shards_[shard].gathered[table], shard, scratch);
+    }
+  }
 }
 
 }  // namespace needlepoint::pipeline

@@ -4,7 +4,7 @@
 
 #include <atomic>
 #include <memory>
-#include <span>
+
 
 #include "pipeline/table_state.h"
 #include "pipeline/updates.h"
@@ -14,7 +14,7 @@ namespace needlepoint::pipeline {
 // Room for one batch. Each worker has its own.
 struct KernelScratch {
   Updates prepared;
-  Updates fresh;  // Those that a cache let through.
+  
   Column indexes;
   uint64_t draws = 0;  // For thinning.
 };
@@ -30,13 +30,8 @@ class Kernel {
   virtual void Prepare(const PacketBatch& batch, const PacketMask& mask,
                        const Classified& classified, KernelScratch& scratch) const = 0;
 
-  // Applies scratch.prepared, where there is only one shard.
-  virtual void Apply(KernelScratch& /*scratch*/) const {}
-
-  // Where there are several: appends each update, as a row, to the list of its shard.
-  virtual void Deal(const Updates& /*updates*/, std::span<uint32_t*> /*ends_by_shard*/) const {}
-  // Takes at most a batch of rows.
-  virtual void ApplyRows(Words /*rows*/, int /*shard*/, KernelScratch& /*scratch*/) const {}
+  // Uses up the updates, which are all of the shard's. Leaves scratch.prepared alone otherwise.
+  virtual void Apply(Updates& /*updates*/, int /*shard*/, KernelScratch& /*scratch*/) const {}
 };
 
 }  // namespace needlepoint::pipeline

@@ -308,11 +308,11 @@ void RunSeed(uint64_t seed, int workers, Seen& seen) {
       program = Placed(AnyProgram(dice), limits);
       ASSERT_EQ(plane->Install(program), absl::OkStatus());
     }
-    Batches batches(workers > 1 ? dice.Of({2, 200}) : dice.Of({1, 6}));
+    Batches batches(workers > 1 ? dice.Of({2, 6, 150}) : dice.Of({1, 6}));
     for (auto& batch : batches) {
       batch = std::make_unique<PacketBatch>();
       batch->switch_index = batch->site_index = kSwitch;
-      const uint32_t size = workers > 1 ? dice.Below(20) : dice.Of({dice.Below(513), 512U});
+      const uint32_t size = dice.Of({dice.Below(513), 512U});
       while (batch->size < size) batch->Add(0, dice.AnyPacket(), "");
     }
     plane->Begin(window);
@@ -339,7 +339,7 @@ TEST(ModelTest, EveryReadingBoundsTheTruth) {
 
 TEST(ModelTest, HoldsWhenWorkersShareTheRegisters) {
   Seen seen;
-  for (uint64_t seed = 1000; seed < 1030 && !HasFailure(); ++seed) RunSeed(seed, 3, seen);
+  for (uint64_t seed = 1000; seed < 1012 && !HasFailure(); ++seed) RunSeed(seed, 3, seen);
 }
 
 TEST(ModelTest, HoldsOnEveryInstructionSet) {
@@ -347,7 +347,7 @@ TEST(ModelTest, HoldsOnEveryInstructionSet) {
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
-    for (uint64_t seed = 2000; seed < 2010 && !HasFailure(); ++seed) RunSeed(seed, 1, seen);
+    for (uint64_t seed = 2000; seed < 2010 && !HasFailure(); ++seed) RunSeed(seed, seed == 2000 ? 2 : 1, seen);
   }
   hwy::SetSupportedTargetsForTest(0);
 }

@@ -22,6 +22,10 @@ constexpr uint32_t kWideLanes = hn::MaxLanes(WideTag());
 // From this many packets on, squeezing a whole column is quicker than fetching each packet's word.
 constexpr uint32_t kFewestToSqueeze = PacketBatch::kCapacity / 5;
 
+// Slots go to shards in stripes, so that two shards seldom write to one cache line.
+constexpr int kStripeBits = 3;
+constexpr uint32_t kGoldenRatio = 0x9e3779b1;
+
 HWY_INLINE Wide Widen(uint64_t value) { return hn::Set(WideTag(), value); }
 HWY_INLINE Wide LoadWide(const uint32_t* from) {
   return hn::PromoteTo(WideTag(), hn::LoadU(NarrowTag(), from));
@@ -67,9 +71,8 @@ HWY_INLINE PacketMask Where(uint32_t count, auto passes) {
 // Lanes past the end are looked up with the rest, so they must be valid indexes.
 HWY_INLINE void EndIndexes(Column& column, uint32_t count) { Store(Broadcast(0), &column[count]); }
 
-// Keeps the words that the mask chooses among the first `size`. The columns may be the same.
-void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, Column& to) {
-  uint32_t* out = to.data();
+// Keeps the words that the mask chooses among the first `size`. Can work in place.
+void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t* out) {
   for (uint32_t first = 0; first < size; first += 64) {
     const uint64_t bits = mask.words[first / 64];
 #pragma GCC unroll 8
@@ -93,14 +96,14 @@ class Picker {
   // Goes on with some of the packets, by their places among those picked so far.
   void Narrow(const PacketMask& kept) {
     List();
-    Squeeze(selection_, kept, count_, selection_);
+    Squeeze(selection_, kept, count_, selection_.data());
     count_ = CountBits(kept);
     EndIndexes(selection_, count_);
     narrowed_ = true;
   }
 
   void FromColumn(const Column& from, Column& to) {
-    if (count_ >= kFewestToSqueeze && !narrowed_) return Squeeze(from, mask_, batch_.size, to);
+    if (count_ >= kFewestToSqueeze && !narrowed_) return Squeeze(from, mask_, batch_.size, to.data());
     Fetch(from.data(), 0, to);
   }
 
@@ -163,7 +166,7 @@ void Route(const TableLayout& layout, const Classified& classified, Picker& pick
   if (left == count) return;
   if (left == 0) return picker.Clear();
   picker.Narrow(kept);
-  Squeeze(routes, kept, count, routes);
+  Squeeze(routes, kept, count, routes.data());
 }
 
 // Also cuts routes down to their regions.
@@ -185,7 +188,7 @@ void Sample(size_t pair_words, uint64_t seed, Updates& updates) {
   updates.count = CountBits(kept);
   if (updates.count == count || updates.count == 0) return;
   for (size_t w = 0; w < kUpdateKey + pair_words; ++w) {
-    if (w != kUpdateSlot) Squeeze(words[w], kept, count, words[w]);
+    if (w != kUpdateSlot) Squeeze(words[w], kept, count, words[w].data());
   }
 }
 
@@ -235,6 +238,27 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   return out - maybe_pinned.data();
 }
 
+void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards, Column& owners) {
+  const bool by_region = layout.table.kind == TableKind::kDistinct;
+  const Column& places = updates.words[by_region ? kUpdateRegion : kUpdateSlot];
+  const Vector salt = Broadcast(layout.slots);  // So that tables' first regions are spread too.
+  const uint32_t count = updates.count;
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector stripe = hn::ShiftRightSame(Load(&places[i]), by_region ? 0 : kStripeBits);
+    const Vector mixed = hn::Mul(hn::Add(stripe, salt), Broadcast(kGoldenRatio));
+    Store(hn::ShiftRight<16>(hn::Mul(hn::ShiftRight<16>(mixed), Broadcast(shards))), &owners[i]);
+  }
+}
+
+uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners, uint32_t shard, uint32_t* out) {
+  const PacketMask own = Where(updates.count, [&](uint32_t i) HWY_ATTR { return hn::Eq(Load(&owners[i]), Broadcast(shard)); });
+  const uint32_t count = CountBits(own);
+  for (size_t w = 0; count > 0 && w < UpdateWords(layout); ++w) {
+    Squeeze(updates.words[w], own, updates.count, out + w * count);
+  }
+  return count;
+}
+
 }  // namespace needlepoint::pipeline::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -243,6 +267,8 @@ namespace needlepoint::pipeline {
 
 HWY_EXPORT(ReadUpdates);
 HWY_EXPORT(HashUpdates);
+HWY_EXPORT(AssignShards);
+HWY_EXPORT(CopyShard);
 
 void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
                  const PacketMask& mask, const Classified& classified, Updates& updates) {
@@ -252,6 +278,14 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
 uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
                      Column& maybe_pinned) {
   return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
+}
+
+void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards, Column& owners) {
+  HWY_DYNAMIC_DISPATCH(AssignShards)(layout, updates, shards, owners);
+}
+
+uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners, uint32_t shard, uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(CopyShard)(layout, updates, owners, shard, out);
 }
 
 }  // namespace needlepoint::pipeline

@@ -1,0 +1,296 @@
+#include "pipeline/data_plane.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "pipeline/key.h"
+#include "pipeline/refinement.h"
+#include "pipeline/test_programs.h"
+
+namespace needlepoint::pipeline {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+
+constexpr uint32_t kAll = ~0U;
+
+// The first word of each record's key.
+std::vector<uint32_t> Hosts(const auto& records) {
+  std::vector<uint32_t> hosts;
+  hosts.reserve(records.size());
+  for (const auto& record : records) hosts.push_back(record.key[0]);
+  return hosts;
+}
+
+class DataPlaneTest : public testing::Test {
+ protected:
+  void Install(Program program) {
+    if (!plane_) plane_ = DataPlane::Create(limits_, kTestWindow, kTestTopology, 1);
+    ASSERT_EQ(plane_->Install(Placed(std::move(program), limits_)), absl::OkStatus());
+  }
+  void Install(Table table) { Install(ProgramOf({std::move(table)})); }
+  void CountHosts(Region region) { Install(CountBy({{Field::kIpDst}}, region)); }
+
+  // Sends each host so many packets, one host after the other.
+  void Send(const std::vector<std::pair<uint32_t, int>>& hosts) {
+    std::vector<Packet> packets;
+    for (const auto& [host, count] : hosts) packets.insert(packets.end(), count, TcpTo(host));
+    Run(packets);
+  }
+  void Run(const std::vector<Packet>& packets) { snapshot_ = RunWindow(*plane_, window_++, packets); }
+
+  Section Answer(const Ask& ask) { return snapshot_->Answer(ask).value_or(Section()); }
+  Reading Probe(uint32_t host) { return Answer({.limit = 1, .probes = {{{host}, 0}}}).keys.at(0); }
+  std::vector<uint32_t> PinnedOf(const std::vector<uint32_t>& hosts) {
+    std::vector<Packet> packets(hosts.size());
+    std::ranges::transform(hosts, packets.begin(), [](uint32_t host) { return TcpTo(host); });
+    Run(packets);
+    std::vector<Reading> entries = Answer({.limit = kAll, .cutoff = 0}).entries;
+    std::erase_if(entries, [](const Reading& entry) { return !entry.pinned; });
+    return Hosts(entries);
+  }
+
+  SwitchLimits limits_;
+  Window window_ = 0;
+  std::unique_ptr<DataPlane> plane_;
+  std::unique_ptr<Snapshot> snapshot_;
+};
+
+TEST_F(DataPlaneTest, AHeavyKeyTakesTheSeatAndTheOustedCountsSpill) {
+  CountHosts({.cells = 1, .spill_quota = 100});
+  Send({{1, 3}, {2, 10}});
+  const Reading heavy = Probe(2);
+  EXPECT_THAT(heavy.counted, ElementsAre(7));
+  EXPECT_THAT(heavy.rest, ElementsAre(6));
+  EXPECT_EQ(heavy.spills, 3);
+  EXPECT_TRUE(heavy.whole);
+  const Section spilled = Answer({.limit = kAll, .fetches = {{.limit = kAll}}});
+  EXPECT_THAT(Hosts(spilled.spills), ElementsAre(2, 2, 2, 1));
+  EXPECT_THAT(spilled.spills[3].counts, ElementsAre(3));
+}
+
+TEST_F(DataPlaneTest, BytesOutvotePackets) {
+  Table table = CountBy({{Field::kIpDst}});
+  table.measures.push_back({query::Fold::kSum, {Field::kTcpLen}, 48});
+  Install(table);
+  Run({TcpTo(1, 1, 1'000), TcpTo(2, 1, 10), TcpTo(2, 1, 10), TcpTo(2, 1, 10)});
+  EXPECT_THAT(Probe(1).counted, ElementsAre(1, 1'000));
+}
+
+TEST_F(DataPlaneTest, KeysWithOneFingerprintAreNotConfused) {
+  const auto fingerprint = [secret = ProgramOf({}).secret](uint32_t host) {
+    return TagOf(HashKey(Key{host}, secret)) / kLowestTag;
+  };
+  uint32_t twin = 2;
+  while (fingerprint(twin) != fingerprint(1)) ++twin;
+  CountHosts({.cells = 1, .spill_quota = 100});
+  Send({{1, 2}, {twin, 50}});
+  EXPECT_THAT(Probe(1).counted, ElementsAre(2));
+  EXPECT_THAT(Probe(twin).counted, ElementsAre(0));
+  EXPECT_EQ(Probe(twin).spills, 50);
+}
+
+TEST_F(DataPlaneTest, ACellIsWholeUpToItsLastSpill) {
+  CountHosts({.cells = 1, .spill_quota = 2});
+  Send({{1, 9}, {2, 2}});
+  EXPECT_TRUE(Probe(1).whole);
+  EXPECT_FALSE(snapshot_->Answer({.limit = 1, .probes = {{{3}, 0}}}));
+  Send({{1, 9}, {2, 3}});
+  EXPECT_FALSE(Probe(1).whole);
+  EXPECT_THAT(Probe(3).rest, ElementsAre(3));
+}
+
+TEST_F(DataPlaneTest, ACounterSaturatesAndSaysSo) {
+  Table table = CountBy({{Field::kIpDst}}, {.cells = 100, .pins = 1});
+  table.measures[0].bits = 4;
+  Install(table);
+  plane_->Apply({0, {{3}}});
+  Send({{1, 14}, {2, 15}, {3, 99}});
+  EXPECT_THAT(Probe(1).rest, ElementsAre(0));
+  for (const uint32_t host : {2, 3}) {
+    EXPECT_THAT(Probe(host).counted, ElementsAre(15));
+    EXPECT_THAT(Probe(host).rest, ElementsAre(kUnbounded));
+    EXPECT_FALSE(Probe(host).whole);
+  }
+  EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 1'000}).entries), UnorderedElementsAre(2, 3));
+}
+
+TEST_F(DataPlaneTest, ListsEntriesOverTheirCutoffsLargestFirst) {
+  CountHosts({.cells = 1'000, .pins = 1});
+  plane_->Apply({0, {{2}}});
+  Send({{1, 10}, {2, 20}, {3, 30}, {4, 40}});
+  EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 20}).entries), ElementsAre(4, 3));
+  EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 0, .except = {{3}}}).entries), ElementsAre(4, 2, 1));
+  EXPECT_THAT(
+      Hosts(Answer({.limit = 9, .cutoff = 25, .cell_cutoffs = {{{2}, 19}, {{4}, 40}}}).entries),
+      ElementsAre(3, 2));
+  const Section cut = Answer({.limit = 1, .cutoff = 10});
+  EXPECT_THAT(Hosts(cut.entries), ElementsAre(4));
+  EXPECT_EQ(cut.more_entries, 2);
+  EXPECT_EQ(cut.withheld, 30);
+}
+
+TEST_F(DataPlaneTest, IsSilentOnlyIfAllIsWithinItsCutoff) {
+  CountHosts({.cells = 1, .spill_quota = 9});
+  Send({{1, 5}, {2, 1}});
+  EXPECT_FALSE(snapshot_->Answer({.cutoff = 6, .probes = {{{1}, 6}, {{2}, 1}}}));
+  EXPECT_TRUE(snapshot_->Answer({.cutoff = 5}));
+  EXPECT_EQ(snapshot_->Answer({.probes = {{{1}, 6}, {{2}, 0}}}).value().probes_done, 1);
+  EXPECT_EQ(snapshot_->Answer({.fetches = {{.limit = 1}}}).value().fetches_done, 0);
+  snapshot_->MarkPartial();
+  EXPECT_EQ(snapshot_->Answer({}).value().state, Section::State::kPartial);
+}
+
+TEST_F(DataPlaneTest, DoesNotKnowAnAskThatMakesNoSense) {
+  CountHosts({});
+  Send({{1, 1}});
+  for (const Ask& ask : std::vector<Ask>{{.view = 5},
+                                         {.measure = 1},
+                                         {.cell_cutoffs = {{}}},
+                                         {.probes = {{{1, 2}, 0}}},
+                                         {.fetches = {{.of = Fetch::Of::kKey}}}}) {
+    EXPECT_EQ(Answer(ask).state, Section::State::kUnknown);
+  }
+}
+
+TEST_F(DataPlaneTest, FetchesSpillsInPages) {
+  CountHosts({.cells = 1, .spill_quota = 9});
+  Send({{1, 9}, {2, 1}, {3, 1}, {4, 1}, {3, 1}});
+  const Fetch page{.of = Fetch::Of::kCell, .key = {1}, .skip = 1, .limit = 2};
+  EXPECT_THAT(Hosts(Answer({.limit = 9, .fetches = {page}}).spills), ElementsAre(3, 4));
+  const Section cut = Answer({.limit = 3, .fetches = {page, page}});
+  EXPECT_THAT(cut.spills, SizeIs(3));
+  EXPECT_EQ(cut.fetches_done, 1);
+}
+
+TEST_F(DataPlaneTest, TheCacheKeepsItsFirstPairAndItsLatest) {
+  Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 9, .cache_slots = 2}));
+  std::vector<Packet> packets;
+  for (const uint32_t source : {0, 2, 2, 0, 3, 0, 2}) packets.push_back(TcpTo(0, source));
+  for (int window = 0; window < 2; ++window) {
+    Run(packets);
+    EXPECT_THAT(Probe(0).counted, ElementsAre(4));
+  }
+  const Section rest = Answer({.limit = 9, .fetches = {{.limit = 9, .known = {{0}}}}});
+  ASSERT_THAT(rest.spills, SizeIs(2));
+  EXPECT_EQ(rest.spills[0].element, Key{2});
+  EXPECT_EQ(rest.spills[1].element, Key{3});
+}
+
+TEST_F(DataPlaneTest, SamplesAnewEachWindowAndScalesCutoffs) {
+  Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 999, .sample_shift = 4}));
+  std::vector<Packet> packets;
+  for (uint32_t source = 0; source < 3'200; ++source) packets.push_back(TcpTo(1, source));
+  std::set<Key> in_either;
+  for (int window = 0; window < 2; ++window) {
+    Run(packets);
+    const uint64_t sampled = Probe(1).counted[0];
+    EXPECT_NEAR(sampled, 200, 60);
+    EXPECT_TRUE(snapshot_->Answer({.cutoff = 16 * sampled - 1}));
+    EXPECT_FALSE(snapshot_->Answer({.cutoff = 16 * sampled}));
+    for (const Spill& spill : Answer({.limit = kAll, .fetches = {{.limit = kAll}}}).spills) {
+      in_either.insert(spill.element);
+    }
+  }
+  EXPECT_GT(in_either.size(), 300);
+}
+
+TEST_F(DataPlaneTest, ThinningSparesPinnedKeys) {
+  Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}},
+                     {.pins = 1, .spill_quota = 999, .cache_slots = 64, .thinning = 10}));
+  plane_->Apply({0, {{2}}});
+  Send({{1, 2'000}, {2, 2'000}});
+  EXPECT_THAT(Probe(1).counted, ElementsAre(2'000));
+  EXPECT_NEAR(Probe(1).spills, 200, 60);
+  EXPECT_FALSE(Probe(1).whole);
+  EXPECT_THAT(Probe(2).counted, ElementsAre(1));
+  EXPECT_TRUE(Probe(2).whole);
+}
+
+TEST_F(DataPlaneTest, MirrorsCarryTheirFieldsAndSkipCorePorts) {
+  Install(MirrorOf({Field::kSite, Field::kIpDst, Field::kPayload, Field::kUdpLength},
+                   {.spill_quota = 1}));
+  Packet from_core = TcpTo(9);
+  from_core.SetBits(Field::kInPort, 7);
+  Run({from_core, TcpTo(1), TcpTo(2)});
+  const Section all = Answer({.limit = 9, .summary = true, .fetches = {{.limit = 9}}});
+  ASSERT_THAT(all.spills, SizeIs(1));
+  EXPECT_EQ(all.spills[0].fields, (std::vector<Value>{"fra", Prefix::V4(1), "payload", {}}));
+  EXPECT_EQ(all.packets, 2);
+  EXPECT_FALSE(all.spills_whole);
+}
+
+TEST_F(DataPlaneTest, MirroredPayloadsStayWithinTheAgentsMemory) {
+  limits_.agent_memory_bytes = kSnapshotsHeld * 4'000;
+  Install(MirrorOf({Field::kPayload}, {.spill_quota = 10}));
+  const auto batch = std::make_unique<PacketBatch>();
+  for (int i = 0; i < 10; ++i) batch->Add(0, TcpTo(1), std::string(1'500, 'x'));
+  plane_->Begin(0);
+  plane_->Process(*batch);
+  const Section all = *plane_->Seal()->Answer({.summary = true});
+  EXPECT_EQ(all.spills_held, 2);
+  EXPECT_FALSE(all.spills_whole);
+}
+
+TEST_F(DataPlaneTest, NewPinsPushOutTheLeastRecentlyAskedFor) {
+  Program program = ProgramOf({CountBy({{Field::kIpDst}}, {.pins = 3})});
+  program.views[0].first_pins = {{1}, {2}, {3}, {4}};
+  Install(program);
+  EXPECT_THAT(PinnedOf({1, 2, 3, 4, 5}), UnorderedElementsAre(1, 2, 3));
+  plane_->Apply({0, {{5}, {3}, {1, 1}}});
+  plane_->Apply({77, {{4}}});
+  EXPECT_THAT(PinnedOf({1, 2, 3, 4, 5}), UnorderedElementsAre(5, 3, 1));
+  program.tables[0].regions[0].cells = 9;
+  Install(program);
+  EXPECT_THAT(PinnedOf({1, 2, 3, 4, 5}), UnorderedElementsAre(5, 3, 1));
+}
+
+TEST_F(DataPlaneTest, ATapKeepsItsPinsAndOtherReadersSeeThem) {
+  Program program = ProgramOf({CountBy({{Field::kIpDst}}, {.pins = 3})});
+  program.views = {{0, 0, 0, {0}, 1, {{1}}}, {1, 1, 0, {0}, 2}};
+  Install(program);
+  plane_->Apply({1, {{2}, {3}, {4}}});
+  EXPECT_THAT(PinnedOf({1, 2, 3, 4}), UnorderedElementsAre(1, 2, 3));
+}
+
+TEST_F(DataPlaneTest, PinsWaitForTheRateOfTableWrites) {
+  limits_.entry_writes_per_second = 1;
+  CountHosts({.pins = 9});
+  EXPECT_THAT(PinnedOf({1}), IsEmpty());
+  plane_->Apply({0, {{1}, {2}, {3}, {4}}});
+  EXPECT_THAT(PinnedOf({1, 2, 3, 4}), UnorderedElementsAre(1, 2, 3));
+  EXPECT_THAT(PinnedOf({1, 2, 3, 4}), UnorderedElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(DataPlaneTest, ZoomsWhileThereAreCellsForIt) {
+  Program program = ProgramOf({CountBy({{Field::kIpDst}}, {.cells = 3 * 256})});
+  program.tables[0].zoom_levels = {8, 16, 24};
+  program.views[0].pin_quota = 9;
+  Install(program);
+  Focus focus;
+  for (const char* prefix : {"10.1.0.0/16", "10.0.0.0/8", "10.2.0.0/16", "11.1.0.0/16"}) {
+    focus.zooms.push_back(*ParsePrefix(prefix));
+  }
+  plane_->Apply(focus);
+  Send({{0x0a010101, 5}, {0x0a010102, 1}, {0x0a010201, 1}, {0x0a020101, 1}, {0x0b010101, 1}});
+  EXPECT_EQ(Probe(0x0a010101).zoom_length, 24);
+  EXPECT_THAT(Probe(0x0a010101).rest, ElementsAre(1));
+  EXPECT_EQ(Probe(0x0a020101).zoom_length, 16);
+  EXPECT_EQ(Probe(0x0b010101).zoom_length, 8);
+}
+
+TEST_F(DataPlaneTest, ASnapshotOutlivesItsProgramAndItsSwitch) {
+  CountHosts({.cells = 9});
+  const std::unique_ptr<Snapshot> first = RunWindow(*plane_, 0, {TcpTo(1)});
+  Install(CountBy({}));
+  Send({{2, 5}});
+  plane_.reset();
+  EXPECT_THAT(Hosts(first->Answer({.limit = 9, .cutoff = 0})->entries), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace needlepoint::pipeline

@@ -20,15 +20,22 @@ bool IsOver(uint64_t value, uint64_t cutoff) {
   return value > cutoff || cutoff == 0 || value == kUnbounded;
 }
 
-bool MakesSense(const Ask& ask, const TableLayout& layout) {
-  const auto fits = [&](const Key& key) { return key.size() == layout.key_words; };
-  const auto fetch_fits = [&](const Fetch& fetch) {
-    return fetch.of == Fetch::Of::kView || (fetch.of <= Fetch::Of::kKey && fits(fetch.key));
+bool MakesSense(const Ask& ask, const View& view, const TableLayout& layout) {
+  const auto is_key = [&](const Key& key) { return key.size() == layout.key_words; };
+  const auto names_cell = [&](const Key& key) {
+    const std::optional<CellName> name = ParseCellName(layout.table, key);
+    if (!name) return is_key(key);
+    return name->position < view.regions.size() &&
+           name->cell < layout.regions[view.regions[name->position]].cells;
+  };
+  const auto can_fetch = [&](const Fetch& fetch) {
+    if (fetch.of == Fetch::Of::kCell) return names_cell(fetch.key);
+    return fetch.of == Fetch::Of::kView || (fetch.of == Fetch::Of::kKey && is_key(fetch.key));
   };
   return ask.measure < layout.measures && Adds(layout.table.measures[ask.measure]) &&
-         std::ranges::all_of(ask.cell_cutoffs, fits, &Cutoff::key) &&
-         std::ranges::all_of(ask.probes, fits, &Cutoff::key) &&
-         std::ranges::all_of(ask.except, fits) && std::ranges::all_of(ask.fetches, fetch_fits);
+         std::ranges::all_of(ask.cell_cutoffs, names_cell, &Cutoff::key) &&
+         std::ranges::all_of(ask.probes, is_key, &Cutoff::key) &&
+         std::ranges::all_of(ask.except, names_cell) && std::ranges::all_of(ask.fetches, can_fetch);
 }
 
 class Answerer {
@@ -65,25 +72,42 @@ class Answerer {
   struct Listed {
     uint64_t value;
     uint32_t entry;
-    uint32_t region;
+    uint32_t position;  // Of its region, in the view's.
   };
 
-  Place PlaceIn(uint32_t region, Words key) const {
-    const uint64_t hash = HashKey(key, layout_.secret);
+  // Takes a cell's name too.
+  Place PlaceIn(uint32_t region, const Key& key) const {
     const Refinement& refinement = table_.refinement();
+    if (key.size() != layout_.key_words) {
+      return {region,
+              {refinement.regions()[region].first_slot + ParseCellName(layout_.table, key)->cell}};
+    }
+    const uint64_t hash = HashKey(key, layout_.secret);
     return {region, refinement.CellOf(region, key, hash),
-            refinement.PinOf(region, key, TagOf(hash))};
+            refinement.PinOf(region, Words(key), TagOf(hash))};
   }
 
   // Where the view counts the key: one place or none, but for a mirror one in each region.
-  absl::InlinedVector<Place, 1> PlacesOf(Words key) const {
+  absl::InlinedVector<Place, 1> PlacesOf(const Key& key) const {
     absl::InlinedVector<Place, 1> places;
-    if (layout_.table.kind == TableKind::kMirror) {
+    if (const std::optional<CellName> name = ParseCellName(layout_.table, key)) {
+      places.push_back(PlaceIn(view_.regions[name->position], key));
+    } else if (layout_.table.kind == TableKind::kMirror) {
       for (const uint32_t region : view_.regions) places.push_back(PlaceIn(region, key));
     } else if (const uint32_t region = layout_.RegionFor(view_, key); region != kNoRegion) {
       places.push_back(PlaceIn(region, key));
     }
     return places;
+  }
+
+  Key NameOf(uint32_t entry, uint32_t position) const {
+    const RegionLayout& slots = table_.refinement().regions()[view_.regions[position]];
+    const uint32_t slot = table_.SlotOf(entry);
+    if (layout_.table.anonymous && slot < slots.FirstPin()) {
+      return MakeCellName(layout_.table, {position, slot - slots.first_slot});
+    }
+    const Words key = table_.KeyOf(entry);
+    return {key.begin(), key.end()};
   }
 
   // kUnbounded if it is saturated.
@@ -122,20 +146,21 @@ class Answerer {
     const absl::flat_hash_set<Key> except(ask_.except.begin(), ask_.except.end());
     const uint64_t ceiling = layout_.Ceiling(ask_.measure);
     std::vector<Listed> listed;
-    for (const uint32_t region : view_.regions) {
+    for (uint32_t position = 0; position < view_.regions.size(); ++position) {
+      const uint32_t region = view_.regions[position];
       const RegionLayout& slots = table_.refinement().regions()[region];
       const auto [first, end] = table_.EntriesOf(region);
       for (uint32_t entry = first; entry < end; ++entry) {
         const uint64_t total = table_.Total(entry, ask_.measure);
         const uint64_t value = total == ceiling ? kUnbounded : Unsampled(total, slots.sample_shift);
         if (!IsOver(value, lowest)) continue;
-        const Words key = table_.KeyOf(entry);
+        const Key key = NameOf(entry, position);
         uint32_t cell = table_.SlotOf(entry);
         if (!cutoffs.empty() && cell >= slots.FirstPin()) cell = PlaceIn(region, key).cell.slot;
         const auto own = cutoffs.find(cell);
         const uint64_t cutoff = own == cutoffs.end() ? ask_.cutoff : own->second;
         if (cutoff == kUnbounded || !IsOver(value, cutoff)) continue;
-        if (!except.contains(Key(key.begin(), key.end()))) listed.push_back({value, entry, region});
+        if (!except.contains(key)) listed.push_back({value, entry, position});
       }
     }
     return listed;
@@ -147,9 +172,9 @@ class Answerer {
     const size_t sorted = std::min(listed.size(), sent + 1);
     std::ranges::partial_sort(listed, listed.begin() + sorted, std::greater(),
                               [](const Listed& one) { return std::pair(one.value, one.entry); });
-    for (const auto& [value, entry, region] : std::span(listed).first(sent)) {
-      const Words key = table_.KeyOf(entry);
-      section_.entries.push_back(Read(entry, PlaceIn(region, key), key));
+    for (const auto& [value, entry, position] : std::span(listed).first(sent)) {
+      const Key key = NameOf(entry, position);
+      section_.entries.push_back(Read(entry, PlaceIn(view_.regions[position], key), key));
       section_.entries.back().spills = table_.SpillsOf({entry, entry + 1}).size();
     }
     room_ -= sent;
@@ -263,7 +288,7 @@ class Answerer {
 }  // namespace
 
 Section AnswerAsk(const Ask& ask, const View& view, SealedTable& table, const Topology& names) {
-  if (!MakesSense(ask, table.layout())) return {.state = Section::State::kUnknown};
+  if (!MakesSense(ask, view, table.layout())) return {.state = Section::State::kUnknown};
   return Answerer(ask, view, table, names).Run();
 }
 

@@ -112,8 +112,7 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
       Add(own.lookups[i], stage(table.seats[own.arrays.size() + i].stage));
     }
     usage.fixed_entries += own.fixed_entries;
-    int64_t spills = 0;
-    for (const Region& region : table.regions) spills += region.spill_quota;
+    const int64_t spills = MostSpills(table);
     usage.spills += spills;
     usage.snapshot_bytes += spills * SpillBytes(table);
   }

@@ -94,11 +94,13 @@ HWY_INLINE void ScanRanges(const uint32_t* words, const WordTest& test, uint64_t
   for (const Test::Range& range : test.ranges) {
 #pragma GCC unroll 8
     for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
-      const Vector nearest = hn::Min(hn::Max(values[v], Broadcast(range.low)), Broadcast(range.high));
+      const Vector nearest =
+          hn::Min(hn::Max(values[v], Broadcast(range.low)), Broadcast(range.high));
       misses[v] = hn::Min(misses[v], hn::Xor(values[v], nearest));
     }
   }
-  MarkWhere(words, bits, [&](Vector, uint32_t v) HWY_ATTR { return hn::Eq(misses[v], Broadcast(0)); });
+  MarkWhere(words, bits,
+            [&](Vector, uint32_t v) HWY_ATTR { return hn::Eq(misses[v], Broadcast(0)); });
 }
 
 uint64_t SearchRanges(const uint32_t* words, const WordTest& test) {
@@ -141,7 +143,8 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Column
     } else if (test.ranges.size() <= kMostRangesToScan) {
       for (uint32_t i = 0; i < size; i += 64) ScanRanges(&column[i], test, passed->words[i / 64]);
     } else {
-      for (uint32_t i = 0; i < size; i += 64) passed->words[i / 64] = SearchRanges(&column[i], test);
+      for (uint32_t i = 0; i < size; i += 64)
+        passed->words[i / 64] = SearchRanges(&column[i], test);
     }
     ++passed;
   }

@@ -31,13 +31,16 @@ class CountingKernel final : public Kernel {
       DropRepeats(updates, shard, scratch.indexes);
       Locate(updates, scratch);
     }
-    Count(Cursor(updates), std::exchange(updates.count, 0), shard);
+    const uint32_t count = std::exchange(updates.count, 0);
+    if (kDistinct && layout_.table.anonymous)
+      return CountAnonymously(Cursor(updates), count, shard);
+    Count(Cursor(updates), count, shard);
   }
 
  private:
   static constexpr bool kFixed = kKeyWords != kAnyWidth;
   static constexpr bool kMayThin = kDistinct || !kFixed;
- static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
+  static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
   static constexpr uint32_t kPrefetchAhead = 16;
 
   // Points at one update.
@@ -104,7 +107,8 @@ class CountingKernel final : public Kernel {
     const auto key = KeyOf(update, buffer);
     const uint32_t tag = TagOf(HashKey(key, layout_.secret));
     const Refinement& refinement = *state_.refinement;
-return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], key, tag) != kNoSlot;
+    return refinement.MayBePinned(tag) &&
+           refinement.PinOf(update[kUpdateRegion], key, tag) != kNoSlot;
   }
 
   // The first way keeps the first pair that it gets, and the second the latest other one.
@@ -155,7 +159,8 @@ return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], ke
   }
 
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
-  [[gnu::noinline, gnu::cold]] void Spill(Cursor update, bool ousts, TableState::Shard& shard) const {
+  [[gnu::noinline, gnu::cold]] void Spill(Cursor update, bool ousts,
+                                          TableState::Shard& shard) const {
     if (!state_.PassMeter(update[kUpdateRegion])) return;
     std::vector<uint32_t>& out = shard.spills;
     out.push_back(update[kUpdateSlot]);
@@ -170,6 +175,17 @@ return refinement.MayBePinned(tag) && refinement.PinOf(update[kUpdateRegion], ke
     for (size_t m = 0; m < Measures(); ++m) {
       const uint64_t value = ousts ? ReadCounter(layout_, m, slot.counted[m]) : ValueOf(update, m);
       out.insert(out.end(), {static_cast<uint32_t>(value), static_cast<uint32_t>(value >> 32)});
+    }
+  }
+
+  void CountAnonymously(Cursor update, uint32_t count, TableState::Shard& shard) const {
+    uint64_t* const counters = state_.Counters();
+    const bool logs = shard.slots.Admits(count);
+    for (; count > 0; --count, update = update + 1) {
+      if (logs) shard.slots.Add(update[kUpdateSlot]);
+      ++counters[update[kUpdateSlot]];
+      const uint32_t region = update[kUpdateRegion];
+      if (region < kMuted && shard.spill_credit[region]-- > 0) Spill(update, false, shard);
     }
   }
 

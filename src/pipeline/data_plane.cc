@@ -122,10 +122,10 @@ class Emulator final : public DataPlane {
       kernels_[t]->Prepare(batch, classified.tables[t], classified, scratch);
       if (scratch.prepared.count == 0) continue;
       if (exchange_) {
-exchange_->Add(worker_index, t, scratch);
-} else {
-kernels_[t]->Apply(scratch.prepared, 0, scratch);
-}
+        exchange_->Add(worker_index, t, scratch);
+      } else {
+        kernels_[t]->Apply(scratch.prepared, 0, scratch);
+      }
     }
     if (exchange_) exchange_->EndBatch(worker_index, scratch);
   }
@@ -169,7 +169,6 @@ kernels_[t]->Apply(scratch.prepared, 0, scratch);
     }
     for (Worker& worker : workers_) {
       worker.scratch.prepared.words.resize(update_words);
-      
     }
     if (workers_.size() > 1) exchange_.emplace(*layout_, kernels_, workers_.size());
   }

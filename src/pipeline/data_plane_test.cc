@@ -41,7 +41,9 @@ class DataPlaneTest : public testing::Test {
     for (const auto& [host, count] : hosts) packets.insert(packets.end(), count, TcpTo(host));
     Run(packets);
   }
-  void Run(const std::vector<Packet>& packets) { snapshot_ = RunWindow(*plane_, window_++, packets); }
+  void Run(const std::vector<Packet>& packets) {
+    snapshot_ = RunWindow(*plane_, window_++, packets);
+  }
 
   Section Answer(const Ask& ask) { return snapshot_->Answer(ask).value_or(Section()); }
   Reading Probe(uint32_t host) { return Answer({.limit = 1, .probes = {{{host}, 0}}}).keys.at(0); }
@@ -104,6 +106,44 @@ TEST_F(DataPlaneTest, ACellIsWholeUpToItsLastSpill) {
   EXPECT_THAT(Probe(3).rest, ElementsAre(3));
 }
 
+TEST_F(DataPlaneTest, RegionsDrawOnThePoolAfterTheirQuotas) {
+  Table table = MirrorOf({}, {});
+  table.route_field = Field::kIpDst;
+  table.regions.assign(3, {.spill_quota = 1, .pool_draw = 3});
+  for (uint32_t host = 0; host < 3; ++host) table.routes.push_back({Prefix::V4(host), host});
+  table.spill_pool = 5;
+  Program program = ProgramOf({table});
+  program.views = {{0, 0, 0, {0}}, {1, 1, 0, {1}}, {2, 2, 0, {2}}};
+  Install(program);
+  Send({{0, 9}, {1, 9}, {2, 9}});
+  EXPECT_EQ(Answer({.view = 0, .summary = true}).spills_held, 1 + 3);
+  EXPECT_EQ(Answer({.view = 1, .summary = true}).spills_held, 1 + 2);
+  EXPECT_EQ(Answer({.view = 2, .summary = true}).spills_held, 1);
+}
+
+TEST_F(DataPlaneTest, AnAnonymousCellIsReadByItsName) {
+  Table table =
+      DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.cells = 99, .pins = 1, .spill_quota = 99});
+  table.anonymous = true;
+  Install(table);
+  plane_->Apply({0, {{2}}});
+  Send({{1, 5}, {2, 3}});
+  const uint32_t cell = CellOf(HashKey(Key{1}, ProgramOf({}).secret), table.regions[0]);
+  const Key name = MakeCellName(table, {0, cell});
+  const std::vector<Reading> entries = Answer({.limit = 9, .cutoff = 0}).entries;
+  ASSERT_THAT(entries, SizeIs(2));
+  EXPECT_EQ(entries[0].key, name);
+  EXPECT_THAT(entries[0].counted, ElementsAre(0));
+  EXPECT_THAT(entries[0].rest, ElementsAre(5));
+  EXPECT_EQ(entries[1].key, Key{2});
+  EXPECT_THAT(entries[1].counted, ElementsAre(3));
+  EXPECT_THAT(Probe(1).rest, ElementsAre(5));
+  EXPECT_FALSE(snapshot_->Answer({.cutoff = 3, .except = {name}}));
+  EXPECT_FALSE(snapshot_->Answer({.cutoff = 3, .cell_cutoffs = {{name, 5}}}));
+  EXPECT_THAT(Answer({.limit = 9, .fetches = {{Fetch::Of::kCell, name, 0, 9}}}).spills, SizeIs(5));
+  EXPECT_EQ(Answer({.except = {MakeCellName(table, {0, 99})}}).state, Section::State::kUnknown);
+}
+
 TEST_F(DataPlaneTest, ACounterSaturatesAndSaysSo) {
   Table table = CountBy({{Field::kIpDst}}, {.cells = 100, .pins = 1});
   table.measures[0].bits = 4;
@@ -124,7 +164,8 @@ TEST_F(DataPlaneTest, ListsEntriesOverTheirCutoffsLargestFirst) {
   plane_->Apply({0, {{2}}});
   Send({{1, 10}, {2, 20}, {3, 30}, {4, 40}});
   EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 20}).entries), ElementsAre(4, 3));
-  EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 0, .except = {{3}}}).entries), ElementsAre(4, 2, 1));
+  EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 0, .except = {{3}}}).entries),
+              ElementsAre(4, 2, 1));
   EXPECT_THAT(
       Hosts(Answer({.limit = 9, .cutoff = 25, .cell_cutoffs = {{{2}, 19}, {{4}, 40}}}).entries),
       ElementsAre(3, 2));
@@ -182,7 +223,8 @@ TEST_F(DataPlaneTest, TheCacheKeepsItsFirstPairAndItsLatest) {
 }
 
 TEST_F(DataPlaneTest, SamplesAnewEachWindowAndScalesCutoffs) {
-  Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 999, .sample_shift = 4}));
+  Install(
+      DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 999, .sample_shift = 4}));
   std::vector<Packet> packets;
   for (uint32_t source = 0; source < 3'200; ++source) packets.push_back(TcpTo(1, source));
   std::set<Key> in_either;

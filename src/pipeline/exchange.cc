@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kRunHeaderWords = 2;
 
-
 bool HasRoom(const Updates& updates, uint32_t more) {
   return updates.count + more <= PacketBatch::kCapacity;
 }
@@ -120,7 +119,8 @@ void Exchange::Finish(KernelScratch& scratch) {
     for (uint32_t table = 0; table < kernels_.size(); ++table) {
       if (sender.gathered[table].count > 0) Deal(sender, table, sender.gathered[table], scratch);
     }
-    for (int shard = 0; shard < std::ssize(shards_); ++shard) Post(sender.open[shard], shard, scratch);
+    for (int shard = 0; shard < std::ssize(shards_); ++shard)
+      Post(sender.open[shard], shard, scratch);
   }
   for (int shard = 0; shard < std::ssize(shards_); ++shard) {
     Drain(shard, scratch);

@@ -68,6 +68,9 @@ absl::Status CheckOperands(const Table& table) {
       (table.elements.size() != 1 || Info(table.elements[0].field).type != Type::kNumber)) {
     return BadInput("common elements need one numeric element");
   }
+  if (table.anonymous && (table.kind != TableKind::kDistinct || !table.zoom_levels.empty())) {
+    return BadInput("only a distinct table of hashed cells can be anonymous");
+  }
   if (table.kind == TableKind::kMirror && !table.keys.empty()) return BadInput("a mirror has keys");
   if (!std::ranges::all_of(table.carried, Exists)) return BadInput("it carries an unknown field");
   return absl::OkStatus();
@@ -76,7 +79,7 @@ absl::Status CheckOperands(const Table& table) {
 absl::Status CheckRegions(const Table& table) {
   if (table.regions.empty()) return BadInput("it has no region");
   if (table.regions.size() >= 1U << kRegionBits) return BadInput("it has too many regions");
-  int64_t slots = 0;
+  int64_t slots = table.spill_pool;
   for (const Region& region : table.regions) {
     if (region.cells == 0 || region.thinning == 0)
       return BadInput("a region has no cell or no odds");

@@ -34,7 +34,8 @@ class MirrorKernel final : public Kernel {
       if (logs) shard.slots.Add(region.first_slot);
       const SlotView slot(state_.slots, region.first_slot, 0, 1);
       slot.counted[0] = ++slot.totals[0];
-      if (!region.ThinsOut(scratch.draws) && shard.spill_credit[index]-- > 0) {
+      if (!region.ThinsOut(scratch.draws) && shard.spill_credit[index]-- > 0 &&
+          state_.PassMeter(index)) {
         Keep(batch, i, region.first_slot, shard.spills);
       }
     }
@@ -73,7 +74,8 @@ std::unique_ptr<Kernel> CountingKernelFor(TableState& state) {
       return;
     kernel = std::make_unique<CountingKernel<kDistinct, kWidths.key, kWidths.tail>>(state);
   };
-  if (std::ranges::all_of(std::span(layout.table.measures).subspan(1), sums) && (kDistinct || !layout.thins)) {
+  if (std::ranges::all_of(std::span(layout.table.measures).subspan(1), sums) &&
+      (kDistinct || !layout.thins)) {
     (offer.template operator()<kCommon>(), ...);
   }
   return kernel ? std::move(kernel)

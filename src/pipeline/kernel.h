@@ -5,7 +5,6 @@
 #include <atomic>
 #include <memory>
 
-
 #include "pipeline/table_state.h"
 #include "pipeline/updates.h"
 
@@ -14,7 +13,7 @@ namespace needlepoint::pipeline {
 // Room for one batch. Each worker has its own.
 struct KernelScratch {
   Updates prepared;
-  
+
   Column indexes;
   uint64_t draws = 0;  // For thinning.
 };

@@ -69,6 +69,17 @@ Key PackKey(std::span<const Operand> operands, const PacketBatch& batch, uint32_
   return key;
 }
 
+Key MakeCellName(const Table& table, CellName name) {
+  Key key = {name.position, name.cell};
+  key.resize(WordsOf(table.keys) + 2);
+  return key;
+}
+
+std::optional<CellName> ParseCellName(const Table& table, const Key& key) {
+  if (!table.anonymous || key.size() != WordsOf(table.keys) + 2) return std::nullopt;
+  return CellName{key[0], key[1]};
+}
+
 std::optional<uint32_t> RoutedKey(const Table& table) {
   for (uint32_t i = 0; i < table.keys.size(); ++i) {
     const auto tells = [&](const Route& route) {

@@ -35,6 +35,15 @@ inline uint32_t CellOf(uint64_t key_hash, const Region& region) {
   return Spread(static_cast<uint32_t>(key_hash), region.cells);
 }
 
+// A cell of an anonymous table. Its name stands for a key in an entry's Reading, in cell cutoffs,
+// in exceptions and in the fetch of a cell. It is two words longer than the table's keys.
+struct CellName {
+  uint32_t position = 0;  // Of its region, in the view's.
+  uint32_t cell = 0;      // As CellOf gives it.
+};
+Key MakeCellName(const Table& table, CellName name);
+std::optional<CellName> ParseCellName(const Table& table, const Key& key);
+
 // A kDistinct pair's hash is HashWords(key then element, SampleSeed), the same on every switch.
 // Its top bits decide the sample, so a thinner sample lies within a thicker one.
 constexpr uint64_t SampleSeed(uint64_t secret, Window window) { return Mix(secret, window); }

@@ -33,9 +33,11 @@ struct RegionLayout {
   uint32_t first_set = 0;  // The cache has sets of two ways.
   uint32_t sets = 0;
   uint32_t spill_quota = 0;
+  uint32_t pool_draw = 0;
   uint32_t thinning = 1;
   uint32_t sample_shift = 0;
 
+  int64_t MostSpills() const { return int64_t{spill_quota} + pool_draw; }
   uint32_t FirstPin() const { return first_slot + cells; }
   uint32_t EndSlot() const { return FirstPin() + pins; }
   bool ThinsOut(uint64_t& draws) const {

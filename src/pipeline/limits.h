@@ -55,7 +55,10 @@ Prices PricesOf(const Table& table, const SwitchLimits& limits);
 // The agent's memory for one spill of the table.
 int64_t SpillBytes(const Table& table);
 
-// The most that all spill quotas may add up to.
+// The table's quotas and its pool.
+int64_t MostSpills(const Table& table);
+
+// The most that all tables' spills may add up to.
 int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length);
 
 // Fills in every table's seats. kResourceExhausted names the limit that stopped it, and leaves the

@@ -12,7 +12,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 MATCHER_P2(Fails, code, text, "") {
-  return arg.code() == code && Value(std::string(arg.message()), HasSubstr(text));
+  return arg.code() == code && testing::Value(std::string(arg.message()), HasSubstr(text));
 }
 auto IsOver(const std::string& limit) { return Fails(absl::StatusCode::kResourceExhausted, limit); }
 auto IsMalformed(const std::string& why) { return Fails(absl::StatusCode::kInvalidArgument, why); }
@@ -42,6 +42,12 @@ TEST(ArraysTest, ACacheHasTwoWaysOfWholePairs) {
               ElementsAre(65, 65, 72, 64));
   EXPECT_THAT(Widths(DistinctBy({{Field::kIpDst}}, {{Field::kTcpDstPort}}, cached)),
               ElementsAre(98, 72, 64));
+}
+
+TEST(ArraysTest, AnAnonymousCellIsABareCounter) {
+  Table table = DistinctBy({{Field::kIpv6Dst}}, {{Field::kIpv6Src}}, {});
+  table.anonymous = true;
+  EXPECT_THAT(Widths(table), ElementsAre(32));
 }
 
 TEST(ArraysTest, PricesAddUpToTheArrays) {
@@ -81,8 +87,10 @@ TEST(SharingTest, OnlyTablesThatNoPacketBothMatchesShareAUnit) {
 
 // A program that uses some of everything.
 Program Sample() {
-  Table routed = Where({Equals(Field::kTcpDstPort, 22)},
-                       CountBy({{Field::kIpDst}}, {.cells = 1'000, .pins = 50, .spill_quota = 300}));
+  Table routed =
+      Where({Equals(Field::kTcpDstPort, 22)},
+            CountBy({{Field::kIpDst}}, {.cells = 1'000, .pins = 50, .spill_quota = 200}));
+  routed.spill_pool = 100;
   routed.measures.push_back({Fold::kSum, {Field::kIpLen}, 48});
   routed.route_field = Field::kIpDst;
   routed.routes = {{*ParsePrefix("10.0.0.0/8"), 0}, {*ParsePrefix("10.1.0.0/16"), kNoRegion}};
@@ -111,22 +119,22 @@ TEST_P(LimitTest, AProgramOneOverIsRefused) {
 
 INSTANTIATE_TEST_SUITE_P(
     Every, LimitTest,
-    testing::Values(
-        Limit{"stages", &SwitchLimits::stages, 4},
-        Limit{"stateful_per_stage", &SwitchLimits::stateful_per_stage, 2},
-        Limit{"register_bits_per_stage", &SwitchLimits::register_bits_per_stage,
-              kBanks * (1'050 * 128 + 32 * 65)},
-        Limit{"metadata_bits", &SwitchLimits::metadata_bits, 204},
-        Limit{"parsed_field_bits", &SwitchLimits::parsed_field_bits, 32 + 32 + 16 + 16},
-        Limit{"tables_per_stage", &SwitchLimits::tables_per_stage, 4},
-        Limit{"ternary_entries_per_stage", &SwitchLimits::ternary_entries_per_stage, 6},
-        Limit{"exact_entries_per_stage", &SwitchLimits::exact_entries_per_stage, 52},
-        Limit{"entry_writes_per_second", &SwitchLimits::entry_writes_per_second, 9},
-        Limit{"register_read_bytes_per_second", &SwitchLimits::register_read_bytes_per_second,
-              1'050 * 16 + 1'000 * 14 + 2 * 260 + 9 + 8 + 4},
-        Limit{"mirrors_per_second", &SwitchLimits::mirrors_per_second, 400},
-        Limit{"agent_memory_bytes", &SwitchLimits::agent_memory_bytes,
-              kSnapshotsHeld * (31'341 + 300 * 36 + 100 * 336)}),
+    testing::Values(Limit{"stages", &SwitchLimits::stages, 4},
+                    Limit{"stateful_per_stage", &SwitchLimits::stateful_per_stage, 2},
+                    Limit{"register_bits_per_stage", &SwitchLimits::register_bits_per_stage,
+                          kBanks*(1'050 * 128 + 32 * 65)},
+                    Limit{"metadata_bits", &SwitchLimits::metadata_bits, 17 + 146 + 31 + 8},
+                    Limit{"parsed_field_bits", &SwitchLimits::parsed_field_bits, 32 + 32 + 16 + 16},
+                    Limit{"tables_per_stage", &SwitchLimits::tables_per_stage, 4},
+                    Limit{"ternary_entries_per_stage", &SwitchLimits::ternary_entries_per_stage, 6},
+                    Limit{"exact_entries_per_stage", &SwitchLimits::exact_entries_per_stage, 52},
+                    Limit{"entry_writes_per_second", &SwitchLimits::entry_writes_per_second, 9},
+                    Limit{"register_read_bytes_per_second",
+                          &SwitchLimits::register_read_bytes_per_second,
+                          1'050 * 16 + 1'000 * 14 + 2 * 260 + 9 + 8 + 4},
+                    Limit{"mirrors_per_second", &SwitchLimits::mirrors_per_second, 400},
+                    Limit{"agent_memory_bytes", &SwitchLimits::agent_memory_bytes,
+                          kSnapshotsHeld*(31'341 + 300 * 36 + 100 * 336)}),
     [](const auto& info) { return info.param.key; });
 
 TEST(CheckTest, ACounterMustFitACell) {
@@ -160,9 +168,15 @@ TEST(CheckTest, RefusesAMalformedProgram) {
       {"two routes", [](Program& p) { p.tables[0].routes[1] = p.tables[0].routes[0]; }},
       {"malformed", [](Program& p) { p.tables[0].routes[1].prefix.length = 8; }},
       {"more cells", [](Program& p) { p.tables[0].zoom_levels = {16}; }},
-      {"must rise", [](Program& p) { p.tables[0].zoom_levels = {8, 8}; }},
+      {"must rise",
+       [](Program& p) {
+         p.tables[0].zoom_levels = {8, 8};
+       }},
       {"not there", [](Program& p) { p.views[0].table = 3; }},
-      {"wrong width", [](Program& p) { p.views[0].first_pins = {{1, 2}}; }},
+      {"wrong width",
+       [](Program& p) {
+         p.views[0].first_pins = {{1, 2}};
+       }},
       {"lacks a seat", [](Program& p) { p.tables[0].seats.pop_back(); }},
   };
   for (const auto& [why, damage] : cases) {

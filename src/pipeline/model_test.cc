@@ -101,6 +101,8 @@ class Dice {
                                 {Of({Field::kTcpLen, Field::kFrameLen})},
                                 Of<uint8_t>({12, 48, 48})});
     }
+    table.anonymous = table.kind == TableKind::kDistinct && OneIn(2);
+    table.spill_pool = Of({0, 0, 30});
     AddRegions(table, v6);
     return table;
   }
@@ -110,6 +112,7 @@ class Dice {
     table.regions.resize(1 + Below(3));
     for (Region& region : table.regions) {
       region = {.spill_quota = Of({0U, 20U, 9000U, 9000U}), .thinning = Of({1U, 1U, 1U, 1U, 3U})};
+      region.pool_draw = Of({0, 0, 20, 9000});
       if (table.kind == TableKind::kMirror) continue;
       region.cells = Of({1, 3, 20, 2000});
       region.pins = Of({0, 2, 8});
@@ -236,7 +239,8 @@ void ExpectSummary(const Table& table, const View& view, const std::map<Key, Key
   EXPECT_EQ(all.spills.size(), all.spills_held);
   bool saturated = false;
   for (const Reading& entry : all.entries) {
-    EXPECT_TRUE(truth.contains(entry.key));
+    EXPECT_TRUE(table.anonymous && !entry.pinned ? ParseCellName(table, entry.key).has_value()
+                                                 : truth.contains(entry.key));
     saturated |= std::ranges::count(entry.rest, kUnbounded) > 0;
   }
   uint64_t packets = 0;
@@ -246,7 +250,8 @@ void ExpectSummary(const Table& table, const View& view, const std::map<Key, Key
   }
   if (view.regions.size() > 1) return;
   const Region& region = table.regions[view.regions[0]];
-  EXPECT_EQ(all.spills_held, std::min<uint64_t>(all.spills_wanted, region.spill_quota));
+  EXPECT_GE(all.spills_held, std::min<uint64_t>(all.spills_wanted, region.spill_quota));
+  EXPECT_LE(all.spills_held, region.spill_quota + std::min(region.pool_draw, table.spill_pool));
   if (region.thinning == 1) {
     EXPECT_EQ(all.spills_whole, !saturated && all.spills_held == all.spills_wanted);
   }
@@ -347,7 +352,8 @@ TEST(ModelTest, HoldsOnEveryInstructionSet) {
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
-    for (uint64_t seed = 2000; seed < 2010 && !HasFailure(); ++seed) RunSeed(seed, seed == 2000 ? 2 : 1, seen);
+    for (uint64_t seed = 2000; seed < 2010 && !HasFailure(); ++seed)
+      RunSeed(seed, seed == 2000 ? 2 : 1, seen);
   }
   hwy::SetSupportedTargetsForTest(0);
 }

@@ -71,6 +71,8 @@ struct Region {
   // Above 1, the packets of keys that are not pinned bypass the cache, all count, and only one in
   // `thinning`, picked at random, is spilled.
   uint32_t thinning = 1;
+  // Once its quota is spent, it may spill this many more out of its table's pool.
+  uint32_t pool_draw = 0;
   auto operator<=>(const Region&) const = default;
 };
 
@@ -118,6 +120,11 @@ struct Table {
   // first level's block and each zoomed prefix's block take their cells from the region's.
   std::vector<uint8_t> zoom_levels;
   uint8_t zoom_key = 0;
+
+  uint32_t spill_pool = 0;  // Records a window, first come first served; see Region::pool_draw.
+  // kDistinct: a cell is a bare counter with no incumbent, as spills name the keys. It is read
+  // under a name of its own; see CellName.
+  bool anonymous = false;
 
   std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
 };

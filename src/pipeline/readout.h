@@ -1,7 +1,8 @@
 // What a reader can ask of a sealed window, and what it gets back.
 //
 // An entry is a pinned key's counter or a cell. Every entry belongs to a cell: a pinned key to the
-// one that it would hash to. Cells are named by any key that falls in them.
+// one that it would hash to. Cells are named by any key that falls in them, and in an
+// anonymous table also by a CellName; such a cell has no incumbent, so all of it is `rest`.
 //
 // Cutoffs apply to one measure, a count or a sum, and are in unsampled units: a value is over a
 // cutoff if (value << sample_shift) > cutoff. A saturated counter is over any, and at a cutoff of 0

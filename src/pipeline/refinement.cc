@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kBucketsPerPin = 4;
 constexpr size_t kFilterWordsPerPin = 2;
 
+uint32_t SlotOfEntry(const uint32_t* entry) { return entry[0]; }
+
 // Up to 32 bits of an address, from bit `from` to before bit `to`.
 uint32_t BitsBetween(const uint32_t* address, int from, int to) {
   if (from == to) return 0;
@@ -53,6 +55,14 @@ void Refinement::AddPins(std::span<const Pin> pins) {
   }
   for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();
   for (uint32_t* entry : added) entry[0] += regions_[entry[1]].FirstPin();
+  pins_.assign(added.begin(), added.end());
+  std::ranges::sort(pins_, {}, SlotOfEntry);
+}
+
+Words Refinement::KeyOfPin(uint32_t slot) const {
+  const auto pin = std::ranges::lower_bound(pins_, slot, {}, SlotOfEntry);
+  if (pin == pins_.end() || SlotOfEntry(*pin) != slot) return {};
+  return {*pin + kEntryHeader, layout_.key_words};
 }
 
 void Refinement::Zoom(const Prefix& prefix) {

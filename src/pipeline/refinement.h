@@ -29,6 +29,9 @@ class Refinement {
   // Takes pins and zooms in order, while there is room. A prefix must come after its wider levels.
   Refinement(const TableLayout& layout, std::span<const Pin> pins, std::span<const Prefix> zooms);
 
+  Refinement(const Refinement&) = delete;
+  Refinement& operator=(const Refinement&) = delete;
+
   const std::vector<RegionLayout>& regions() const { return regions_; }
   bool Zooms() const { return !blocks_.empty(); }
 
@@ -37,13 +40,16 @@ class Refinement {
 
   // Has the bit set that the low bits of each pinned key's tag number. Its size is a power of 2.
   Words pin_filter() const { return filter_; }
- bool MayBePinned(uint32_t tag) const { return (filter_[FilterWord(tag)] >> tag % 32 & 1) != 0; }
+  bool MayBePinned(uint32_t tag) const { return (filter_[FilterWord(tag)] >> tag % 32 & 1) != 0; }
 
   // The slot of a pinned key, or kNoSlot.
   template <size_t kExtent>
   uint32_t PinOf(uint32_t region, std::span<const uint32_t, kExtent> key, uint32_t tag) const {
     return entries_[Probe(region, key, tag)];
   }
+
+  // Empty if the slot is a cell.
+  Words KeyOfPin(uint32_t slot) const;
 
   struct Cell {
     uint32_t slot = 0;
@@ -59,7 +65,7 @@ class Refinement {
 
   size_t FilterWord(uint32_t tag) const { return tag / 32 & (filter_.size() - 1); }
 
-// Where the key's entry is, or would go.
+  // Where the key's entry is, or would go.
   template <size_t kExtent>
   size_t Probe(uint32_t region, std::span<const uint32_t, kExtent> key, uint32_t tag) const {
     for (uint32_t bucket = Spread(tag, buckets_);; ++bucket) {
@@ -82,6 +88,8 @@ class Refinement {
   uint32_t buckets_ = 0;
   std::vector<uint32_t> filter_;
   std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.
+
+  std::vector<const uint32_t*> pins_;  // Their entries, in the order of their slots.
 
   uint32_t zoom_word_ = 0;
   uint32_t cells_taken_ = 0;

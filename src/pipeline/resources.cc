@@ -108,7 +108,7 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
 
   std::vector<int64_t> counters;
   for (const Measure& measure : table.measures) counters.push_back(CounterBits(measure));
-  if (key_bits == 0) {
+  if (key_bits == 0 || table.anonymous) {
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
     return list.Take();
   }
@@ -251,7 +251,7 @@ uint32_t VotingMeasure(const Table& table) {
 }
 
 int64_t VoteBits(const Table& table, const SwitchLimits& limits) {
-  if (BitsOf(table.keys) == 0) return 0;
+  if (BitsOf(table.keys) == 0 || table.anonymous) return 0;
   const int64_t wanted = VotingMeasure(table) == 0 ? kVoteBits : kWeightedVoteBits;
   // A narrower counter is worth a saved unit.
   const int64_t room = limits.cell_bits - MeasureBits(table) - kFingerprintBits;
@@ -265,6 +265,10 @@ int64_t PerWindow(int64_t per_second, Nanos window_length) {
 
 int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length) {
   return PerWindow(limits.mirrors_per_second, window_length);
+}
+
+int64_t MostSpills(const Table& table) {
+  return SumOver(table, &Region::spill_quota) + table.spill_pool;
 }
 
 int64_t SpillBytes(const Table& table) {
@@ -331,7 +335,7 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
     if (const int64_t pins = SumOver(table, &Region::pins); pins > 0) {
       own.lookups.push_back({.exact_entries = pins});
     }
-    if (SumOver(table, &Region::spill_quota) > 0) own.lookups.push_back({.is_meter = true});
+    if (MostSpills(table) > 0) own.lookups.push_back({.is_meter = true});
   }
   return needs;
 }

@@ -21,7 +21,7 @@ class SealedTable {
   struct Contents {
     std::vector<uint32_t> slots;
     std::vector<uint64_t> totals;   // By entry, then measure. A counter stops at its ceiling.
-    std::vector<uint64_t> counted;  // The incumbent's, likewise.
+    std::vector<uint64_t> counted;  // The incumbent's, likewise, unless the table is anonymous.
     std::vector<uint32_t> keys;     // The incumbent's.
     std::vector<uint32_t> spills;   // Oldest first; a spill's serial is its row.
     std::string payloads;
@@ -43,13 +43,16 @@ class SealedTable {
   std::optional<uint32_t> EntryAt(uint32_t slot) const;
 
   uint32_t SlotOf(uint32_t entry) const { return contents_.slots[entry]; }
+  // Empty for an anonymous cell.
   Words KeyOf(uint32_t entry) const {
+    if (layout_.table.anonymous) return refinement_->KeyOfPin(SlotOf(entry));
     return Words(contents_.keys).subspan(size_t{entry} * layout_.key_words, layout_.key_words);
   }
   uint64_t Total(uint32_t entry, uint32_t measure) const {
     return contents_.totals[size_t{entry} * layout_.measures + measure];
   }
   uint64_t Counted(uint32_t entry, uint32_t measure) const {
+    if (layout_.table.anonymous) return KeyOf(entry).empty() ? 0 : Total(entry, measure);
     return contents_.counted[size_t{entry} * layout_.measures + measure];
   }
   bool IsWhole(uint32_t entry) const;

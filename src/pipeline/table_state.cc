@@ -8,12 +8,12 @@
 namespace needlepoint::pipeline {
 namespace {
 
-
-
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
 size_t SlotBytes(const TableLayout& layout) {
-  return WholeLines(layout.slots * SlotView::Bytes(layout.key_words, layout.measures));
+  const size_t each = layout.table.anonymous ? sizeof(uint64_t)
+                                             : SlotView::Bytes(layout.key_words, layout.measures);
+  return WholeLines(layout.slots * each);
 }
 
 }  // namespace
@@ -39,15 +39,28 @@ TableState::TableState(const TableLayout& layout, std::byte* memory, int shard_c
 void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window) {
   refinement = std::move(refined);
   sample_seed = SampleSeed(layout.secret, window);
+  pool_room = layout.table.spill_pool;
   for (Shard& shard : shards) shard.spill_credit.resize(layout.regions.size());
   for (size_t region = 0; region < layout.regions.size(); ++region) {
-    const int64_t quota = layout.regions[region].spill_quota;
+    const int64_t quota = layout.regions[region].MostSpills();
     spill_room[region].store(quota, std::memory_order_relaxed);
     for (Shard& shard : shards) shard.spill_credit[region] = quota;
   }
 }
 
+bool TableState::PassMeter(uint32_t region) {
+  const int64_t room = spill_room[region].fetch_sub(1, std::memory_order_relaxed);
+  if (room > layout.regions[region].pool_draw) return true;
+  return room > 0 && pool_room.fetch_sub(1, std::memory_order_relaxed) > 0;
+}
+
 void TableState::MoveSlot(uint32_t index, SealedTable::Contents& contents) const {
+  if (layout.table.anonymous) {
+    if (Counters()[index] == 0) return;
+    contents.slots.push_back(index);
+    contents.totals.push_back(ReadCounter(layout, 0, std::exchange(Counters()[index], 0)));
+    return;
+  }
   const SlotView slot(slots, index, layout.key_words, layout.measures);
   if (slot.totals[0] == 0) return;
   contents.slots.push_back(index);
@@ -92,7 +105,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
     shard.spills.clear();
     for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
       contents.spills_wanted[region] +=
-          layout.regions[region].spill_quota - shard.spill_credit[region];
+          layout.regions[region].MostSpills() - shard.spill_credit[region];
     }
   }
   return {layout, refinement, std::move(contents), scratch};

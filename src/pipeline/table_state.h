@@ -27,7 +27,7 @@ struct SlotView {
   }
   static constexpr size_t Bytes(size_t key_words, size_t measures) {
     const size_t bytes = HeadBytes(key_words) + 2 * measures * sizeof(uint64_t);
- return bytes < kLineBytes ? std::bit_ceil(bytes) : bytes; // In one cache line, if it can be.
+    return bytes < kLineBytes ? std::bit_ceil(bytes) : bytes;  // In one cache line, if it can be.
   }
 
   SlotView(std::byte* slots, size_t slot, size_t key_words, size_t measures)
@@ -82,7 +82,7 @@ class TouchLog {
 struct TableState {
   struct alignas(64) Shard {
     std::vector<uint32_t> spills;  // See SpillWords.
-    // By region: its quota, less the spills that this shard wanted. Spares a look at the meter.
+    // By region: its MostSpills, less those that this shard wanted. Spares a look at the meter.
     std::vector<int64_t> spill_credit;
     TouchLog slots;
     TouchLog sets;
@@ -96,16 +96,18 @@ struct TableState {
   void Begin(std::shared_ptr<const Refinement> refined, Window window);
   SealedTable Seal(std::vector<uint32_t>& scratch);
 
-  bool PassMeter(uint32_t region) {
-    return shards.size() == 1 || spill_room[region].fetch_sub(1, std::memory_order_relaxed) > 0;
-  }
+  uint64_t* Counters() const { return reinterpret_cast<uint64_t*>(slots); }
+
+  // Takes one spill from the region's quota, or else from the pool.
+  bool PassMeter(uint32_t region);
 
   const TableLayout& layout;
-  std::byte* const slots;
+  std::byte* const slots;  // See SlotView; for an anonymous table, Counters.
   uint32_t* const cache;
   std::shared_ptr<const Refinement> refinement;
   uint64_t sample_seed = 0;
   std::vector<std::atomic<int64_t>> spill_room;  // By region.
+  std::atomic<int64_t> pool_room = 0;
   std::vector<Shard> shards;
 
   std::mutex mirror_mutex;  // A mirror has all in its first shard, under this lock.

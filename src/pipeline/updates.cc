@@ -103,13 +103,14 @@ class Picker {
   }
 
   void FromColumn(const Column& from, Column& to) {
-    if (count_ >= kFewestToSqueeze && !narrowed_) return Squeeze(from, mask_, batch_.size, to.data());
+    if (count_ >= kFewestToSqueeze && !narrowed_)
+      return Squeeze(from, mask_, batch_.size, to.data());
     Fetch(from.data(), 0, to);
   }
 
   void Clear() { count_ = 0; }
 
- void FromPackets(uint32_t word, Column& to) {
+  void FromPackets(uint32_t word, Column& to) {
     if (HasColumn(word)) return FromColumn(columns_[word], to);
     Fetch(&batch_.packets[0].words[word], std::countr_zero<uint32_t>(kPacketWords), to);
   }
@@ -131,8 +132,8 @@ class Picker {
   const Columns& columns_;
   Column& selection_;
   uint32_t count_;
- bool listed_ = false;
- bool narrowed_ = false;
+  bool listed_ = false;
+  bool narrowed_ = false;
 };
 
 void ReadOperand(const WordSource& source, Picker& picker, Column& scratch, Column& to) {
@@ -149,7 +150,8 @@ void ReadOperand(const WordSource& source, Picker& picker, Column& scratch, Colu
 }
 
 // Sets each packet's entry of route_of_class, and drops those that have no region.
-void Route(const TableLayout& layout, const Classified& classified, Picker& picker, Column& routes) {
+void Route(const TableLayout& layout, const Classified& classified, Picker& picker,
+           Column& routes) {
   const uint32_t count = picker.count();
   const uint32_t* route_of_class = layout.route_of_class.data();
   if (layout.classes == nullptr) {
@@ -158,10 +160,10 @@ void Route(const TableLayout& layout, const Classified& classified, Picker& pick
   }
   picker.FromColumn(classified.classes[SideOf(*layout.table.route_field)], routes);
   EndIndexes(routes, count);
-  for (uint32_t i = 0; i < count; i += kLanes) Store(Gather(route_of_class, Load(&routes[i])), &routes[i]);
-  const PacketMask kept = Where(count, [&](uint32_t i) HWY_ATTR {
-    return hn::Ne(Load(&routes[i]), Broadcast(kNoRegion));
-  });
+  for (uint32_t i = 0; i < count; i += kLanes)
+    Store(Gather(route_of_class, Load(&routes[i])), &routes[i]);
+  const PacketMask kept = Where(
+      count, [&](uint32_t i) HWY_ATTR { return hn::Ne(Load(&routes[i]), Broadcast(kNoRegion)); });
   const uint32_t left = CountBits(kept);
   if (left == count) return;
   if (left == 0) return picker.Clear();
@@ -238,7 +240,8 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   return out - maybe_pinned.data();
 }
 
-void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards, Column& owners) {
+void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards,
+                  Column& owners) {
   const bool by_region = layout.table.kind == TableKind::kDistinct;
   const Column& places = updates.words[by_region ? kUpdateRegion : kUpdateSlot];
   const Vector salt = Broadcast(layout.slots);  // So that tables' first regions are spread too.
@@ -250,8 +253,11 @@ void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t sh
   }
 }
 
-uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners, uint32_t shard, uint32_t* out) {
-  const PacketMask own = Where(updates.count, [&](uint32_t i) HWY_ATTR { return hn::Eq(Load(&owners[i]), Broadcast(shard)); });
+uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners,
+                   uint32_t shard, uint32_t* out) {
+  const PacketMask own = Where(updates.count, [&](uint32_t i) HWY_ATTR {
+    return hn::Eq(Load(&owners[i]), Broadcast(shard));
+  });
   const uint32_t count = CountBits(own);
   for (size_t w = 0; count > 0 && w < UpdateWords(layout); ++w) {
     Squeeze(updates.words[w], own, updates.count, out + w * count);
@@ -280,11 +286,13 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
 }
 
-void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards, Column& owners) {
+void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards,
+                  Column& owners) {
   HWY_DYNAMIC_DISPATCH(AssignShards)(layout, updates, shards, owners);
 }
 
-uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners, uint32_t shard, uint32_t* out) {
+uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners,
+                   uint32_t shard, uint32_t* out) {
   return HWY_DYNAMIC_DISPATCH(CopyShard)(layout, updates, owners, shard, out);
 }
 

@@ -30,10 +30,12 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
 
 // Says which shard must apply each update: that of its slot, or for kDistinct that of its region,
 // as one cache serves all the region's cells.
-void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards, Column& owners);
+void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards,
+                  Column& owners);
 
 // Copies a shard's updates to `out`, one column after another, and returns how many they are. May
 // write one vector more.
-uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners, uint32_t shard, uint32_t* out);
+uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners,
+                   uint32_t shard, uint32_t* out);
 
 }  // namespace needlepoint::pipeline

@@ -3,6 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "cli/text_table.h"
 
 namespace needlepoint::cli {
@@ -26,6 +28,20 @@ std::string RowsText(const Json& rows) {
     for (const Json& value : rows[i]) line.push_back(Plain(value));
   }
   return FormatTable(std::move(table), "  ") + More(rows);
+}
+
+// Rows come in no order, and only the first few are shown.
+Json LargestFirst(Json rows, const Json& keys) {
+  if (rows.empty()) return rows;
+  const Json first = rows[0];
+  for (const auto& column : first.items()) {
+    if (std::find(keys.begin(), keys.end(), column.key()) != keys.end()) continue;
+    std::ranges::stable_sort(rows.get_ref<Json::array_t&>(), [&](const Json& a, const Json& b) {
+      return a.at(column.key()) > b.at(column.key());
+    });
+    break;
+  }
+  return rows;
 }
 
 std::string AffectedText(const Json& entry) {
@@ -66,7 +82,7 @@ std::string ResultText(const Json& result) {
                                  Plain(result.at("window")), Plain(result.at("query")),
                                  Plain(result.at("version")), Plain(result.at("status")),
                                  rows.size(), rows.size() == 1 ? "" : "s");
-  text += RowsText(rows);
+  text += RowsText(LargestFirst(rows, result.at("keys")));
   const Json& affected = result.at("affected");
   for (size_t i = 0; i < std::min(affected.size(), kMaxLinesShown); ++i) {
     text += AffectedText(affected[i]);

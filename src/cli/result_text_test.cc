@@ -1,0 +1,23 @@
+#include "cli/result_text.h"
+
+#include <gtest/gtest.h>
+
+namespace needlepoint::cli {
+namespace {
+
+TEST(ResultTextTest, ShowsTheLargestRowsFirstAndNoControlCharacters) {
+  const auto result = nlohmann::ordered_json::parse(R"({
+    "query": "names", "version": 2, "window": 7, "start": "T", "status": "degraded",
+    "keys": ["name"], "rows": [{"name": "a", "n": 5}, {"name": "\u001b[2J\u009b", "n": 90}],
+    "affected": [{"keys": {}, "reason": "switch_missing", "bounds": {"n": [0, null]},
+                  "switches": ["ams-1"]}]})");
+  EXPECT_EQ(ResultText(result),
+            "T  window 7  names v2  degraded, 2 rows\n"
+            "  name             n\n"
+            "  \\x1b[2J\\xc2\\x9b  90\n"
+            "  a                5\n"
+            "  switch_missing: any key, with n=0..; missing ams-1\n");
+}
+
+}  // namespace
+}  // namespace needlepoint::cli

@@ -1,0 +1,94 @@
+"""python3 -m faults run | record | check. promises.md explains each."""
+
+import argparse
+import os
+import sys
+import time
+from pathlib import Path
+
+from . import checker, nemesis, network, truth
+from .cluster import Cluster
+from .deployment import Deployment
+from .history import History
+from .record import Record, read_lines
+from .recorder import Recorder
+
+HERE = Path(__file__).resolve().parent
+FULL_ROUNDS = 2  # Ten minutes.
+
+
+def run(options):
+    own_network = network.enter()
+    if not own_network:
+        print("Pauses stand in for cuts, which need root, nft and ip.", file=sys.stderr)
+    short = options.form == "short"
+    plan = nemesis.SHORT_PLAN if short else nemesis.full_plan(options.seed, FULL_ROUNDS)
+    options.out.mkdir(parents=True, exist_ok=True)
+    options.cluster = options.out / "cluster.toml"
+    options.faults = options.out / "faults.jsonl"
+    events = Record(options.out / "record.jsonl")
+    scenario = HERE / f"{options.form}.toml"
+    with Cluster(options.program, scenario, options.out, own_network) as cluster:
+        cluster.start(cluster.nodes)
+        cluster.await_ready()
+        burst_gap = 30 if short else 100
+        with Recorder(options.program, cluster.deployment, events, options.seed, burst_gap):
+            nemesis.Nemesis(cluster, events, options.faults, options.seed).run(plan)
+        cluster.await_ready()
+    return check(options)
+
+
+def record(options):
+    options.out.mkdir(parents=True, exist_ok=True)
+    events = Record(options.out / "record.jsonl")
+    with Recorder(options.program, Deployment(options.cluster), events, options.seed):
+        time.sleep(options.seconds)
+    return 0
+
+
+def check(options):
+    events = read_lines(options.out / "record.jsonl")
+    faults = read_lines(options.faults) if options.faults else []
+    kept = options.out / f"truth-{options.sample}.jsonl"
+    if not kept.exists():
+        traffic = Deployment(options.cluster).traffic_options()
+        traffic += ["--threads", str(options.threads)]
+        partial = kept.with_suffix(".partial")
+        truth.evaluate(options.program, traffic, History(events), partial, options.sample)
+        partial.rename(kept)
+    report = checker.check(events, faults, truth.read(kept))
+    print(report)
+    return 1 if report.failures else 0
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="python3 -m faults")
+    commands = parser.add_subparsers(required=True)
+
+    def command(action, description):
+        added = commands.add_parser(action.__name__, help=description)
+        added.set_defaults(action=action)
+        program = os.environ.get("NEEDLEPOINT", HERE.parents[1] / "build" / "needlepoint")
+        added.add_argument("--program", default=program, help="the needlepoint program")
+        added.add_argument("--out", type=Path, required=True, help="the record's folder")
+        return added
+
+    running = command(run, "start a cluster here, record it through faults, and check")
+    recording = command(record, "record a running cluster, while something else breaks it")
+    checking = command(check, "check a record")
+    running.add_argument("form", choices=["short", "full"])
+    recording.add_argument("--seconds", type=float, required=True)
+    checking.add_argument("--faults", type=Path, help="what was broken when, as JSON Lines")
+    for each in running, recording:
+        each.add_argument("--seed", type=int, default=1)
+    for each in recording, checking:
+        each.add_argument("--cluster", type=Path, required=True, help="the cluster file")
+    for each in running, checking:
+        each.add_argument("--threads", type=int, default=os.cpu_count(), help="for the reference")
+        each.add_argument("--sample", type=int, default=100, help="percent of queries to evaluate")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    chosen = parse_options()
+    sys.exit(chosen.action(chosen))

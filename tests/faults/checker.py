@@ -1,0 +1,242 @@
+"""Checks a record against every promise. promises.md says how."""
+
+import json
+import math
+from collections import Counter, defaultdict
+
+from . import queries, rules, truth
+from .assumptions import Assumptions
+from .churn import BURST_SIZE
+from .history import History
+from .record import Fault, of_role
+
+MIB = 1 << 20
+MAX_MEMORY_BYTES = {
+    "switch": 256 * MIB,
+    "stream": 512 * MIB,
+    "planner": 2048 * MIB,
+    "etcd": 2048 * MIB,
+}
+STEADY_WINDOWS = 3  # A query that was exact for so long is expected to stay so.
+MAX_CHANCE = 1e-6  # Losses of exactness that are less likely than this are no accident.
+EXAMPLES_SHOWN = 8
+
+
+class Report:
+    def __init__(self):
+        self.failures = defaultdict(list)
+        self.figures = {}
+
+    def fail(self, kind, why):
+        self.failures[kind].append(why)
+
+    def __str__(self):
+        lines = [f"{name}: {figure}" for name, figure in self.figures.items()]
+        for kind, whys in self.failures.items():
+            lines.append(f"FAILED {kind}: {len(whys)}")
+            lines += [f"    {why[:400]}" for why in whys[:EXAMPLES_SHOWN]]
+        return "\n".join(lines if self.failures else [*lines, "Every promise held."])
+
+
+def check(events, fault_lines, true_results):
+    return _Checker(events, fault_lines, true_results).run()
+
+
+class _Checker:
+    def __init__(self, events, fault_lines, true_results):
+        self._report = Report()
+        self._fail = self._report.fail
+        self._figures = self._report.figures
+        self._history = History(events, self._fail)
+        self._truth = true_results
+        self._begin = self._history.begin
+        self._events = defaultdict(list)
+        for event in events:
+            self._events[event["event"]].append(event)
+        hosts = self._begin["hosts"]
+        faults = [Fault.parse(line, hosts) for line in fault_lines]
+        self._assumed = Assumptions(faults, hosts, self._begin["window_seconds"])
+        self._figures["faults"] = dict(Counter(fault.kind for fault in faults))
+        self._results = {}  # By name and window, as first delivered.
+        self._arrivals = {watcher: {} for watcher in self._begin["watchers"]}
+
+    def run(self):
+        self._check_order()
+        self._check_presence()
+        self._check_times()
+        self._check_content()
+        self._check_blame()
+        self._check_steadiness()
+        self._check_requests()
+        self._check_resources()
+        return self._report
+
+    def _check_order(self):
+        for event in self._events["watch_failed"]:
+            self._fail("watch_failed", f"{event['watcher']}: {event['why']}")
+        latest = {}
+        for event in self._events["result"]:
+            watcher = event["watcher"]
+            try:
+                result = json.loads(event["line"])
+                name, window = key = result["query"], result["window"]
+            except (ValueError, KeyError):
+                self._fail("wrong", f"{watcher} got {event['line']}")
+                continue
+            if key in self._arrivals[watcher]:
+                self._fail("doubled", f"{watcher} got {key} twice")
+            elif window < latest.get((watcher, name), window):
+                self._fail("reordered", f"{watcher} got {key} after {latest[watcher, name]}")
+            latest[watcher, name] = max(window, latest.get((watcher, name), window))
+            self._arrivals[watcher].setdefault(key, event["time"])
+            if self._results.setdefault(key, result) != result:
+                self._fail("doubled", f"watchers got different results for {key}")
+        last = self._history.windows[-1]
+        self._results = {key: result for key, result in self._results.items() if key[1] <= last}
+        self._figures["windows"] = len(self._history.windows)
+        self._figures["results"] = len(self._results)
+
+    def _check_presence(self):
+        history = self._history
+        owed = [(n, w) for w in history.windows for n in history.versions if history.owed(n, w)]
+        for watcher, arrivals in self._arrivals.items():
+            for key in owed:
+                if key not in arrivals:
+                    self._fail("missing", f"{watcher} never got {key}")
+        for key, result in list(self._results.items()):
+            version = history.owed(*key)
+            due = version and version.number
+            if result.get("version") != due:
+                self._fail("off_boundary", f"{key} has version {result.get('version')}, not {due}")
+                del self._results[key]
+
+    def _check_times(self):
+        assumed = self._assumed
+        delays = []
+        for watcher, arrivals in self._arrivals.items():
+            due = {window: assumed.due(window) for window in self._history.windows}
+            for (name, window), arrived in arrivals.items():
+                if window not in due or assumed.close(window) < self._begin["time"]:
+                    continue
+                delay = arrived - assumed.close(window)
+                if arrived > due[window]:
+                    self._fail("late", f"{watcher} got {name, window} after {delay:.2f} s")
+                if due[window] == assumed.promised_by(window):
+                    delays.append(delay)
+        self._figures["windows_in_outages"] = sum(map(assumed.in_outage, self._history.windows))
+        self._figures["delay_seconds_outside_outages"] = _quantiles(delays)
+        self._figures["load_per_core"] = _quantiles([e["per_core"] for e in self._events["load"]])
+
+    def _check_content(self):
+        names = {text: truth.name_of(text) for text in self._history.texts()}
+        compared = Counter()
+        for key, result in self._results.items():
+            by_window = self._truth.get(names[self._history.owed(*key).text])
+            if by_window is None:
+                continue  # It was not in the sample.
+            true = by_window[key[1]]
+            compared.update(results=1, true_rows=len(true["rows"]))
+            if why := rules.find_fault(result, true):
+                self._fail("wrong", f"{key}: {why}")
+        if not compared:
+            self._fail("unchecked", "the truth has none of these queries")
+        self._figures["compared"] = dict(compared)
+        self._figures["statuses"] = dict(Counter(r.get("status") for r in self._results.values()))
+
+    def _check_blame(self):
+        """A switch is named when it has failed, and nothing else is blamed on a fault."""
+        seen = Counter()
+        windows = self._history.windows
+        excused = {window: self._assumed.disturbed("switch", window) for window in windows}
+        outage = {w: self._assumed.in_outage(w) or self._assumed.in_outage(w - 1) for w in windows}
+        for key, result in self._results.items():
+            name, window = key
+            entries = result.get("affected", [])
+            reasons = {entry.get("reason") for entry in entries}
+            named = {f"switch/{s}" for entry in entries for s in entry.get("switches", [])}
+            seen.update(reasons)
+            if name in queries.CANARIES:
+                arrived = min(times.get(key, math.inf) for times in self._arrivals.values())
+                if unnamed := self._assumed.surely_unheard(window, arrived) - named:
+                    self._fail("switch_unnamed", f"{key} does not name {sorted(unnamed)}")
+            if outage[window]:
+                continue
+            if blameless := named - excused[window]:
+                self._fail("needlessly_degraded", f"{key} names {sorted(blameless)}")
+            elif not excused[window] and (
+                "deadline" in reasons or (reasons and name in queries.CANARIES)
+            ):
+                self._fail("needlessly_degraded", f"{key} is degraded by {sorted(reasons)}")
+        self._figures["results_by_reason"] = dict(seen)
+
+    def _check_steadiness(self):
+        """Untouched queries lose exactness no more often in a burst or a failover than else."""
+        changes = Counter()
+        for request in self._history.requests.values():
+            if request.answer:
+                changes[request.answer["from"]] += len(request.changes)
+        tallies = {cause: [] for cause in ("quiet", "burst", "stream_fault")}
+        for window in self._history.windows:
+            if self._assumed.in_outage(window) or self._assumed.disturbed("switch", window):
+                continue
+            cause = "burst" if changes[window] >= BURST_SIZE / 4 else "quiet"
+            cause = "stream_fault" if self._assumed.disturbed("stream", window) else cause
+            for name in self._history.untouched():
+                span = range(window - STEADY_WINDOWS, window + 1)
+                *before, now = (self._results.get((name, w), {}).get("status") for w in span)
+                if now and set(before) == {"exact"}:
+                    tallies[cause].append(now != "exact")
+        usual = (sum(tallies["quiet"]) + 1) / (len(tallies["quiet"]) + 2)
+        for cause, losses in tallies.items():
+            self._figures[f"exactness_lost_{cause}"] = figure = f"{sum(losses)} of {len(losses)}"
+            if _chance_of_at_least(sum(losses), len(losses), usual) < MAX_CHANCE:
+                self._fail("exactness_lost", f"{figure} in a {cause}, against {usual:.2%}")
+
+    def _check_requests(self):
+        answered = [request for request in self._history.requests.values() if request.answer]
+        for request in answered:
+            if self._assumed.without_quorum(request.sent, request.answered):
+                self._fail("acknowledged_without_quorum", str(request.answer))
+        kinds = Counter(v["kind"] for request in answered for v in request.answer["verdicts"])
+        self._figures["verdicts"] = dict(kinds)
+        self._figures["requests_sent_again"] = sum(request.attempts > 1 for request in answered)
+        self._figures["answer_seconds"] = _quantiles([r.answered - r.sent for r in answered])
+
+    def _check_resources(self):
+        share = self._begin["budget"] / len(of_role(self._begin["hosts"], "stream"))
+        tuples = self._peaks("usage")
+        if not tuples:
+            self._fail("unchecked", "no planner reported the stream nodes' load")
+        for node, peak in tuples.items():
+            if peak > share:
+                self._fail("over_budget", f"{node} took {peak} tuples in a second, over {share:g}")
+        self._figures["peak_node_tuples"] = f"{max(tuples.values(), default=0)} of {share:g}"
+        by_role = Counter()
+        for node, peak in self._peaks("memory").items():
+            role = node.partition("/")[0]
+            by_role[role] = max(by_role[role], peak // MIB)
+            if peak > MAX_MEMORY_BYTES[role]:
+                self._fail("over_memory", f"{node} held {peak // MIB} MiB")
+        self._figures["peak_memory_mib"] = dict(by_role) or "not recorded"
+
+    def _peaks(self, kind):
+        peaks = Counter()
+        for event in self._events[kind]:
+            peaks |= Counter(event["peaks"])
+        return peaks
+
+
+def _quantiles(values):
+    ordered = sorted(values) or [math.nan]
+    shares = {"p50": 0.5, "p99": 0.99, "max": 1}
+    return {n: round(ordered[int(share * (len(ordered) - 1))], 2) for n, share in shares.items()}
+
+
+def _chance_of_at_least(hits, tries, chance):
+    """The binomial distribution's upper tail."""
+
+    def exactly(k):
+        ways = math.lgamma(tries + 1) - math.lgamma(k + 1) - math.lgamma(tries - k + 1)
+        return math.exp(ways + k * math.log(chance) + (tries - k) * math.log1p(-chance))
+
+    return sum(map(exactly, range(hits, tries + 1)))

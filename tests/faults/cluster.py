@@ -1,0 +1,138 @@
+"""A cluster on this machine, with TLS, whose nodes the test starts and signals one by one."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import re
+import shutil
+import socket
+import ssl
+import subprocess
+import time
+from pathlib import Path
+
+from .deployment import NETWORK_ERRORS, SILENCE_SECONDS, Deployment
+from .record import of_role
+
+LOOPBACK = "127.0.0.1"
+PORTS_NEEDED = 100
+PORT_BASES = range(10_000, 16_000, PORTS_NEEDED)  # Below those that `up` and the kernel pick.
+READY_SECONDS = 90
+
+
+def _free_base_port():
+    for base in random.sample(PORT_BASES, len(PORT_BASES)):
+        with contextlib.suppress(OSError):
+            for port in range(base, base + PORTS_NEEDED):
+                socket.create_server((LOOPBACK, port)).close()
+            return base
+    raise OSError("no range of ports is free")
+
+
+class Cluster:
+    def __init__(self, program, scenario, folder, network):
+        self._program = program
+        self._folder = folder
+        self._processes = {}
+        self._pids = {}  # As `status` last gave them. An etcd server is its node's child.
+        self.network = network
+        command = [program, "init", "--out", folder / "cluster.toml", "--scenario", scenario]
+        for role in "switch", "stream", "planner", "etcd":
+            command += [f"--{role}-hosts", LOOPBACK]
+        command += ["--base-port", str(_free_base_port())]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self.deployment = Deployment(folder / "cluster.toml")
+        self.nodes = list(self.deployment.addresses)
+        self._place = ["--cluster", self.deployment.file, "--dir", folder]
+        (folder / "logs").mkdir()
+        if network:
+            network.attach(self.deployment.addresses)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill(list(self._processes))
+        for disk in self._folder.glob("etcd-*"):
+            shutil.rmtree(disk, ignore_errors=True)
+
+    def start(self, nodes):
+        for node in nodes:
+            role, _, name = node.partition("/")
+            # The nodes must not outlive a test that is killed.
+            command = ["setpriv", "--pdeathsig", "KILL", self._program, role, f"--id={name}"]
+            with open(self._folder / "logs" / f"{role}-{name}.log", "a") as log:
+                self._processes[node] = subprocess.Popen(
+                    command + self._place,
+                    stdout=log,
+                    stderr=log,
+                    group=self.network and self.network.groups[node],
+                    start_new_session=True,  # A shell hangs up on a job with a paused process.
+                )
+
+    def kill(self, nodes):
+        """As a power cut does: an etcd server dies with its guard."""
+        for node in nodes:
+            self._processes[node].kill()
+        for node in nodes:
+            self._processes.pop(node).wait()
+            self._pids.pop(node, None)
+
+    def signal(self, nodes, number):
+        for node in nodes:
+            for pid in {self._processes[node].pid, self._pids[node]}:
+                os.kill(pid, number)
+
+    def await_ready(self):
+        give_up = time.monotonic() + READY_SECONDS
+        while True:
+            for node, process in self._processes.items():
+                if process.poll() is not None:
+                    raise RuntimeError(f"{node} ended by itself, with status {process.returncode}")
+            status = subprocess.check_output([self._program, "status", "--json", *self._place])
+            listed = {f"{p['role']}/{p['id']}": p for p in json.loads(status)["processes"]}
+            behind = [node for node, process in listed.items() if process["state"] != "up"]
+            if not behind:
+                self._pids = {node: process["pid"] for node, process in listed.items()}
+                return
+            if time.monotonic() > give_up:
+                raise TimeoutError(f"{behind} did not recover in {READY_SECONDS} s")
+            time.sleep(0.2)
+
+    def peak_memory(self):
+        """Bytes, for each node since it last started."""
+        peaks = {}
+        for node, pid in self._pids.items():
+            status = Path(f"/proc/{pid}/status").read_text()
+            peaks[node] = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
+        return peaks
+
+    def disk(self, member):
+        return self._folder / member.replace("/", "-")
+
+    def leading_planner(self):
+        for index in range(len(self.deployment.apis)):
+            status, answer = self.deployment.call(index, "/v1/status")
+            if status == 200 and answer["planner"]["leading"]:
+                return f"planner/{index}"
+        return None
+
+    def busiest_stream_node(self):
+        nodes = self.deployment.get("/v1/status")["stream_nodes"]
+        return f"stream/{max(nodes, key=lambda node: node['reserved_tuples_per_second'])['id']}"
+
+    def etcd_leader(self):
+        credentials = self.deployment.credentials
+        tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+        tls.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
+        for member in of_role(self.nodes, "etcd"):
+            address = self.deployment.addresses[member][0]
+            connection = http.client.HTTPSConnection(address, timeout=SILENCE_SECONDS, context=tls)
+            with contextlib.closing(connection), contextlib.suppress(*NETWORK_ERRORS):
+                connection.request("POST", "/v3/maintenance/status", "{}")
+                status = json.load(connection.getresponse())
+                if "leader" in status and status["leader"] == status["header"]["member_id"]:
+                    return member
+        return None

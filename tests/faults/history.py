@@ -1,0 +1,110 @@
+"""Replays the acknowledged changes of a record, to learn which results are owed."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from . import queries
+
+
+@dataclass(frozen=True)
+class Version:
+    first_window: int
+    number: int
+    text: str | None  # None from a removal on.
+
+
+@dataclass
+class Request:
+    sent: float
+    changes: dict
+    answer: dict | None = None
+    answered: float | None = None
+    attempts: int = 0
+
+
+class History:
+    """Calls `fail(kind, why)` for each answer that does not follow from those before it."""
+
+    def __init__(self, events, fail=lambda kind, why: None):
+        self._fail = fail
+        marks = {event["event"]: event for event in events if event["event"] in ("begin", "end")}
+        if len(marks) != 2:
+            raise ValueError("the record is unfinished")
+        self.begin = marks["begin"]
+        self.windows = range(self.begin["first_window"], marks["end"]["last_window"] + 1)
+        self.versions = defaultdict(list)
+        for name, query in self.begin["queries"].items():
+            self.versions[name].append(Version(self.windows.start, query["version"], query["text"]))
+        self.requests = {}
+        for event in events:
+            if event["event"] == "request":
+                self.requests[event["id"]] = Request(event["time"], event["changes"])
+            elif event["event"] == "answer":
+                self._take_answer(self.requests[event["id"]], event)
+        for name, request in self.requests.items():
+            if request.answer is None:
+                fail("unanswered", f"request {name}, after {request.attempts} attempts")
+        self._compare_listing(marks["end"]["queries"])
+
+    def opening(self, window):
+        return window * self.begin["window_seconds"]
+
+    def owed(self, name, window):
+        """The version that must answer for the window, or None."""
+        begun = [v for v in self.versions.get(name, []) if v.first_window <= window]
+        return begun[-1] if begun and begun[-1].text else None
+
+    def texts(self):
+        return {v.text for versions in self.versions.values() for v in versions if v.text}
+
+    def untouched(self):
+        return [name for name in self.begin["queries"] if len(self.versions[name]) == 1]
+
+    def _take_answer(self, request, event):
+        request.attempts += 1
+        if event["status"] != 200:
+            return
+        answer = event["body"]
+        if request.answer is not None:
+            if answer != request.answer:
+                self._fail("repeated_change", f"{event['id']}: {request.answer}, then {answer}")
+            return
+        request.answer, request.answered = answer, event["time"]
+        if sorted(verdict["name"] for verdict in answer["verdicts"]) != sorted(request.changes):
+            self._fail("wrong_verdict", f"{event['id']} lacks one verdict for each name")
+            return
+        for verdict in answer["verdicts"]:
+            self._take_verdict(request, verdict)
+
+    def _take_verdict(self, request, verdict):
+        name, kind = verdict["name"], verdict["kind"]
+        text = request.changes[name]
+        versions = self.versions[name]
+        running = versions[-1].text if versions else None
+        if text is None:
+            expected = ["removed" if running else "not_found"]
+        elif running and queries.definition(running) == queries.definition(text):
+            expected = ["unchanged"]
+        else:
+            expected = ["admitted", "coarse", "refused"]
+        if kind not in expected:
+            self._fail("wrong_verdict", f"{verdict}, where {' or '.join(expected)} was due")
+        if kind in ("coarse", "refused") and not verdict["why"]:
+            self._fail("wrong_verdict", f"{verdict} names no limit")
+        if kind not in ("admitted", "coarse", "removed"):
+            return
+        if text and versions and verdict["version"] != versions[-1].number + 1:
+            self._fail("repeated_change", f"{verdict} follows version {versions[-1].number}")
+        boundary = request.answer["from"]
+        if self.opening(boundary) < request.sent or verdict["first_window"] < boundary:
+            self._fail("off_boundary", f"{verdict} reaches back before its request")
+        versions.append(Version(verdict["first_window"], verdict["version"], text))
+
+    def _compare_listing(self, listed):
+        found = {name: (q["version"], queries.definition(q["text"])) for name, q in listed.items()}
+        for name, versions in self.versions.items():
+            if versions and (last := versions[-1]).text:
+                if found.pop(name, None) != (last.number, queries.definition(last.text)):
+                    self._fail("lost_query", f"version {last.number} of {name} is not listed")
+        for name in found:
+            self._fail("lost_query", f"{name} runs, though it was removed or never acknowledged")

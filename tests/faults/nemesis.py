@@ -1,0 +1,133 @@
+"""Breaks a local cluster every ten seconds, repairs it, and lists what it did."""
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+import time
+
+from .network import CLIENTS
+from .record import of_role
+
+FAULT_GAP_SECONDS = 10
+HOLD_SECONDS = (2, 8)  # From less than a window to more than the deadline.
+
+# Each is a way to break nodes, and whom to break.
+SHORT_PLAN = [
+    ("kill", "busiest_stream"),
+    ("pause", "leading_planner"),
+    ("cut", "busiest_stream"),
+    ("kill_and_empty_disk", "etcd_leader"),
+    ("kill", "switch"),
+    ("kill_and_restore_old_disk", "everything"),
+]
+FULL_PLAN = [
+    *(
+        (way, whom)
+        for way in ("kill", "pause", "cut")
+        for whom in ("busiest_stream", "two_streams", "switch", "leading_planner", "etcd_leader")
+    ),
+    ("kill", "stream"),
+    ("kill", "planner"),
+    ("kill", "etcd"),
+    ("pause", "stream"),
+    ("mute", "stream"),
+    ("mute", "etcd_leader"),
+    ("deafen", "stream"),
+    ("deafen", "planner"),
+    ("cut_from_switches", "busiest_stream"),
+    ("cut_from_store", "busiest_stream"),
+    ("cut_from_store", "leading_planner"),
+    ("kill_and_empty_disk", "etcd_leader"),
+    ("kill_and_restore_old_disk", "etcd"),
+    ("kill_and_restore_old_disk", "etcd_quorum"),
+    ("kill", "everything"),
+]
+
+
+def full_plan(seed, rounds):
+    dice = random.Random(seed)
+    return [step for _ in range(rounds) for step in dice.sample(FULL_PLAN, len(FULL_PLAN))]
+
+
+class Nemesis:
+    def __init__(self, cluster, record, faults_path, seed):
+        self._cluster = cluster
+        self._record = record
+        self._faults_path = faults_path
+        self._dice = random.Random(seed)
+
+    def run(self, plan):
+        for member in of_role(self._cluster.nodes, "etcd"):
+            self._copy(self._cluster.disk(member), self._old_disk(member))
+        due = time.monotonic()
+        for way, whom in plan:
+            due += FAULT_GAP_SECONDS
+            time.sleep(max(0, due - time.monotonic()))
+            self._record.note("memory", peaks=self._cluster.peak_memory())
+            self._inflict(way, whom)
+        self._record.note("memory", peaks=self._cluster.peak_memory())
+
+    def _inflict(self, way, whom):
+        hold = self._dice.uniform(*HOLD_SECONDS)
+        nodes = self._choose(whom)
+        if not way.startswith("kill") and not self._cluster.network:
+            way = "pause"
+        kind, repair = self._break(way, nodes)
+        fault = {"kind": kind, "what": f"{way} {whom}", "nodes": nodes, "start": time.time()}
+        time.sleep(hold)
+        fault["end"] = time.time()
+        repair()
+        self._cluster.await_ready()
+        fault["ready"] = time.time()
+        with open(self._faults_path, "a") as faults:
+            print(json.dumps(fault), file=faults)
+
+    def _choose(self, whom):
+        cluster = self._cluster
+        if whom == "everything":
+            return cluster.nodes
+        role, count, find = {
+            "busiest_stream": ("stream", 1, cluster.busiest_stream_node),
+            "leading_planner": ("planner", 1, cluster.leading_planner),
+            "etcd_leader": ("etcd", 1, cluster.etcd_leader),
+            "two_streams": ("stream", 2, None),
+            "etcd_quorum": ("etcd", 2, None),
+        }.get(whom, (whom, 1, None))
+        drawn = self._dice.sample(of_role(cluster.nodes, role), count)
+        found = find and find()  # None during an election.
+        return [found] if found else drawn
+
+    def _break(self, way, nodes):
+        """Gives the fault's kind, and its repair."""
+        cluster = self._cluster
+        if way == "pause":
+            cluster.signal(nodes, signal.SIGSTOP)
+            return "pause", lambda: cluster.signal(nodes, signal.SIGCONT)
+        if way.startswith("kill"):
+            cluster.kill(nodes)
+            return "kill", lambda: self._restart(way, nodes)
+        others = [node for node in cluster.nodes if node not in nodes] + [CLIENTS]
+        if role := {"cut_from_switches": "switch", "cut_from_store": "etcd"}.get(way):
+            others = of_role(others, role)
+        if way != "deafen":
+            cluster.network.block(nodes, others)
+        if way != "mute":
+            cluster.network.block(others, nodes)
+        return "cut", cluster.network.heal
+
+    def _restart(self, way, nodes):
+        if way != "kill":
+            member = self._dice.choice(of_role(nodes, "etcd"))
+            shutil.rmtree(self._cluster.disk(member))
+            if way == "kill_and_restore_old_disk":
+                self._copy(self._old_disk(member), self._cluster.disk(member))
+        self._cluster.start(nodes)
+
+    def _old_disk(self, member):
+        return self._cluster.disk(member).with_suffix(".old")
+
+    @staticmethod
+    def _copy(source, target):
+        subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)

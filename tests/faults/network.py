@@ -1,0 +1,59 @@
+"""A network namespace of the test's own, in which nftables cuts nodes off from each other.
+
+All nodes share the loopback address. Each runs under a group id of its own, which marks the
+connections that it opens; the port shows which node accepted one.
+"""
+
+import ctypes
+import shutil
+import subprocess
+
+CLONE_NEWNET = 0x4000_0000
+FIRST_GROUP = 50_000
+CLIENTS = "clients"  # Whatever is not a node. Its connections have no mark.
+
+
+def enter():
+    """Moves this process, still with one thread, to a new namespace. Gives None if it may not."""
+    tools = shutil.which("nft") and shutil.which("ip")
+    if not tools or ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        return None
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    return _Network()
+
+
+class _Network:
+    def attach(self, addresses):
+        """Call it before the nodes start, each under `groups[node]`."""
+        self.groups = {node: FIRST_GROUP + index for index, node in enumerate(addresses)}
+        self._ports = {n: [a.rpartition(":")[2] for a in ours] for n, ours in addresses.items()}
+        # Packets are dropped on arrival, so that the sender learns nothing.
+        self._apply(
+            "add table inet faults",
+            "add chain inet faults marks { type filter hook output priority 0; }",
+            "add chain inet faults cuts { type filter hook input priority 0; }",
+            *(
+                f"add rule inet faults marks ct state new meta skgid {group} ct mark set {group}"
+                for group in self.groups.values()
+            ),
+        )
+
+    def block(self, senders, receivers):
+        """Loses what the senders send to the receivers, whichever side connected."""
+        for callers, callees, direction in (
+            (senders, receivers, "original"),
+            (receivers, senders, "reply"),
+        ):
+            marks = ",".join(str(self.groups.get(node, 0)) for node in callers)
+            ports = ",".join(port for node in callees for port in self._ports.get(node, []))
+            field = "dport" if direction == "original" else "sport"
+            self._apply(
+                f"add rule inet faults cuts ct direction {direction} ct mark {{{marks}}} "
+                f"tcp {field} {{{ports}}} drop"
+            )
+
+    def heal(self):
+        self._apply("flush chain inet faults cuts")
+
+    def _apply(self, *commands):
+        subprocess.run(["nft", "-f", "-"], input="\n".join(commands) + "\n", text=True, check=True)

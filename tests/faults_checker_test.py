@@ -1,0 +1,252 @@
+"""The fault test's checker passes a sound record, and catches each way of doctoring it."""
+
+import copy
+import json
+import unittest
+
+from faults import checker, queries, rules, truth
+
+WINDOW_SECONDS = 3
+FIRST, LAST = 100, 139
+REPLACED_AT = 105
+NODES = ["switch/a", "switch/b", *(f"stream/{i}" for i in range(4)), "planner/0"]
+NODES += [f"etcd/{i}" for i in range(3)]
+CANARY = "canary_total"
+STEADY = [f"steady_{i}" for i in range(8)]
+ROWS = [{"ip.dst": "192.0.2.1", "syns": 50}, {"ip.dst": "198.51.100.7", "syns": 70}]
+TRUE = {"start": "then", "keys": ["ip.dst"], "rows": ROWS}
+
+
+def text_of(name, threshold=10):
+    return f"query {name} = syn_flood(n = {threshold});\n"
+
+
+def close(window):
+    return (window + 1) * WINDOW_SECONDS
+
+
+def fault(kind, nodes, start, end):
+    return {"kind": kind, "nodes": nodes, "start": start, "end": end}
+
+
+def entry(keys, reason="overflow", **bounds):
+    return {"keys": keys, "reason": reason, "bounds": bounds}
+
+
+def missing(switch):
+    return entry({}, "switch_missing") | {"switches": [switch]}
+
+
+class RulesTest(unittest.TestCase):
+    def fault_of(self, rows, *affected, true=TRUE, **fields):
+        status = "degraded" if affected else "exact"
+        result = {"start": "then", "status": status, "rows": rows, "affected": list(affected)}
+        return rules.find_fault(result | fields, true)
+
+    def test_exact_rows_are_the_true_bag(self):
+        self.assertIsNone(self.fault_of(ROWS[::-1]))
+        self.assertIn("left out", self.fault_of(ROWS[:1]))
+        self.assertIn("not true", self.fault_of(ROWS + ROWS[:1]))
+        self.assertIsNotNone(self.fault_of([ROWS[0], ROWS[1] | {"syns": 69}]))
+
+    def test_form(self):
+        self.assertIn("0 affected", self.fault_of(ROWS, status="degraded"))
+        self.assertIn("1 affected", self.fault_of(ROWS, entry({}), status="exact"))
+        self.assertIn("starts at", self.fault_of(ROWS, start="later"))
+        self.assertIn("malformed", self.fault_of(ROWS, entry({}, "tired")))
+        self.assertIn("malformed", self.fault_of(ROWS, entry({}, "switch_missing")))
+        self.assertIn("malformed", self.fault_of(ROWS, entry({"syns": 50})))
+
+    def test_only_covered_rows_may_be_left_out(self):
+        self.assertIsNone(self.fault_of(ROWS[1:], entry({"ip.dst": "192.0.2.0/24"})))
+        self.assertIsNone(self.fault_of([], entry({})))
+        for beside in "192.0.2.2/31", "192.0.2.0", "::/0":
+            self.assertIn("left out", self.fault_of(ROWS[1:], entry({"ip.dst": beside})))
+
+    def test_covered_rows_are_lower_bounds_of_true_ones(self):
+        for syns in 49, 50, None:
+            self.assertIsNone(self.fault_of([ROWS[0] | {"syns": syns}], entry({})))
+        for rows in [ROWS[0] | {"syns": 51}], [ROWS[0] | {"ip.dst": "192.0.2.9"}], ROWS + ROWS:
+            self.assertIn("no lower bound", self.fault_of(rows, entry({})))
+
+    def test_the_narrowest_entry_gives_the_bounds(self):
+        host, net = {"ip.dst": "192.0.2.1"}, {"ip.dst": "192.0.0.0/8"}
+        right, wrong = [50, None], [0, 49]
+        self.assertIsNone(self.fault_of(ROWS[1:], entry(host, syns=right), entry(net, syns=wrong)))
+        self.assertIn(
+            "outside", self.fault_of(ROWS[1:], entry(host, syns=wrong), entry(net, syns=right))
+        )
+
+    def test_ranges_and_prefix_keys(self):
+        true = TRUE | {"keys": ["net", "port"], "rows": [{"net": "10.0.1.0/24", "port": 53}]}
+        self.assertIsNone(self.fault_of([], entry({"net": "10.0.0.0/8", "port": 53}), true=true))
+        self.assertIsNone(self.fault_of([], entry({"port": [None, 53]}), true=true))
+        for beside in {"port": [54, 60]}, {"net": "10.0.1.0/25"}:
+            self.assertIn("left out", self.fault_of([], entry(beside), true=true))
+
+
+class CheckerTest(unittest.TestCase):
+    """Each test doctors a run in which one query is replaced, by a request sent twice."""
+
+    def setUp(self):
+        texts = {name: text_of(name) for name in [*STEADY, "changed"]}
+        texts[CANARY] = queries.CANARIES[CANARY]
+        self.listed = {name: {"version": 1, "text": text} for name, text in texts.items()}
+        self.still_listed = self.listed | {"changed": {"version": 2, "text": text_of("changed", 9)}}
+        self.verdict = {"name": "changed", "kind": "admitted", "version": 2, "why": ""}
+        self.verdict["first_window"] = REPLACED_AT
+        answer = {"from": REPLACED_AT, "verdicts": [self.verdict]}
+        self.answers = [answer, answer]
+        self.sent = close(REPLACED_AT - 1) - 2
+        self.results = {
+            (name, window): {
+                "query": name,
+                "version": 2 if name == "changed" and window >= REPLACED_AT else 1,
+                "window": window,
+                "start": "then",
+                "status": "exact",
+                "rows": ROWS,
+                "affected": [],
+            }
+            for window in range(FIRST, LAST + 1)
+            for name in texts
+        }
+        self.deliveries = {"one": list(self.results), "two": list(self.results)}
+        self.delays = {}
+        self.tuples = 250
+        self.memory = 1 << 20
+
+    def events(self):
+        def event(kind, time=0, **fields):
+            return {"event": kind, "time": time, **fields}
+
+        yield event(
+            "begin",
+            watchers=list(self.deliveries),
+            hosts={node: "host-" + node.partition("/")[0] for node in NODES},
+            window_seconds=WINDOW_SECONDS,
+            budget=1_000,
+            first_window=FIRST,
+            queries=self.listed,
+        )
+        yield event("request", self.sent, id="r", changes={"changed": text_of("changed", 9)})
+        for answer in self.answers:
+            yield event("answer", self.sent + 1, id="r", status=200, body=answer)
+        for watcher, keys in self.deliveries.items():
+            for key in keys:
+                arrived = close(key[1]) + self.delays.get(key, 1)
+                yield event("result", arrived, watcher=watcher, line=json.dumps(self.results[key]))
+        yield event("usage", peaks={"stream/0": self.tuples})
+        yield event("memory", peaks={"stream/0": self.memory})
+        yield event("end", last_window=LAST, queries=self.still_listed)
+
+    def degrade(self, name, window, affected):
+        self.results[name, window] |= {"status": "degraded", "affected": [affected]}
+
+    def expect(self, *kinds, faults=()):
+        texts = [text_of("any"), text_of("any", 9), queries.CANARIES[CANARY]]
+        true = {truth.name_of(t): dict.fromkeys(range(FIRST, LAST + 1), TRUE) for t in texts}
+        report = checker.check(list(self.events()), faults, true)
+        self.assertEqual(set(report.failures), set(kinds), report)
+
+    def test_sound_record(self):
+        self.expect()
+
+    def test_wrong(self):
+        self.results["changed", 110]["rows"] = ROWS[:1]
+        self.expect("wrong")
+
+    def test_missing_at_one_watcher(self):
+        self.deliveries["two"].pop()
+        self.expect("missing")
+
+    def test_doubled(self):
+        self.deliveries["one"].append(("changed", LAST))
+        self.expect("doubled")
+
+    def test_reordered(self):
+        self.deliveries["one"].append(self.deliveries["one"].pop(0))
+        self.expect("reordered")
+
+    def test_late_unless_in_an_outage(self):
+        self.delays["changed", 110] = 6.1
+        span = close(110), close(111)
+        self.expect("late")
+        self.expect("late", faults=[fault("kill", ["etcd/0", "stream/0", "stream/1"], *span)])
+        self.expect(faults=[fault("kill", ["etcd/0"], *span), fault("cut", ["etcd/1"], *span)])
+        self.expect(faults=[fault("pause", ["host-stream"], *span)])
+
+    def test_slow_recovery_is_late(self):
+        self.delays["changed", 110] = 18.1
+        self.expect("late", faults=[fault("kill", ["host-etcd"], close(110), close(111))])
+
+    def test_old_version_after_the_boundary(self):
+        self.results["changed", REPLACED_AT]["version"] = 1
+        self.expect("off_boundary")
+
+    def test_change_within_a_window(self):
+        self.sent = close(REPLACED_AT - 1) + 1
+        self.expect("off_boundary")
+
+    def test_lost_query(self):
+        self.still_listed = self.listed
+        self.expect("lost_query")
+
+    def test_retry_with_another_answer(self):
+        self.answers[1] = copy.deepcopy(self.answers[0])
+        self.answers[1]["verdicts"][0]["kind"] = "unchanged"
+        self.expect("repeated_change")
+
+    def test_retry_that_skips_a_version(self):
+        self.verdict["version"] = self.still_listed["changed"]["version"] = 3
+        for window in range(REPLACED_AT, LAST + 1):
+            self.results["changed", window]["version"] = 3
+        self.expect("repeated_change")
+
+    def test_change_without_an_answer(self):
+        self.answers = []
+        self.expect("unanswered", "lost_query", "off_boundary")
+
+    def test_acknowledged_without_quorum(self):
+        outage = fault("kill", ["etcd/0", "etcd/1"], self.sent - 1, self.sent + 2)
+        self.expect("acknowledged_without_quorum", faults=[outage])
+
+    def test_restarted_switch_must_be_named(self):
+        faults = [fault("kill", ["switch/a"], close(110) - 2, close(110) - 1)]
+        self.expect("switch_unnamed", faults=faults)
+        self.degrade(CANARY, 110, missing("a"))
+        self.expect(faults=faults)
+
+    def test_paused_switch_may_answer_once_woken(self):
+        self.expect(faults=[fault("pause", ["switch/a"], close(110) - 1, close(110) + 0.5)])
+        longer = fault("pause", ["switch/a"], close(110) - 1, close(110) + 2)
+        self.expect("switch_unnamed", faults=[longer])
+
+    def test_healthy_switch_must_not_be_named(self):
+        self.degrade("changed", 110, missing("b"))
+        self.expect("needlessly_degraded")
+
+    def test_stream_fault_excuses_no_deadline(self):
+        self.degrade("changed", 110, entry({}, "deadline"))
+        faults = [fault("kill", ["stream/0"], close(109), close(110))]
+        self.expect("needlessly_degraded", faults=faults)
+
+    def test_stream_fault_that_costs_exactness(self):
+        faults = [fault("kill", ["stream/0"], close(109), close(110))]
+        self.degrade(STEADY[0], 110, entry({}, "refining"))
+        self.expect(faults=faults)
+        for name in STEADY:
+            self.degrade(name, 110, entry({}, "refining"))
+        self.expect("exactness_lost", faults=faults)
+
+    def test_over_budget(self):
+        self.tuples = 251
+        self.expect("over_budget")
+
+    def test_over_memory(self):
+        self.memory = 513 << 20
+        self.expect("over_memory")
+
+    def test_unfinished_record_is_refused(self):
+        with self.assertRaisesRegex(ValueError, "unfinished"):
+            checker.check(list(self.events())[:-1], [], {})

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "base/hash.h"
 #include "net/virtual_time.h"
 #include "store/memory_store.h"

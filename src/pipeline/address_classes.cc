@@ -19,7 +19,7 @@ AddressClasses::AddressClasses(std::vector<Prefix> prefixes)
     : prefixes_(std::move(prefixes)), entries_(2U << kTrieRootBits) {
   prefixes_.insert(prefixes_.end(), {Prefix::All(false), Prefix::All(true)});
   std::ranges::sort(prefixes_);
-  prefixes_.erase(std::ranges::unique(prefixes_).begin(), prefixes_.end());
+  prefixes_.erase(std::unique(prefixes_.begin(), prefixes_.end()), prefixes_.end());
   // Each comes before all that it holds, so it never has to be pushed down into nodes.
   for (uint32_t i = 0; i < prefixes_.size(); ++i) Insert(prefixes_[i], i);
 }

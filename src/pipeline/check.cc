@@ -114,6 +114,7 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
     usage.fixed_entries += own.fixed_entries;
     const int64_t spills = MostSpills(table);
     usage.spills += spills;
+    if (KeepsPayloads(table)) usage.payload_bytes += spills * kTypicalPayloadBytes;
     usage.snapshot_bytes += spills * SpillBytes(table);
   }
   CountPerPacket(program, needs, usage);

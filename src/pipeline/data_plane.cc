@@ -86,7 +86,7 @@ class Emulator final : public DataPlane {
 
   absl::Status Install(std::shared_ptr<const Program> program) override {
     NP_RETURN_IF_ERROR(Check(*program, limits_, window_length_));
-    staged_entries_ = UsageOf(*program, limits_).fixed_entries;
+    usage_ = UsageOf(*program, limits_);
     staged_ = LayOut(std::move(program));
     return absl::OkStatus();
   }
@@ -101,7 +101,7 @@ class Emulator final : public DataPlane {
     const bool running = layout_ != nullptr && !layout_->tables.empty();
     int64_t writes = running ? PerWindow(limits_.entry_writes_per_second, window_length_) : kNever;
     if (staged_ != nullptr) {
-      writes -= staged_entries_;
+      writes -= usage_.fixed_entries;
       Load(std::exchange(staged_, nullptr));
     }
     for (const Focus& focus : std::exchange(focus_, {})) taps_.Apply(focus);
@@ -111,7 +111,8 @@ class Emulator final : public DataPlane {
     }
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
     for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
-    payload_room_ = std::min(kMostPayloadBytes, limits_.agent_memory_bytes / kSnapshotsHeld);
+    const int64_t spare_bytes = limits_.agent_memory_bytes / kSnapshotsHeld - usage_.snapshot_bytes;
+    payload_room_ = std::min(kMostPayloadBytes, usage_.payload_bytes + spare_bytes);
   }
 
   void Process(const PacketBatch& batch, int worker_index) override {
@@ -180,7 +181,7 @@ class Emulator final : public DataPlane {
   std::vector<Worker> workers_;
 
   std::shared_ptr<const ProgramLayout> staged_;
-  int64_t staged_entries_ = 0;
+  ProgramUsage usage_;  // Of the program that was installed last.
   std::deque<Focus> focus_;
   Taps taps_;
 

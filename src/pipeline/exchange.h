@@ -52,8 +52,8 @@ class Exchange {
 
   std::vector<Updates> RoomForEachTable() const;
   void Deal(Sender& sender, uint32_t table, Updates& updates, KernelScratch& scratch);
-  void Post(Parcel& parcel, int shard, KernelScratch& scratch);
-  void Drain(int shard, KernelScratch& scratch);
+  void Post(Parcel& parcel, int index, KernelScratch& scratch);
+  void Drain(int index, KernelScratch& scratch);
 
   const ProgramLayout& layout_;
   const std::vector<std::unique_ptr<Kernel>>& kernels_;

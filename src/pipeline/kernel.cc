@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pipeline/counting_kernel.h"
+#include "pipeline/resources.h"
 
 namespace needlepoint::pipeline {
 namespace {
@@ -13,9 +14,7 @@ class MirrorKernel final : public Kernel {
   MirrorKernel(TableState& state, std::atomic<int64_t>& payload_room)
       : state_(state),
         payload_room_(payload_room),
-        keeps_payloads_(std::ranges::any_of(state.layout.table.carried, [](Field field) {
-          return Info(field).storage == Storage::kDeep;
-        })) {}
+        keeps_payloads_(KeepsPayloads(state.layout.table)) {}
 
   void Prepare(const PacketBatch& batch, const PacketMask& mask, const Classified& classified,
                KernelScratch& scratch) const override {

@@ -85,6 +85,7 @@ struct ProgramUsage {
   int64_t bank_bytes = 0;          // Read once a window.
   int64_t spills = 0;              // A window, at most.
   int64_t snapshot_bytes = 0;      // A bank, and spills up to their quotas.
+  int64_t payload_bytes = 0;       // The part of that which is set aside for mirrored payloads.
 };
 
 // Needs a well-formed program with seats.

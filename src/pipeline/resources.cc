@@ -19,7 +19,6 @@ constexpr int64_t kWeightedVoteBits = 32;
 constexpr int64_t kFewestVoteBits = 16;
 constexpr int64_t kClassBits = 16;
 constexpr int64_t kSpillHeaderBytes = 16;
-constexpr int64_t kTypicalPayloadBytes = 256;
 
 int64_t CeilDiv(int64_t a, int64_t b) { return (a + b - 1) / b; }
 
@@ -271,11 +270,15 @@ int64_t MostSpills(const Table& table) {
   return SumOver(table, &Region::spill_quota) + table.spill_pool;
 }
 
+bool KeepsPayloads(const Table& table) {
+  const auto deep = [](Field field) { return Info(field).storage == Storage::kDeep; };
+  return table.kind == TableKind::kMirror && std::ranges::any_of(table.carried, deep);
+}
+
 int64_t SpillBytes(const Table& table) {
   if (table.kind == TableKind::kMirror) {
-    const auto deep = [](Field field) { return Info(field).storage == Storage::kDeep; };
     return kSpillHeaderBytes + int64_t{sizeof(Packet)} +
-           (std::ranges::any_of(table.carried, deep) ? kTypicalPayloadBytes : 0);
+           (KeepsPayloads(table) ? kTypicalPayloadBytes : 0);
   }
   const int64_t counters = table.kind == TableKind::kReduce ? std::ssize(table.measures) : 0;
   return kSpillHeaderBytes + 4 * (WordsOf(table.keys) + WordsOf(table.elements)) + 8 * counters;

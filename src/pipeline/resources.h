@@ -36,6 +36,10 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits);
 // kInvalidArgument unless the program means something. Does not look at seats.
 absl::Status CheckForm(const Program& program);
 
+// The table is a mirror that carries a deep field.
+bool KeepsPayloads(const Table& table);
+inline constexpr int64_t kTypicalPayloadBytes = 256;
+
 int64_t BitsOf(const std::vector<Operand>& operands);
 
 // The width of the elector's vote counter, or 0 if the table has no keys to elect.

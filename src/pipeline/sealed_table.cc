@@ -83,7 +83,8 @@ Words SealedTable::SpillsOf(uint32_t entry, Words key) {
   const auto less = [](Words a, Words b) { return std::ranges::lexicographical_compare(a, b); };
   const auto [sorted, is_new] = by_key_.try_emplace(entry, all.begin(), all.end());
   if (is_new) std::ranges::stable_sort(sorted->second, less, key_of);
-  return std::ranges::equal_range(sorted->second, key, less, key_of);
+  return {std::ranges::lower_bound(sorted->second, key, less, key_of),
+          std::ranges::upper_bound(sorted->second, key, less, key_of)};
 }
 
 Spill SealedTable::ReadSpill(uint32_t serial, const Topology& names) const {

@@ -155,7 +155,7 @@ void SwitchNode::StepOnClock() {
     if (!plan) plan = offered_;
   }
   if (!plan) return StepAfter(slice);
-  Begin(next_packet, std::move(plan));
+  Begin(next_packet, plan);
 }
 
 void SwitchNode::StepUnderConductor() {
@@ -167,7 +167,7 @@ void SwitchNode::StepUnderConductor() {
   if (confirmed_ < window_) return ConfirmPlans();
   std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
   idle_ = !plan && plans_.FirstFrom() <= window_;
-  if (!idle_) Begin(StartOf(window_), std::move(plan));
+  if (!idle_) Begin(StartOf(window_), plan);
 }
 
 // With no clock to give it time, a plan can be overtaken by the word to run its window.
@@ -195,7 +195,7 @@ std::vector<pipeline::Focus> SwitchNode::TakeFocus() {
   return due;
 }
 
-void SwitchNode::Begin(Nanos from, std::shared_ptr<const planning::Plan> plan) {
+void SwitchNode::Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan) {
   Pump::Opening opening{window_, from, std::exchange(must_reopen_, false), nullptr, TakeFocus()};
   if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
   const bool changes = std::exchange(offered_, plan) != plan && plan != nullptr;

@@ -44,7 +44,7 @@ class SwitchNode : public net::Node {
   void StepUnderConductor();
   void StepAfter(Nanos delay);
   void ConfirmPlans();
-  void Begin(Nanos from, std::shared_ptr<const planning::Plan> plan);
+  void Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan);
   void Run(Nanos until);
   void Seal(Window next);
 

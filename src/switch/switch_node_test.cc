@@ -41,6 +41,17 @@ class FaultySource : public PacketSource {
   const Faults& faults_;
 };
 
+class FlakyStore : public store::MemoryStore {
+ public:
+  using MemoryStore::MemoryStore;
+  void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override {
+    MemoryStore::Run(std::move(txn), [this, done = std::move(done)](auto result) {
+      done(reachable ? std::move(result) : absl::UnavailableError("no route"));
+    });
+  }
+  bool reachable = true;
+};
+
 // Windows and times count from kFirst.
 class SwitchNodeTest : public testing::Test {
  protected:
@@ -110,7 +121,7 @@ class SwitchNodeTest : public testing::Test {
   net::VirtualEnvironment environment_{
       time_, [this](NodeId, messages::Message message) { sent_.push_back(std::move(message)); }};
   store::MemoryDatabase database_;
-  store::MemoryStore store_{environment_, database_};
+  FlakyStore store_{environment_, database_};
   std::optional<store::PlanHead> head_;
   Faults faults_;
   Traffic traffic_;
@@ -159,6 +170,17 @@ TEST_F(RunningSwitchTest, ChangesProgramOnlyAtItsBoundary) {
   EXPECT_EQ(States(0, 2), "CCU");
   EXPECT_EQ(Read(1, 9).state, State::kUnknown);
   EXPECT_EQ(Read(2, 9).packets, kPacketsPerWindow);
+}
+
+TEST_F(RunningSwitchTest, KeepsCountingWhileTheStoreIsAway) {
+  RunTo(0.5);
+  store_.reachable = false;
+  Publish(1, /*view=*/9);
+  RunTo(2.5);
+  store_.reachable = true;
+  RunTo(4.1);
+  EXPECT_EQ(States(0, 3), "CCCU");
+  EXPECT_EQ(Read(3, 9).packets, kPacketsPerWindow);
 }
 
 TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {

@@ -13,6 +13,9 @@ namespace {
 
 using pipeline::TableKind;
 
+constexpr double kDrift = 0.3;       // The deviation of the logarithm of a key's rate.
+constexpr double kLumpPackets = 50;  // The size of the flow that a typical packet is part of.
+constexpr double kChanceWorthAPin = 0.001;
 constexpr double kHotShare = 0.1;
 constexpr uint8_t kSampledCountBits = 20;  // Far more than any sampled threshold.
 constexpr size_t kCommonElements = 32;
@@ -95,6 +98,13 @@ std::optional<Leader> ChooseLeader(const Split& split, const Training& training)
   return best;
 }
 
+// Takes a key's value in a window to be log-normal: it drifts, and it comes in whole flows.
+double ChanceOfPassing(const Profile::HeavyKey& key, double threshold) {
+  const double variance = kDrift * kDrift + std::log1p(kLumpPackets / key.packets);
+  const double distance = std::log(threshold / key.value) + variance / 2;
+  return std::erfc(distance / std::sqrt(2 * variance)) / 2;
+}
+
 Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
   const std::shared_ptr<const Profile> profile = training.ProfileOf(tap.source, tap.measure);
   const auto keys_in = [&](double share) {
@@ -110,15 +120,17 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
             .small = network.IsSmall(training.busiest_switch_packets())};
   if (tap.role != Role::kLeader) return load;
   const auto threshold = static_cast<double>(tap.threshold);
+  double rank = 0;
   for (const Profile::HeavyKey& heavy : profile->heaviest) {
-    if (heavy.value * kPinReach <= threshold) break;
-    load.heavy_keys += 1;
-    if (heavy.value <= threshold) continue;
-    load.rows += 1;
-    // A key that only just passes in training does so in about half of the windows.
-    const double chance = std::min(1.0, 0.5 + std::log2(heavy.value / threshold) / 2);
-    load.row_sightings += chance * Sightings(heavy.packets, network);
+    if (heavy.value <= 0) break;
+    const double chance = ChanceOfPassing(heavy, threshold);
+    ++rank;
+    if (heavy.value * kPinReach > threshold || chance > kChanceWorthAPin) load.heavy_keys = rank;
+    load.rows += chance;
+    load.row_sightings +=
+        chance * Sightings(heavy.packets * std::max(1.0, threshold / heavy.value), network);
   }
+  if (load.rows < 1) load.rows = 0;
   return load;
 }
 

@@ -5,7 +5,6 @@
 #include "base/compress.h"
 #include "base/wire.h"
 #include "pipeline/limits.h"
-#include "planning/expressions.h"
 #include "planning/planner.h"
 #include "traffic/scenario.h"
 

@@ -17,13 +17,14 @@ namespace {
 using pipeline::Key;
 using pipeline::TableKind;
 
-constexpr size_t kMaxPacketsPerProfile = 300'000;
+constexpr size_t kMaxPacketsPerProfile = 500'000;
 constexpr size_t kMaxHeavyKeys = 4'096;
 constexpr size_t kPacketsForMean = 256;
 // A thin sample shows nearly every pair once, however often it repeats. So the mean flow is taken
 // to have at least this many packets, and a filter to pass fewer of each flow's the rarer it is.
 constexpr double kPacketsPerFlow = 12;
 constexpr double kRepeatsByRarity = 0.25;  // An exponent.
+constexpr double kCommonRestShare = 0.1;
 constexpr double kCommonElementShare = 0.0005;
 constexpr double kCommonElementsCover = 0.5;
 
@@ -84,11 +85,13 @@ double MeanValue(const pipeline::Measure& measure, const SampleIndex::Selection&
   return sum / static_cast<double>(count + 1);
 }
 
-// Every packet of the source's scope, by the same keys.
-Source Unfiltered(const Source& source) {
-  return {{.match = {pipeline::Rule{}}, .keys = source.shape.keys, .measures = {kCountMeasure}},
-          source.scope_field,
-          source.scope};
+Source AllBy(pipeline::Match match, std::vector<pipeline::Operand> keys) {
+  return {{.match = std::move(match), .keys = std::move(keys), .measures = {kCountMeasure}}};
+}
+
+// Every packet of the source's scope.
+Source Unfiltered(const Source& source, std::vector<pipeline::Operand> keys) {
+  return {AllBy({pipeline::Rule{}}, std::move(keys)).shape, source.scope_field, source.scope};
 }
 
 }  // namespace
@@ -192,9 +195,9 @@ Profile Training::Estimate(const Source& source, uint8_t measure) const {
     packets = Reconcile(packets, tally.kept * (in_scope + 1) * (matched + 1) / everyone);
     if (tally.total.packets < kPacketsForMean) {
       mean = MeanValue(shape.measures[measure], selection);
-      if (tally.total.packets < in_scope &&
-          wire::Encode(source) != wire::Encode(Unfiltered(source))) {
-        profile.busiest_share = ProfileOf(Unfiltered(source), 0)->busiest_share;
+      const Source unfiltered = Unfiltered(source, {});
+      if (wire::Encode(source) != wire::Encode(unfiltered)) {
+        profile.busiest_share = ProfileOf(unfiltered, 0)->busiest_share;
       }
     }
   }
@@ -220,22 +223,48 @@ Profile Training::Estimate(const Source& source, uint8_t measure) const {
   return profile;
 }
 
+// What each key would have if the filter passed the same share of every address's packets, and the
+// key's other columns took their commonest values.
+absl::flat_hash_map<Key, double> Training::PriorsOf(const Source& source, double packets) const {
+  const auto is_address = [](const pipeline::Operand& key) {
+    return Info(key.field).type == Type::kAddress;
+  };
+  std::vector<pipeline::Operand> others = source.shape.keys;
+  if (!IsThin() || std::ranges::count_if(others, is_address) != 1) return {};
+  const auto address = std::ranges::find_if(others, is_address);
+  const Source unfiltered = Unfiltered(source, {*address});
+  if (wire::Encode(source) == wire::Encode(unfiltered)) return {};
+  const uint32_t words_before = pipeline::WordsOf({others.begin(), address});
+  others.erase(address);
+
+  std::vector<std::pair<Key, double>> rests;
+  if (others.empty()) {
+    rests.emplace_back(Key{}, 1);
+  } else {
+    const auto common = ProfileOf(AllBy(source.shape.match, others), 0);
+    for (const Profile::HeavyKey& rest : common->heaviest) {
+      if (rest.packets < kCommonRestShare * common->packets) break;
+      rests.emplace_back(rest.key, rest.packets / common->packets);
+    }
+  }
+  absl::flat_hash_map<Key, double> priors;
+  const std::shared_ptr<const Profile> all = ProfileOf(unfiltered, 0);
+  for (const Profile::HeavyKey& heavy : all->heaviest) {
+    for (auto [key, share] : rests) {
+      key.insert(key.begin() + words_before, heavy.key.begin(), heavy.key.end());
+      priors[key] = heavy.packets / all->packets * packets * share;
+    }
+  }
+  return priors;
+}
+
 void Training::RankKeys(const Source& source, const Tally& tally, Profile& profile) const {
   if (profile.packets == 0 || source.shape.keys.empty()) return;
   const double scale = this->scale() / tally.kept;
   const double mean = profile.volume / profile.packets;
 
-  // What each key would have if the filter passed the same share of every key's packets.
-  absl::flat_hash_map<Key, double> priors;
-  const Source unfiltered = Unfiltered(source);
-  const bool has_prior =
-      IsThin() && source.shape.keys.size() == 1 && wire::Encode(source) != wire::Encode(unfiltered);
-  if (has_prior) {
-    const std::shared_ptr<const Profile> all = ProfileOf(unfiltered, 0);
-    for (const Profile::HeavyKey& heavy : all->heaviest) {
-      priors[heavy.key] = heavy.packets * profile.packets / all->packets;
-    }
-  }
+  absl::flat_hash_map<Key, double> priors = PriorsOf(source, profile.packets);
+  const bool has_prior = !priors.empty();
   for (const auto& [key, sum] : tally.by_key) {
     const auto prior = priors.extract(key);
     double packets = sum.packets;
@@ -263,9 +292,8 @@ void Training::RankKeys(const Source& source, const Tally& tally, Profile& profi
 
 std::vector<uint32_t> Training::CommonElements(const pipeline::Table& shape, size_t limit) const {
   if (shape.elements.size() != 1 || Info(shape.elements[0].field).type != Type::kNumber) return {};
-  const Source by_element{
-      {.match = shape.match, .keys = shape.elements, .measures = {kCountMeasure}}};
-  const std::shared_ptr<const Profile> profile = ProfileOf(by_element, 0);
+
+  const std::shared_ptr<const Profile> profile = ProfileOf(AllBy(shape.match, shape.elements), 0);
   std::vector<uint32_t> common;
   double covered = 0;
   for (const Profile::HeavyKey& heavy : profile->heaviest) {

@@ -1,6 +1,8 @@
 // Estimates a window's traffic from a sample that may hold a tiny share of one.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <vector>
 
@@ -50,6 +52,7 @@ class Training {
 
   Tally Count(const Source& source, uint8_t measure, const SampleIndex::Selection& selection) const;
   Profile Estimate(const Source& source, uint8_t measure) const;
+  absl::flat_hash_map<pipeline::Key, double> PriorsOf(const Source& source, double packets) const;
   void RankKeys(const Source& source, const Tally& tally, Profile& profile) const;
   bool IsThin() const { return fraction_ < kThinFraction; }
 

@@ -50,6 +50,23 @@ TEST(Training, FindsElementsThatMostPacketsHave) {
   EXPECT_THAT(TwoWindows().CommonElements(source.shape, 8), testing::ElementsAre(443));
 }
 
+TEST(Training, RanksTheKeysOfARareFilterByAllTheirTraffic) {
+  const Flow busy{Prefix::V4(1), Prefix::V4(7), 443, 999};
+  std::vector<MemoryPacket> packets(500, {.packet = MakeUdp(busy)});
+  for (uint32_t host = 100; host < 110; ++host) {
+    packets.push_back({.packet = MakeUdp({Prefix::V4(1), Prefix::V4(host), 123, 999})});
+  }
+  TrafficSample sample = MemorySample(MakeTopology({}, {"a"}), kWindow, std::move(packets));
+  sample.windows = 0.001;
+  const auto profile =
+      Training(std::move(sample), kWindow)
+          .ProfileOf(
+              SourceOf(
+                  "packets | filter udp.srcport < 200 | reduce n = count() by ip.dst, udp.srcport"),
+              0);
+  EXPECT_EQ(profile->heaviest.at(0).key, (pipeline::Key{7, 123}));
+}
+
 TEST(Training, ErrsHighOnPairsInAThinSample) {
   const auto scenario = SmallScenario(100'000, 1);
   const Source source =

@@ -103,6 +103,13 @@ class BadDiskTest(ClusterTestCase):
         eventually(lambda: self.states() == ["up"] * 3)
         self.assert_runs("precious")
 
+    def test_another_clusters_disk_is_refused(self):
+        self.kill("etcd", 1)
+        (self.data(1).parent / "cluster-id").write_text("other")
+        guard = self.guard(1)
+        self.assertEqual(guard.wait(), 2)
+        self.assertIn(b"another cluster's store", guard.stderr.read())
+
     def test_a_member_with_a_full_disk_returns_with_the_space(self):
         self.kill("etcd", 2)
         disk = self.data(2).parent

@@ -22,7 +22,7 @@ class Conductor {
   // `self` has joined as conductor 0, and its clock is set. `cluster.timeline` may be cut short.
   Conductor(Participant& self, net::Cluster cluster, Statistics& statistics, Hooks hooks);
 
-  // Returns once every result of the timeline is delivered. The loop must not run afterwards.
+  // Returns once every result of the timeline is delivered. The loop must not run again.
   absl::Status Run();
 
  private:

@@ -8,11 +8,11 @@
 
 namespace needlepoint::launch {
 
-absl::Status RunSwitch(ClusterFile cluster, uint32_t index);
-absl::Status RunStream(ClusterFile cluster, uint32_t index);
+absl::Status RunSwitch(ClusterFile file, uint32_t index);
+absl::Status RunStream(ClusterFile file, uint32_t index);
 
 // Planner 0 also makes the first plan and starts the cluster, if that has not been done.
-absl::Status RunPlanner(ClusterFile cluster, uint32_t index);
+absl::Status RunPlanner(ClusterFile file, uint32_t index);
 
 // Keeps its data in EtcdFolder.
 absl::Status RunEtcd(const ClusterFile& cluster, uint32_t index, const std::filesystem::path& dir,

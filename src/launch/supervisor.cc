@@ -154,8 +154,8 @@ void Supervisor::Check(Child& child) {
                                                          : absl::StatusCode::kAborted,
                          words.empty() ? what : what + ":\n" + words});
     }
-    spdlog::warn("{}; restarting it (its log is {})", what,
-                 options_.folder.Log(child.node).string());
+    spdlog::warn("{}; restarting it. {} ends: {}", what, options_.folder.Log(child.node).string(),
+                 words.substr(words.rfind('\n') + 1));
     child.process.reset();
     ++child.restarts;
   }

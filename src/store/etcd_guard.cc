@@ -21,6 +21,7 @@ constexpr Nanos kRestartDelay = kSecond;
 constexpr Nanos kNoticeGap = 10 * kSecond;
 constexpr int kElectionsBeforeStopping = 16;
 constexpr int kMaxStopDoublings = 5;
+constexpr size_t kMaxMarkBytes = 4'096;
 constexpr uint64_t kMinFreeBytes = 192 << 20;  // etcd sets aside two log segments of 64 MB.
 
 bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
@@ -206,6 +207,19 @@ class Guard {
   Nanos last_notice_ = 0;
 };
 
+// Another cluster's log would count as this one's, and could even be the furthest.
+absl::Status ClaimFolder(const EtcdOptions& options) {
+  NP_RETURN_IF_ERROR(MakeFolder(options.folder));
+  const fs::path mark = options.folder / "cluster-id";
+  const absl::StatusOr<std::string> owner = ReadFile(mark, kMaxMarkBytes);
+  if (owner.ok() && *owner == options.cluster_id) return absl::OkStatus();
+  if (owner.ok() && fs::exists(options.DataFolder())) {
+    return BadInput("{} holds another cluster's store: choose another --dir, or delete it",
+                    options.folder.string());
+  }
+  return ReplaceFile(mark, options.cluster_id);
+}
+
 }  // namespace
 
 std::vector<size_t> ChooseStarters(const std::vector<LogEnd>& logs, uint64_t attempt) {
@@ -228,7 +242,7 @@ std::vector<size_t> ChooseStarters(const std::vector<LogEnd>& logs, uint64_t att
 }
 
 absl::Status GuardEtcd(net::EventLoop& loop, const EtcdOptions& options, Override override) {
-  NP_RETURN_IF_ERROR(MakeFolder(options.folder));
+  NP_RETURN_IF_ERROR(ClaimFolder(options));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, net::LoadTls(options.credentials, net::TlsUse::kMutual));
   return Guard(loop, options, tls).Run(override);
 }

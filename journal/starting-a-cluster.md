@@ -1,0 +1,38 @@
+# Starting a cluster, and talking to etcd
+
+## The first window
+
+Nodes need one timeline and one clock origin, but the first plan takes from milliseconds to many
+seconds. An origin written in the cluster file would make the first windows late, or make every start
+wait for the worst case. So planner 0 plans first, waits until every node answers a probe, and commits
+the first window in the same transaction as the plan. Local runs and deployments share that path.
+`run` on a 2,011-packet capture with 32 queries took 0.37 s from start to exit.
+
+## Ports
+
+etcd cannot inherit a listening socket, and a standing cluster must get the same ports after a restart,
+when a port in the kernel's outgoing range may have been taken by one of its 12,800 connections. The
+launcher therefore binds ports below that range exclusively, and only then sets `SO_REUSEADDR`. Other
+launchers cannot take them, and the nodes can still listen.
+
+## Watches
+
+etcd 3.4 catches up a watch that starts in the past only every 100 ms, so a watch outlives a `Wait` and
+serves the next one. Requested progress notices can overtake events in 3.4.23 (etcd issue 15220), so
+only timed ones are used. They come every 500 ms and double as a heartbeat.
+
+That has two measured costs. When an etcd member was cut off, the results of one moment arrived 1.97 s
+after their window's close, which fits the 1.75 s that a watch waits in silence. And in a mostly idle
+run with 270 nodes, etcd averaged about half a core.
+
+The first end-to-end run hung: Beast's eager parser keeps reading while a chunked body needs more, so
+it never handed over a watch's events. The parser is not eager now.
+
+etcd was the largest user of CPU in a small unpaced run, 6.0 s over 400 windows. `GOGC=400` with
+`GOMAXPROCS=4` gave 4.6 s in one try, at half as much memory again, and was not adopted.
+
+## TLS on loopback
+
+etcd's gateway takes JSON in a plain POST and allows any origin, so a web page in the operator's browser
+could write to a local cluster's store. Its host and CORS lists do not stop a blind POST. Local clusters
+therefore make certificates for etcd alone.

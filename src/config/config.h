@@ -24,7 +24,7 @@ struct SwitchLimits {
   int64_t exact_entries_per_stage = 65'536;
   int64_t entry_writes_per_second = 50'000;
   int64_t register_read_bytes_per_second = 32'000'000;
-  int64_t mirrors_per_second = 100'000;  // From the data plane to the agent.
+  int64_t mirrors_per_second = 250'000;  // From the data plane to the agent.
   int64_t agent_memory_bytes = 256'000'000;
 };
 

@@ -84,7 +84,7 @@ class KeyedReader : public Reader {
   bool WorthFetching(const CellRecord& cell) const;
   std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,
                                      const std::vector<uint32_t>& among) const;
-  void Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);
+  bool Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);
   void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
   void Glance(KeyRecord& key, RoundBuilder& round);
   void FetchCell(const CellRecord& cell, RoundBuilder& round);

@@ -104,6 +104,8 @@ bool KeyedReader::WorthFetching(const CellRecord& cell) const {
     left += held;
     if (!at.spills.whole) lost += std::max<int64_t>(1, Size(at.unexplained) - held);
   }
+  // Only its spills can name the key that fills an anonymous cell.
+  if (map_.table().anonymous) return left > 0;
   return left > 0 && lost <= std::max<int64_t>(QuietIn(cell), 0);
 }
 
@@ -153,7 +155,9 @@ std::vector<uint64_t> KeyedReader::LowerCutoffs(int64_t slack, int shift,
   return cutoffs;
 }
 
-void KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
+// False if the new cutoffs would be no lower.
+bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
+  bool asked = false;
   const std::vector<uint32_t> unread = Unread(cell);
   int64_t slack = tighten ? QuietIn(cell) : 0;
   for (const auto& [s, at] : cell.at) {
@@ -163,12 +167,14 @@ void KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
   for (size_t i = 0; i < unread.size(); ++i) {
     const uint32_t s = unread[i];
     if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
-    pipeline::Ask* ask = round.Buy(s, blank_, kEntriesPerCell);
-    if (ask == nullptr) return;
+    pipeline::Ask* ask =
+        tighten ? round.BuyChance(s, blank_) : round.Buy(s, blank_, kEntriesPerCell);
+    if (ask == nullptr) return true;
     if (ask->except.empty()) ask->except = ledger_.sources()[s].listed;
     ask->cell_cutoffs.push_back({cell.name, cutoffs[i]});
+    if (!std::exchange(asked, true) && tighten && !round.rehearsal()) ++cell.tightenings;
   }
-  if (tighten && !round.rehearsal()) ++cell.tightenings;
+  return asked;
 }
 
 void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
@@ -182,7 +188,8 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
   }
   const std::vector<uint64_t> cutoffs = LowerCutoffs(slack, ShiftOf(*key.cell), unread);
   for (size_t i = 0; i < unread.size(); ++i) {
-    pipeline::Ask* ask = round.Buy(unread[i], blank_, 1);
+    pipeline::Ask* ask =
+        tighten ? round.BuyChance(unread[i], blank_) : round.Buy(unread[i], blank_, 1);
     if (ask == nullptr) return;
     ask->probes.push_back({key.key, cutoffs[i]});
     // Also if the grant runs out partway, or the first switches would be asked the same for ever.
@@ -242,10 +249,9 @@ void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
   }
   CellRecord& cell = ledger_.cells()[proposal.doubt.index];
   if (proposal.remedy == Remedy::kFetch) return FetchCell(cell, round);
-  const int64_t before = round.granted();
-  Rescan(cell, tighten, round);
+
   // A cell that lower cutoffs would not change must be read in full, or it would never settle.
-  if (tighten && round.granted() == before) Rescan(cell, false, round);
+  if (!Rescan(cell, tighten, round)) Rescan(cell, false, round);
 }
 
 }  // namespace needlepoint::dataflow

@@ -93,7 +93,7 @@ class KeyedReader::RowMaker {
   }
 
   void AddKey(const KeyRecord& key) {
-    if (Fold(key)) return;
+    if (key.key.size() != pipeline::WordsOf(map_.table().keys) || Fold(key)) return;
     Row& row = relation_.rows.emplace_back();
     row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
     const std::vector<Bound> values =

@@ -13,7 +13,8 @@ namespace {
 // and for standing bounds.
 constexpr double kCutoffShare = 0.75;
 
-// A cutoff of 0 lists everything, so a cutoff of 1 at every switch may take up to this much.
+// A cutoff of 0 lists everything, so a cutoff of 1 at every switch, and a little more at the
+// busiest, may take up to this much.
 constexpr double kMostCutoffShare = 0.95;
 
 // Traffic is lumpy, so part of the bound is spread evenly whatever each switch's load.
@@ -64,13 +65,20 @@ std::vector<uint64_t> KeyedReader::Shares(uint64_t total,
                                           const std::vector<uint32_t>& among) const {
   const uint64_t each = total >= among.size() ? 1 : 0;
   const auto left = static_cast<double>(total - each * among.size());
+  double load = 0;
+  for (const uint32_t s : among) load += weights_[s];
+  // The rest goes to the switches whose share would be more than that.
+  const auto excess = [&](uint32_t s) {
+    return std::max(weights_[s] / load * static_cast<double>(total) - static_cast<double>(each),
+                    1e-9);
+  };
   double all = 0;
-  for (const uint32_t s : among) all += weights_[s];
+  for (const uint32_t s : among) all += excess(s);
   std::vector<uint64_t> shares;
   double weight = 0;
   uint64_t given = 0;
   for (const uint32_t s : among) {
-    weight += weights_[s];
+    weight += excess(s);
     const auto due = static_cast<uint64_t>(left * std::min(1.0, weight / all));
     shares.push_back(each + due - given);
     given = due;
@@ -94,8 +102,9 @@ void KeyedReader::SetQuiet(std::optional<int64_t> quiet) {
 
   const auto samples = static_cast<double>(allowance_ >> coarsest);
   auto total = static_cast<uint64_t>(samples * kCutoffShare);
-  if (total < switches())
-    total = std::min<uint64_t>(switches(), static_cast<uint64_t>(samples * kMostCutoffShare));
+  if (total < switches() * 5 / 4)
+    total =
+        std::min<uint64_t>(switches() * 5 / 4, static_cast<uint64_t>(samples * kMostCutoffShare));
   std::vector<uint32_t> all(switches());
   std::iota(all.begin(), all.end(), 0);
   cutoffs_ = Shares(total, all);

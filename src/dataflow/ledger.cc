@@ -35,7 +35,8 @@ CellRecord* Ledger::Record(const CellId& id, const Key& name) {
   CellRecord*& cell = cell_of_[id];
   if (cell == nullptr) {
     const auto index = static_cast<uint32_t>(cells_.size());
-    cell = &cells_.emplace_back(CellRecord{.id = id, .name = name, .index = index});
+    cell =
+        &cells_.emplace_back(CellRecord{.id = id, .name = map_.NameOf(id, name), .index = index});
   }
   return cell;
 }
@@ -59,6 +60,8 @@ KeyRecord& Ledger::Track(const Key& key) {
   if (record == nullptr) {
     const auto index = static_cast<uint32_t>(keys_.size());
     record = &keys_.emplace_back(KeyRecord{.key = key, .index = index, .cell = CellNamed(key)});
+    // What is not a key at all is certainly not there, and must not be unpacked.
+    if (key.size() != pipeline::WordsOf(map_.table().keys)) record->cell = nullptr;
   }
   return *record;
 }
@@ -73,7 +76,13 @@ void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
 
 void Ledger::AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
   Source& source = sources_[s];
-  for (const pipeline::Reading& entry : section.entries) AbsorbReading(s, entry, false);
+  for (const pipeline::Reading& entry : section.entries) {
+    if (map_.IsCellName(entry.key)) {
+      AbsorbAnonymous(s, entry);
+    } else {
+      AbsorbReading(s, entry, false);
+    }
+  }
 
   const auto proved = [&](uint64_t asked) {
     return section.more_entries > 0 ? std::max({asked, section.withheld, uint64_t{1}}) : asked;
@@ -107,6 +116,18 @@ void Ledger::AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::
     KeyRecord::AtSwitch& at = key.at[s];
     if (!at.probed) at.cutoff = std::min(at.cutoff, ask.probes[i].value);
   }
+}
+
+void Ledger::AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry) {
+  CellRecord* cell = CellNamed(entry.key);
+  if (cell == nullptr) return;
+  CellRecord::AtSwitch& at = cell->at[s];
+  if (std::exchange(at.listed, true)) return;
+  cell->read = true;
+  at.rest = tally_.Read(entry.rest);
+  at.largest = std::max(at.largest, at.rest[measure_]);
+  at.spills = {entry.spills, 0, entry.whole};
+  sources_[s].listed.push_back(entry.key);
 }
 
 void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool probed) {
@@ -151,11 +172,11 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
   }
   for (size_t i = 0; i < std::min<size_t>(section.fetches_done, ask.fetches.size()); ++i) {
     const Fetch& fetch = ask.fetches[i];
-    KeyRecord& key = Track(fetch.key);
-    if (key.cell == nullptr) continue;
+    CellRecord* cell = CellNamed(fetch.key);
+    if (cell == nullptr) continue;
     if (fetch.of == Fetch::Of::kKey) {
-      Advance(key.at[s].spills, fetch);
-    } else if (CellRecord::AtSwitch* at = ReadCellAt(*key.cell, s)) {
+      Advance(Track(fetch.key).at[s].spills, fetch);
+    } else if (CellRecord::AtSwitch* at = ReadCellAt(*cell, s)) {
       Advance(at->spills, fetch);
     }
   }

@@ -118,6 +118,7 @@ class Ledger {
   void AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
+  void AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry);
   void AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool probed);
   CellRecord* Record(const CellId& id, const pipeline::Key& name);
 

@@ -34,6 +34,15 @@ class RoundBuilder {
     return &asks[found->second];
   }
 
+  // The same for an item that will most likely get no answer: room for one in every few.
+  pipeline::Ask* BuyChance(uint32_t switch_index, const pipeline::Ask& blank) {
+    int64_t& chances = chances_[{switch_index, blank.view, blank.window}];
+    pipeline::Ask* ask = Buy(switch_index, blank,
+                             chances < kSureChances || chances % kChancesPerRecord == 0 ? 1 : 0);
+    if (ask != nullptr) ++chances;
+    return ask;
+  }
+
   // Notes that something useful was left out for want of budget.
   void Forgo() { forgone_ = true; }
 
@@ -44,12 +53,18 @@ class RoundBuilder {
   Round Finish() && { return std::move(round_); }
 
  private:
+  using AskId = std::tuple<uint32_t, uint64_t, Window>;
+
+  static constexpr int64_t kSureChances = 4;
+  static constexpr int64_t kChancesPerRecord = 3;
+
   size_t switches_;
   int64_t grant_;
   bool rehearsal_;
   bool forgone_ = false;
   Round round_;
-  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, Window>, size_t> open_;
+  absl::flat_hash_map<AskId, size_t> open_;
+  absl::flat_hash_map<AskId, int64_t> chances_;
 };
 
 }  // namespace needlepoint::dataflow

@@ -50,6 +50,12 @@ ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,
 }
 
 absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const {
+  if (const std::optional<pipeline::CellName> name = pipeline::ParseCellName(table_, key)) {
+    if (name->position >= view_.regions.size() ||
+        name->cell >= table_.regions[view_.regions[name->position]].cells)
+      return {};
+    return {{view_.regions[name->position], name->cell}};
+  }
   if (view_.regions.empty() || key.size() != pipeline::WordsOf(table_.keys)) return {};
   uint32_t region = view_.regions[0];
   if (routed_key_) {
@@ -66,6 +72,12 @@ absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const 
     cells.push_back({.region = region, .index = length, .prefix = address.Truncated(length)});
   }
   return cells;
+}
+
+pipeline::Key ViewMap::NameOf(const CellId& cell, const pipeline::Key& key) const {
+  if (!table_.anonymous) return key;
+  const auto position = std::ranges::find(view_.regions, cell.region) - view_.regions.begin();
+  return pipeline::MakeCellName(table_, {static_cast<uint32_t>(position), cell.index});
 }
 
 std::vector<Value> ViewMap::Unpack(const pipeline::Key& key) const {

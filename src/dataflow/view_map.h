@@ -37,6 +37,13 @@ class ViewMap {
   // The key's cell; one for each level if the table zooms; none if the key lies outside the view.
   absl::InlinedVector<CellId, 1> CellsOf(const pipeline::Key& key) const;
 
+  // Whether this names a cell of an anonymous table, and not a key.
+  bool IsCellName(const pipeline::Key& key) const {
+    return pipeline::ParseCellName(table_, key).has_value();
+  }
+  // How asks name the cell that `key` falls in or names.
+  pipeline::Key NameOf(const CellId& cell, const pipeline::Key& key) const;
+
   std::vector<Value> Unpack(const pipeline::Key& key) const;
 
   // The prefixes of the route field that hold the view's packets, or the region's.

@@ -17,6 +17,9 @@ constexpr double kDrift = 0.3;       // The deviation of the logarithm of a key'
 constexpr double kLumpPackets = 50;  // The size of the flow that a typical packet is part of.
 constexpr double kChanceWorthAPin = 0.001;
 constexpr double kHotShare = 0.1;
+constexpr int64_t kAnonymousBelow = 4'096;  // A higher threshold is sampled.
+constexpr double kAnonymousBelowPerSwitch = 20;
+constexpr uint8_t kAnonymousCountBits = 16;
 constexpr uint8_t kSampledCountBits = 20;  // Far more than any sampled threshold.
 constexpr size_t kCommonElements = 32;
 constexpr int64_t kThresholdPerCommonElement = 3;
@@ -140,11 +143,18 @@ void TrimForVerdicts(Tap& tap, const Training& training, const Network& network)
       tap.exact_counts || network.IsBaseline())
     return;
   if (network.config.levers.sampled_distinct) tap.source.shape.measures[0].bits = kSampledCountBits;
-  if (network.IsSmall(training.busiest_switch_packets()) ||
-      tap.threshold < kThresholdPerCommonElement * int64_t{kCommonElements}) {
-    return;
+  if (network.IsSmall(training.busiest_switch_packets())) return;
+  pipeline::Table& shape = tap.source.shape;
+  if (tap.threshold >= kThresholdPerCommonElement * int64_t{kCommonElements}) {
+    shape.common_elements = training.CommonElements(shape, kCommonElements);
   }
-  tap.source.shape.common_elements = training.CommonElements(tap.source.shape, kCommonElements);
+  // With a low threshold over very many keys, a cell that is in doubt has few enough spills to
+  // fetch, and those name its keys.
+  const bool low =
+      tap.threshold < kAnonymousBelow &&
+      static_cast<double>(tap.threshold) < kAnonymousBelowPerSwitch * network.Switches();
+  shape.anonymous = low && OnlyOpens(shape) && shape.common_elements.empty();
+  if (shape.anonymous) shape.measures[0].bits = kAnonymousCountBits;
 }
 
 // Leaves that differ only in lag read one tap. Returns each leaf's.

@@ -21,6 +21,12 @@ using pipeline::Table;
 constexpr int64_t kFewestRegionCells = 8;
 constexpr double kGreatWant = 4'096;  // Cells, pins or cache slots.
 constexpr int kSignificantBits = 3;
+constexpr double kPinPriority = 16;    // A pin does far more for exactness than a cell does.
+constexpr double kBusySwitchLoad = 2;  // Times the mean.
+
+// Whole spills make a key exact before it is pinned. That matters most where rows come and go.
+constexpr double kWorthWithRows = 8;
+constexpr double kWorthToFollower = 0.25;
 
 double SpareShare(uint8_t thrift) { return thrift >= kMostThrift ? 0 : std::exp2(-0.5 * thrift); }
 
@@ -41,7 +47,7 @@ uint32_t Quantize(double amount) {
 }
 
 uint32_t PinQuota(const Tap& tap, double spare) {
-  return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, spare));
+  return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, kPinPriority * spare));
 }
 
 // The most demanding reader decides everything but pins, of which each has its own.
@@ -63,41 +69,46 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, double spare) {
   return region;
 }
 
-SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom) {
-  SpillClaim claim{.use = SpillUse::kWholeOnly};
+SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, const Network& network) {
+  SpillClaim claim{
+      .all_or_nothing = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce,
+      .worth = kWorthToFollower};
   for (const Atom::Reader& reader : atom.readers) {
     const Tap& tap = *shared.taps[reader.tap];
-    const auto quota = [](const Room& room, double share) {
-      return std::llround(share * static_cast<double>(room.spills)) + room.burst;
+    const auto part = [](int64_t spills, double share) {
+      return std::llround(share * static_cast<double>(spills));
     };
-    claim.need = std::max<int64_t>(claim.need, quota(tap.need, reader.share));
-    claim.want = std::max<int64_t>(claim.want, quota(tap.want, reader.spare_share));
-    claim.use = std::max(claim.use, tap.spill_use);
+    const double away =
+        std::min(1.0, kBusySwitchLoad / network.Switches() / tap.load.busiest_share);
+    claim.need =
+        std::max<int64_t>(claim.need, part(tap.need.spills, reader.share) + tap.need.burst);
+    claim.usual = std::max<int64_t>(claim.usual, part(tap.want.spills, reader.share * away));
+    claim.peak =
+        std::max<int64_t>(claim.peak, part(tap.want.spills, reader.spare_share) + tap.want.burst);
+    if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
+    if (tap.load.struggled || tap.load.rows > 0) claim.worth = kWorthWithRows;
+    if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
   }
   return claim;
 }
 
 // Keeps within the rate of mirrors, and within the agent's memory for them.
-void SetSpillQuotas(const std::vector<SharedTable>& shared, const Config& config, bool needs_only,
+void SetSpillQuotas(const std::vector<SharedTable>& shared, const Network& network, bool needs_only,
                     Program& program) {
-  std::vector<SpillClaim> claims;
+  const Config& config = network.config;
+  std::vector<std::vector<SpillClaim>> claims;
   for (const SharedTable& table : shared) {
-    for (const Atom& atom : table.atoms) claims.push_back(ClaimFor(table, atom));
+    std::vector<SpillClaim>& of_table = claims.emplace_back();
+    for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, network));
   }
   const int64_t memory = config.limits.agent_memory_bytes / pipeline::kSnapshotsHeld -
                          UsableRegisterBits(config.limits) / pipeline::kBanks / 8;
   int64_t budget = needs_only ? 0 : pipeline::SpillsPerWindow(config.limits, config.window_length);
   for (;; budget = budget / 4 * 3) {
-    const std::vector<int64_t> quotas = DivideSpills(claims, budget);
-    auto quota = quotas.begin();
+    DivideSpills(claims, budget, program.tables);
     int64_t bytes = 0;
-    for (Table& table : program.tables) {
-      const int64_t spill_bytes = pipeline::SpillBytes(table);
-      for (Region& region : table.regions) {
-        region.spill_quota = *quota++;
-        bytes += region.spill_quota * spill_bytes;
-      }
-    }
+    for (const Table& table : program.tables)
+      bytes += pipeline::MostSpills(table) * pipeline::SpillBytes(table);
     if (bytes <= memory || budget == 0) return;
   }
 }
@@ -148,12 +159,13 @@ bool PlainlyTooLarge(const Program& program, const SwitchLimits& limits) {
 }
 
 absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t thrift,
-                                bool needed_spills_only, const Config& config) {
+                                bool needed_spills_only, const Network& network) {
+  const Config& config = network.config;
   Program program = Build(shared, thrift);
   if (thrift < kMostThrift && PlainlyTooLarge(program, config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
-  SetSpillQuotas(shared, config, needed_spills_only, program);
+  SetSpillQuotas(shared, network, needed_spills_only, program);
   AddViews(shared, thrift, program);
   NP_RETURN_IF_ERROR(pipeline::Place(program, config.limits));
   NP_RETURN_IF_ERROR(pipeline::Check(program, config.limits, config.window_length));
@@ -177,12 +189,12 @@ absl::Status LayOut(Plan& plan, const Training& training, const Network& network
   const std::vector<SharedTable> shared = Share(plan.queries, training, network);
   std::optional<Program> barest;
   for (uint8_t thrift = plan.thrift; thrift <= kMostThrift; ++thrift) {
-    if (auto program = Attempt(shared, thrift, false, network.config); program.ok()) {
+    if (auto program = Attempt(shared, thrift, false, network); program.ok()) {
       Adopt(*std::move(program), thrift, plan);
       return absl::OkStatus();
     }
     if (!barest) {
-      NP_ASSIGN_OR_RETURN(barest, Attempt(shared, kMostThrift, true, network.config));
+      NP_ASSIGN_OR_RETURN(barest, Attempt(shared, kMostThrift, true, network));
     }
   }
   Adopt(*std::move(barest), kMostThrift, plan);
@@ -191,7 +203,7 @@ absl::Status LayOut(Plan& plan, const Training& training, const Network& network
 
 absl::Status CheckNeeds(const std::vector<PlannedQuery>& queries, const Training& training,
                         const Network& network) {
-  return Attempt(Share(queries, training, network), kMostThrift, true, network.config).status();
+  return Attempt(Share(queries, training, network), kMostThrift, true, network).status();
 }
 
 int64_t UsableRegisterBits(const SwitchLimits& limits) {

@@ -157,7 +157,7 @@ bool GainsRoom(const Tap& before, const Tap& after) {
            2 * after.want.*part > 3 * before.want.*part;
   };
   return std::ranges::any_of(kRoomParts, gains) || after.crowded.size() > before.crowded.size() ||
-         after.spill_use > before.spill_use || after.parts < before.parts;
+         (after.load.struggled && !before.load.struggled) || after.parts < before.parts;
 }
 
 int64_t MedianTuples(const History& history) {

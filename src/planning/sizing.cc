@@ -12,11 +12,13 @@ namespace {
 
 using pipeline::TableKind;
 
-// Cells are summed over switches, and a switch keeps quiet up to 0.6 of its share of the threshold.
+// Cells are summed over switches, and a switch keeps quiet up to 3/4 of its share of the threshold.
 // These are cells for each threshold's worth of volume.
 constexpr double kNeededCellsPerThreshold = 1.75;
 constexpr double kWantedCellsPerThreshold = 16;
 constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out of the CPU's cache.
+// Near one packet a switch, two keys in a cell are enough to break a cutoff. Such cells are cheap.
+constexpr double kAnonymousCellsFactor = 5;
 constexpr double kCellsPerKey = 3;
 constexpr double kIsolatingCellsPerKey = 8;
 constexpr int64_t kIsolatingStages = 2;  // The most registers that one tap may want for that.
@@ -85,6 +87,12 @@ void SizeLeader(Tap& tap) {
                             cells(kNeededCellsPerThreshold) + kFewestWantedCells);
   tap.want.cells =
       cells(load.crowding * (load.hot ? kWantedHotCellsPerThreshold : kWantedCellsPerThreshold));
+  if (tap.source.shape.anonymous) {
+    tap.need.cells = cells(kAnonymousCellsFactor * kNeededCellsPerThreshold);
+    tap.want.cells = cells(kAnonymousCellsFactor * kWantedHotCellsPerThreshold);
+    tap.need.pins = tap.want.pins = kFewestPins;
+    return;
+  }
   const double near =
       std::min(load.heavy_keys, IsNetworkWide(tap.source) ? kNeededWidePins : kNeededPins);
   tap.need.pins =
@@ -102,7 +110,9 @@ void SizeFollower(Tap& tap, const Tap& leader) {
   const double quiet =
       kWantedHotCellsPerThreshold * tap.load.packets / std::max(1.0, PacketsAtThreshold(leader));
   const int64_t cheap = std::min(8 * leader.want.cells, kMostSpareCells);
-  const bool counts = tap.source.shape.kind == TableKind::kReduce;
+  // A volume dwarfs a distinct count, so there no number of cells would do.
+  const bool counts =
+      tap.source.shape.kind == TableKind::kReduce && leader.source.shape.kind == TableKind::kReduce;
   tap.need.cells = std::min(leader.need.cells, kMostNeededFollowerCells);
   tap.want.cells = std::max(leader.want.cells, counts ? std::min(Whole(quiet), cheap) : 0);
   tap.want.cells = Whole(tap.load.crowding * static_cast<double>(tap.want.cells));
@@ -167,7 +177,9 @@ void ChooseSampling(Tap& tap, const PlannedQuery& query, const Network& network)
 
 void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   const Load& load = tap.load;
-  const bool cached = !OnlyOpens(tap.source.shape);
+  // Opens seldom repeat a pair, but a sampled count has no margin for those that do.
+  const bool repeats = !OnlyOpens(tap.source.shape);
+  const bool cached = repeats || tap.sample_shift > 0;
   const double passed = cached && tap.thinning == 1 ? load.volume : load.packets;
   const double pinned = tap.thinning > 1 ? kPairsPerPin * leader->load.heavy_keys : 0;
   const double pairs = load.busiest_share * std::ldexp(passed, -tap.sample_shift) / tap.thinning +
@@ -183,7 +195,7 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   if (!cached) return;
   tap.need.cache_slots =
       kFewestCells + Whole(all_read || network.IsBaseline() ? pairs : pairs / 16);
-  tap.want.cache_slots = Whole(load.crowding * (3 * pairs + attack));
+  tap.want.cache_slots = Whole(load.crowding * ((repeats ? 3 : 1) * pairs + attack));
 }
 
 void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
@@ -203,18 +215,6 @@ void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
   if (tap.load.spills)
     tap.want.spills = std::min(tap.want.spills, Whole(kSpillMargin * *tap.load.spills));
   tap.want.burst = 2 * kFewestSpills;
-}
-
-SpillUse SpillUseOf(const Tap& tap, const PlannedQuery& query, const Network& network) {
-  if (tap.load.small) return SpillUse::kStandby;
-  if (tap.role == Role::kWhole) return SpillUse::kRoutine;
-  if (tap.source.shape.kind == TableKind::kReduce) {
-    const bool attainable = 2 * tap.load.spills.value_or(0) <= network.SpillsPerWindow();
-    return tap.load.struggled && attainable ? SpillUse::kRoutine : SpillUse::kWholeOnly;
-  }
-  const bool screened = tap.role == Role::kLeader && query.split.leaves.size() > 1;
-  const bool fetched = tap.load.struggled || (LeaderOf(query)->load.rows > 0 && !screened);
-  return fetched ? SpillUse::kRoutine : SpillUse::kStandby;
 }
 
 void ApplyFloors(Tap& tap, const Network& network) {
@@ -298,7 +298,8 @@ double LeastTuples(const Tap& tap, const PlannedQuery& query, const Network& net
 double NoiseTuples(const Tap& leader, const Network& network) {
   if (network.IsBaseline()) return 0;
   const double used = std::min(leader.load.key_sightings,
-                               static_cast<double>(leader.need.cells) * network.Switches());
+                               static_cast<double>(leader.need.cells) * network.Switches()) /
+                      (leader.source.shape.anonymous ? kAnonymousCellsFactor : 1);
   const double cutoff =
       std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / network.Switches();
   return used * (network.config.levers.local_bounds ? std::exp(-cutoff) : 1);
@@ -362,7 +363,7 @@ void Size(PlannedQuery& query, const Network& network) {
       SizeSpills(tap, leader, network);
       ApplyFloors(tap, network);
       LimitWants(tap, network.config.limits);
-      tap.spill_use = SpillUseOf(tap, query, network);
+
       Isolate(tap, network);
     }
   }

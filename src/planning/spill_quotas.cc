@@ -1,48 +1,138 @@
 #include "planning/spill_quotas.h"
 
 #include <algorithm>
-#include <numeric>
+#include <limits>
 
 namespace needlepoint::planning {
+namespace {
 
-// Of what is left, the most that these take before the claims on standby have had their turn.
-constexpr int64_t kRoutinePercent = 35;
-constexpr int64_t kWholeOnlyPercent = 30;
-constexpr int64_t kLargestBudget = int64_t{1} << 40;
+// Kept for the all-or-nothing claims, if they can use it.
+constexpr int64_t kWholeClaimsPercent = 40;
 
-std::vector<int64_t> DivideSpills(const std::vector<SpillClaim>& claims, int64_t budget) {
-  std::vector<int64_t> quotas;
-  for (const SpillClaim& claim : claims) {
-    quotas.push_back(claim.need);
-    budget -= claim.need;
+constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
+
+// A pool has room for this many of its regions to be at their peak at one switch.
+constexpr int64_t kPeaksAtOnce = 2;
+
+// Estimates for one region are rough, so it may draw this many times its peak, or this part of the
+// pool. Beyond that, an attack on it would take what the others count on.
+constexpr int64_t kPeaksDrawn = 2;
+constexpr int64_t kPoolDivisor = 3;
+
+int64_t Usual(const SpillClaim& claim) { return std::max<int64_t>(0, claim.usual - claim.need); }
+int64_t Headroom(const SpillClaim& claim) {
+  return kPeaksAtOnce * std::max<int64_t>(0, claim.peak - std::max(claim.usual, claim.need));
+}
+
+struct Pool {
+  int64_t usual = 0;
+  int64_t headroom = 0;
+  int64_t granted = 0;
+  std::vector<uint32_t> regions;
+
+  int64_t PriceOf(const SpillClaim& claim) const {
+    return Usual(claim) + std::max<int64_t>(0, Headroom(claim) - headroom);
   }
-  if (budget <= 0) return quotas;
-  budget = std::min(budget, kLargestBudget);
-  const auto lack = [&](size_t i) { return std::max<int64_t>(0, claims[i].want - quotas[i]); };
-  const auto give = [&](size_t i, int64_t amount) {
-    quotas[i] += amount;
-    budget -= amount;
-  };
-  std::vector<size_t> order(claims.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, lack);
-  const auto share_out = [&](SpillUse use, int64_t percent) {
-    const int64_t keep = budget - budget * percent / 100;
-    int64_t waiting = std::ranges::count(claims, use, &SpillClaim::use);
-    for (const size_t i : order) {
-      if (claims[i].use == use) give(i, std::min(lack(i), (budget - keep) / waiting--));
+  void Add(uint32_t region, const SpillClaim& claim) {
+    usual += Usual(claim);
+    headroom = std::max(headroom, Headroom(claim));
+    regions.push_back(region);
+  }
+};
+
+class Divider {
+ public:
+  Divider(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget)
+      : claims_(claims), left_(std::min(budget, kLargestBudget)), pools_(claims.size()) {
+    for (uint32_t table = 0; table < claims.size(); ++table) {
+      for (uint32_t region = 0; region < claims[table].size(); ++region) {
+        const SpillClaim& claim = claims[table][region];
+        left_ -= claim.need;
+        if (claim.peak <= claim.need) continue;
+        if (claim.all_or_nothing) {
+          waiting_.emplace_back(table, region);
+        } else {
+          pools_[table].Add(region, claim);
+        }
+      }
     }
-  };
+    std::ranges::stable_sort(waiting_, {}, [&](const auto& place) {
+      const SpillClaim& claim = claims[place.first][place.second];
+      return static_cast<double>(Usual(claim) + Headroom(claim) / 16) / claim.worth;
+    });
+  }
 
-  share_out(SpillUse::kRoutine, kRoutinePercent);
-  const int64_t keep = budget - budget * kWholeOnlyPercent / 100;
-  for (const size_t i : order) {
-    if (claims[i].use == SpillUse::kWholeOnly && lack(i) <= budget - keep) give(i, lack(i));
+  std::vector<Pool> Run() && {
+    if (left_ <= 0) return std::move(pools_);
+    std::vector<std::pair<int64_t, size_t>> wants;
+    int64_t wanted = 0;
+    for (size_t table = 0; table < pools_.size(); ++table) {
+      wants.emplace_back(pools_[table].usual + pools_[table].headroom, table);
+      wanted += wants.back().first;
+    }
+    std::ranges::sort(wants);
+    MeetWholeClaims(std::min(wanted, left_ - left_ / 100 * kWholeClaimsPercent));
+    for (size_t i = 0; i < wants.size(); ++i) {
+      Grant(wants[i].second,
+            std::min(wants[i].first, left_ / static_cast<int64_t>(wants.size() - i)));
+    }
+    // Claims have margins, so what is left may well be enough for the next in line.
+    for (size_t i = 0; i < waiting_.size() && left_ > 0; ++i) Meet(waiting_[i]);
+    return std::move(pools_);
   }
-  for (const SpillUse use : {SpillUse::kStandby, SpillUse::kRoutine, SpillUse::kWholeOnly}) {
-    share_out(use, 100);
+
+ private:
+  using Place = std::pair<uint32_t, uint32_t>;  // Table and region.
+
+  void Grant(size_t table, int64_t amount) {
+    pools_[table].granted += amount;
+    left_ -= amount;
   }
-  return quotas;
+
+  int64_t PriceOf(Place place) const {
+    return pools_[place.first].PriceOf(claims_[place.first][place.second]);
+  }
+
+  void Meet(Place place) {
+    Grant(place.first, std::min(PriceOf(place), left_));
+    pools_[place.first].Add(place.second, claims_[place.first][place.second]);
+  }
+
+  void MeetWholeClaims(int64_t keep) {
+    std::vector<Place> unmet;
+    for (const Place& place : waiting_) {
+      if (PriceOf(place) <= left_ - keep) {
+        Meet(place);
+      } else {
+        unmet.push_back(place);
+      }
+    }
+    waiting_ = std::move(unmet);
+  }
+
+  const std::vector<std::vector<SpillClaim>>& claims_;
+  int64_t left_;
+  std::vector<Pool> pools_;
+  std::vector<Place> waiting_;
+};
+
+}  // namespace
+
+void DivideSpills(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
+                  std::vector<pipeline::Table>& tables) {
+  const std::vector<Pool> pools = Divider(claims, budget).Run();
+  for (size_t t = 0; t < tables.size(); ++t) {
+    const int64_t pool = pools[t].granted;
+    tables[t].spill_pool = pool;
+    for (size_t r = 0; r < claims[t].size(); ++r) {
+      tables[t].regions[r].spill_quota = claims[t][r].need;
+      tables[t].regions[r].pool_draw = 0;
+    }
+    for (const uint32_t r : pools[t].regions) {
+      tables[t].regions[r].pool_draw =
+          std::clamp(kPeaksDrawn * claims[t][r].peak, pool / kPoolDivisor, pool);
+    }
+  }
 }
 
 }  // namespace needlepoint::planning

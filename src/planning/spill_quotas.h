@@ -1,27 +1,30 @@
-// Divides a switch's mirror budget among regions.
+// Divides a switch's mirror budget among the tables and their regions.
+//
+// Every switch runs the same program, but each is home to only a few regions, and sees ten or more
+// times their usual share. Quotas that covered every region's home would mostly lie idle. So a
+// region is guaranteed only what it needs, and draws the rest from a pool that its table's regions
+// share.
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
-#include "base/status.h"
+#include "pipeline/program.h"
 
 namespace needlepoint::planning {
 
-enum class SpillUse : uint8_t {
-  kWholeOnly,  // They make a count exact, but only if none is lost.
-  kStandby,    // They are fetched in an attack.
-  kRoutine,    // They are fetched in most windows.
-};
-
 struct SpillClaim {
   int64_t need = 0;
-  int64_t want = 0;
-  SpillUse use = SpillUse::kStandby;
+  int64_t usual = 0;            // At a busy switch that is not the region's home.
+  int64_t peak = 0;             // At its home, or under attack.
+  bool all_or_nothing = false;  // Part of what it wants is of no use to it.
+  double worth = 1;             // Of having all of it, against other such claims.
 };
 
-// Returns a quota for each claim: its need; then a first share for routine claims, and all that
-// they want for the smallest whole-only claims; then fair shares of the rest, standby claims first.
-// The quotas add up to at most `budget`, unless the needs alone exceed it.
-std::vector<int64_t> DivideSpills(const std::vector<SpillClaim>& claims, int64_t budget);
+// `claims` are by table, then region. Each gets its need; then those that can use any amount get
+// fair shares of the rest, and the others are met in full, cheapest for their worth first. All
+// quotas and pools add up to at most `budget`, unless the needs alone exceed it.
+void DivideSpills(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
+                  std::vector<pipeline::Table>& tables);
 
 }  // namespace needlepoint::planning

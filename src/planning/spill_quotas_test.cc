@@ -6,26 +6,50 @@
 namespace needlepoint::planning {
 namespace {
 
+using pipeline::Region;
+using pipeline::Table;
 using testing::ElementsAre;
+using testing::Field;
+
+std::vector<Table> Divide(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+  std::vector<Table> tables;
+  for (const auto& regions : claims)
+    tables.push_back({.regions = std::vector<Region>(regions.size())});
+  DivideSpills(claims, budget, tables);
+  return tables;
+}
+
+auto Pool(uint32_t size) { return Field(&Table::spill_pool, size); }
 
 TEST(DivideSpills, MeetsNeedsAndSharesTheRestFairly) {
-  EXPECT_THAT(DivideSpills({{100, 5'000}, {0, 50}, {0, 5'000}}, 1'050), ElementsAre(550, 50, 450));
+  const auto tables = Divide({{{100, 5'000, 5'000}}, {{0, 50, 50}}, {{0, 5'000, 5'000}}}, 1'050);
+  EXPECT_THAT(tables, ElementsAre(Pool(450), Pool(50), Pool(450)));
+  EXPECT_EQ(tables[0].regions[0].spill_quota, 100);
 }
 
-TEST(DivideSpills, FillsTheSmallestWholeClaimsAndGivesTheOthersNothing) {
-  EXPECT_THAT(
-      DivideSpills({{0, 900, SpillUse::kWholeOnly}, {0, 150, SpillUse::kWholeOnly}, {0, 5'000}},
-                   1'000),
-      ElementsAre(0, 150, 850));
+TEST(DivideSpills, RegionsShareTheRoomForTheirPeaks) {
+  const auto tables = Divide({std::vector<SpillClaim>(20, {0, 100, 1'100})}, 1'000'000);
+  EXPECT_THAT(tables, ElementsAre(Pool(20 * 100 + 2 * 1'000)));
+  EXPECT_EQ(tables[0].regions[0].pool_draw, 2'200);
 }
 
-TEST(DivideSpills, ServesRoutineClaimsFirst) {
-  EXPECT_THAT(DivideSpills({{0, 900}, {0, 900}, {0, 900}, {0, 310, SpillUse::kRoutine}}, 1'000),
-              ElementsAre(230, 230, 230, 310));
+TEST(DivideSpills, FillsTheCheapestWholeClaimsAndGivesTheOthersNothing) {
+  const auto tables =
+      Divide({{{0, 900, 900, true}, {0, 150, 150, true}}, {{0, 5'000, 5'000}}}, 1'000);
+  EXPECT_THAT(tables, ElementsAre(Pool(150), Pool(850)));
+  EXPECT_THAT(tables[0].regions,
+              ElementsAre(Field(&Region::pool_draw, 0), Field(&Region::pool_draw, 150)));
+}
+
+TEST(DivideSpills, WorthOutweighsSize) {
+  EXPECT_THAT(Divide({{{0, 600, 600, true, 1}}, {{0, 900, 900, true, 8}}}, 1'000),
+              ElementsAre(Pool(100), Pool(900)));
 }
 
 TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {
-  EXPECT_THAT(DivideSpills({{80, 90}, {80, 90}}, 100), ElementsAre(80, 80));
+  const auto tables = Divide({{{80, 90, 90}, {80, 90, 90}}}, 100);
+  EXPECT_THAT(tables[0].regions, testing::Each(Field(&Region::spill_quota, 80)));
+  EXPECT_THAT(tables, ElementsAre(Pool(0)));
 }
 
 }  // namespace

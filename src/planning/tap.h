@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "planning/source.h"
-#include "planning/spill_quotas.h"
 
 namespace needlepoint::planning {
 
@@ -62,7 +61,7 @@ struct Tap {
 
   Room need;  // Reserved: no later query takes from it.
   Room want;  // Given as far as there is room to spare.
-  SpillUse spill_use = SpillUse::kStandby;
+
   bool isolated = false;  // It wants several cells for each key.
   uint8_t sample_shift = 0;
   uint32_t thinning = 1;

@@ -142,7 +142,7 @@ absl::Status Client::Watch(const std::string& log, const QueryString& query,
       if (std::exchange(noticed, false)) notify("connected again; nothing was lost");
       return true;
     };
-    const absl::Status ended = Attempt(std::move(request), kStreamPatience, on_body).status();
+    absl::Status ended = Attempt(std::move(request), kStreamPatience, on_body).status();
     if (outcome) return *outcome;
     if (!ended.ok() && !WorthRetrying(ended)) return ended;
     if (last_id.empty() && Since(heard) >= (reached_ ? endpoint_.timeout : kUnreachableTimeout)) {

@@ -26,7 +26,7 @@ void Janitor::Weigh(const Record& record) {
 
 void Janitor::Sweep() {
   if (survey_) return;
-  survey_.emplace();
+  survey_ = Survey{};
   store::Txn read{.then = store::CursorReads()};
   read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), Log::Events().ReadSettled(),
                                      store::GetKeys(Receipts())});

@@ -1,5 +1,6 @@
 #include "planner/revision.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -34,6 +35,27 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base) {
     change.last_version = last == base.catalog.last_versions.end() ? 0 : last->second;
   }
   return changes;
+}
+
+// A query that expires may not replace a standing one, which would then vanish unnoticed.
+planning::Decision Decide(planning::Planner& planner, const Plan& plan,
+                          const std::vector<Change>& changes, Window from) {
+  const auto usurps = [&plan](const Change& change) {
+    const bool expires = change.query && change.windows > 0;
+    const PlannedQuery* running = expires ? FindQuery(plan, change.name) : nullptr;
+    return running != nullptr && running->last_window == kNever;
+  };
+  std::vector<Change> allowed;
+  std::ranges::remove_copy_if(changes, std::back_inserter(allowed), usurps);
+  planning::Decision decision = planner.Admit(plan, allowed, from);
+  for (ptrdiff_t i = 0; i < std::ssize(changes); ++i) {
+    if (!usurps(changes[i])) continue;
+    decision.verdicts.insert(decision.verdicts.begin() + i,
+                             {.name = changes[i].name,
+                              .kind = Verdict::Kind::kRefused,
+                              .why = "a standing query has this name; pick another"});
+  }
+  return decision;
 }
 
 std::vector<uint32_t> Drained(const Plan& plan, const std::vector<Request>& requests,
@@ -115,7 +137,7 @@ Revision Revise(planning::Planner& planner, const Topology& topology, const Snap
     std::ranges::move(Expand(request, base), std::back_inserter(changes));
     ends.push_back(changes.size());
   }
-  planning::Decision decision = planner.Admit(*base.plan, changes, from);
+  planning::Decision decision = Decide(planner, *base.plan, changes, from);
   decision.plan.from = from;
   decision.plan.drained = Drained(*base.plan, requests, topology);
   if (opening && requests[0].window) SkipWarmUp(decision, std::max(from, *requests[0].window));

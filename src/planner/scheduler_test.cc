@@ -142,6 +142,17 @@ TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {
   EXPECT_FALSE(Latest()->catalog.last_versions.contains("brief"));
 }
 
+TEST_F(SchedulerTest, AQueryThatExpiresCannotReplaceAStandingOne) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  planning::Change expiring = TestChange(TestSource("q", 200));
+  expiring.windows = 5;
+  const Answer answer = Submit({.changes = {expiring, TestChange(TestSource("r"))}}).value();
+  EXPECT_EQ(answer.verdicts.at(0).kind, Kind::kRefused);
+  EXPECT_EQ(answer.verdicts.at(1).kind, Kind::kAdmitted);
+  EXPECT_THAT(Standing(), ElementsAre("q@1", "r@1"));
+}
+
 TEST_F(SchedulerTest, ADrainOutlastsOtherChanges) {
   Start();
   EXPECT_TRUE(absl::IsInvalidArgument(Submit({.drain = {"nowhere"}}).status()));

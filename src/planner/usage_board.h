@@ -23,7 +23,7 @@ struct UsageBoard {
     messages::UsageReport::Entry entry;
   };
 
-  void Note(uint32_t node, const messages::UsageReport& report);
+  void Note(uint32_t index, const messages::UsageReport& report);
 
   // Forgets the queries that have not been reported on for a long time.
   void Trim(Window current);

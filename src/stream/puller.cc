@@ -9,6 +9,17 @@ namespace {
 constexpr Nanos kUnpacedPullLife = 10 * kSecond;
 // A pull is remembered for this many lives, so that a late answer can still be used.
 constexpr int kRememberedLives = 4;
+// A report must fit in one message. The first does with ordinary packets, the second with any.
+constexpr int64_t kMaxPullTuples = 30'000;
+constexpr int64_t kSafePullTuples = 512;
+
+void CutDown(Errand& errand, int64_t most) {
+  if (errand.Cost() <= most) return;
+  errand.asks.resize(std::min<int64_t>(std::ssize(errand.asks), most));
+  for (pipeline::Ask& ask : errand.asks) {
+    ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(errand.asks) - 1);
+  }
+}
 
 }  // namespace
 
@@ -25,13 +36,7 @@ Puller::Puller(const Context& context)
       next_id_(context.environment.Random() / 4 + 1) {}
 
 void Puller::Add(uint32_t switch_index, const std::shared_ptr<Errand>& errand) {
-  const int64_t most = std::max<int64_t>(context_.budget.share() - 1, 1);
-  if (errand->Cost() > most) {
-    errand->asks.resize(std::min<int64_t>(std::ssize(errand->asks), most));
-    for (pipeline::Ask& ask : errand->asks) {
-      ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(errand->asks) - 1);
-    }
-  }
+  CutDown(*errand, std::clamp<int64_t>(context_.budget.share() - 1, 1, kMaxPullTuples));
   links_[switch_index].errands.push_back(errand);
 }
 
@@ -63,6 +68,11 @@ bool Puller::SendErrands(uint32_t switch_index) {
   for (const auto& weak : links_[switch_index].errands) {
     const auto errand = weak.lock();
     if (errand->pull != 0) continue;
+    const int64_t most = errand->first_sent ? kSafePullTuples : kMaxPullTuples;
+    if (!sent.parts.empty() && sent.grant + errand->Cost() > most) {
+      Send(std::exchange(sent, {.switch_index = switch_index, .grant = 1}),
+           std::exchange(asks, {}));
+    }
     all = sent.grant + errand->Cost() <= context_.budget.Available();
     if (!all) break;
     sent.grant += errand->Cost();
@@ -149,6 +159,10 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   for (const auto& weak : link.errands) {
     const auto errand = weak.lock();
     if (errand && errand->pull < report.id && errand->window <= sent.window && sent.parts.empty()) {
+      // The answer may have been too large to send.
+      if (errand->pull != 0 && ++errand->losses > 1)
+        CutDown(*errand,
+                std::max({errand->Cost() / 4, kSafePullTuples, 2 * std::ssize(errand->asks)}));
       errand->pull = 0;
       context_.wake();
     }

@@ -18,6 +18,7 @@ struct Errand {
 
   uint64_t pull = 0;                // The latest that carried it; 0 if it is waiting to be sent.
   std::optional<Nanos> first_sent;  // In awake time.
+  int losses = 0;
   bool answered = false;
 
   int64_t Cost() const;  // The most tuples that the sections can hold.

@@ -181,6 +181,17 @@ TEST_F(StreamNodeTest, ANameThatMovesGoesAndComesBackKeepsItsOrder) {
   EXPECT_THAT(windows, ElementsAre(0, 1, 6, 7, 8));
 }
 
+TEST_F(StreamNodeTest, ReportsTooLargeToSendAreAskedForInPieces) {
+  cluster_.unpaced = true;
+  largest_report_ = 8'000;
+  Publish(kFirst, {Query("a", 0, 100'000), Query("b", 0, 100'000)});
+  Launch(1, 1);
+  Post({messages::Role::kConductor}, 0, messages::Proceed{kFirst}, 0);
+  time_.RunFor(200 * kSecond);
+  ASSERT_EQ(dones_.size(), 1);
+  EXPECT_TRUE(Results("a").at(0).exact && Results("b").at(0).exact);
+}
+
 TEST_F(StreamNodeTest, UnpacedRunsObeyTheBudgetAndCrossGaps) {
   cluster_.unpaced = true;
   cluster_.config.budget = 1'000;

@@ -166,7 +166,7 @@ class Rig : public testing::Test {
       report.sections.emplace_back(ask).entries.resize(pull.asks[ask].limit);
       tuples += report.sections.back().Tuples();
     }
-    Post(from, to, std::move(report), tuples);
+    if (tuples <= largest_report_) Post(from, to, std::move(report), tuples);
   }
 
   void Post(messages::NodeId from, uint32_t to, messages::Message message, int64_t tuples) {
@@ -221,6 +221,7 @@ class Rig : public testing::Test {
   std::vector<Host> hosts_;
   std::vector<messages::Done> dones_;
   std::function<void()> on_round_;
+  int64_t largest_report_ = kNever;  // In tuples. Larger ones are dropped.
 };
 
 }  // namespace needlepoint::stream

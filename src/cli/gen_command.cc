@@ -9,11 +9,13 @@ struct Options {
   std::string scenario;
   std::string out;
   traffic::ScenarioOptions changes;
+  bool queries_only = false;
 };
 
 absl::Status Gen(const Options& options) {
   NP_ASSIGN_OR_RETURN(const auto scenario,
                       traffic::Scenario::Load(options.scenario, options.changes));
+  if (options.queries_only) return traffic::WriteScenarioQueries(*scenario, options.out);
   NP_RETURN_IF_ERROR(traffic::WriteScenarioFiles(*scenario, options.out));
   const Traffic traffic = scenario->traffic();
   fmt::print(stderr, "Wrote {} windows of {} switches to {}.\n", CountWindows(traffic.timeline),
@@ -42,6 +44,7 @@ void AddGenCommand(CLI::App& program) {
   command.add_option("--out", options->out, "The folder for the files")
       ->type_name("DIR")
       ->required();
+  command.add_flag("--queries-only", options->queries_only, "Write only queries.npq");
   command.add_option("--windows", options->changes.windows, "Replaces the number of windows")
       ->type_name("N");
   command.add_option("--seed", options->changes.seed, "Replaces the seed")->type_name("N");

@@ -63,6 +63,13 @@ absl::Status WriteCaptures(const Traffic& traffic, const fs::path& folder) {
 
 }  // namespace
 
+absl::Status WriteScenarioQueries(const Scenario& scenario, const fs::path& folder) {
+  const query::SourceFile queries = scenario.Queries();
+  NP_RETURN_IF_ERROR(query::Compile({queries}).status());
+  NP_RETURN_IF_ERROR(MakeFolder(folder));
+  return ReplaceFile(folder / "queries.npq", queries.text);
+}
+
 absl::Status WriteScenarioFiles(const Scenario& scenario, const fs::path& folder) {
   const auto parts = {std::pair(scenario.traffic(), folder / "traces"),
                       std::pair(scenario.training(), folder / "train")};
@@ -80,9 +87,7 @@ absl::Status WriteScenarioFiles(const Scenario& scenario, const fs::path& folder
         "write fewer windows, or run the scenario without files",
         packets, packets * kBytesPerPacket / 1e9, folder.string(), room / 1e9);
   }
-  const query::SourceFile queries = scenario.Queries();
-  NP_RETURN_IF_ERROR(query::Compile({queries}).status());
-  NP_RETURN_IF_ERROR(ReplaceFile(folder / "queries.npq", queries.text));
+  NP_RETURN_IF_ERROR(WriteScenarioQueries(scenario, folder));
   NP_RETURN_IF_ERROR(ReplaceFile(folder / "config.toml", FormatConfig(scenario.config())));
   for (const auto& [traffic, path] : parts) NP_RETURN_IF_ERROR(WriteCaptures(traffic, path));
   return absl::OkStatus();

@@ -12,4 +12,7 @@ namespace needlepoint::traffic {
 // hold anything else, since a replay would take it for one more switch.
 absl::Status WriteScenarioFiles(const Scenario& scenario, const std::filesystem::path& folder);
 
+// Only queries.npq.
+absl::Status WriteScenarioQueries(const Scenario& scenario, const std::filesystem::path& folder);
+
 }  // namespace needlepoint::traffic

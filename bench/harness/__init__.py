@@ -1,0 +1,1 @@
+"""Runs the program on scenarios, and reports on it."""

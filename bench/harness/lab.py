@@ -1,0 +1,184 @@
+"""Runs scenarios on a real local cluster and scores them, keeping what can be used again."""
+
+import hashlib
+import json
+import sys
+from collections.abc import Callable, Container, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from harness.process import Failure, Finished, execute
+from harness.scenario import FOLDER, ROOT, WINDOW_SECONDS, Scenario
+
+# A stored truth outlives a rebuild unless one of these changes.
+TRUTH_SOURCES = ("queries", "src/base", "src/packet", "src/query", "src/reference", "src/traffic")
+FAULTS = ("wrong", "missing", "doubled", "out_of_order")
+REFUSED_STATUS = 3
+CHECK_STATUSES = (0, 1, REFUSED_STATUS)  # With each, it has printed a score.
+
+
+def digest(*parts: object) -> str:
+    return hashlib.sha256(repr(parts).encode()).hexdigest()[:16]
+
+
+def digest_files(paths: Iterable[Path]) -> str:
+    return digest(*(hashlib.sha256(path.read_bytes()).digest() for path in sorted(paths)))
+
+
+@dataclass(frozen=True)
+class Options:
+    program: Path
+    out: Path
+    cache: Path
+    full: bool
+    seeds: list[int]
+    sample_percent: float
+    floor_windows: int
+    timeout: float
+    speed: float = 0
+    windows: int | None = None
+    packets_per_second: float | None = None
+    threads: int | None = None
+
+
+@dataclass(frozen=True)
+class Run:
+    """One run's figures. A run that failed has none."""
+
+    scenario: Scenario
+    failure: str = ""
+    stats: dict[str, Any] = field(default_factory=dict)  # From `run --stats`.
+    score: dict[str, Any] = field(default_factory=dict)  # From `check --json`.
+    admitted: list[str] = field(default_factory=list)  # The queries that have results.
+
+    @property
+    def faults(self) -> int:
+        return int(sum(self.score[kind] for kind in FAULTS) + self.stats["late"])
+
+    @property
+    def tuples_per_second(self) -> float:
+        return float(self.stats["tuples_per_second_mean"])
+
+    @property
+    def tuples_per_window(self) -> float:
+        return self.tuples_per_second * WINDOW_SECONDS
+
+
+class Lab:
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self.runs: list[Run] = []
+        options.cache.mkdir(parents=True, exist_ok=True)
+        sources = [path for name in TRUTH_SOURCES for path in (ROOT / name).glob("*.*")]
+        self._truth_key = digest_files([*sources, *FOLDER.iterdir()])
+        self._run_key = digest(self._truth_key, digest_files([options.program]), options.speed)
+
+    def scenario(self, name: str) -> Scenario:
+        """As the options have it, on the first seed. `calm` is `kestrel-calm` or `small-calm`."""
+        if name in ("calm", "storm", "surge"):
+            name = f"{'kestrel' if self.options.full else 'small'}-{name}"
+        scenario = Scenario(name, {"seed": self.options.seeds[0]})
+        if self.options.windows:
+            scenario |= {"windows": self.options.windows}
+        rate = self.options.packets_per_second
+        return scenario.at_rate(rate) if rate else scenario
+
+    def call(self, *arguments: object, statuses: Container[int] = (0,)) -> Finished:
+        return execute([self.options.program, *arguments], self.options.timeout, statuses)
+
+    def file_of(self, scenario: Scenario) -> Path:
+        path = self.options.cache / f"{scenario.name}-{digest(scenario.text())}.toml"
+        path.write_text(scenario.text())
+        return path
+
+    def queries_of(self, scenario: Scenario) -> Path:
+        folder = self.options.cache / f"queries-{digest(scenario.text())}"
+        self.call("gen", "--scenario", self.file_of(scenario), "--queries-only", "--out", folder)
+        return folder / "queries.npq"
+
+    def run(self, scenario: Scenario, only: list[str] | None = None) -> Run:
+        """With `only`, runs just those queries, and none of the scenario's changes."""
+        key = digest(self._run_key, self.options.sample_percent, scenario.text(), only)
+        try:
+            path = self._kept(f"run-{key}.json", lambda to: self._measure(scenario, only, to))
+            run = Run(scenario, **json.loads(path.read_text()))
+        except Failure as failure:
+            print(f"  {failure}", file=sys.stderr)
+            run = Run(scenario, str(failure))
+        self.runs.append(run)
+        return run
+
+    def run_seeds(self, scenario: Scenario) -> list[Run]:
+        return [self.run(scenario | {"seed": seed}) for seed in self.options.seeds]
+
+    def floor(self, scenario: Scenario) -> float:
+        """In tuples a second, for all queries, in the first `floor_windows` windows."""
+        windows = min(scenario["windows"], self.options.floor_windows)
+        start = scenario.traffic_only() | {"windows": windows}
+
+        def measure(to: Path) -> None:
+            truth = self._truth(start, 100)
+            to.write_text(
+                self._check(truth, "--scenario", self.file_of(start), "--truth", truth, "--floor")
+            )
+
+        path = self._kept(f"floor-{digest(self._truth_key, start.text())}.json", measure)
+        return float(json.loads(path.read_text())["floor_tuples_per_second"])
+
+    def _kept(self, name: str, write: Callable[[Path], object]) -> Path:
+        path = self.options.cache / name
+        if not path.exists():
+            draft = path.with_suffix(".draft")
+            write(draft)
+            draft.replace(path)
+        return path
+
+    def _threads(self) -> list[object]:
+        return ["--threads", self.options.threads] if self.options.threads else []
+
+    def _truth(self, scenario: Scenario, percent: float) -> Path:
+        traffic = scenario.traffic_only()
+        inputs = ["--scenario", self.file_of(traffic), "--sample", percent, *self._threads()]
+        name = f"truth-{digest(self._truth_key, traffic.text(), float(percent))}.jsonl"
+        return self._kept(name, lambda to: self.call("reference", *inputs, "--out", to))
+
+    def _check(self, *arguments: object) -> str:
+        done = self.call("check", *arguments, *self._threads(), "--json", statuses=CHECK_STATUSES)
+        if not done.output:
+            raise Failure("`needlepoint check` gave no score")
+        return done.output
+
+    def _subset(self, scenario: Scenario, names: list[str]) -> Path:
+        source = self.queries_of(scenario)
+        kept = [
+            line
+            for line in source.read_text().splitlines()
+            if not line.startswith("query ") or line.split()[1] in names
+        ]
+        path = source.with_name(f"{digest(names)}.npq")
+        path.write_text("\n".join(kept))
+        return path
+
+    def _measure(self, scenario: Scenario, only: list[str] | None, to: Path) -> None:
+        file = self.file_of(scenario)
+        print(f"Running {file}", file=sys.stderr)
+        inputs: list[object] = ["--scenario", file]
+        if only is not None:
+            inputs += ["--queries", self._subset(scenario, only)]
+        results, stats = to.with_suffix(".jsonl"), to.with_suffix(".stats")
+        outputs = ["--out", results, "--stats", stats]
+        pace = ["--speed", self.options.speed, *(["--threads", 1] if self.options.threads else [])]
+        self.call("run", *inputs, *outputs, *pace, statuses=(0, REFUSED_STATUS))
+        figures = json.loads(stats.read_text())
+        stats.unlink()
+        del figures["processes"]
+        # A paced run happens in the present, so its truth is of other windows.
+        if self.options.speed:
+            scenario |= {"first_window": figures["first_window"]}
+            inputs += ["--first-window", figures["first_window"]]
+        truth = self._truth(scenario, self.options.sample_percent)
+        score = json.loads(self._check(results, *inputs, "--truth", truth))
+        with results.open() as lines:
+            admitted = sorted({json.loads(line)["query"] for line in lines})
+        to.write_text(json.dumps({"stats": figures, "score": score, "admitted": admitted}))

@@ -1,0 +1,78 @@
+"""A scenario file of the project with some of its values replaced."""
+
+import json
+import tomllib
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[2]
+FOLDER = ROOT / "scenarios"
+
+# What the program assumes for the keys that benchmarks read.
+DEFAULTS = {
+    "network.rare_packets_per_second": 0,
+    "queries.count": 0,
+    "stream.budget": 2_000_000,
+    "switch.register_bits_per_stage": 8_000_000,
+}
+# Settings that change how the cluster works, but not the true results.
+CLUSTER_KEYS = ("strategy", "levers.", "stream.", "switch.")
+WINDOW_SECONDS = 3
+
+
+def read_values(path: Path) -> dict[str, Any]:
+    """The file's values over those of its base, by dotted key."""
+    values: dict[str, Any] = {}
+    for name, value in tomllib.loads(path.read_text()).items():
+        if isinstance(value, dict):
+            values |= {f"{name}.{key}": each for key, each in value.items()}
+        else:
+            values[name] = value
+    base = values.pop("base", None)
+    return (read_values(path.parent / base) if base else DEFAULTS) | values
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    changes: dict[str, Any] = field(default_factory=dict)  # By dotted key.
+
+    @property
+    def base(self) -> Path:
+        return FOLDER / f"{self.name}.toml"
+
+    def __getitem__(self, key: str) -> Any:
+        return (read_values(self.base) | self.changes)[key]
+
+    def __or__(self, changes: dict[str, Any]) -> "Scenario":
+        return Scenario(self.name, self.changes | changes)
+
+    def at_rate(self, packets_per_second: float) -> "Scenario":
+        """Rare traffic stays as it is, up to a thousandth of the packets."""
+        rare = min(self["network.rare_packets_per_second"], packets_per_second / 1_000)
+        return self | {
+            "network.packets_per_second": packets_per_second,
+            "network.rare_packets_per_second": rare,
+        }
+
+    def traffic_only(self) -> "Scenario":
+        kept = {k: v for k, v in self.changes.items() if not k.startswith(CLUSTER_KEYS)}
+        return Scenario(self.name, kept)
+
+    def text(self) -> str:
+        values = {"base": str(self.base)} | dict(sorted(self.changes.items()))
+        return "".join(
+            f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in values.items()
+        )
+
+    def query_count(self) -> int:
+        return int(self["queries.count"]) + len(read_values(self.base).get("query", []))
+
+    def describe(self) -> str:
+        return (
+            f"`{self.name}`: switches {self['network.switches']:,}, "
+            f"queries {self.query_count():,}, windows {self['windows']}, "
+            f"{self['network.packets_per_second']:,.0f} packets a second, "
+            f"a budget of {self['stream.budget']:,} tuples a second"
+        )

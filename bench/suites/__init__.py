@@ -1,0 +1,1 @@
+"""Each suite runs scenarios in a lab, and yields tables."""

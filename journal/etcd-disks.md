@@ -28,3 +28,5 @@ assumption, which would need a lock that a dead member could hold for good.
 
 `tests/store_test.py` tries old, empty and full disks on real etcd, including an old disk whose
 identity has since been removed.
+As a control, the old-disk case was run with `--trust-disk` on the two stale members: they formed a
+quorum, and the acknowledged query was gone.

@@ -5,6 +5,7 @@
 // knowledge, and is asked about the keys that the leader leaves in doubt.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -64,6 +65,7 @@ class KeyedReader : public Reader {
   bool IsCrowded(const CellRecord& cell) const;
 
   // keyed_scan.cc
+  void Weigh(const std::function<uint64_t(uint32_t)>& volume_at);
   void SetQuiet(std::optional<int64_t> quiet);
   void Refresh();
   int64_t KthWeight() const;
@@ -103,6 +105,7 @@ class KeyedReader : public Reader {
   std::vector<uint64_t> cutoffs_;  // What a scan asks of each switch.
   std::vector<std::vector<std::pair<const CellRecord*, ReaderHints::Standing>>> standing_;
   bool seeks_top_ = false;
+  bool surveys_ = false;
   absl::flat_hash_set<uint64_t> unsettled_;
 };
 

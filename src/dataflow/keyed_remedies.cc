@@ -16,7 +16,7 @@ constexpr int kMaxTightenings = 2;
 constexpr double kTighteningShare = 0.75;
 
 // A key that has shown this much of the quiet bound will not be cleared by silence.
-constexpr double kHopelessShare = 0.7;
+constexpr double kHopelessShare = 0.55;
 
 // Elements are fetched in growing batches, as a few often decide. Up to kMaxKnownElements that are
 // already held are named in the fetch, so that no switch sends them again.

@@ -20,6 +20,10 @@ constexpr double kMostCutoffShare = 0.95;
 // Traffic is lumpy, so part of the bound is spread evenly whatever each switch's load.
 constexpr double kEvenShare = 0.4;
 
+// With no earlier window to go by, a round of summaries tells where the traffic enters. That pays
+// only where an even split would be far off.
+constexpr uint32_t kFewestSwitchesToSurvey = 16;
+
 // Entries that a first scan makes room for beyond the last window's: at each switch, and in all.
 constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
@@ -36,17 +40,11 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   // With no key columns, "any other key" would be this one again.
   if (map_.table().keys.empty()) ledger_.Track({});
   const ReaderHints* hints = setup.hints;
-  if (hints != nullptr) {
-    double total = 0;
-    for (const ReaderHints::AtSwitch& at : hints->switches) total += static_cast<double>(at.volume);
-    for (uint32_t s = 0; s < switches() && total > 0; ++s) {
-      const double share = static_cast<double>(hints->switches[s].volume) / total;
-      weights_[s] = kEvenShare * weights_[s] + (1 - kEvenShare) * share;
-    }
-  }
+  if (hints != nullptr) Weigh([&](uint32_t s) { return hints->switches[s].volume; });
   const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
   SetQuiet(knows_top ? hints->top_threshold : style.quiet);
   seeks_top_ = style.top > 0 && !knows_top;
+  surveys_ = hints == nullptr && allowance_ > 0 && switches() >= kFewestSwitchesToSurvey;
 
   for (uint32_t s = 0; s < switches() && hints != nullptr && allowance_ > 0; ++s) {
     // After a new layout two may name one cell, which would leave its cutoff unclear.
@@ -57,6 +55,15 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
         standing_[s].emplace_back(cell, standing);
       }
     }
+  }
+}
+
+void KeyedReader::Weigh(const std::function<uint64_t(uint32_t)>& volume_at) {
+  double total = 0;
+  for (uint32_t s = 0; s < switches(); ++s) total += static_cast<double>(volume_at(s));
+  for (uint32_t s = 0; s < switches() && total > 0; ++s) {
+    weights_[s] =
+        kEvenShare / switches() + (1 - kEvenShare) * static_cast<double>(volume_at(s)) / total;
   }
 }
 
@@ -121,6 +128,12 @@ int64_t KeyedReader::KthWeight() const {
 
 void KeyedReader::Refresh() {
   ledger_.Settle(absent_);
+  const auto surveyed = [&](uint32_t s) { return summaries_[s].has_value(); };
+  if (surveys_ && std::ranges::any_of(askable_, surveyed)) {
+    surveys_ = false;
+    Weigh([&](uint32_t s) { return summaries_[s].value_or(Summary{}).cell_volume; });
+    SetQuiet(quiet_);
+  }
   const auto scanned = [&](uint32_t s) { return ledger_.sources()[s].scanned; };
   if (seeks_top_ && std::ranges::all_of(askable_, scanned)) {
     seeks_top_ = false;
@@ -171,11 +184,13 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
 }
 
 void KeyedReader::Scan(RoundBuilder& round) {
+  if (surveys_) return Summarize(round);
   const std::vector<Ledger::Source>& sources = ledger_.sources();
   const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
   const auto wanted = [&](uint32_t s) -> int64_t {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
-    return spare + (setup_.hints != nullptr ? setup_.hints->switches[s].entries * 3 / 2 : 0);
+    if (setup_.hints == nullptr) return 4 * spare;
+    return spare + setup_.hints->switches[s].entries * 2;
   };
   std::vector<uint32_t> due;
   int64_t total = 0;

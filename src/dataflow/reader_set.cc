@@ -106,7 +106,7 @@ void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
                            .view = &*view,
                            .index = index,
                            .window = setup_.window - lag,
-                           .summarize = hints == nullptr || !hints->exact ||
+                           .summarize = !hinted || !hints->exact ||
                                         (view->tap + setup_.window) % kSummaryPeriodWindows == 0,
                            .hints = hinted ? &hints->readers[index] : nullptr};
   const pipeline::Table& table = layout.program->tables[view->table];

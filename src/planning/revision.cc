@@ -42,8 +42,10 @@ bool IsStruggling(const PlannedQuery& query, const History& history) {
   const auto crowded = [](const dataflow::Usage& usage) {
     return usage.throttled || std::ranges::any_of(usage.leaves, &LeafUsage::crowded_cells);
   };
-  // A query that is crowded from its start was planned for other traffic.
-  return Persists(query, history, IsNew(query, history) ? 1 : kCrowdedWindows, crowded) ||
+  // A query that is crowded from its start was planned for other traffic. One that is throttled may
+  // only lack the standing bounds that it is about to learn.
+  const bool misplanned = IsNew(query, history) && !history.recent.back().usage.throttled;
+  return Persists(query, history, misplanned ? 1 : kCrowdedWindows, crowded) ||
          Persists(query, history, kInexactWindows, [](const dataflow::Usage&) { return true; });
 }
 

@@ -18,7 +18,7 @@ constexpr double kNeededCellsPerThreshold = 1.75;
 constexpr double kWantedCellsPerThreshold = 16;
 constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out of the CPU's cache.
 // Near one packet a switch, two keys in a cell are enough to break a cutoff. Such cells are cheap.
-constexpr double kAnonymousCellsFactor = 5;
+constexpr double kAnonymousCellsFactor = 12;
 constexpr double kCellsPerKey = 3;
 constexpr double kIsolatingCellsPerKey = 8;
 constexpr int64_t kIsolatingStages = 2;  // The most registers that one tap may want for that.
@@ -32,7 +32,7 @@ constexpr uint32_t kMostParts = 64;
 constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills of its own.
 
 constexpr int64_t kFewestPins = 8;
-constexpr int64_t kFewestWantedPins = 48;
+constexpr int64_t kFewestWantedPins = 24;
 constexpr double kNeededPins = 64;  // For a query that has rows: its next ones are among these.
 constexpr double kNeededWidePins = 1'024;
 constexpr int64_t kMostPins = 4'096;
@@ -89,7 +89,7 @@ void SizeLeader(Tap& tap) {
       cells(load.crowding * (load.hot ? kWantedHotCellsPerThreshold : kWantedCellsPerThreshold));
   if (tap.source.shape.anonymous) {
     tap.need.cells = cells(kAnonymousCellsFactor * kNeededCellsPerThreshold);
-    tap.want.cells = cells(kAnonymousCellsFactor * kWantedHotCellsPerThreshold);
+    tap.want.cells = cells(load.crowding * kAnonymousCellsFactor * 2 * kNeededCellsPerThreshold);
     tap.need.pins = tap.want.pins = kFewestPins;
     return;
   }

@@ -61,3 +61,21 @@ and on `tofino2`. On `tofino1`, units run out:
 The solver sees that a table's units are paid once, and drops the tables with few readers. Its prices
 ignore shared regions and units, so each answer is laid out for real, and solved again with less
 capacity if that fails. Replanning does not use it: the set of queries is fixed by then.
+
+## Baselines
+
+Mean tuples a window, and exact results, from
+`needlepoint run --scenario scenarios/paper.toml --windows 12 --strategy NAME --stats FILE`, unpaced.
+The second column is the same file with 20 switches at 10 sites.
+
+| strategy | 1 switch | 20 switches |
+|---|---|---|
+| `all-stream` | all 8 refused | stopped after 25 s |
+| `filter-only` | 242,878; 3 refused; 60 of 60 | 2,400,445; 1 refused; 82 of 84 |
+| `no-refinement` | 132,523; 69 of 96 | 231,596; 96 of 96 |
+| `fixed-refinement` | 45,421; 59 of 96 | 159,232; 71 of 96 |
+| `sonata` | 20,285; 55 of 96 | 117,858; 70 of 96 |
+| `sampling` | 2,837; none | 3,133; none |
+| default | 1,415; 86 of 96 | 2,044; 96 of 96 |
+
+The means flatter `no-refinement`: its reads start small and take six windows to reach every cell.

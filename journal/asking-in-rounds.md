@@ -1,0 +1,36 @@
+# How a stream node decides what to ask
+
+## Problem
+
+Reporting every cell costs more than the cluster's whole budget for one network-wide query. Switches must
+stay silent about what cannot matter, for any query that the language allows, and the silence must be
+provably safe.
+
+## Options
+
+**Where the threshold comes from.** A pattern match for `count > N` would miss `syns - ends > N` and
+ratios, and would be a second statement of what each operator means. Instead the planner runs the
+interval evaluator on a leaf with one unknown row, and bisects for the largest value that leaves the
+query empty. That is about 40 evaluations of one row. It needs finite ceilings on counts (2⁴⁰ packets a
+window), since `2 * unknown` could otherwise wrap around and prove nothing.
+
+**Who remembers standing bounds.** On the switch, they would need versions and resends, and a successor
+would not know what silence meant. They ride in each request instead. Requests grow by a few kilobytes,
+which are not tuples, and a node with no memory is merely costlier. On kestrel-calm the first window,
+which has neither standing bounds nor weights, took 1,860,000 tuples and the fourth 1,370,000.
+
+**One pull of everything in doubt, or several rounds.** A key at 0.7 of the threshold costs 200 tuples to
+read, and none to clear with a lower cutoff. So the run tightens first, at the price of a round trip.
+Queries with nothing near their threshold, over half of them, still finish in one round.
+
+**`previous`.** Keeping last window's rows on the stream node would be state to lose. The leaf is read
+again from the switches' older snapshot, and only for the keys in doubt.
+
+## What failed
+
+- A tightening that a short grant cut off was asked again for ever, of the same first switches. The
+  property tests found it, after it had cost a ten-minute benchmark.
+- Grants were priced as if every probe would be answered, though most expect silence. On a node whose
+  pool was busy, a report took 20 to 30 rounds instead of 4. Such probes are now priced at a third.
+- A key's bound was summed over all switches that knew of its cell, which is quadratic in a crowded
+  cell. It now starts from the cell's running total.

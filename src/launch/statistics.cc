@@ -51,7 +51,8 @@ int64_t Statistics::Packets() const {
 double Statistics::DelaySeconds(double quantile) const {
   auto rank = static_cast<int64_t>(std::ceil(quantile * static_cast<double>(results_)));
   for (const auto& [milliseconds, count] : results_by_delay_) {
-    if ((rank -= count) <= 0) return Seconds(milliseconds * kMillisecond);
+    rank -= count;
+    if (rank <= 0) return Seconds(milliseconds * kMillisecond);
   }
   return 0;
 }

@@ -92,8 +92,7 @@ TEST(Answers, EveryKindOfStepSurvivesTheSplit) {
            "packets | map a = ip.len + 1, p = udp.srcport | filter a > 90 | reduce n = count()",
            "packets | reduce a = sum(20 - ip.len * 8), b = min(ip.ttl), c = max(tcp.len) by site",
            "packets | reduce n = sum(ip.len / 7) by size = frame.len / 100, ip.proto",
-           "packets | reduce n = count() by a = ip.dst, b = ip.dst, f = tcp.flags & 3 | filter n > "
-           "3",
+           "packets | reduce n = count() by a = ip.dst, b = ip.dst, f = tcp.flags & 3 | filter n>3",
            "packets | distinct net.dst, net.proto",
            "packets | distinct ip.src | reduce n = count()",
            "packets | distinct ip.dst | reduce n = count() by ip.dst",

@@ -206,7 +206,7 @@ class Writer {
   }
 
   std::string Thresholded(const Names& keys, int64_t percent) {
-    const std::string pipeline = Counted(keys);
+    std::string pipeline = Counted(keys);
     if (!dice_.Percent(percent)) return pipeline;
     const std::string value = ColumnsOf(pipeline).back().name;
     return fmt::format("{} | filter {} > {}", pipeline, value, Threshold(value));

@@ -168,9 +168,9 @@ class Runner {
       focus_[window + kFocusDelay].push_back(std::move(focus));
     }
     const query::Result& truth = truths_.at({planned.name, window});
-    const absl::Status verdict = outcome.usage.tuples > budget
-                                     ? Broken("it took {} tuples", outcome.usage.tuples)
-                                     : Judge(outcome.result, truth);
+    absl::Status verdict = outcome.usage.tuples > budget
+                               ? Broken("it took {} tuples", outcome.usage.tuples)
+                               : Judge(outcome.result, truth);
     if (verdict.ok()) return verdict;
     return Broken(
         "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,

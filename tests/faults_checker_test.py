@@ -93,6 +93,7 @@ class CheckerTest(unittest.TestCase):
         texts[CANARY] = queries.CANARIES[CANARY]
         self.listed = {name: {"version": 1, "text": text} for name, text in texts.items()}
         self.still_listed = self.listed | {"changed": {"version": 2, "text": text_of("changed", 9)}}
+        self.changes = {"changed": text_of("changed", 9)}
         self.verdict = {"name": "changed", "kind": "admitted", "version": 2, "why": ""}
         self.verdict["first_window"] = REPLACED_AT
         answer = {"from": REPLACED_AT, "verdicts": [self.verdict]}
@@ -113,6 +114,7 @@ class CheckerTest(unittest.TestCase):
         }
         self.deliveries = {"one": list(self.results), "two": list(self.results)}
         self.delays = {}
+        self.more_events = []
         self.tuples = 250
         self.memory = 1 << 20
 
@@ -129,13 +131,14 @@ class CheckerTest(unittest.TestCase):
             first_window=FIRST,
             queries=self.listed,
         )
-        yield event("request", self.sent, id="r", changes={"changed": text_of("changed", 9)})
+        yield event("request", self.sent, id="r", changes=self.changes)
         for answer in self.answers:
             yield event("answer", self.sent + 1, id="r", status=200, body=answer)
         for watcher, keys in self.deliveries.items():
             for key in keys:
                 arrived = close(key[1]) + self.delays.get(key, 1)
                 yield event("result", arrived, watcher=watcher, line=json.dumps(self.results[key]))
+        yield from self.more_events
         yield event("usage", peaks={"stream/0": self.tuples})
         yield event("memory", peaks={"stream/0": self.memory})
         yield event("end", last_window=LAST, queries=self.still_listed)
@@ -238,6 +241,24 @@ class CheckerTest(unittest.TestCase):
         for name in STEADY:
             self.degrade(name, 110, entry({}, "refining"))
         self.expect("exactness_lost", faults=faults)
+
+    def test_burst_that_costs_exactness(self):
+        for name in STEADY:
+            self.degrade(name, REPLACED_AT, entry({}, "refining"))
+        self.expect()
+        for name in (f"gone_{i}" for i in range(99)):
+            self.changes[name] = None
+            self.answers[0]["verdicts"].append({"name": name, "kind": "not_found"})
+        self.expect("exactness_lost")
+
+    def test_verdict_that_does_not_follow(self):
+        self.changes[STEADY[0]] = None
+        self.answers[0]["verdicts"].append({"name": STEADY[0], "kind": "not_found"})
+        self.expect("wrong_verdict")
+
+    def test_watch_command_that_ends(self):
+        self.more_events.append({"event": "watch_failed", "watcher": "one", "why": "exit 1"})
+        self.expect("watch_failed")
 
     def test_over_budget(self):
         self.tuples = 251

@@ -179,13 +179,14 @@ class _Checker:
         for window in self._history.windows:
             if self._assumed.in_outage(window) or self._assumed.disturbed("switch", window):
                 continue
-            cause = "burst" if changes[window] >= BURST_SIZE / 4 else "quiet"
-            cause = "stream_fault" if self._assumed.disturbed("stream", window) else cause
+            causes = ["burst"] if changes[window] >= BURST_SIZE / 4 else []
+            causes += ["stream_fault"] if self._assumed.disturbed("stream", window) else []
             for name in self._history.untouched():
                 span = range(window - STEADY_WINDOWS, window + 1)
                 *before, now = (self._results.get((name, w), {}).get("status") for w in span)
                 if now and set(before) == {"exact"}:
-                    tallies[cause].append(now != "exact")
+                    for cause in causes or ["quiet"]:
+                        tallies[cause].append(now != "exact")
         usual = (sum(tallies["quiet"]) + 1) / (len(tallies["quiet"]) + 2)
         for cause, losses in tallies.items():
             self._figures[f"exactness_lost_{cause}"] = figure = f"{sum(losses)} of {len(losses)}"

@@ -58,7 +58,8 @@ class Divider {
     }
     std::ranges::stable_sort(waiting_, {}, [&](const auto& place) {
       const SpillClaim& claim = claims[place.first][place.second];
-      return static_cast<double>(Usual(claim) + Headroom(claim) / 16) / claim.worth;
+      const int64_t wanted = Usual(claim) + Headroom(claim) / 16;
+      return static_cast<double>(wanted) / claim.worth;
     });
   }
 

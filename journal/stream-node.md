@@ -36,6 +36,10 @@ missing or doubled result; one was late.
 | 1 of 10,000 | A planner paused between its check of the time and its commit. | It checks again after writing the plan's body. |
 | 1 of 10,000 | A node that restarted without the store said that it was able, so its successor waited; the result came at 6.8 s. | It is able only once it has read the cursors. |
 
+A second 10,000, after other changes, had 4 failures, all under a tight budget: a node that was cut off
+from the switches committed a poor result just as its links came back, or just before its successor would
+have finished. A run now gets more time when its links return, and late runs end ahead of the last resort.
+
 A wrong guess: thinning out pings seemed free. It made a successor keep a query for two more windows,
 since a node that wakes doubts its clock and dropped the pings that were waiting. It now answers them once
 its clock is confirmed.

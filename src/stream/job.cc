@@ -26,6 +26,8 @@ Nanos Job::DeadlineFromNow() const {
   const Nanos prompt = timing.Close(debt_.window) + timing.finish;
   const Nanos promised = timing.Close(debt_.window) + timing.latest_finish;
   if (prompt - now >= timing.fair_run) return prompt;
+  const Nanos late = timing.Close(debt_.window) + timing.late_finish;
+  if (late - now >= timing.fair_run) return std::min(late, now + timing.finish);
   if (promised - now >= timing.shortest_run) return std::min(promised, now + timing.finish);
   return now + timing.finish;
 }
@@ -44,15 +46,14 @@ int64_t Job::InFlight() const {
 
 bool Job::BetweenRounds() {
   if (awaited_ == 0) return true;
-  const Nanos long_ago = context_.clock.Awake() - context_.timing.straggler_wait;
+
   std::vector<uint32_t> stragglers;
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     const Question& question = questions_[index];
     if (!question.Open() || question.given_up) continue;
-    const std::optional<Nanos>& sent = question.errand->first_sent;
     if (puller_.Silent(index)) {
       GiveUp(index);
-    } else if (sent && *sent <= long_ago && !context_.cluster.unpaced) {
+    } else if (IsStraggler(question)) {
       stragglers.push_back(index);
     } else {
       return false;
@@ -116,9 +117,32 @@ bool Job::ExpectsAnswers() const {
   return false;
 }
 
+bool Job::AwaitsMostSwitches() const {
+  const auto asked = std::ranges::count_if(questions_, [](const Question& question) {
+    return question.Open() && question.errand->first_sent;
+  });
+  return 2 * asked > std::ssize(questions_);
+}
+
+bool Job::CheckCutOff() {
+  const bool was_cut_off = std::exchange(cut_off_, LacksMostSwitches());
+  const Timing& timing = context_.timing;
+  if (was_cut_off && !cut_off_) {
+    Extend(std::min(DeadlineFromNow(), timing.Close(debt_.window) + timing.latest_finish));
+  }
+  return cut_off_;
+}
+
+bool Job::IsStraggler(const Question& question) const {
+  const std::optional<Nanos>& sent = question.errand->first_sent;
+  return !context_.cluster.unpaced && sent &&
+         context_.clock.Awake() - *sent >= context_.timing.straggler_wait;
+}
+
 bool Job::LacksMostSwitches() const {
-  const auto lacking = std::ranges::count_if(
-      questions_, [](const Question& question) { return question.Open() && question.given_up; });
+  const auto lacking = std::ranges::count_if(questions_, [&](const Question& question) {
+    return question.Open() && (question.given_up || IsStraggler(question));
+  });
   if (lacking == 0) return false;
   return !puller_.ReachesMostSwitches() ||
          2 * static_cast<size_t>(lacking) + debt_.plan->drained.size() > questions_.size();

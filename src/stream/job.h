@@ -45,7 +45,9 @@ class Job {
 
   // A switch has yet to answer that is not known to be silent.
   bool ExpectsAnswers() const;
-  bool LacksMostSwitches() const;
+  bool AwaitsMostSwitches() const;
+  // Whether most switches are out of reach. When they come back, the run gets time to use them.
+  bool CheckCutOff();
 
   // `hints` are for the next window's run.
   Finished Finish(std::shared_ptr<const dataflow::Hints>& hints);
@@ -58,6 +60,8 @@ class Job {
   };
 
   Nanos DeadlineFromNow() const;
+  bool IsStraggler(const Question& question) const;
+  bool LacksMostSwitches() const;
   void Absorb(uint32_t switch_index, const std::vector<pipeline::Section>& sections);
   void GiveUp(uint32_t switch_index);
 
@@ -69,6 +73,7 @@ class Job {
   size_t awaited_ = 0;               // Open questions that are not given up.
   Nanos deadline_;
   bool made_up_ = false;
+  bool cut_off_ = false;
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
   int64_t spent_ = 0;
   int64_t least_useful_ = 0;

@@ -124,15 +124,20 @@ bool Runner::IsOver(Job& job, bool wants_nothing) {
   const Timing& timing = context_.timing;
   const Nanos now = context_.clock.Trace();
   const Nanos close = timing.Close(job.debt().window);
-  if (job.LacksMostSwitches()) {
+  if (job.CheckCutOff()) {
     // The fault may be this node's, and then a successor can do better.
-    const bool no_help = standby_.OthersCannotHelp(job.debt());
+    const Standby::Help help = standby_.HelpFor(job.debt());
+    const bool no_help = help == Standby::Help::kNone;
+    const Nanos last_resort =
+        help == Standby::Help::kAtHand ? timing.very_last_resort : timing.last_resort;
     if (!no_help && now >= job.deadline()) {
-      job.Extend(std::min(now + timing.ping_interval, close + timing.last_resort));
+      job.Extend(std::min(now + timing.ping_interval, close + last_resort));
     }
     const bool hopeless = no_help && wants_nothing && !job.ExpectsAnswers();
     return now >= job.deadline() || (hopeless && now >= close + timing.finish);
   }
+  // A round that has just gone out either comes back soon or shows that this node is cut off.
+  if (job.AwaitsMostSwitches() && now < close + timing.last_resort) return false;
   if (now >= job.deadline()) return true;
   return wants_nothing && !job.ExpectsAnswers() &&
          (context_.clock.Witnessed(close) || now >= close + timing.straggler_wait);

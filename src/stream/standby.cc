@@ -48,12 +48,15 @@ bool Standby::PredecessorsYield(const Debt& debt, bool outrank_unable) {
   return yield;
 }
 
-bool Standby::OthersCannotHelp(const Debt& debt) {
-  bool helpless = true;
+Standby::Help Standby::HelpFor(const Debt& debt) {
+  Help help = Help::kNone;
   for (uint32_t rank = 0; rank < std::min(kNearRank + 1, context_.nodes()); ++rank) {
-    if (rank != debt.rank) helpless &= Check(debt.succession.NodeAt(rank)) == Health::kUnable;
+    if (rank == debt.rank) continue;
+    const Health health = Check(debt.succession.NodeAt(rank));
+    if (health == Health::kAble) return Help::kAtHand;
+    if (health != Health::kUnable) help = Help::kPerhaps;
   }
-  return helpless;
+  return help;
 }
 
 Standby::Health Standby::Check(uint32_t node) {

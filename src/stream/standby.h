@@ -19,8 +19,9 @@ class Standby {
   // time. `able`: this node reaches the store and most switches.
   bool ShouldRun(const Account& account, const Debt& debt, bool able);
 
-  // Whether the nodes around the debt's owner also lack most switches. Pings them.
-  bool OthersCannotHelp(const Debt& debt);
+  // Whether the other nodes first in line for the debt reach most switches. Pings them.
+  enum class Help : uint8_t { kNone, kPerhaps, kAtHand };
+  Help HelpFor(const Debt& debt);
 
   void Receive(uint32_t node, const messages::Pong& pong);
 

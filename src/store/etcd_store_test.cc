@@ -187,9 +187,12 @@ TEST_F(EtcdStoreTest, TheSpaceAlarmLiftsOnceThereIsRoom) {
   auto fill = [&, count = 0]() mutable {
     return Run({.then = {Put("a/" + Padded(count++), std::string(200'000, 'x'))}}).status();
   };
-  ASSERT_TRUE(Eventually([&] { return absl::IsResourceExhausted(fill()); }));
-  admin_->ClearSpaceAlarm();
-  EXPECT_TRUE(absl::IsResourceExhausted(fill()));
+  // Early alarms may be due to free pages, which defragmenting gives back.
+  ASSERT_TRUE(Eventually([&] {
+    if (!absl::IsResourceExhausted(fill())) return false;
+    admin_->ClearSpaceAlarm();
+    return absl::IsResourceExhausted(fill());
+  }));
   ASSERT_TRUE(Run({.then = {Delete(PrefixRange("a/"))}}).ok());
   EXPECT_TRUE(Eventually([&] {
     admin_->ClearSpaceAlarm();

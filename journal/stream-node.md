@@ -40,6 +40,9 @@ A second 10,000, after other changes, had 4 failures, all under a tight budget: 
 from the switches committed a poor result just as its links came back, or just before its successor would
 have finished. A run now gets more time when its links return, and late runs end ahead of the last resort.
 
+A third 10,000 had one: 489 tuples against a share of 488, when pings from a pause had used up the
+headroom. Every ping now counts against grants, and the headroom is only for those still to come.
+
 A wrong guess: thinning out pings seemed free. It made a successor keep a query for two more windows,
 since a node that wakes doubts its clock and dropped the pings that were waiting. It now answers them once
 its clock is confirmed.

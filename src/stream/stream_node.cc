@@ -75,11 +75,11 @@ void StreamNode::Receive(messages::NodeId from, messages::Message message, size_
   if (auto* report = std::get_if<messages::Report>(&message); report && from_switch) {
     puller_.Receive(from.index, std::move(*report), bytes);
   } else if (const auto* ping = std::get_if<messages::Ping>(&message); ping && from_peer) {
-    budget_.ReceiveUngranted(bytes);
+    budget_.Receive(1, bytes);
     pings_[from] = *ping;
     AnswerPings();
   } else if (const auto* pong = std::get_if<messages::Pong>(&message); pong && from_peer) {
-    budget_.ReceiveUngranted(bytes);
+    budget_.Receive(1, bytes);
     standby_.Receive(from.index, *pong);
   } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
     if (cluster_.unpaced) Proceed(proceed->window);

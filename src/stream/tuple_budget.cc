@@ -39,7 +39,7 @@ TupleBudget::TupleBudget(const NodeClock& clock, const Timing& timing, int64_t s
                          int64_t headroom)
     : clock_(clock),
       share_(share - headroom),
-      headroom_(headroom),
+
       span_(kSecond + 2 * timing.tick) {}
 
 int64_t TupleBudget::Available() { return share_ - outstanding_ - recent_.At(clock_.Metered()); }
@@ -53,16 +53,7 @@ int64_t TupleBudget::Capacity(Nanos duration) {
 void TupleBudget::Receive(int64_t tuples, size_t bytes) {
   const Nanos whole_millisecond = (clock_.Metered() / kMillisecond + 1) * kMillisecond;
   recent_.Add(tuples, whole_millisecond + span_);
-  Count(tuples, bytes);
-}
 
-void TupleBudget::ReceiveUngranted(size_t bytes) {
-  if (ungranted_.At(clock_.Metered()) >= headroom_) return Receive(1, bytes);
-  ungranted_.Add(1, clock_.Metered() + span_);
-  Count(1, bytes);
-}
-
-void TupleBudget::Count(int64_t tuples, size_t bytes) {
   usage_.tuples += tuples;
   usage_.tuple_bytes += static_cast<int64_t>(bytes);
   usage_.tuples_by_tenth[clock_.Trace() / kTenth] += tuples;

@@ -31,7 +31,7 @@ class SlidingSum {
 // together stay within the share.
 class TupleBudget {
  public:
-  // `headroom` is kept free for messages that nobody granted.
+  // `headroom` is kept free for the next second's messages that nobody granted.
   TupleBudget(const NodeClock& clock, const Timing& timing, int64_t share, int64_t headroom);
 
   int64_t share() const { return share_; }  // Less the headroom.
@@ -48,21 +48,18 @@ class TupleBudget {
   void Grant(int64_t tuples) { outstanding_ += tuples; }
   void Release(int64_t tuples) { outstanding_ -= tuples; }
   void Receive(int64_t tuples, size_t bytes);
-  void ReceiveUngranted(size_t bytes);  // One tuple, from the headroom while that lasts.
 
   // The intake since the last call.
   messages::UsageReport TakeUsage();
 
  private:
-  void Count(int64_t tuples, size_t bytes);
-
   const NodeClock& clock_;
   const int64_t share_;
-  const int64_t headroom_;
+
   const Nanos span_;
   int64_t outstanding_ = 0;
   SlidingSum recent_;
-  SlidingSum ungranted_;
+
   SlidingSum last_second_;
   messages::UsageReport usage_;
 };

@@ -30,3 +30,7 @@ assumption, which would need a lock that a dead member could hold for good.
 identity has since been removed.
 As a control, the old-disk case was run with `--trust-disk` on the two stale members: they formed a
 quorum, and the acknowledged query was gone.
+
+The first version lifted the space alarm only if etcd's `dbSizeInUse` showed room. Once the test filled
+the quota with live data, 6 runs in 8 stayed stuck after the data was deleted: that figure goes stale
+while the alarm blocks writes. The guard now defragments after any change, and goes by the file's size.

@@ -114,21 +114,20 @@ bool EtcdAdmin::PromoteSelf() {
 void EtcdAdmin::ClearSpaceAlarm() {
   const size_t self = options_.self;
   const auto status = [&] { return Call(self, "/v3/maintenance/status").value_or(json()); };
-  const auto roomy = [&](const json& sizes, const char* key) {
-    return sizes.contains(key) && static_cast<double>(NumberField(sizes, key)) <
-                                      kRoomyShare * static_cast<double>(options_.quota_bytes);
-  };
   const json before = status();
   if (Child(before, "errors").dump().find("NOSPACE") == std::string::npos) return;
-  const json compaction = {{"revision", Child(Child(before, "header"), "revision")},
-                           {"physical", true}};
-  Call(self, "/v3/kv/compaction", compaction, kMaintenancePatience).IgnoreError();
-  const json compacted = status();
-  if (!roomy(compacted, "dbSizeInUse")) return;
-  if (!roomy(compacted, "dbSize")) {
-    Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience).IgnoreError();
-    if (!roomy(status(), "dbSize")) return;
+  // Only defragmenting shows what is free: etcd's figure for the size in use goes stale while
+  // nothing is written. It is slow, so it is done once for each revision.
+  const uint64_t revision = NumberField(Child(before, "header"), "revision");
+  if (revision != defragmented_at_) {
+    const json compaction = {{"revision", std::to_string(revision)}, {"physical", true}};
+    Call(self, "/v3/kv/compaction", compaction, kMaintenancePatience).IgnoreError();
+    if (!Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience).ok())
+      return;
+    defragmented_at_ = revision;
   }
+  const auto size = static_cast<double>(NumberField(status(), "dbSize"));
+  if (size == 0 || size >= kRoomyShare * static_cast<double>(options_.quota_bytes)) return;
   // An alarm may name a member that has since been replaced. One that is still full raises it anew.
   const json raised = Call(self, "/v3/maintenance/alarm", {{"action", "GET"}}).value_or(json());
   for (json alarm : Child(raised, "alarms")) {

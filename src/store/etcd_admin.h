@@ -51,6 +51,7 @@ class EtcdAdmin {
   const net::Tls tls_;
   EtcdClient client_;
   size_t healthy_ = 0;
+  uint64_t defragmented_at_ = 0;  // A revision.
 };
 
 }  // namespace needlepoint::store

@@ -6,14 +6,13 @@ repeated or interrupted command does only what is missing.
 """
 
 import argparse
-import os
 import sys
 from collections.abc import Callable, Iterator
 from dataclasses import asdict
 from pathlib import Path
 
 from harness.lab import Lab, Options
-from harness.process import Failure
+from harness.process import Failure, find_program
 from harness.scenario import ROOT
 from harness.table import Table, machine, save
 from suites import baselines, commands, sampling, scaling, targets, variants
@@ -70,14 +69,11 @@ def parse_arguments() -> tuple[list[str], Options]:
     given = parser.parse_args()
     if unknown := set(given.suites) - set(SUITES):
         parser.error(f"unknown suite {', '.join(unknown)}; there are {', '.join(SUITES)}")
-    program = Path(os.environ.get("NEEDLEPOINT", ROOT / "build" / "needlepoint"))
-    if not program.is_file():
-        parser.error(f"{program} is not there: run `make`, or set NEEDLEPOINT")
     full = given.size == "full"
     sample = FULL_SAMPLE_PERCENT if full else 100
     floor_windows = FLOOR_WINDOWS[given.size]
     return given.suites or list(SUITES), Options(
-        program=program.resolve(),
+        program=find_program(),
         out=given.out or ROOT / "build" / "bench-results" / given.size,
         cache=given.cache.resolve(),
         full=full,

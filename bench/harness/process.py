@@ -9,6 +9,8 @@ from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness.scenario import ROOT
+
 
 class Failure(Exception):
     """A program failed or took too long. A benchmark reports that, and goes on."""
@@ -20,6 +22,13 @@ class Finished:
     wall_seconds: float
     cpu_seconds: float
     peak_memory_bytes: int  # Of the largest process.
+
+
+def find_program() -> Path:
+    program = Path(os.environ.get("NEEDLEPOINT", ROOT / "build" / "needlepoint"))
+    if not program.is_file():
+        raise SystemExit(f"{program} is not there: run `make`, or set NEEDLEPOINT")
+    return program.resolve()
 
 
 def execute(

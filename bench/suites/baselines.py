@@ -13,6 +13,7 @@ NO_CHURN = {"queries.changes_per_minute": 0}
 # With these, a strategy sends what it needs to, instead of being refused or throttled.
 LIFTED = {
     "stream.budget": 10**11,
+    "switch.register_bits_per_stage": 64_000_000,
     "switch.stateful_per_stage": 32,
     "switch.tables_per_stage": 64,
     "switch.metadata_bits": 16_384,
@@ -44,7 +45,7 @@ def baselines(lab: Lab) -> Iterator[Table]:
     paper = lab.scenario("paper")
     twenty = lab.scenario("small-storm") | NO_CHURN
     each_kind_once = {"queries.count": 16, "queries.network_wide": 16}
-    free = "Stages and register bits are as usual; the other limits that bind are lifted."
+    free = "The stream budget, and the limits of a switch that would bind, are lifted."
     bound = "No query changes. A refused query sends no tuples, and counts as not exact."
     yield all_strategies(lab, "One switch, limits lifted", lifted(paper), free)
     yield all_strategies(lab, "20 switches, limits lifted", lifted(twenty | each_kind_once), free)

@@ -14,7 +14,9 @@ LOAD_COLOUR, EXACT_COLOUR, BUDGET_COLOUR = "#1d5bd0", "#0d8a7d", "#cc2d3c"
 
 
 def plot(runs: dict[int, Run], what: str, caption: str, folder: Path) -> None:
-    from matplotlib.figure import Figure  # No other suite needs it installed.
+    # No other suite needs matplotlib installed.
+    from matplotlib.figure import Figure
+    from matplotlib.ticker import LogLocator
 
     done = {size: run for size, run in runs.items() if not run.failure}
     if not done:
@@ -27,6 +29,8 @@ def plot(runs: dict[int, Run], what: str, caption: str, folder: Path) -> None:
     load.plot(list(done), tuples, "o-", color=LOAD_COLOUR, label="mean")
     load.axhline(budget, color=BUDGET_COLOUR, linestyle="--", label="budget")
     load.set(yscale="log", title="Stream tuples a second")
+    load.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+    load.yaxis.set_major_formatter("{x:,.0f}")
     load.legend(frameon=False)
     shares = [100 * run.score["exact"]["share"] for run in done.values()]
     exact.plot(list(done), shares, "o-", color=EXACT_COLOUR, clip_on=False)
@@ -34,7 +38,7 @@ def plot(runs: dict[int, Run], what: str, caption: str, folder: Path) -> None:
     for axes in (load, exact):
         axes.set(xscale="log", xlabel=what)
         axes.set_xticks(list(runs), [f"{size:,}" for size in runs])
-        axes.set_xticks([], minor=True)
+        axes.minorticks_off()
         axes.grid(alpha=0.3)
         axes.spines[["top", "right"]].set_visible(False)
     for suffix in ("svg", "png"):

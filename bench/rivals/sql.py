@@ -96,7 +96,7 @@ class Translation:
 
     def _up_to(self, last: int, packets: str) -> str:
         parts = []
-        reduced = set()
+        reduced: set[int] = set()
         for index, step in enumerate(self._steps[: last + 1]):
             if step["kind"] == "reduce" or reduced.intersection(step["inputs"]):
                 reduced.add(index)

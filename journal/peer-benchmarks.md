@@ -1,0 +1,30 @@
+# Setting up DuckDB and Flink fairly
+
+**Problem.** A rival can be made as slow as one likes. The figures below are from the trial runs that
+settled the set-up, in millions a CPU-second on a busy machine; docs/performance.md has the current ones.
+
+## DuckDB, 500 queries on 12 million packets
+
+| way to run them | packets |
+|---|---|
+| One statement each, on the packets as they arrived | 0.08 |
+| Sorted by destination first (timed), one pruned scan for each prefix of a scope | 0.64 to 0.68 |
+| The 16 network-wide stock queries in turn | 2.1 |
+
+The first way is what generated SQL does by default, and would have made the switch look 140 times
+faster. The second is the one in the table, as it really answers all 500. The third answers only 16, but
+it is about what hand-written SQL would cost if each kind's customers shared one aggregate, which is
+how the switch wins. That SQL was not written, so the table's note gives the third figure as an estimate.
+
+The scenario has one switch. With one of Kestrel's 200, the network-wide thresholds would leave nearly
+every answer empty, and comparing answers would prove nothing.
+
+## Flink
+
+At parallelism 1, `keyBy` still serializes every tuple, so the job declares its source already
+partitioned. Flink gets the tuples that the switches send, computed by the reference; the two counts
+differ by 2% at most. Flink's SQL engine, which batches its window aggregates, was not tried.
+
+The stream side lost: 1.8 against 4.0 on mirrored packets, and 0.11 against 0.53 on each switch's
+sums. A join of two such sums with its only threshold after the join did not finish. That row stays in
+the benchmark.

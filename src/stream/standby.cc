@@ -1,5 +1,7 @@
 #include "stream/standby.h"
 
+#include <bit>
+
 namespace needlepoint::stream {
 
 namespace {
@@ -9,7 +11,11 @@ constexpr int kLongestPingGapWindows = 2;
 }  // namespace
 
 int64_t Standby::MessagesPerSecond(const Timing& timing, int64_t nodes) {
-  return 2 * (nodes - 1) * (kSecond / timing.ping_interval + 1);
+  const int64_t pings = kSecond / timing.ping_interval + 1;
+  // A node that wakes from a pause also gets the pings that piled up, whose gaps doubled.
+  const auto longest_gap = static_cast<uint64_t>(kLongestPingGapWindows * timing.window);
+  const auto doublings = static_cast<int64_t>(std::bit_width(longest_gap / timing.ping_interval));
+  return (nodes - 1) * (2 * pings + doublings + 2);
 }
 
 Standby::Standby(const Context& context, const Ledger& ledger)

@@ -155,6 +155,21 @@ TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   EXPECT_GT(PeakIntake(0), 1'500);
 }
 
+TEST_F(StreamNodeTest, PingsThatPileUpDuringAPauseFitInTheShare) {
+  cluster_.config.budget = 8'000;
+  Publish(kFirst, {Query("a", 0, 100'000), Query("b", 1, 100'000), Query("c", 2, 100'000),
+                   Query("d", 3, 100'000)});
+  Launch(4, 4);
+  for (int i = 1; i <= 30; ++i) {
+    time_.RunUntil(Close(kFirst + 5 * i) + i * kSecond / 10);
+    hosts_[0].process->environment->Pause();
+    time_.RunFor(8 * kSecond);
+    hosts_[0].process->environment->Resume();
+  }
+  time_.RunFor(kWindow);
+  EXPECT_LE(PeakIntake(0), 2'000);
+}
+
 TEST_F(StreamNodeTest, AShareBelowTheNumberOfSwitchesStillMakesProgress) {
   cluster_.config.budget = 60;
   Publish(kFirst + 1, {Query("a", 0, 1)});

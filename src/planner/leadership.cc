@@ -9,6 +9,8 @@ namespace {
 
 constexpr const char* kLeaderKey = "planners/leader";
 constexpr int kStillBeatsBeforeTakeover = 3;
+// The store's client may wait far longer, while this planner's watchers miss their deadline.
+constexpr Nanos kSilenceBeforeUnreachable = kSecond;
 
 }  // namespace
 
@@ -19,7 +21,11 @@ void Leadership::Beat() {
                              .revision = still_beats_ >= kStillBeatsBeforeTakeover ? seen_ : 0};
   if (leading_) may_write = {store::Condition::Kind::kValueEquals, {kLeaderKey}, 0, name};
   store::Txn txn{{may_write}, {store::Put(kLeaderKey, name)}, {store::Get({kLeaderKey})}};
+  context_.environment.After(kSilenceBeforeUnreachable, [this, before = beats_ended_] {
+    if (beats_ended_ == before) store_reachable_ = false;
+  });
   context_.store.Run(std::move(txn), [this, name](absl::StatusOr<store::TxnResult> result) {
+    ++beats_ended_;
     context_.environment.After(kBeat, [this] { Beat(); });
     store_reachable_ = result.ok();
     if (!result.ok()) return;

@@ -17,7 +17,7 @@ class FaultyStore : public store::MemoryStore {
 
   void Run(store::Txn txn, Callback<store::TxnResult> done) override {
     const auto fail = [done] { done(absl::DeadlineExceededError("no answer")); };
-    if (cut_off) return environment_.After(kSecond, fail);
+    if (cut_off) return environment_.After(patience, fail);
     const bool lose = !lose_reply_to.empty() && std::ranges::any_of(txn.then, [&](const auto& op) {
       return op.kind == store::Operation::Kind::kPut && op.range.first.starts_with(lose_reply_to);
     });
@@ -27,6 +27,7 @@ class FaultyStore : public store::MemoryStore {
   }
 
   bool cut_off = false;
+  Nanos patience = kSecond;   // Until a call fails while cut off.
   std::string lose_reply_to;  // The next write under this prefix is applied, but reports failure.
 
  private:

@@ -13,7 +13,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from .deployment import NETWORK_ERRORS, SILENCE_SECONDS, Deployment
+from .deployment import DIE_WITH_PARENT, NETWORK_ERRORS, SILENCE_SECONDS, Deployment
 from .record import of_role
 
 LOOPBACK = "127.0.0.1"
@@ -61,8 +61,7 @@ class Cluster:
     def start(self, nodes):
         for node in nodes:
             role, _, name = node.partition("/")
-            # The nodes must not outlive a test that is killed.
-            command = ["setpriv", "--pdeathsig", "KILL", self._program, role, f"--id={name}"]
+            command = [*DIE_WITH_PARENT, self._program, role, f"--id={name}"]
             with open(self._folder / "logs" / f"{role}-{name}.log", "a") as log:
                 self._processes[node] = subprocess.Popen(
                     command + self._place,

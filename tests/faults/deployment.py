@@ -8,6 +8,7 @@ from pathlib import Path
 
 SILENCE_SECONDS = 2  # Then a client moves on to the next planner, as the commands do.
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
+DIE_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL")  # So that a killed test leaves nothing.
 
 
 class Deployment:

@@ -6,7 +6,7 @@ import json
 import subprocess
 import threading
 
-from .deployment import NETWORK_ERRORS
+from .deployment import DIE_WITH_PARENT, NETWORK_ERRORS
 
 RECONNECT_GAP_SECONDS = 0.05
 
@@ -31,7 +31,7 @@ class CommandWatcher(Watcher):
     """Reads the output of `needlepoint watch`."""
 
     def follow(self, stop, program):
-        command = [program, "watch", "--cluster", self._deployment.file, "--json"]
+        command = [*DIE_WITH_PARENT, program, "watch", "--cluster", self._deployment.file, "--json"]
         command += ["--from", str(self._first_window)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
             threading.Thread(target=lambda: (stop.wait(), watch.kill()), daemon=True).start()

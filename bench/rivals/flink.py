@@ -148,7 +148,7 @@ def compare(program: Path, folder: Path, repeats: int) -> Table:
         "time is a real stream process's, with its start, sockets, decoding and commits. Flink "
         f"{version} reads from memory, at parallelism 1, with object reuse, heap state, no shuffle "
         "before the sums and no checkpoints, in a warm JVM, less the time of an empty job. "
-        "Both sides' answers equal the reference's."
+        "Each figure is for answers that equal the reference's."
     )
     header = [
         "job",

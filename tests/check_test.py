@@ -51,6 +51,17 @@ class CheckTest(unittest.TestCase):
         status, score = self.check("--truth", self.truth)
         self.assertEqual((status, score["refused"], score["worst_query"]), (3, 1, name))
 
+    def test_one_truth_serves_a_run_that_started_at_any_window(self):
+        start = ["--first-window", self.results[0]["window"] + 1000]
+        shifted = needlepoint("reference", *INPUTS, *start).stdout
+        self.results = [json.loads(line) for line in shifted.splitlines()]
+        status, score = self.check("--truth", self.truth, *start)
+        self.assertEqual((status, score["results_checked"]["share"]), (0, 1))
+
+    def test_a_window_has_the_same_truth_in_a_shorter_run(self):
+        shorter = needlepoint("reference", "--scenario", SCENARIO, "--windows", 4).stdout
+        self.assertTrue(shorter and self.truth.read_text().startswith(shorter))
+
     def test_shards_add_up_to_the_whole(self):
         parts = [needlepoint("reference", *INPUTS, "--shard", f"{i}/4").stdout for i in range(4)]
         self.assertEqual("".join(parts), self.truth.read_text())

@@ -1,5 +1,4 @@
 #include <fstream>
-#include <set>
 
 #include "base/file.h"
 #include "cli/truth.h"
@@ -11,10 +10,13 @@ namespace {
 using reference::Assignment;
 using Lines = std::vector<std::string>;
 
+constexpr int64_t kLiveChangeDelayWindows = 4;
+
 struct Options {
   TruthOptions truth;
   std::string results;
   std::vector<std::string> truth_files;
+  std::optional<int64_t> change_delay;
   bool floor = false;
   bool json = false;
 };
@@ -30,24 +32,43 @@ absl::StatusOr<Lines> ReadLines(const std::string& path) {
   return lines;
 }
 
-// A version counts as refused if it has no result at all.
-std::vector<Assignment> ScheduleAsRun(const Workload& workload, const Lines& results) {
-  std::map<std::pair<std::string, int64_t>, std::set<Window>> answered;
+reference::Answered FindAnswered(const Lines& results) {
+  reference::Answered answered;
   for (const std::string& line : results) {
-    if (const auto id = reference::IdentifyResult(line))
-      answered[{id->query, id->version}].insert(id->window);
+    if (const auto id = reference::IdentifyResult(line)) {
+      answered[id->query].try_emplace(id->window, id->version);
+    }
   }
+  return answered;
+}
+
+// A version counts as refused if it has no result at all.
+std::vector<Assignment> ScheduleAsRun(const Workload& workload, reference::Answered answered) {
   return reference::Schedule(workload.submissions, [&](const Assignment& each) {
-    const std::set<Window>& windows = answered[{each.query.name, each.version}];
-    const auto first = windows.lower_bound(each.windows.first);
-    return first != windows.end() && each.Answers(*first);
+    return std::ranges::any_of(answered[each.query.name], [&](const auto& result) {
+      return each.Answers(result.first) && result.second == each.version;
+    });
   });
 }
 
-absl::Status ReadTruth(const std::string& path, reference::Ledger& ledger) {
+// A scenario's truth may be for the run's own start, or for the start that the scenario has by
+// itself. A line counts from the later of them that it does not precede.
+absl::StatusOr<std::function<Window(Window)>> MoveToRun(launch::InputOptions inputs) {
+  const std::optional<Window> run = std::exchange(inputs.first_window, std::nullopt);
+  if (!run || inputs.scenario.empty()) return std::function<Window(Window)>(std::identity());
+  NP_ASSIGN_OR_RETURN(const auto scenario, launch::LoadScenario(inputs));
+  const Window own = scenario->traffic().timeline.AtOrAfter(reference::kAllWindows.first);
+  return std::function([own, run = *run](Window window) {
+    const bool from_run = window < own || (own <= run && run <= window);
+    return from_run ? window : window - own + run;
+  });
+}
+
+absl::Status ReadTruth(const std::string& path, const std::function<Window(Window)>& move,
+                       reference::Ledger& ledger) {
   NP_ASSIGN_OR_RETURN(const Lines lines, ReadLines(path));
   for (size_t i = 0; i < lines.size(); ++i) {
-    if (const absl::Status status = ledger.AddTruthLine(lines[i]); !status.ok()) {
+    if (const absl::Status status = ledger.AddTruthLine(lines[i], move); !status.ok()) {
       return BadInput("{}: entry {}: {}", path, i + 1, std::string(status.message()));
     }
   }
@@ -56,19 +77,19 @@ absl::Status ReadTruth(const std::string& path, reference::Ledger& ledger) {
 
 // In tuples a second.
 absl::StatusOr<double> MeasureFloor(const Workload& workload,
-                                    const std::vector<Assignment>& sampled, size_t threads) {
+                                    const std::vector<Assignment>& sampled,
+                                    const reference::EvaluationOptions& evaluation) {
   std::vector<Assignment> floors;
   for (const Assignment& each : sampled) {
     if (auto floor = reference::FloorQuery(each.query))
       floors.push_back({*std::move(floor), each.version, each.windows});
   }
   int64_t tuples = 0;
-  NP_RETURN_IF_ERROR(reference::Evaluate(workload.traffic, floors, {.threads = threads},
-                                         [&](const query::Result& count) {
-                                           if (!count.rows.empty())
-                                             tuples += std::get<int64_t>(count.rows[0][0]);
-                                           return absl::OkStatus();
-                                         }));
+  NP_RETURN_IF_ERROR(
+      reference::Evaluate(workload.traffic, floors, evaluation, [&](const query::Result& count) {
+        if (!count.rows.empty()) tuples += std::get<int64_t>(count.rows[0][0]);
+        return absl::OkStatus();
+      }));
   const Nanos duration = std::ssize(workload.windows) * workload.traffic.window_length;
   return tuples == 0 ? 0 : static_cast<double>(tuples) * kSecond / static_cast<double>(duration);
 }
@@ -83,28 +104,41 @@ absl::Status Verdict(const reference::Report& report) {
 
 absl::Status Check(const Options& options) {
   NP_ASSIGN_OR_RETURN(const Lines results, ReadLines(options.results));
-  NP_ASSIGN_OR_RETURN(const Workload workload, LoadWorkload(options.truth.inputs));
-  const std::vector<Assignment> assignments = ScheduleAsRun(workload, results);
+  NP_ASSIGN_OR_RETURN(Workload workload, LoadWorkload(options.truth.inputs));
+  const reference::Answered answered = FindAnswered(results);
+  const int64_t max_delay = options.change_delay.value_or(
+      options.truth.inputs.first_window ? kLiveChangeDelayWindows : 0);
+  const int64_t delayed =
+      workload.windows.empty()
+          ? 0
+          : reference::DelayAsRun(answered, {workload.windows.front(), workload.windows.back()},
+                                  max_delay, workload.submissions);
+  const std::vector<Assignment> assignments = ScheduleAsRun(workload, answered);
   const auto sampled = SampleAssignments(assignments, workload, options.truth.sample_percent);
-  const size_t threads = options.truth.threads;
+  const reference::EvaluationOptions& evaluation = options.truth.evaluation;
 
   reference::Ledger ledger(assignments, workload.traffic.timeline, workload.traffic.window_length);
-  for (const std::string& path : options.truth_files) NP_RETURN_IF_ERROR(ReadTruth(path, ledger));
+  NP_ASSIGN_OR_RETURN(const auto move, MoveToRun(options.truth.inputs));
+  for (const std::string& path : options.truth_files) {
+    NP_RETURN_IF_ERROR(ReadTruth(path, move, ledger));
+  }
   if (options.truth_files.empty()) {
-    NP_RETURN_IF_ERROR(reference::Evaluate(workload.traffic, sampled, {.threads = threads},
-                                           [&](query::Result truth) {
-                                             ledger.AddTruth(std::move(truth));
-                                             return absl::OkStatus();
-                                           }));
+    NP_RETURN_IF_ERROR(
+        reference::Evaluate(workload.traffic, sampled, evaluation, [&](query::Result truth) {
+          ledger.AddTruth(std::move(truth));
+          return absl::OkStatus();
+        }));
   }
   for (const std::string& line : results) ledger.AddResultLine(line);
 
   reference::Report report = reference::Score(ledger, workload.attacks);
+  report.delayed_changes = delayed;
   if (report.results > 0 && report.results_checked.count == 0) {
     return BadInput("no result could be checked: --truth or --sample covers none of them");
   }
   if (options.floor) {
-    NP_ASSIGN_OR_RETURN(report.floor_tuples_per_second, MeasureFloor(workload, sampled, threads));
+    NP_ASSIGN_OR_RETURN(report.floor_tuples_per_second,
+                        MeasureFloor(workload, sampled, evaluation));
   }
   fmt::print("{}", options.json ? FormatReportAsJson(report) : FormatReport(report));
   std::fflush(stdout);
@@ -129,6 +163,13 @@ void AddCheckCommand(CLI::App& program) {
                   "What `reference` wrote; repeat it for each shard")
       ->type_name("FILE")
       ->allow_extra_args(false);
+  command
+      .add_option("--change-delay", options->change_delay,
+                  fmt::format("How late a scenario's query change may take effect; {} by default "
+                              "with --first-window, otherwise 0",
+                              kLiveChangeDelayWindows))
+      ->type_name("WINDOWS")
+      ->check(CLI::Range(0, 1'000).description(""));
   command.add_flag("--floor", options->floor,
                    "Also find the fewest tuples that could give the true results");
   command.add_flag("--json", options->json, "Print the score as JSON");

@@ -30,15 +30,16 @@ absl::Status Reference(const Options& options) {
   const size_t begin = workload.windows.size() * shard / shards;
   const size_t end = workload.windows.size() * (shard + 1) / shards;
   if (begin == end) return absl::OkStatus();
-  NP_RETURN_IF_ERROR(reference::Evaluate(
-      workload.traffic,
-      SampleAssignments(reference::Schedule(workload.submissions), workload,
-                        options.truth.sample_percent),
-      {{workload.windows[begin], workload.windows[end - 1]}, options.truth.threads},
-      [&](const query::Result& result) {
-        out << query::FormatResult(result) << '\n';
-        return written();
-      }));
+  reference::EvaluationOptions evaluation = options.truth.evaluation;
+  evaluation.windows = {workload.windows[begin], workload.windows[end - 1]};
+  NP_RETURN_IF_ERROR(
+      reference::Evaluate(workload.traffic,
+                          SampleAssignments(reference::Schedule(workload.submissions), workload,
+                                            options.truth.sample_percent),
+                          evaluation, [&](const query::Result& result) {
+                            out << query::FormatResult(result) << '\n';
+                            return written();
+                          }));
   out.flush();
   return written();
 }

@@ -1,6 +1,7 @@
 #include "cli/truth.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/hash.h"
 #include "packet/make_packet.h"
@@ -12,11 +13,14 @@ namespace needlepoint::cli {
 namespace {
 
 constexpr int64_t kMaxWindows = 10'000'000;
+constexpr size_t kMinGroupBytes = 1 << 20;
 constexpr int kWindowsToNameSlowConnections = 3;
 
 reference::Injection ToInjection(const traffic::Attack& attack) {
   reference::Injection injection = {attack.kind, attack.query,   attack.multiple, attack.start,
                                     attack.end,  attack.sources, attack.victims};
+  std::ranges::sort(injection.sources);
+  std::ranges::sort(injection.victims);
   if (attack.kind == "slow_connections") injection.windows_to_name = kWindowsToNameSlowConnections;
   if (attack.kind == "surge") {
     // A surge is SYNs to its victims' web ports, from any source.
@@ -45,6 +49,27 @@ bool Touches(const reference::Injection& attack, const query::Query& query) {
          (attack.packets.empty() || reference::AreReached({&query}, attack.packets)[0]);
 }
 
+// The windows in which attacks touch the query, in order. Each attack adds the window before it,
+// which tells what rows it causes, and those after it that the query's `previous` carries it into.
+std::vector<Timeline::Stretch> TouchedWindows(const query::Query& query, const Workload& workload) {
+  const Nanos length = workload.traffic.window_length;
+  std::set<Window> windows;
+  for (const reference::Injection& attack : workload.attacks) {
+    if (!Touches(attack, query)) continue;
+    const Window last = WindowOf(attack.end - 1, length) + query::Lookback(query);
+    for (Window window = WindowOf(attack.start, length) - 1;
+         window <= std::min(last, workload.windows.back()); ++window) {
+      windows.insert(window);
+    }
+  }
+  std::vector<Timeline::Stretch> stretches;
+  for (const Window window : windows) {
+    if (stretches.empty() || stretches.back().last + 1 < window) stretches.push_back({window});
+    stretches.back().last = window;
+  }
+  return stretches;
+}
+
 }  // namespace
 
 void AddTruthOptions(CLI::App& command, TruthOptions& options) {
@@ -54,9 +79,17 @@ void AddTruthOptions(CLI::App& command, TruthOptions& options) {
                   "Evaluate only the queries that an attack touches, and this share of the rest")
       ->type_name("PERCENT")
       ->check(CLI::Range(0.0, 100.0).description(""));
-  command.add_option("--threads", options.threads, "How many threads to use; all cores by default")
+  command
+      .add_option("--threads", options.evaluation.threads,
+                  "How many threads to use; all cores by default")
       ->type_name("N")
       ->check(CLI::Range(1, 1'024).description(""));
+  command
+      .add_option("--memory", options.evaluation.group_bytes,
+                  "The most to spend on groups, such as 16GB; half of the machine's by default")
+      ->type_name("SIZE")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->check(CLI::Range(kMinGroupBytes, SIZE_MAX).description(""));
 }
 
 absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
@@ -93,17 +126,23 @@ absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
   return workload;
 }
 
-std::vector<reference::Assignment> SampleAssignments(std::vector<reference::Assignment> assignments,
-                                                     const Workload& workload, double percent) {
+std::vector<reference::Assignment> SampleAssignments(
+    const std::vector<reference::Assignment>& assignments, const Workload& workload,
+    double percent) {
   constexpr uint64_t kStepsPerPercent = 10'000;
-  std::erase_if(assignments, [&](const reference::Assignment& each) {
+  std::vector<reference::Assignment> sampled;
+  for (const reference::Assignment& each : assignments) {
     const auto draw = static_cast<double>(HashBytes(each.query.name) % (100 * kStepsPerPercent));
-    return draw >= percent * kStepsPerPercent &&
-           std::ranges::none_of(workload.attacks, [&](const reference::Injection& attack) {
-             return Touches(attack, each.query);
-           });
-  });
-  return assignments;
+    if (draw < percent * kStepsPerPercent) {
+      sampled.push_back(each);
+      continue;
+    }
+    for (const auto [first, last] : TouchedWindows(each.query, workload)) {
+      sampled.emplace_back(each).windows = {std::max(first, each.windows.first),
+                                            std::min(last, each.windows.last)};
+    }
+  }
+  return sampled;
 }
 
 }  // namespace needlepoint::cli

@@ -12,7 +12,7 @@ namespace needlepoint::cli {
 struct TruthOptions {
   launch::InputOptions inputs;
   double sample_percent = 100;
-  size_t threads = CoreCount();
+  reference::EvaluationOptions evaluation;
 };
 
 void AddTruthOptions(CLI::App& command, TruthOptions& options);
@@ -26,9 +26,10 @@ struct Workload {
 
 absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options);
 
-// Those that an attack touches, and `percent` of the rest. The choice depends only on the names,
-// so separate runs agree.
-std::vector<reference::Assignment> SampleAssignments(std::vector<reference::Assignment> assignments,
-                                                     const Workload& workload, double percent);
+// `percent` of the queries, and the others around the windows in which an attack touches them. The
+// choice depends only on the names, so separate runs agree.
+std::vector<reference::Assignment> SampleAssignments(
+    const std::vector<reference::Assignment>& assignments, const Workload& workload,
+    double percent);
 
 }  // namespace needlepoint::cli

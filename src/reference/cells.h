@@ -1,8 +1,10 @@
 // Rows move through the reference evaluator in chunks, stored column by column.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,8 +18,17 @@ inline constexpr size_t kChunkRows = PacketBatch::kCapacity;
 // The numbers of the rows of a chunk that are still in play.
 class Selection {
  public:
+  Selection() = default;
+  Selection(const Selection& other) { *this = other; }
+  Selection& operator=(const Selection& other) {
+    if (this != &other) std::ranges::copy(other, rows_.begin());
+    size_ = other.size_;
+    return *this;
+  }
+
   const uint16_t* begin() const { return rows_.data(); }
   const uint16_t* end() const { return rows_.data() + size_; }
+  size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
 
   void SelectFirst(size_t count) {
@@ -54,7 +65,7 @@ struct Cells {
   Value Get(size_t row) const;
   void Set(size_t row, Value value);
 
-  // A compact form for tables. Two values are equal just when their encodings are, and no
+  // A compact form for joins. Two values are equal just when their encodings are, and no
   // encoding is the start of another. Decode moves `bytes` past the value.
   void Encode(size_t row, std::string& bytes) const;
   void Decode(size_t row, std::string_view& bytes);
@@ -68,5 +79,17 @@ struct Cells {
 
 // Replaces `bytes` with the encodings of one row of the columns.
 void EncodeRow(const std::vector<const Cells*>& columns, size_t row, std::string& bytes);
+
+// For values that lie among 32-bit words, and so may not be aligned.
+template <typename T>
+T LoadWords(const uint32_t* words) {
+  T value;
+  std::memcpy(&value, words, sizeof(T));
+  return value;
+}
+template <typename T>
+void StoreWords(T value, uint32_t* words) {
+  std::memcpy(words, &value, sizeof(T));
+}
 
 }  // namespace needlepoint::reference

@@ -76,8 +76,9 @@ bool Involves(const Injection& attack, const Row& row, const std::vector<query::
     const auto* address = std::get_if<Prefix>(&row[i]);
     const auto& parties = columns[i].name.ends_with(".src") ? attack.sources : attack.victims;
     if (address == nullptr || parties.empty()) continue;
-    any =
-        std::ranges::any_of(parties, [&](const Prefix& party) { return party.Overlaps(*address); });
+    const auto next = std::ranges::lower_bound(parties, *address);
+    any = (next != parties.end() && next->Overlaps(*address)) ||
+          (next != parties.begin() && std::prev(next)->Overlaps(*address));
     if (!any) return false;
   }
   return any;
@@ -188,6 +189,7 @@ class Scorer {
     const std::set<Row> named = entry.result ? KeysOf(entry.result->rows, truth) : std::set<Row>();
     const std::set<Row> alarms = entry.result ? Alarms(*entry.result) : std::set<Row>();
     CountFalseAlarms(account.assignment.query, alarms, KeysOf(truth.rows, truth));
+    const auto coverage = entry.result ? std::optional(Coverage(*entry.result)) : std::nullopt;
 
     for (const Row& row : truth.rows) {
       const Injection* attack = FindCause(account, truth, row, surged);
@@ -207,7 +209,7 @@ class Scorer {
         }
       }
       if (age >= 3) {
-        const bool exact = entry.result && !entry.wrong && !IsAffected(*entry.result, row);
+        const bool exact = coverage && !entry.wrong && coverage->Of(row).empty();
         report_.attack_rows_exact.Add(exact);
         if (!surged) report_.attack_rows_exact_outside_surge.Add(exact);
       }

@@ -15,7 +15,8 @@ struct Injection {
   double multiple = 0;  // Of that query's threshold, over a whole window.
   Nanos start = 0;
   Nanos end = 0;
-  std::vector<Prefix> sources;  // Empty if spoofed or many.
+  // Each list is sorted, with no prefix inside another. Sources are empty if spoofed or many.
+  std::vector<Prefix> sources;
   std::vector<Prefix> victims;
   int windows_to_name = 1;      // Its rows need not be named any sooner.
   std::vector<Packet> packets;  // Of a surge: typical ones, to tell which queries it reaches.

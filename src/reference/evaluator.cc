@@ -1,12 +1,14 @@
 #include "reference/evaluator.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <map>
 
 #include "packet/timeline.h"
 #include "query/compile.h"
 #include "reference/graph.h"
-#include "reference/operators.h"
+#include "reference/packet_scan.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 // Up to this many switches keep their sources open between windows; each may hold a file.
 constexpr size_t kMaxOpenSwitches = 256;
 constexpr size_t kMinRowsPerThread = 16'384;
+constexpr size_t kBatchesPerMemoryCheck = 64;
 
 // Builds one thread's operators between a pass's source and its targets.
 class Wiring {
@@ -28,19 +31,28 @@ class Wiring {
  private:
   Operator& Build(const Node& node) {
     if (const auto found = built_.find(&node); found != built_.end()) return *found->second;
-    Operator& input = Build(*node.inputs[0]);
     const query::Step& step = *node.step;
+    Operator& input = InputOf(node);
     std::unique_ptr<Operator> made;
     if (step.kind == query::StepKind::kFilter) {
       made = MakeFilter(step, input.scope());
     } else if (step.kind == query::StepKind::kMap) {
       made = MakeMap(step, input.scope());
+    } else if (step.kind == query::StepKind::kReduce) {
+      made = MakeReduceByPart(step, input.scope(), *node.codec);
     } else {
       made = MakeJoin(step, input.scope(), dynamic_cast<JoinIndex&>(*node.inputs[1]->table));
     }
     Operator& result = *(built_[&node] = made.get());
     input.AddConsumer(std::move(made));
     return result;
+  }
+
+  Operator& InputOf(const Node& node) {
+    Operator& input = Build(*node.inputs[0]);
+    auto* packets = dynamic_cast<PacketScan*>(&input);
+    const bool filters_packets = packets != nullptr && node.step->kind == query::StepKind::kFilter;
+    return filters_packets ? packets->ScanFor(node.step->condition) : input;
   }
 
   std::map<const Node*, Operator*> built_;
@@ -62,10 +74,10 @@ class ThreadScans {
     return *scans_[thread];
   }
 
-  absl::Status Finish() {
+  absl::Status Flush() {
     std::erase(scans_, nullptr);
     return ParallelFor(scans_.size(), scans_.size(), [&](size_t i, size_t /*thread*/) {
-      scans_[i]->Finish();
+      scans_[i]->Flush();
       return absl::OkStatus();
     });
   }
@@ -74,6 +86,36 @@ class ThreadScans {
   const Graph::Pass& pass_;
   const Shape& shape_;
   std::vector<std::unique_ptr<Scan>> scans_;
+};
+
+// Keeps the groups that a pass fills within a limit, by postponing parts of the largest.
+class MemoryGuard {
+ public:
+  MemoryGuard(const Graph::Pass& pass, size_t limit) : limit_(limit) {
+    for (const NodePtr& target : pass.targets) {
+      if (Groups* groups = target->groups()) tables_.push_back(groups);
+    }
+  }
+
+  void Check() {
+    const std::lock_guard lock(mutex_);
+    while (true) {
+      size_t bytes = 0;
+      Groups* largest = nullptr;
+      for (Groups* table : tables_) {
+        bytes += table->bytes();
+        if (table->CanPostpone() && table->bytes() > (largest ? largest->bytes() : 0))
+          largest = table;
+      }
+      if (bytes <= limit_ || largest == nullptr) return;
+      largest->Postpone();
+    }
+  }
+
+ private:
+  const size_t limit_;
+  std::mutex mutex_;
+  std::vector<Groups*> tables_;
 };
 
 class Evaluator {
@@ -126,25 +168,42 @@ class Evaluator {
          passes = graph_.NextPasses(window)) {
       for (Graph::Pass& pass : passes) {
         NP_RETURN_IF_ERROR(pass.source->table ? ScanTable(pass) : ScanPackets(pass));
-        for (const NodePtr& target : pass.targets) target->inputs.clear();
+        NP_RETURN_IF_ERROR(Conclude(std::move(pass.targets)));
         pass = {};
       }
     }
     return absl::OkStatus();
   }
 
+  // For tables that have been given all their input. Groups are emptied at once into the tables
+  // that read them, the largest first, and stay unfilled if they have postponed any part.
+  absl::Status Conclude(std::vector<NodePtr> tables) {
+    std::ranges::stable_sort(tables, std::greater(), [](const NodePtr& node) {
+      return node->groups() != nullptr ? node->groups()->bytes() : 0;
+    });
+    for (const NodePtr& node : tables) {
+      if (Groups* groups = node->groups()) {
+        Graph::Pass pass = graph_.PassOver(node);
+        NP_RETURN_IF_ERROR(ScanTable(pass));
+        if (groups->StartNextPass()) continue;
+        NP_RETURN_IF_ERROR(Conclude(std::move(pass.targets)));
+      }
+      node->inputs.clear();
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status ScanTable(const Graph::Pass& pass) const {
-    const auto& table = dynamic_cast<const ScannableTable&>(*pass.source->table);
+    auto& table = dynamic_cast<ScannableTable&>(*pass.source->table);
     const size_t rows = table.size();
     if (rows == 0) return absl::OkStatus();
     const size_t threads = std::min(options_.threads, 1 + rows / kMinRowsPerThread);
     ThreadScans<TableScan, std::vector<query::Column>> scans(pass, pass.source->step->columns,
                                                              threads);
-    NP_RETURN_IF_ERROR(ParallelFor(table.parts(), threads, [&](size_t part, size_t thread) {
+    return ParallelFor(table.parts(), threads, [&](size_t part, size_t thread) {
       scans[thread].Feed(table, part);
       return absl::OkStatus();
-    }));
-    return scans.Finish();
+    });
   }
 
   absl::Status ScanPackets(const Graph::Pass& pass) {
@@ -156,12 +215,16 @@ class Evaluator {
     last_read_ = window;
 
     ThreadScans<PacketScan, Topology> scans(pass, traffic_.topology, options_.threads);
+    MemoryGuard guard(pass, options_.group_bytes);
     NP_RETURN_IF_ERROR(
         ParallelFor(lanes_.size(), options_.threads, [&](size_t index, size_t thread) {
-          return ReadSwitch(index, window,
-                            [&](const PacketBatch& batch) { scans[thread].Feed(batch); });
+          size_t batches = 0;
+          return ReadSwitch(index, window, [&](const PacketBatch& batch) {
+            scans[thread].Feed(batch);
+            if (++batches % kBatchesPerMemoryCheck == 0) guard.Check();
+          });
         }));
-    return scans.Finish();
+    return scans.Flush();
   }
 
   absl::Status ReadSwitch(size_t index, Window window,
@@ -200,6 +263,8 @@ class Evaluator {
 };
 
 }  // namespace
+
+size_t DefaultGroupBytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 2; }
 
 absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& assignments,
                       const EvaluationOptions& options,

@@ -23,9 +23,14 @@ struct Assignment {
   bool Answers(Window window) const { return windows.first <= window && window <= windows.last; }
 };
 
+// Half of the machine's memory.
+size_t DefaultGroupBytes();
+
 struct EvaluationOptions {
   Timeline::Stretch windows = kAllWindows;  // Only these, of the traffic's timeline.
   size_t threads = CoreCount();
+  // For the groups that one reading of the packets fills. Those that do not fit take another.
+  size_t group_bytes = DefaultGroupBytes();
 };
 
 // Delivers results window by window, in the order of `assignments`, with their rows sorted.

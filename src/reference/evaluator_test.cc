@@ -172,5 +172,32 @@ TEST_F(EvaluatorTest, ManyGroupsSurviveMergingBetweenThreads) {
             "0.0.0.0 10000 3 3");
 }
 
+TEST_F(EvaluatorTest, GroupsThatDoNotFitTakeMorePassesAndGiveTheSameAnswers) {
+  packets_.clear();
+  for (uint32_t i = 0; i < 300'000; ++i) {
+    packets_.push_back(
+        {i / 150'000, 0, MakeTcp({Prefix::V4(i % 200'000), Prefix::V4(i % 100)}, 2)});
+  }
+  const std::vector<Assignment> assignments = {
+      {Compiled(R"(let sources = packets | distinct ip.src, ip.dst | reduce s = count() by ip.dst;
+                   let volume = packets | reduce n = count() by ip.dst;
+                   sources | join volume on ip.dst | reduce sum_s = sum(s), sum_n = sum(n))")},
+      {Compiled("packets | reduce n = count() by ip.src | reduce hosts = count() by n")}};
+  const std::vector<std::string> expected = {"200000 300000", "1 100000, 2 100000"};
+  EXPECT_EQ(Answers(assignments), expected);
+  EXPECT_EQ(opens_, 2);
+  EXPECT_EQ(Answers(assignments, {.threads = 2, .group_bytes = 1 << 20}), expected);
+  EXPECT_GT(opens_, 4);
+}
+
+TEST_F(EvaluatorTest, AScopedQuerySeesItsPacketsWithTheirSwitchesAndPayloads) {
+  EXPECT_EQ(Run("packets | filter ip.dst in {10.0.0.0/24, 11.0.0.0/8} | map switch, tcp.len"),
+            "a 5, b 7");
+  EXPECT_EQ(Run("packets | filter net.dst in {10.0.1.2/32, 2001:d00::/24} | distinct net.dst"),
+            "10.0.1.2, 2001:db8::9");
+  EXPECT_EQ(Run("packets | filter ipv6.dst in 2001:db8::/64 | distinct payload, ipv6.dst"),
+            "a.b.c 2001:db8::9");
+}
+
 }  // namespace
 }  // namespace needlepoint::reference

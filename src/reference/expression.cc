@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bitset>
 #include <functional>
 
 #include "base/status.h"
@@ -59,13 +60,6 @@ ExpressionPtr Compare(Member member, Predicate holds, const std::vector<Expressi
   };
   return std::make_shared<Apply<decltype(function), ExpressionPtr, ExpressionPtr>>(
       Type::kNumber, true, function, args[0], args[1]);
-}
-
-template <typename Predicate>
-ExpressionPtr CompareAny(Type type, Predicate holds, const std::vector<ExpressionPtr>& args) {
-  if (type == Type::kNumber) return Compare(&Cells::numbers, holds, args);
-  if (type == Type::kText) return Compare(&Cells::texts, holds, args);
-  return Compare(&Cells::prefixes, holds, args);
 }
 
 // Unsigned, so that it wraps around.
@@ -143,28 +137,74 @@ class And : public Condition {
   explicit And(std::vector<ExpressionPtr> args) : args_(std::move(args)) {}
   void Narrow(const Selection& rows, Selection& passed) override {
     passed = rows;
-    for (const ExpressionPtr& arg : args_) arg->Narrow(passed, passed);
-  }
-
- private:
-  const std::vector<ExpressionPtr> args_;
-};
-
-// True where none of its operands is. With one operand it is `not`.
-class Nor : public Condition {
- public:
-  explicit Nor(std::vector<ExpressionPtr> args) : args_(std::move(args)) {}
-  void Narrow(const Selection& rows, Selection& passed) override {
-    passed = rows;
     for (const ExpressionPtr& arg : args_) {
-      const Cells& cells = arg->Read(passed);
-      passed.SelectIf(passed, [&](size_t row) { return !cells.IsTrue(row); });
+      if (!passed.empty()) arg->Narrow(passed, passed);
     }
   }
 
  private:
   const std::vector<ExpressionPtr> args_;
 };
+
+// True where `wanted` says whether any operand is: `or` if it is true, and `not` if it is false.
+class Any : public Condition {
+ public:
+  Any(bool wanted, std::vector<ExpressionPtr> args) : wanted_(wanted), args_(std::move(args)) {}
+  void Narrow(const Selection& rows, Selection& passed) override {
+    std::array<bool, kChunkRows> any = {};
+    Selection hits;
+    for (const ExpressionPtr& arg : args_) {
+      arg->Narrow(rows, hits);
+      for (const size_t row : hits) any[row] = true;
+    }
+    passed.SelectIf(rows, [&](size_t row) { return any[row] == wanted_; });
+  }
+
+ private:
+  const bool wanted_;
+  const std::vector<ExpressionPtr> args_;
+};
+
+// The commonest condition: a test of one number against constants, made in a single loop.
+template <typename Predicate>
+class NumberTest : public Condition {
+ public:
+  NumberTest(ExpressionPtr arg, Predicate holds) : arg_(std::move(arg)), holds_(holds) {}
+  void Narrow(const Selection& rows, Selection& passed) override {
+    const Cells& cells = arg_->Read(rows);
+    passed.SelectIf(rows,
+                    [&](size_t row) { return cells.present[row] & holds_(cells.numbers[row]); });
+  }
+
+ private:
+  const ExpressionPtr arg_;
+  const Predicate holds_;
+};
+
+template <typename Predicate>
+ExpressionPtr TestNumber(const ExpressionPtr& arg, Predicate holds) {
+  return std::make_shared<NumberTest<Predicate>>(arg, holds);
+}
+
+std::optional<int64_t> ConstantOf(const Expr& expr) {
+  const auto* number = expr.op == Op::kLiteral ? std::get_if<int64_t>(&expr.literals[0]) : nullptr;
+  return number != nullptr ? std::optional(*number) : std::nullopt;
+}
+
+template <typename Predicate>
+ExpressionPtr Comparison(const Expr& expr, Predicate holds, const Scope& scope,
+                         const std::vector<ExpressionPtr>& args) {
+  const Expr& left = expr.args[0];
+  if (left.type == Type::kText) return Compare(&Cells::texts, holds, args);
+  if (left.type != Type::kNumber) return Compare(&Cells::prefixes, holds, args);
+  const std::optional<int64_t> right = ConstantOf(expr.args[1]);
+  if (!right) return Compare(&Cells::numbers, holds, args);
+  const auto mask = left.op == Op::kBitAnd ? ConstantOf(left.args[1]) : std::nullopt;
+  return TestNumber(mask ? Bind(left.args[0], scope) : args[0],
+                    [holds, mask = mask.value_or(-1), right = *right](int64_t number) {
+                      return holds(number & mask, right);
+                    });
+}
 
 template <typename T>
 class InSet : public Condition {
@@ -189,37 +229,49 @@ class InSet : public Condition {
 class InPrefixes : public Condition {
  public:
   InPrefixes(ExpressionPtr arg, const std::vector<Value>& members) : arg_(std::move(arg)) {
-    for (const Value& value : members) {
-      const Prefix& member = members_.emplace_back(std::get<Prefix>(value));
-      const size_t blocks = size_t{1} << std::max(0, kBlockBits - member.length);
-      std::fill_n(&block_has_member_[Block(member)], blocks, true);
+    for (const Value& member : members) {
+      const auto& prefix = std::get<Prefix>(member);
+      members_.push_back({prefix, Prefix::V6(~0ULL, ~0ULL).Truncated(prefix.length)});
     }
   }
   void Narrow(const Selection& rows, Selection& passed) override {
     const Cells& cells = arg_->Read(rows);
     passed.SelectIf(rows, [&](size_t row) {
-      return block_has_member_[Block(cells.prefixes[row])] && cells.present[row];
-    });
-    passed.SelectIf(passed, [&](size_t row) {
-      return std::ranges::any_of(
-          members_, [&](const Prefix& member) { return member.Contains(cells.prefixes[row]); });
+      bool inside = false;
+      for (const Member& member : members_) inside |= member.Contains(cells.prefixes[row]);
+      return inside & cells.present[row];
     });
   }
 
  private:
-  // Most addresses are far from every member, which their first bits show.
-  static constexpr int kBlockBits = 12;
-  static size_t Block(const Prefix& prefix) { return prefix.high >> (64 - kBlockBits); }
+  struct Member {
+    Prefix prefix;
+    Prefix mask;
+
+    bool Contains(const Prefix& other) const {
+      return (other.v6 == prefix.v6) & (other.length >= prefix.length) &
+             ((other.high & mask.high) == prefix.high) & ((other.low & mask.low) == prefix.low);
+    }
+  };
 
   const ExpressionPtr arg_;
-  std::vector<Prefix> members_;
-  std::array<bool, 1 << kBlockBits> block_has_member_ = {};
+  std::vector<Member> members_;
 };
 
-ExpressionPtr Membership(const Expr& expr, const ExpressionPtr& arg) {
-  if (expr.args[0].type == Type::kNumber) {
-    return std::make_shared<InSet<int64_t>>(&Cells::numbers, arg, expr.literals);
+ExpressionPtr NumberMembership(const ExpressionPtr& arg, const std::vector<Value>& members) {
+  constexpr uint64_t kPorts = 1 << 16;
+  std::bitset<kPorts + 1> is_member;  // The last stands for every other number.
+  for (const Value& member : members) {
+    const uint64_t number = std::get<int64_t>(member);
+    if (number >= kPorts) return std::make_shared<InSet<int64_t>>(&Cells::numbers, arg, members);
+    is_member[number] = true;
   }
+  return TestNumber(arg,
+                    [is_member](uint64_t number) { return is_member[std::min(number, +kPorts)]; });
+}
+
+ExpressionPtr Membership(const Expr& expr, const ExpressionPtr& arg) {
+  if (expr.args[0].type == Type::kNumber) return NumberMembership(arg, expr.literals);
   if (expr.args[0].type == Type::kText) {
     return std::make_shared<InSet<std::string>>(&Cells::texts, arg, expr.literals);
   }
@@ -252,23 +304,22 @@ ExpressionPtr Bind(const Expr& expr, const Scope& scope) {
     case Op::kColumn:
       return scope.at(expr.column);
     case Op::kOr:
-      return std::make_shared<Nor>(std::vector<ExpressionPtr>{std::make_shared<Nor>(args)});
+    case Op::kNot:
+      return std::make_shared<Any>(expr.op == Op::kOr, args);
     case Op::kAnd:
       return std::make_shared<And>(args);
-    case Op::kNot:
-      return std::make_shared<Nor>(args);
     case Op::kEqual:
-      return CompareAny(expr.args[0].type, std::equal_to(), args);
+      return Comparison(expr, std::equal_to(), scope, args);
     case Op::kNotEqual:
-      return CompareAny(expr.args[0].type, std::not_equal_to(), args);
+      return Comparison(expr, std::not_equal_to(), scope, args);
     case Op::kLess:
-      return Compare(&Cells::numbers, std::less(), args);
+      return Comparison(expr, std::less(), scope, args);
     case Op::kLessEqual:
-      return Compare(&Cells::numbers, std::less_equal(), args);
+      return Comparison(expr, std::less_equal(), scope, args);
     case Op::kGreater:
-      return Compare(&Cells::numbers, std::greater(), args);
+      return Comparison(expr, std::greater(), scope, args);
     case Op::kGreaterEqual:
-      return Compare(&Cells::numbers, std::greater_equal(), args);
+      return Comparison(expr, std::greater_equal(), scope, args);
     case Op::kIn:
       return Membership(expr, args[0]);
     case Op::kContains:
@@ -302,7 +353,8 @@ const std::vector<const Cells*>& ExpressionList::Read(const Selection& rows) {
 
 const std::vector<const Cells*>& ExpressionList::ReadComplete(Selection& rows) {
   for (const Cells* cells : Read(rows)) {
-    rows.SelectIf(rows, [&](size_t row) { return cells->present[row]; });
+    const auto has = [&](size_t row) { return cells->present[row]; };
+    if (!std::all_of(rows.begin(), rows.end(), has)) rows.SelectIf(rows, has);
   }
   return cells_;
 }

@@ -1,5 +1,6 @@
 #include "reference/graph.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/wire.h"
@@ -19,14 +20,34 @@ NodePtr ReadySource(const Node& target) {
   return node;
 }
 
+// The table or the packets that a node's rows come from: itself, if it is either.
+const Node& Origin(const Node& node) {
+  return node.table != nullptr || node.inputs.empty() ? node : Origin(*node.inputs[0]);
+}
+
+// The columns of a `distinct` that the `reduce` directly after it takes as keys, unchanged.
+std::vector<std::string> KeysFromDistinct(const query::Query& query, const query::Step& step) {
+  std::vector<std::string> names;
+  if (step.kind != StepKind::kReduce || query.steps[step.inputs[0]].kind != StepKind::kDistinct) {
+    return names;
+  }
+  for (const query::Item& item : step.items) {
+    if (item.expr.op == query::Op::kColumn) names.push_back(item.expr.column);
+  }
+  return names;
+}
+
 }  // namespace
 
 NodePtr Graph::AddOutput(const query::Query& query, Window window) {
-  const query::Step& last = query.steps.back();
   const NodePtr rows = Resolve(query, query.steps.size() - 1, window);
   resolved_.clear();
-  return Intern("output", last, rows->window, {rows},
-                [&] { return std::make_unique<RowList>(last.columns, nullptr); });
+  return Collect(query.steps.back(), rows);
+}
+
+NodePtr Graph::Collect(const query::Step& step, const NodePtr& rows) {
+  return Intern("rows", step, rows->window, {rows},
+                [&](Node& node) { node.table = std::make_unique<RowList>(step.columns, nullptr); });
 }
 
 NodePtr Graph::Resolve(const query::Query& query, uint32_t index, Window window) {
@@ -37,30 +58,47 @@ NodePtr Graph::Resolve(const query::Query& query, uint32_t index, Window window)
     return found->second;
   }
 
-  const NodePtr input = Resolve(query, step.inputs[0], window);
   NodePtr node;
-  if (step.kind == StepKind::kFilter || step.kind == StepKind::kMap) {
-    node = Intern("step", step, input->window, {input});
+  if (step.inputs.size() == 2) {
+    node = ResolveJoin(query, step, window);
   } else if (step.kind == StepKind::kDistinct || step.kind == StepKind::kReduce) {
-    node = Intern("step", step, input->window, {input},
-                  [&] { return std::make_unique<Groups>(step); });
-  } else if (step.kind == StepKind::kTop) {
-    node = Intern("step", step, input->window, {input},
-                  [&] { return std::make_unique<RowList>(step.columns, &step); });
+    node = ResolveGroups(query, index, window);
   } else {
-    NP_CHECK(step.inputs.size() == 2);
-    const NodePtr right = Resolve(query, step.inputs[1], window);
-    const NodePtr right_index = Intern("index", step, right->window, {right}, [&] {
-      return std::make_unique<JoinIndex>(step, query.steps[step.inputs[1]].columns);
+    const NodePtr input = Resolve(query, step.inputs[0], window);
+    node = Intern("step", step, input->window, {input}, [&](Node& made) {
+      if (step.kind == StepKind::kTop) made.table = std::make_unique<RowList>(step.columns, &step);
     });
-    node = Intern("step", step, std::max(input->window, right->window), {input, right_index});
   }
   return resolved_[{index, window}] = node;
 }
 
+// A `distinct` is split into parts by the keys of the `reduce` after it. That one then needs no
+// table, as it can finish one part at a time.
+NodePtr Graph::ResolveGroups(const query::Query& query, uint32_t index, Window window,
+                             const std::vector<std::string>& leading) {
+  const query::Step& step = query.steps[index];
+  const std::vector<std::string> keys = KeysFromDistinct(query, step);
+  const NodePtr input = keys.empty() ? Resolve(query, step.inputs[0], window)
+                                     : ResolveGroups(query, step.inputs[0], window, keys);
+  return Intern(wire::Encode(leading), step, input->window, {input}, [&](Node& node) {
+    node.codec = std::make_unique<GroupCodec>(query, index, leading, node.id);
+    if (keys.empty()) node.table = std::make_unique<Groups>(*node.codec);
+  });
+}
+
+NodePtr Graph::ResolveJoin(const query::Query& query, const query::Step& join, Window window) {
+  NodePtr left = Resolve(query, join.inputs[0], window);
+  // Groups are read as soon as they are filled, when the right side may not be ready.
+  if (Origin(*left).groups() != nullptr) left = Collect(query.steps[join.inputs[0]], left);
+  const NodePtr right = Resolve(query, join.inputs[1], window);
+  const NodePtr index = Intern("index", join, right->window, {right}, [&](Node& node) {
+    node.table = std::make_unique<JoinIndex>(join, query.steps[join.inputs[1]].columns);
+  });
+  return Intern("step", join, std::max(left->window, right->window), {left, index});
+}
+
 NodePtr Graph::Intern(std::string_view role, const query::Step& step, Window window,
-                      std::vector<NodePtr> inputs,
-                      const std::function<std::unique_ptr<Table>()>& make_table) {
+                      std::vector<NodePtr> inputs, const std::function<void(Node&)>& equip) {
   std::string content = wire::Encode(std::string(role), window, step.kind, step.condition,
                                      step.items, step.aggregates, step.on, step.limit);
   for (const NodePtr& input : inputs) content += fmt::format(" {}", input->id);
@@ -68,12 +106,18 @@ NodePtr Graph::Intern(std::string_view role, const query::Step& step, Window win
   if (NodePtr node = known.lock()) return node;
 
   auto node = std::make_shared<Node>(Node{next_id_++, &step, window, std::move(inputs)});
-  if (make_table) {
-    node->table = make_table();
-    unfilled_.push_back(node);
-  }
+  if (equip) equip(*node);
+  if (node->table != nullptr) unfilled_.push_back(node);
   known = node;
   return node;
+}
+
+Graph::Pass Graph::PassOver(const NodePtr& groups) const {
+  Pass pass = {groups};
+  std::ranges::copy_if(unfilled_, std::back_inserter(pass.targets), [&](const NodePtr& target) {
+    return target->Unfilled() && &Origin(*target->inputs[0]) == groups.get();
+  });
+  return pass;
 }
 
 std::vector<Graph::Pass> Graph::NextPasses(Window window) {

@@ -1,20 +1,41 @@
 #include "reference/group_table.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
+#include "base/hash.h"
 #include "base/status.h"
+#include "reference/cells.h"
 
 namespace needlepoint::reference {
 namespace {
 
-using KeySize = uint32_t;
+constexpr size_t kMinMappedBytes = 2 << 20;
+constexpr size_t kPrefetchGroups = 16;  // How far ahead.
 
-template <typename T>
-T Load(const char* bytes) {
-  T value;
-  std::memcpy(&value, bytes, sizeof(T));
-  return value;
+// Large blocks bypass the heap, which would keep them once freed, and may get huge pages.
+std::shared_ptr<uint32_t[]> AllocateZeros(size_t words) {
+  const size_t bytes = words * sizeof(uint32_t);
+  if (bytes < kMinMappedBytes) return std::make_shared<uint32_t[]>(words);
+  void* block = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (block == MAP_FAILED) throw std::bad_alloc();
+  madvise(block, bytes, MADV_HUGEPAGE);
+  return {static_cast<uint32_t*>(block), [bytes](uint32_t* start) { munmap(start, bytes); }};
+}
+
+bool IsZero(const uint32_t* key, size_t words) {
+  uint32_t bits = 0;
+  for (size_t i = 0; i < words; ++i) bits |= key[i];
+  return bits == 0;
+}
+
+bool AreEqual(const uint32_t* a, const uint32_t* b, size_t words) {
+  uint32_t difference = 0;
+  for (size_t i = 0; i < words; ++i) difference |= a[i] ^ b[i];
+  return difference == 0;
 }
 
 int64_t Combine(query::Fold fold, int64_t a, int64_t b) {
@@ -23,70 +44,107 @@ int64_t Combine(query::Fold fold, int64_t a, int64_t b) {
   return static_cast<int64_t>(static_cast<uint64_t>(a) + static_cast<uint64_t>(b));
 }
 
+inline void FoldValues(std::span<const query::Fold> folds, const uint32_t* from, uint32_t* into) {
+  for (const query::Fold fold : folds) {
+    StoreWords(Combine(fold, LoadWords<int64_t>(into), LoadWords<int64_t>(from)), into);
+    from += GroupShape::kValueWords;
+    into += GroupShape::kValueWords;
+  }
+}
+
+// Moves the groups out of `slots`, a chunk at a time.
+void DrainSlots(const GroupShape& shape, std::span<uint32_t> slots,
+                const std::function<void(GroupTable::Groups)>& visit) {
+  const size_t words = shape.words();
+  const size_t key_words = shape.key_words;
+  std::vector<uint32_t> chunk(std::min(slots.size(), kChunkRows * words));
+  for (size_t next = 0; next < slots.size();) {
+    size_t size = 0;
+    for (; next < slots.size() && size < chunk.size(); next += words) {
+      for (size_t i = 0; i < words; ++i) chunk[size + i] = std::exchange(slots[next + i], 0);
+      size += IsZero(&chunk[size], key_words) ? 0 : words;
+    }
+    visit({chunk.data(), size});
+  }
+}
+
 }  // namespace
 
-int64_t GroupTable::Group::Value(size_t i) const {
-  return Load<int64_t>(values + i * sizeof(int64_t));
-}
-
-std::string_view GroupTable::KeyAt(size_t key_offset) const {
-  return {&groups_[key_offset], Load<KeySize>(&groups_[key_offset - sizeof(KeySize)])};
-}
-
-void GroupTable::Fold(std::span<const Group> groups, Aggregates aggregates) {
-  while (4 * (size_ + groups.size()) > 3 * slots_.size()) Grow();
-  const size_t mask = slots_.size() - 1;
-  for (const Group& group : groups) __builtin_prefetch(&slots_[group.hash & mask]);
-  for (const Group& group : groups)
-    __builtin_prefetch(&groups_[slots_[group.hash & mask].key_offset]);
-  for (const Group& group : groups) FoldOne(group, aggregates);
-}
-
-inline void GroupTable::FoldOne(const Group& group, Aggregates aggregates) {
-  const auto hash = static_cast<uint32_t>(group.hash);
-  const size_t mask = slots_.size() - 1;
-  size_t i = hash & mask;
-  for (; slots_[i].key_offset != 0; i = (i + 1) & mask) {
-    if (slots_[i].hash != hash || KeyAt(slots_[i].key_offset) != group.key) continue;
-    char* stored = &groups_[slots_[i].key_offset + group.key.size()];
-    for (size_t a = 0; a < aggregates.size(); ++a, stored += sizeof(int64_t)) {
-      const int64_t folded = Combine(aggregates[a].fold, Load<int64_t>(stored), group.Value(a));
-      std::memcpy(stored, &folded, sizeof(folded));
-    }
-    return;
+void GroupTable::Fold(Groups groups) {
+  const size_t words = shape_.words();
+  Reserve(size_ + groups.size() / words);
+  for (size_t next = 0; next < groups.size(); next += kChunkRows * words) {
+    FoldChunk(groups.subspan(next, std::min(kChunkRows * words, groups.size() - next)));
   }
-
-  const KeySize key_size = group.key.size();
-  groups_.append(reinterpret_cast<const char*>(&key_size), sizeof(key_size));
-  NP_CHECK(groups_.size() <= UINT32_MAX);
-  slots_[i] = {hash, static_cast<uint32_t>(groups_.size())};
-  groups_.append(group.key);
-  if (!aggregates.empty()) groups_.append(group.values, aggregates.size() * sizeof(int64_t));
-  ++size_;
 }
 
-GroupTable::Group GroupTable::Next(size_t& offset, Aggregates aggregates) const {
-  const std::string_view key = KeyAt(offset + sizeof(KeySize));
-  offset += sizeof(KeySize) + key.size() + aggregates.size() * sizeof(int64_t);
-  return {key, key.data() + key.size()};
+// The commonest widths are compiled apart, so that their loops unroll.
+void GroupTable::FoldChunk(Groups groups) {
+  if (shape_.key_words == 1) return FoldChunkWith<1>(groups);
+  if (shape_.key_words == 2) return FoldChunkWith<2>(groups);
+  if (shape_.key_words == 3) return FoldChunkWith<3>(groups);
+  FoldChunkWith<0>(groups);
 }
 
-void GroupTable::Clear() {
-  std::ranges::fill(slots_, Slot());
-  groups_.clear();
+template <size_t kKeyWords>
+void GroupTable::FoldChunkWith(Groups groups) {
+  const size_t key_words = kKeyWords == 0 ? shape_.key_words : kKeyWords;
+  const size_t words = shape_.words();
+  const size_t count = groups.size() / words;
+  const std::span<const query::Fold> folds = shape_.folds;
+  uint32_t* const begin = slots_.get();
+  uint32_t* const end = begin + capacity_ * words;
+
+  std::array<uint32_t*, kChunkRows> homes;
+  for (size_t i = 0; i < count; ++i) {
+    const uint64_t hash = HashWords({&groups[i * words], key_words}, shape_.seed);
+    homes[i] = begin + words * Spread(hash, capacity_);
+    if (i < kPrefetchGroups) __builtin_prefetch(homes[i]);
+  }
+  for (size_t i = 0; i < count; ++i) {
+    if (i + kPrefetchGroups < count) __builtin_prefetch(homes[i + kPrefetchGroups]);
+    const uint32_t* group = &groups[i * words];
+    uint32_t* slot = homes[i];
+    while (!AreEqual(slot, group, key_words) && !IsZero(slot, key_words)) {
+      slot = slot + words == end ? begin : slot + words;
+    }
+    if (!IsZero(slot, key_words)) {
+      FoldValues(folds, group + key_words, slot + key_words);
+    } else if (!IsZero(group, key_words)) {
+      for (size_t word = 0; word < words; ++word) slot[word] = group[word];
+      ++size_;
+    } else if (zero_group_.empty()) {
+      zero_group_.assign(group, group + words);
+      ++size_;
+    } else {
+      FoldValues(folds, group + key_words, zero_group_.data() + key_words);
+    }
+  }
+}
+
+void GroupTable::Reserve(size_t groups) {
+  if (4 * groups <= 3 * capacity_) return;
+  const size_t old_words = capacity_ * shape_.words();
+  capacity_ = std::max(capacity_, first_capacity_);
+  while (4 * groups > 3 * capacity_) capacity_ += capacity_ / 2;
+  NP_CHECK(capacity_ <= UINT32_MAX);
+  const Memory old = std::exchange(slots_, AllocateZeros(capacity_ * shape_.words()));
+  size_ = zero_group_.empty() ? 0 : 1;
+  DrainSlots(shape_, {old.get(), old_words}, [&](Groups chunk) { FoldChunk(chunk); });
+}
+
+void GroupTable::Drain(const std::function<void(Groups)>& visit) {
+  if (size_ == 0) return;
+  DrainSlots(shape_, {slots_.get(), capacity_ * shape_.words()}, visit);
+  if (!zero_group_.empty()) visit(zero_group_);
+  zero_group_.clear();
   size_ = 0;
 }
 
-void GroupTable::Grow() {
-  std::vector<Slot> larger(std::max<size_t>(8, 2 * slots_.size()));
-  const size_t mask = larger.size() - 1;
-  for (const Slot& slot : slots_) {
-    if (slot.key_offset == 0) continue;
-    size_t i = slot.hash & mask;
-    while (larger[i].key_offset != 0) i = (i + 1) & mask;
-    larger[i] = slot;
-  }
-  slots_ = std::move(larger);
+void GroupTable::Release() {
+  slots_.reset();
+  zero_group_.clear();
+  capacity_ = size_ = 0;
 }
 
 }  // namespace needlepoint::reference

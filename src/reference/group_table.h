@@ -1,50 +1,63 @@
-// A hash table from encoded keys to their aggregates, at about 30 bytes for a pair of addresses.
+// A hash table of groups, each a fixed number of words: a key, then its aggregates.
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <span>
-#include <string>
-#include <string_view>
 #include <vector>
 
 #include "query/query.h"
 
 namespace needlepoint::reference {
 
+struct GroupShape {
+  static constexpr size_t kValueWords = sizeof(int64_t) / sizeof(uint32_t);
+
+  size_t key_words = 1;  // At least 1.
+  std::vector<query::Fold> folds;
+  // Each table needs its own: keys that arrive in the order of their hashes pile up.
+  uint64_t seed = 0;
+
+  size_t words() const { return key_words + kValueWords * folds.size(); }
+};
+
 class GroupTable {
  public:
-  using Aggregates = std::span<const query::Aggregate>;
+  // Groups lie end to end.
+  using Groups = std::span<const uint32_t>;
 
-  struct Group {
-    std::string_view key;
-    const char* values = nullptr;  // An int64_t for each aggregate, not aligned.
-    uint64_t hash = 0;             // Of the key; only Fold needs it.
-
-    int64_t Value(size_t i) const;
-  };
+  // `shape` must outlive the table.
+  explicit GroupTable(const GroupShape& shape, size_t first_capacity = 16)
+      : shape_(shape), first_capacity_(first_capacity) {}
 
   // Folds each group into the one with its key. Given many at once, their cache misses overlap.
-  void Fold(std::span<const Group> groups, Aggregates aggregates);
+  void Fold(Groups groups);
 
-  // Reads the group at `offset`, and moves that to the next. The first is at 0.
-  Group Next(size_t& offset, Aggregates aggregates) const;
-  size_t end() const { return groups_.size(); }
+  // Makes room for this many groups in all.
+  void Reserve(size_t groups);
+
+  // Visits every group, in chunks of at most kChunkRows, and leaves the table empty.
+  void Drain(const std::function<void(Groups)>& visit);
+
+  // Leaves it empty, and frees its memory.
+  void Release();
 
   size_t size() const { return size_; }
-  void Clear();
+  size_t bytes() const { return capacity_ * shape_.words() * sizeof(uint32_t); }
 
  private:
-  struct Slot {
-    uint32_t hash = 0;
-    uint32_t key_offset = 0;  // 0 if the slot is free.
-  };
+  using Memory = std::shared_ptr<uint32_t[]>;
 
-  std::string_view KeyAt(size_t key_offset) const;
-  void FoldOne(const Group& group, Aggregates aggregates);
-  void Grow();
+  void FoldChunk(Groups groups);
+  template <size_t kKeyWords>
+  void FoldChunkWith(Groups groups);
 
-  std::vector<Slot> slots_;  // Probed linearly. The size is a power of two.
-  std::string groups_;       // For each: the key's size, the key, the values.
+  const GroupShape& shape_;
+  const size_t first_capacity_;
+  Memory slots_;                      // Probed linearly. A slot is free if its key is all zeros.
+  std::vector<uint32_t> zero_group_;  // So the group with that key is kept apart.
+  size_t capacity_ = 0;
   size_t size_ = 0;
 };
 

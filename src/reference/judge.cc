@@ -60,13 +60,10 @@ bool InsideBounds(const Row& row, const Affected& entry, const Columns& columns)
   });
 }
 
-bool InsideANarrowestEntry(const Row& row, const Result& result) {
-  std::vector<const Affected*> covering;
-  for (const Affected& entry : result.affected) {
-    if (query::Covers(entry, result.columns, row)) covering.push_back(&entry);
-  }
+bool InsideANarrowestEntry(const Row& row, const std::vector<const Affected*>& covering,
+                           const Columns& columns) {
   return std::ranges::any_of(covering, [&](const Affected* entry) {
-    return InsideBounds(row, *entry, result.columns) &&
+    return InsideBounds(row, *entry, columns) &&
            std::ranges::none_of(covering, [&](const Affected* other) {
              return Within(*other, *entry) && !Within(*entry, *other);
            });
@@ -142,16 +139,17 @@ Fault CheckExact(RowsOfKey& rows, const Columns& columns) {
   return std::nullopt;
 }
 
-Fault CheckAffected(const RowsOfKey& rows, const Result& result) {
+Fault CheckAffected(const RowsOfKey& rows, const std::vector<const Affected*>& covering,
+                    const Columns& columns) {
   Pairing pairing(rows.truths);
   for (const Row& claim : rows.claims) {
     if (pairing.Add(claim)) continue;
-    return Show(claim, result.columns) + " is given as certain, but the truth is " +
-           (rows.truths.empty() ? "no such row" : Show(rows.truths[0], result.columns));
+    return Show(claim, columns) + " is given as certain, but the truth is " +
+           (rows.truths.empty() ? "no such row" : Show(rows.truths[0], columns));
   }
   for (const Row& truth : rows.truths) {
-    if (InsideANarrowestEntry(truth, result)) continue;
-    return Show(truth, result.columns) + " lies outside the bounds of the entry that covers it";
+    if (InsideANarrowestEntry(truth, covering, columns)) continue;
+    return Show(truth, columns) + " lies outside the bounds of the entry that covers it";
   }
   return std::nullopt;
 }
@@ -166,10 +164,32 @@ Row KeyOf(const Row& row, const Columns& columns) {
   return key;
 }
 
-bool IsAffected(const Result& result, const Row& row) {
-  return std::ranges::any_of(result.affected, [&](const Affected& entry) {
-    return query::Covers(entry, result.columns, row);
-  });
+Coverage::Coverage(const Result& result) : result_(result) {
+  for (const Affected& entry : result.affected) {
+    const Prefix* longest = nullptr;
+    size_t column = 0;
+    for (size_t i = 0; i < result.columns.size(); ++i) {
+      const auto key = entry.keys.find(result.columns[i].name);
+      if (key == entry.keys.end()) continue;
+      const auto* prefix = std::get_if<Prefix>(std::get_if<Value>(&key->second));
+      if (prefix == nullptr || (longest != nullptr && longest->length >= prefix->length)) continue;
+      longest = prefix;
+      column = i;
+    }
+    (longest ? by_prefix_[{column, longest->length}][*longest] : without_prefix_).push_back(&entry);
+  }
+}
+
+Coverage::Entries Coverage::Of(const Row& row) const {
+  Entries entries = without_prefix_;
+  for (const auto& [place, prefixes] : by_prefix_) {
+    const auto* address = std::get_if<Prefix>(&row[place.first]);
+    const auto found = address ? prefixes.find(address->Truncated(place.second)) : prefixes.end();
+    if (found != prefixes.end()) std::ranges::copy(found->second, std::back_inserter(entries));
+  }
+  std::erase_if(
+      entries, [&](const Affected* entry) { return !query::Covers(*entry, result_.columns, row); });
+  return entries;
 }
 
 Fault FindFault(const Result& result, const Result& truth) {
@@ -183,9 +203,11 @@ Fault FindFault(const Result& result, const Result& truth) {
   std::map<Row, RowsOfKey> by_key;
   for (const Row& row : result.rows) by_key[KeyOf(row, columns)].claims.push_back(row);
   for (const Row& row : truth.rows) by_key[KeyOf(row, columns)].truths.push_back(row);
+  const Coverage coverage(result);
   for (auto& [key, rows] : by_key) {
-    const bool affected = IsAffected(result, rows.claims.empty() ? rows.truths[0] : rows.claims[0]);
-    if (Fault fault = affected ? CheckAffected(rows, result) : CheckExact(rows, columns)) {
+    const auto covering = coverage.Of(rows.claims.empty() ? rows.truths[0] : rows.claims[0]);
+    if (Fault fault =
+            covering.empty() ? CheckExact(rows, columns) : CheckAffected(rows, covering, columns)) {
       return fault;
     }
   }

@@ -1,8 +1,11 @@
 // Whether one result keeps its promise: exact, or degraded with the truth inside its bounds.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "query/result.h"
 
@@ -14,7 +17,21 @@ std::optional<std::string> FindFault(const query::Result& result, const query::R
 // The row's key columns.
 query::Row KeyOf(const query::Row& row, const std::vector<query::Column>& columns);
 
-// Whether any `affected` entry covers the row.
-bool IsAffected(const query::Result& result, const query::Row& row);
+// Finds the `affected` entries that cover a row, without trying each one.
+class Coverage {
+ public:
+  // `result` must outlive it.
+  explicit Coverage(const query::Result& result);
+
+  std::vector<const query::Affected*> Of(const query::Row& row) const;
+
+ private:
+  using Entries = std::vector<const query::Affected*>;
+
+  const query::Result& result_;
+  // Each entry is under its longest prefix, by that one's column and length.
+  std::map<std::pair<size_t, int>, std::map<Prefix, Entries>> by_prefix_;
+  Entries without_prefix_;
+};
 
 }  // namespace needlepoint::reference

@@ -64,9 +64,11 @@ void Ledger::AddTruth(query::Result truth) {
   }
 }
 
-absl::Status Ledger::AddTruthLine(std::string_view line) {
-  const std::optional<ResultId> id = IdentifyResult(line);
+absl::Status Ledger::AddTruthLine(std::string_view line,
+                                  const std::function<Window(Window)>& move) {
+  std::optional<ResultId> id = IdentifyResult(line);
   if (!id) return BadInput("not a result");
+  id->window = move(id->window);
   const Account* account = Find(*id);
   // A stored truth numbers versions as if none had been refused.
   const auto [first, end] = accounts_.equal_range(id->query);
@@ -78,6 +80,8 @@ absl::Status Ledger::AddTruthLine(std::string_view line) {
   }
   NP_ASSIGN_OR_RETURN(query::Result truth, query::ParseResult(line, ColumnsOf(*account)));
   if (!truth.affected.empty()) return BadInput("a true result cannot be degraded");
+  truth.window = id->window;
+  truth.start = id->window * window_length_;
   AddTruth(std::move(truth));
   return absl::OkStatus();
 }

@@ -52,7 +52,9 @@ class Ledger {
 
   // All truths come before the first result. One that the run did not owe is ignored.
   void AddTruth(query::Result truth);
-  absl::Status AddTruthLine(std::string_view line);
+  // `move` gives the run's window for the line's, if the truth was made for another start.
+  absl::Status AddTruthLine(std::string_view line,
+                            const std::function<Window(Window)>& move = std::identity());
 
   // In the order in which they were delivered.
   void AddResultLine(std::string_view line);

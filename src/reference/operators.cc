@@ -1,7 +1,5 @@
 #include "reference/operators.h"
 
-#include <optional>
-
 namespace needlepoint::reference {
 namespace {
 
@@ -100,6 +98,24 @@ class Join : public Operator {
   std::array<std::string_view, kChunkRows> matches_;
 };
 
+class ReduceByPart : public TableScan {
+ public:
+  ReduceByPart(const query::Step& step, const Scope& input, GroupCodec& codec)
+      : TableScan(step.columns), codec_(codec), packer_(codec, input), table_(codec.shape()) {}
+
+  void Push(const Selection& rows) override { table_.Fold(packer_.Pack(rows)); }
+
+  void Flush() override {
+    table_.Drain([&](GroupTable::Groups chunk) { PushFirst(codec_.Unpack(chunk, cells_)); });
+    Operator::Flush();
+  }
+
+ private:
+  const GroupCodec& codec_;
+  GroupCodec::Packer packer_;
+  GroupTable table_;
+};
+
 }  // namespace
 
 void Operator::Push(const Selection& rows) {
@@ -107,8 +123,8 @@ void Operator::Push(const Selection& rows) {
   for (const auto& consumer : consumers_) consumer->Push(rows);
 }
 
-void Operator::Finish() {
-  for (const auto& consumer : consumers_) consumer->Finish();
+void Operator::Flush() {
+  for (const auto& consumer : consumers_) consumer->Flush();
 }
 
 std::unique_ptr<Operator> MakeFilter(const query::Step& step, const Scope& input) {
@@ -124,59 +140,9 @@ std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,
   return std::make_unique<Join>(step, input, right);
 }
 
-// A header field is read once for the whole batch; any other only for the rows that ask.
-class PacketScan::FieldColumn : public Expression {
- public:
-  FieldColumn(const PacketScan& scan, Field field) : scan_(scan), field_(field) {}
-
-  const Cells& Read(const Selection& rows) override {
-    if (!cells_) cells_.emplace(Info(field_).type);
-    const Storage storage = Info(field_).storage;
-    if (storage == Storage::kDeep || storage == Storage::kOrigin) {
-      for (const size_t row : rows) {
-        cells_->Set(row, ReadField(field_, *scan_.batch_, row, scan_.topology_));
-      }
-    } else if (loaded_batch_ != scan_.batches_) {
-      loaded_batch_ = scan_.batches_;
-      LoadHeaderField(field_, *scan_.batch_, *cells_);
-    }
-    return *cells_;
-  }
-
- private:
-  static void LoadHeaderField(Field field, const PacketBatch& batch, Cells& cells) {
-    const std::span<const Packet> packets(batch.packets.data(), batch.size);
-    for (size_t row = 0; row < packets.size(); ++row) cells.present[row] = packets[row].Has(field);
-    if (cells.type == Type::kNumber) {
-      for (size_t row = 0; row < packets.size(); ++row)
-        cells.numbers[row] = packets[row].Bits(field);
-    } else {
-      for (size_t row = 0; row < packets.size(); ++row) {
-        cells.prefixes[row] = packets[row].Address(field);
-      }
-    }
-  }
-
-  const PacketScan& scan_;
-  const Field field_;
-  std::optional<Cells> cells_;
-  uint64_t loaded_batch_ = 0;
-};
-
-PacketScan::PacketScan(const Topology& topology) : topology_(topology) {
-  for (size_t i = 0; i < kFields.size(); ++i) {
-    columns_.emplace(kFields[i].name, std::make_shared<FieldColumn>(*this, static_cast<Field>(i)));
-  }
-}
-
-void PacketScan::Feed(const PacketBatch& batch) {
-  batch_ = &batch;
-  ++batches_;
-  Selection rows;
-  rows.SelectFirst(batch.size);
-  const Topology::Switch& origin = topology_.switches[batch.switch_index];
-  rows.SelectIf(rows, [&](size_t row) { return origin.Counts(batch.packets[row]); });
-  Push(rows);
+std::unique_ptr<Operator> MakeReduceByPart(const query::Step& step, const Scope& input,
+                                           GroupCodec& codec) {
+  return std::make_unique<ReduceByPart>(step, input, codec);
 }
 
 TableScan::TableScan(const std::vector<query::Column>& columns) {
@@ -187,12 +153,15 @@ TableScan::TableScan(const std::vector<query::Column>& columns) {
   }
 }
 
-void TableScan::Feed(const ScannableTable& table, size_t part) {
-  table.Scan(part, cells_, [&](size_t count) {
-    Selection rows;
-    rows.SelectFirst(count);
-    Push(rows);
-  });
+void TableScan::Feed(ScannableTable& table, size_t part) {
+  table.Scan(part, cells_, [&](size_t count) { PushFirst(count); });
+  Flush();
+}
+
+void TableScan::PushFirst(size_t count) {
+  Selection rows;
+  rows.SelectFirst(count);
+  Operator::Push(rows);
 }
 
 }  // namespace needlepoint::reference

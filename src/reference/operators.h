@@ -1,9 +1,10 @@
-// The steps that rows pass straight through, and the two places that they start from.
+// The steps that rows pass straight through, and the scan of a table.
 #pragma once
 
 #include <memory>
 #include <vector>
 
+#include "reference/group_codec.h"
 #include "reference/tables.h"
 
 namespace needlepoint::reference {
@@ -17,7 +18,7 @@ class Operator : public Consumer {
   }
 
   void Push(const Selection& rows) override;
-  void Finish() override;
+  void Flush() override;
 
  protected:
   Scope columns_;
@@ -33,26 +34,20 @@ std::unique_ptr<Operator> MakeMap(const query::Step& step, const Scope& input);
 std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,
                                    const JoinIndex& right);
 
-// Gives the packets of batches as rows, except those from core-facing ports.
-class PacketScan : public Operator {
- public:
-  explicit PacketScan(const Topology& topology);
-  void Feed(const PacketBatch& batch);
-
- private:
-  class FieldColumn;
-
-  const Topology& topology_;
-  const PacketBatch* batch_ = nullptr;
-  uint64_t batches_ = 0;
-};
+// A `reduce` whose input has all the rows of a key between one flush and the next.
+std::unique_ptr<Operator> MakeReduceByPart(const query::Step& step, const Scope& input,
+                                           GroupCodec& codec);
 
 class TableScan : public Operator {
  public:
   explicit TableScan(const std::vector<query::Column>& columns);
-  void Feed(const ScannableTable& table, size_t part);
 
- private:
+  // Flushes at the end of the part.
+  void Feed(ScannableTable& table, size_t part);
+
+ protected:
+  void PushFirst(size_t count);
+
   std::vector<Cells*> cells_;
 };
 

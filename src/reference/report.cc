@@ -74,6 +74,8 @@ std::string FormatReport(const Report& report) {
   out.Line("Doubled results", report.faults.doubled);
   out.Line("Results out of order", report.faults.out_of_order);
   out.Line("Queries refused (no result at all)", report.refused);
+  if (report.delayed_changes > 0)
+    out.Line("Query changes later than scheduled", report.delayed_changes);
   out.Line("Exact", report.exact.all);
   out.Line("  where the true answer is not empty", report.exact.not_empty);
   out.Line("  worst query, " + report.worst_query, report.worst_query_exact.Lower());
@@ -110,6 +112,7 @@ std::string FormatReportAsJson(const Report& report) {
       {"doubled", report.faults.doubled},
       {"out_of_order", report.faults.out_of_order},
       {"refused", report.refused},
+      {"delayed_changes", report.delayed_changes},
       {"faults", report.faults.examples},
       {"exact", ToJson(report.exact)},
       {"worst_query", report.worst_query},

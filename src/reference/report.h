@@ -41,6 +41,7 @@ struct Report {
   int64_t windows_with_switch_missing = 0;
   int64_t results = 0;
   int64_t refused = 0;
+  int64_t delayed_changes = 0;
   Share queries_checked;
   Share results_checked;
   Faults faults;

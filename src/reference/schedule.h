@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,5 +22,13 @@ struct Submission {
 // before it running.
 std::vector<Assignment> Schedule(const std::vector<Submission>& submissions,
                                  const std::function<bool(const Assignment&)>& admitted = nullptr);
+
+// The version in each of a run's results, by query name and window.
+using Answered = std::map<std::string, std::map<Window, int64_t>>;
+
+// Moves each change after the run's first window to where the results show that it took effect, if
+// that is at most `max_delay` windows later. Returns how many it moved.
+int64_t DelayAsRun(const Answered& answered, Timeline::Stretch run, int64_t max_delay,
+                   std::vector<Submission>& submissions);
 
 }  // namespace needlepoint::reference

@@ -36,5 +36,28 @@ TEST(Schedule, ARefusedReplacementLeavesTheOldVersionRunning) {
               ElementsAre("v1 0-7", "v2 4-7 refused", "v2 8-99"));
 }
 
+// For windows 0 to 9, given the version in each result; 0 where there is none.
+std::vector<std::string> AsRun(std::vector<Submission> submissions, std::vector<int> versions) {
+  Answered answered;
+  for (size_t i = 0; i < versions.size(); ++i) {
+    if (versions[i] > 0) answered["q"][i] = versions[i];
+  }
+  DelayAsRun(answered, {0, 9}, /*max_delay=*/2, submissions);
+  return Show(Schedule(submissions));
+}
+
+TEST(DelayAsRun, FollowsChangesThatLandedLate) {
+  EXPECT_THAT(AsRun({Submit(1, 1), Submit(4, 2), {6, "q"}}, {0, 0, 0, 1, 1, 2, 2, 2}),
+              ElementsAre("v1 3-4", "v2 5-7"));
+  EXPECT_THAT(AsRun({Submit(0, 1), Submit(9, 2)}, std::vector(10, 1)),
+              ElementsAre("v1 0-9", "v2 10-99"));
+}
+
+TEST(DelayAsRun, ExcusesNoGapAndNoLongerDelay) {
+  EXPECT_THAT(AsRun({Submit(0, 1), Submit(3, 2)}, {0, 1, 1, 0, 2}),
+              ElementsAre("v1 0-3", "v2 4-99"));
+  EXPECT_THAT(AsRun({Submit(1, 1), {5, "q"}}, {0, 0, 0, 0, 1, 1, 1, 1}), ElementsAre("v1 1-4"));
+}
+
 }  // namespace
 }  // namespace needlepoint::reference

@@ -11,7 +11,6 @@
 
 #include "query/result.h"
 #include "reference/expression.h"
-#include "reference/group_table.h"
 
 namespace needlepoint::reference {
 
@@ -20,11 +19,13 @@ class Consumer {
  public:
   virtual ~Consumer() = default;
   virtual void Push(const Selection& rows) = 0;
-  virtual void Finish() {}
+
+  // Passes on whatever it has held back. More rows may follow.
+  virtual void Flush() {}
 };
 
 // Any number of threads fill a table, each through a writer of its own. It may be read once they
-// have all finished. The steps given to a constructor must outlive the table.
+// have all flushed. The steps given to a constructor must outlive the table.
 class Table {
  public:
   virtual ~Table() = default;
@@ -39,34 +40,10 @@ class ScannableTable : public Table {
 
   // Loads `columns` chunk by chunk, and calls `emit` with each chunk's number of rows.
   virtual void Scan(size_t part, const std::vector<Cells*>& columns,
-                    const std::function<void(size_t)>& emit) const = 0;
+                    const std::function<void(size_t)>& emit) = 0;
 };
 
-// Enough that threads seldom wait for the same one.
-inline constexpr size_t kShards = 256;
-
-// For `distinct` and `reduce`.
-class Groups : public ScannableTable {
- public:
-  explicit Groups(const query::Step& step) : step_(step) {}
-  std::unique_ptr<Consumer> NewWriter(const Scope& input) override;
-  size_t parts() const override { return kShards; }
-  size_t size() const override;
-  void Scan(size_t part, const std::vector<Cells*>& columns,
-            const std::function<void(size_t)>& emit) const override;
-
- private:
-  class Writer;
-  struct Shard {
-    std::mutex mutex;
-    GroupTable table;
-  };
-
-  const query::Step& step_;
-  std::array<Shard, kShards> shards_;
-};
-
-// For `top`, and for a query's output.
+// For `top`, for the left side of a join, and for a query's output.
 class RowList : public ScannableTable {
  public:
   // Keeps every row if `top` is null.
@@ -76,7 +53,7 @@ class RowList : public ScannableTable {
   size_t parts() const override { return 1; }
   size_t size() const override { return rows_.size(); }
   void Scan(size_t part, const std::vector<Cells*>& columns,
-            const std::function<void(size_t)>& emit) const override;
+            const std::function<void(size_t)>& emit) override;
 
   const std::vector<query::Row>& rows() const { return rows_; }
 
@@ -103,11 +80,16 @@ class JoinIndex : public Table {
   std::string_view Find(std::string_view key) const;
 
  private:
+  // Enough that threads seldom wait for the same one.
+  static constexpr size_t kShards = 256;
+
   class Writer;
   struct Shard {
     std::mutex mutex;
     absl::flat_hash_map<std::string, std::string> rows;
   };
+
+  static size_t ShardOf(std::string_view key);
 
   const query::Step& join_;
   std::vector<query::Column> added_;

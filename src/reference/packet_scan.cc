@@ -1,0 +1,162 @@
+#include "reference/packet_scan.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+namespace needlepoint::reference {
+namespace {
+
+// A shorter prefix holds so many packets that a branch would gain nothing.
+constexpr int kMinBranchIpv4Bits = 8;
+constexpr int kMinBranchIpv6Bits = 24;
+
+// Where the 16 bits of a block end. Few IPv6 addresses differ in their first 16.
+int BlockEnd(bool v6) { return v6 ? 32 : 16; }
+
+uint32_t BlockOf(bool v6, uint32_t first_word) {
+  return (v6 ? 1 << 16 : 0) | (first_word >> (32 - BlockEnd(v6)) & 0xffff);
+}
+
+uint32_t BlockOf(const Packet& packet) {
+  return BlockOf(packet.Has(Field::kIpv6Dst), packet.words[kDstWord]);
+}
+
+// Those that a packet must be sent to if it is to meet the condition. Empty if they are not few.
+std::set<uint32_t> BlocksFor(const query::Expr& condition) {
+  if (condition.op != query::Op::kIn) return {};
+  const std::optional<Field> field = FindField(condition.args[0].column);
+  if (field != Field::kIpDst && field != Field::kIpv6Dst && field != Field::kNetDst) return {};
+  std::set<uint32_t> blocks;
+  for (const Value& literal : condition.literals) {
+    const auto& member = std::get<Prefix>(literal);
+    if (member.length < (member.v6 ? kMinBranchIpv6Bits : kMinBranchIpv4Bits)) return {};
+    const uint32_t count = 1U << std::max(0, BlockEnd(member.v6) - member.length);
+    for (uint32_t i = 0; i < count; ++i) blocks.insert(BlockOf(member.v6, member.high >> 32) + i);
+  }
+  return blocks;
+}
+
+}  // namespace
+
+// Gathers the few packets that it gets from each batch into full batches of its own.
+class PacketScan::Branch {
+ public:
+  explicit Branch(const Topology& topology) : scan_(topology) {}
+
+  PacketScan& scan() { return scan_; }
+
+  void Add(const PacketBatch& from, uint32_t row) {
+    if (batch_.Full() || batch_.switch_index != from.switch_index) Empty();
+    batch_.switch_index = from.switch_index;
+    batch_.site_index = from.site_index;
+    batch_.Add(from.times[row], from.packets[row], from.Payload(row));
+  }
+
+  void Flush() {
+    Empty();
+    scan_.Flush();
+  }
+
+ private:
+  void Empty() {
+    if (batch_.size > 0) scan_.Feed(batch_);
+    batch_.Clear();
+  }
+
+  PacketBatch batch_;
+  PacketScan scan_;
+};
+
+// A header field is read once for the whole batch; any other only for the rows that ask.
+class PacketScan::FieldColumn : public Expression {
+ public:
+  FieldColumn(const PacketScan& scan, Field field) : scan_(scan), field_(field) {}
+
+  const Cells& Read(const Selection& rows) override {
+    if (!cells_) cells_.emplace(Info(field_).type);
+    const Storage storage = Info(field_).storage;
+    if (storage == Storage::kDeep || storage == Storage::kOrigin) {
+      for (const size_t row : rows) {
+        cells_->Set(row, ReadField(field_, *scan_.batch_, row, scan_.topology_));
+      }
+    } else if (loaded_batch_ != scan_.batches_) {
+      loaded_batch_ = scan_.batches_;
+      LoadHeaderField(field_, *scan_.batch_, *cells_);
+    }
+    return *cells_;
+  }
+
+ private:
+  static void LoadHeaderField(Field field, const PacketBatch& batch, Cells& cells) {
+    const std::span<const Packet> packets(batch.packets.data(), batch.size);
+    const auto load = [&](auto* values, auto read) {
+      for (size_t row = 0; row < packets.size(); ++row) {
+        cells.present[row] = packets[row].Has(field);
+        values[row] = read(packets[row]);
+      }
+    };
+    if (cells.type == Type::kNumber) {
+      load(cells.numbers.data(), [=](const Packet& packet) { return packet.Bits(field); });
+    } else if (Info(field).present == kHasIpv4) {
+      load(cells.prefixes.data(), [word = Info(field).word](const Packet& packet) {
+        return Prefix::V4(packet.words[word]);
+      });
+    } else {
+      load(cells.prefixes.data(), [=](const Packet& packet) { return packet.Address(field); });
+    }
+  }
+
+  const PacketScan& scan_;
+  const Field field_;
+  std::optional<Cells> cells_;
+  uint64_t loaded_batch_ = 0;
+};
+
+PacketScan::PacketScan(const Topology& topology) : topology_(topology) {
+  for (size_t i = 0; i < kFields.size(); ++i) {
+    columns_.emplace(kFields[i].name, std::make_shared<FieldColumn>(*this, static_cast<Field>(i)));
+  }
+}
+
+PacketScan::~PacketScan() = default;
+
+void PacketScan::Feed(const PacketBatch& batch) {
+  batch_ = &batch;
+  ++batches_;
+  Selection rows;
+  rows.SelectFirst(batch.size);
+  const Topology::Switch& origin = topology_.switches[batch.switch_index];
+  if (!origin.core_ports.empty()) {
+    rows.SelectIf(rows, [&](size_t row) { return origin.Counts(batch.packets[row]); });
+  }
+  Push(rows);
+  if (!branches_.empty()) FeedBranches(rows);
+}
+
+void PacketScan::FeedBranches(const Selection& rows) {
+  const PacketBatch& batch = *batch_;
+  Selection wanted;
+  wanted.SelectIf(rows, [&](size_t row) { return block_has_branch_[BlockOf(batch.packets[row])]; });
+  for (const size_t row : wanted) {
+    for (Branch* branch : branches_by_block_[BlockOf(batch.packets[row])]) branch->Add(batch, row);
+  }
+}
+
+void PacketScan::Flush() {
+  for (const auto& branch : branches_) branch->Flush();
+  Operator::Flush();
+}
+
+PacketScan& PacketScan::ScanFor(const query::Expr& condition) {
+  const std::set<uint32_t> blocks = BlocksFor(condition);
+  if (blocks.empty()) return *this;
+  Branch& branch = *branches_.emplace_back(std::make_unique<Branch>(topology_));
+  for (const uint32_t block : blocks) {
+    branches_by_block_[block].push_back(&branch);
+    block_has_branch_[block] = true;
+  }
+  return branch.scan();
+}
+
+}  // namespace needlepoint::reference

@@ -19,9 +19,10 @@ In the first ten-minute run no canary suffered from a stream fault. Queries that
 windows became degraded 8 times in 2,298 in quiet windows, and 32 times in 3,218 near a stream fault.
 That passed the test's limit narrowly. Eight of the 32 were the surge's first window, which happened to
 have a fault too. Nearly all the others were `throttled` during the surge, some in queries that the surge
-misses. So failover at peak does cost some exactness, and the test is too blunt to fail on it.
+misses. A second run, on later code and another seed, showed no difference: 18 in 2,581 against 23 in
+3,240. So failover at peak may cost some exactness, and the test is too blunt to settle it.
 
-The same run compared no burst at all: each fell near a stream or switch fault, and the window was counted
+The first run compared no burst at all: each fell near a stream or switch fault, and the window was counted
 under that. A window now counts under both.
 
 ## Cutting one process off on loopback
@@ -32,3 +33,14 @@ a connection by the group that opened it. That is why the test uses `init` and t
 
 One early run ended with a planner killed by SIGHUP. The cause was the test's: its shell had exited while
 the planner was paused in the same process group. Nodes now have their own sessions.
+
+## What it found
+
+- **A woken stream node went over its share**, with 2,009 tuples of 2,000. The headroom covered the steady
+  rate of pings, but not those that wait in the socket during a pause. Only the form without cuts showed
+  it, where a pause falls early in a window of the surge. Charging old pings to the share would cost
+  nothing at other times, but grants made before the pause may already fill it. So the headroom grew, from
+  12 to 19 for each peer.
+- **A result arrived after 5.96 s** when a planner was cut off from the store. That passed, by luck of
+  timing. The planner sends watchers away once a call to the store fails, and the client's patience grows
+  to 6 s after a slow spell. A beat that is unanswered for a second now has the same effect.

@@ -66,6 +66,15 @@ class CheckTest(unittest.TestCase):
         parts = [needlepoint("reference", *INPUTS, "--shard", f"{i}/4").stdout for i in range(4)]
         self.assertEqual("".join(parts), self.truth.read_text())
 
+    def test_only_and_skip_split_the_queries(self):
+        pattern = self.results[0]["query"][:3] + "*"
+        only, skip = (
+            needlepoint("reference", *INPUTS, option, pattern).stdout.splitlines()
+            for option in ("--only", "--skip")
+        )
+        self.assertTrue(only and skip)
+        self.assertCountEqual(only + skip, self.truth.read_text().splitlines())
+
     def test_bad_input_is_named(self):
         for arguments, message in (
             (["reference", *INPUTS, "--shard", "4/4"], "--shard"),

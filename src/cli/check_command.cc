@@ -114,7 +114,7 @@ absl::Status Check(const Options& options) {
           : reference::DelayAsRun(answered, {workload.windows.front(), workload.windows.back()},
                                   max_delay, workload.submissions);
   const std::vector<Assignment> assignments = ScheduleAsRun(workload, answered);
-  const auto sampled = SampleAssignments(assignments, workload, options.truth.sample_percent);
+  const auto sampled = SampleAssignments(assignments, workload, options.truth);
   const reference::EvaluationOptions& evaluation = options.truth.evaluation;
 
   reference::Ledger ledger(assignments, workload.traffic.timeline, workload.traffic.window_length);
@@ -134,7 +134,8 @@ absl::Status Check(const Options& options) {
   reference::Report report = reference::Score(ledger, workload.attacks);
   report.delayed_changes = delayed;
   if (report.results > 0 && report.results_checked.count == 0) {
-    return BadInput("no result could be checked: --truth or --sample covers none of them");
+    return BadInput(
+        "no result could be checked: --truth, --sample, --only or --skip leaves none of them");
   }
   if (options.floor) {
     NP_ASSIGN_OR_RETURN(report.floor_tuples_per_second,

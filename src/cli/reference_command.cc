@@ -32,14 +32,13 @@ absl::Status Reference(const Options& options) {
   if (begin == end) return absl::OkStatus();
   reference::EvaluationOptions evaluation = options.truth.evaluation;
   evaluation.windows = {workload.windows[begin], workload.windows[end - 1]};
-  NP_RETURN_IF_ERROR(
-      reference::Evaluate(workload.traffic,
-                          SampleAssignments(reference::Schedule(workload.submissions), workload,
-                                            options.truth.sample_percent),
-                          evaluation, [&](const query::Result& result) {
-                            out << query::FormatResult(result) << '\n';
-                            return written();
-                          }));
+  NP_RETURN_IF_ERROR(reference::Evaluate(
+      workload.traffic,
+      SampleAssignments(reference::Schedule(workload.submissions), workload, options.truth),
+      evaluation, [&](const query::Result& result) {
+        out << query::FormatResult(result) << '\n';
+        return written();
+      }));
   out.flush();
   return written();
 }

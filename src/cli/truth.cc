@@ -1,5 +1,7 @@
 #include "cli/truth.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 #include <set>
 
@@ -70,6 +72,14 @@ std::vector<Timeline::Stretch> TouchedWindows(const query::Query& query, const W
   return stretches;
 }
 
+bool IsChosen(const std::string& name, const TruthOptions& options) {
+  const auto matches = [&](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+  };
+  return (options.only.empty() || std::ranges::any_of(options.only, matches)) &&
+         std::ranges::none_of(options.skip, matches);
+}
+
 }  // namespace
 
 void AddTruthOptions(CLI::App& command, TruthOptions& options) {
@@ -79,6 +89,12 @@ void AddTruthOptions(CLI::App& command, TruthOptions& options) {
                   "Evaluate only the queries that an attack touches, and this share of the rest")
       ->type_name("PERCENT")
       ->check(CLI::Range(0.0, 100.0).description(""));
+  command.add_option("--only", options.only, "Evaluate only queries named so, such as 'syn_*'")
+      ->type_name("PATTERN")
+      ->allow_extra_args(false);
+  command.add_option("--skip", options.skip, "Leave out queries named so")
+      ->type_name("PATTERN")
+      ->allow_extra_args(false);
   command
       .add_option("--threads", options.evaluation.threads,
                   "How many threads to use; all cores by default")
@@ -128,12 +144,13 @@ absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
 
 std::vector<reference::Assignment> SampleAssignments(
     const std::vector<reference::Assignment>& assignments, const Workload& workload,
-    double percent) {
+    const TruthOptions& options) {
   constexpr uint64_t kStepsPerPercent = 10'000;
   std::vector<reference::Assignment> sampled;
   for (const reference::Assignment& each : assignments) {
+    if (!IsChosen(each.query.name, options)) continue;
     const auto draw = static_cast<double>(HashBytes(each.query.name) % (100 * kStepsPerPercent));
-    if (draw < percent * kStepsPerPercent) {
+    if (draw < options.sample_percent * kStepsPerPercent) {
       sampled.push_back(each);
       continue;
     }

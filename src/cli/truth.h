@@ -12,6 +12,8 @@ namespace needlepoint::cli {
 struct TruthOptions {
   launch::InputOptions inputs;
   double sample_percent = 100;
+  std::vector<std::string> only;  // Patterns for query names.
+  std::vector<std::string> skip;
   reference::EvaluationOptions evaluation;
 };
 
@@ -26,10 +28,10 @@ struct Workload {
 
 absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options);
 
-// `percent` of the queries, and the others around the windows in which an attack touches them. The
-// choice depends only on the names, so separate runs agree.
+// A share of the chosen queries, and the others around the windows in which an attack touches them.
+// The choice depends only on the names, so separate runs agree.
 std::vector<reference::Assignment> SampleAssignments(
     const std::vector<reference::Assignment>& assignments, const Workload& workload,
-    double percent);
+    const TruthOptions& options);
 
 }  // namespace needlepoint::cli

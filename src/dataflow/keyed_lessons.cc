@@ -154,9 +154,10 @@ void KeyedReader::Report(LeafUsage& usage) {
     const Doubt doubt = Doubt::Unpack(packed);
     if (doubt.about == Doubt::About::kKey && ledger_.keys()[doubt.index].estimate.unseen[0] > 0)
       ++usage.keys_in_doubt;
-    if (doubt.about != Doubt::About::kCell) continue;
-    ++usage.crowded_cells;
-    for (const Prefix& prefix : map_.PrefixesOf(ledger_.cells()[doubt.index].id.region)) {
+    if (doubt.about != Doubt::About::kCrowd || crowds_[doubt.index].empty()) continue;
+    const std::vector<uint32_t>& cells = crowds_[doubt.index];
+    usage.crowded_cells += cells.size();
+    for (const Prefix& prefix : map_.PrefixesOf(ledger_.cells()[cells[0]].id.region)) {
       std::vector<Prefix>& listed = usage.crowded_prefixes;
       if (listed.size() < kMaxCrowdedPrefixes && std::ranges::count(listed, prefix) == 0)
         listed.push_back(prefix);

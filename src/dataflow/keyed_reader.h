@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -63,6 +64,9 @@ class KeyedReader : public Reader {
   int ShiftOf(const CellRecord& cell) const { return map_.Shift(cell.id.region); }
   int64_t Size(const Counts& counts) const { return static_cast<int64_t>(counts[style_.measure]); }
   bool IsCrowded(const CellRecord& cell) const;
+  uint32_t CrowdOf(const CellRecord& cell) const {
+    return map_.Zooms() ? cell.index : cell.id.region;
+  }
 
   // keyed_scan.cc
   void Weigh(const std::function<uint64_t(uint32_t)>& volume_at);
@@ -73,13 +77,16 @@ class KeyedReader : public Reader {
   bool RemainderIsQuiet() const;
   Proposal ProposeForRemainder(const Doubt& doubt) const;
   bool NeedsScan(uint32_t s) const { return ledger_.sources()[s].cutoff > cutoffs_[s]; }
+  std::vector<const CellRecord*> HeavyCells(bool named) const;
   void Scan(RoundBuilder& round);
   void ScanSwitch(uint32_t s, int64_t limit, const std::vector<const CellRecord*>& exempt,
                   RoundBuilder& round);
 
   // keyed_remedies.cc
-  Proposal ProposeForCell(const CellRecord& cell) const;
-  Proposal ProposeForKey(const KeyRecord& key) const;
+  Remedy RemedyFor(const CellRecord& cell) const;
+  Proposal ProposeForCrowd(uint32_t crowd);
+  Proposal ProposeForKey(const KeyRecord& key);
+  int64_t BoundToProve(const KeyRecord& key) const;
   std::vector<uint32_t> Unread(const CellRecord& cell) const;
   std::vector<uint32_t> Unread(const KeyRecord& key) const;
   std::vector<uint32_t> Holding(const KeyRecord& key) const;
@@ -90,6 +97,7 @@ class KeyedReader : public Reader {
   void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
   void Glance(KeyRecord& key, RoundBuilder& round);
   void FetchCell(const CellRecord& cell, RoundBuilder& round);
+  bool Skim(KeyRecord& key, RoundBuilder& round);
   void FetchKey(KeyRecord& key, RoundBuilder& round);
 
   // keyed_lessons.cc
@@ -104,6 +112,8 @@ class KeyedReader : public Reader {
   std::vector<double> weights_;    // Each switch's share of the traffic.
   std::vector<uint64_t> cutoffs_;  // What a scan asks of each switch.
   std::vector<std::vector<std::pair<const CellRecord*, ReaderHints::Standing>>> standing_;
+  std::map<uint32_t, std::vector<uint32_t>> crowds_;  // Their cells, as of the last Rows.
+  absl::flat_hash_map<uint32_t, Remedy> crowd_remedies_;
   bool seeks_top_ = false;
   bool surveys_ = false;
   absl::flat_hash_set<uint64_t> unsettled_;

@@ -3,6 +3,7 @@
 
 #include "dataflow/keyed_reader.h"
 #include "dataflow/sampling.h"
+#include "pipeline/limits.h"
 
 namespace needlepoint::dataflow {
 namespace {
@@ -30,6 +31,15 @@ constexpr int64_t kEntriesPerCell = 2;
 // key out, as when a host has many SYNs but far more data.
 constexpr size_t kGlancedSwitches = 4;
 
+// Where the glance finds little, as at a flood's victim, silence may show the follower's count to
+// be this many times smaller than the leader's, which is what such queries ask.
+constexpr int64_t kFollowerDivisor = 4;
+
+// A skim aims at this many times the samples that would prove a count, and is tried only if it cuts
+// the fetch to a quarter or less.
+constexpr double kSkimMargin = 1.5;
+constexpr int kFewestSkimShifts = 2;
+
 }  // namespace
 
 void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key) {
@@ -43,6 +53,11 @@ void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key) {
   std::ranges::sort(sightings, std::greater());
   sightings.resize(std::min(sightings.size(), kGlancedSwitches));
   for (const auto& [count, s] : sightings) record.likely_at.push_back(s);
+  if (map_.table().measures.size() == 1 && !leader.ledger_.IsDistinct() &&
+      leader.style_.measure == 0) {
+    record.likely_under = static_cast<int64_t>(led.weight) / kFollowerDivisor;
+    record.tightenings = kMaxTightenings - 1;
+  }
 }
 
 void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
@@ -109,35 +124,45 @@ bool KeyedReader::WorthFetching(const CellRecord& cell) const {
   return left > 0 && lost <= std::max<int64_t>(QuietIn(cell), 0);
 }
 
-Proposal KeyedReader::ProposeForCell(const CellRecord& cell) const {
-  const Doubt doubt = About(Doubt::About::kCell, cell.index);
-  if (!Unread(cell).empty()) {
-    const bool tighten = allowance_ > 0 && cell.tightenings < kMaxTightenings;
-    return {tighten ? Remedy::kTighten : Remedy::kRead, doubt};
-  }
-  return {WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone, doubt};
+Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
+  if (Unread(cell).empty()) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
+  return allowance_ > 0 && cell.tightenings < kMaxTightenings ? Remedy::kTighten : Remedy::kRead;
 }
 
-Proposal KeyedReader::ProposeForKey(const KeyRecord& key) const {
+Proposal KeyedReader::ProposeForCrowd(uint32_t crowd) {
+  const auto [remedy, is_new] = crowd_remedies_.try_emplace(crowd, Remedy::kNone);
+  for (size_t i = 0; is_new && i < crowds_[crowd].size(); ++i) {
+    remedy->second = std::min(remedy->second, RemedyFor(ledger_.cells()[crowds_[crowd][i]]));
+  }
+  return {remedy->second, About(Doubt::About::kCrowd, crowd)};
+}
+
+// What silence might show the key to be under; 0 if there is nothing to aim at.
+int64_t KeyedReader::BoundToProve(const KeyRecord& key) const {
+  return allowance_ > 0 ? QuietIn(*key.cell) : key.likely_under;
+}
+
+Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   if (key.cell == nullptr || key.estimate.unseen[0] == 0) return {};
   // With no threshold every key of the cell matters, and its spills settle them all at once.
-  if (!quiet_ && IsCrowded(*key.cell) && Unread(*key.cell).empty() && WorthFetching(*key.cell)) {
-    return ProposeForCell(*key.cell);
+  if (!quiet_ && IsCrowded(*key.cell) && RemedyFor(*key.cell) == Remedy::kFetch) {
+    if (const Proposal crowd = ProposeForCrowd(CrowdOf(*key.cell)); crowd.remedy != Remedy::kNone)
+      return crowd;
   }
   const Doubt doubt = About(Doubt::About::kKey, key.index);
   const auto weight = static_cast<double>(key.weight);
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
-  if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, weight};
+  if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
   if (!Unread(key).empty()) {
-    const bool tighten = allowance_ > 0 && key.tightenings < kMaxTightenings &&
-                         weight < kHopelessShare * static_cast<double>(QuietIn(*key.cell));
-    return {tighten ? Remedy::kTighten : Remedy::kRead, doubt, weight};
+    const bool tighten = key.tightenings < kMaxTightenings &&
+                         weight < kHopelessShare * static_cast<double>(BoundToProve(key));
+    return {tighten ? Remedy::kTighten : Remedy::kRead, doubt, false, weight};
   }
-  return {Holding(key).empty() ? Remedy::kNone : Remedy::kFetch, doubt, weight};
+  return {Holding(key).empty() ? Remedy::kNone : Remedy::kFetch, doubt, false, weight};
 }
 
 Proposal KeyedReader::Propose(const Doubt& doubt) {
-  if (doubt.about == Doubt::About::kCell) return ProposeForCell(ledger_.cells()[doubt.index]);
+  if (doubt.about == Doubt::About::kCrowd) return ProposeForCrowd(doubt.index);
   const bool unscanned = map_.table().keys.empty() && style_.scans &&
                          std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); });
   if (doubt.about == Doubt::About::kRemainder || unscanned) {
@@ -182,7 +207,7 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
   int64_t slack = 0;
   if (tighten) {
     std::erase_if(unread, [&](uint32_t s) { return key.at.contains(s) && key.at.at(s).listed; });
-    slack = QuietIn(*key.cell) - Size(key.estimate.seen) - Size(key.estimate.unseen);
+    slack = BoundToProve(key) - Size(key.estimate.seen) - Size(key.estimate.unseen);
     for (const uint32_t s : unread) slack += Size(ledger_.UnseenAt(key, s));
     if (unread.empty()) return Probe(key, false, round);
   }
@@ -212,7 +237,39 @@ void KeyedReader::FetchCell(const CellRecord& cell, RoundBuilder& round) {
   }
 }
 
+// A key far over the bound is proved so by a much thinner sample than its region's, which lies
+// within the one that the switches hold. False if that would not save enough.
+bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
+  if (!quiet_ || !ledger_.IsDistinct() || key.skim_shift > 0 ||
+      !setup_.run->levers.sampled_distinct)
+    return false;
+  const std::vector<uint32_t> holding = Holding(key);
+  double held = 0;
+  for (const uint32_t s : holding) held += key.at.at(s).spills.count;
+  int extra = 0;
+  const auto suffices = [&](int shift) {
+    const auto proof =
+        static_cast<double>(SampledProvingMoreThan(*quiet_, ShiftOf(*key.cell) + shift));
+    return ShiftOf(*key.cell) + shift <= int{pipeline::kMaxSampleShift} &&
+           std::ldexp(held, -shift) >= kSkimMargin * proof;
+  };
+  while (suffices(extra + 1)) ++extra;
+  if (extra < kFewestSkimShifts) return false;
+
+  const auto shift = static_cast<uint8_t>(ShiftOf(*key.cell) + extra);
+  for (const uint32_t s : holding) {
+    const uint32_t limit = (key.at.at(s).spills.count >> extra) * 5 / 4 + 1;
+    pipeline::Ask* ask = round.Buy(s, blank_, limit);
+    if (ask == nullptr) break;
+    ask->fetches.push_back(
+        {.of = Fetch::Of::kKey, .key = key.key, .limit = limit, .sample_shift = shift});
+    if (!round.rehearsal()) key.skim_shift = shift;
+  }
+  return key.skim_shift > 0 || round.rehearsal();
+}
+
 void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
+  if (Skim(key, round)) return;
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;
   if (ledger_.IsDistinct() && (quiet_ || !style_.scans)) {
@@ -247,11 +304,15 @@ void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
     if (tighten && !key.likely_at.empty()) return Glance(key, round);
     return proposal.remedy == Remedy::kFetch ? FetchKey(key, round) : Probe(key, tighten, round);
   }
-  CellRecord& cell = ledger_.cells()[proposal.doubt.index];
-  if (proposal.remedy == Remedy::kFetch) return FetchCell(cell, round);
-
-  // A cell that lower cutoffs would not change must be read in full, or it would never settle.
-  if (!Rescan(cell, tighten, round)) Rescan(cell, false, round);
+  for (const uint32_t index : crowds_[proposal.doubt.index]) {
+    if (round.room() <= 0) return round.Forgo();
+    CellRecord& cell = ledger_.cells()[index];
+    const Remedy remedy = RemedyFor(cell);
+    if (remedy == Remedy::kFetch) FetchCell(cell, round);
+    if (remedy >= Remedy::kFetch) continue;
+    // A cell that lower cutoffs would not change must be read in full, or it would never settle.
+    if (!Rescan(cell, remedy == Remedy::kTighten, round)) Rescan(cell, false, round);
+  }
 }
 
 }  // namespace needlepoint::dataflow

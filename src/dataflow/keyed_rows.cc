@@ -1,6 +1,7 @@
 // A ledger's knowledge as a relation: a row for each key that matters, and rows for all the others.
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "dataflow/keyed_reader.h"
 #include "dataflow/sampling.h"
@@ -30,7 +31,7 @@ class KeyedReader::RowMaker {
     if (!bag_) relation_.key = FirstColumns(map_.table().keys.size());
   }
 
-  Relation Run() && {
+  Relation Run(std::map<uint32_t, std::vector<uint32_t>>& members) && {
     for (const CellRecord& cell : ledger_.cells()) {
       // A cell that is no worse than those never mentioned needs no row of its own.
       if (!reader_.IsCrowded(cell)) continue;
@@ -39,10 +40,12 @@ class KeyedReader::RowMaker {
     }
     for (const KeyRecord& key : ledger_.keys()) AddKey(key);
     if (keyless_) return std::move(relation_);
-    for (const auto& [region, crowd] : crowds_) {
-      if (blind_) break;
+    for (const auto& [index, crowd] : crowds_) {
+      members[index].assign(crowd.cells.begin(), crowd.cells.end());
+      if (blind_) continue;
       AddRows(map_.Patterns(crowd.cell->id),
-              Values({tally_.none(), crowd.most}, reader_.ShiftOf(*crowd.cell)), crowd.doubts);
+              Values({tally_.none(), crowd.most}, reader_.ShiftOf(*crowd.cell)),
+              {reader_.About(Doubt::About::kCrowd, index).Pack()});
     }
     AddRemainder();
     return std::move(relation_);
@@ -53,14 +56,14 @@ class KeyedReader::RowMaker {
   struct Crowd {
     const CellRecord* cell = nullptr;
     Counts most;
-    Doubts doubts;
+    std::set<uint32_t> cells;
   };
 
   void AddToCrowd(const CellRecord& cell, const Counts& most) {
-    Crowd& crowd = crowds_[map_.Zooms() ? cell.index : cell.id.region];
+    Crowd& crowd = crowds_[reader_.CrowdOf(cell)];
     if (crowd.cell == nullptr) crowd = {&cell, most};
     tally_.Loosen(crowd.most, most);
-    crowd.doubts.push_back(reader_.About(Doubt::About::kCell, cell.index).Pack());
+    crowd.cells.insert(cell.index);
   }
 
   std::vector<Bound> Values(Estimate estimate, int shift) const {
@@ -74,6 +77,17 @@ class KeyedReader::RowMaker {
       values[0] = Bound::Between(std::min(std::max<int64_t>(fewest, 1), most), most);
     }
     return values;
+  }
+
+  // The elements at hand that fall in the thinner sample are a lower bound of their own.
+  Bound WithSkim(const KeyRecord& key, const Bound& count) const {
+    const uint64_t seed = pipeline::SampleSeed(map_.secret(), reader_.setup_.window);
+    const int64_t sampled = std::ranges::count_if(key.elements, [&](const pipeline::Key& element) {
+      return pipeline::IsSampled(pipeline::HashPair(key.key, element, seed), key.skim_shift);
+    });
+    return Bound::Between(
+        std::clamp(FewestElements(sampled, key.skim_shift), count.low(), count.high()),
+        count.high());
   }
 
   // Whether a row for other keys can stand for this one. If so, it now does.
@@ -96,8 +110,9 @@ class KeyedReader::RowMaker {
     if (key.key.size() != pipeline::WordsOf(map_.table().keys) || Fold(key)) return;
     Row& row = relation_.rows.emplace_back();
     row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
-    const std::vector<Bound> values =
+    std::vector<Bound> values =
         Values(key.estimate, key.cell != nullptr ? reader_.ShiftOf(*key.cell) : 0);
+    if (key.skim_shift > 0) values[0] = WithSkim(key, values[0]);
     row.cells.reserve(map_.table().keys.size() + values.size());
     for (Value& value : map_.Unpack(key.key)) row.cells.push_back(Bound::Of(std::move(value)));
     const int64_t packets = key.cell != nullptr ? values[0].high() : 0;
@@ -149,7 +164,9 @@ class KeyedReader::RowMaker {
 
 Relation KeyedReader::Rows(const Leaf& leaf, Assume assume) {
   Refresh();
-  return RowMaker(*this, leaf, assume == Assume::kNothing && !Missing().empty()).Run();
+  crowds_.clear();
+  crowd_remedies_.clear();
+  return RowMaker(*this, leaf, assume == Assume::kNothing && !Missing().empty()).Run(crowds_);
 }
 
 }  // namespace needlepoint::dataflow

@@ -24,6 +24,8 @@ constexpr double kEvenShare = 0.4;
 // only where an even split would be far off.
 constexpr uint32_t kFewestSwitchesToSurvey = 16;
 
+constexpr int64_t kHeavyDivisor = 4;
+
 // Entries that a first scan makes room for beyond the last window's: at each switch, and in all.
 constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
@@ -165,7 +167,7 @@ bool KeyedReader::RemainderIsQuiet() const {
 
 bool KeyedReader::IsCrowd(const Doubt& doubt) const {
   if (!quiet_ || doubt.about == Doubt::About::kKey) return false;
-  return doubt.about == Doubt::About::kCell || !RemainderIsQuiet();
+  return doubt.about == Doubt::About::kCrowd || !RemainderIsQuiet();
 }
 
 void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
@@ -181,6 +183,24 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
   for (const auto& [cell, standing] : standing_[s]) {
     ask->cell_cutoffs.push_back({standing.cell, standing.cutoff});
   }
+}
+
+// Cells with a key that has shown much of the quiet bound; if `named`, where all such keys passed
+// it.
+std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
+  std::map<uint32_t, bool> all_passed;
+  for (const KeyRecord& key : ledger_.keys()) {
+    if (allowance_ == 0 || key.cell == nullptr) continue;
+    const int64_t quiet = QuietIn(*key.cell);
+    if (std::cmp_less_equal(key.weight, quiet / kHeavyDivisor)) continue;
+    all_passed.try_emplace(key.cell->index, true).first->second &=
+        std::cmp_greater(key.weight, quiet);
+  }
+  std::vector<const CellRecord*> cells;
+  for (const auto& [index, passed] : all_passed) {
+    if (passed || !named) cells.push_back(&ledger_.cells()[index]);
+  }
+  return cells;
 }
 
 void KeyedReader::Scan(RoundBuilder& round) {
@@ -205,20 +225,16 @@ void KeyedReader::Scan(RoundBuilder& round) {
     return;
   }
 
-  // Not everything fits, as in a surge. Most of the grant goes to the switches that withhold the
-  // largest entries, as those name the most. The others may skip the cells that are known to be
-  // over the bound: what is left then fits, and clears every other cell.
-  std::vector<const CellRecord*> heavy;
-  for (const CellRecord& cell : ledger_.cells()) {
-    uint64_t listed = 0;
-    for (const auto& [s, at] : cell.at) listed += at.largest;
-    if (allowance_ > 0 && std::cmp_greater(listed, QuietIn(cell) / 4)) heavy.push_back(&cell);
-  }
+  // Not everything fits, as in a surge. Half of the grant goes to the switches that withhold the
+  // largest entries, as those name the most, until a key is named. The others may skip the cells
+  // that are known to be over the bound: what is left then fits, and clears every other cell.
+  const std::vector<const CellRecord*> heavy = HeavyCells(false);
+  const std::vector<const CellRecord*> named = HeavyCells(true);
   std::ranges::stable_sort(due, std::greater(), [&](uint32_t s) { return sources[s].cutoff; });
   for (size_t i = 0; i < due.size(); ++i) {
     const uint32_t s = due[i];
-    if (sources[s].scanned && round.room() - wanted(s) > room / 4) {
-      ScanSwitch(s, wanted(s), {}, round);
+    if (sources[s].scanned && round.room() - wanted(s) > room / 2) {
+      ScanSwitch(s, wanted(s), named, round);
     } else {
       const int64_t share = round.room() / static_cast<int64_t>(due.size() - i) - 1;
       ScanSwitch(s, std::clamp<int64_t>(share, 1, wanted(s)), heavy, round);

@@ -173,7 +173,7 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
   for (size_t i = 0; i < std::min<size_t>(section.fetches_done, ask.fetches.size()); ++i) {
     const Fetch& fetch = ask.fetches[i];
     CellRecord* cell = CellNamed(fetch.key);
-    if (cell == nullptr) continue;
+    if (cell == nullptr || fetch.sample_shift > 0) continue;
     if (fetch.of == Fetch::Of::kKey) {
       Advance(Track(fetch.key).at[s].spills, fetch);
     } else if (CellRecord::AtSwitch* at = ReadCellAt(*cell, s)) {

@@ -66,6 +66,8 @@ struct KeyRecord {
   bool occurs = false;  // It certainly has a packet.
   int tightenings = 0;
   int fetches = 0;
+  int skim_shift = 0;        // Above 0 once elements of a thinner sample have been asked for.
+  int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
   std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
 };
 

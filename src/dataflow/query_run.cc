@@ -12,6 +12,16 @@ namespace {
 
 using query::Reason;
 
+constexpr size_t kLeastHalvedRound = 32;  // Tuples a switch.
+
+// When the budget is short, naming a key comes before clearing a cell, and both before exact
+// values. Reads go last among keys: they cost the most, and a fetch finishes what an earlier read
+// began.
+auto Precedence(const Proposal& proposal) {
+  return std::tuple(proposal.only_values, proposal.doubt.about, proposal.remedy == Remedy::kRead,
+                    -proposal.urgency);
+}
+
 class Run : public QueryRun {
  public:
   explicit Run(RunSetup setup)
@@ -26,7 +36,10 @@ class Run : public QueryRun {
     Deliberate();
     RoundBuilder round = Build(budget, true);
     starved_ = round.forgone();
-    return round.granted();
+    // What does not fit is begun with half the budget, to leave some for what its answers call for.
+    const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
+    const bool halve = starved_ && round.granted() > least && proposals_[0].remedy != Remedy::kScan;
+    return halve ? round.granted() / 2 : round.granted();
   }
 
   Round Next(int64_t grant) override {
@@ -113,19 +126,18 @@ class Run : public QueryRun {
       }
       if (first > Remedy::kScan && readers_.ShareKeys(row)) changed = true;
       for (const Proposal* option : options) {
-        if (option->remedy == first && first != Remedy::kNone)
-          chosen[option->doubt.Pack()] = *option;
+        if (option->remedy != first || first == Remedy::kNone) continue;
+        const auto [entry, is_new] = chosen.try_emplace(option->doubt.Pack(), *option);
+        entry->second.only_values = row.fewest > 0 && (is_new || entry->second.only_values);
       }
     }
     if (changed) return false;
 
     proposals_.clear();
     for (const auto& [packed, proposal] : chosen) proposals_.push_back(proposal);
-    std::ranges::stable_sort(proposals_, [](const Proposal& a, const Proposal& b) {
-      return a.remedy != b.remedy ? a.remedy < b.remedy : a.urgency > b.urgency;
-    });
     if (proposals_.empty()) return true;
-    const Remedy cheapest = proposals_[0].remedy;
+    std::ranges::stable_sort(proposals_, {}, Precedence);
+    const Remedy cheapest = std::ranges::min(proposals_, {}, &Proposal::remedy).remedy;
     if (cheapest == Remedy::kWiden) {
       readers_.Widen(proposals_[0].doubt);
       return false;

@@ -14,7 +14,7 @@ namespace needlepoint::dataflow {
 struct Doubt {
   enum class About : uint8_t {
     kKey,
-    kCell,       // The keys in it that have no name yet.
+    kCrowd,      // The keys with no name yet, in the crowded cells that share a row.
     kRemainder,  // Whatever no switch has mentioned.
   };
   uint16_t reader = 0;
@@ -44,7 +44,8 @@ enum class Remedy : uint8_t {
 struct Proposal {
   Remedy remedy = Remedy::kNone;
   Doubt doubt;
-  double urgency = 0;  // Larger goes first when the budget is short.
+  bool only_values = false;  // Every row that it serves is already certain to be there.
+  double urgency = 0;        // Larger goes first when the budget is short.
 };
 
 // What a keyed reader leaves for the next window's.

@@ -37,8 +37,7 @@ class RoundBuilder {
   // The same for an item that will most likely get no answer: room for one in every few.
   pipeline::Ask* BuyChance(uint32_t switch_index, const pipeline::Ask& blank) {
     int64_t& chances = chances_[{switch_index, blank.view, blank.window}];
-    pipeline::Ask* ask = Buy(switch_index, blank,
-                             chances < kSureChances || chances % kChancesPerRecord == 0 ? 1 : 0);
+    pipeline::Ask* ask = Buy(switch_index, blank, Price(chances));
     if (ask != nullptr) ++chances;
     return ask;
   }
@@ -55,8 +54,11 @@ class RoundBuilder {
  private:
   using AskId = std::tuple<uint32_t, uint64_t, Window>;
 
-  static constexpr int64_t kSureChances = 4;
-  static constexpr int64_t kChancesPerRecord = 3;
+  // The more such items there are, the likelier that they come from a surge and are all silent.
+  static int64_t Price(int64_t earlier) {
+    const int64_t one_in = earlier < 4 ? 1 : earlier < 128 ? 3 : 16;
+    return earlier % one_in == 0 ? 1 : 0;
+  }
 
   size_t switches_;
   int64_t grant_;

@@ -3,15 +3,15 @@
 // With each element sampled at rate p, the number sampled has mean m = pn, and by the Chernoff
 // bound lands at or beyond k on either side with probability at most exp(-(m - k + k ln(k / m))).
 // A bound is the furthest n at which that exponent is still under kSamplingExponent. Over both
-// sides of all 2^40 keys that a window can hold, one fails with probability under 2^41 e^-66, which
-// is below 5e-17 for each sampled count in a query, whatever the traffic.
+// sides of all 2^40 keys that a window can hold, at any of 32 rates, one fails with probability
+// under 2^46 e^-69, which is below 1e-16 for each sampled count in a query, whatever the traffic.
 #pragma once
 
 #include <cstdint>
 
 namespace needlepoint::dataflow {
 
-inline constexpr double kSamplingExponent = 66;
+inline constexpr double kSamplingExponent = 69;
 
 // The rate is 2^-shift. At shift 0 both bounds equal `sampled`.
 int64_t FewestElements(int64_t sampled, int shift);

@@ -30,6 +30,7 @@ class ViewMap {
 
   const pipeline::View& view() const { return view_; }
   const pipeline::Table& table() const { return table_; }
+  uint64_t secret() const { return secret_; }
   bool Zooms() const { return !table_.zoom_levels.empty(); }
   int Shift(uint32_t region) const { return table_.regions[region].sample_shift; }
   const std::vector<int>& shifts() const { return shifts_; }  // Those in use.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "pipeline/key.h"
+#include "pipeline/limits.h"
 
 namespace needlepoint::pipeline {
 namespace {
@@ -29,6 +30,7 @@ bool MakesSense(const Ask& ask, const View& view, const TableLayout& layout) {
            name->cell < layout.regions[view.regions[name->position]].cells;
   };
   const auto can_fetch = [&](const Fetch& fetch) {
+    if (fetch.sample_shift > kMaxSampleShift) return false;
     if (fetch.of == Fetch::Of::kCell) return names_cell(fetch.key);
     return fetch.of == Fetch::Of::kView || (fetch.of == Fetch::Of::kKey && is_key(fetch.key));
   };
@@ -246,6 +248,9 @@ class Answerer {
     uint32_t wanted = fetch.limit;
     for (size_t i = fetch.skip; i < serials.size() && wanted > 0; ++i) {
       Spill spill = table_.ReadSpill(serials[i], names_);
+      if (fetch.sample_shift > 0 &&
+          !IsSampled(HashPair(spill.key, spill.element, table_.sample_seed()), fetch.sample_shift))
+        continue;
       if (filters &&
           (known.contains(spill.element) || !sent.emplace(spill.key, spill.element).second)) {
         continue;

@@ -44,9 +44,13 @@ struct CellName {
 Key MakeCellName(const Table& table, CellName name);
 std::optional<CellName> ParseCellName(const Table& table, const Key& key);
 
-// A kDistinct pair's hash is HashWords(key then element, SampleSeed), the same on every switch.
+// A kDistinct pair's hash is the same on every switch.
 // Its top bits decide the sample, so a thinner sample lies within a thicker one.
 constexpr uint64_t SampleSeed(uint64_t secret, Window window) { return Mix(secret, window); }
+inline uint64_t HashPair(Key key, const Key& element, uint64_t sample_seed) {
+  key.insert(key.end(), element.begin(), element.end());
+  return HashWords(key, sample_seed);
+}
 constexpr bool IsSampled(uint64_t pair_hash, uint32_t sample_shift) {
   return (pair_hash >> 1 >> (63 - sample_shift)) == 0;
 }

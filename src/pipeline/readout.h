@@ -35,6 +35,7 @@ struct Fetch {
   uint32_t limit = 0;  // Of those sent.
   // Elements not to send. If there are any, nor is an element sent twice.
   std::vector<Key> known;
+  uint8_t sample_shift = 0;  // kDistinct: only the pairs in this thinner sample.
 };
 
 struct Ask {

@@ -25,6 +25,7 @@ class SealedTable {
     std::vector<uint32_t> keys;     // The incumbent's.
     std::vector<uint32_t> spills;   // Oldest first; a spill's serial is its row.
     std::string payloads;
+    uint64_t sample_seed = 0;
     std::vector<uint64_t> spills_wanted;  // By region; empty if there is no entry.
   };
   struct Entries {
@@ -37,6 +38,7 @@ class SealedTable {
               Contents contents, std::vector<uint32_t>& scratch);
 
   const TableLayout& layout() const { return layout_; }
+  uint64_t sample_seed() const { return contents_.sample_seed; }
   const Refinement& refinement() const { return *refinement_; }
 
   Entries EntriesOf(uint32_t region) const;

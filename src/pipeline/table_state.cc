@@ -97,6 +97,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   contents.totals.shrink_to_fit();
   contents.counted.shrink_to_fit();
   contents.keys.shrink_to_fit();
+  contents.sample_seed = sample_seed;
   contents.payloads = payloads;
   payloads.clear();
   if (!contents.slots.empty()) contents.spills_wanted.resize(layout.regions.size());

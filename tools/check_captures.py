@@ -1,0 +1,84 @@
+#!/usr/bin/env python3
+"""Replays each capture of a folder alone, and requires every result to be exact and true.
+
+Each capture runs under three sets of queries, with default limits and no training.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+STOCK = Path(__file__).resolve().parent.parent / "queries"
+WITHOUT_THRESHOLDS = {
+    "totals": "reduce n = count(), bytes = sum(frame.len), longest = max(frame.len)",
+    "pairs": "reduce n = count(), shortest = min(net.len) by net.src, net.dst",
+    "networks": "reduce bytes = sum(net.len) by net = prefix(net.dst, 24, 48)",
+    "connections": "distinct net.src, net.dst, tcp.srcport, tcp.dstport",
+    "sources": "distinct net.dst, net.src | reduce n = count() by net.dst",
+    "busiest": "reduce n = count() by net.dst | top 3 by n",
+    "vlans": "reduce n = count() by vlan.id",
+    "names": "reduce n = count() by dns.qry.name",
+    "requests": 'filter payload contains "GET " | map net.src, tcp.len',
+}
+
+
+def query_sets(threshold: int) -> dict[str, str]:
+    files = sorted(STOCK.glob("*.npq"))
+    templates = [file.stem + version for file in files for version in ("", "_v6")]
+    return {
+        "stock": "\n".join(file.read_text() for file in files),
+        "low": "\n".join(f"query {name} = {name}(n = {threshold});" for name in templates),
+        "free": "\n".join(
+            f"query {name} {{ packets | {steps} }}" for name, steps in WITHOUT_THRESHOLDS.items()
+        ),
+    }
+
+
+def replay(program: Path, capture: Path, queries: str, folder: Path) -> tuple[bool, str]:
+    """Returns whether the capture passed, and a line that says how it went."""
+    (folder / "queries.npq").write_text(queries)
+    inputs = ["--queries", str(folder / "queries.npq"), "--traces", str(capture)]
+    out = folder / "results.jsonl"
+    began = time.monotonic()
+    run = subprocess.run([program, "run", *inputs, "--out", out], capture_output=True, text=True)
+    seconds = time.monotonic() - began
+    if run.returncode != 0:
+        return False, f"`run` exited with {run.returncode}:\n{run.stderr}"
+    check = subprocess.run([program, "check", out, *inputs], capture_output=True, text=True)
+    if check.returncode != 0:
+        return False, f"`check` exited with {check.returncode}:\n{check.stdout}{check.stderr}"
+
+    results = [json.loads(line) for line in out.read_text().splitlines()]
+    degraded = [result["query"] for result in results if result["status"] != "exact"]
+    line = f"{len(results) - len(degraded)} of {len(results)} exact in {seconds:.2f} s"
+    if degraded:
+        return False, f"{line}; degraded: {' '.join(sorted(set(degraded)))}"
+    with_rows = sorted({result["query"] for result in results if result["rows"]})
+    return True, f"{line}; rows in: {' '.join(with_rows) or 'none'}"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--program", type=Path, default=Path("build/needlepoint"))
+    parser.add_argument("--threshold", type=int, default=2, help="every `n` of the low set")
+    arguments = parser.parse_args()
+
+    outcomes = []
+    for capture in sorted(arguments.folder.glob("*.pcap*")):
+        print(capture.name)
+        for name, queries in query_sets(arguments.threshold).items():
+            with tempfile.TemporaryDirectory() as folder:
+                passed, line = replay(arguments.program, capture, queries, Path(folder))
+            outcomes.append(passed)
+            print(f"  {name}: {line}", flush=True)
+    print(f"{sum(outcomes)} of {len(outcomes)} replays passed")
+    return 0 if outcomes and all(outcomes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

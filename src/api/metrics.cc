@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "api/views.h"
+#include "base/time_format.h"
 #include "pipeline/limits.h"
 
 namespace needlepoint::api {
@@ -54,7 +55,7 @@ void AddHealth(Families& out, const planner::PlannerNode& node, const ResultBoar
   out.Add("late_results_total", "Results committed over two windows after the close.",
           results.late);
   out.Add("delay_p99_seconds", "From a window's close to the commit, over the latest results.",
-          Seconds(results.DelayQuantile(0.99)));
+          ToSeconds(results.DelayQuantile(0.99)));
   out.Add("budget_tuples_per_second", "The stream budget of the whole cluster.", config.budget);
   out.Add("stream_nodes", "Stream nodes in the cluster.", config.stream_nodes);
   for (const auto& [id, usage] : node.usage().nodes) {
@@ -107,7 +108,7 @@ void AddResult(Families& out, const std::string& name, const ResultBoard::Query&
   out.Add("query_exact", "1 if a query's latest result is exact.", latest.exact, labels);
   out.Add("query_rows", "Rows in a query's latest result.", latest.rows, labels);
   out.Add("query_delay_seconds", "From the close to the commit of a query's latest result.",
-          Seconds(latest.delay), labels);
+          ToSeconds(latest.delay), labels);
   std::set<std::string> keys;  // Rows are a bag, but a series may come only once.
   for (const ResultBoard::Row& row : query.largest) {
     const std::string key = KeyLabel(row.key);

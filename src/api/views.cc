@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/time_format.h"
 #include "pipeline/limits.h"
 
 namespace needlepoint::api {
@@ -16,7 +17,7 @@ Json SummaryJson(const ResultBoard::Summary& summary) {
   return {{"window", summary.window},
           {"status", summary.exact ? "exact" : "degraded"},
           {"rows", summary.rows},
-          {"delay_seconds", Seconds(summary.delay)}};
+          {"delay_seconds", ToSeconds(summary.delay)}};
 }
 
 Json PrefixesJson(const std::vector<Prefix>& prefixes) {
@@ -84,8 +85,8 @@ Json Views::Status() const {
   const auto live = LiveQueries(plan_, node_.calendar().Current());
   const auto coarse = std::ranges::count_if(live, [](const auto& q) { return q.second->coarse; });
   return {{"window", node_.calendar().Current()},
-          {"window_seconds", Seconds(config().window_length)},
-          {"retention_seconds", Seconds(config().retention)},
+          {"window_seconds", ToSeconds(config().window_length)},
+          {"retention_seconds", ToSeconds(config().retention)},
           {"planner",
            {{"id", node_.context().index},
             {"leading", node_.leadership().Leading()},
@@ -97,8 +98,8 @@ Json Views::Status() const {
             {"exact", results_.exact},
             {"degraded", results_.degraded},
             {"late", results_.late},
-            {"delay_seconds_p50", Seconds(results_.DelayQuantile(0.5))},
-            {"delay_seconds_p99", Seconds(results_.DelayQuantile(0.99))}}},
+            {"delay_seconds_p50", ToSeconds(results_.DelayQuantile(0.5))},
+            {"delay_seconds_p99", ToSeconds(results_.DelayQuantile(0.99))}}},
           {"switches",
            {{"count", node_.context().cluster.topology.switches.size()},
             {"missing", results_.MissingSwitches()},
@@ -108,7 +109,7 @@ Json Views::Status() const {
 }
 
 Json Views::StreamNodes() const {
-  const double seconds = Seconds(config().window_length);
+  const double seconds = ToSeconds(config().window_length);
   Json list = Json::array();
   for (uint32_t id = 0; id < config().stream_nodes; ++id) {
     int64_t queries = 0;

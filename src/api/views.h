@@ -39,6 +39,4 @@ class Views {
   const planning::Plan& plan_;
 };
 
-inline double Seconds(Nanos time) { return static_cast<double>(time) / kSecond; }
-
 }  // namespace needlepoint::api

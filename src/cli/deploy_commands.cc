@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/time_format.h"
 #include "cli/local_cluster.h"
 #include "launch/layout.h"
 #include "launch/supervisor.h"
@@ -63,9 +64,8 @@ absl::Status Init(InitOptions options) {
   NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
                       options.live.empty() ? PrepareCluster(options.cluster, /*standing=*/true)
                                            : DescribeLiveCluster(options));
-  if (absl::Time start; absl::ParseTime(absl::RFC3339_full, options.start, &start, nullptr)) {
-    cluster.start = absl::ToUnixNanos(start);
-  } else if (!options.start.empty()) {
+  cluster.start = ParseInstant(options.start);
+  if (!cluster.start && !options.start.empty()) {
     return BadInput("--start must be a time such as 2030-01-31T12:00:00Z");
   }
   cluster.election_timeout = options.election_milliseconds * kMillisecond;

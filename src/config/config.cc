@@ -1,6 +1,5 @@
 #include "config/config.h"
 
-#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -10,6 +9,7 @@
 #include <variant>
 
 #include "base/suggest.h"
+#include "base/time_format.h"
 
 namespace needlepoint {
 namespace {
@@ -91,10 +91,6 @@ const std::map<std::string_view, SwitchLimits>& Profiles() {
   return profiles;
 }
 
-std::string FormatDuration(Nanos duration) {
-  return absl::FormatDuration(absl::Nanoseconds(duration));
-}
-
 std::string Hint(std::string_view word, const std::vector<std::string>& known) {
   const std::string suggestion = DidYouMean(word, known);
   return suggestion.empty() ? fmt::format("use one of: {}", fmt::join(known, ", ")) : suggestion;
@@ -116,14 +112,13 @@ absl::Status Read(const toml::node& node, std::string_view key, const Count& cou
 }
 
 absl::Status Read(const toml::node& node, std::string_view key, const Duration& duration) {
-  absl::Duration parsed;
-  if (!absl::ParseDuration(node.value_or(""), &parsed) ||
-      parsed < absl::Nanoseconds(duration.low) || parsed > absl::Nanoseconds(duration.high)) {
+  const std::optional<Nanos> parsed = ParseDuration(node.value_or(""));
+  if (!parsed || *parsed < duration.low || *parsed > duration.high) {
     return ErrorAt(node.source(),
                    fmt::format(R"(`{}` must be a duration such as "3s" or "500ms", from {} to {})",
                                key, FormatDuration(duration.low), FormatDuration(duration.high)));
   }
-  *duration.value = absl::ToInt64Nanoseconds(parsed);
+  *duration.value = *parsed;
   return absl::OkStatus();
 }
 

@@ -1,6 +1,5 @@
 #include "launch/cluster_file.h"
 
-#include <absl/time/time.h>
 #include <toml++/toml.h>
 
 #include <set>
@@ -8,6 +7,7 @@
 
 #include "base/file.h"
 #include "base/suggest.h"
+#include "base/time_format.h"
 
 namespace needlepoint::launch {
 namespace {
@@ -86,9 +86,7 @@ struct Writer {
   static bool ToToml(bool flag) { return flag; }
   static double ToToml(double number) { return number; }
   static std::string ToToml(net::Address& address) { return address.ToString(); }
-  static std::string ToToml(Duration& duration) {
-    return absl::FormatDuration(absl::Nanoseconds(duration.value));
-  }
+  static std::string ToToml(Duration& duration) { return FormatDuration(duration.value); }
   template <typename T>
   static toml::array ToToml(std::vector<T>& list) {
     toml::array array;
@@ -110,7 +108,7 @@ struct Writer {
   void operator()(std::string_view key, Path path) { (*this)(key, path.value); }
   void operator()(std::string_view key, Instant instant) {
     if (!instant.value) return;
-    table.insert(key, absl::FormatTime(absl::FromUnixNanos(*instant.value), absl::UTCTimeZone()));
+    table.insert(key, FormatInstant(*instant.value));
   }
   template <typename T>
   void operator()(std::string_view key, std::optional<T>& value) {
@@ -154,16 +152,13 @@ class Reader {
     if (!path.value.empty()) path.value = fs::absolute(file_).parent_path() / path.value;
   }
   void Read(const toml::node& node, Duration& duration) {
-    absl::Duration parsed;
-    Expect(absl::ParseDuration(node.value_or(""), &parsed), node,
-           R"(expected a duration such as "250ms")");
-    duration.value = absl::ToInt64Nanoseconds(parsed);
+    const std::optional<Nanos> parsed = ParseDuration(node.value_or(""));
+    duration.value = parsed.value_or(0);
+    Expect(parsed.has_value(), node, R"(expected a duration such as "250ms")");
   }
   void Read(const toml::node& node, Instant& instant) {
-    absl::Time parsed;
-    Expect(absl::ParseTime(absl::RFC3339_full, node.value_or(""), &parsed, nullptr), node,
-           R"(expected a time such as "2030-01-31T12:00:00Z")");
-    instant.value = absl::ToUnixNanos(parsed);
+    instant.value = ParseInstant(node.value_or(""));
+    Expect(instant.value.has_value(), node, R"(expected a time such as "2030-01-31T12:00:00Z")");
   }
   template <typename T>
   void Read(const toml::node& node, std::optional<T>& value) {

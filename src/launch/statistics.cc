@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/time_format.h"
 #include "launch/node_name.h"
 
 namespace needlepoint::launch {
@@ -11,8 +12,6 @@ namespace {
 using nlohmann::ordered_json;
 
 constexpr int64_t kTenthsPerSecond = 10;
-
-double Seconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
 
 }  // namespace
 
@@ -52,7 +51,7 @@ double Statistics::DelaySeconds(double quantile) const {
   auto rank = static_cast<int64_t>(std::ceil(quantile * static_cast<double>(results_)));
   for (const auto& [milliseconds, count] : results_by_delay_) {
     rank -= count;
-    if (rank <= 0) return Seconds(milliseconds * kMillisecond);
+    if (rank <= 0) return ToSeconds(milliseconds * kMillisecond);
   }
   return 0;
 }
@@ -75,7 +74,7 @@ ordered_json Statistics::Processes() const {
   ordered_json list = ordered_json::array();
   const auto add = [&](const std::string& role, ResourceUse use) -> ordered_json& {
     list.push_back({{"role", role},
-                    {"cpu_seconds", Seconds(use.cpu)},
+                    {"cpu_seconds", ToSeconds(use.cpu)},
                     {"peak_memory_bytes", use.peak_memory_bytes}});
     return list.back();
   };
@@ -96,7 +95,7 @@ ordered_json Statistics::Processes() const {
     ordered_json& entry = add(name.role, use);
     entry.update({{"id", name.id},
                   {"restarts", processes.size() - 1},
-                  {"cores", Seconds(watched_cpu) / Seconds(watched)}});
+                  {"cores", ToSeconds(watched_cpu) / ToSeconds(watched)}});
     if (node.role == messages::Role::kSwitch) entry["packets"] = packets;
     if (node.role == messages::Role::kStream && tuples_by_node_.contains(node.index)) {
       entry["tuples"] = tuples_by_node_.at(node.index);
@@ -122,12 +121,12 @@ ordered_json Statistics::ToJson(Nanos wall_duration) const {
                                                   process["peak_memory_bytes"]);
   }
   const double trace_seconds =
-      static_cast<double>(windows_) * Seconds(cluster_.config.window_length);
+      static_cast<double>(windows_) * ToSeconds(cluster_.config.window_length);
   const auto rate = [&](int64_t count) {
     return windows_ == 0 ? 0 : static_cast<double>(count) / trace_seconds;
   };
   return {{"packets", Packets()},
-          {"wall_seconds", Seconds(wall_duration)},
+          {"wall_seconds", ToSeconds(wall_duration)},
           {"cpu_seconds", cpu_seconds},
           {"speed", cluster_.speed},
           {"first_window", first_window_},

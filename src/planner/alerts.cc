@@ -1,7 +1,6 @@
 #include "planner/alerts.h"
 
-#include <absl/time/time.h>
-
+#include "base/time_format.h"
 #include "base/wire.h"
 
 namespace needlepoint::planner {
@@ -11,8 +10,7 @@ constexpr const char* kOverflowKey = "null";
 constexpr const char* kSwitchLabel = "alerts";
 
 std::string StartOf(const Config& config, Window window) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ",
-                          absl::FromUnixNanos(window * config.window_length), absl::UTCTimeZone());
+  return FormatInstant(window * config.window_length);
 }
 
 bool Doubled(const std::string& before, const Json& now) {

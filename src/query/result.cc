@@ -1,12 +1,12 @@
 #include "query/result.h"
 
-#include <absl/time/time.h>
-
 #include <algorithm>
 #include <array>
 #include <boost/locale/utf.hpp>
 #include <charconv>
 #include <nlohmann/json.hpp>
+
+#include "base/time_format.h"
 
 namespace needlepoint::query {
 namespace {
@@ -232,8 +232,7 @@ std::string FormatResult(const Result& result) {
   json["query"] = result.query;
   json["version"] = result.version;
   json["window"] = result.window;
-  json["start"] = absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixNanos(result.start),
-                                   absl::UTCTimeZone());
+  json["start"] = FormatInstant(result.start);
   json["status"] = result.affected.empty() ? "exact" : "degraded";
   json["labels"] = Json::object();
   for (const auto& [name, text] : result.labels) json["labels"][name] = EscapeText(text);

@@ -1,6 +1,6 @@
 #include "base/suggest.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cctype>
@@ -54,6 +54,13 @@ std::string DidYouMean(std::string_view word, const std::vector<std::string>& kn
     }
   }
   return best == nullptr ? "" : fmt::format("did you mean `{}`?", *best);
+}
+
+std::string DescribeUnknown(std::string_view what, std::string_view word,
+                            const std::vector<std::string>& known) {
+  std::string hint = DidYouMean(word, known);
+  if (hint.empty()) hint = fmt::format("use one of: {}", fmt::join(known, ", "));
+  return fmt::format("unknown {} `{}`; {}", what, word, hint);
 }
 
 }  // namespace needlepoint

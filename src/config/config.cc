@@ -10,6 +10,7 @@
 
 #include "base/suggest.h"
 #include "base/time_format.h"
+#include "config/toml_values.h"
 
 namespace needlepoint {
 namespace {
@@ -23,12 +24,9 @@ constexpr int64_t kBillion = 1'000'000'000;
 constexpr Nanos kHour = 3'600 * kSecond;
 constexpr int64_t kMaxPort = 65'535;
 
-struct Count {
-  int64_t* value;
-  int64_t low;
-  int64_t high;
-};
+using Count = Ranged<int64_t>;
 struct Duration : Count {};
+using needlepoint::ReadValue;
 using Urls = std::vector<std::string>;
 
 struct Setting {
@@ -91,27 +89,7 @@ const std::map<std::string_view, SwitchLimits>& Profiles() {
   return profiles;
 }
 
-std::string Hint(std::string_view word, const std::vector<std::string>& known) {
-  const std::string suggestion = DidYouMean(word, known);
-  return suggestion.empty() ? fmt::format("use one of: {}", fmt::join(known, ", ")) : suggestion;
-}
-
-absl::Status ErrorAt(const toml::source_region& where, std::string_view problem) {
-  return BadInput("{}:{}:{}: {}", where.path ? *where.path : "", where.begin.line,
-                  where.begin.column, problem);
-}
-
-absl::Status Read(const toml::node& node, std::string_view key, const Count& count) {
-  const std::optional<int64_t> number = node.value_exact<int64_t>();
-  if (!number || *number < count.low || *number > count.high) {
-    return ErrorAt(node.source(), fmt::format("`{}` must be a whole number from {} to {}", key,
-                                              count.low, count.high));
-  }
-  *count.value = *number;
-  return absl::OkStatus();
-}
-
-absl::Status Read(const toml::node& node, std::string_view key, const Duration& duration) {
+absl::Status ReadValue(const toml::node& node, std::string_view key, const Duration& duration) {
   const std::optional<Nanos> parsed = ParseDuration(node.value_or(""));
   if (!parsed || *parsed < duration.low || *parsed > duration.high) {
     return ErrorAt(node.source(),
@@ -122,15 +100,7 @@ absl::Status Read(const toml::node& node, std::string_view key, const Duration& 
   return absl::OkStatus();
 }
 
-absl::Status Read(const toml::node& node, std::string_view key, bool* flag) {
-  if (!node.is_boolean()) {
-    return ErrorAt(node.source(), fmt::format("`{}` must be true or false", key));
-  }
-  *flag = node.value_or(false);
-  return absl::OkStatus();
-}
-
-absl::Status Read(const toml::node& node, std::string_view /*key*/, Strategy* strategy) {
+absl::Status ReadValue(const toml::node& node, std::string_view /*key*/, Strategy* strategy) {
   const absl::StatusOr<Strategy> parsed = ParseStrategy(node.value_or(""));
   if (!parsed.ok()) return ErrorAt(node.source(), std::string(parsed.status().message()));
   *strategy = *parsed;
@@ -151,7 +121,7 @@ absl::StatusOr<std::vector<T>> ReadList(const toml::node& node, std::string_view
   return list;
 }
 
-absl::Status Read(const toml::node& node, std::string_view key, Urls* urls) {
+absl::Status ReadValue(const toml::node& node, std::string_view key, Urls* urls) {
   NP_ASSIGN_OR_RETURN(*urls, ReadList<std::string>(
                                  node, key, "http:// or https:// URLs", [](const std::string& url) {
                                    return url.starts_with("http://") || url.starts_with("https://");
@@ -195,7 +165,7 @@ absl::Status ReadProfile(const toml::node& node, SwitchLimits& limits) {
   }
   std::vector<std::string> known;
   for (const auto& profile : Profiles()) known.emplace_back(profile.first);
-  return ErrorAt(node.source(), fmt::format("unknown profile `{}`; {}", name, Hint(name, known)));
+  return UnknownNameAt(node.source(), "profile", name, known);
 }
 
 // `known` holds the keys of this table that are not settings.
@@ -204,24 +174,21 @@ absl::Status ReadSetting(std::string_view table, const toml::key& key, const tom
   std::string_view home;
   for (const Setting& setting : Settings(config)) {
     if (setting.table == table && setting.key == key.str()) {
-      return std::visit([&](const auto& target) { return Read(node, key, target); },
+      return std::visit([&](const auto& target) { return ReadValue(node, key, target); },
                         setting.target);
     }
     if (setting.table == table) known.emplace_back(setting.key);
     if (setting.key == key.str() && home.empty())
       home = setting.table.empty() ? "." : setting.table;
   }
-  const std::string hint = home.empty()  ? Hint(key, known)
-                           : home == "." ? "put it at the top, before any [table]"
-                                         : fmt::format("put it under [{}]", home);
+  if (home.empty()) return UnknownNameAt(key.source(), "key", key, known);
+  const std::string hint = home == "." ? "put it at the top, before any [table]"
+                                       : fmt::format("put it under [{}]", home);
   return ErrorAt(key.source(), fmt::format("unknown key `{}`; {}", key.str(), hint));
 }
 
 absl::Status ReadTable(std::string_view name, const toml::node& node, Config& config) {
-  const toml::table* table = node.as_table();
-  if (table == nullptr) {
-    return ErrorAt(node.source(), fmt::format("`{0}` must be a table: write [{0}]", name));
-  }
+  NP_ASSIGN_OR_RETURN(const toml::table* table, AsTable(node, name));
   if (name == "sites") return ReadSites(*table, config);
   if (name == "core_ports") return ReadCorePorts(*table, config);
   std::vector<std::string> special;
@@ -301,8 +268,8 @@ std::string FormatConfig(const Config& config) {
 absl::StatusOr<Strategy> ParseStrategy(std::string_view name) {
   const auto* found = std::ranges::find(kStrategyNames, name);
   if (found != kStrategyNames.end()) return static_cast<Strategy>(found - kStrategyNames.begin());
-  return BadInput("unknown strategy `{}`; {}", name,
-                  Hint(name, {kStrategyNames.begin(), kStrategyNames.end()}));
+  return absl::InvalidArgumentError(
+      DescribeUnknown("strategy", name, {kStrategyNames.begin(), kStrategyNames.end()}));
 }
 
 std::string_view StrategyName(Strategy strategy) {

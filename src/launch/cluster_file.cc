@@ -6,8 +6,8 @@
 #include <sstream>
 
 #include "base/file.h"
-#include "base/suggest.h"
 #include "base/time_format.h"
+#include "config/toml_values.h"
 
 namespace needlepoint::launch {
 namespace {
@@ -181,15 +181,13 @@ class Reader {
     Fields(field, value);
     for (const auto& [key, child] : *node.as_table()) {
       if (std::ranges::count(known, key.str()) > 0) continue;
-      Expect(false, child, fmt::format("unknown key `{}` {}", key.str(), DidYouMean(key, known)));
+      status_.Update(UnknownNameAt(key.source(), "key", key, known));
     }
   }
 
  private:
   bool Expect(bool holds, const toml::node& node, std::string_view problem) {
-    if (!holds) {
-      status_.Update(BadInput("{}:{}: {}", file_.string(), node.source().begin.line, problem));
-    }
+    if (!holds) status_.Update(ErrorAt(node.source(), problem));
     return holds;
   }
 
@@ -298,7 +296,7 @@ absl::StatusOr<ClusterFile> ReadClusterFile(const fs::path& path) {
   NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, kMaxConfigBytes));
   ClusterFile cluster;
   NP_ASSIGN_OR_RETURN(cluster.config, ParseConfig(text, path, {}, {"cluster"}));
-  const toml::table root = toml::parse(text);  // ParseConfig has checked the syntax.
+  const toml::table root = toml::parse(text, path.string());  // ParseConfig checked the syntax.
   if (!root.contains("cluster")) return BadInput("{} has no [cluster] table", path.string());
   Reader reader(path);
   reader.Read(*root.get("cluster"), cluster);

@@ -10,27 +10,22 @@
 #include <variant>
 
 #include "base/file.h"
-#include "base/suggest.h"
+#include "config/toml_values.h"
+#include "query/limits.h"
 
 namespace needlepoint::traffic {
 namespace {
 
 constexpr int kMaxBaseDepth = 8;
 constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
-constexpr int64_t kMaxQueries = 20'000;
+constexpr int64_t kMaxQueries = query::kMaxQueries;
 constexpr int64_t kMaxCustomers = 1'000;
 constexpr int64_t kMaxWindows = 100'000;  // Before or in a surge, or in training.
 constexpr double kMaxSeconds = 1e7;
 constexpr double kMaxMultiple = 1'000;
 
-template <typename T>
-struct Number {
-  T* value;
-  T low;
-  T high;
-};
-using Whole = Number<int64_t>;
-using Real = Number<double>;
+using Whole = Ranged<int64_t>;
+using Real = Ranged<double>;
 
 struct Entry {
   std::string_view key;
@@ -38,46 +33,12 @@ struct Entry {
 };
 using Entries = std::vector<Entry>;
 
-absl::Status ErrorAt(const toml::source_region& where, std::string_view problem) {
-  return BadInput("{}:{}:{}: {}", where.path ? *where.path : "", where.begin.line,
-                  where.begin.column, problem);
-}
-
-absl::Status Unknown(const toml::source_region& where, std::string_view what, std::string_view word,
-                     const std::vector<std::string>& known) {
-  std::string hint = DidYouMean(word, known);
-  if (hint.empty()) hint = fmt::format("use one of: {}", fmt::join(known, ", "));
-  return ErrorAt(where, fmt::format("unknown {} `{}`; {}", what, word, hint));
-}
-
-template <typename T>
-absl::Status Read(const toml::node& node, std::string_view key, const Number<T>& number) {
-  const std::optional<T> value = node.is_number() ? node.value<T>() : std::nullopt;
-  if (!value || !(*value >= number.low && *value <= number.high)) {
-    return ErrorAt(node.source(),
-                   fmt::format("`{}` must be a {}number from {} to {}", key,
-                               std::is_integral_v<T> ? "whole " : "", number.low, number.high));
-  }
-  *number.value = *value;
-  return absl::OkStatus();
-}
-
-template <typename T>
-absl::Status Read(const toml::node& node, std::string_view key, T* target) {
-  if (!node.is<T>()) {
-    return ErrorAt(node.source(), fmt::format("`{}` must be {}", key,
-                                              std::is_same_v<T, bool> ? "true or false" : "text"));
-  }
-  *target = *node.value<T>();
-  return absl::OkStatus();
-}
-
 absl::Status ReadKnown(const toml::table& table, const Entries& entries) {
   for (const Entry& entry : entries) {
     const toml::node* node = table.get(entry.key);
     if (node == nullptr) continue;
     NP_RETURN_IF_ERROR(std::visit(
-        [&](const auto& target) { return Read(*node, entry.key, target); }, entry.target));
+        [&](const auto& target) { return ReadValue(*node, entry.key, target); }, entry.target));
   }
   return absl::OkStatus();
 }
@@ -89,13 +50,10 @@ std::vector<std::string> Keys(const Entries& entries) {
 }
 
 absl::Status ReadTable(const toml::node& node, std::string_view name, const Entries& entries) {
-  const toml::table* table = node.as_table();
-  if (table == nullptr) {
-    return ErrorAt(node.source(), fmt::format("`{0}` must be a table: write [{0}]", name));
-  }
+  NP_ASSIGN_OR_RETURN(const toml::table* table, AsTable(node, name));
   for (const auto& [key, value] : *table) {
     if (std::ranges::count(entries, key.str(), &Entry::key) == 0) {
-      return Unknown(key.source(), "key", key, Keys(entries));
+      return UnknownNameAt(key.source(), "key", key, Keys(entries));
     }
   }
   return ReadKnown(*table, entries);
@@ -154,7 +112,7 @@ absl::Status ReadQuery(const toml::node& node, Settings& settings) {
   std::vector<std::string> kinds;
   for (uint32_t i = 0; i < kKinds; ++i) kinds.emplace_back(Describe(static_cast<Kind>(i)).name);
   const auto found = std::ranges::find(kinds, kind);
-  if (found == kinds.end()) return Unknown(node.source(), "kind", kind, kinds);
+  if (found == kinds.end()) return UnknownNameAt(node.source(), "kind", kind, kinds);
   query.kind = static_cast<Kind>(found - kinds.begin());
   if (customer > 0) query.scope.customer = customer - 1;
   if (query.name.empty()) query.name = kind + (query.scope.v6 ? "_v6" : "");
@@ -232,7 +190,7 @@ absl::Status Apply(std::string_view text, const std::string& path, int depth, Se
 
   if (const toml::node* node = root.get("base")) {
     std::string name;
-    NP_RETURN_IF_ERROR(Read(*node, "base", &name));
+    NP_RETURN_IF_ERROR(ReadValue(*node, "base", &name));
     if (depth == kMaxBaseDepth) {
       return ErrorAt(node->source(), fmt::format("bases nest more than {} deep", kMaxBaseDepth));
     }

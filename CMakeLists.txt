@@ -35,9 +35,7 @@ include(cmake/Module.cmake)
 # A folder may depend only on folders before it in this list.
 foreach(folder base packet query config reference traffic pipeline dataflow planning messages net
                store switch stream planner api sim launch cli)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
-    add_subdirectory(src/${folder})
-  endif()
+  add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tests)
 add_subdirectory(bench)

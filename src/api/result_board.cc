@@ -9,8 +9,6 @@
 namespace needlepoint::api {
 namespace {
 
-constexpr int kDeadlineWindows = 2;
-
 std::vector<ResultBoard::Row> LargestRows(const planner::ResultView& result) {
   std::vector<ResultBoard::Row> rows;
   for (const Json& row : result.rows()) rows.push_back({result.KeyOf(row), result.ValuesOf(row)});

@@ -1,6 +1,7 @@
 #include "api/limits.h"
 #include "api/test_server.h"
 #include "api/web_files.h"
+#include "base/file.h"
 #include "net/credentials.h"
 
 namespace needlepoint::api {
@@ -90,7 +91,8 @@ TEST_F(ServerTest, AnotherSitesPageCannotCallIt) {
 }
 
 TEST_F(ServerTest, TokensHaveRoles) {
-  credentials_ = std::filesystem::path(testing::TempDir()) / ("api-" + net::RandomHex(8));
+  const TemporaryFolder folder;
+  credentials_ = folder.path();
   ASSERT_TRUE(net::IssueCredentials(credentials_, {"127.0.0.1"}).ok());
   Start();
   const auto reader = Connect(net::ReadToken(credentials_ / net::kReadTokenFile).value());
@@ -100,7 +102,6 @@ TEST_F(ServerTest, TokensHaveRoles) {
   EXPECT_TRUE(absl::IsUnauthenticated(Connect("wrong")->Get({"queries"}).status()));
   EXPECT_TRUE(Connect()->Change(Adding("q")).ok());
   EXPECT_THAT(Http("GET /v1/status"), testing::Not(HasSubstr("HTTP")));
-  std::filesystem::remove_all(credentials_);
 }
 
 TEST_F(ServerTest, NeitherEndWorksOffLoopbackWithoutCredentials) {

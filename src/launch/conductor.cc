@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/limits.h"
 #include "launch/node_name.h"
 #include "packet/timeline.h"
 
@@ -208,7 +209,7 @@ absl::Status Conductor::AwaitCommittedResults() {
 }
 
 absl::Status Conductor::AwaitLastResults() {
-  const Nanos deadline = Statistics::kDeadlineWindows * cluster_.config.window_length;
+  const Nanos deadline = api::kDeadlineWindows * cluster_.config.window_length;
   const Nanos timeout = loop_.clock().WallDuration(deadline) + kStallLimit;
   last_plans_.Start();
   NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return last_plans_.At(last_) != nullptr; }, timeout));

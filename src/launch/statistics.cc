@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "api/limits.h"
 #include "base/time_format.h"
 #include "launch/node_name.h"
 
@@ -19,7 +20,8 @@ void Statistics::NoteResult(const store::StoredResult& result, Nanos delay) {
   ++results_;
   exact_ += nlohmann::json::parse(result.line).at("status") == "exact" ? 1 : 0;
   // Without a clock there is no deadline.
-  late_ += cluster_.speed > 0 && delay > kDeadlineWindows * cluster_.config.window_length ? 1 : 0;
+  late_ +=
+      cluster_.speed > 0 && delay > api::kDeadlineWindows * cluster_.config.window_length ? 1 : 0;
   ++results_by_delay_[(std::max<Nanos>(delay, 0) + kMillisecond - 1) / kMillisecond];
 }
 

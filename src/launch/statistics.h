@@ -13,9 +13,6 @@ namespace needlepoint::launch {
 
 class Statistics {
  public:
-  // A result is late after this many windows from its window's close.
-  static constexpr int kDeadlineWindows = 2;
-
   explicit Statistics(const ClusterFile& cluster) : cluster_(cluster) {}
 
   // `delay` runs from the window's close to the result's arrival.

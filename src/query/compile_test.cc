@@ -117,7 +117,8 @@ TEST(Limits, StopExpansion) {
 
 TEST(ReadSources, ReadsAFolderInNameOrderWithoutHiddenFiles) {
   namespace fs = std::filesystem;
-  const fs::path folder = fs::path(testing::TempDir()) / fmt::format("sources-{}", getpid());
+  const TemporaryFolder temporary;
+  const fs::path& folder = temporary.path();
   fs::create_directories(folder / "a");
   fs::create_directories(folder / ".git");
   EXPECT_THAT(ReadSources(folder).status().ToString(), HasSubstr("no .npq files"));

@@ -34,9 +34,8 @@ class PlanFollower {
   // Whether the log has been read at all.
   bool Ready() const { return through_ > 0; }
 
-  // Where the oldest plan starts, and the first one after `window`; kNever if there is none.
+  // Where the oldest plan starts; kNever if there is none.
   Window FirstFrom() const;
-  Window NextFrom(Window window) const;
 
   // Frees the plans that end before `window`. At can load them again.
   void ForgetBefore(Window window);

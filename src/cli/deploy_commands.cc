@@ -53,7 +53,7 @@ void MakePathsRelative(launch::ClusterFile& cluster, const fs::path& folder) {
   shorten(cluster.inputs.queries);
   shorten(cluster.inputs.train);
   shorten(cluster.inputs.scenario);
-  for (launch::SwitchNode& node : cluster.switches) shorten(node.capture);
+  for (launch::SwitchEntry& node : cluster.switches) shorten(node.capture);
 }
 
 absl::Status Init(InitOptions options) {

@@ -72,7 +72,7 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
   LogSkippedWindows(cluster.timeline);
   cluster.speed = options.speed;
   const int64_t fair_share = std::thread::hardware_concurrency() / cluster.switches.size();
-  for (launch::SwitchNode& node : cluster.switches) {
+  for (launch::SwitchEntry& node : cluster.switches) {
     node.threads = options.threads != 0 ? options.threads
                                         : std::clamp<int64_t>(fair_share, 1, kMaxDefaultThreads);
   }

@@ -22,7 +22,7 @@ struct Options {
 std::vector<std::string> FixedInputs(const launch::ClusterFile& cluster) {
   std::vector<std::string> inputs = {FormatConfig(cluster.config), cluster.inputs.scenario,
                                      std::to_string(cluster.inputs.seed.value_or(0))};
-  for (const launch::SwitchNode& node : cluster.switches) inputs.push_back(node.capture);
+  for (const launch::SwitchEntry& node : cluster.switches) inputs.push_back(node.capture);
   return inputs;
 }
 

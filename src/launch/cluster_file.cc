@@ -33,14 +33,14 @@ struct NodeLists {
 };
 
 // Each table's keys, for both reading and writing.
-void Fields(auto& field, SwitchNode& node) {
+void Fields(auto& field, SwitchEntry& node) {
   field("name", node.name);
   field("address", node.address);
   field("threads", node.threads);
   field("capture", Path{node.capture});
   field("interface", node.interface);
 }
-void Fields(auto& field, PlannerNode& node) {
+void Fields(auto& field, PlannerEntry& node) {
   field("address", node.address);
   field("api", node.api);
 }
@@ -197,7 +197,7 @@ class Reader {
 
 absl::Status ValidateSwitches(const ClusterFile& cluster) {
   std::set<std::string> names;
-  for (const SwitchNode& node : cluster.switches) {
+  for (const SwitchEntry& node : cluster.switches) {
     if (node.name.empty() || !names.insert(node.name).second) {
       return BadInput("each switch needs a name of its own, which '{}' is not", node.name);
     }
@@ -256,13 +256,13 @@ absl::Status ClusterFile::Validate() const {
 
 Topology ClusterFile::MakeTopology() const {
   std::vector<std::string> names;
-  for (const SwitchNode& node : switches) names.push_back(node.name);
+  for (const SwitchEntry& node : switches) names.push_back(node.name);
   return needlepoint::MakeTopology(config, names);
 }
 
 std::vector<net::Address> ClusterFile::ApiAddresses() const {
   std::vector<net::Address> addresses;
-  for (const PlannerNode& node : planners) addresses.push_back(node.api);
+  for (const PlannerEntry& node : planners) addresses.push_back(node.api);
   return addresses;
 }
 
@@ -274,8 +274,8 @@ std::vector<net::Address> ClusterFile::StoreAddresses() const {
 
 std::vector<net::Address> ClusterFile::AllAddresses() const {
   std::vector<net::Address> all = streams;
-  for (const SwitchNode& node : switches) all.push_back(node.address);
-  for (const PlannerNode& node : planners) all.insert(all.end(), {node.address, node.api});
+  for (const SwitchEntry& node : switches) all.push_back(node.address);
+  for (const PlannerEntry& node : planners) all.insert(all.end(), {node.address, node.api});
   for (const store::EtcdMember& node : etcd)
     all.insert(all.end(), {node.address, node.peer, node.guard});
   return all;

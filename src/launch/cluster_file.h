@@ -16,7 +16,7 @@ namespace needlepoint::launch {
 // Its name inside a local cluster's --dir.
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
-struct SwitchNode {
+struct SwitchEntry {
   std::string name;
   net::Address address;
   int64_t threads = 1;
@@ -25,7 +25,7 @@ struct SwitchNode {
   std::string interface;
 };
 
-struct PlannerNode {
+struct PlannerEntry {
   net::Address address;
   net::Address api;
 };
@@ -46,9 +46,9 @@ struct ClusterFile {
   int64_t store_quota_bytes = int64_t{8} << 30;
   bool scratch = false;  // The store is thrown away afterwards, so its writes are not synced.
 
-  std::vector<SwitchNode> switches;
+  std::vector<SwitchEntry> switches;
   std::vector<net::Address> streams;
-  std::vector<PlannerNode> planners;
+  std::vector<PlannerEntry> planners;
   std::vector<store::EtcdMember> etcd;
 
   absl::Status Validate() const;

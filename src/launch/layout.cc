@@ -75,12 +75,12 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
   place(cluster.etcd, hosts.etcd, [](store::EtcdMember& node) {
     return std::array{&node.address, &node.peer, &node.guard};
   });
-  place(cluster.planners, hosts.planners, [](PlannerNode& node) {
+  place(cluster.planners, hosts.planners, [](PlannerEntry& node) {
     return std::array{&node.api, &node.address};
   });
   place(cluster.streams, hosts.streams, [](net::Address& node) { return std::array{&node}; });
   place(cluster.switches, hosts.switches,
-        [](SwitchNode& node) { return std::array{&node.address}; });
+        [](SwitchEntry& node) { return std::array{&node.address}; });
   return status;
 }
 

@@ -32,7 +32,7 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
 
 absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const net::Cluster& cluster,
                                  uint32_t index) {
-  const SwitchNode& node = file.switches[index];
+  const SwitchEntry& node = file.switches[index];
   const uint32_t site = cluster.topology.switches[index].site;
   if (!node.capture.empty()) {
     return OpenCapture(node.capture, file.config.window_length, index, site);
@@ -45,7 +45,7 @@ absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const net::Cluster& cl
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, cluster.timeline));
   const Traffic traffic = scenario->traffic();
   if (!std::ranges::equal(traffic.topology.switches, file.switches, {}, &Topology::Switch::name,
-                          &SwitchNode::name)) {
+                          &SwitchEntry::name)) {
     return BadInput("{} has other switches than the cluster file", file.inputs.scenario);
   }
   return traffic.open(index);

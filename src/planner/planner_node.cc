@@ -48,7 +48,7 @@ void PlannerNode::OnUsage(uint32_t node, const messages::UsageReport& report) {
   if (context_.cluster.unpaced) return;
   // By then the other nodes have reported on the window too.
   context_.environment.After(context_.WindowLength() / 3, [this] {
-    if (leadership_.Leading() && !replanner_.Busy()) replanner_.Run([] {});
+    if (leadership_.Leading() && !replan_trigger_.Busy()) replan_trigger_.Run([] {});
   });
 }
 
@@ -59,7 +59,7 @@ void PlannerNode::OnProceed(messages::NodeId conductor, Window window) {
   calendar_.Release(window - 1);  // The conductor need not mention every window.
   // Not the leader, whom timing picks: a replay must come out the same every time.
   if (context_.index != 0) return Release(conductor, window);
-  replanner_.Run([this, conductor, window] { Release(conductor, window); });
+  replan_trigger_.Run([this, conductor, window] { Release(conductor, window); });
 }
 
 void PlannerNode::Release(messages::NodeId conductor, Window window) {

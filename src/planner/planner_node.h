@@ -7,7 +7,7 @@
 #include "planner/feed.h"
 #include "planner/janitor.h"
 #include "planner/leadership.h"
-#include "planner/replanner.h"
+#include "planner/replan_trigger.h"
 #include "planner/usage_board.h"
 
 namespace needlepoint::planner {
@@ -34,7 +34,7 @@ class PlannerNode : public net::Node {
   const Calendar& calendar() const { return calendar_; }
   const Leadership& leadership() const { return leadership_; }
   const UsageBoard& usage() const { return usage_; }
-  int64_t replans() const { return replanner_.published(); }
+  int64_t replans() const { return replan_trigger_.published(); }
   LatestPlan& latest() { return latest_; }
   Feed& results() { return results_; }
   Feed& events() { return events_; }
@@ -51,7 +51,7 @@ class PlannerNode : public net::Node {
   LatestPlan latest_{context_};
   ClockWitness witness_{context_};
   Scheduler scheduler_{context_, latest_, calendar_, witness_};
-  Replanner replanner_{context_, latest_, scheduler_, calendar_};
+  ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
   Feed results_{context_, Log::Results()};
   Feed events_{context_, Log::Events()};
   Alerter alerter_{context_, calendar_, latest_, results_};

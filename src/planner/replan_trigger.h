@@ -5,10 +5,10 @@
 
 namespace needlepoint::planner {
 
-class Replanner {
+class ReplanTrigger {
  public:
-  Replanner(const Context& context, LatestPlan& latest, Scheduler& scheduler,
-            const Calendar& calendar)
+  ReplanTrigger(const Context& context, LatestPlan& latest, Scheduler& scheduler,
+                const Calendar& calendar)
       : context_(context), latest_(latest), scheduler_(scheduler), calendar_(calendar) {}
 
   // `done` runs once a new layout is published or none is called for. Needs !Busy().

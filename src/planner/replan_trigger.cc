@@ -1,10 +1,10 @@
-#include "planner/replanner.h"
+#include "planner/replan_trigger.h"
 
 #include <algorithm>
 
 namespace needlepoint::planner {
 
-void Replanner::Run(std::function<void()> done) {
+void ReplanTrigger::Run(std::function<void()> done) {
   busy_ = true;
   const auto finish = [this, done = std::move(done)](bool published) {
     published_ += published ? 1 : 0;

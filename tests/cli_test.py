@@ -99,6 +99,22 @@ class RunTest(ClusterTestCase):
             done = needlepoint("run", *bad, "--out", out)
             self.assertEqual((done.returncode, out.read_text()), (2, "kept"), (bad, done.stderr))
 
+    def test_an_output_never_replaces_an_input(self):
+        inputs = self.capture("ams", [3000])
+        for command, option in (("run", "--out"), ("run", "--stats"), ("reference", "--out")):
+            for name in ("count.npq", "ams.pcap"):
+                path = next(self.folder.rglob(name))
+                before = path.read_bytes()
+                done = needlepoint(command, *inputs, option, path)
+                self.assertEqual((done.returncode, path.read_bytes()), (2, before), done.stderr)
+
+    def test_a_setting_for_an_unknown_switch_gets_a_warning(self):
+        config = self.write("ports.toml", "[core_ports]\nams = [1]\nasm = [2]")
+        done = needlepoint("run", *self.capture("ams", [3000]), "--config", config)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertIn("[core_ports] names `asm`", done.stderr)
+        self.assertNotIn("`ams`", done.stderr)
+
     def test_a_refused_query_is_status_3_and_the_others_run(self):
         inputs = self.capture("ams", [3000])
         self.write("count.npq", COUNT + "query wide { packets | distinct ipv6.src, ipv6.dst }")

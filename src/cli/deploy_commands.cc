@@ -41,6 +41,7 @@ absl::StatusOr<launch::ClusterFile> DescribeLiveCluster(InitOptions& options) {
                                 .interface = text.substr(slash + 1)});
     options.hosts.switches.push_back(text.substr(equals + 1, slash - equals - 1));
   }
+  WarnOfUnknownSwitches(cluster);
   return cluster;
 }
 

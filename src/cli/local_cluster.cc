@@ -1,7 +1,10 @@
 #include "cli/local_cluster.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
+#include "cli/output_file.h"
 #include "launch/layout.h"
 #include "launch/supervisor.h"
 #include "packet/captures.h"
@@ -55,6 +58,17 @@ void AddClusterInputs(CLI::App& command, ClusterOptions& options) {
       ->type_name("N");
 }
 
+void WarnOfUnknownSwitches(const launch::ClusterFile& cluster) {
+  const auto check = [&](std::string_view table, const std::string& name) {
+    if (std::ranges::count(cluster.switches, name, &launch::SwitchEntry::name) > 0) return;
+    spdlog::warn("[{}] names `{}`, which is not one of the switches", table, name);
+  };
+  for (const auto& [name, ports] : cluster.config.core_ports) check("core_ports", name);
+  for (const auto& [site, names] : cluster.config.sites) {
+    for (const std::string& name : names) check("sites", name);
+  }
+}
+
 absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing) {
   if (!(options.speed >= 0 && options.speed <= kMaxSpeed) || (standing && options.speed == 0)) {
     return BadInput("--speed must be above 0 and at most {}", kMaxSpeed);
@@ -70,6 +84,7 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
                       launch::DescribeCluster(options.inputs, inputs, standing));
   progress.Clear();
   LogSkippedWindows(cluster.timeline);
+  WarnOfUnknownSwitches(cluster);
   cluster.speed = options.speed;
   const int64_t fair_share = std::thread::hardware_concurrency() / cluster.switches.size();
   for (launch::SwitchEntry& node : cluster.switches) {
@@ -86,6 +101,8 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
   if (options.inputs.queries.empty() && options.inputs.scenario.empty()) {
     return BadInput("there are no queries: give --queries PATH");
   }
+  NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.out, options.inputs));
+  NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.stats, options.inputs));
   cluster.scratch = true;
   Recording recording(recording_options, cluster);
   const bool no_packets = cluster.timeline.stretches.empty();

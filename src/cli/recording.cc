@@ -5,18 +5,12 @@
 #include <iostream>
 
 #include "base/file.h"
+#include "cli/output_file.h"
 #include "cli/result_text.h"
 #include "cli/text_table.h"
 
 namespace needlepoint::cli {
 namespace {
-
-absl::Status OpenOutput(const std::string& path, std::ofstream& file) {
-  if (path.empty()) return absl::OkStatus();
-  file.open(path);
-  return file ? absl::OkStatus()
-              : absl::InvalidArgumentError(SystemError("cannot write " + path).message());
-}
 
 // Nothing for an exact result without rows, as most are.
 std::string DescribeResult(const std::string& line) {

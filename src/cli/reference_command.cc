@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "base/file.h"
+#include "cli/output_file.h"
 #include "cli/truth.h"
 
 namespace needlepoint::cli {
@@ -19,13 +20,13 @@ absl::Status Reference(const Options& options) {
   NP_ASSIGN_OR_RETURN(const Workload workload, LoadWorkload(options.truth.inputs));
 
   std::ofstream file;
-  if (!options.out.empty()) file.open(options.out);
+  NP_RETURN_IF_ERROR(CheckNotAnInput(options.out, options.truth.inputs));
+  NP_RETURN_IF_ERROR(OpenOutput(options.out, file));
   std::ostream& out = options.out.empty() ? std::cout : file;
   const auto written = [&] {
     return out ? absl::OkStatus()
                : SystemError("cannot write " + (options.out.empty() ? "results" : options.out));
   };
-  NP_RETURN_IF_ERROR(written());
 
   const size_t begin = workload.windows.size() * shard / shards;
   const size_t end = workload.windows.size() * (shard + 1) / shards;

@@ -1,0 +1,45 @@
+#include "cli/output_file.h"
+
+#include "base/file.h"
+#include "packet/captures.h"
+#include "query/compile.h"
+
+namespace needlepoint::cli {
+namespace {
+
+absl::StatusOr<std::vector<std::string>> ListInputFiles(const launch::InputOptions& inputs) {
+  std::vector<std::string> files = {inputs.scenario, inputs.config};
+  if (!inputs.queries.empty()) {
+    NP_ASSIGN_OR_RETURN(const auto sources, query::ReadSources(inputs.queries));
+    for (const query::SourceFile& source : sources) files.push_back(source.path);
+  }
+  for (const std::string& folder : {inputs.traces, inputs.train}) {
+    if (folder.empty()) continue;
+    NP_ASSIGN_OR_RETURN(const auto captures, ListCaptures(folder));
+    for (const auto& capture : captures) files.push_back(capture.path);
+  }
+  return files;
+}
+
+}  // namespace
+
+absl::Status CheckNotAnInput(const std::string& path, const launch::InputOptions& inputs) {
+  std::error_code absent;
+  if (!std::filesystem::is_regular_file(path, absent)) return absl::OkStatus();
+  NP_ASSIGN_OR_RETURN(const std::vector<std::string> files, ListInputFiles(inputs));
+  for (const std::string& file : files) {
+    if (std::filesystem::equivalent(path, file, absent)) {
+      return BadInput("{} is one of the inputs: write to another file", path);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status OpenOutput(const std::string& path, std::ofstream& file) {
+  if (path.empty()) return absl::OkStatus();
+  file.open(path);
+  return file ? absl::OkStatus()
+              : absl::InvalidArgumentError(SystemError("cannot write " + path).message());
+}
+
+}  // namespace needlepoint::cli

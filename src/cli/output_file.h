@@ -1,0 +1,17 @@
+// The files that --out and --stats name.
+#pragma once
+
+#include <fstream>
+#include <string>
+
+#include "launch/inputs.h"
+
+namespace needlepoint::cli {
+
+// Bad input if writing to `path` would destroy a file that the run reads.
+absl::Status CheckNotAnInput(const std::string& path, const launch::InputOptions& inputs);
+
+// Empties the file. It stays closed if `path` is empty.
+absl::Status OpenOutput(const std::string& path, std::ofstream& file);
+
+}  // namespace needlepoint::cli

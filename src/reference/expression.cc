@@ -136,10 +136,8 @@ class And : public Condition {
  public:
   explicit And(std::vector<ExpressionPtr> args) : args_(std::move(args)) {}
   void Narrow(const Selection& rows, Selection& passed) override {
-    passed = rows;
-    for (const ExpressionPtr& arg : args_) {
-      if (!passed.empty()) arg->Narrow(passed, passed);
-    }
+    args_[0]->Narrow(rows, passed);
+    for (size_t i = 1; i < args_.size() && !passed.empty(); ++i) args_[i]->Narrow(passed, passed);
   }
 
  private:
@@ -169,8 +167,15 @@ class Any : public Condition {
 template <typename Predicate>
 class NumberTest : public Condition {
  public:
-  NumberTest(ExpressionPtr arg, Predicate holds) : arg_(std::move(arg)), holds_(holds) {}
+  NumberTest(ExpressionPtr arg, Predicate holds)
+      : arg_(std::move(arg)), header_(arg_->AsHeaderNumber()), holds_(holds) {}
   void Narrow(const Selection& rows, Selection& passed) override {
+    if (header_) {
+      const Packet* packets = (*header_->batch)->packets.data();
+      return passed.SelectIf(rows, [this, packets, field = header_->field](size_t row) {
+        return packets[row].Has(field) & holds_(packets[row].Bits(field));
+      });
+    }
     const Cells& cells = arg_->Read(rows);
     passed.SelectIf(rows,
                     [&](size_t row) { return cells.present[row] & holds_(cells.numbers[row]); });
@@ -178,6 +183,7 @@ class NumberTest : public Condition {
 
  private:
   const ExpressionPtr arg_;
+  const std::optional<HeaderNumber> header_;
   const Predicate holds_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,12 @@
 #include "reference/cells.h"
 
 namespace needlepoint::reference {
+
+// A number that can be read straight from the current batch.
+struct HeaderNumber {
+  Field field;
+  const PacketBatch* const* batch;
+};
 
 // A value for each row of the current chunk. Not thread-safe: each thread builds its own.
 class Expression {
@@ -21,6 +28,8 @@ class Expression {
 
   // Selects the rows for which the value is true. `passed` may be `rows`.
   virtual void Narrow(const Selection& rows, Selection& passed);
+
+  virtual std::optional<HeaderNumber> AsHeaderNumber() const { return std::nullopt; }
 };
 
 using ExpressionPtr = std::shared_ptr<Expression>;

@@ -13,13 +13,13 @@
 namespace needlepoint::reference {
 namespace {
 
-constexpr size_t kMinMappedBytes = 2 << 20;
-constexpr size_t kPrefetchGroups = 16;  // How far ahead.
+constexpr size_t kHugePageBytes = 2 << 20;
+constexpr size_t kPrefetchGroups = 32;  // How far ahead.
 
 // Large blocks bypass the heap, which would keep them once freed, and may get huge pages.
 std::shared_ptr<uint32_t[]> AllocateZeros(size_t words) {
   const size_t bytes = words * sizeof(uint32_t);
-  if (bytes < kMinMappedBytes) return std::make_shared<uint32_t[]>(words);
+  if (bytes < kHugePageBytes) return std::make_shared<uint32_t[]>(words);
   void* block = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (block == MAP_FAILED) throw std::bad_alloc();
   madvise(block, bytes, MADV_HUGEPAGE);
@@ -95,14 +95,19 @@ void GroupTable::FoldChunkWith(Groups groups) {
   uint32_t* const begin = slots_.get();
   uint32_t* const end = begin + capacity_ * words;
 
+  // A slot, or the next one, may reach into another cache line.
+  const auto prefetch = [=](const uint32_t* slot) {
+    __builtin_prefetch(slot);
+    __builtin_prefetch(std::min<const uint32_t*>(slot + words + key_words, end));
+  };
   std::array<uint32_t*, kChunkRows> homes;
   for (size_t i = 0; i < count; ++i) {
     const uint64_t hash = HashWords({&groups[i * words], key_words}, shape_.seed);
     homes[i] = begin + words * Spread(hash, capacity_);
-    if (i < kPrefetchGroups) __builtin_prefetch(homes[i]);
+    if (i < kPrefetchGroups) prefetch(homes[i]);
   }
   for (size_t i = 0; i < count; ++i) {
-    if (i + kPrefetchGroups < count) __builtin_prefetch(homes[i + kPrefetchGroups]);
+    if (i + kPrefetchGroups < count) prefetch(homes[i + kPrefetchGroups]);
     const uint32_t* group = &groups[i * words];
     uint32_t* slot = homes[i];
     while (!AreEqual(slot, group, key_words) && !IsZero(slot, key_words)) {

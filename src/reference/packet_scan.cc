@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <set>
 
 namespace needlepoint::reference {
@@ -12,10 +13,10 @@ constexpr int kMinBranchIpv4Bits = 8;
 constexpr int kMinBranchIpv6Bits = 24;
 
 // Where the 16 bits of a block end. Few IPv6 addresses differ in their first 16.
-int BlockEnd(bool v6) { return v6 ? 32 : 16; }
+int BlockEnd(bool v6) { return 16 << int{v6}; }
 
 uint32_t BlockOf(bool v6, uint32_t first_word) {
-  return (v6 ? 1 << 16 : 0) | (first_word >> (32 - BlockEnd(v6)) & 0xffff);
+  return uint32_t{v6} << 16 | (first_word >> (32 - BlockEnd(v6)) & 0xffff);
 }
 
 uint32_t BlockOf(const Packet& packet) {
@@ -68,42 +69,52 @@ class PacketScan::Branch {
   PacketScan scan_;
 };
 
-// A header field is read once for the whole batch; any other only for the rows that ask.
+// A header field that most rows ask for is read once for the whole batch; any other field only for
+// the rows that ask.
 class PacketScan::FieldColumn : public Expression {
  public:
   FieldColumn(const PacketScan& scan, Field field) : scan_(scan), field_(field) {}
 
   const Cells& Read(const Selection& rows) override {
     if (!cells_) cells_.emplace(Info(field_).type);
+    if (loaded_batch_ == scan_.batches_) return *cells_;
+    const PacketBatch& batch = *scan_.batch_;
     const Storage storage = Info(field_).storage;
     if (storage == Storage::kDeep || storage == Storage::kOrigin) {
-      for (const size_t row : rows) {
-        cells_->Set(row, ReadField(field_, *scan_.batch_, row, scan_.topology_));
-      }
-    } else if (loaded_batch_ != scan_.batches_) {
+      for (const size_t row : rows)
+        cells_->Set(row, ReadField(field_, batch, row, scan_.topology_));
+    } else if (2 * rows.size() < batch.size) {
+      LoadHeaderField(rows);
+    } else {
+      LoadHeaderField(std::views::iota(size_t{0}, size_t{batch.size}));
       loaded_batch_ = scan_.batches_;
-      LoadHeaderField(field_, *scan_.batch_, *cells_);
     }
     return *cells_;
   }
 
+  std::optional<HeaderNumber> AsHeaderNumber() const override {
+    if (Info(field_).storage != Storage::kBits) return std::nullopt;
+    return HeaderNumber{field_, &scan_.batch_};
+  }
+
  private:
-  static void LoadHeaderField(Field field, const PacketBatch& batch, Cells& cells) {
-    const std::span<const Packet> packets(batch.packets.data(), batch.size);
-    const auto load = [&](auto* values, auto read) {
-      for (size_t row = 0; row < packets.size(); ++row) {
-        cells.present[row] = packets[row].Has(field);
+  void LoadHeaderField(const auto& rows) {
+    const Field field = field_;
+    const Packet* packets = scan_.batch_->packets.data();
+    const auto load = [&, present = cells_->present.data()](auto* values, auto read) {
+      for (const size_t row : rows) {
+        present[row] = packets[row].Has(field);
         values[row] = read(packets[row]);
       }
     };
-    if (cells.type == Type::kNumber) {
-      load(cells.numbers.data(), [=](const Packet& packet) { return packet.Bits(field); });
+    if (cells_->type == Type::kNumber) {
+      load(cells_->numbers.data(), [=](const Packet& packet) { return packet.Bits(field); });
     } else if (Info(field).present == kHasIpv4) {
-      load(cells.prefixes.data(), [word = Info(field).word](const Packet& packet) {
+      load(cells_->prefixes.data(), [word = Info(field).word](const Packet& packet) {
         return Prefix::V4(packet.words[word]);
       });
     } else {
-      load(cells.prefixes.data(), [=](const Packet& packet) { return packet.Address(field); });
+      load(cells_->prefixes.data(), [=](const Packet& packet) { return packet.Address(field); });
     }
   }
 

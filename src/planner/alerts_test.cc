@@ -92,6 +92,7 @@ TEST(WhyTest, AnswersPresentAbsentOrUnknownWithTheNarrowestBounds) {
   EXPECT_EQ(why("10.1.2.3")["answer"], "unknown");
   EXPECT_EQ(why("10.1.2.3")["affected"]["bounds"]["n"][1], 24);
   EXPECT_FALSE(result.ParseKey("").ok());
+  EXPECT_FALSE(result.ParseKey("192.0.2.777").ok());
 }
 
 class AlerterTest : public PlannersTest {

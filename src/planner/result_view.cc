@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "packet/field.h"
 #include "packet/prefix.h"
 
 namespace needlepoint::planner {
@@ -50,6 +51,16 @@ bool AllHold(const Json& patterns, const Json& key, bool if_missing) {
     if (!(key.contains(column) ? Holds(pattern, key[column]) : if_missing)) return false;
   }
   return true;
+}
+
+// A result does not give its columns' types, but a column that is named after a field has that
+// one's.
+bool CanHold(const std::string& column, const Json& value) {
+  const std::optional<Field> field = FindField(column);
+  if (!field || value == "null") return true;
+  const Type type = Info(*field).type;
+  return type == Type::kText ||
+         (type == Type::kNumber ? AsNumber(value).has_value() : AsPrefix(value).has_value());
 }
 
 Json RowsWith(const Json& rows, const Json& key) {
@@ -111,6 +122,11 @@ absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
   }
   if (key.size() != columns.size()) {
     return BadInput("the key needs a value for each of: {}", absl::StrJoin(columns, ", "));
+  }
+  // A mistyped key would otherwise be "certainly absent".
+  for (const auto& [column, value] : key.items()) {
+    if (!CanHold(column, value))
+      return BadInput("`{}` is not a value of {}", value.get<std::string>(), column);
   }
   return key;
 }

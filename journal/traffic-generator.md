@@ -28,7 +28,7 @@ The rejected options in this table were ruled out on paper, not built.
 | flows made as each batch needs them | 18 to 21 | 1.1 to 1.8 s |
 | 32 flows made ahead, source blocks and rings prefetched, lanes sharing a window's tables | 9.3 | 0.55 s |
 
-The first version already made flows in stages, and I expected that to hide the cache misses. It did
+The first version already made flows in stages, which was expected to hide the cache misses. It did
 not: a batch has about one new flow of most sizes, so there was little to overlap. The profile put 57%
 of the time in making flows, and half of that on three table reads.
 
@@ -53,7 +53,7 @@ What failed:
 - A report whose keys all tied fell back to threshold 0, and showed 625 rows. It now takes the nearer
   side of the tie.
 
-## Lines of the workload that cannot hold as written
+## Where the generator departs from the intended workload
 
 - **100,000 flows interleaved at every switch.** The lightest of 1,000 switches has 3.6 million packets
   a window: 144,000 flows, half of them one packet. At most 72,000 can be in progress. The 200-switch

@@ -11,6 +11,8 @@ constexpr int kBacklogRunsPerQuery = 3;  // More would only starve each other.
 constexpr int64_t kWorthwhileGrant = 8;
 constexpr int64_t kSmallestGrant = 2;
 constexpr Window kHintLifeWindows = 10;
+// With no hints, a run costs up to this many times its reservation.
+constexpr int64_t kTakeoverReservations = 4;
 
 }  // namespace
 
@@ -138,6 +140,11 @@ bool Runner::IsOver(Job& job, bool wants_nothing) {
   }
   // A round that has just gone out either comes back soon or shows that this node is cut off.
   if (job.AwaitsMostSwitches() && now < close + timing.last_resort) return false;
+  // A run that was taken over may have found the last second's share already spent.
+  if (!wants_nothing && IsTakenOver(job) &&
+      job.spent() < kTakeoverReservations * job.debt().query->reservation) {
+    job.Extend(std::min(now + timing.round_trip, close + timing.takeover_finish));
+  }
   if (now >= job.deadline()) return true;
   return wants_nothing && !job.ExpectsAnswers() &&
          (context_.clock.Witnessed(close) || now >= close + timing.straggler_wait);
@@ -151,9 +158,10 @@ void Runner::End(Job& job) {
   if (debt.window >= memory.window) memory = {debt.query->version, debt.window, std::move(hints)};
 }
 
-// A reservation is for each window in its turn: a backlog lives off the pool.
+// A reservation is for each window in its turn, and for a takeover just after it. A backlog lives
+// off the pool.
 int64_t Runner::Unspent(const Job& job, Window closed) const {
-  if (job.debt().window != closed) return 0;
+  if (job.debt().window + (IsTakenOver(job) ? 1 : 0) < closed) return 0;
   return std::max<int64_t>(job.debt().query->reservation - job.spent(), 0);
 }
 

@@ -45,6 +45,7 @@ class Runner {
 
   bool IsOver(Job& job, bool wants_nothing);
   void End(Job& job);
+  bool IsTakenOver(const Job& job) const { return job.debt().query->owner != context_.index; }
   int64_t Unspent(const Job& job, Window closed) const;
   int64_t UpcomingReservations(Window closed);
   void Grant(std::vector<Job*> ready, Window closed);

@@ -15,12 +15,13 @@ struct Timing {
   Nanos window;
 
   // After a window's close, in proportion to the window.
-  Nanos finish = OfWindow(2'500);         // Runs end.
-  Nanos regardless = OfWindow(3'400);     // The first successor stops trusting a live owner.
-  Nanos next_in_line = OfWindow(900);     // And each further one, this much later.
-  Nanos late_finish = OfWindow(4'600);    // Runs that began late end, ahead of the last resort.
-  Nanos last_resort = OfWindow(5'000);    // A result that lacks most switches is committed.
-  Nanos latest_finish = OfWindow(5'200);  // Still later runs end, to commit within two windows.
+  Nanos finish = OfWindow(2'500);           // Runs end.
+  Nanos regardless = OfWindow(3'400);       // The first successor stops trusting a live owner.
+  Nanos takeover_finish = OfWindow(4'000);  // A successor's run that lacked budget ends.
+  Nanos next_in_line = OfWindow(900);       // And each further one, this much later.
+  Nanos late_finish = OfWindow(4'600);      // Runs that began late end, ahead of the last resort.
+  Nanos last_resort = OfWindow(5'000);      // A result that lacks most switches is committed.
+  Nanos latest_finish = OfWindow(5'200);    // Still later runs end, to commit within two windows.
   Nanos very_last_resort =
       OfWindow(5'500);                 // In place of the last resort, if a peer can do better.
   Nanos fair_run = OfWindow(1'000);    // Has time for a resend.

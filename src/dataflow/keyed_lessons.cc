@@ -1,7 +1,6 @@
 // What one window teaches the next: keys to pin, prefixes to zoom into, and standing bounds.
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 #include "base/hash.h"
 #include "dataflow/keyed_reader.h"
@@ -86,12 +85,11 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
     double level;  // What was listed; 0 for a standing bound that held.
     ReaderHints::Standing standing;
   };
-  std::map<uint32_t, std::vector<Raise>> raises;
+  std::vector<std::vector<Raise>> raises(ledger_.cells().size());
   for (uint32_t s = 0; s < switches(); ++s) {
     for (const auto& [cell, standing] : standing_[s]) {
-      const auto at = cell->at.find(s);
-      const bool held =
-          at == cell->at.end() || at->second.largest << ShiftOf(*cell) <= standing.cutoff;
+      const CellRecord::AtSwitch* at = cell->at.Find(s);
+      const bool held = at == nullptr || at->largest << ShiftOf(*cell) <= standing.cutoff;
       if (held && standing.expires > setup_.window) raises[cell->index].push_back({s, 0, standing});
     }
   }

@@ -35,6 +35,7 @@ class KeyedReader : public Reader {
   void Pursue(const Proposal& proposal, RoundBuilder& round) override;
 
   // keyed_scan.cc
+  bool IsMidScan() override;
   void Widen();
   // Whether the doubt is about unnamed keys that this reader cannot show to be under its bound.
   bool IsCrowd(const Doubt& doubt) const;
@@ -87,8 +88,12 @@ class KeyedReader : public Reader {
   Proposal ProposeForCrowd(uint32_t crowd);
   Proposal ProposeForKey(const KeyRecord& key);
   int64_t BoundToProve(const KeyRecord& key) const;
-  std::vector<uint32_t> Unread(const CellRecord& cell) const;
-  std::vector<uint32_t> Unread(const KeyRecord& key) const;
+  bool IsUnread(const CellRecord& cell, uint32_t s) const;
+  bool IsUnread(const KeyRecord& key, uint32_t s) const;
+  template <typename Record>
+  bool HasUnread(const Record& record) const;
+  template <typename Record>
+  std::vector<uint32_t> Unread(const Record& record) const;
   std::vector<uint32_t> Holding(const KeyRecord& key) const;
   bool WorthFetching(const CellRecord& cell) const;
   std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,

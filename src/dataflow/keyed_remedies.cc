@@ -68,27 +68,31 @@ void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
   if (!round.rehearsal()) key.likely_at.clear();
 }
 
-std::vector<uint32_t> KeyedReader::Unread(const CellRecord& cell) const {
-  std::vector<uint32_t> unread;
-  for (const uint32_t s : askable_) {
-    if (!map_.Zooms() && ledger_.CutoffAt(cell, s) > 0) unread.push_back(s);
-  }
-  return unread;
+bool KeyedReader::IsUnread(const CellRecord& cell, uint32_t s) const {
+  return !map_.Zooms() && ledger_.CutoffAt(cell, s) > 0;
 }
 
-// Where a probe could tell more.
-std::vector<uint32_t> KeyedReader::Unread(const KeyRecord& key) const {
-  std::vector<uint32_t> unread;
-  for (const uint32_t s : askable_) {
-    const auto found = key.at.find(s);
-    if (found != key.at.end() && (found->second.probed || found->second.cutoff == 0)) continue;
-    if (ledger_.UnseenAt(key, s)[0] == 0) continue;
-    // Of a listed cell's incumbent, only the number of its spills is still unknown.
-    const bool listed = found != key.at.end() && found->second.listed;
-    const auto in_cell = key.cell->at.find(s);
-    const bool spills_whole = in_cell != key.cell->at.end() && in_cell->second.spills.whole;
-    if (!listed || spills_whole || ledger_.IsDistinct()) unread.push_back(s);
-  }
+// Whether a probe there could tell more.
+bool KeyedReader::IsUnread(const KeyRecord& key, uint32_t s) const {
+  const KeyRecord::AtSwitch* at = key.at.Find(s);
+  if ((at != nullptr && at->probed) || key.cutoffs.ValueOr(s, pipeline::kUnbounded) == 0)
+    return false;
+  if (ledger_.UnseenAt(key, s, 0) == 0) return false;
+  if (at == nullptr || !at->listed || ledger_.IsDistinct()) return true;
+  // Of a listed cell's incumbent, only the number of its spills is still unknown.
+  const CellRecord::AtSwitch* in_cell = key.cell->at.Find(s);
+  return in_cell != nullptr && in_cell->spills.whole;
+}
+
+template <typename Record>
+bool KeyedReader::HasUnread(const Record& record) const {
+  return std::ranges::any_of(askable_, [&](uint32_t s) { return IsUnread(record, s); });
+}
+
+template <typename Record>
+std::vector<uint32_t> KeyedReader::Unread(const Record& record) const {
+  std::vector<uint32_t> unread = askable_;
+  std::erase_if(unread, [&](uint32_t s) { return !IsUnread(record, s); });
   return unread;
 }
 
@@ -96,16 +100,14 @@ std::vector<uint32_t> KeyedReader::Unread(const KeyRecord& key) const {
 std::vector<uint32_t> KeyedReader::Holding(const KeyRecord& key) const {
   std::vector<uint32_t> holding;
   for (const uint32_t s : askable_) {
-    const auto found = key.at.find(s);
-    if (found == key.at.end()) continue;
-    const KeyRecord::AtSwitch& at = found->second;
-    if (at.spills.count > Ledger::SpillsAccounted(at) &&
-        (at.spills.whole || ledger_.IsDistinct())) {
+    const KeyRecord::AtSwitch* at = key.at.Find(s);
+    if (at != nullptr && at->spills.count > Ledger::SpillsAccounted(*at) &&
+        (at->spills.whole || ledger_.IsDistinct())) {
       holding.push_back(s);
     }
   }
   std::ranges::stable_sort(holding, std::greater(),
-                           [&](uint32_t s) { return key.at.at(s).spills.Left(); });
+                           [&](uint32_t s) { return key.at.Find(s)->spills.Left(); });
   return holding;
 }
 
@@ -125,7 +127,7 @@ bool KeyedReader::WorthFetching(const CellRecord& cell) const {
 }
 
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
-  if (Unread(cell).empty()) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
+  if (!HasUnread(cell)) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
   return allowance_ > 0 && cell.tightenings < kMaxTightenings ? Remedy::kTighten : Remedy::kRead;
 }
 
@@ -153,7 +155,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   const auto weight = static_cast<double>(key.weight);
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
   if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
-  if (!Unread(key).empty()) {
+  if (HasUnread(key)) {
     const bool tighten = key.tightenings < kMaxTightenings &&
                          weight < kHopelessShare * static_cast<double>(BoundToProve(key));
     return {tighten ? Remedy::kTighten : Remedy::kRead, doubt, false, weight};
@@ -195,40 +197,47 @@ bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
     pipeline::Ask* ask =
         tighten ? round.BuyChance(s, blank_) : round.Buy(s, blank_, kEntriesPerCell);
     if (ask == nullptr) return true;
+    const bool is_first = !std::exchange(asked, true);
+    if (round.rehearsal()) continue;
     if (ask->except.empty()) ask->except = ledger_.sources()[s].listed;
     ask->cell_cutoffs.push_back({cell.name, cutoffs[i]});
-    if (!std::exchange(asked, true) && tighten && !round.rehearsal()) ++cell.tightenings;
+    if (is_first && tighten) ++cell.tightenings;
   }
   return asked;
 }
 
 void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
   std::vector<uint32_t> unread = Unread(key);
-  int64_t slack = 0;
   if (tighten) {
-    std::erase_if(unread, [&](uint32_t s) { return key.at.contains(s) && key.at.at(s).listed; });
-    slack = BoundToProve(key) - Size(key.estimate.seen) - Size(key.estimate.unseen);
-    for (const uint32_t s : unread) slack += Size(ledger_.UnseenAt(key, s));
+    std::erase_if(unread, [&](uint32_t s) {
+      const KeyRecord::AtSwitch* at = key.at.Find(s);
+      return at != nullptr && at->listed;
+    });
     if (unread.empty()) return Probe(key, false, round);
   }
-  const std::vector<uint64_t> cutoffs = LowerCutoffs(slack, ShiftOf(*key.cell), unread);
+  std::vector<uint64_t> cutoffs(unread.size());
+  if (tighten && !round.rehearsal()) {
+    int64_t slack = BoundToProve(key) - Size(key.estimate.seen) - Size(key.estimate.unseen);
+    for (const uint32_t s : unread)
+      slack += static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
+    cutoffs = LowerCutoffs(slack, ShiftOf(*key.cell), unread);
+  }
   for (size_t i = 0; i < unread.size(); ++i) {
     pipeline::Ask* ask =
         tighten ? round.BuyChance(unread[i], blank_) : round.Buy(unread[i], blank_, 1);
     if (ask == nullptr) return;
+    if (round.rehearsal()) continue;
     ask->probes.push_back({key.key, cutoffs[i]});
     // Also if the grant runs out partway, or the first switches would be asked the same for ever.
-    if (i == 0 && tighten && !round.rehearsal()) ++key.tightenings;
+    if (i == 0 && tighten) ++key.tightenings;
   }
 }
 
 void KeyedReader::FetchCell(const CellRecord& cell, RoundBuilder& round) {
   for (const uint32_t s : askable_) {
-    const auto found = cell.at.find(s);
-    if (found == cell.at.end() || found->second.spills.Left() == 0 ||
-        found->second.unexplained[0] == 0)
-      continue;
-    const Held& held = found->second.spills;
+    const CellRecord::AtSwitch* at = cell.at.Find(s);
+    if (at == nullptr || at->spills.Left() == 0 || at->unexplained[0] == 0) continue;
+    const Held& held = at->spills;
     const int64_t limit = std::clamp<int64_t>(round.room() - 1, 1, held.Left());
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
@@ -245,7 +254,7 @@ bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
     return false;
   const std::vector<uint32_t> holding = Holding(key);
   double held = 0;
-  for (const uint32_t s : holding) held += key.at.at(s).spills.count;
+  for (const uint32_t s : holding) held += key.at.Find(s)->spills.count;
   int extra = 0;
   const auto suffices = [&](int shift) {
     const auto proof =
@@ -258,7 +267,7 @@ bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
 
   const auto shift = static_cast<uint8_t>(ShiftOf(*key.cell) + extra);
   for (const uint32_t s : holding) {
-    const uint32_t limit = (key.at.at(s).spills.count >> extra) * 5 / 4 + 1;
+    const uint32_t limit = (key.at.Find(s)->spills.count >> extra) * 5 / 4 + 1;
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) break;
     ask->fetches.push_back(
@@ -279,7 +288,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
     batch = wanted << std::min(key.fetches, 16);
   }
   for (const uint32_t s : Holding(key)) {
-    const Held& spills = key.at.at(s).spills;
+    const Held& spills = key.at.Find(s)->spills;
     const int64_t limit = std::clamp<int64_t>(std::min(batch, round.room() - 1), 1, spills.Left());
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;

@@ -159,6 +159,15 @@ Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
   return {RemainderIsQuiet() ? Remedy::kWiden : Remedy::kNone, doubt};
 }
 
+// A scan with cutoffs is steered by the keys that it has named, so those must be kept up to date.
+bool KeyedReader::IsMidScan() {
+  if (allowance_ > 0 || seeks_top_) return false;
+  ledger_.SettleSilences(absent_);
+  return !RemainderIsQuiet() && std::ranges::any_of(askable_, [&](uint32_t s) {
+    return NeedsScan(s) && ledger_.sources()[s].more_entries > 0;
+  });
+}
+
 bool KeyedReader::RemainderIsQuiet() const {
   return quiet_ && std::ranges::all_of(quiet_by_shift_, [&](const auto& quiet) {
            return Size(ledger_.Unrecorded(quiet.first)) <= quiet.second;
@@ -174,7 +183,7 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
                              const std::vector<const CellRecord*>& exempt, RoundBuilder& round) {
   pipeline::Ask* ask =
       round.Buy(s, blank_, std::min(limit, std::max<int64_t>(round.room() - 1, 1)));
-  if (ask == nullptr) return;
+  if (ask == nullptr || round.rehearsal()) return;
   ask->cutoff = cutoffs_[s];
   ask->except = ledger_.sources()[s].listed;
   for (const CellRecord* cell : exempt)
@@ -188,9 +197,10 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
 // Cells with a key that has shown much of the quiet bound; if `named`, where all such keys passed
 // it.
 std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
+  if (allowance_ == 0) return {};
   std::map<uint32_t, bool> all_passed;
   for (const KeyRecord& key : ledger_.keys()) {
-    if (allowance_ == 0 || key.cell == nullptr) continue;
+    if (key.cell == nullptr) continue;
     const int64_t quiet = QuietIn(*key.cell);
     if (std::cmp_less_equal(key.weight, quiet / kHeavyDivisor)) continue;
     all_passed.try_emplace(key.cell->index, true).first->second &=

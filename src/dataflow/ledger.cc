@@ -14,8 +14,8 @@ using pipeline::kUnbounded;
 template <typename Cell>
 auto* ReadCellAt(Cell& cell, uint32_t s) {
   const auto read = [&](Cell& level) {
-    const auto found = level.at.find(s);
-    return found != level.at.end() && !found->second.rest.empty() ? &found->second : nullptr;
+    auto* found = level.at.Find(s);
+    return found != nullptr && !found->rest.empty() ? found : nullptr;
   };
   auto* at = read(cell);
   for (size_t i = 0; at == nullptr && i < cell.parents.size(); ++i) at = read(*cell.parents[i]);
@@ -38,6 +38,7 @@ CellRecord* Ledger::Record(const CellId& id, const Key& name) {
     cell =
         &cells_.emplace_back(CellRecord{.id = id, .name = map_.NameOf(id, name), .index = index});
   }
+  cell->stale = true;
   return cell;
 }
 
@@ -63,6 +64,7 @@ KeyRecord& Ledger::Track(const Key& key) {
     // What is not a key at all is certainly not there, and must not be unpacked.
     if (key.size() != pipeline::WordsOf(map_.table().keys)) record->cell = nullptr;
   }
+  if (record->cell != nullptr) record->cell->stale = true;
   return *record;
 }
 
@@ -91,19 +93,20 @@ void Ledger::AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Se
   for (const pipeline::Cutoff& cutoff : ask.cell_cutoffs) {
     CellRecord* cell = CellNamed(cutoff.key);
     if (cell == nullptr) continue;
-    named.insert(cell);
-    std::optional<uint64_t>& own = cell->at[s].cutoff;
-    if (!own) source.cells.push_back(cell);
-    own = std::min(own.value_or(source.cutoff), proved(cutoff.value));
+    if (ask.cutoff != kUnbounded) named.insert(cell);
+    if (cell->cutoffs.Find(s) == nullptr) source.cells.push_back(cell);
+    uint64_t& own = cell->cutoffs.Get(s, source.cutoff);
+    own = std::min(own, proved(cutoff.value));
   }
   if (ask.cutoff == kUnbounded) return;
+  all_stale_ = true;
   source.cutoff = std::min(source.cutoff, proved(ask.cutoff));
   source.more_entries = section.more_entries;
   source.scanned = true;
   source.entries_scanned += section.entries.size();
   for (CellRecord* cell : source.cells) {
-    std::optional<uint64_t>& own = cell->at[s].cutoff;
-    if (!named.contains(cell)) own = std::min(own.value_or(kUnbounded), proved(ask.cutoff));
+    uint64_t& own = cell->cutoffs.Get(s);
+    if (!named.contains(cell)) own = std::min(own, proved(ask.cutoff));
   }
 }
 
@@ -112,16 +115,16 @@ void Ledger::AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::
   for (size_t i = 0; i < std::min<size_t>(section.probes_done, ask.probes.size()); ++i) {
     KeyRecord& key = Track(ask.probes[i].key);
     if (key.cell == nullptr) continue;
-    key.cell->at[s];
-    KeyRecord::AtSwitch& at = key.at[s];
-    if (!at.probed) at.cutoff = std::min(at.cutoff, ask.probes[i].value);
+    if (const auto* at = key.at.Find(s); at != nullptr && at->probed) continue;
+    uint64_t& cutoff = key.cutoffs.Get(s, kUnbounded);
+    cutoff = std::min(cutoff, ask.probes[i].value);
   }
 }
 
 void Ledger::AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry) {
   CellRecord* cell = CellNamed(entry.key);
   if (cell == nullptr) return;
-  CellRecord::AtSwitch& at = cell->at[s];
+  CellRecord::AtSwitch& at = cell->at.Get(s);
   if (std::exchange(at.listed, true)) return;
   cell->read = true;
   at.rest = tally_.Read(entry.rest);
@@ -137,8 +140,8 @@ void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool pr
   for (CellRecord* parent : key.cell->parents) {
     if (parent->id.index == reading.zoom_length) cell = parent;
   }
-  CellRecord::AtSwitch& in_cell = cell->at[s];
-  KeyRecord::AtSwitch& at = key.at[s];
+  CellRecord::AtSwitch& in_cell = cell->at.Get(s);
+  KeyRecord::AtSwitch& at = key.at.Get(s);
   at.counted = tally_.Read(reading.counted);
   const Counts rest = tally_.Read(reading.rest);
   (reading.pinned ? at.pin_overflow : in_cell.rest) = rest;
@@ -160,8 +163,7 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
   for (const pipeline::Spill& spill : section.spills) {
     KeyRecord& key = Track(spill.key);
     if (key.cell == nullptr || !sources_[s].serials.insert(spill.serial).second) continue;
-    key.cell->at[s];
-    KeyRecord::AtSwitch& at = key.at[s];
+    KeyRecord::AtSwitch& at = key.at.Get(s);
     ++at.spills_seen;
     if (IsDistinct()) {
       key.elements.insert(spill.element);
@@ -175,7 +177,7 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
     CellRecord* cell = CellNamed(fetch.key);
     if (cell == nullptr || fetch.sample_shift > 0) continue;
     if (fetch.of == Fetch::Of::kKey) {
-      Advance(Track(fetch.key).at[s].spills, fetch);
+      Advance(Track(fetch.key).at.Get(s).spills, fetch);
     } else if (CellRecord::AtSwitch* at = ReadCellAt(*cell, s)) {
       Advance(at->spills, fetch);
     }
@@ -186,12 +188,6 @@ uint32_t Ledger::SpillsAccounted(const KeyRecord::AtSwitch& at) {
   return std::max(at.spills_seen, at.spills.fetched);
 }
 
-uint64_t Ledger::CutoffAt(const CellRecord& cell, uint32_t switch_index) const {
-  const auto found = cell.at.find(switch_index);
-  const uint64_t general = sources_[switch_index].cutoff;
-  return found == cell.at.end() ? general : found->second.cutoff.value_or(general);
-}
-
 // The key may be an entry that was not listed, or hide in the rest of a cell that was.
 Counts Ledger::UnnamedAt(const CellRecord& cell, uint32_t switch_index) const {
   Counts bound = tally_.Under(CutoffAt(cell, switch_index), map_.Shift(cell.id.region));
@@ -199,15 +195,27 @@ Counts Ledger::UnnamedAt(const CellRecord& cell, uint32_t switch_index) const {
   return bound;
 }
 
+bool Ledger::IsSilent(const KeyRecord& key, uint32_t s) const {
+  return key.at.Find(s) == nullptr && ReadCellAt(std::as_const(*key.cell), s) == nullptr;
+}
+
+uint64_t Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index, size_t measure) const {
+  if (!IsSilent(key, switch_index)) return UnseenAt(key, switch_index)[measure];
+  const uint64_t cutoff =
+      std::min(CutoffAt(*key.cell, switch_index), key.cutoffs.ValueOr(switch_index, kUnbounded));
+  return tally_.Under(cutoff, map_.Shift(key.cell->id.region), measure);
+}
+
 Counts Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index) const {
-  const auto found = key.at.find(switch_index);
-  if (found == key.at.end()) return UnnamedAt(*key.cell, switch_index);
-  const KeyRecord::AtSwitch& at = found->second;
-  if (at.counted.empty()) {
+  const KeyRecord::AtSwitch* found = key.at.Find(switch_index);
+  if (found == nullptr || found->counted.empty()) {
     Counts bound = UnnamedAt(*key.cell, switch_index);
-    tally_.Tighten(bound, tally_.Under(at.cutoff, map_.Shift(key.cell->id.region)));
+    if (const uint64_t* cutoff = key.cutoffs.Find(switch_index)) {
+      tally_.Tighten(bound, tally_.Under(*cutoff, map_.Shift(key.cell->id.region)));
+    }
     return bound;
   }
+  const KeyRecord::AtSwitch& at = *found;
   const uint32_t accounted = SpillsAccounted(at);
   if (at.spills.whole && accounted >= at.spills.count) return tally_.none();
   Counts bound = at.pin_overflow;
@@ -251,6 +259,10 @@ void Ledger::SettleCell(CellRecord& cell) {
     for (uint32_t s = 0; s < sources_.size(); ++s) replace_silence(s);
   } else {
     for (const auto& [s, at] : cell.at) replace_silence(s);
+    for (const auto& [s, cutoff] : cell.cutoffs) {
+      if (absent_[s] || cell.at.Find(s) != nullptr) continue;
+      tally_.MoveCutoff(cell.unnamed_parts, sources_[s].cutoff, cutoff, shift);
+    }
   }
   // An unread level of a table that zooms is covered by the level above it.
   cell.unnamed = cell.read || !map_.Zooms() ? tally_.Total(cell.unnamed_parts) : tally_.none();
@@ -260,11 +272,21 @@ void Ledger::SettleKey(KeyRecord& key) {
   Counts named = tally_.none();
   RunningTotal unseen = key.cell != nullptr ? key.cell->unnamed_parts : tally_.Zero();
   key.occurs = false;
-  for (const auto& [s, at] : key.at) {
-    if (key.cell != nullptr && !absent_[s]) {
-      tally_.Remove(unseen, UnnamedAt(*key.cell, s));
-      tally_.Add(unseen, UnseenAt(key, s));
+  const auto narrow = [&](uint32_t s) {
+    tally_.Remove(unseen, UnnamedAt(*key.cell, s));
+    tally_.Add(unseen, UnseenAt(key, s));
+  };
+  for (const auto& [s, cutoff] : key.cutoffs) {
+    if (absent_[s] || key.at.Find(s) != nullptr) continue;
+    if (IsSilent(key, s)) {
+      const uint64_t before = CutoffAt(*key.cell, s);
+      tally_.MoveCutoff(unseen, before, std::min(before, cutoff), map_.Shift(key.cell->id.region));
+    } else {
+      narrow(s);
     }
+  }
+  for (const auto& [s, at] : key.at) {
+    if (key.cell != nullptr && !absent_[s]) narrow(s);
     if (!at.counted.empty()) tally_.Add(named, at.counted);
     if (!at.spilled.empty()) tally_.Add(named, at.spilled);
     key.occurs |= at.spills.count > 0 || at.spills_seen > 0;
@@ -275,9 +297,9 @@ void Ledger::SettleKey(KeyRecord& key) {
   key.estimate.unseen = tally_.Total(unseen);
 }
 
-void Ledger::Settle(const std::vector<bool>& absent) {
-  if (settled_ && absent == absent_) return;
-  settled_ = true;
+void Ledger::SettleSilences(const std::vector<bool>& absent) {
+  all_stale_ |= absent != absent_;
+  if (!all_stale_) return;
   absent_ = absent;
   for (const int shift : map_.shifts()) {
     RunningTotal& silence = silences_[shift] = tally_.Zero();
@@ -285,12 +307,29 @@ void Ledger::Settle(const std::vector<bool>& absent) {
       if (!absent[s]) tally_.Add(silence, tally_.Under(sources_[s].cutoff, shift));
     }
   }
+}
+
+void Ledger::Settle(const std::vector<bool>& absent) {
+  SettleSilences(absent);
+  if (std::exchange(settled_, true) && !all_stale_) return;
+  // The levels of a table that zooms rest on each other.
+  const bool all = std::exchange(all_stale_, false) || map_.Zooms();
   for (CellRecord& cell : cells_) {
+    cell.stale |= all;
+    if (!cell.stale) continue;
     for (auto& [s, at] : cell.at) at.unexplained = at.rest;
   }
-  for (const KeyRecord& key : keys_) Explain(key);
-  for (CellRecord& cell : cells_) SettleCell(cell);
-  for (KeyRecord& key : keys_) SettleKey(key);
+  const auto is_stale = [](const KeyRecord& key) { return key.cell == nullptr || key.cell->stale; };
+  for (const KeyRecord& key : keys_) {
+    if (is_stale(key)) Explain(key);
+  }
+  for (CellRecord& cell : cells_) {
+    if (cell.stale) SettleCell(cell);
+  }
+  for (KeyRecord& key : keys_) {
+    if (is_stale(key)) SettleKey(key);
+  }
+  for (CellRecord& cell : cells_) cell.stale = false;
 }
 
 }  // namespace needlepoint::dataflow

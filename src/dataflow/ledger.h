@@ -8,6 +8,7 @@
 #include <deque>
 #include <vector>
 
+#include "dataflow/by_switch.h"
 #include "dataflow/tally.h"
 #include "dataflow/view_map.h"
 
@@ -25,8 +26,6 @@ struct Held {
 
 struct CellRecord {
   struct AtSwitch {
-    // No entry of the cell that was not listed is over this. Unset: the switch's own cutoff.
-    std::optional<uint64_t> cutoff;
     Counts rest;           // Empty until it is read.
     Counts unexplained;    // `rest`, less what is known to belong to named keys.
     bool listed = false;   // Its incumbent is known.
@@ -36,8 +35,11 @@ struct CellRecord {
   CellId id;
   pipeline::Key name;
   uint32_t index = 0;
-  absl::flat_hash_map<uint32_t, AtSwitch> at;
+  BySwitch<AtSwitch> at;
+  // No entry of the cell that was not listed is over this. If there is none: the switch's own.
+  BySwitch<uint64_t> cutoffs;
   bool read = false;
+  bool stale = true;  // Something was learned of it, or of a key in it, since it was settled.
   std::vector<CellRecord*> parents;  // The wider cells of a table that zooms.
   Counts unnamed;                    // The most that a key with no record can have.
   RunningTotal unnamed_parts;
@@ -46,9 +48,8 @@ struct CellRecord {
 
 struct KeyRecord {
   struct AtSwitch {
-    uint64_t cutoff = pipeline::kUnbounded;  // A probe showed that the key is not over this.
-    Counts counted;                          // Empty until it is read.
-    Counts pin_overflow;                     // Not empty if the key is pinned.
+    Counts counted;       // Empty until it is read.
+    Counts pin_overflow;  // Not empty if the key is pinned.
     Counts spilled;
     uint32_t spills_seen = 0;
     bool listed = false;
@@ -59,7 +60,8 @@ struct KeyRecord {
   pipeline::Key key;
   uint32_t index = 0;
   CellRecord* cell = nullptr;  // The finest; none if the key lies outside the view.
-  absl::flat_hash_map<uint32_t, AtSwitch> at;
+  BySwitch<AtSwitch> at;
+  BySwitch<uint64_t> cutoffs;  // A probe showed that the key is not over this.
   absl::flat_hash_set<pipeline::Key> elements;
   Estimate estimate;    // In samples, if the region samples.
   uint64_t weight = 0;  // What was counted under its name, in the cutoffs' measure.
@@ -96,15 +98,22 @@ class Ledger {
   // Brings every estimate up to date. What an `absent` switch has not shown is taken not to exist.
   void Settle(const std::vector<bool>& absent);
 
+  // The part of Settle that Unrecorded needs.
+  void SettleSilences(const std::vector<bool>& absent);
+
   // The most that a key can have in a cell with no record.
   Counts Unrecorded(int shift) const { return tally_.Total(silences_.at(shift)); }
 
   // Of a key's spills at a switch, those that have been fetched or are known to be repeats.
   static uint32_t SpillsAccounted(const KeyRecord::AtSwitch& at);
 
-  uint64_t CutoffAt(const CellRecord& cell, uint32_t switch_index) const;
+  uint64_t CutoffAt(const CellRecord& cell, uint32_t switch_index) const {
+    return cell.cutoffs.ValueOr(switch_index, sources_[switch_index].cutoff);
+  }
   Counts UnnamedAt(const CellRecord& cell, uint32_t switch_index) const;
   Counts UnseenAt(const KeyRecord& key, uint32_t switch_index) const;
+  // One measure of UnseenAt. Quick at a switch that has only been silent, as most have.
+  uint64_t UnseenAt(const KeyRecord& key, uint32_t switch_index, size_t measure) const;
 
   const ViewMap& map() const { return map_; }
   const Tally& tally() const { return tally_; }
@@ -124,6 +133,8 @@ class Ledger {
   void AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool probed);
   CellRecord* Record(const CellId& id, const pipeline::Key& name);
 
+  // Whether nothing but cutoffs is known of the key and its cell there.
+  bool IsSilent(const KeyRecord& key, uint32_t s) const;
   void Explain(const KeyRecord& key);
   void SettleCell(CellRecord& cell);
   void SettleKey(KeyRecord& key);
@@ -138,6 +149,7 @@ class Ledger {
   absl::flat_hash_map<pipeline::Key, KeyRecord*> key_of_;
 
   bool settled_ = false;
+  bool all_stale_ = true;  // A silence has changed, and every estimate rests on those.
   std::vector<bool> absent_;
   absl::flat_hash_map<int, RunningTotal> silences_;  // Of all present switches, by sample shift.
 };

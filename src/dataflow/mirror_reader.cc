@@ -85,8 +85,12 @@ bool MirrorReader::HasMore(uint32_t s) const {
   return !summary || fetched_[s] < summary->spills_held;
 }
 
+bool MirrorReader::IsMidScan() {
+  return std::ranges::any_of(askable_, [&](uint32_t s) { return HasMore(s); });
+}
+
 Proposal MirrorReader::Propose(const Doubt& doubt) {
-  if (std::ranges::none_of(askable_, [&](uint32_t s) { return HasMore(s); })) return {};
+  if (!IsMidScan()) return {};
   return {follows_ ? Remedy::kFetch : Remedy::kScan, doubt};
 }
 

@@ -15,6 +15,7 @@ class MirrorReader : public Reader {
   Relation Rows(const Leaf& leaf, Assume assume) override;
   Proposal Propose(const Doubt& doubt) override;
   void Pursue(const Proposal& proposal, RoundBuilder& round) override;
+  bool IsMidScan() override;
 
   // What the packets that arrived suggest, if each stands for those that were thinned out.
   Relation Extrapolate() const;

@@ -1,6 +1,7 @@
 #include "dataflow/query_run.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "dataflow/operators.h"
@@ -13,6 +14,9 @@ namespace {
 using query::Reason;
 
 constexpr size_t kLeastHalvedRound = 32;  // Tuples a switch.
+
+// Past this, evaluating the query between the rounds of a scan costs more than it might save.
+constexpr int64_t kBulkTuples = 20'000;
 
 // When the budget is short, naming a key comes before clearing a cell, and both before exact
 // values. Reads go last among keys: they cost the most, and a fetch finishes what an earlier read
@@ -33,7 +37,7 @@ class Run : public QueryRun {
         given_up_(asked_.size()) {}
 
   int64_t Wanted(int64_t budget) override {
-    Deliberate();
+    Prepare();
     RoundBuilder round = Build(budget, true);
     starved_ = round.forgone();
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
@@ -43,7 +47,7 @@ class Run : public QueryRun {
   }
 
   Round Next(int64_t grant) override {
-    Deliberate();
+    Prepare();
     Round round = Build(grant, false).Finish();
     for (size_t s = 0; s < round.asks.size(); ++s) {
       if (!round.asks[s].empty()) asked_[s] = true;
@@ -96,13 +100,28 @@ class Run : public QueryRun {
  private:
   Relation Answer(Assume assume) { return Evaluate(query_.steps, readers_.Leaves(assume)); }
 
-  // Evaluates what is known, and picks a remedy for each row that is not exact.
-  void Deliberate() {
-    if (answer_) return;
+  void SetReach() {
     std::vector<bool> silent(asked_.size());
     for (size_t s = 0; s < silent.size(); ++s)
       silent[s] = !heard_[s] && (asked_[s] || given_up_[s]);
     for (const auto& reader : readers_.all()) reader->SetReach(silent, given_up_);
+  }
+
+  // Leaves the next round's proposals: the last round's, if they were bulk scans that go on.
+  void Prepare() {
+    if (answer_) return;
+    SetReach();
+    const auto goes_on = [&](const Proposal& proposal) {
+      return proposal.remedy == Remedy::kScan && readers_.all()[proposal.doubt.reader]->IsMidScan();
+    };
+    if (tuples_ < kBulkTuples || std::ranges::none_of(proposals_, goes_on)) return Deliberate();
+    std::erase_if(proposals_, std::not_fn(goes_on));
+  }
+
+  // Evaluates what is known, and picks a remedy for each row that is not exact.
+  void Deliberate() {
+    if (answer_) return;
+    SetReach();
     do {
       answer_ = Answer(Assume::kOnlyPresent);
     } while (!ChooseRemedies());

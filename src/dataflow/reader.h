@@ -104,6 +104,8 @@ class Reader {
   virtual Relation Rows(const Leaf& leaf, Assume assume) = 0;
   virtual Proposal Propose(const Doubt& doubt) = 0;
   virtual void Pursue(const Proposal& proposal, RoundBuilder& round) = 0;
+  // Whether it is partway through reading all of its view.
+  virtual bool IsMidScan() = 0;
   virtual void Report(LeafUsage& usage);
 
   // Asks for summaries where the round does not already.

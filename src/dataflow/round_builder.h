@@ -1,7 +1,9 @@
 // Gathers one round's asks within a grant of tuples.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
 
 #include "dataflow/query_run.h"
 
@@ -9,36 +11,36 @@ namespace needlepoint::dataflow {
 
 class RoundBuilder {
  public:
-  // A `rehearsal` only finds the price: readers must not remember having asked.
+  // A `rehearsal` only finds the price: readers must not remember having asked, and need
+  // not fill in the asks.
   RoundBuilder(size_t switches, int64_t grant, bool rehearsal)
-      : switches_(switches), grant_(grant), rehearsal_(rehearsal) {}
+      : grant_(grant), rehearsal_(rehearsal), chances_(switches) {
+    round_.asks.resize(switches);
+  }
 
   // The switch's ask for the view and window of `blank`, with room for `records` more. Null if the
   // grant does not stretch to it.
   pipeline::Ask* Buy(uint32_t switch_index, const pipeline::Ask& blank, int64_t records) {
-    const std::tuple id(switch_index, blank.view, blank.window);
-    auto found = open_.find(id);
-    const int64_t price = records + (found == open_.end() ? 1 : 0);
+    const size_t place = PlaceOf(switch_index, blank);
+    std::vector<pipeline::Ask>& asks = round_.asks[switch_index];
+    const int64_t price = records + (place == asks.size() ? 1 : 0);
     if (price > room()) {
       Forgo();
       return nullptr;
     }
     round_.granted += price;
-    round_.asks.resize(switches_);
-    std::vector<pipeline::Ask>& asks = round_.asks[switch_index];
-    if (found == open_.end()) {
-      found = open_.emplace(id, asks.size()).first;
-      asks.push_back(blank);
-    }
-    asks[found->second].limit += static_cast<uint32_t>(records);
-    return &asks[found->second];
+    if (place == asks.size()) asks.push_back(blank);
+    asks[place].limit += static_cast<uint32_t>(records);
+    return &asks[place];
   }
 
   // The same for an item that will most likely get no answer: room for one in every few.
   pipeline::Ask* BuyChance(uint32_t switch_index, const pipeline::Ask& blank) {
-    int64_t& chances = chances_[{switch_index, blank.view, blank.window}];
-    pipeline::Ask* ask = Buy(switch_index, blank, Price(chances));
-    if (ask != nullptr) ++chances;
+    const size_t place = PlaceOf(switch_index, blank);
+    auto& chances = chances_[switch_index];
+    if (chances.size() <= place) chances.resize(place + 1);
+    pipeline::Ask* ask = Buy(switch_index, blank, Price(chances[place]));
+    if (ask != nullptr) ++chances[place];
     return ask;
   }
 
@@ -49,24 +51,29 @@ class RoundBuilder {
   int64_t granted() const { return round_.granted; }
   bool rehearsal() const { return rehearsal_; }
   bool forgone() const { return forgone_; }
-  Round Finish() && { return std::move(round_); }
+  Round Finish() && { return round_.granted > 0 ? std::move(round_) : Round{}; }
 
  private:
-  using AskId = std::tuple<uint32_t, uint64_t, Window>;
+  // Among the switch's asks; past the last if it has none for that view and window.
+  size_t PlaceOf(uint32_t switch_index, const pipeline::Ask& blank) const {
+    size_t place = 0;
+    for (const pipeline::Ask& ask : round_.asks[switch_index]) {
+      if (ask.view == blank.view && ask.window == blank.window) break;
+      ++place;
+    }
+    return place;
+  }
 
   // The more such items there are, the likelier that they come from a surge and are all silent.
   static int64_t Price(int64_t earlier) {
-    const int64_t one_in = earlier < 4 ? 1 : earlier < 128 ? 3 : 16;
-    return earlier % one_in == 0 ? 1 : 0;
+    return earlier < 4 || (earlier < 128 ? earlier % 3 : earlier % 16) == 0 ? 1 : 0;
   }
 
-  size_t switches_;
   int64_t grant_;
   bool rehearsal_;
   bool forgone_ = false;
   Round round_;
-  absl::flat_hash_map<AskId, size_t> open_;
-  absl::flat_hash_map<AskId, int64_t> chances_;
+  std::vector<absl::InlinedVector<int64_t, 2>> chances_;  // Of each ask.
 };
 
 }  // namespace needlepoint::dataflow

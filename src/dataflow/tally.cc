@@ -24,12 +24,9 @@ Tally::Tally(const std::vector<pipeline::Measure>& measures, uint8_t cutoff_meas
 }
 
 Counts Tally::Under(uint64_t cutoff, int shift) const {
-  if (cutoff == 0) return none_;
-  Counts bound = unknown_;
-  if (cutoff != pipeline::kUnbounded) {
-    bound[cutoff_measure_] = std::min(cutoff >> shift, bound[cutoff_measure_]);
-  }
-  return bound[0] == 0 ? none_ : bound;
+  Counts bound = none_;
+  for (size_t i = 0; i < bound.size(); ++i) bound[i] = Under(cutoff, shift, i);
+  return bound;
 }
 
 Counts Tally::Read(const Counts& counts) const {
@@ -81,6 +78,13 @@ void Tally::Add(RunningTotal& total, const Counts& part) const {
 
 void Tally::Remove(RunningTotal& total, const Counts& part) const {
   for (size_t i = 0; i < part.size(); ++i) total.sums[i] -= part[i];
+}
+
+void Tally::MoveCutoff(RunningTotal& total, uint64_t from, uint64_t to, int shift) const {
+  for (size_t i = 0; i < total.sums.size(); ++i) {
+    total.sums[i] += Wide{Under(to, shift, i)} - Under(from, shift, i);
+    if (!Adds(i) && to > from) Add(total.extremes, Under(to, shift));
+  }
 }
 
 Counts Tally::Total(const RunningTotal& total) const {

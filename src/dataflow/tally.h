@@ -1,6 +1,7 @@
 // Arithmetic on a table's counters.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "dataflow/expression.h"
@@ -33,6 +34,11 @@ class Tally {
 
   // What an entry can hold if it is not over `cutoff`, in a region that samples by `shift`.
   Counts Under(uint64_t cutoff, int shift) const;
+  uint64_t Under(uint64_t cutoff, int shift, size_t measure) const {
+    if (cutoff == 0 || (cutoff_measure_ == 0 && cutoff >> shift == 0)) return none_[measure];
+    if (measure != cutoff_measure_ || cutoff == pipeline::kUnbounded) return unknown_[measure];
+    return std::min(cutoff >> shift, unknown_[measure]);
+  }
 
   // A switch's reading, made safe to compute with.
   Counts Read(const Counts& counts) const;
@@ -45,6 +51,8 @@ class Tally {
   RunningTotal Zero() const { return {decltype(RunningTotal::sums)(none_.size()), none_}; }
   void Add(RunningTotal& total, const Counts& part) const;
   void Remove(RunningTotal& total, const Counts& part) const;
+  // Replaces one part, which was Under(from), with Under(to).
+  void MoveCutoff(RunningTotal& total, uint64_t from, uint64_t to, int shift) const;
   Counts Total(const RunningTotal& total) const;
 
   // The measure's value, given that the key has a packet.

@@ -18,3 +18,30 @@ share suggested.
 
 `kestrel-storm` cut to 90 million packets a window, with `--sample 5` (42 queries), took 29 CPU seconds
 and 519 MB for one window, generator included.
+
+## At full size
+
+That came to 320 ns a packet and an estimated 70 GB a window, for machines that have 32 GB. The
+byte-string keys and the 8,192 groups above were given up.
+
+- **Keys are fixed-width words**, with the width taken from the field that a key copies. A pair of IPv4
+  addresses is 8 bytes in an open-addressing table. Text is numbered in a dictionary.
+- **A `distinct` is split by the keys of the `reduce` after it**, so that reduce needs no table of its own.
+- **Parts that do not fit are dropped and filled by another reading.** Choosing a number of passes
+  beforehand was rejected: nothing tells how many groups a surge will make.
+- **A query scoped to a few destinations gets batches of its own**, through one lookup a packet.
+
+One full `kestrel-storm` window with `--sample 5` then took 12.7 GB and 2,405 CPU seconds in user mode:
+200 ns a packet, against an aim of 40. The machine was overloaded, and the generator alone ran at 29 ns
+on it, where it had run at 10; so these times do not compare with the earlier ones. Testing header
+fields in place, without first copying them into columns, then cut loading and filtering from about
+1.8 to 1.1 times the generator's cost.
+
+Folding groups remains two fifths of the time. With 4,096, 16,384, 65,536 and 262,144 groups a thread
+it took 240, 135, 124 and 112 ns a packet, on one switch. I guessed that page-table misses were the
+cause; aligning the tables to huge pages gained nothing, and was taken out.
+
+A surge window is still too dear. At 1/400 of its size and memory it took 174 CPU seconds, and 17
+without the four kinds that count distinct spoofed sources. Counting packets by hashed key first would
+rule out nearly every source for two of those kinds. It was not built: the other two must hold some
+9 billion pairs whatever is done.

@@ -117,6 +117,9 @@ ExpressionPtr Unary(const Expr& expr, const ExpressionPtr& arg) {
   return Compute(expr.type, cut, arg);
 }
 
+// Unlike `&&` it has no branch, which packets would make hard to predict.
+bool Both(bool a, bool b) { return a & b; }
+
 // An expression that finds its true rows directly. It is never absent.
 class Condition : public Expression {
  public:
@@ -173,12 +176,12 @@ class NumberTest : public Condition {
     if (header_) {
       const Packet* packets = (*header_->batch)->packets.data();
       return passed.SelectIf(rows, [this, packets, field = header_->field](size_t row) {
-        return packets[row].Has(field) & holds_(packets[row].Bits(field));
+        return Both(packets[row].Has(field), holds_(packets[row].Bits(field)));
       });
     }
     const Cells& cells = arg_->Read(rows);
-    passed.SelectIf(rows,
-                    [&](size_t row) { return cells.present[row] & holds_(cells.numbers[row]); });
+    passed.SelectIf(
+        rows, [&](size_t row) { return Both(cells.present[row], holds_(cells.numbers[row])); });
   }
 
  private:
@@ -245,7 +248,7 @@ class InPrefixes : public Condition {
     passed.SelectIf(rows, [&](size_t row) {
       bool inside = false;
       for (const Member& member : members_) inside |= member.Contains(cells.prefixes[row]);
-      return inside & cells.present[row];
+      return Both(inside, cells.present[row]);
     });
   }
 

@@ -16,8 +16,6 @@
 namespace needlepoint {
 namespace {
 
-constexpr uint64_t kSamplePackets = 4'000'000;
-
 struct Totals {
   int64_t results = 0;
   int64_t inexact = 0;
@@ -149,7 +147,7 @@ absl::Status Measure(const std::string& file, const traffic::ScenarioOptions& op
   const Traffic traffic = scenario->traffic();
   planning::Decision decision =
       planning::Planner::Create(scenario->config(), traffic.topology,
-                                scenario->SampleTraining(kSamplePackets))
+                                scenario->SampleTraining(kMaxTrainingPackets))
           ->Start(queries, traffic.timeline.stretches[0].first, Mix(options.seed.value_or(0), 0));
   for (const planning::Verdict& verdict : decision.verdicts) {
     if (!verdict.why.empty()) fmt::print("{}: {}\n", verdict.name, verdict.why);

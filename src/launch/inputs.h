@@ -13,8 +13,6 @@
 
 namespace needlepoint::launch {
 
-inline constexpr uint64_t kMaxTrainingPackets = 2'000'000;
-
 // The options of the same names. An empty text is an option that was not given.
 struct InputOptions {
   std::string queries;  // With a scenario, these replace its queries and its changes.

@@ -39,6 +39,8 @@ struct Traffic {
   std::function<absl::StatusOr<Lanes>(uint32_t switch_index)> open;
 };
 
+inline constexpr uint64_t kMaxTrainingPackets = 4'000'000;  // A planner holds them in memory.
+
 // A uniform sample of a network's packets, to plan from.
 struct TrafficSample {
   std::vector<std::unique_ptr<PacketBatch>> batches;

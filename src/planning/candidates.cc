@@ -6,6 +6,7 @@
 #include "base/wire.h"
 #include "planning/lineage.h"
 #include "planning/split.h"
+#include "planning/tuple_prices.h"
 #include "planning/zooms.h"
 
 namespace needlepoint::planning {

@@ -84,18 +84,21 @@ std::string FormatLevels(const Table& table, const pipeline::View& view) {
   }
   int64_t cells = 0;
   for (const uint32_t region : view.regions) cells += table.regions[region].cells;
-  return fmt::format(
-      "{} regions, {} hashed cells that each name their heaviest key, {} pinned keys",
-      view.regions.size(), cells, view.pin_quota);
+  return fmt::format("{} region{}, {} hashed cells{}, {} pinned keys", view.regions.size(),
+                     view.regions.size() == 1 ? "" : "s", cells,
+                     table.anonymous ? "" : " that each name their heaviest key", view.pin_quota);
 }
 
 std::string FormatSpills(const Table& table, const pipeline::View& view, const Tap& tap) {
   Region sum{.cells = 0};
   for (const uint32_t region : view.regions) {
     sum.spill_quota += table.regions[region].spill_quota;
+    sum.pool_draw = std::min<uint64_t>(table.spill_pool,
+                                       uint64_t{sum.pool_draw} + table.regions[region].pool_draw);
     sum.cache_slots += table.regions[region].cache_slots;
   }
-  std::string text = fmt::format("up to {} a window at each switch", sum.spill_quota);
+  std::string text = fmt::format("{} a window at each switch", sum.spill_quota);
+  if (sum.pool_draw > 0) text += fmt::format(", and up to {} from the table's pool", sum.pool_draw);
   if (sum.cache_slots > 0) text += fmt::format(", behind a cache of {} pairs", sum.cache_slots);
   if (tap.sample_shift > 0) text += fmt::format("; samples 1 pair in {}", 1U << tap.sample_shift);
   if (tap.thinning > 1) text += fmt::format("; thinned to 1 packet in {}", tap.thinning);

@@ -11,8 +11,6 @@
 namespace needlepoint::planning {
 namespace {
 
-constexpr uint64_t kSamplePackets = 4'000'000;
-
 template <typename Work>
 auto Timed(std::string_view what, Work work) {
   const auto start = std::chrono::steady_clock::now();
@@ -80,7 +78,7 @@ absl::Status Run(const std::vector<std::string>& args) {
   NP_ASSIGN_OR_RETURN(const Config config,
                       ParseConfig(args.size() > 1 ? args[1] : "", "config", scenario->config()));
   NP_ASSIGN_OR_RETURN(const auto queries, query::Compile({scenario->Queries()}));
-  TrafficSample sample = scenario->SampleTraining(kSamplePackets);
+  TrafficSample sample = scenario->SampleTraining(kMaxTrainingPackets);
   const auto planner = Timed("create", [&] {
     return Planner::Create(config, scenario->traffic().topology, std::move(sample));
   });

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <optional>
 
-#include "planning/revision.h"
+#include "planning/resizing.h"
 #include "planning/training.h"
 
 namespace needlepoint::planning {

@@ -6,6 +6,7 @@
 
 #include "pipeline/limits.h"
 #include "planning/budget.h"
+#include "planning/tuple_prices.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -17,8 +18,6 @@ using pipeline::TableKind;
 constexpr double kNeededCellsPerThreshold = 1.75;
 constexpr double kWantedCellsPerThreshold = 16;
 constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out of the CPU's cache.
-// Near one packet a switch, two keys in a cell are enough to break a cutoff. Such cells are cheap.
-constexpr double kAnonymousCellsFactor = 12;
 constexpr double kCellsPerKey = 3;
 constexpr double kIsolatingCellsPerKey = 8;
 constexpr int64_t kIsolatingStages = 2;  // The most registers that one tap may want for that.
@@ -39,7 +38,6 @@ constexpr int64_t kMostPins = 4'096;
 constexpr int64_t kSurgeKeys =
     4'096;  // Heavy keys that a network-wide leader should have room for.
 
-constexpr double kSampledThreshold = 2'048;  // To twice that: decides a key at 1.2 thresholds.
 constexpr double kFewestSamples = 256;
 constexpr double kVerdictsPerNode = 10;  // In a window.
 // What a key at the leader's threshold should spill, for each element that a follower must show.
@@ -55,11 +53,6 @@ constexpr uint32_t kBaselineSampling = 2'000;
 constexpr Room kSmallRoom = {.cells = 1'024, .pins = 128, .cache_slots = 8'192, .burst = 65'536};
 constexpr double kSmallSharesOfMirrors = 8;
 
-constexpr double kQuietTuplesPerSwitch = 1;
-constexpr double kReservedTuplesPerSwitch = 0.1;
-constexpr double kReservedDoubtShare = 0.01;  // Of a node's budget; the pool pays for the rest.
-constexpr int64_t kFewestTuples = 32;
-constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter at any switch.
 constexpr double kLargestAmount = 1 << 28;
 
 int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
@@ -67,13 +60,6 @@ int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kL
 double Thresholds(const Tap& tap) {
   return tap.load.volume * tap.load.cell_share /
          static_cast<double>(std::max<int64_t>(tap.threshold, 1));
-}
-
-// A key at the threshold has about this many packets, or pairs.
-double PacketsAtThreshold(const Tap& tap) {
-  const auto threshold = static_cast<double>(tap.threshold);
-  if (tap.source.shape.kind == TableKind::kDistinct || tap.load.volume <= 0) return threshold;
-  return threshold * tap.load.packets / tap.load.volume;
 }
 
 void SizeLeader(Tap& tap) {
@@ -275,64 +261,6 @@ void Coarsen(Tap& tap, uint8_t coarseness) {
   for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots}) spare(part);
 }
 
-// The fewest tuples that deliver what the tap is read for.
-double LeastTuples(const Tap& tap, const PlannedQuery& query, const Network& network) {
-  const Load& load = tap.load;
-  const TableKind kind = tap.source.shape.kind;
-  if (kind == TableKind::kMirror) return load.packets / tap.thinning;
-  const double pairs = kind == TableKind::kDistinct ? load.volume : 0;
-  if (tap.role == Role::kWhole) return load.key_sightings + pairs;
-
-  // A key's elements are fetched only if no other leaf rules it out, which one mostly does.
-  const Tap& leader = *LeaderOf(query);
-  const double rows =
-      query.split.leaves.size() > 1 ? std::min(leader.load.rows, 1.0) : leader.load.rows;
-  const double proof = std::ldexp(PacketsAtThreshold(leader), -tap.sample_shift) / tap.thinning;
-  const double elements = std::min(pairs, rows * std::min(proof, 2 * kSampledThreshold));
-  if (!tap.source.shape.zoom_levels.empty()) return load.row_sightings + elements;
-  if (network.IsBaseline()) return load.key_sightings + elements;
-  return leader.load.row_sightings + elements;
-}
-
-// Cells that chance lifts over a switch's cutoff. At under a packet a switch, that is every cell.
-double NoiseTuples(const Tap& leader, const Network& network) {
-  if (network.IsBaseline()) return 0;
-  const double used = std::min(leader.load.key_sightings,
-                               static_cast<double>(leader.need.cells) * network.Switches()) /
-                      (leader.source.shape.anonymous ? kAnonymousCellsFactor : 1);
-  const double cutoff =
-      std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / network.Switches();
-  return used * (network.config.levers.local_bounds ? std::exp(-cutoff) : 1);
-}
-
-void PriceTuples(PlannedQuery& query, const Network& network) {
-  const Tap* leader = LeaderOf(query);
-  // Keys that only pass the first of several tests are not the answer, and may not all be read.
-  const bool screens = leader != nullptr && query.split.leaves.size() > 1 && !network.IsBaseline();
-  double certain = 0;
-  double doubtful = leader == nullptr ? 0 : NoiseTuples(*leader, network);
-  for (const Tap& tap : query.taps) {
-    // Training overestimates distinct counts, so their keys pass less often than it says.
-    const bool overestimated = tap.role == Role::kLeader &&
-                               tap.source.shape.kind == TableKind::kDistinct &&
-                               !network.IsBaseline();
-    (screens || overestimated ? doubtful : certain) += LeastTuples(tap, query, network);
-  }
-  const auto node = static_cast<double>(CapacityOf(network.config).node);
-  double reserved = certain + std::min(doubtful, kReservedDoubtShare * node);
-  double expected = certain + doubtful + kQuietTuplesPerSwitch * network.Switches();
-  if (query.coarse) {
-    reserved = expected =
-        query.coarseness == kCoarsest ? 0 : std::ldexp(reserved, -2 * query.coarseness);
-  } else if (query.live_tuples) {
-    reserved = expected = static_cast<double>(*query.live_tuples);
-  }
-  const int64_t floor = kFewestTuples + Whole(kReservedTuplesPerSwitch * network.Switches());
-  query.reservation = floor + std::llround(reserved);
-  query.expected_tuples =
-      floor + std::llround(network.IsBaseline() ? expected : std::min(expected, node));
-}
-
 }  // namespace
 
 double Network::SpillsPerWindow() const {
@@ -386,11 +314,6 @@ uint32_t PartsFor(const Tap& tap, const Network& network) {
 const Tap* LeaderOf(const PlannedQuery& query) {
   const auto leader = std::ranges::find(query.taps, Role::kLeader, &Tap::role);
   return leader == query.taps.end() ? nullptr : &*leader;
-}
-
-double Sightings(double packets, const Network& network) {
-  const double strays = -std::expm1(-kStrayShare * packets / network.Switches());
-  return std::min(packets, 1 + (network.Switches() - 1) * strays);
 }
 
 }  // namespace needlepoint::planning

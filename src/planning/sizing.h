@@ -33,7 +33,4 @@ uint32_t PartsFor(const Tap& tap, const Network& network);
 // Null if there is none.
 const Tap* LeaderOf(const PlannedQuery& query);
 
-// How many switches see a key that has so many packets.
-double Sightings(double packets, const Network& network);
-
 }  // namespace needlepoint::planning

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "planning/tuple_prices.h"
+
 namespace needlepoint::planning {
 namespace {
 

@@ -19,8 +19,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
-constexpr uint64_t kSamplePackets = 4'000'000;
-
 struct Work {
   int64_t packets = 0;
   Clock::duration reading{};
@@ -116,7 +114,8 @@ absl::Status Run(const std::vector<std::string>& args) {
   if (index >= traffic.topology.switches.size()) return BadInput("there is no switch {}", index);
   const Window first = traffic.timeline.stretches[0].first;
   const auto program = std::make_shared<const pipeline::Program>(
-      planning::Planner::Create(config, traffic.topology, scenario->SampleTraining(kSamplePackets))
+      planning::Planner::Create(config, traffic.topology,
+                                scenario->SampleTraining(kMaxTrainingPackets))
           ->Start(queries, first, Mix(1))
           .plan.program);
   const auto plane = pipeline::DataPlane::Create(config.limits, config.window_length,

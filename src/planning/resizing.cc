@@ -1,4 +1,4 @@
-#include "planning/revision.h"
+#include "planning/resizing.h"
 
 #include <algorithm>
 #include <cmath>

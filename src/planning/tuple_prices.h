@@ -1,0 +1,24 @@
+// Estimates what a sized query costs the stream side.
+#pragma once
+
+#include "planning/sizing.h"
+
+namespace needlepoint::planning {
+
+// Samples at a sampled threshold, up to twice this: enough to decide a key at about 1.2 thresholds.
+inline constexpr double kSampledThreshold = 2'048;
+
+// Near one packet a switch, two keys in a cell are enough to break a cutoff. Anonymous cells are
+// cheap, so a table has this many times more of them.
+inline constexpr double kAnonymousCellsFactor = 12;
+
+// A key at the threshold has about this many packets, or pairs.
+double PacketsAtThreshold(const Tap& tap);
+
+// How many switches see a key that has so many packets.
+double Sightings(double packets, const Network& network);
+
+// Sets the query's reservation and expected tuples.
+void PriceTuples(PlannedQuery& query, const Network& network);
+
+}  // namespace needlepoint::planning

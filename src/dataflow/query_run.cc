@@ -171,6 +171,10 @@ class Run : public QueryRun {
 
   RoundBuilder Build(int64_t grant, bool rehearsal) {
     RoundBuilder round(asked_.size(), grant, rehearsal);
+    // A struggling query most needs the planner to hear of it, so summaries go first if they are a
+    // small part of the grant.
+    const auto summaries = static_cast<int64_t>(readers_.all().size() * asked_.size());
+    if (rounds_ == 0 && !proposals_.empty() && grant >= 4 * summaries) Summarize(round);
     for (const Proposal& proposal : proposals_) {
       if (round.room() <= 0) {
         round.Forgo();
@@ -178,9 +182,12 @@ class Run : public QueryRun {
       }
       readers_.all()[proposal.doubt.reader]->Pursue(proposal, round);
     }
-    if (rounds_ > 0 || round.granted() == 0) return round;
-    for (const auto& reader : readers_.all()) reader->Summarize(round);
+    if (rounds_ == 0 && round.granted() > 0) Summarize(round);
     return round;
+  }
+
+  void Summarize(RoundBuilder& round) {
+    for (const auto& reader : readers_.all()) reader->Summarize(round);
   }
 
   Reason Why(const Row& row, std::optional<Reason> stopped) const {

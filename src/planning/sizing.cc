@@ -43,6 +43,8 @@ constexpr double kVerdictsPerNode = 10;  // In a window.
 // What a key at the leader's threshold should spill, for each element that a follower must show.
 constexpr double kSpillsPerElement = 8;
 constexpr double kFewestFollowerSpills = 256;
+// A follower is not thinned if this many like it could spill every packet at their busiest switch.
+constexpr double kUnthinnedFollowers = 16;
 constexpr double kPairsPerPin = 32;  // At one switch. Pinned keys are not thinned.
 constexpr double kSpillMargin = 3;   // Over what was measured, as one large flow can double it.
 constexpr int64_t kFewestSpills = 32;
@@ -157,7 +159,9 @@ void ChooseSampling(Tap& tap, const PlannedQuery& query, const Network& network)
         PacketsAtThreshold(*leader) /
         (proof > 0 ? std::max(proof, kFewestFollowerSpills) : kSampledThreshold);
     tap.thinning = std::bit_floor(static_cast<uint32_t>(std::max<int64_t>(1, Whole(by_leader))));
-    if (tap.load.packets / tap.thinning > tap.load.volume) tap.thinning = 1;
+    const bool affordable = kUnthinnedFollowers * tap.load.packets * tap.load.busiest_share <=
+                            network.SpillsPerWindow();
+    if (affordable || tap.load.packets / tap.thinning > tap.load.volume) tap.thinning = 1;
   }
 }
 
@@ -176,7 +180,9 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   const bool all_read = tap.role == Role::kWhole;
   tap.need.spills = Whole(all_read ? pairs : pairs / 16);
   tap.need.burst = kFewestSpills;
-  tap.want.spills = Whole(1.25 * pairs);
+  // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
+  // through.
+  tap.want.spills = Whole((tap.role == Role::kFollower ? 3 : 1.25) * pairs);
   tap.want.burst = Whole(attack) + 4 * kFewestSpills;
   if (!cached) return;
   tap.need.cache_slots =

@@ -85,8 +85,10 @@ class BadDiskTest(ClusterTestCase):
     def test_two_members_return_to_one_that_stayed(self):
         self.acknowledge_on_members_0_and_1_only()
         self.kill("etcd", 1)
-        refused = needlepoint("query", "rm", "precious", "--dir", self.dir, "--timeout", 2)
-        self.assertEqual(refused.returncode, 1)
+        # Member 0 may log this change, and commit it once it has a quorum again.
+        unanswered = needlepoint("query", "rm", "syn_flood", "--dir", self.dir, "--timeout", 2)
+        self.assertEqual(unanswered.returncode, 1)
+        self.assertIn("may or may not have been made", unanswered.stderr)
         shutil.rmtree(self.data(1))
         self.succeed("up")
         self.assert_runs("precious")

@@ -1,6 +1,8 @@
 // Spreading independent jobs over threads.
 #pragma once
 
+#include <sched.h>
+
 #include <algorithm>
 #include <atomic>
 #include <thread>
@@ -10,7 +12,12 @@
 
 namespace needlepoint {
 
-inline size_t CoreCount() { return std::max(1U, std::thread::hardware_concurrency()); }
+// The cores that this process may run on. hardware_concurrency() counts all of the machine's.
+inline size_t CoreCount() {
+  cpu_set_t allowed;
+  if (sched_getaffinity(0, sizeof(allowed), &allowed) == 0) return CPU_COUNT(&allowed);
+  return std::max(1U, std::thread::hardware_concurrency());
+}
 
 // Calls `absl::Status job(index, thread)` for each index below `count`, where `thread` is below
 // `threads` and belongs to one call at a time. A failure stops it; the lowest index's is returned.

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
+#include "base/parallel.h"
 #include "cli/output_file.h"
 #include "launch/layout.h"
 #include "launch/supervisor.h"
@@ -86,7 +85,7 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
   LogSkippedWindows(cluster.timeline);
   WarnOfUnknownSwitches(cluster);
   cluster.speed = options.speed;
-  const int64_t fair_share = std::thread::hardware_concurrency() / cluster.switches.size();
+  const int64_t fair_share = CoreCount() / cluster.switches.size();
   for (launch::SwitchEntry& node : cluster.switches) {
     node.threads = options.threads != 0 ? options.threads
                                         : std::clamp<int64_t>(fair_share, 1, kMaxDefaultThreads);

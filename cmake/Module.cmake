@@ -1,9 +1,10 @@
-# needlepoint_module(NAME [USES folder...] [LIBRARIES target...] [EXCLUDE file...])
+# needlepoint_module(NAME [WALL_CLOCK] [USES folder...] [LIBRARIES target...] [EXCLUDE file...])
 #
 # Builds the current folder as np_NAME, and its *_test.cc files as NAME_test. A folder sees only
 # the headers of the folders that it USES, directly or not, so the layering cannot be bypassed.
+# WALL_CLOCK marks tests with real timeouts, which run while no other test does.
 function(needlepoint_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "USES;LIBRARIES;EXCLUDE")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "WALL_CLOCK" "" "USES;LIBRARIES;EXCLUDE")
   file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
   list(REMOVE_ITEM sources "" ${arg_EXCLUDE})
   set(tests ${sources})
@@ -36,7 +37,7 @@ function(needlepoint_module name)
     target_compile_definitions(${name}_test PRIVATE NEEDLEPOINT_SOURCE_DIR="${CMAKE_SOURCE_DIR}")
     add_dependencies(tests ${name}_test)
     add_test(NAME ${name} COMMAND ${name}_test)
-    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 1800)
+    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 1800 RUN_SERIAL ${arg_WALL_CLOCK})
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS *_bench.cc)

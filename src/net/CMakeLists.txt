@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-needlepoint_module(net USES messages LIBRARIES OpenSSL::SSL)
+needlepoint_module(net WALL_CLOCK USES messages LIBRARIES OpenSSL::SSL)

@@ -18,6 +18,9 @@ if(NEEDLEPOINT_SANITIZE)
   add_compile_options(-O1 -fsanitize=${NEEDLEPOINT_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${NEEDLEPOINT_SANITIZE})
 endif()
+if(NEEDLEPOINT_SANITIZE STREQUAL thread)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # About the fences inside Asio.
+endif()
 
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)

@@ -49,7 +49,7 @@ fuzz: configure
 
 lint: configure
 	@packaging/install-packages test lint
-	.ci/lint $(BUILD) $(JOBS)
+	.ci/lint $(BUILD) $(JOBS) $(SINCE)
 
 format:
 	git ls-files '*.h' '*.cc' | xargs clang-format -i

@@ -59,7 +59,7 @@ absl::StatusOr<Process> Process::Start(const Command& command) {
   const pid_t parent = getpid();
   // vfork returns only once the child holds its lock and has become the program, or has failed to.
   volatile int failure = 0;
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     Become(command, arguments.data(), parent);
     failure = errno;
@@ -120,7 +120,7 @@ absl::StatusOr<fs::path> FindProgram(const std::string& name) {
   std::vector<std::string> folders = absl::StrSplit(path ? path : "", ':', absl::SkipEmpty());
   folders.insert(folders.begin(), ThisProgram().parent_path());
   for (const std::string& folder : folders) {
-    const fs::path program = fs::path(folder) / name;
+    fs::path program = fs::path(folder) / name;
     if (access(program.c_str(), X_OK) == 0 && fs::is_regular_file(program)) return program;
   }
   return absl::NotFoundError(

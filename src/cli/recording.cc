@@ -92,7 +92,7 @@ absl::Status Recording::Finish(Nanos wall_duration) {
   progress_.Clear();
   statistics_.NoteOther("conductor", ResourceUseOf(getpid()));
   const nlohmann::ordered_json stats = statistics_.ToJson(wall_duration);
-  if (stats_.is_open() && !(stats_ << stats.dump(2) << std::endl)) {
+  if (stats_.is_open() && !(stats_ << stats.dump(2) << '\n' << std::flush)) {
     return SystemError("cannot write " + options_.stats);
   }
   fmt::print(stderr, "{}", Summarize(stats));

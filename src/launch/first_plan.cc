@@ -92,7 +92,7 @@ absl::StatusOr<std::shared_ptr<planning::Planner>> TrainAndStart(Participant& se
     spdlog::warn("planning without training: {}", std::string(sample.status().message()));
     sample = TrafficSample{};
   }
-  const std::shared_ptr<planning::Planner> planner =
+  std::shared_ptr<planning::Planner> planner =
       planning::Planner::Create(cluster.config, cluster.MakeTopology(), *std::move(sample));
   if (may_start && !started) NP_RETURN_IF_ERROR(StartCluster(self, planner));
   return planner;

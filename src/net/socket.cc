@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include <boost/asio/connect.hpp>
+#include <tuple>
 
 #include "net/credentials.h"
 
@@ -164,7 +165,7 @@ class TcpListener : public Listener, public std::enable_shared_from_this<TcpList
 absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use) {
   namespace ssl = asio::ssl;
   if (credentials.empty()) return nullptr;
-  const auto tls = std::make_shared<ssl::context>(ssl::context::tls);
+  auto tls = std::make_shared<ssl::context>(ssl::context::tls);
   SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_mode(tls->native_handle(), SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_num_tickets(tls->native_handle(), 0);
@@ -186,12 +187,12 @@ absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use
 
 void Socket::Close() {
   ErrorCode ignored;
-  tcp_.close(ignored);
+  std::ignore = tcp_.close(ignored);
 }
 
 void Socket::Abort() {
   ErrorCode ignored;
-  tcp_.set_option(asio::socket_base::linger(true, 0), ignored);
+  std::ignore = tcp_.set_option(asio::socket_base::linger(true, 0), ignored);
   Close();
 }
 
@@ -223,7 +224,7 @@ absl::StatusOr<std::shared_ptr<Listener>> Listener::Open(asio::io_context& io,
   }
   try {
     tcp::acceptor acceptor(io, {asio::ip::make_address(address.ListenIp()), address.port});
-    const auto listener =
+    auto listener =
         std::make_shared<TcpListener>(std::move(acceptor), std::move(tls), std::move(handler));
     listener->Accept();
     return listener;

@@ -115,7 +115,7 @@ class CaptureSource : public PacketSource {
 absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(const std::filesystem::path& path,
                                                                  Nanos window_length) {
   NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(path));
-  const auto index = std::make_shared<CaptureIndex>(CaptureIndex{path, window_length, {}});
+  auto index = std::make_shared<CaptureIndex>(CaptureIndex{path, window_length, {}});
   CaptureIndex::Span* span = nullptr;
   Nanos start = 0;  // Of the window of `span`.
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {

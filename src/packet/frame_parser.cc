@@ -76,7 +76,7 @@ class Parser {
   // Leaves out padding and trailers.
   void Limit(size_t length) {
     length_ = std::min(length_, length);
-    bytes_ = {bytes_.data(), std::min(bytes_.size(), length)};
+    bytes_ = bytes_.substr(0, length);
   }
 
   std::optional<uint32_t> TypeAt(size_t offset, size_t header_bytes) {

@@ -41,9 +41,11 @@ std::vector<std::string> UdpPayloads(PacketSource& source, Nanos until) {
 
 void CaptureOnAPairOfItsOwn() {
   if (geteuid() != 0 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs a network namespace";
+  // NOLINTBEGIN(bugprone-command-processor): the commands are constants.
   if (std::system("ip link add near type veth peer name far") != 0)
     GTEST_SKIP() << "needs iproute2";
   ASSERT_EQ(std::system("ip link set near up && ip link set far up"), 0);
+  // NOLINTEND(bugprone-command-processor)
   EXPECT_THAT(OpenInterface({"absent"}).status().ToString(), testing::HasSubstr("on absent"));
 
   const auto source = OpenInterface({.name = "near", .in_port = 7});

@@ -22,7 +22,9 @@ NodePtr ReadySource(const Node& target) {
 
 // The table or the packets that a node's rows come from: itself, if it is either.
 const Node& Origin(const Node& node) {
-  return node.table != nullptr || node.inputs.empty() ? node : Origin(*node.inputs[0]);
+  const Node* origin = &node;
+  while (origin->table == nullptr && !origin->inputs.empty()) origin = origin->inputs[0].get();
+  return *origin;
 }
 
 // The columns of a `distinct` that the `reduce` directly after it takes as keys, unchanged.

@@ -79,7 +79,7 @@ LogEnd ReadSegment(std::string_view segment, LogEnd end) {
       }
     }
   } catch (const cereal::Exception&) {
-    // A torn record.
+    return end;  // The last record is torn.
   }
   return end;
 }

@@ -75,7 +75,7 @@ void Runner::BeginJob(const Debt& debt) {
 
 // None while the window's plan is being loaded.
 std::optional<dataflow::Layout> Runner::LayoutIn(Window window, const Debt& debt) {
-  const dataflow::Layout own = {{debt.plan, &debt.plan->program}, {debt.plan, &debt.query->split}};
+  dataflow::Layout own = {{debt.plan, &debt.plan->program}, {debt.plan, &debt.query->split}};
   if (!context_.cluster.timeline.Contains(window)) return dataflow::Layout{nullptr, own.query};
   // Without the layout of that window, switches say which views they do not know.
   if (window >= debt.plan->from || window < ledger_.plans().FirstFrom()) return own;

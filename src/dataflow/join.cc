@@ -22,19 +22,20 @@ ColumnSet IndexesOf(const Relation& relation, const std::vector<std::string>& na
 
 class Joiner {
  public:
-  Joiner(const query::Step& step, const Relation& left, const Relation& right)
+  Joiner(const query::Step& step, Relation left, const Relation& right)
       : kind_(step.kind),
-        left_(left),
+        left_(std::move(left)),
         right_(right),
-        left_on_(IndexesOf(left, step.on)),
+        left_on_(IndexesOf(left_, step.on)),
         right_on_(IndexesOf(right, step.on)),
         one_match_(right.IsKeyedWithin(right_on_)),
-        output_{.columns = left.columns, .key = left.key} {
+        output_{.columns = left_.columns, .key = left_.key} {
     for (uint32_t i = 0; i < right.columns.size() && kind_ != StepKind::kAntiJoin; ++i) {
       if (std::ranges::find(right_on_, i) != right_on_.end()) continue;
       added_.push_back(i);
       output_.columns.push_back(right.columns[i]);
     }
+    right_points_.reserve(right.rows.size());
     for (const Row& row : right.rows) {
       if (std::optional<Point> point = PointOf(row, right_on_)) {
         right_points_[*std::move(point)].push_back(&row);
@@ -42,16 +43,20 @@ class Joiner {
         right_loose_.push_back(&row);
       }
     }
-    if (!left.IsKeyedWithin(left_on_)) return;
-    for (const Row& row : left.rows) {
+    const auto is_loose = [&](const Row& row) { return row.most > 0 && !IsPoint(row, left_on_); };
+    if (!left_.IsKeyedWithin(left_on_) || std::ranges::none_of(left_.rows, is_loose)) return;
+    left_owned_.reserve(left_.rows.size());
+    for (const Row& row : left_.rows) {
       if (std::optional<Point> point = PointOf(row, left_on_))
         left_owned_.insert(*std::move(point));
     }
   }
 
   Relation Run() && {
-    for (const Row& row : left_.rows) {
-      Emit(row, row.most > 0 ? Match(row) : Matches{});
+    output_.rows.reserve(left_.rows.size());
+    for (Row& row : left_.rows) {
+      const Matches matches = row.most > 0 ? Match(row) : Matches{};
+      Emit(std::move(row), matches);
       if (output_.rows.size() > kMaxJoinRows || comparisons_ > kMaxJoinComparisons) {
         return {.columns = output_.columns, .rows = {AnyRow(output_.columns)}};
       }
@@ -61,7 +66,7 @@ class Joiner {
 
  private:
   struct Matches {
-    std::vector<const Row*> rows;
+    absl::InlinedVector<const Row*, 2> rows;
     size_t equal = 0;  // The first so many certainly have the left row's key.
     bool certain = false;
   };
@@ -94,14 +99,14 @@ class Joiner {
     return matches;
   }
 
-  void Emit(const Row& row, const Matches& matches) {
+  void Emit(Row row, const Matches& matches) {
     if (kind_ == StepKind::kAntiJoin || matches.rows.empty()) {
-      EmitUnmatched(row, matches);
-    } else if (one_match_ && (kind_ == StepKind::kLeftJoin || PointOf(row, left_on_))) {
-      EmitOnce(row, matches);
+      EmitUnmatched(std::move(row), matches);
+    } else if (one_match_ && (kind_ == StepKind::kLeftJoin || IsPoint(row, left_on_))) {
+      EmitOnce(std::move(row), matches);
     } else {
       EmitPairs(row, matches);
-      if (kind_ == StepKind::kLeftJoin) EmitUnmatched(row, matches);
+      if (kind_ == StepKind::kLeftJoin) EmitUnmatched(std::move(row), matches);
     }
   }
 
@@ -109,8 +114,8 @@ class Joiner {
     return right_.columns[right_column].type == Type::kNumber ? Bound::Of(int64_t{0}) : Bound();
   }
 
-  void EmitUnmatched(const Row& row, const Matches& matches) {
-    Row& out = output_.rows.emplace_back(row);
+  void EmitUnmatched(Row row, const Matches& matches) {
+    Row& out = output_.rows.emplace_back(std::move(row));
     for (const uint32_t column : added_) out.cells.push_back(Unmatched(column));
     if (kind_ == StepKind::kJoin || !matches.rows.empty()) out.fewest = 0;
     if (kind_ == StepKind::kJoin || matches.certain) out.most = 0;
@@ -118,9 +123,10 @@ class Joiner {
   }
 
   // With at most one match, a left row that is certainly there stays certain, whichever it is.
-  void EmitOnce(const Row& row, const Matches& matches) {
-    const Row other = Hull(matches.rows);
-    Row& out = output_.rows.emplace_back(row);
+  void EmitOnce(Row row, const Matches& matches) {
+    const Row hull = matches.rows.size() > 1 ? Hull(matches.rows) : Row{};
+    const Row& other = matches.rows.size() > 1 ? hull : *matches.rows[0];
+    Row& out = output_.rows.emplace_back(std::move(row));
     for (const uint32_t column : added_) {
       Bound& cell = out.cells.emplace_back(other.cells[column]);
       if (kind_ == StepKind::kLeftJoin && !matches.certain) cell.Widen(Unmatched(column));
@@ -146,7 +152,7 @@ class Joiner {
   }
 
   const StepKind kind_;
-  const Relation& left_;
+  Relation left_;
   const Relation& right_;
   const ColumnSet left_on_;
   const ColumnSet right_on_;
@@ -161,8 +167,8 @@ class Joiner {
 
 }  // namespace
 
-Relation Join(const query::Step& step, const Relation& left, const Relation& right) {
-  return Joiner(step, left, right).Run();
+Relation Join(const query::Step& step, Relation left, const Relation& right) {
+  return Joiner(step, std::move(left), right).Run();
 }
 
 }  // namespace needlepoint::dataflow

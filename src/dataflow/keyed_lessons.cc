@@ -28,10 +28,11 @@ constexpr size_t kMaxCrowdedPrefixes = 8;
 
 template <typename T>
 std::vector<T> Largest(std::vector<std::pair<double, T>> scored, size_t count) {
-  std::ranges::sort(scored, std::greater());
+  count = std::min(count, scored.size());
+  std::ranges::partial_sort(scored, scored.begin() + static_cast<std::ptrdiff_t>(count),
+                            std::greater());
   std::vector<T> largest;
-  for (size_t i = 0; i < std::min(count, scored.size()); ++i)
-    largest.push_back(std::move(scored[i].second));
+  for (size_t i = 0; i < count; ++i) largest.push_back(std::move(scored[i].second));
   return largest;
 }
 
@@ -45,7 +46,7 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
     const bool near = !quiet_ || (key.weight > 1 &&
                                   std::cmp_greater(key.weight, QuietIn(*key.cell) / kPinDivisor));
     if (near)
-      candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), ShiftOf(*key.cell)),
+      candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), key.cell->shift),
                               key.key);
   }
   return candidates;
@@ -89,7 +90,7 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
   for (uint32_t s = 0; s < switches(); ++s) {
     for (const auto& [cell, standing] : standing_[s]) {
       const CellRecord::AtSwitch* at = cell->at.Find(s);
-      const bool held = at == nullptr || at->largest << ShiftOf(*cell) <= standing.cutoff;
+      const bool held = at == nullptr || at->largest << cell->shift <= standing.cutoff;
       if (held && standing.expires > setup_.window) raises[cell->index].push_back({s, 0, standing});
     }
   }
@@ -100,7 +101,7 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
     std::vector<Raise>& list = raises[cell.index];
     const auto kept = static_cast<std::ptrdiff_t>(list.size());
     for (const auto& [s, at] : cell.at) {
-      const uint64_t level = at.largest << ShiftOf(cell);
+      const uint64_t level = at.largest << cell.shift;
       if (level <= cutoffs_[s] || at.largest < kLeastSteadyCount) continue;
       if (std::any_of(list.begin(), list.begin() + kept,
                       [s = s](const Raise& raise) { return raise.s == s; }))

@@ -61,8 +61,7 @@ class KeyedReader : public Reader {
   }
 
   // The largest count of samples in the cell's region that is within the quiet bound; -1 if none.
-  int64_t QuietIn(const CellRecord& cell) const { return quiet_by_shift_.at(ShiftOf(cell)); }
-  int ShiftOf(const CellRecord& cell) const { return map_.Shift(cell.id.region); }
+  int64_t QuietIn(const CellRecord& cell) const { return quiet_by_shift_.at(cell.shift); }
   int64_t Size(const Counts& counts) const { return static_cast<int64_t>(counts[style_.measure]); }
   bool IsCrowded(const CellRecord& cell) const;
   uint32_t CrowdOf(const CellRecord& cell) const {
@@ -112,7 +111,7 @@ class KeyedReader : public Reader {
   ReadingStyle style_;
   Ledger ledger_;
   std::optional<int64_t> quiet_;
-  absl::flat_hash_map<int, int64_t> quiet_by_shift_;
+  std::map<int, int64_t> quiet_by_shift_;
   uint64_t allowance_ = 0;         // The quiet bound in the units of cutoffs.
   std::vector<double> weights_;    // Each switch's share of the traffic.
   std::vector<uint64_t> cutoffs_;  // What a scan asks of each switch.

@@ -75,8 +75,7 @@ bool KeyedReader::IsUnread(const CellRecord& cell, uint32_t s) const {
 // Whether a probe there could tell more.
 bool KeyedReader::IsUnread(const KeyRecord& key, uint32_t s) const {
   const KeyRecord::AtSwitch* at = key.at.Find(s);
-  if ((at != nullptr && at->probed) || key.cutoffs.ValueOr(s, pipeline::kUnbounded) == 0)
-    return false;
+  if ((at != nullptr && at->probed) || key.CutoffAt(s) == 0) return false;
   if (ledger_.UnseenAt(key, s, 0) == 0) return false;
   if (at == nullptr || !at->listed || ledger_.IsDistinct()) return true;
   // Of a listed cell's incumbent, only the number of its spills is still unknown.
@@ -190,7 +189,7 @@ bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
   for (const auto& [s, at] : cell.at) {
     if (!at.rest.empty()) slack -= Size(at.unexplained);
   }
-  const std::vector<uint64_t> cutoffs = LowerCutoffs(slack, ShiftOf(cell), unread);
+  const std::vector<uint64_t> cutoffs = LowerCutoffs(slack, cell.shift, unread);
   for (size_t i = 0; i < unread.size(); ++i) {
     const uint32_t s = unread[i];
     if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
@@ -220,7 +219,7 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
     int64_t slack = BoundToProve(key) - Size(key.estimate.seen) - Size(key.estimate.unseen);
     for (const uint32_t s : unread)
       slack += static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
-    cutoffs = LowerCutoffs(slack, ShiftOf(*key.cell), unread);
+    cutoffs = LowerCutoffs(slack, key.cell->shift, unread);
   }
   for (size_t i = 0; i < unread.size(); ++i) {
     pipeline::Ask* ask =
@@ -258,14 +257,14 @@ bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
   int extra = 0;
   const auto suffices = [&](int shift) {
     const auto proof =
-        static_cast<double>(SampledProvingMoreThan(*quiet_, ShiftOf(*key.cell) + shift));
-    return ShiftOf(*key.cell) + shift <= int{pipeline::kMaxSampleShift} &&
+        static_cast<double>(SampledProvingMoreThan(*quiet_, key.cell->shift + shift));
+    return key.cell->shift + shift <= int{pipeline::kMaxSampleShift} &&
            std::ldexp(held, -shift) >= kSkimMargin * proof;
   };
   while (suffices(extra + 1)) ++extra;
   if (extra < kFewestSkimShifts) return false;
 
-  const auto shift = static_cast<uint8_t>(ShiftOf(*key.cell) + extra);
+  const auto shift = static_cast<uint8_t>(key.cell->shift + extra);
   for (const uint32_t s : holding) {
     const uint32_t limit = (key.at.Find(s)->spills.count >> extra) * 5 / 4 + 1;
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
@@ -282,7 +281,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;
   if (ledger_.IsDistinct() && (quiet_ || !style_.scans)) {
-    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, ShiftOf(*key.cell)) : 0;
+    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, key.cell->shift) : 0;
     const int64_t wanted =
         held < proof ? (proof - held) * 9 / 8 + 16 : std::max(kFirstElementBatch, 2 * held);
     batch = wanted << std::min(key.fetches, 16);

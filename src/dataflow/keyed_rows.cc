@@ -12,6 +12,8 @@ namespace {
 // In a crowded cell, a key with less than this part of the quiet bound is not worth a row.
 constexpr int64_t kBystanderDivisor = 4;
 
+constexpr size_t kSpareRows = 16;  // For the keys with no name, as a rule.
+
 }  // namespace
 
 bool KeyedReader::IsCrowded(const CellRecord& cell) const {
@@ -35,16 +37,16 @@ class KeyedReader::RowMaker {
     for (const CellRecord& cell : ledger_.cells()) {
       // A cell that is no worse than those never mentioned needs no row of its own.
       if (!reader_.IsCrowded(cell)) continue;
-      if (cell.unnamed == ledger_.Unrecorded(reader_.ShiftOf(cell))) continue;
+      if (cell.unnamed == ledger_.Unrecorded(cell.shift)) continue;
       AddToCrowd(cell, cell.unnamed);
     }
+    if (!reader_.quiet_) relation_.rows.reserve(ledger_.keys().size() + kSpareRows);
     for (const KeyRecord& key : ledger_.keys()) AddKey(key);
     if (keyless_) return std::move(relation_);
     for (const auto& [index, crowd] : crowds_) {
       members[index].assign(crowd.cells.begin(), crowd.cells.end());
       if (blind_) continue;
-      AddRows(map_.Patterns(crowd.cell->id),
-              Values({tally_.none(), crowd.most}, reader_.ShiftOf(*crowd.cell)),
+      AddRows(map_.Patterns(crowd.cell->id), Values({tally_.none(), crowd.most}, crowd.cell->shift),
               {reader_.About(Doubt::About::kCrowd, index).Pack()});
     }
     AddRemainder();
@@ -52,6 +54,8 @@ class KeyedReader::RowMaker {
   }
 
  private:
+  using Bounds = absl::InlinedVector<Bound, 2>;
+
   // The crowded cells of a region share a row, as users cannot tell them apart.
   struct Crowd {
     const CellRecord* cell = nullptr;
@@ -66,9 +70,9 @@ class KeyedReader::RowMaker {
     crowd.cells.insert(cell.index);
   }
 
-  std::vector<Bound> Values(Estimate estimate, int shift) const {
+  Bounds Values(Estimate estimate, int shift) const {
     if (blind_) estimate.unseen = tally_.unknown();
-    std::vector<Bound> values;
+    Bounds values;
     for (size_t i = 0; i < estimate.seen.size(); ++i) values.push_back(tally_.BoundOf(estimate, i));
     if (ledger_.IsDistinct()) {
       const int64_t most =
@@ -110,8 +114,7 @@ class KeyedReader::RowMaker {
     if (key.key.size() != pipeline::WordsOf(map_.table().keys) || Fold(key)) return;
     Row& row = relation_.rows.emplace_back();
     row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
-    std::vector<Bound> values =
-        Values(key.estimate, key.cell != nullptr ? reader_.ShiftOf(*key.cell) : 0);
+    Bounds values = Values(key.estimate, key.cell != nullptr ? key.cell->shift : 0);
     if (key.skim_shift > 0) values[0] = WithSkim(key, values[0]);
     row.cells.reserve(map_.table().keys.size() + values.size());
     for (Value& value : map_.Unpack(key.key)) row.cells.push_back(Bound::Of(std::move(value)));
@@ -127,7 +130,7 @@ class KeyedReader::RowMaker {
   }
 
   void AddRemainder() {
-    std::vector<Bound> values;
+    Bounds values;
     for (const int shift : map_.shifts()) {
       Counts most = ledger_.Unrecorded(shift);
       if (const int64_t quiet = reader_.quiet_by_shift_.at(shift); quiet >= 0) {
@@ -135,7 +138,7 @@ class KeyedReader::RowMaker {
         most = tally_.unknown();
         most[ledger_.measure()] = size;
       }
-      const std::vector<Bound> these = Values({tally_.none(), most}, shift);
+      const Bounds these = Values({tally_.none(), most}, shift);
       if (values.empty()) values = these;
       for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
     }
@@ -143,7 +146,7 @@ class KeyedReader::RowMaker {
     AddRows(map_.Patterns(), values, {reader_.About(Doubt::About::kRemainder).Pack()});
   }
 
-  void AddRows(std::vector<std::vector<Bound>> patterns, const std::vector<Bound>& values,
+  void AddRows(std::vector<std::vector<Bound>> patterns, const Bounds& values,
                const Doubts& doubts) {
     for (std::vector<Bound>& cells : patterns) {
       if (!bag_) cells.insert(cells.end(), values.begin(), values.end());

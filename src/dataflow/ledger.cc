@@ -29,21 +29,28 @@ void Advance(Held& held, const Fetch& fetch) {
 }  // namespace
 
 Ledger::Ledger(const ViewMap& map, uint8_t measure, size_t switches)
-    : map_(map), measure_(measure), tally_(map.table().measures, measure), sources_(switches) {}
+    : map_(map),
+      measure_(measure),
+      tally_(map.table().measures, measure),
+      sources_(switches),
+      key_of_(0, KeyHash{Mix(map.secret())}) {}
+
+void Ledger::MarkStale(CellRecord& cell) {
+  if (!std::exchange(cell.stale, true)) stale_.push_back(&cell);
+}
 
 CellRecord* Ledger::Record(const CellId& id, const Key& name) {
   CellRecord*& cell = cell_of_[id];
   if (cell == nullptr) {
     const auto index = static_cast<uint32_t>(cells_.size());
-    cell =
-        &cells_.emplace_back(CellRecord{.id = id, .name = map_.NameOf(id, name), .index = index});
+    cell = &cells_.emplace_back(CellRecord{
+        .id = id, .name = map_.NameOf(id, name), .index = index, .shift = map_.Shift(id.region)});
   }
-  cell->stale = true;
+  MarkStale(*cell);
   return cell;
 }
 
 CellRecord* Ledger::CellNamed(const Key& key) {
-  settled_ = false;
   CellRecord* finest = nullptr;
   for (const CellId& id : map_.CellsOf(key)) {
     CellRecord* cell = Record(id, key);
@@ -63,14 +70,15 @@ KeyRecord& Ledger::Track(const Key& key) {
     record = &keys_.emplace_back(KeyRecord{.key = key, .index = index, .cell = CellNamed(key)});
     // What is not a key at all is certainly not there, and must not be unpacked.
     if (key.size() != pipeline::WordsOf(map_.table().keys)) record->cell = nullptr;
+    record->estimate = {tally_.none(), tally_.none()};
+    if (record->cell != nullptr) record->cell->keys.push_back(record);
   }
-  if (record->cell != nullptr) record->cell->stale = true;
+  if (record->cell != nullptr) MarkStale(*record->cell);
   return *record;
 }
 
 void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
                     const pipeline::Section& section) {
-  settled_ = false;
   AbsorbScan(switch_index, ask, section);
   AbsorbProbes(switch_index, ask, section);
   AbsorbSpills(switch_index, ask, section);
@@ -115,9 +123,8 @@ void Ledger::AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::
   for (size_t i = 0; i < std::min<size_t>(section.probes_done, ask.probes.size()); ++i) {
     KeyRecord& key = Track(ask.probes[i].key);
     if (key.cell == nullptr) continue;
-    if (const auto* at = key.at.Find(s); at != nullptr && at->probed) continue;
-    uint64_t& cutoff = key.cutoffs.Get(s, kUnbounded);
-    cutoff = std::min(cutoff, ask.probes[i].value);
+    key.cutoffs.resize(sources_.size(), kUnbounded);
+    key.cutoffs[s] = std::min(key.cutoffs[s], ask.probes[i].value);
   }
 }
 
@@ -190,7 +197,7 @@ uint32_t Ledger::SpillsAccounted(const KeyRecord::AtSwitch& at) {
 
 // The key may be an entry that was not listed, or hide in the rest of a cell that was.
 Counts Ledger::UnnamedAt(const CellRecord& cell, uint32_t switch_index) const {
-  Counts bound = tally_.Under(CutoffAt(cell, switch_index), map_.Shift(cell.id.region));
+  Counts bound = tally_.Under(CutoffAt(cell, switch_index), cell.shift);
   if (const auto* at = ReadCellAt(cell, switch_index)) tally_.Loosen(bound, at->unexplained);
   return bound;
 }
@@ -201,18 +208,15 @@ bool Ledger::IsSilent(const KeyRecord& key, uint32_t s) const {
 
 uint64_t Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index, size_t measure) const {
   if (!IsSilent(key, switch_index)) return UnseenAt(key, switch_index)[measure];
-  const uint64_t cutoff =
-      std::min(CutoffAt(*key.cell, switch_index), key.cutoffs.ValueOr(switch_index, kUnbounded));
-  return tally_.Under(cutoff, map_.Shift(key.cell->id.region), measure);
+  const uint64_t cutoff = std::min(CutoffAt(*key.cell, switch_index), key.CutoffAt(switch_index));
+  return tally_.Under(cutoff, key.cell->shift, measure);
 }
 
 Counts Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index) const {
   const KeyRecord::AtSwitch* found = key.at.Find(switch_index);
   if (found == nullptr || found->counted.empty()) {
     Counts bound = UnnamedAt(*key.cell, switch_index);
-    if (const uint64_t* cutoff = key.cutoffs.Find(switch_index)) {
-      tally_.Tighten(bound, tally_.Under(*cutoff, map_.Shift(key.cell->id.region)));
-    }
+    tally_.Tighten(bound, tally_.Under(key.CutoffAt(switch_index), key.cell->shift));
     return bound;
   }
   const KeyRecord::AtSwitch& at = *found;
@@ -248,7 +252,7 @@ void Ledger::Explain(const KeyRecord& key) {
 }
 
 void Ledger::SettleCell(CellRecord& cell) {
-  const int shift = map_.Shift(cell.id.region);
+  const int shift = cell.shift;
   cell.unnamed_parts = silences_.at(shift);
   const auto replace_silence = [&](uint32_t s) {
     if (absent_[s]) return;
@@ -270,23 +274,24 @@ void Ledger::SettleCell(CellRecord& cell) {
 
 void Ledger::SettleKey(KeyRecord& key) {
   Counts named = tally_.none();
-  RunningTotal unseen = key.cell != nullptr ? key.cell->unnamed_parts : tally_.Zero();
+  RunningTotal unseen = key.cell->unnamed_parts;
   key.occurs = false;
   const auto narrow = [&](uint32_t s) {
     tally_.Remove(unseen, UnnamedAt(*key.cell, s));
     tally_.Add(unseen, UnseenAt(key, s));
   };
-  for (const auto& [s, cutoff] : key.cutoffs) {
-    if (absent_[s] || key.at.Find(s) != nullptr) continue;
+  for (uint32_t s = 0; s < key.cutoffs.size(); ++s) {
+    const uint64_t cutoff = key.cutoffs[s];
+    if (cutoff == kUnbounded || absent_[s] || key.at.Find(s) != nullptr) continue;
     if (IsSilent(key, s)) {
       const uint64_t before = CutoffAt(*key.cell, s);
-      tally_.MoveCutoff(unseen, before, std::min(before, cutoff), map_.Shift(key.cell->id.region));
+      tally_.MoveCutoff(unseen, before, std::min(before, cutoff), key.cell->shift);
     } else {
       narrow(s);
     }
   }
   for (const auto& [s, at] : key.at) {
-    if (key.cell != nullptr && !absent_[s]) narrow(s);
+    if (!absent_[s]) narrow(s);
     if (!at.counted.empty()) tally_.Add(named, at.counted);
     if (!at.spilled.empty()) tally_.Add(named, at.spilled);
     key.occurs |= at.spills.count > 0 || at.spills_seen > 0;
@@ -311,25 +316,23 @@ void Ledger::SettleSilences(const std::vector<bool>& absent) {
 
 void Ledger::Settle(const std::vector<bool>& absent) {
   SettleSilences(absent);
-  if (std::exchange(settled_, true) && !all_stale_) return;
   // The levels of a table that zooms rest on each other.
-  const bool all = std::exchange(all_stale_, false) || map_.Zooms();
-  for (CellRecord& cell : cells_) {
-    cell.stale |= all;
-    if (!cell.stale) continue;
+  if (std::exchange(all_stale_, false) || (map_.Zooms() && !stale_.empty())) {
+    stale_.clear();
+    for (CellRecord& cell : cells_) stale_.push_back(&cell);
+  }
+  const auto explain = [&](CellRecord& cell) {
     for (auto& [s, at] : cell.at) at.unexplained = at.rest;
+    for (const KeyRecord* key : cell.keys) Explain(*key);
+  };
+  for (size_t i = 0; map_.Zooms() && i < stale_.size(); ++i) explain(*stale_[i]);  // Widest first.
+  for (CellRecord* cell : stale_) {
+    if (!map_.Zooms()) explain(*cell);
+    SettleCell(*cell);
+    for (KeyRecord* key : cell->keys) SettleKey(*key);
+    cell->stale = false;
   }
-  const auto is_stale = [](const KeyRecord& key) { return key.cell == nullptr || key.cell->stale; };
-  for (const KeyRecord& key : keys_) {
-    if (is_stale(key)) Explain(key);
-  }
-  for (CellRecord& cell : cells_) {
-    if (cell.stale) SettleCell(cell);
-  }
-  for (KeyRecord& key : keys_) {
-    if (is_stale(key)) SettleKey(key);
-  }
-  for (CellRecord& cell : cells_) cell.stale = false;
+  stale_.clear();
 }
 
 }  // namespace needlepoint::dataflow

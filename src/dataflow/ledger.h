@@ -5,7 +5,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
+#include <boost/container/deque.hpp>
+#include <map>
 #include <vector>
 
 #include "dataflow/by_switch.h"
@@ -15,6 +16,12 @@
 namespace needlepoint::dataflow {
 
 struct KeyRecord;
+
+// Records stay where they are, and lie side by side: std::deque would allocate each by itself.
+template <typename T>
+using Records =
+    boost::container::deque<T, void,
+                            boost::container::deque_options_t<boost::container::block_size<32>>>;
 
 // Spills that a switch holds for a cell or a key.
 struct Held {
@@ -35,13 +42,15 @@ struct CellRecord {
   CellId id;
   pipeline::Key name;
   uint32_t index = 0;
+  int shift = 0;  // By which its region samples.
   BySwitch<AtSwitch> at;
   // No entry of the cell that was not listed is over this. If there is none: the switch's own.
   BySwitch<uint64_t> cutoffs;
   bool read = false;
-  bool stale = true;  // Something was learned of it, or of a key in it, since it was settled.
-  std::vector<CellRecord*> parents;  // The wider cells of a table that zooms.
-  Counts unnamed;                    // The most that a key with no record can have.
+  bool stale = false;  // Something was learned of it, or of a key in it, since it was settled.
+  std::vector<CellRecord*> parents;         // The wider cells of a table that zooms.
+  absl::InlinedVector<KeyRecord*, 2> keys;  // Those of which it is the finest.
+  Counts unnamed;                           // The most that a key with no record can have.
   RunningTotal unnamed_parts;
   int tightenings = 0;
 };
@@ -61,7 +70,7 @@ struct KeyRecord {
   uint32_t index = 0;
   CellRecord* cell = nullptr;  // The finest; none if the key lies outside the view.
   BySwitch<AtSwitch> at;
-  BySwitch<uint64_t> cutoffs;  // A probe showed that the key is not over this.
+  std::vector<uint64_t> cutoffs;  // By switch, or empty. A probe showed that it is not over this.
   absl::flat_hash_set<pipeline::Key> elements;
   Estimate estimate;    // In samples, if the region samples.
   uint64_t weight = 0;  // What was counted under its name, in the cutoffs' measure.
@@ -71,6 +80,10 @@ struct KeyRecord {
   int skim_shift = 0;        // Above 0 once elements of a thinner sample have been asked for.
   int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
   std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
+
+  uint64_t CutoffAt(uint32_t s) const {
+    return cutoffs.empty() ? pipeline::kUnbounded : cutoffs[s];
+  }
 };
 
 class Ledger {
@@ -120,12 +133,17 @@ class Ledger {
   uint8_t measure() const { return measure_; }
   bool IsDistinct() const { return map_.table().kind == pipeline::TableKind::kDistinct; }
   const std::vector<Source>& sources() const { return sources_; }
-  std::deque<CellRecord>& cells() { return cells_; }
-  std::deque<KeyRecord>& keys() { return keys_; }
-  const std::deque<CellRecord>& cells() const { return cells_; }
-  const std::deque<KeyRecord>& keys() const { return keys_; }
+  Records<CellRecord>& cells() { return cells_; }
+  Records<KeyRecord>& keys() { return keys_; }
+  const Records<CellRecord>& cells() const { return cells_; }
+  const Records<KeyRecord>& keys() const { return keys_; }
 
  private:
+  struct KeyHash {
+    size_t operator()(const pipeline::Key& key) const { return pipeline::HashKey(key, secret); }
+    uint64_t secret = 0;
+  };
+
   void AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
@@ -135,6 +153,7 @@ class Ledger {
 
   // Whether nothing but cutoffs is known of the key and its cell there.
   bool IsSilent(const KeyRecord& key, uint32_t s) const;
+  void MarkStale(CellRecord& cell);
   void Explain(const KeyRecord& key);
   void SettleCell(CellRecord& cell);
   void SettleKey(KeyRecord& key);
@@ -143,15 +162,15 @@ class Ledger {
   const uint8_t measure_;
   const Tally tally_;
   std::vector<Source> sources_;
-  std::deque<CellRecord> cells_;
-  std::deque<KeyRecord> keys_;
+  Records<CellRecord> cells_;
+  Records<KeyRecord> keys_;
   absl::flat_hash_map<CellId, CellRecord*> cell_of_;
-  absl::flat_hash_map<pipeline::Key, KeyRecord*> key_of_;
+  absl::flat_hash_map<pipeline::Key, KeyRecord*, KeyHash> key_of_;
 
-  bool settled_ = false;
+  std::vector<CellRecord*> stale_;
   bool all_stale_ = true;  // A silence has changed, and every estimate rests on those.
   std::vector<bool> absent_;
-  absl::flat_hash_map<int, RunningTotal> silences_;  // Of all present switches, by sample shift.
+  std::map<int, RunningTotal> silences_;  // Of all present switches, by sample shift.
 };
 
 }  // namespace needlepoint::dataflow

@@ -24,12 +24,12 @@ void MirrorReader::Take(uint32_t switch_index, const pipeline::Ask& ask,
   uint32_t& fetched = fetched_[switch_index];
   if (ask.fetches.empty() || ask.fetches[0].skip > fetched) return;
   for (size_t i = fetched - ask.fetches[0].skip; i < section.spills.size(); ++i) {
-    const std::vector<Value>& fields = section.spills[i].fields;
+    const Point& fields = section.spills[i].fields;
     const auto fits = [](const Value& value, Field field) {
       return FitsType(value, Info(field).type);
     };
     if (std::ranges::equal(fields, map_.table().carried, fits)) {
-      ++packets_[Point(fields.begin(), fields.end())];
+      ++packets_[fields];
       ++fetched;
     }
   }

@@ -12,22 +12,18 @@ using query::StepKind;
 
 // A row that is certainly absent is worth keeping only while it overrides one for "any other key".
 void DropAbsentRows(Relation& relation) {
-  const auto is_open = [&](const Row& row) {
-    return row.most > 0 && !std::ranges::all_of(*relation.key, [&](uint32_t column) {
-             return row.cells[column].IsPoint();
-           });
-  };
+  const auto is_open = [&](const Row& row) { return row.most > 0 && !IsPoint(row, *relation.key); };
   const bool overrides = relation.key && std::ranges::any_of(relation.rows, is_open);
   std::erase_if(relation.rows, [&](const Row& row) {
-    return row.most == 0 && !(overrides && PointOf(row, *relation.key));
+    return row.most == 0 && !(overrides && IsPoint(row, *relation.key));
   });
 }
 
 // Doubts pile up in aggregates and joins, and would otherwise be copied again by each later step.
 void TidyDoubts(Relation& relation) {
   for (Row& row : relation.rows) {
-    if (row.doubts.empty()) continue;
     if (row.most == 0) row.doubts.clear();
+    if (row.doubts.size() < 2) continue;
     std::ranges::sort(row.doubts);
     row.doubts.erase(std::unique(row.doubts.begin(), row.doubts.end()), row.doubts.end());
   }
@@ -57,7 +53,7 @@ Relation Filter(const query::Step& step, Relation input) {
   return input;
 }
 
-Relation Project(const query::Step& step, const Relation& input) {
+Relation Project(const query::Step& step, Relation input) {
   Relation output;
   std::vector<Expression> expressions;
   const auto add = [&](const std::string& name, const query::Expr& expr) {
@@ -68,17 +64,19 @@ Relation Project(const query::Step& step, const Relation& input) {
   for (const query::Aggregate& aggregate : step.aggregates) add(aggregate.name, aggregate.argument);
   output.key = KeyAfter(input, std::span(expressions).first(step.items.size()));
 
-  output.rows.reserve(input.rows.size());
-  for (const Row& row : input.rows) {
-    Row& mapped = output.rows.emplace_back(Row{{}, row.fewest, row.most, row.doubts});
-    mapped.cells.reserve(expressions.size());
+  std::vector<Bound> cells;
+  for (Row& row : input.rows) {
+    cells.clear();
     for (const Expression& expression : expressions) {
-      const Bound cell = expression.Evaluate(row);
-      if (cell.MayBeAbsent()) mapped.fewest = 0;
-      if (!cell.MayBePresent()) mapped.most = 0;
-      mapped.cells.push_back(cell.Present());
+      Bound& cell = cells.emplace_back(expression.Evaluate(row));
+      if (!cell.MayBeAbsent()) continue;
+      row.fewest = 0;
+      if (!cell.MayBePresent()) row.most = 0;
+      cell = cell.Present();
     }
+    row.cells.swap(cells);
   }
+  output.rows = std::move(input.rows);
   return output;
 }
 

@@ -1,5 +1,7 @@
 #include "dataflow/query_run.h"
 
+#include <absl/container/node_hash_map.h>
+
 #include <algorithm>
 #include <functional>
 #include <map>
@@ -129,7 +131,7 @@ class Run : public QueryRun {
 
   // False if it changed a reader instead, so that the answer must be evaluated again.
   bool ChooseRemedies() {
-    std::map<uint64_t, Proposal> offers;
+    absl::node_hash_map<uint64_t, Proposal> offers;
     std::map<uint64_t, Proposal> chosen;
     bool changed = false;
     for (const Row& row : answer_->rows) {

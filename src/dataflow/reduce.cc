@@ -80,13 +80,13 @@ class Group {
 
  private:
   Row row_;
-  std::vector<Accumulator> folds_;
+  absl::InlinedVector<Accumulator, 1> folds_;
 };
 
 }  // namespace
 
-Relation Reduce(const query::Step& step, const Relation& input) {
-  const Relation members = Project(step, input);
+Relation Reduce(const query::Step& step, Relation input) {
+  const Relation members = Project(step, std::move(input));
   const ColumnSet key = FirstColumns(step.items.size());
   Relation output{.columns = members.columns, .key = key};
 

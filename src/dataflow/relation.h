@@ -48,6 +48,8 @@ struct Relation {
   bool IsKeyedWithin(const ColumnSet& set) const;
 };
 
+bool IsPoint(const Row& row, const ColumnSet& columns);
+
 // The row's values in the columns, if each is a point.
 std::optional<Point> PointOf(const Row& row, const ColumnSet& columns);
 

@@ -19,7 +19,8 @@ struct CellId {
   bool operator==(const CellId&) const = default;
   template <typename H>
   friend H AbslHashValue(H state, const CellId& id) {
-    return H::combine(std::move(state), id.region, id.index, id.prefix);
+    return H::combine(std::move(state), uint64_t{id.region} << 32 | id.index,
+                      id.prefix.high ^ id.prefix.low);
   }
 };
 

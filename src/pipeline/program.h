@@ -46,7 +46,7 @@ struct Operand {
 };
 
 // Operands end to end; see key.h.
-using Key = absl::InlinedVector<uint32_t, 4>;
+using Key = absl::InlinedVector<uint32_t, 6>;  // Holds an address of either version in place.
 
 struct Measure {
   query::Fold fold = query::Fold::kCount;

@@ -76,9 +76,9 @@ struct Reading {
 struct Spill {
   uint32_t serial = 0;  // Unique in its table, window and switch.
   Key key;
-  Counts counts;              // kReduce
-  Key element;                // kDistinct
-  std::vector<Value> fields;  // kMirror
+  Counts counts;                         // kReduce
+  Key element;                           // kDistinct
+  absl::InlinedVector<Value, 2> fields;  // kMirror
 };
 
 // The answer to one Ask. It is left out if it would be kComplete and hold no record, with nothing

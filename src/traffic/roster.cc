@@ -163,6 +163,7 @@ std::string Roster::Source(const std::vector<DrawnQuery>& queries) const {
     std::string nets = prefixes.front();
     std::string labels = fmt::format(R"(kind = "{}", role = "{}")", Describe(query.kind).name,
                                      query.report ? "report" : "alert");
+    if (query.report) labels += R"(, alerts = "off")";
     if (const std::optional<uint32_t> customer = query.scope.customer) {
       labels += fmt::format(R"(, customer = "customer_{}")", *customer + 1);
       nets = fmt::format("customer_{}{}", *customer + 1, query.scope.v6 ? "_v6" : "");

@@ -28,7 +28,11 @@ TEST(Roster, KestrelHasItsMixOfQueries) {
       EXPECT_EQ(query.threshold, fixed.at(query.kind));
     }
   }
-  EXPECT_EQ(Must(query::Compile({{"", roster.Source(queries)}})).size(), 500);
+  const std::vector<query::Query> compiled = Must(query::Compile({{"", roster.Source(queries)}}));
+  EXPECT_EQ(compiled.size(), 500);
+  for (const query::Query& query : compiled) {
+    EXPECT_EQ(query.labels.contains("alerts"), query.labels.at("role") == "report");
+  }
   EXPECT_EQ(by_kind.size(), 16);
   for (const auto& [kind, count] : by_kind) {
     EXPECT_NEAR(count, 500 / 16.0, 1);

@@ -1,6 +1,10 @@
 #include "packet/live_source.h"
 
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <net/if.h>
 #include <pcap/pcap.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -18,6 +22,20 @@ using Handle = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
 
 absl::Status Failure(const std::string& interface, std::string_view reason) {
   return absl::UnavailableError(fmt::format("cannot capture on {}: {}", interface, reason));
+}
+
+// Receive offload joins a flow's packets before a capture sees them, so they would count as one.
+bool MergesPackets(const std::string& interface, int socket) {
+  const auto setting = [&](uint32_t command) {
+    ethtool_value value = {.cmd = command};
+    ifreq request = {};
+    interface.copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_data = reinterpret_cast<char*>(&value);
+    return ioctl(socket, SIOCETHTOOL, &request) == 0 ? value.data : 0;
+  };
+  // Loopback always claims the first, and never uses it.
+  return interface != "lo" &&
+         (setting(ETHTOOL_GGRO) != 0 || (setting(ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0);
 }
 
 class LiveSource : public PacketSource {
@@ -73,6 +91,9 @@ class LiveSource : public PacketSource {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface& interface) {
+  if (interface.name == "any") {
+    return Failure(interface.name, "it is never promiscuous, so it would miss packets: name one");
+  }
   std::array<char, PCAP_ERRBUF_SIZE> error = {};
   Handle handle(pcap_create(interface.name.c_str(), error.data()), pcap_close);
   if (handle == nullptr) return Failure(interface.name, error.data());
@@ -87,6 +108,13 @@ absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface&
   if (const int outcome = pcap_activate(pcap); outcome < 0) {
     return Failure(interface.name,
                    fmt::format("{} ({})", pcap_statustostr(outcome), pcap_geterr(pcap)));
+  }
+  if (MergesPackets(interface.name, pcap_fileno(pcap))) {
+    return Failure(
+        interface.name,
+        fmt::format(
+            "it merges packets, which would be undercounted: run `ethtool -K {} gro off lro off`",
+            interface.name));
   }
   if (pcap_setdirection(pcap, PCAP_D_IN) != 0) return Failure(interface.name, pcap_geterr(pcap));
   if (pcap_setnonblock(pcap, 1, error.data()) != 0) return Failure(interface.name, error.data());

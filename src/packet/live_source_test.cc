@@ -2,12 +2,17 @@
 
 #include <absl/time/clock.h>
 #include <gmock/gmock.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <net/if.h>
 #include <pcap/pcap.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <thread>
 
+#include "base/file.h"
 #include "packet/frame_writer.h"
 #include "packet/make_packet.h"
 
@@ -39,6 +44,14 @@ std::vector<std::string> UdpPayloads(PacketSource& source, Nanos until) {
   return payloads;
 }
 
+void TurnOnReceiveOffload(std::string_view interface) {
+  ethtool_value on = {ETHTOOL_SGRO, 1};
+  ifreq request = {};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&on);
+  ASSERT_EQ(ioctl(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), SIOCETHTOOL, &request), 0);
+}
+
 void CaptureOnAPairOfItsOwn() {
   if (geteuid() != 0 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs a network namespace";
   // NOLINTBEGIN(bugprone-command-processor): the commands are constants.
@@ -60,6 +73,10 @@ void CaptureOnAPairOfItsOwn() {
   EXPECT_THAT(UdpPayloads(**source, boundary), ElementsAre());
   EXPECT_THAT(UdpPayloads(**source, absl::GetCurrentTimeNanos()), ElementsAre("second"));
   EXPECT_EQ((*source)->Lost(), 0);
+
+  TurnOnReceiveOffload("near");
+  EXPECT_THAT(OpenInterface({"near"}).status().ToString(), testing::HasSubstr("gro off"));
+  EXPECT_THAT(OpenInterface({"any"}).status().ToString(), testing::HasSubstr("romiscuous"));
 }
 
 // The namespace belongs to the thread, and goes with it.

@@ -46,6 +46,8 @@ absl::StatusOr<std::unique_ptr<Webhook>> Webhook::Create(net::asio::io_context& 
   const uint16_t port = parsed->has_port() ? parsed->port_number() : secure ? 443 : 80;
   net::HttpRequest request{.target = std::string(parsed->encoded_target()),
                            .headers = {{"Content-Type", "application/json"}}};
+  // As the URL has it: some servers do not know their name with the default port added.
+  request.headers.emplace_back("Host", std::string(parsed->encoded_host_and_port()));
   if (!request.target.starts_with('/')) request.target.insert(0, "/");
   if (parsed->has_userinfo()) {
     request.headers.emplace_back("Authorization",

@@ -316,7 +316,9 @@ absl::Status WriteClusterFile(ClusterFile cluster, const fs::path& path) {
   std::ostringstream text;
   text << FormatConfig(cluster.config) << '\n'
        << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
-  return ReplaceFile(path, text.str());
+  // A webhook's URL is often its password.
+  return ReplaceFile(path, text.str(),
+                     cluster.config.webhooks.empty() ? Readers::kAnyone : Readers::kOwner);
 }
 
 }  // namespace needlepoint::launch

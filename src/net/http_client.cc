@@ -90,6 +90,10 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void Continue(ErrorCode error) {
+    // Many servers end a body of unstated length by closing, without TLS's goodbye.
+    if (error == asio::ssl::error::stream_truncated && parser_.is_header_done()) {
+      parser_.put_eof(error);
+    }
     if (error) return Fail(absl::StatusCode::kAborted, error.message());
     if (done_ && on_body_ && parser_.is_header_done() && parser_.get().result_int() == 200) {
       on_body_(std::exchange(parser_.get().body(), {}));

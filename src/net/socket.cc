@@ -51,6 +51,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     ErrorCode not_an_ip;
     const asio::ip::address ip = asio::ip::make_address(address_.host, not_an_ip);
     if (!not_an_ip) return Connect({{ip, address_.port}});
+    is_name_ = true;
     resolver_.async_resolve(
         address_.host, std::to_string(address_.port), tcp::resolver::numeric_service,
         [self = shared_from_this()](ErrorCode error, const tcp::resolver::results_type& found) {
@@ -81,6 +82,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     auto* secure = socket_->secure();
     if (secure == nullptr) return Finish({});
     GiveUpAfter(kHandshakeTimeout);
+    // A server with many names picks its certificate by this, which may not be an address.
+    if (is_name_) SSL_set_tlsext_host_name(secure->native_handle(), address_.host.c_str());
     secure->set_verify_callback(asio::ssl::host_name_verification(address_.host));
     secure->async_handshake(asio::ssl::stream_base::client,
                             [self = shared_from_this()](ErrorCode error) { self->Finish(error); });
@@ -101,6 +104,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   tcp::resolver resolver_;
   asio::steady_timer timer_;
   Nanos connect_timeout_ = 0;
+  bool is_name_ = false;
   Done done_;
 };
 

@@ -1,0 +1,75 @@
+"""Webhooks over HTTPS, against receivers on loopback."""
+
+import http.server
+import json
+import os
+import ssl
+import threading
+import unittest
+from unittest import mock
+
+from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+
+
+class Pager(http.server.BaseHTTPRequestHandler):
+    """Like many small servers, it ends an answer by closing, without TLS's goodbye."""
+
+    def do_POST(self):
+        event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.calls.append((self.path, self.headers["Authorization"], event))
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"ok")
+
+    def log_message(self, *_):
+        pass
+
+
+class HttpsWebhookTest(ClusterTestCase):
+    def authority(self, name):
+        folder = self.folder / name
+        self.assertEqual(needlepoint("certs", "--out", folder, "localhost").returncode, 0)
+        return folder
+
+    def receiver(self, credentials, address="127.0.0.1"):
+        server = self.enterContext(http.server.ThreadingHTTPServer((address, 0), Pager))
+        server.calls, server.names = [], []
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(credentials / "node.pem", credentials / "node-key.pem")
+        context.sni_callback = lambda _socket, name, _context: server.names.append(name)
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        return server
+
+    def test_only_a_trusted_receiver_of_the_right_name_gets_events(self):
+        trusted = self.authority("trusted")
+        pager = self.receiver(trusted)
+        misnamed = self.receiver(trusted, "127.0.0.2")
+        untrusted = self.receiver(self.authority("untrusted"))
+        urls = [
+            f"https://noc:s%40fe@localhost:{pager.server_port}/page?team=1",
+            f"https://127.0.0.2:{misnamed.server_port}/",
+            f"https://localhost:{untrusted.server_port}/",
+        ]
+        config = self.write("config.toml", f"[alerts]\nwebhooks = {json.dumps(urls)}\n")
+        with mock.patch.dict(os.environ, SSL_CERT_FILE=str(trusted / "ca.pem")):
+            self.succeed("up", "--scenario", DEMO, "--config", config)
+        self.add_query("first")
+        self.add_query("second")
+
+        def started():
+            events = [event for _, _, event in pager.calls if event["event"] == "start"]
+            return [event["query"] for event in events if event["query"] in ("first", "second")]
+
+        eventually(lambda: min(map(len, (started(), misnamed.names, untrusted.names))) > 1)
+        self.assertEqual(sorted(started()), ["first", "second"])
+        self.assertEqual(pager.calls[0][:2], ("/page?team=1", "Basic bm9jOnNAZmU="))
+        self.assertEqual((set(pager.names), set(misnamed.names)), ({"localhost"}, {None}))
+        self.assertEqual(misnamed.calls + untrusted.calls, [])
+        # The URLs in it are secrets.
+        self.assertEqual((self.dir / "cluster.toml").stat().st_mode & 0o077, 0)
+
+
+if __name__ == "__main__":
+    unittest.main()

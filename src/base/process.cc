@@ -40,7 +40,8 @@ void Become(const Command& command, char* const* arguments, pid_t parent) {
     const int lock = open(command.lock.c_str(), O_WRONLY | O_CREAT, 0666);
     if (lock < 0 || fcntl(lock, F_SETLK, &whole) != 0) return;
   }
-  execv(arguments[0], arguments);
+  char* none = nullptr;
+  execve(arguments[0], arguments, command.inherits_environment ? environ : &none);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ struct Command {
   // Held for as long as it lives, so that LockHolder can find it and no twin can start.
   std::filesystem::path lock;
   bool outlives_parent = false;  // Otherwise the kernel kills it when the starting thread ends.
+  bool inherits_environment = true;
 };
 
 struct Exit {

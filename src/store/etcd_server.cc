@@ -80,7 +80,10 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
   if (!options.credentials.empty()) {
     std::ranges::move(TlsFlags(options.credentials), std::back_inserter(arguments));
   }
-  return Process::Start({.arguments = std::move(arguments), .lock = EtcdLock(options.folder)});
+  // etcd takes settings from ETCD_* variables too, and exits if one meets a flag.
+  return Process::Start({.arguments = std::move(arguments),
+                         .lock = EtcdLock(options.folder),
+                         .inherits_environment = false});
 }
 
 }  // namespace needlepoint::store

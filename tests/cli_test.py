@@ -5,8 +5,16 @@ import os
 import random
 import signal
 import struct
+from unittest import mock
 
-from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
+from local_cluster import (
+    DEMO,
+    PATIENCE_SECONDS,
+    ClusterTestCase,
+    eventually,
+    needlepoint,
+    processes_using,
+)
 
 COUNT = "query total { packets | reduce n = count() by switch }\n"
 STATS_KEYS = {
@@ -61,6 +69,10 @@ class RunTest(ClusterTestCase):
         self.assertLessEqual(STATS_KEYS, figures.keys())
         self.assertEqual([figures[key] for key in ("packets", "windows", "exact")], [4, 4, 4])
         self.assertEqual(processes_using(self.dir), [])
+
+    def test_etcds_own_variables_change_nothing(self):
+        with mock.patch.dict(os.environ, ETCD_NAME="other", ETCD_DATA_DIR=str(self.folder)):
+            self.assert_agrees_with_reference(self.capture("ams", [3000]))
 
     def test_a_replay_outlasts_the_retention(self):
         inputs = self.capture("ams", [3000, 3600, 900000])
@@ -175,6 +187,15 @@ class StandingClusterTest(ClusterTestCase):
         results = parse_lines(self.succeed(*watch, 3))
         self.assertEqual(results[0], first)
         self.assertEqual([result["window"] - first["window"] for result in results], [0, 1, 2])
+
+    def test_query_run_ends_when_its_query_is_removed(self):
+        self.succeed("up", "--scenario", DEMO)
+        count = "packets | reduce n = count()"
+        asking = self.background("query", "run", "-e", count, "--windows", 1000, "--dir", self.dir)
+        name = asking.stderr.readline().decode().split(":")[0]
+        self.succeed("query", "rm", name)
+        self.assertEqual(asking.wait(PATIENCE_SECONDS), 1)
+        self.assertIn(b"was removed", asking.stderr.read())
 
     def test_a_folders_cluster_is_never_replaced_silently(self):
         self.succeed("up", "--scenario", DEMO)

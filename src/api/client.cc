@@ -118,7 +118,8 @@ absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
 
 absl::Status Client::Watch(const std::string& log, const QueryString& query,
                            const std::function<bool(const std::string&)>& take,
-                           const std::function<void(const std::string&)>& notify) {
+                           const std::function<void(const std::string&)>& notify,
+                           const std::function<absl::Status()>& check) {
   std::string last_id;
   std::optional<absl::Status> outcome;
   Clock::time_point heard = Clock::now();
@@ -134,6 +135,8 @@ absl::Status Client::Watch(const std::string& log, const QueryString& query,
           outcome = ParseError(error.is_object() ? error.value("status", 0) : 0, event.data);
         } else if (!event.type.empty() && !take(event.data)) {
           outcome = absl::OkStatus();
+        } else if (event.type.empty() && check) {
+          if (absl::Status checked = check(); !checked.ok()) outcome = std::move(checked);
         }
         if (outcome) return false;
         last_id = event.id;

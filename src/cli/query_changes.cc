@@ -17,6 +17,7 @@ using planning::Verdict;
 
 constexpr size_t kRunNameBytes = 4;
 constexpr size_t kExpressionHeadBytes = 256;
+constexpr Window kDeliveryWindows = 2;
 
 absl::StatusOr<std::vector<query::SourceFile>> ReadAll(const std::vector<std::string>& paths) {
   std::vector<query::SourceFile> sources;
@@ -108,6 +109,24 @@ std::string WrapExpression(const std::string& name, const std::string& expressio
   return head + " =\n" + call + (call.ends_with(';') ? "\n" : ";\n");
 }
 
+// Fails once the query has left the plan and its last result is overdue. `gone_from` remembers a
+// window from which it has no result.
+absl::Status CheckStillOwed(api::Client& client, const std::string& name,
+                            std::optional<Window>& gone_from) {
+  if (!gone_from && !absl::IsNotFound(client.Get({"queries", name}).status())) {
+    return absl::OkStatus();
+  }
+  const absl::StatusOr<api::Json> status = client.Get({"status"});
+  if (!status.ok()) return absl::OkStatus();  // The watch waits out an outage.
+  const Window now = status->at("window");
+  if (!gone_from) gone_from = std::max<Window>(now, status->at("plan").at("from"));
+  if (now <= *gone_from + kDeliveryWindows) return absl::OkStatus();
+  return absl::AbortedError(fmt::format(
+      "{0} was removed, or its last results are overdue; `needlepoint watch {0} --from oldest` "
+      "shows any that still come",
+      name));
+}
+
 }  // namespace
 
 absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& paths) {
@@ -149,9 +168,12 @@ absl::Status RunQuery(const ChangeOptions& options) {
   fmt::print(stderr, "{}", AnswerText(answer, options));
   NP_RETURN_IF_ERROR(StatusOf(answer));
   int64_t printed = 0;
-  return PrintLog(options.remote, "results",
-                  {{"query", name}, {"from", std::to_string(answer.verdicts.at(0).first_window)}},
-                  [&](const std::string&) { return ++printed == request.windows; });
+  std::optional<Window> gone_from;
+  return PrintLog(
+      options.remote, "results",
+      {{"query", name}, {"from", std::to_string(answer.verdicts.at(0).first_window)}},
+      [&](const std::string&) { return ++printed == request.windows; },
+      [&] { return CheckStillOwed(*client, name, gone_from); });
 }
 
 }  // namespace needlepoint::cli

@@ -70,7 +70,8 @@ absl::Status Print(std::string_view text) {
 }
 
 absl::Status PrintLog(const Remote& remote, const std::string& log, const api::QueryString& query,
-                      const std::function<bool(const std::string& line)>& last) {
+                      const std::function<bool(const std::string& line)>& last,
+                      const std::function<absl::Status()>& check) {
   NP_ASSIGN_OR_RETURN(const auto client, remote.Connect());
   const bool json = remote.json || isatty(STDOUT_FILENO) == 0;
   const auto describe = log == "events" ? EventText : ResultText;
@@ -79,9 +80,10 @@ absl::Status PrintLog(const Remote& remote, const std::string& log, const api::Q
     printed = Print(json ? line + '\n' : describe(api::Json::parse(line)));
     return printed.ok() && !last(line);
   };
-  NP_RETURN_IF_ERROR(client->Watch(log, query, take, [](const std::string& notice) {
+  const auto notify = [](const std::string& notice) {
     fmt::print(stderr, "needlepoint: {}\n", notice);
-  }));
+  };
+  NP_RETURN_IF_ERROR(client->Watch(log, query, take, notify, check));
   // A closed pipe means that a reader such as `head` has had all that it wants.
   return absl::IsCancelled(printed) ? absl::OkStatus() : printed;
 }

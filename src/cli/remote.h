@@ -30,8 +30,9 @@ void AddRemoteOptions(CLI::App& command, Remote& remote);
 absl::Status Print(std::string_view text);
 
 // Prints each line of "results" or "events" as it comes, until `last` says that it was the last.
-// They are JSON Lines unless standard output is a terminal.
+// They are JSON Lines unless standard output is a terminal. `check` is as for Client::Watch.
 absl::Status PrintLog(const Remote& remote, const std::string& log, const api::QueryString& query,
-                      const std::function<bool(const std::string& line)>& last);
+                      const std::function<bool(const std::string& line)>& last,
+                      const std::function<absl::Status()>& check = nullptr);
 
 }  // namespace needlepoint::cli

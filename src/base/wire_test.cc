@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "base/wire_layout.h"
+
 namespace needlepoint::wire {
 namespace {
 
@@ -37,6 +41,38 @@ TEST(Wire, RefusesEveryTruncation) {
 
 TEST(Wire, RefusesForgedLengths) {
   EXPECT_FALSE(Decode<std::vector<Tree>>(Encode(uint64_t{1} << 60)).ok());
+}
+
+template <typename Leaf>
+struct Deep {
+  std::map<std::string, std::optional<std::variant<int, std::vector<Leaf>>>> leaves;
+  std::vector<Deep> children;
+};
+template <typename First, typename Second>
+struct Two {
+  First first;
+  Second second;
+};
+
+TEST(Wire, TheLayoutChangesWithAnyNestedField) {
+  const std::set<uint32_t> layouts = {LayoutOf<Deep<Two<int64_t, double>>>(1),
+                                      LayoutOf<Deep<Two<int64_t, double>>>(2),
+                                      LayoutOf<Deep<Two<double, int64_t>>>(1),
+                                      LayoutOf<Deep<Two<uint64_t, double>>>(1),
+                                      LayoutOf<Deep<Two<int32_t, double>>>(1),
+                                      LayoutOf<Deep<Two<int64_t, Two<double, bool>>>>(1),
+                                      LayoutOf<Deep<Two<int64_t, std::optional<double>>>>(1),
+                                      LayoutOf<Deep<Tree>>(1)};
+  EXPECT_EQ(layouts.size(), 8);
+}
+
+// Or else two builds of one release would not understand each other.
+TEST(Wire, TheLayoutDependsOnNoName) {
+  LayoutText layout;
+  layout.Add<Deep<Two<Colour, double>>>();
+  EXPECT_EQ(layout.text(),
+            "struct( map( text( ) optional( variant( int31 list( struct( enum( int8 ) real53 ) ) "
+            ") ) ) list( ^0 ) ) ");
 }
 
 }  // namespace

@@ -20,6 +20,8 @@ using messages::Role;
 
 constexpr size_t kPlannerThreads = 6;
 constexpr size_t kSpareThreads = 1;  // Plans are decoded off the role's thread.
+// A store at its quota refuses any transaction with a put, and deleting results takes one.
+constexpr int64_t kQuotaPerRetainedByte = 4;
 constexpr Nanos kHealthPeriod = 100 * kMillisecond;
 
 // The scenario, moved to where the cluster's windows are.
@@ -120,7 +122,9 @@ absl::Status RunPlanner(ClusterFile file, uint32_t index) {
   NP_ASSIGN_OR_RETURN(const auto trained, TrainAndStart(*self, /*may_start=*/index == 0));
   NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(own.inputs, cluster.timeline));
-  planner::PlannerNode node(cluster, index, self->loop(), self->store(), trained);
+  planner::PlannerNode node(
+      cluster, index, self->loop(), self->store(), trained,
+      std::min<size_t>(planner::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte));
   NP_ASSIGN_OR_RETURN(
       const auto server,
       api::Server::Open(self->loop().io(), node, own.planners[index].api, own.credentials));

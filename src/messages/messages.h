@@ -13,8 +13,9 @@
 
 namespace needlepoint::messages {
 
-// Raise it in any release that changes a struct inside Message.
-inline constexpr uint32_t kProtocolVersion = 1;
+// The protocol's version follows the types inside Message by itself. Raise this when only their
+// meaning changes.
+inline constexpr int kProtocolRevision = 1;
 
 enum class Role : uint8_t { kSwitch, kStream, kPlanner, kConductor };
 

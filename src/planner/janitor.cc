@@ -15,14 +15,8 @@ constexpr Window kSpareWindows = 4;            // Plans outlive their use by thi
 constexpr Window kMaxWindowsPerDeletion = 50;  // A long deletion would stall commits.
 constexpr int kMaxDeletionsPerSweep = 40;
 constexpr size_t kHistorySweeps = 3;  // A watch that is further behind must read the keys again.
-constexpr size_t kMaxWeighedWindows = 100'000;
 
 }  // namespace
-
-void Janitor::Weigh(const Record& record) {
-  bytes_[record.window] += record.stored_bytes;
-  if (bytes_.size() > kMaxWeighedWindows) bytes_.erase(bytes_.begin());
-}
 
 void Janitor::Sweep() {
   if (survey_) return;
@@ -75,14 +69,13 @@ void Janitor::DeleteReceipts() {
 }
 
 // Judged by commits alone, so that a wrong clock deletes nothing.
-Window Janitor::Horizon() {
-  bytes_.erase(bytes_.begin(), bytes_.lower_bound(survey_->cursors.floor));
+Window Janitor::Horizon() const {
   const Nanos length = context_.WindowLength();
   Window horizon =
       survey_->cursors.settled - (context_.cluster.config.retention + length - 1) / length;
   size_t bytes = 0;
-  for (auto window = bytes_.rbegin(); window != bytes_.rend() && window->first >= horizon;
-       ++window) {
+  for (auto window = scales_.bytes().rbegin();
+       window != scales_.bytes().rend() && window->first >= horizon; ++window) {
     bytes += window->second;
     if (bytes <= max_retained_bytes_) continue;
     horizon = window->first + 1;
@@ -96,9 +89,12 @@ void Janitor::DeleteResults() {
   for (const auto& [name, cursor] : survey_->cursors.by_query) {
     oldest = std::min(oldest, std::max(cursor.first, survey_->cursors.floor));
   }
-  const Window horizon = Horizon();
-  if (horizon <= oldest) return Compact();
-  DeleteUpTo(oldest, horizon, kMaxDeletionsPerSweep);
+  if (oldest == kNever) return Compact();
+  scales_.CatchUp(oldest, [this, oldest] {
+    const Window horizon = Horizon();
+    if (horizon <= oldest) return Compact();
+    DeleteUpTo(oldest, horizon, kMaxDeletionsPerSweep);
+  });
 }
 
 void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {

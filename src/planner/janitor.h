@@ -2,10 +2,9 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "planner/context.h"
-#include "planner/log.h"
+#include "planner/scales.h"
 #include "store/plan_log.h"
 #include "store/result_log.h"
 
@@ -21,8 +20,8 @@ class Janitor {
   Janitor(const Context& context, size_t max_retained_bytes)
       : context_(context), max_retained_bytes_(max_retained_bytes) {}
 
-  // Counts a record towards the limit. Every planner does, so that it can take over.
-  void Weigh(const Record& record);
+  // Every planner weighs what is committed, so that it can take over.
+  Scales& scales() { return scales_; }
 
   // Does nothing while a sweep is under way. Stops at the first failure; the next one catches up.
   void Sweep();
@@ -40,14 +39,14 @@ class Janitor {
   void DeleteReceipts();
   void DeleteResults();
   void DeleteUpTo(Window oldest, Window horizon, int deletions_left);
-  Window Horizon();
+  Window Horizon() const;
   void Compact();
   void Run(store::Txn txn, std::function<void()> then);
 
   const Context& context_;
   const size_t max_retained_bytes_;
   std::optional<Survey> survey_;  // Of the sweep under way.
-  std::map<Window, size_t> bytes_;
+  Scales scales_{context_};
   std::deque<store::Revision> sweeps_;  // Where the last few began.
 };
 

@@ -18,6 +18,13 @@ class JanitorTest : public PlannersTest {
   Window OldestResult() {
     return store::ParseResultKey(Stored(store::ResultsFrom(0))[0].key)->window;
   }
+  size_t ResultBytes() {
+    size_t bytes = 0;
+    for (const store::Entry& entry : Stored(store::ResultsFrom(0))) {
+      bytes += entry.key.size() + entry.value.size();
+    }
+    return bytes;
+  }
   Window OldestPlan() { return store::ParsePlanHead(Stored(store::PlanHeads())[0])->from; }
 };
 
@@ -53,11 +60,26 @@ TEST_F(JanitorTest, ShortensTheRetentionRatherThanFillTheStore) {
   max_bytes_ = 2'000;
   Start();
   Play(60);
-  size_t bytes = 0;
-  for (const auto& entry : Stored(store::ResultsFrom(0)))
-    bytes += entry.key.size() + entry.value.size();
-  EXPECT_LE(bytes, max_bytes_);
-  EXPECT_GT(bytes, max_bytes_ / 2);
+  EXPECT_LE(ResultBytes(), max_bytes_);
+  EXPECT_GT(ResultBytes(), max_bytes_ / 2);
+}
+
+TEST_F(JanitorTest, CountsWhatWasStoredBeforeItStarted) {
+  Start();
+  for (auto& planner : planners_) planner.reset();
+  const auto put = [&](Window window) {
+    for (int query = 0; query < 150; ++query) {
+      PutResults(database_, {TestResult(fmt::format("q{}", query), window)}, window);
+    }
+  };
+  for (Window window = kFirst; window < kFirst + 20; ++window) put(window);
+  max_bytes_ = ResultBytes() / 2;
+  Restart(0);
+  time_.RunFor(kBeat);
+  put(kFirst + 20);
+  time_.RunFor(4 * kSweepInterval);
+  EXPECT_LE(ResultBytes(), max_bytes_);
+  EXPECT_GT(ResultBytes(), max_bytes_ * 3 / 4);
 }
 
 TEST_F(JanitorTest, ReceiptsOutliveAnyRetryAndThenGo) {

@@ -9,17 +9,18 @@ PlannerNode::PlannerNode(net::Cluster cluster, uint32_t index, net::Environment&
       janitor_(context_, max_retained_bytes) {}
 
 void PlannerNode::Start() {
-  for (Feed* feed : {&results_, &events_}) {
-    feed->Observe([this](const SharedRecord& record) { janitor_.Weigh(*record); });
-    feed->Start();
-  }
+  results_.Observe([this](const SharedRecord& record) { janitor_.scales().WeighResult(*record); });
+  events_.Observe([this](const SharedRecord& record) { janitor_.scales().WeighEvents(*record); });
+  results_.Start();
+  events_.Start();
   leadership_.Start();
   Beat();
 }
 
 void PlannerNode::Beat() {
   // Keeps the copy warm, so that a change does not wait for it to load.
-  latest_.Read([this](const absl::StatusOr<SharedSnapshot>&) {
+  latest_.Read([this](const absl::StatusOr<SharedSnapshot>& latest) {
+    if (absl::IsFailedPrecondition(latest.status()) && leadership_.Leading()) rebuilder_.Run();
     alerter_.SetActive(leadership_.Leading());
     if (++beats_ % (kSweepInterval / kBeat) == 0 && leadership_.Leading()) janitor_.Sweep();
     usage_.Trim(reported_);

@@ -7,6 +7,7 @@
 #include "planner/feed.h"
 #include "planner/janitor.h"
 #include "planner/leadership.h"
+#include "planner/rebuilder.h"
 #include "planner/replan_trigger.h"
 #include "planner/usage_board.h"
 
@@ -49,6 +50,7 @@ class PlannerNode : public net::Node {
   Calendar calendar_{context_};
   Leadership leadership_{context_};
   LatestPlan latest_{context_};
+  Rebuilder rebuilder_{context_};
   ClockWitness witness_{context_};
   Scheduler scheduler_{context_, latest_, calendar_, witness_};
   ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};

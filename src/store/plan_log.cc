@@ -1,7 +1,7 @@
 #include "store/plan_log.h"
 
 #include "base/compress.h"
-#include "base/wire.h"
+#include "base/wire_layout.h"
 #include "store/keys.h"
 #include "store/record.h"
 #include "store/result_log.h"
@@ -36,12 +36,18 @@ absl::StatusOr<std::string> JoinPart(const std::vector<Entry>& chunks, size_t si
   return Decompress(packed, size);
 }
 
+absl::StatusOr<Catalog> DecodeCatalog(const PlanHead& head, const std::vector<Entry>& chunks) {
+  NP_ASSIGN_OR_RETURN(const std::string text, JoinPart(chunks, head.catalog_bytes));
+  return ParseCatalog(text);
+}
+
 absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
                                       const std::vector<std::vector<Entry>>& chunks) {
-  if (head.layout != kPlanLayoutVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("the plan for window {} has layout {}, but this release reads layout {}",
-                    head.from, head.layout, kPlanLayoutVersion));
+  if (head.layout != PlanLayout()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "another release wrote the plan for window {}; it can be read once a planner of "
+        "this release leads and has rebuilt it",
+        head.from));
   }
   planning::Plan plan;
   StoredPlan stored;
@@ -50,8 +56,7 @@ absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
     NP_ASSIGN_OR_RETURN(plan, wire::Decode<planning::Plan>(bytes));
   }
   if (parts == PlanParts::kWithCatalog) {
-    NP_ASSIGN_OR_RETURN(const std::string text, JoinPart(chunks[2], head.catalog_bytes));
-    NP_ASSIGN_OR_RETURN(stored.catalog, ParseCatalog(text));
+    NP_ASSIGN_OR_RETURN(stored.catalog, DecodeCatalog(head, chunks[2]));
   }
   NP_ASSIGN_OR_RETURN(const std::string bytes, JoinPart(chunks[0], head.program_bytes));
   NP_ASSIGN_OR_RETURN(plan.program, wire::Decode<pipeline::Program>(bytes));
@@ -65,7 +70,33 @@ std::string EncodeWithoutProgram(planning::Plan plan) {
   return wire::Encode(plan);
 }
 
+Publication PrepareWrites(const planning::Plan& plan, const Catalog& catalog, int64_t sequence,
+                          uint64_t id) {
+  const std::string program = wire::Encode(plan.program);
+  const std::string queries = EncodeWithoutProgram(plan);
+  const std::string catalog_text = FormatCatalog(catalog);
+
+  Publication publication;
+  PlanHead& head = publication.head;
+  head = {.from = plan.from,
+          .sequence = sequence,
+          .program_bytes = program.size(),
+          .queries_bytes = queries.size(),
+          .catalog_bytes = catalog_text.size()};
+  head.body = fmt::format("{}{}-{:016x}/", kBodyPrefix, Padded(head.sequence), id);
+  AddPart(head.body + kProgramPart, program, publication.body);
+  AddPart(head.body + kQueriesPart, queries, publication.body);
+  AddPart(head.body + kCatalogPart, catalog_text, publication.body);
+  publication.commit.then = {Put(PlanHeadKey(plan.from), FormatRecord(head))};
+  return publication;
+}
+
 }  // namespace
+
+uint32_t PlanLayout() {
+  static const uint32_t kLayout = wire::LayoutOf<planning::Plan>(kPlanRevision);
+  return kLayout;
+}
 
 KeyRange PlanHeads() { return PrefixRange(kHeadPrefix); }
 KeyRange PlanBodies() { return PrefixRange(kBodyPrefix); }
@@ -99,6 +130,14 @@ void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head,
             });
 }
 
+void LoadCatalog(Store& store, const PlanHead& head,
+                 std::function<void(absl::StatusOr<Catalog>)> done) {
+  store.Run({.then = {Get(PrefixRange(head.body + kCatalogPart))}},
+            [head, done = std::move(done)](absl::StatusOr<TxnResult> result) {
+              done(result.ok() ? DecodeCatalog(head, result->entries[0]) : result.status());
+            });
+}
+
 Condition StillLatest(const PlanHead* base) {
   return base ? UnchangedSince(PlanHeads(), base->published) : NoKeyIn(PlanHeads());
 }
@@ -106,27 +145,19 @@ Condition StillLatest(const PlanHead* base) {
 Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, const PlanHead* base,
                         uint64_t id) {
   NP_CHECK(base == nullptr || plan.from >= base->from);
-  const std::string program = wire::Encode(plan.program);
-  const std::string queries = EncodeWithoutProgram(plan);
-  const std::string catalog_text = FormatCatalog(catalog);
-
-  Publication publication;
-  PlanHead& head = publication.head;
-  head = {.from = plan.from,
-          .sequence = base ? base->sequence + 1 : 1,
-          .program_bytes = program.size(),
-          .queries_bytes = queries.size(),
-          .catalog_bytes = catalog_text.size()};
-  head.body = fmt::format("{}{}-{:016x}/", kBodyPrefix, Padded(head.sequence), id);
-  AddPart(head.body + kProgramPart, program, publication.body);
-  AddPart(head.body + kQueriesPart, queries, publication.body);
-  AddPart(head.body + kCatalogPart, catalog_text, publication.body);
-
-  publication.commit = {.conditions = {StillLatest(base), NoKeyIn(ResultsFrom(plan.from))},
-                        .then = {Put(PlanHeadKey(plan.from), FormatRecord(head))}};
+  Publication publication = PrepareWrites(plan, catalog, base ? base->sequence + 1 : 1, id);
+  publication.commit.conditions = {StillLatest(base), NoKeyIn(ResultsFrom(plan.from))};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));
   }
+  return publication;
+}
+
+Publication PrepareRewrite(const planning::Plan& plan, const Catalog& catalog, const PlanHead& old,
+                           uint64_t id) {
+  NP_CHECK(plan.from == old.from);
+  Publication publication = PrepareWrites(plan, catalog, old.sequence, id);
+  publication.commit.then.push_back(Delete(PrefixRange(old.body)));
   return publication;
 }
 

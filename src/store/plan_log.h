@@ -19,8 +19,11 @@
 
 namespace needlepoint::store {
 
-// Of the binary parts. Raise it in any release that changes a struct inside planning::Plan.
-inline constexpr int kPlanLayoutVersion = 1;
+// Of the binary parts. It follows the types inside planning::Plan by itself; raise the revision
+// when only their meaning changes. A planner rebuilds plans of another layout from their catalogs.
+inline constexpr int kPlanRevision = 1;
+uint32_t PlanLayout();
+
 inline constexpr size_t kPlanChunkBytes = 512 * 1024;
 static_assert(2 * kPlanChunkBytes < kMaxTxnBytes);
 
@@ -28,7 +31,7 @@ struct PlanHead {
   Window from = 0;
   int64_t sequence = 0;  // Counts the plans ever published.
   std::string body;      // Its key prefix.
-  int layout = kPlanLayoutVersion;
+  uint32_t layout = PlanLayout();
   size_t program_bytes = 0;  // Before compression.
   size_t queries_bytes = 0;
   size_t catalog_bytes = 0;
@@ -59,6 +62,10 @@ KeyRange PlanBodiesBefore(int64_t sequence);
 void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head, PlanParts parts,
               std::function<void(absl::StatusOr<StoredPlan>)> done);
 
+// Works for a plan of any layout.
+void LoadCatalog(Store& store, const PlanHead& head,
+                 std::function<void(absl::StatusOr<Catalog>)> done);
+
 // The writes that publish one plan.
 struct Publication {
   PlanHead head;
@@ -71,6 +78,11 @@ struct Publication {
 // attempts. Slow for a large plan.
 Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, const PlanHead* base,
                         uint64_t id);
+
+// Puts another layout of the same queries in the place of `old`, whatever results are committed.
+// The caller adds the commit's conditions.
+Publication PrepareRewrite(const planning::Plan& plan, const Catalog& catalog, const PlanHead& old,
+                           uint64_t id);
 
 // Holds while `base` is the latest plan; for null, while there is none.
 Condition StillLatest(const PlanHead* base);

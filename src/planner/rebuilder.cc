@@ -1,0 +1,132 @@
+#include "planner/rebuilder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "planner/request.h"
+#include "query/compile.h"
+#include "store/keys.h"
+
+namespace needlepoint::planner {
+namespace {
+
+using planning::Plan;
+using planning::PlannedQuery;
+using store::Catalog;
+
+constexpr Nanos kPauseAfterRefusal = 60 * kSecond;
+
+// One plan that has room for every text in the catalogs, so that planning is done once.
+absl::StatusOr<Plan> PlanAll(planning::Planner& planner, const std::vector<Catalog>& catalogs,
+                             uint64_t secret) {
+  std::map<std::string, std::string> names_by_text;
+  for (const Catalog& catalog : catalogs) {
+    for (const Catalog::Query& query : catalog.queries) names_by_text[query.text] = query.name;
+  }
+  std::vector<query::Query> queries;
+  for (const auto& [text, name] : names_by_text) {
+    NP_ASSIGN_OR_RETURN(std::vector<query::Query> compiled, query::Compile({{name, text}}));
+    if (compiled.size() != 1) return BadInput("the text of {} is not one query", name);
+    queries.push_back(std::move(compiled.front()));
+    queries.back().text = text;
+  }
+  planning::Decision decision = planner.Start(queries, 0, secret);
+  for (const planning::Verdict& verdict : decision.verdicts) {
+    if (verdict.kind != planning::Verdict::Kind::kRefused) continue;
+    return OverLimit("{} no longer fits: {}", verdict.name, verdict.why);
+  }
+  return std::move(decision.plan);
+}
+
+// The part of `all` that the catalog lists, with its versions and windows.
+Plan Select(const Plan& all, const Catalog& catalog, const Topology& topology) {
+  Plan plan{.program = all.program, .thrift = all.thrift};
+  for (const Catalog::Query& listed : catalog.queries) {
+    PlannedQuery& query = plan.queries.emplace_back(
+        *std::ranges::find(all.queries, listed.text, &PlannedQuery::text));
+    query.version = listed.version;
+    query.first_window = listed.first_window;
+    query.last_window = listed.last_window;
+    const auto replaces = [&](const Catalog::Query& other) {
+      return other.name == listed.name && other.version > listed.version;
+    };
+    query.expires = listed.last_window != kNever && std::ranges::none_of(catalog.queries, replaces);
+  }
+  for (const std::string& name : catalog.drained) {
+    if (const auto index = FindSwitch(topology, name)) plan.drained.push_back(*index);
+  }
+  return plan;
+}
+
+}  // namespace
+
+void Rebuilder::Run() {
+  if (std::exchange(busy_, true)) return;
+  const auto on_heads = [this](absl::StatusOr<store::TxnResult> read) {
+    if (!read.ok()) return Stop(read.status(), kBeat);
+    revision_ = read->revision;
+    for (const store::Entry& entry : read->entries[0]) {
+      const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(entry);
+      if (!head.ok()) return Stop(head.status(), kPauseAfterRefusal);
+      heads_.push_back(*head);
+    }
+    if (heads_.empty() || heads_.back().layout == store::PlanLayout()) return Stop({}, kBeat);
+    spdlog::info("another release wrote the plans: compiling its queries again");
+    ReadCatalogs();
+  };
+  context_.store.Run({.then = {store::Get(store::PlanHeads())}}, on_heads);
+}
+
+void Rebuilder::ReadCatalogs() {
+  if (catalogs_.size() == heads_.size()) return Compile();
+  store::LoadCatalog(context_.store, heads_[catalogs_.size()],
+                     [this](absl::StatusOr<Catalog> catalog) {
+                       if (!catalog.ok()) return Stop(catalog.status(), kBeat);
+                       catalogs_.push_back(*std::move(catalog));
+                       ReadCatalogs();
+                     });
+}
+
+void Rebuilder::Compile() {
+  using Publications = absl::StatusOr<std::vector<store::Publication>>;
+  const auto work = [planner = context_.planner, topology = context_.cluster.topology,
+                     heads = heads_, catalogs = catalogs_, secret = context_.environment.Random(),
+                     id = context_.environment.Random()]() -> Publications {
+    NP_ASSIGN_OR_RETURN(const Plan all, PlanAll(*planner, catalogs, secret));
+    std::vector<store::Publication> publications;
+    for (size_t i = 0; i < heads.size(); ++i) {
+      const Plan plan = planner->Admit(Select(all, catalogs[i], topology), {}, heads[i].from).plan;
+      publications.push_back(store::PrepareRewrite(plan, catalogs[i], heads[i], id));
+    }
+    return publications;
+  };
+  context_.Compute(work, [this](Publications publications) {
+    if (!publications.ok()) return Stop(publications.status(), kPauseAfterRefusal);
+    publications_ = *std::move(publications);
+    Publish(0);
+  });
+}
+
+// In window order and with no rival in between, which the guards of results rely on.
+void Rebuilder::Publish(size_t index) {
+  if (index == publications_.size()) return Stop({}, kBeat);
+  store::Publication& publication = publications_[index];
+  publication.commit.conditions.push_back(store::UnchangedSince(store::PlanHeads(), revision_));
+  store::Publish(context_.store, std::move(publication),
+                 [this, index](absl::StatusOr<store::TxnResult> result) {
+                   if (!result.ok() || !result->succeeded) return Stop(result.status(), kBeat);
+                   revision_ = result->revision;
+                   Publish(index + 1);
+                 });
+}
+
+void Rebuilder::Stop(const absl::Status& why, Nanos pause) {
+  if (!why.ok()) spdlog::error("cannot rebuild the plans: {}", std::string(why.message()));
+  heads_.clear();
+  catalogs_.clear();
+  publications_.clear();
+  context_.environment.After(pause, [this] { busy_ = false; });
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,96 @@
+#include "planner/test_planners.h"
+#include "store/plan_follower.h"
+
+namespace needlepoint::planner {
+namespace {
+
+class RebuilderTest : public PlannersTest {
+ protected:
+  void SetUp() override {
+    Start();
+    for (const char* name : {"kept", "replaced", "removed"}) Change(TestChange(TestSource(name)));
+    time_.RunFor(2 * kLength);
+    Change(TestChange(R"(query replaced { let now = packets | reduce n = count();
+                                          previous(now) })"));
+    Change({"removed"});
+    time_.RunFor(kLength);
+    planning::Change brief = TestChange(TestSource("brief"));
+    brief.windows = 50;
+    ASSERT_TRUE(Submit({.changes = {brief}, .drain = {"fra-1"}}).ok());
+    before_ = Catalogs();
+    for (auto& planner : planners_) planner.reset();
+  }
+
+  // As another release leaves it: only the heads and the catalogs can be read.
+  void MakeForeign() {
+    for (const store::Entry& entry : Stored(store::PlanHeads())) {
+      nlohmann::json head = nlohmann::json::parse(entry.value);
+      head["layout"] = store::PlanLayout() + 1;
+      Write(store::Put(entry.key, head.dump()));
+    }
+    for (const store::Entry& entry : Stored(store::PlanBodies())) {
+      if (entry.key.find("/catalog/") == std::string::npos) Write(store::Put(entry.key, "other"));
+    }
+  }
+  void Write(store::Operation put) { ASSERT_TRUE(database_.Apply({.then = {put}}).ok()); }
+
+  // What each plan really runs, by its first window.
+  std::map<Window, std::string> Catalogs() {
+    std::map<Window, std::string> catalogs;
+    for (const store::Entry& entry : Stored(store::PlanHeads())) {
+      const store::PlanHead head = store::ParsePlanHead(entry).value();
+      const auto stored = Await<store::StoredPlan>([&](auto done) {
+        store::LoadPlan(store_, environment_, head, store::PlanParts::kWithCatalog, done);
+      });
+      if (!stored.ok()) continue;
+      catalogs[head.from] = store::FormatCatalog(
+          store::MakeCatalog(*stored->plan, cluster_.topology, stored->catalog.last_versions));
+    }
+    return catalogs;
+  }
+
+  net::VirtualEnvironment environment_{time_};
+  store::MemoryStore store_{environment_, database_};
+  std::map<Window, std::string> before_;
+};
+
+TEST_F(RebuilderTest, KeepsNamesVersionsAndWindowsInEveryPlan) {
+  ASSERT_GE(before_.size(), 3);
+  MakeForeign();
+  ASSERT_TRUE(Catalogs().empty());
+  store::PlanFollower follower(store_, environment_, store::PlanParts::kWhole, [] {});
+  follower.Start();
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  time_.RunFor(10 * kBeat);
+
+  EXPECT_EQ(Catalogs(), before_);
+  EXPECT_EQ(Stored(store::PlanBodies()).size(), 3 * before_.size());
+  const Window latest = before_.rbegin()->first;
+  ASSERT_NE(follower.At(latest), nullptr);
+  EXPECT_FALSE(follower.At(latest)->program.views.empty());
+  EXPECT_TRUE(database_.Apply({{follower.Guard(latest)}})->succeeded);
+  EXPECT_TRUE(FindQuery(*Latest()->plan, "brief")->expires);
+  EXPECT_EQ(Change(TestChange(TestSource("kept"))).kind, planning::Verdict::Kind::kUnchanged);
+  EXPECT_EQ(Change(TestChange(TestSource("removed"))).version, 2);
+}
+
+TEST_F(RebuilderTest, StartsOverAfterALostReply) {
+  MakeForeign();
+  Restart(0);
+  planners_[0]->store.lose_reply_to = store::PlanHeads().first;
+  time_.RunFor(10 * kBeat);
+  EXPECT_TRUE(planners_[0]->store.lose_reply_to.empty());
+  EXPECT_EQ(Catalogs(), before_);
+}
+
+TEST_F(RebuilderTest, ChangesNothingIfAQueryWouldBeLost) {
+  MakeForeign();
+  const store::Revision written = database_.revision();
+  cluster_.config.budget = 1;
+  Restart(0);
+  time_.RunFor(10 * kBeat);
+  EXPECT_TRUE(database_.Apply({{store::UnchangedSince(store::PlanHeads(), written)}})->succeeded);
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

@@ -81,6 +81,9 @@ absl::Status Gate::CheckSite(const Call& call, Access needed) const {
 }
 
 absl::Status Gate::CheckToken(const Call& call, Access needed) const {
+  if (needed == Access::kWrite && call.from_another_user) {
+    return absl::PermissionDeniedError("only the user who runs this cluster may change it");
+  }
   if (!tokens_ || needed == Access::kAnyone) return absl::OkStatus();
   const std::string header = call.Header("authorization");
   if (!absl::StartsWithIgnoreCase(header, kBearer)) {

@@ -11,7 +11,8 @@
 namespace needlepoint::api {
 
 struct Call {
-  std::string peer;  // An IP address.
+  std::string peer;                // An IP address.
+  bool from_another_user = false;  // Of this machine; known only without TLS.
   std::string method;
   std::string path;                                    // Decoded.
   std::multimap<std::string, std::string> parameters;  // Of the query string, then of the path.

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "api/limits.h"
+#include "net/local_peer.h"
 
 namespace needlepoint::api {
 namespace {
@@ -135,6 +136,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     call_ = *std::move(call);
     ErrorCode gone;
     call_.peer = socket_->tcp().remote_endpoint(gone).address().to_string();
+    call_.from_another_user = net::IsFromAnotherUser(*socket_);
     if (std::optional<Reply> refusal = server_->handlers.screen(call_)) return Send(*refusal);
     if (parser_->is_done()) return Answer();
 

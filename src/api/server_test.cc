@@ -3,6 +3,7 @@
 #include "api/web_files.h"
 #include "base/file.h"
 #include "net/credentials.h"
+#include "net/test_users.h"
 
 namespace needlepoint::api {
 namespace {
@@ -225,6 +226,14 @@ TEST(OpenApiTest, DescribesExactlyTheRoutes) {
     }
   }
   EXPECT_EQ(described, served);
+}
+
+TEST_F(ServerTest, AnotherUserMayReadButNotChange) {
+  if (!net::AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  Start();
+  const net::AsAnotherUser stranger;
+  EXPECT_TRUE(Connect()->Get({"queries"}).ok());
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect()->Change({.remove = {"q"}}).status()));
 }
 
 }  // namespace

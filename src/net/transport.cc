@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/wire.h"
+#include "base/wire_layout.h"
+#include "net/local_peer.h"
 
 namespace needlepoint::net {
 namespace {
@@ -17,10 +18,15 @@ constexpr Nanos kHelloTimeout = 5 * kSecond;
 constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr size_t kMaxHelloBytes = 1'024;
 
+uint32_t ProtocolVersion() {
+  static const uint32_t kVersion = wire::LayoutOf<messages::Message>(messages::kProtocolRevision);
+  return kVersion;
+}
+
 // The dialer's first frame. Its layout never changes, so that any two releases can tell why they
 // cannot talk.
 struct Hello {
-  uint32_t version = messages::kProtocolVersion;
+  uint32_t version = ProtocolVersion();
   std::string cluster_id;
   NodeId from;
   NodeId to;
@@ -112,6 +118,7 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket
 }
 
 void Transport::Accepted(std::shared_ptr<Socket> socket) {
+  if (IsFromAnotherUser(*socket)) return;
   const auto from = std::make_shared<std::optional<NodeId>>();
   const auto on_frame = [this, from](Connection& via, std::string_view payload) {
     if (*from) return Deliver(**from, via, payload);
@@ -138,9 +145,9 @@ void Transport::Accepted(std::shared_ptr<Socket> socket) {
 
 absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) const {
   NP_ASSIGN_OR_RETURN(const Hello hello, wire::Decode<Hello>(payload));
-  if (hello.version != messages::kProtocolVersion) {
+  if (hello.version != ProtocolVersion()) {
     return BadInput("it speaks protocol version {}, and this node {}", hello.version,
-                    messages::kProtocolVersion);
+                    ProtocolVersion());
   }
   if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
   // Roles index their tables by the sender, so it has to be a node of the cluster.

@@ -4,6 +4,7 @@
 
 #include "net/credentials.h"
 #include "net/port_reservations.h"
+#include "net/test_users.h"
 
 namespace needlepoint::net {
 namespace {
@@ -123,6 +124,13 @@ TEST_F(TransportTest, RefusesAnotherCluster) {
   const auto target = Start(kSwitch);
   EXPECT_FALSE(Reaches(*Start(kStream, nullptr, "theirs"), *target, kSwitch, kTriesOfStranger));
   EXPECT_TRUE(Reaches(*Start(kStream), *target, kSwitch));
+}
+
+TEST_F(TransportTest, RefusesAnotherUserWithoutCredentials) {
+  if (!AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  const auto target = Start(kSwitch);
+  const AsAnotherUser stranger;
+  EXPECT_FALSE(Reaches(*Start(kConductor), *target, kSwitch, kTriesOfStranger));
 }
 
 TEST_F(TransportTest, AdmitsOnlyHoldersOfItsOwnCertificates) {

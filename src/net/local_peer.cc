@@ -1,0 +1,62 @@
+#include "net/local_peer.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/file.h"
+
+namespace needlepoint::net {
+namespace {
+
+using asio::ip::tcp;
+
+void CopyIp(const asio::ip::address& ip, void* to) {
+  const auto copy = [to](const auto& bytes) { std::memcpy(to, bytes.data(), bytes.size()); };
+  ip.is_v4() ? copy(ip.to_v4().to_bytes()) : copy(ip.to_v6().to_bytes());
+}
+
+// The owner of the socket at `near` that is connected to `far`, if a process still holds it.
+std::optional<uid_t> OwnerOf(const tcp::endpoint& near, const tcp::endpoint& far) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{{sizeof request, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST},
+            {.sdiag_family = static_cast<uint8_t>(near.protocol().family()),
+             .sdiag_protocol = IPPROTO_TCP,
+             .id = {.idiag_sport = htons(near.port()),
+                    .idiag_dport = htons(far.port()),
+                    .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  CopyIp(near.address(), request.body.id.idiag_src);
+  CopyIp(far.address(), request.body.id.idiag_dst);
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } reply{};
+  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  const bool found = send(kernel.number(), &request, sizeof request, 0) > 0 &&
+                     recv(kernel.number(), &reply, sizeof reply, MSG_DONTWAIT) == sizeof reply &&
+                     reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY;
+  // A closed socket has no inode, and may be reported as root's.
+  return found && reply.body.idiag_inode != 0 ? std::optional(reply.body.idiag_uid) : std::nullopt;
+}
+
+}  // namespace
+
+bool IsFromAnotherUser(Socket& socket) {
+  if (socket.secure() != nullptr) return false;
+  ErrorCode gone;
+  const tcp::endpoint ours = socket.tcp().local_endpoint(gone);
+  const tcp::endpoint theirs = socket.tcp().remote_endpoint(gone);
+  if (gone) return true;
+  if (const std::optional<uid_t> owner = OwnerOf(theirs, ours)) {
+    return *owner != geteuid() && *owner != 0;
+  }
+  // Either the peer has let go, or the kernel does not even know this end.
+  return OwnerOf(ours, theirs).has_value() || socket.tcp().remote_endpoint(gone) != theirs;
+}
+
+}  // namespace needlepoint::net

@@ -196,9 +196,8 @@ class OperatorWeekTest(ClusterTestCase):
     def ask_at_night(self):
         top = "packets | reduce bytes = sum(ip.len) by ip.dst | top 3 by bytes"
         answers = json_lines(self.succeed("query", "run", "-e", top, "--windows", 2))
-        self.assertEqual(len(answers), 2)
-        for answer in answers:
-            self.assertTrue(len(answer["rows"]) == 3 or answer["status"] == "degraded", answer)
+        outcomes = [(answer["status"], len(answer["rows"])) for answer in answers]
+        self.assertEqual(outcomes, [("exact", 3)] * 2, answers)
         eventually(lambda: len(self.ask("query", "ls")["queries"]) == CUSTOMERS)
 
     def service_a_switch(self):

@@ -1,0 +1,64 @@
+# What the code assumes of the software under it
+
+"Source" is the project's code or manual, as
+found in public copies; the etcd excerpts were from several releases, not 3.4.23 itself. "Reading"
+means that only our side was read, against what the reader knew of the other.
+
+## Mismatches, each fixed with a test
+
+| of | we assumed | in fact | now |
+|---|---|---|---|
+| OpenSSL | Checking the host name also tells it to the server. | The name is sent only after `SSL_set_tlsext_host_name`. A mock receiver saw none, so one that hosts many names would have shown the wrong certificate. | Names are sent; addresses are not. |
+| Asio | A closed TLS connection ends a body of unstated length. | Without close_notify the read fails with `stream_truncated`. A receiver that answered 200 got the first event again and again, and never the second. | The parser is told that the input has ended. A body cut short of its stated length still fails. |
+| libpcap | A captured packet is one packet on the wire. | Receive offload joins a flow's packets first, so counts would be low and still `exact`. Not measured: a veth pair showed only that the setting is detected. | Such an interface is refused. |
+| libpcap | Activation warns if `any` cannot be promiscuous. | Checking for that warning did not stop 1.10.3 from opening `any`. | It is refused by name. |
+| etcd | Our flags are its whole configuration. | It also reads `ETCD_*` variables. With two of them set, `run` hung. | It starts with an empty environment. |
+
+Two more changes have no test of their own. A store at its quota refuses every transaction with a put,
+and deleting results takes one, yet the 2 GiB cap ignored a smaller quota: the cap is now at most a
+quarter of it. A webhook's `Host` header no longer gains the default port.
+
+## Found to hold
+
+| of | assumption | against |
+|---|---|---|
+| etcd | A compare on a range must hold for every key; with no key it sees revision 0, and a value compare fails. | source (`applyCompare`) |
+| etcd | A write that reports a full store may have been applied. Callers treat every error so. | etcd issue 16659 |
+| etcd | Timed progress notices do not overtake events. Requested ones can, and are not used. | etcd issue 15220 |
+| etcd | A watch that starts ahead of a lagging member can get older events and notices. They are dropped. | etcd issue 20221 |
+| etcd | A learner refuses most calls before proposing anything, so a retry is safe. | etcd issue 21740 for the message; reading |
+| etcd | 128 operations a transaction, compaction under a watch, removal and promotion. No lease is used. | reading |
+| libpcap | Drops are counted from the start, and when they happen, so a loss marks every window up to now. A driver need not report its own drops: those stay unseen. | `pcap_stats` manual |
+| pcapng | Byte order for each section, clock resolution and offset, simple and obsolete blocks. | reading |
+| Asio | `host_name_verification` rejects a bad chain, and checks an address against IP names only. | source; now tested with a wrong name and a wrong authority |
+| CBC | `bestSolution` may be null. Picks are checked against the real limits before use. | `CbcModel.hpp` |
+| Prometheus | No series comes twice, and labels are UTF-8. | reading; a test already scrapes with the real server |
+
+## Defaults
+
+- Any user of a machine could change a local cluster's queries, or talk to its nodes as a switch. TLS and
+  tokens on loopback would have put a login before the demo's web page, so the kernel is asked who owns
+  the other socket. Other users may still read, since a browser or Prometheus often runs as one.
+- The cluster file was readable by all, with webhook URLs in it. With webhooks it is now private.
+- Left as they are: `--trust-disk`, `--start-alone`, `--purge`, `--prune` and `drain` must be asked for,
+  and only `run` skips syncing.
+
+## Stored plans
+
+Layout versions were raised by hand, and nothing read the catalog. They are now hashes of the types. A hash
+has no order, so only the leader rebuilds: two releases would otherwise undo each other's work. A fresh plan
+at a later window was not enough, as stream nodes would wait for ever on the older plans under which results
+are owed; each is rewritten in place. The hash cannot see a renumbered enum or two like fields swapped.
+
+## The `top 3` with no rows
+
+It happened once, in the first window of a one-off query, and its output was not kept. The first guess was
+two heavy keys in one cell. That never showed: about 150 first windows on a standing cluster, 24 runs of the
+test up to that step (half on the build of that time) and 800 replayed windows were all exact, with 3 rows.
+
+Pausing one switch for 2.2 s, until 0.9 s into the window, gave the symptom: no rows in the first result,
+and an exact second one. A pause until 0.2 s in did not. A switch waits a tenth of a window for a plan that
+it knows of and then counts under the old one, so it is missing for the new query. With a switch missing no
+key has an upper bound, so none is certainly in the top 3; the candidates are in `affected`. That is the
+promised behaviour, and the machine was overloaded then, but this cause is inferred, not proven. The test
+again demands 3 rows, and prints the result if it fails.

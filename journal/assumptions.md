@@ -50,6 +50,9 @@ has no order, so only the leader rebuilds: two releases would otherwise undo eac
 at a later window was not enough, as stream nodes would wait for ever on the older plans under which results
 are owed; each is rewritten in place. The hash cannot see a renumbered enum or two like fields swapped.
 
+A standing cluster with 204 queries was stopped under the earlier build and started under this one. Names,
+versions and first windows were the same, and the query that was watched had a result for every window.
+
 ## The `top 3` with no rows
 
 It happened once, in the first window of a one-off query, and its output was not kept. The first guess was

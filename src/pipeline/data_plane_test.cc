@@ -261,7 +261,8 @@ TEST_F(DataPlaneTest, MirrorsCarryTheirFieldsAndSkipCorePorts) {
   Run({from_core, TcpTo(1), TcpTo(2)});
   const Section all = Answer({.limit = 9, .summary = true, .fetches = {{.limit = 9}}});
   ASSERT_THAT(all.spills, SizeIs(1));
-  EXPECT_EQ(all.spills[0].fields, (std::vector<Value>{"fra", Prefix::V4(1), "payload", {}}));
+  EXPECT_THAT(all.spills[0].fields,
+              testing::ElementsAreArray(std::vector<Value>{"fra", Prefix::V4(1), "payload", {}}));
   EXPECT_EQ(all.packets, 2);
   EXPECT_FALSE(all.spills_whole);
 }

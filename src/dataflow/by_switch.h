@@ -40,6 +40,11 @@ class BySwitch {
     return entries_.back().second;
   }
 
+  void Prefetch() const {
+    __builtin_prefetch(entries_.data());
+    __builtin_prefetch(places_.data());
+  }
+
   auto begin() { return entries_.begin(); }
   auto end() { return entries_.end(); }
   auto begin() const { return entries_.begin(); }

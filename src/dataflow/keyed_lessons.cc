@@ -43,11 +43,10 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
   for (const KeyRecord& key : ledger_.keys()) {
     if (key.cell == nullptr || map_.Zooms()) continue;
     // A follower tracks only the keys that mattered; a reader with no threshold needs them all.
-    const bool near = !quiet_ || (key.weight > 1 &&
-                                  std::cmp_greater(key.weight, QuietIn(*key.cell) / kPinDivisor));
+    const bool near =
+        !quiet_ || (key.weight > 1 && std::cmp_greater(key.weight, QuietIn(key) / kPinDivisor));
     if (near)
-      candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), key.cell->shift),
-                              key.key);
+      candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), key.shift), key.key);
   }
   return candidates;
 }

@@ -62,6 +62,7 @@ class KeyedReader : public Reader {
 
   // The largest count of samples in the cell's region that is within the quiet bound; -1 if none.
   int64_t QuietIn(const CellRecord& cell) const { return quiet_by_shift_.at(cell.shift); }
+  int64_t QuietIn(const KeyRecord& key) const { return quiet_by_shift_.at(key.shift); }
   int64_t Size(const Counts& counts) const { return static_cast<int64_t>(counts[style_.measure]); }
   bool IsCrowded(const CellRecord& cell) const;
   uint32_t CrowdOf(const CellRecord& cell) const {

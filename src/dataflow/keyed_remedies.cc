@@ -140,7 +140,7 @@ Proposal KeyedReader::ProposeForCrowd(uint32_t crowd) {
 
 // What silence might show the key to be under; 0 if there is nothing to aim at.
 int64_t KeyedReader::BoundToProve(const KeyRecord& key) const {
-  return allowance_ > 0 ? QuietIn(*key.cell) : key.likely_under;
+  return allowance_ > 0 ? QuietIn(key) : key.likely_under;
 }
 
 Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
@@ -219,7 +219,7 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
     int64_t slack = BoundToProve(key) - Size(key.estimate.seen) - Size(key.estimate.unseen);
     for (const uint32_t s : unread)
       slack += static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
-    cutoffs = LowerCutoffs(slack, key.cell->shift, unread);
+    cutoffs = LowerCutoffs(slack, key.shift, unread);
   }
   for (size_t i = 0; i < unread.size(); ++i) {
     pipeline::Ask* ask =
@@ -256,15 +256,14 @@ bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
   for (const uint32_t s : holding) held += key.at.Find(s)->spills.count;
   int extra = 0;
   const auto suffices = [&](int shift) {
-    const auto proof =
-        static_cast<double>(SampledProvingMoreThan(*quiet_, key.cell->shift + shift));
-    return key.cell->shift + shift <= int{pipeline::kMaxSampleShift} &&
+    const auto proof = static_cast<double>(SampledProvingMoreThan(*quiet_, key.shift + shift));
+    return key.shift + shift <= int{pipeline::kMaxSampleShift} &&
            std::ldexp(held, -shift) >= kSkimMargin * proof;
   };
   while (suffices(extra + 1)) ++extra;
   if (extra < kFewestSkimShifts) return false;
 
-  const auto shift = static_cast<uint8_t>(key.cell->shift + extra);
+  const auto shift = static_cast<uint8_t>(key.shift + extra);
   for (const uint32_t s : holding) {
     const uint32_t limit = (key.at.Find(s)->spills.count >> extra) * 5 / 4 + 1;
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
@@ -281,7 +280,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;
   if (ledger_.IsDistinct() && (quiet_ || !style_.scans)) {
-    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, key.cell->shift) : 0;
+    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, key.shift) : 0;
     const int64_t wanted =
         held < proof ? (proof - held) * 9 / 8 + 16 : std::max(kFirstElementBatch, 2 * held);
     batch = wanted << std::min(key.fetches, 16);

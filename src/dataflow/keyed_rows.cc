@@ -99,7 +99,7 @@ class KeyedReader::RowMaker {
     if (!reader_.quiet_ || keyless_ || key.cell == nullptr) return false;
     Counts most = key.estimate.seen;
     tally_.Add(most, key.estimate.unseen);
-    const int64_t quiet = reader_.QuietIn(*key.cell);
+    const int64_t quiet = reader_.QuietIn(key);
     if (reader_.Size(most) <= quiet) return true;
     if (std::cmp_greater(key.weight, quiet / kBystanderDivisor)) return false;
     const CellRecord* crowded = reader_.IsCrowded(*key.cell) ? key.cell : nullptr;
@@ -114,7 +114,7 @@ class KeyedReader::RowMaker {
     if (key.key.size() != pipeline::WordsOf(map_.table().keys) || Fold(key)) return;
     Row& row = relation_.rows.emplace_back();
     row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
-    Bounds values = Values(key.estimate, key.cell != nullptr ? key.cell->shift : 0);
+    Bounds values = Values(key.estimate, key.shift);
     if (key.skim_shift > 0) values[0] = WithSkim(key, values[0]);
     row.cells.reserve(map_.table().keys.size() + values.size());
     for (Value& value : map_.Unpack(key.key)) row.cells.push_back(Bound::Of(std::move(value)));

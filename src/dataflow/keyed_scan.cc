@@ -201,7 +201,7 @@ std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
   std::map<uint32_t, bool> all_passed;
   for (const KeyRecord& key : ledger_.keys()) {
     if (key.cell == nullptr) continue;
-    const int64_t quiet = QuietIn(*key.cell);
+    const int64_t quiet = QuietIn(key);
     if (std::cmp_less_equal(key.weight, quiet / kHeavyDivisor)) continue;
     all_passed.try_emplace(key.cell->index, true).first->second &=
         std::cmp_greater(key.weight, quiet);

@@ -22,6 +22,16 @@ auto* ReadCellAt(Cell& cell, uint32_t s) {
   return at;
 }
 
+// Records are far more than the caches hold, so loops ask for them this many turns early.
+constexpr size_t kLookAhead = 4;
+
+void Prefetch(const auto& record) {
+  constexpr size_t kCacheLineBytes = 64;
+  for (size_t offset = 0; offset < sizeof(record); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&record) + offset);
+  }
+}
+
 void Advance(Held& held, const Fetch& fetch) {
   held.fetched = std::max(held.fetched, std::min(held.count, fetch.skip + fetch.limit));
 }
@@ -71,10 +81,26 @@ KeyRecord& Ledger::Track(const Key& key) {
     // What is not a key at all is certainly not there, and must not be unpacked.
     if (key.size() != pipeline::WordsOf(map_.table().keys)) record->cell = nullptr;
     record->estimate = {tally_.none(), tally_.none()};
-    if (record->cell != nullptr) record->cell->keys.push_back(record);
+    if (record->cell == nullptr) return *record;
+    record->shift = record->cell->shift;
+    record->cell->keys.push_back(record);
   }
   if (record->cell != nullptr) MarkStale(*record->cell);
   return *record;
+}
+
+// Each turn takes three later items one link further: to the index, the record, what it points to.
+void Ledger::LookAhead(const std::vector<pipeline::Reading>& items, size_t i) const {
+  if (i + 3 * kLookAhead >= items.size()) return;
+  key_of_.prefetch(items[i + 3 * kLookAhead].key);
+  if (const auto far = key_of_.find(items[i + 2 * kLookAhead].key); far != key_of_.end()) {
+    Prefetch(*far->second);
+  }
+  if (const auto near = key_of_.find(items[i + kLookAhead].key); near != key_of_.end()) {
+    const KeyRecord& key = *near->second;
+    if (key.cell != nullptr) Prefetch(*key.cell);
+    key.at.Prefetch();
+  }
 }
 
 void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
@@ -86,7 +112,9 @@ void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
 
 void Ledger::AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
   Source& source = sources_[s];
-  for (const pipeline::Reading& entry : section.entries) {
+  for (size_t i = 0; i < section.entries.size(); ++i) {
+    LookAhead(section.entries, i);
+    const pipeline::Reading& entry = section.entries[i];
     if (map_.IsCellName(entry.key)) {
       AbsorbAnonymous(s, entry);
     } else {
@@ -209,14 +237,14 @@ bool Ledger::IsSilent(const KeyRecord& key, uint32_t s) const {
 uint64_t Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index, size_t measure) const {
   if (!IsSilent(key, switch_index)) return UnseenAt(key, switch_index)[measure];
   const uint64_t cutoff = std::min(CutoffAt(*key.cell, switch_index), key.CutoffAt(switch_index));
-  return tally_.Under(cutoff, key.cell->shift, measure);
+  return tally_.Under(cutoff, key.shift, measure);
 }
 
 Counts Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index) const {
   const KeyRecord::AtSwitch* found = key.at.Find(switch_index);
   if (found == nullptr || found->counted.empty()) {
     Counts bound = UnnamedAt(*key.cell, switch_index);
-    tally_.Tighten(bound, tally_.Under(key.CutoffAt(switch_index), key.cell->shift));
+    tally_.Tighten(bound, tally_.Under(key.CutoffAt(switch_index), key.shift));
     return bound;
   }
   const KeyRecord::AtSwitch& at = *found;
@@ -285,7 +313,7 @@ void Ledger::SettleKey(KeyRecord& key) {
     if (cutoff == kUnbounded || absent_[s] || key.at.Find(s) != nullptr) continue;
     if (IsSilent(key, s)) {
       const uint64_t before = CutoffAt(*key.cell, s);
-      tally_.MoveCutoff(unseen, before, std::min(before, cutoff), key.cell->shift);
+      tally_.MoveCutoff(unseen, before, std::min(before, cutoff), key.shift);
     } else {
       narrow(s);
     }
@@ -326,7 +354,14 @@ void Ledger::Settle(const std::vector<bool>& absent) {
     for (const KeyRecord* key : cell.keys) Explain(*key);
   };
   for (size_t i = 0; map_.Zooms() && i < stale_.size(); ++i) explain(*stale_[i]);  // Widest first.
-  for (CellRecord* cell : stale_) {
+  for (size_t i = 0; i < stale_.size(); ++i) {
+    if (i + 3 * kLookAhead < stale_.size()) {
+      Prefetch(*stale_[i + 3 * kLookAhead]);
+      stale_[i + 2 * kLookAhead]->at.Prefetch();
+      for (const KeyRecord* key : stale_[i + 2 * kLookAhead]->keys) Prefetch(*key);
+      for (const KeyRecord* key : stale_[i + kLookAhead]->keys) key->at.Prefetch();
+    }
+    CellRecord* cell = stale_[i];
     if (!map_.Zooms()) explain(*cell);
     SettleCell(*cell);
     for (KeyRecord* key : cell->keys) SettleKey(*key);

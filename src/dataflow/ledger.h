@@ -68,6 +68,7 @@ struct KeyRecord {
   };
   pipeline::Key key;
   uint32_t index = 0;
+  int shift = 0;               // Its cell's.
   CellRecord* cell = nullptr;  // The finest; none if the key lies outside the view.
   BySwitch<AtSwitch> at;
   std::vector<uint64_t> cutoffs;  // By switch, or empty. A probe showed that it is not over this.
@@ -153,6 +154,7 @@ class Ledger {
 
   // Whether nothing but cutoffs is known of the key and its cell there.
   bool IsSilent(const KeyRecord& key, uint32_t s) const;
+  void LookAhead(const std::vector<pipeline::Reading>& items, size_t i) const;
   void MarkStale(CellRecord& cell);
   void Explain(const KeyRecord& key);
   void SettleCell(CellRecord& cell);

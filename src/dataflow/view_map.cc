@@ -84,11 +84,12 @@ std::vector<Value> ViewMap::Unpack(const pipeline::Key& key) const {
   return pipeline::UnpackKey(table_.keys, key, topology_);
 }
 
-std::vector<Prefix> ViewMap::Scope() const {
+const std::vector<Prefix>& ViewMap::Scope() const {
+  if (scope_) return *scope_;
   std::vector<Prefix> all;
   for (const auto& [region, prefixes] : prefixes_)
     all.insert(all.end(), prefixes.begin(), prefixes.end());
-  return Merged(std::move(all));
+  return scope_.emplace(Merged(std::move(all)));
 }
 
 std::vector<Prefix> ViewMap::PrefixesOf(uint32_t region) const {

@@ -49,7 +49,7 @@ class ViewMap {
   std::vector<Value> Unpack(const pipeline::Key& key) const;
 
   // The prefixes of the route field that hold the view's packets, or the region's.
-  std::vector<Prefix> Scope() const;
+  const std::vector<Prefix>& Scope() const;
   std::vector<Prefix> PrefixesOf(uint32_t region) const;
 
   // Bounds on the key columns, which between them hold every key of the view, region or cell.
@@ -67,6 +67,7 @@ class ViewMap {
   const std::optional<uint32_t> routed_key_;
   mutable std::optional<pipeline::Router> router_;               // Most runs never meet a key.
   absl::flat_hash_map<uint32_t, std::vector<Prefix>> prefixes_;  // Of each of the view's regions.
+  mutable std::optional<std::vector<Prefix>> scope_;
   std::vector<int> shifts_;
 };
 

@@ -1,3 +1,5 @@
+include(GoogleTest)
+
 # needlepoint_module(NAME [WALL_CLOCK] [USES folder...] [LIBRARIES target...] [EXCLUDE file...])
 #
 # Builds the current folder as np_NAME, and its *_test.cc files as NAME_test. A folder sees only
@@ -36,8 +38,9 @@ function(needlepoint_module name)
     target_link_libraries(${name}_test np_${name} GTest::gmock GTest::gtest_main)
     target_compile_definitions(${name}_test PRIVATE NEEDLEPOINT_SOURCE_DIR="${CMAKE_SOURCE_DIR}")
     add_dependencies(tests ${name}_test)
-    add_test(NAME ${name} COMMAND ${name}_test)
-    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 1800 RUN_SERIAL ${arg_WALL_CLOCK})
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES
+                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+                         PROPERTIES LABELS unit TIMEOUT 1800 RUN_SERIAL ${arg_WALL_CLOCK})
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS *_bench.cc)

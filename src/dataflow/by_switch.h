@@ -1,6 +1,7 @@
 // A map from a switch's index to what is known there.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <utility>
 #include <vector>

@@ -114,8 +114,7 @@ void StreamNode::Work(Window closed) {
   runner_.Advance(closed);
   clock_.NoteWork(began);
   puller_.Flush();
-  // Unpaced, nobody waits for a single result, and a transaction is most of a small window's cost.
-  if (!cluster_.unpaced || runner_.Windows().empty()) committer_.Flush();
+  committer_.Flush();
   committer_.Announce(runner_.Windows());
 }
 

@@ -49,3 +49,9 @@ packets about a third is decoding 184-byte spills, and a fifth is the kernel.
   window is a chain of round trips, a read of the cursors and then a commit at each of four nodes, so the
   gain would have to come from replaying several windows at once.
 - Step 2 was pushed on test programs that had not been rebuilt, and broke the build of one for 7 minutes.
+
+## Last measurement
+
+With 150 to 190 runnable threads, `bench/peers.py` did not finish in 500 s, so its four stream jobs were run
+by hand, twice. In million tuples a CPU-second: mirrored packets 3.0-3.3 summed and 3.2-3.4 joined; each
+switch's sums 0.25-0.31 summed and 0.21-0.26 joined. The stream node's peak memory was 327 MB.

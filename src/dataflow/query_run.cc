@@ -15,6 +15,7 @@ namespace {
 
 using query::Reason;
 
+constexpr int kRoundsBeforeTrickle = 24;
 constexpr size_t kLeastHalvedRound = 32;  // Tuples a switch.
 
 // Past this, evaluating the query between the rounds of a scan costs more than it might save.
@@ -44,8 +45,11 @@ class Run : public QueryRun {
     starved_ = round.forgone();
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
     const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
-    const bool halve = starved_ && round.granted() > least && proposals_[0].remedy != Remedy::kScan;
-    return halve ? round.granted() / 2 : round.granted();
+    if (!starved_ || round.granted() == 0 || proposals_[0].remedy == Remedy::kScan)
+      return round.granted();
+    if (round.granted() > least) return round.granted() / 2;
+    // Grants are mostly left unspent, so the last of a budget could trickle out for ever.
+    return rounds_ < kRoundsBeforeTrickle ? round.granted() : 0;
   }
 
   Round Next(int64_t grant) override {

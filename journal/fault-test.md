@@ -44,3 +44,45 @@ the planner was paused in the same process group. Nodes now have their own sessi
 - **A result arrived after 5.96 s** when a planner was cut off from the store. That passed, by luck of
   timing. The planner sends watchers away once a call to the store fails, and the client's patience grows
   to 6 s after a slow spell. A beat that is unanswered for a second now has the same effect.
+
+## The run on commit 9894128: failed
+
+```sh
+python3 -m faults run full --seed 3 --sample 30 --out DIR
+```
+
+It was run once, and exited with 1. The machine's 32 cores were shared with other jobs: the load per core
+was 5.4 at the median and 8.1 at most.
+
+| | |
+|---|---|
+| faults; windows | 24 kills, 12 pauses, 24 cuts; 207, of which 31 in outages |
+| results | 23,994: 18,139 exact, 5,855 degraded |
+| compared with the reference | 8,198 results, with 124,463 true rows; none wrong |
+| missing, doubled, reordered, off a boundary, lost queries | 0 |
+| **`late`** | **2,305** deliveries at three watchers: 1,005 results, in 14 windows |
+| **`needlessly_degraded`** | **1,662** results, in 21 windows, name a switch that had no injected fault |
+| delivery outside outages | median 0.24 s, p99 15.14 s, worst 24.02 s |
+| peak tuples a second at a node | 4,895 of 5,000 |
+| peak MiB | switch 151, stream 79, planner 682, etcd 278 |
+| exactness lost | quiet 111 of 2,214; bursts 3 of 448; stream faults 11 of 2,782 |
+| verdicts | 480 admitted, 313 removed, 1 unchanged; none coarse or refused |
+
+All failures lie in three spells of the surge: windows 69 to 74, 95 to 102 and 108 to 116.
+
+- **Switches fell behind.** In each spell, switches 11 and 12, where the surge enters, logged that they were
+  3.2 to 3.8 s behind the clock, and skipped ahead. So naming them was right. Two windows name others too.
+- **The guards stopped a slow store.** In the third spell the etcd leader was killed and came back with an
+  empty disk. The guards of both live members then logged "there is no quorum" and stopped them, the first
+  while results were still arriving. No result reached the steady watcher for about 10 s, and the worst delays are
+  from there. A guard takes 4 s without an answer for a lost quorum, so it can turn a slow store into a
+  stopped one. This is not fixed.
+- The first two spells' lateness, up to 10.5 s, followed a cut of the leading planner and one of the etcd
+  leader. The logs show only calls to etcd that their clients gave up.
+
+Lack of CPU is the likely cause, but that is inferred: the load was higher still later in the run, mostly
+after the surge, and nothing failed then. This record does not show that the commit is on time under faults.
+With 5% of steady results lost in quiet windows, it also says little about what a failover costs.
+
+The surge throttled queries that it misses: `dns_reflection` 75 times, `udp_amplification` 28 and
+`fragment_flood` 14, against none outside it. The docs had said that it leaves them alone.

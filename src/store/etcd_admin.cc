@@ -104,6 +104,11 @@ absl::StatusOr<std::vector<size_t>> EtcdAdmin::AddSelfAsLearner() {
   return members;
 }
 
+bool EtcdAdmin::IsLeaderless() {
+  const absl::StatusOr<json> status = Call(options_.self, "/v3/maintenance/status");
+  return status.ok() && !status->contains("leader");  // The gateway leaves out a 0.
+}
+
 bool EtcdAdmin::PromoteSelf() {
   const absl::StatusOr<json> self = FindSelf();
   // It has a name once it has started and applied the log as far as its own arrival.

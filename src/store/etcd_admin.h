@@ -27,6 +27,9 @@ class EtcdAdmin {
   // Whether the member can serve a linearizable read.
   bool HasQuorum(size_t member);
 
+  // Whether this member says that it has no leader. One that is too slow to answer does not.
+  bool IsLeaderless();
+
   // Every member's guard, in order.
   GuardStates AskGuards();
 

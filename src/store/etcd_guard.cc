@@ -20,6 +20,7 @@ constexpr Nanos kTendPeriod = kSecond;
 constexpr Nanos kRestartDelay = kSecond;
 constexpr Nanos kNoticeGap = 10 * kSecond;
 constexpr int kElectionsBeforeStopping = 16;
+constexpr int kPatiencesIfSlow = 16;
 constexpr int kMaxStopDoublings = 5;
 constexpr size_t kMaxMarkBytes = 4'096;
 constexpr uint64_t kMinFreeBytes = 192 << 20;  // etcd sets aside two log segments of 64 MB.
@@ -153,7 +154,7 @@ class Guard {
       } else if (!is_voter && everyone_.size() > 1 && OthersHaveQuorum()) {
         last_quorum = net::SteadyNow();
         if (admin_.PromoteSelf()) spdlog::info("caught up, and promoted to a voter");
-      } else if (net::SteadyNow() - last_quorum > QuorumPatience() && OthersAwaitComparison()) {
+      } else if (LostQuorum(net::SteadyNow() - last_quorum) && OthersAwaitComparison()) {
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
         ++failed_attempts_;
         return absl::OkStatus();
@@ -165,6 +166,12 @@ class Guard {
   Nanos QuorumPatience() const {
     return kElectionsBeforeStopping * options_.election_timeout
            << std::min<uint64_t>(failed_attempts_, kMaxStopDoublings);
+  }
+
+  // Stopping a store that is only slow would turn a delay into an outage.
+  bool LostQuorum(Nanos unanswered) {
+    if (unanswered <= QuorumPatience()) return false;
+    return unanswered > kPatiencesIfSlow * QuorumPatience() || admin_.IsLeaderless();
   }
 
   bool OthersAwaitComparison() {

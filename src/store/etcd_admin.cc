@@ -1,5 +1,6 @@
 #include "store/etcd_admin.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -106,7 +107,8 @@ absl::StatusOr<std::vector<size_t>> EtcdAdmin::AddSelfAsLearner() {
 
 bool EtcdAdmin::IsLeaderless() {
   const absl::StatusOr<json> status = Call(options_.self, "/v3/maintenance/status");
-  return status.ok() && !status->contains("leader");  // The gateway leaves out a 0.
+  // Every request demands a leader, so a member without one refuses at once.
+  return absl::StrContains(status.status().message(), "no leader");
 }
 
 bool EtcdAdmin::PromoteSelf() {

@@ -154,7 +154,7 @@ class Guard {
       } else if (!is_voter && everyone_.size() > 1 && OthersHaveQuorum()) {
         last_quorum = net::SteadyNow();
         if (admin_.PromoteSelf()) spdlog::info("caught up, and promoted to a voter");
-      } else if (LostQuorum(net::SteadyNow() - last_quorum) && OthersAwaitComparison()) {
+      } else if (LostQuorum(net::SteadyNow() - last_quorum, is_voter) && OthersAwaitComparison()) {
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
         ++failed_attempts_;
         return absl::OkStatus();
@@ -168,10 +168,11 @@ class Guard {
            << std::min<uint64_t>(failed_attempts_, kMaxStopDoublings);
   }
 
-  // Stopping a store that is only slow would turn a delay into an outage.
-  bool LostQuorum(Nanos unanswered) {
+  // Stopping a store that is only slow would turn a delay into an outage. A member that has not
+  // voted since it started answers nothing at all, so it cannot be asked.
+  bool LostQuorum(Nanos unanswered, bool has_voted) {
     if (unanswered <= QuorumPatience()) return false;
-    return unanswered > kPatiencesIfSlow * QuorumPatience() || admin_.IsLeaderless();
+    return !has_voted || unanswered > kPatiencesIfSlow * QuorumPatience() || admin_.IsLeaderless();
   }
 
   bool OthersAwaitComparison() {

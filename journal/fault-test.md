@@ -86,3 +86,10 @@ With 5% of steady results lost in quiet windows, it also says little about what 
 
 The surge throttled queries that it misses: `dns_reflection` 75 times, `udp_amplification` 28 and
 `fragment_flood` 14, against none outside it. The docs had said that it leaves them alone.
+
+## The fix to the guards
+
+A guard now stops its member only if the member says that it has no leader, or has not voted since it
+started; one that is merely slow gets 16 times as long. The first attempt looked for a missing leader in
+the status reply. But every request demands a leader, so the call fails instead, and a real loss of quorum
+waited 64 s. `store_test.py` and a ten-minute run both showed that, and the run was stopped unjudged.

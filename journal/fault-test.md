@@ -93,3 +93,13 @@ A guard now stops its member only if the member says that it has no leader, or h
 started; one that is merely slow gets 16 times as long. The first attempt looked for a missing leader in
 the status reply. But every request demands a leader, so the call fails instead, and a real loss of quorum
 waited 64 s. `store_test.py` and a ten-minute run both showed that, and the run was stopped unjudged.
+
+## Commit 20f43ad, with that fix
+
+`python3 -m faults run full --seed 3 --sample 5` passed: 60 faults, 24,684 results, 1,538 of them compared
+with the reference, and none wrong, missing, doubled, reordered or late. Outside outages delivery took 2.62 s
+at p99 and 4.73 s at worst, and a node took at most 4,902 of its 5,000 tuples a second. Steady results lost
+exactness 23 times in 3,541 near stream faults, against 6 in 2,182 otherwise.
+
+The median load was 0.25 a core, against 5.4 in the failed run. So this shows that the fix broke nothing, not
+that it cures lateness on an overloaded machine.

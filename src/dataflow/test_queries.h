@@ -5,16 +5,13 @@
 #include <vector>
 
 #include "dataflow/split_query.h"
-#include "query/compile.h"
+#include "query/test_queries.h"
 
 namespace needlepoint::dataflow {
 
 // Each `reduce` that reads `packets` directly becomes a kReduce leaf; its count must come first.
 inline SplitQuery SplitAtReduces(const std::string& body) {
-  const auto queries = query::Compile({{"test.npq", "query q {" + body + "}"}});
-  if (!queries.ok()) fmt::print(stderr, "{}\n", queries.status().ToString());
-  NP_CHECK(queries.ok());
-  const std::vector<query::Step>& steps = queries->front().steps;
+  const std::vector<query::Step> steps = query::CompileBody(body).steps;
   SplitQuery split;
   std::vector<uint32_t> moved_to;
   for (query::Step step : steps) {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "planner/request.h"
-#include "query/compile.h"
 #include "query/result.h"
+#include "query/test_queries.h"
 #include "store/memory_store.h"
 #include "store/plan_log.h"
 #include "store/result_log.h"
@@ -26,7 +26,7 @@ inline std::string TestSource(const std::string& name, int threshold = 100) {
 }
 
 inline planning::Change TestChange(const std::string& source) {
-  const query::Query query = query::Compile({{"test.npq", source}}).value().at(0);
+  const query::Query query = query::CompileText(source).at(0);
   return {query.name, query};
 }
 

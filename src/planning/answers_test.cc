@@ -78,8 +78,9 @@ TEST(Answers, FiltersKeepTheirMeaningForAbsentFields) {
                                 "switch contains \"1\"",
                                 "site != \"nowhere\"",
                                 "(tcp.len > 0) == tcp.flags.push"}) {
-    queries.push_back(Named(fmt::format("q{}", queries.size()),
-                            fmt::format("packets | filter {} | reduce n = count()", condition)));
+    queries.push_back(
+        CompileBody(fmt::format("packets | filter {} | reduce n = count()", condition),
+                    fmt::format("q{}", queries.size())));
   }
   ExpectExact(queries, 500, false);
 }
@@ -107,7 +108,7 @@ TEST(Answers, EveryKindOfStepSurvivesTheSplit) {
            R"(let old = packets | filter tcp.flags.syn | map ip.dst, port = tcp.dstport;
               packets | distinct ip.dst | left join previous(old) on ip.dst)",
        }) {
-    queries.push_back(Named(fmt::format("q{}", queries.size()), body));
+    queries.push_back(CompileBody(body, fmt::format("q{}", queries.size())));
   }
   ExpectExact(queries, 500, false);
 }

@@ -15,18 +15,20 @@ using Kind = Verdict::Kind;
 using testing::HasSubstr;
 
 query::Query Syns(const std::string& name, const std::string& scope, int threshold = 100) {
-  return Named(name, fmt::format("packets | filter ip.dst in {} and tcp.flags.syn | "
+  return CompileBody(fmt::format("packets | filter ip.dst in {} and tcp.flags.syn | "
                                  "reduce n = count() by ip.dst | filter n > {}",
-                                 scope, threshold));
+                                 scope, threshold),
+                     name);
 }
 
 query::Query NewHosts(const std::string& name) {
-  return Named(name, R"(let now = packets | reduce n = count() by ip.dst | filter n > 900;
-                        now | anti join previous(now) on ip.dst)");
+  return CompileBody(R"(let now = packets | reduce n = count() by ip.dst | filter n > 900;
+                        now | anti join previous(now) on ip.dst)",
+                     name);
 }
 
 query::Query EveryHost(const std::string& name) {
-  return Named(name, "packets | reduce n = count() by ip.dst");
+  return CompileBody("packets | reduce n = count() by ip.dst", name);
 }
 
 class PlannerTest : public testing::Test {
@@ -164,7 +166,7 @@ TEST_F(PlannerTest, ARefusedReplacementLeavesTheOldVersionRunning) {
   config_.limits.parsed_field_bits = 64;
   Start({Syns("q", "10.0.0.0/8")});
   const Verdict verdict =
-      Add(Named("q", "packets | filter ipv6.dst in 2001:db8::/32 | reduce n = count()"), 12);
+      Add(CompileBody("packets | filter ipv6.dst in 2001:db8::/32 | reduce n = count()"), 12);
   EXPECT_EQ(verdict.kind, Kind::kRefused);
   EXPECT_THAT(verdict.why, HasSubstr("parsed_field_bits"));
   EXPECT_EQ(Find("q").version, 1);

@@ -13,7 +13,7 @@ using pipeline::TableKind;
 using testing::ElementsAre;
 
 Split SplitOf(const std::string& body, Depth depth = Depth::kAggregates) {
-  return SplitAt(depth, Named("q", body), MakeTopology({}, {"a", "b", "c"}));
+  return SplitAt(depth, CompileBody(body), MakeTopology({}, {"a", "b", "c"}));
 }
 
 Source OnlySource(const std::string& body) {

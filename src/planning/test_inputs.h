@@ -3,25 +3,13 @@
 
 #include <string>
 
-#include "query/compile.h"
+#include "query/test_queries.h"
 #include "traffic/scenario.h"
 
 namespace needlepoint::planning {
 
-template <typename T>
-T Must(absl::StatusOr<T> result) {
-  if (!result.ok()) fmt::print(stderr, "{}\n", result.status().ToString());
-  NP_CHECK(result.ok());
-  return *std::move(result);
-}
-
-inline std::vector<query::Query> CompileText(const std::string& text) {
-  return Must(query::Compile({{"test.npq", text}}));
-}
-
-inline query::Query Named(const std::string& name, const std::string& body) {
-  return CompileText(fmt::format("query {} {{ {} }}", name, body)).front();
-}
+using query::CompileBody;
+using query::CompileText;
 
 // Four switches and four customers, with 3 s windows. `more` is appended to the scenario's text.
 inline std::shared_ptr<const traffic::Scenario> SmallScenario(int packets_per_second, int windows,

@@ -14,7 +14,7 @@ namespace {
 constexpr Nanos kWindow = 3 * kSecond;
 
 Source SourceOf(const std::string& body) {
-  return SplitAt(Depth::kAggregates, Named("q", body), {}).sources.at(0);
+  return SplitAt(Depth::kAggregates, CompileBody(body), {}).sources.at(0);
 }
 
 // In each of two windows, 10.0.0.n gets 10 n SYNs from n sources, a quarter of them at switch b.

@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/wire.h"
 #include "query/limits.h"
+#include "query/test_queries.h"
 
 namespace needlepoint::query {
 namespace {
@@ -15,7 +16,7 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
-Query CompileOne(const std::string& text) { return Compile({{"a.npq", text}}).value().at(0); }
+Query CompileOne(const std::string& text) { return CompileText(text).at(0); }
 std::string Error(const std::string& text) {
   return std::string(Compile({{"a.npq", text}}).status().message());
 }

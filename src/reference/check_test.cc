@@ -7,10 +7,12 @@
 
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
-#include "reference/test_queries.h"
+#include "query/test_queries.h"
 
 namespace needlepoint::reference {
 namespace {
+
+using query::CompileBody;
 
 using query::Result;
 using testing::ElementsAre;
@@ -56,9 +58,9 @@ class CheckTest : public testing::Test {
   }
 
   std::vector<Assignment> assignments_ = {
-      {Compiled("packets | filter tcp.flags.syn | reduce n = count() by ip.dst | filter n > 2",
-                "flood")},
-      {Compiled("packets | filter udp.length > 0 | distinct ip.dst", "udp")}};
+      {CompileBody("packets | filter tcp.flags.syn | reduce n = count() by ip.dst | filter n > 2",
+                   "flood")},
+      {CompileBody("packets | filter udp.length > 0 | distinct ip.dst", "udp")}};
   std::vector<Injection> attacks_ = {
       {"syn_flood", "flood", 3, 1'500 * kMillisecond, 5 * kSecond, {}, {kVictim}}};
   Traffic traffic_;

@@ -5,10 +5,12 @@
 
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
-#include "reference/test_queries.h"
+#include "query/test_queries.h"
 
 namespace needlepoint::reference {
 namespace {
+
+using query::CompileBody;
 
 using testing::ElementsAre;
 
@@ -61,7 +63,7 @@ class EvaluatorTest : public testing::Test {
 
   // Windows are separated by bars.
   std::string Run(const std::string& body) {
-    return absl::StrJoin(Answers({{Compiled(body)}}), " | ");
+    return absl::StrJoin(Answers({{CompileBody(body)}}), " | ");
   }
 
   Topology topology_ = {{{"a", 0, {}}, {"b", 1, {}}}, {"north", "south"}};
@@ -143,16 +145,17 @@ TEST_F(EvaluatorTest, PreviousIsOneWindowEarlierAndCostsNoSecondReading) {
 TEST_F(EvaluatorTest, PreviousReachesBeforeTheQueryOrTheShardStarted) {
   Tcp(1, 0, "10.0.0.1", 80, 1);
   Tcp(2, 0, "10.0.0.1", 80, 1);
-  const query::Query query = Compiled("let n = packets | reduce n = count(); previous(n)");
+  const query::Query query = CompileBody("let n = packets | reduce n = count(); previous(n)");
   EXPECT_THAT(Answers({{query, 1, {1, 1}}}), ElementsAre("4"));
   EXPECT_THAT(Answers({{query}}, {.windows = {2, 9}}), ElementsAre("1"));
 }
 
 TEST_F(EvaluatorTest, QueriesThatShareStepsKeepTheirOwnAnswers) {
   const std::string counts = "packets | reduce n = count() by ip.dst | filter n ";
-  EXPECT_THAT(
-      Answers({{Compiled(counts + "> 1")}, {Compiled(counts + "< 2")}, {Compiled(counts + "> 1")}}),
-      ElementsAre("10.0.0.1 2", "10.0.1.2 1", "10.0.0.1 2"));
+  EXPECT_THAT(Answers({{CompileBody(counts + "> 1")},
+                       {CompileBody(counts + "< 2")},
+                       {CompileBody(counts + "> 1")}}),
+              ElementsAre("10.0.0.1 2", "10.0.1.2 1", "10.0.0.1 2"));
 }
 
 TEST_F(EvaluatorTest, PacketsFromCorePortsAreNotCounted) {
@@ -179,10 +182,11 @@ TEST_F(EvaluatorTest, GroupsThatDoNotFitTakeMorePassesAndGiveTheSameAnswers) {
         {i / 150'000, 0, MakeTcp({Prefix::V4(i % 200'000), Prefix::V4(i % 100)}, 2)});
   }
   const std::vector<Assignment> assignments = {
-      {Compiled(R"(let sources = packets | distinct ip.src, ip.dst | reduce s = count() by ip.dst;
+      {CompileBody(
+          R"(let sources = packets | distinct ip.src, ip.dst | reduce s = count() by ip.dst;
                    let volume = packets | reduce n = count() by ip.dst;
                    sources | join volume on ip.dst | reduce sum_s = sum(s), sum_n = sum(n))")},
-      {Compiled("packets | reduce n = count() by ip.src | reduce hosts = count() by n")}};
+      {CompileBody("packets | reduce n = count() by ip.src | reduce hosts = count() by n")}};
   const std::vector<std::string> expected = {"200000 300000", "1 100000, 2 100000"};
   EXPECT_EQ(Answers(assignments), expected);
   EXPECT_EQ(opens_, 2);

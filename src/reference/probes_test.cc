@@ -4,11 +4,13 @@
 
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
+#include "query/test_queries.h"
 #include "reference/evaluator.h"
-#include "reference/test_queries.h"
 
 namespace needlepoint::reference {
 namespace {
+
+using query::CompileBody;
 
 using testing::ElementsAre;
 
@@ -17,24 +19,25 @@ Packet SynTo(const char* address) {
 }
 
 TEST(MaySee, GoesByTheDestinationFilter) {
-  const auto query = Compiled("packets | filter ip.dst in 10.1.0.0/16 and ip.ttl > 1 | map ip.src");
+  const auto query =
+      CompileBody("packets | filter ip.dst in 10.1.0.0/16 and ip.ttl > 1 | map ip.src");
   EXPECT_TRUE(MaySee(query, {*ParsePrefix("10.0.0.0/8")}));
   EXPECT_FALSE(MaySee(query, {*ParsePrefix("10.2.0.1")}));
-  EXPECT_TRUE(MaySee(Compiled("packets | filter not ip.dst in 10.1.0.0/16 | map ip.src"),
+  EXPECT_TRUE(MaySee(CompileBody("packets | filter not ip.dst in 10.1.0.0/16 | map ip.src"),
                      {*ParsePrefix("10.2.0.1")}));
 }
 
 TEST(AreReached, FollowsEveryBranch) {
-  const auto udp = Compiled("packets | filter udp.length > 0 | distinct ip.dst");
-  const auto late =
-      Compiled(R"(let old = packets | filter tcp.flags.syn; let before = previous(old) | map ip.dst;
+  const auto udp = CompileBody("packets | filter udp.length > 0 | distinct ip.dst");
+  const auto late = CompileBody(
+      R"(let old = packets | filter tcp.flags.syn; let before = previous(old) | map ip.dst;
                                 packets | filter udp.length > 0 | join before on ip.dst | map ip.dst)");
   EXPECT_THAT(AreReached({&udp, &late}, {SynTo("10.0.0.1")}), ElementsAre(false, true));
 }
 
 TEST(FloorQuery, CountsTheSwitchesThatSawEachTrueRow) {
   const auto floor = FloorQuery(
-      Compiled("packets | reduce n = count() by net = prefix(ip.dst, 24) | filter n > 2"));
+      CompileBody("packets | reduce n = count() by net = prefix(ip.dst, 24) | filter n > 2"));
   ASSERT_TRUE(floor);
   const Traffic traffic = MemoryTraffic({{{"a"}, {"b"}, {"c"}}, {"site"}}, 1,
                                         {{0, 0, SynTo("10.0.0.1")},

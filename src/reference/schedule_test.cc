@@ -2,16 +2,18 @@
 
 #include <gmock/gmock.h>
 
-#include "reference/test_queries.h"
+#include "query/test_queries.h"
 
 namespace needlepoint::reference {
 namespace {
+
+using query::CompileBody;
 
 using testing::ElementsAre;
 
 Submission Submit(Window window, int port) {
   return {window, "q",
-          Compiled(fmt::format("packets | filter tcp.dstport == {} | map ip.dst", port))};
+          CompileBody(fmt::format("packets | filter tcp.dstport == {} | map ip.dst", port))};
 }
 
 std::vector<std::string> Show(const std::vector<Assignment>& assignments) {

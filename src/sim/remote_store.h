@@ -1,9 +1,9 @@
 // The store as one node reaches it: late, and sometimes not at all.
 #pragma once
 
+#include "base/dice.h"
 #include "net/virtual_time.h"
 #include "sim/conditions.h"
-#include "sim/dice.h"
 #include "sim/history.h"
 #include "store/memory_store.h"
 

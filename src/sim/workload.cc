@@ -3,7 +3,7 @@
 #include <array>
 
 #include "packet/make_packet.h"
-#include "query/compile.h"
+#include "query/test_queries.h"
 
 namespace needlepoint::sim {
 namespace {
@@ -34,12 +34,6 @@ constexpr std::array kQueryBodies = {
     " | reduce asks = count() by ip.dst | filter asks * 8 > {}",
 };
 
-query::Query Compiled(const std::string& name, const std::string& body) {
-  auto queries = query::Compile({{name, fmt::format("query {} {{ {} }}", name, body)}});
-  NP_CHECK(queries.ok());
-  return std::move(queries->front());
-}
-
 // A few hosts get most of the traffic.
 Prefix Host(uint32_t network, uint32_t hosts, Dice& dice) {
   const uint32_t rank = dice.Below(1 + dice.Below(1 + dice.Below(hosts)));
@@ -47,7 +41,8 @@ Prefix Host(uint32_t network, uint32_t hosts, Dice& dice) {
 }
 
 MemoryPacket InWindow(Window window, size_t switches, Dice& dice) {
-  return {dice.Below(switches), dice.Between(StartOf(window), CloseOf(window) - 1)};
+  return {static_cast<uint32_t>(dice.Below(switches)),
+          dice.Between(StartOf(window), CloseOf(window) - 1)};
 }
 
 void AddBenign(Window window, size_t switches, Dice& dice, std::vector<MemoryPacket>& packets) {
@@ -92,7 +87,7 @@ Config MakeConfig(bool tight, Dice& dice) {
 
 query::Query RandomQuery(const std::string& name, Dice& dice) {
   const char* body = dice.Pick(kQueryBodies);
-  return Compiled(name, fmt::format(fmt::runtime(body), dice.Between(2, 30)));
+  return query::CompileBody(fmt::format(fmt::runtime(body), dice.Between(2, 30)), name);
 }
 
 Workload MakeWorkload(Dice dice) {
@@ -115,7 +110,8 @@ Workload MakeWorkload(Dice dice) {
     AddBenign(kFirstWindow - back, names.size(), dice, workload.training);
   }
 
-  workload.first_queries = {Compiled(kCanary, "packets | reduce pkts = count() by ip.proto")};
+  workload.first_queries = {
+      query::CompileBody("packets | reduce pkts = count() by ip.proto", kCanary)};
   for (int i = 0; i < 3; ++i) {
     workload.first_queries.push_back(RandomQuery(fmt::format("standing_{}", i), dice));
   }

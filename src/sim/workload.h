@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
+#include "base/dice.h"
 #include "net/environment.h"
 #include "packet/memory_source.h"
 #include "query/query.h"
-#include "sim/dice.h"
 
 namespace needlepoint::sim {
 

@@ -5,17 +5,11 @@
 #include <memory>
 #include <string>
 
+#include "base/must.h"
 #include "packet/timeline.h"
 #include "traffic/scenario.h"
 
 namespace needlepoint::traffic {
-
-template <typename T>
-T Must(absl::StatusOr<T> result) {
-  if (!result.ok()) fmt::print(stderr, "{}\n", result.status().ToString());
-  NP_CHECK(result.ok());
-  return *std::move(result);
-}
 
 inline std::string ShippedPath(std::string_view name) {
   return fmt::format("{}/scenarios/{}.toml", NEEDLEPOINT_SOURCE_DIR, name);

@@ -382,10 +382,10 @@ class Writer {
 
 std::vector<std::string> RandomQueries(int64_t count, Dice& dice) {
   std::vector<std::string> queries;
-  uint64_t shape = dice.Bits();
+  uint64_t shape = dice.Next();
   for (int64_t i = 0; i < count; ++i) {
-    if (dice.Percent(50)) shape = dice.Bits();
-    queries.push_back(Writer(shape, dice.Bits()).Query(fmt::format("q{}", i)));
+    if (dice.Percent(50)) shape = dice.Next();
+    queries.push_back(Writer(shape, dice.Next()).Query(fmt::format("q{}", i)));
   }
   return queries;
 }

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "property/dice.h"
+#include "base/dice.h"
 
 namespace needlepoint::property {
 

@@ -126,7 +126,7 @@ class Generator {
     const uint64_t usual =
         Mix(flow.source.high ^ flow.source.low, flow.destination.high ^ flow.destination.low);
     made.switch_index =
-        (dice_.Percent(shape_.roaming_percent) ? dice_.Bits() : usual) % shape_.switches;
+        (dice_.Percent(shape_.roaming_percent) ? dice_.Next() : usual) % shape_.switches;
     made.time = window * shape_.window_length + dice_.Below(shape_.window_length);
     made.packet.SetBits(Field::kInPort, dice_.Magnitude(3));
     if (dice_.Percent(20)) {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "base/dice.h"
 #include "packet/memory_source.h"
-#include "property/dice.h"
 
 namespace needlepoint::property {
 

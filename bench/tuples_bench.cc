@@ -91,7 +91,8 @@ class Bench {
          .window = window,
          .layouts = {layout, snapshots_.contains(window - 1) ? layout : dataflow::Layout{}},
          .hints = hints_[i]},
-        [&](uint32_t s, Window at) { return snapshots_.at(at)[s].get(); }, 2 * share, share);
+        [&](uint32_t s, Window at) { return snapshots_.at(at)[s].get(); }, 2 * share, share,
+        std::numeric_limits<size_t>::max(), config_.stream_nodes - 1);
   }
 
   void Answer(Window window) {
@@ -100,7 +101,8 @@ class Bench {
     for (size_t i = 0; i < plan_->queries.size(); ++i) {
       const planning::PlannedQuery& query = plan_->queries[i];
       const auto start = std::chrono::steady_clock::now();
-      const auto [outcome, rounds] = RunQuery(i, window);
+      auto [outcome, rounds, parts, tuples_of_parts] = RunQuery(i, window);
+      outcome.usage.tuples += tuples_of_parts;
       hints_[i] = outcome.hints;
       focus_[window + 2].insert(focus_[window + 2].end(), outcome.focus.begin(),
                                 outcome.focus.end());

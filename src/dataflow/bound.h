@@ -46,6 +46,11 @@ class Bound {
   bool MayEqual(const Bound& other) const;
   void Widen(const Bound& other);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {  // NOLINT(readability-identifier-naming): cereal's name.
+    archive(kind_, may_be_absent_, low_, high_, value_);
+  }
+
  private:
   enum class Kind : uint8_t { kNothing, kNumber, kOne, kWithin, kAny };
 

@@ -24,8 +24,6 @@ constexpr uint64_t kLeastSteadyCount = 4;
 // The next window's k-th value may be lower than this one's.
 constexpr double kTopThresholdShare = 0.6;
 
-constexpr size_t kMaxCrowdedPrefixes = 8;
-
 template <typename T>
 std::vector<T> Largest(std::vector<std::pair<double, T>> scored, size_t count) {
   count = std::min(count, scored.size());
@@ -41,7 +39,7 @@ std::vector<T> Largest(std::vector<std::pair<double, T>> scored, size_t count) {
 std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const {
   std::vector<std::pair<double, pipeline::Key>> candidates;
   for (const KeyRecord& key : ledger_.keys()) {
-    if (key.cell == nullptr || map_.Zooms()) continue;
+    if (key.cell == nullptr || map_.Zooms() || !Sees(key.cell)) continue;
     // A follower tracks only the keys that mattered; a reader with no threshold needs them all.
     const bool near =
         !quiet_ || (key.weight > 1 && std::cmp_greater(key.weight, QuietIn(key) / kPinDivisor));
@@ -156,9 +154,7 @@ void KeyedReader::Report(LeafUsage& usage) {
     const std::vector<uint32_t>& cells = crowds_[doubt.index];
     usage.crowded_cells += cells.size();
     for (const Prefix& prefix : map_.PrefixesOf(ledger_.cells()[cells[0]].id.region)) {
-      std::vector<Prefix>& listed = usage.crowded_prefixes;
-      if (listed.size() < kMaxCrowdedPrefixes && std::ranges::count(listed, prefix) == 0)
-        listed.push_back(prefix);
+      usage.AddCrowded(prefix);
     }
   }
 }

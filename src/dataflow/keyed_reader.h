@@ -48,6 +48,9 @@ class KeyedReader : public Reader {
   bool Leads() const { return quiet_.has_value(); }
   const pipeline::Key& KeyOf(const Doubt& doubt) const { return ledger_.keys()[doubt.index].key; }
   bool Tracks(const pipeline::Key& key) const { return ledger_.Tracks(key); }
+  // From now on the view is as if it had only these of its regions.
+  void Confine(pipeline::Slices slices) { blank_.slices &= slices; }
+  pipeline::Slices slices() const { return blank_.slices; }
   // Starts to track another reader's key.
   void Follow(const KeyedReader& leader, const Doubt& key);
   void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
@@ -65,6 +68,10 @@ class KeyedReader : public Reader {
   int64_t QuietIn(const KeyRecord& key) const { return quiet_by_shift_.at(key.shift); }
   int64_t Size(const Counts& counts) const { return static_cast<int64_t>(counts[style_.measure]); }
   bool IsCrowded(const CellRecord& cell) const;
+  bool Sees(const CellRecord* cell) const {
+    return slices() == pipeline::kAllSlices ||
+           (cell != nullptr && (map_.SliceOf(cell->id.region) & slices()) != 0);
+  }
   uint32_t CrowdOf(const CellRecord& cell) const {
     return map_.Zooms() ? cell.index : cell.id.region;
   }

@@ -36,12 +36,14 @@ class KeyedReader::RowMaker {
   Relation Run(std::map<uint32_t, std::vector<uint32_t>>& members) && {
     for (const CellRecord& cell : ledger_.cells()) {
       // A cell that is no worse than those never mentioned needs no row of its own.
-      if (!reader_.IsCrowded(cell)) continue;
+      if (!reader_.IsCrowded(cell) || !reader_.Sees(&cell)) continue;
       if (cell.unnamed == ledger_.Unrecorded(cell.shift)) continue;
       AddToCrowd(cell, cell.unnamed);
     }
     if (!reader_.quiet_) relation_.rows.reserve(ledger_.keys().size() + kSpareRows);
-    for (const KeyRecord& key : ledger_.keys()) AddKey(key);
+    for (const KeyRecord& key : ledger_.keys()) {
+      if (reader_.Sees(key.cell)) AddKey(key);
+    }
     if (keyless_) return std::move(relation_);
     for (const auto& [index, crowd] : crowds_) {
       members[index].assign(crowd.cells.begin(), crowd.cells.end());
@@ -143,7 +145,8 @@ class KeyedReader::RowMaker {
       for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
     }
     if (values.empty() || values[0].high() == 0) return;
-    AddRows(map_.Patterns(), values, {reader_.About(Doubt::About::kRemainder).Pack()});
+    AddRows(map_.Patterns(reader_.slices()), values,
+            {reader_.About(Doubt::About::kRemainder).Pack()});
   }
 
   void AddRows(std::vector<std::vector<Bound>> patterns, const Bounds& values,

@@ -14,10 +14,13 @@ using SnapshotAt = std::function<pipeline::Snapshot*(uint32_t switch_index, Wind
 struct LocalOutcome {
   Outcome outcome;
   int rounds = 0;
+  size_t parts = 0;
+  int64_t tuples_of_parts = 0;  // Beyond those in the outcome's usage.
 };
 
-// Spends at most `budget` tuples, and grants at most `grant` of them in a round.
-LocalOutcome RunLocally(RunSetup setup, const SnapshotAt& snapshot_at, int64_t budget,
-                        int64_t grant, size_t max_rows = 1'000'000);
+// Spends at most `budget` tuples, and grants at most `grant` of them in a round. Each of up to
+// `helpers` parts may spend as much again.
+LocalOutcome RunLocally(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget,
+                        int64_t grant, size_t max_rows = 1'000'000, size_t helpers = 0);
 
 }  // namespace needlepoint::dataflow

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "dataflow/operators.h"
+#include "dataflow/parts.h"
 #include "dataflow/reader_set.h"
 #include "dataflow/render.h"
 
@@ -20,6 +21,13 @@ constexpr size_t kLeastHalvedRound = 32;  // Tuples a switch.
 
 // Past this, evaluating the query between the rounds of a scan costs more than it might save.
 constexpr int64_t kBulkTuples = 20'000;
+
+// A run that splits knows only its next round's price, and later rounds may cost as much again.
+constexpr int64_t kPartMargin = 2;
+constexpr int64_t kMostParts = 16;
+constexpr int64_t kFewestPartTuples = 3;  // In its answer.
+
+constexpr size_t kMaxCrowdedPrefixes = 8;
 
 // When the budget is short, naming a key comes before clearing a cell, and both before exact
 // values. Reads go last among keys: they cost the most, and a fetch finishes what an earlier read
@@ -86,21 +94,57 @@ class Run : public QueryRun {
   }
 
   Outcome Finish(std::optional<Reason> stopped, size_t max_rows) override {
-    Deliberate();
-    if (!stopped && starved_) stopped = Reason::kThrottled;
-    if (proposals_.empty()) stopped.reset();
     Outcome outcome;
-    outcome.usage = {.tuples = tuples_,
-                     .rounds = rounds_,
-                     .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
-                     .throttled = stopped == Reason::kThrottled};
-    outcome.result = Describe(stopped, max_rows);
+    PartOutcome all = Conclude(stopped, outcome);
+    for (const PartOutcome& part : adopted_) Append(part, all);
+    if (!adopted_.empty()) {
+      AddLessons(adopted_, *setup_.layouts[0].program, outcome);
+      outcome.hints = setup_.hints;  // This run saw too little to learn from.
+    }
+    outcome.usage.exact = std::ranges::all_of(all.seen, &Row::IsExact);
+    outcome.usage.throttled = all.stopped == Reason::kThrottled;
+    outcome.result = Describe(std::move(all), max_rows);
     outcome.result.window = setup_.window;
     for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
       if (setup_.drained[s]) outcome.result.drained.push_back(setup_.topology->switches[s].name);
     }
-    readers_.Conclude(*answer_, outcome);
     return outcome;
+  }
+
+  std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) override {
+    const KeyedReader* leader = readers_.divisible();
+    helpers = std::min<size_t>(helpers, std::max<int64_t>(budget, 0) / kFewestPartTuples);
+    if (leader == nullptr || leader->slices() != pipeline::kAllSlices || !lent_.empty() ||
+        rounds_ == 0 || helpers < 2) {
+      return {};
+    }
+    Prepare();
+    if (!Build(budget, true).forgone()) return {};
+    const int64_t price = Build(budget * kMostParts / kPartMargin, true).granted();
+    lent_ = DivideRegions(leader->map().view().regions.size(),
+                          std::clamp<size_t>(kPartMargin * price / budget, 2, helpers));
+    return lent_;
+  }
+
+  PartOutcome FinishPart(std::optional<Reason> stopped, int64_t max_tuples) override {
+    Outcome outcome;
+    PartOutcome part = Conclude(stopped, outcome);
+    part.focus = std::move(outcome.focus);
+    part.leaves = std::move(outcome.usage.leaves);
+    Abridge(part, max_tuples);
+    return part;
+  }
+
+  void Adopt(pipeline::Slices slices, PartOutcome part) override {
+    KeyedReader* leader = readers_.divisible();
+    if (std::ranges::count(lent_, slices) == 0 || (leader->slices() & slices) == 0 ||
+        !Fits(part, query_.steps.back().columns.size(), asked_.size())) {
+      return;
+    }
+    adopted_.push_back(std::move(part));
+    leader->Confine(~slices);
+    answer_.reset();
+    proposals_.clear();
   }
 
  private:
@@ -205,21 +249,42 @@ class Run : public QueryRun {
     return ReaderSet::HasOverflow(row) ? Reason::kOverflow : Reason::kRefining;
   }
 
-  query::Result Describe(std::optional<Reason> stopped, size_t max_rows) {
-    const auto why = [&](const Row& row) { return Why(row, stopped); };
-    query::Result seen = Render(*answer_, why, max_rows);
-    std::vector<std::string> missing;
-    for (const uint32_t s : readers_.Missing())
-      missing.push_back(setup_.topology->switches[s].name);
+  // What this run itself knows. Also fills in the outcome's usage, focus and hints.
+  PartOutcome Conclude(std::optional<Reason> stopped, Outcome& outcome) {
+    Deliberate();
+    if (!stopped && starved_) stopped = Reason::kThrottled;
+    if (proposals_.empty()) stopped.reset();
+    outcome.usage = {.tuples = tuples_,
+                     .rounds = rounds_,
+                     .exact = std::ranges::all_of(answer_->rows, &Row::IsExact)};
+    readers_.Conclude(*answer_, outcome);
+    PartOutcome own{.seen = answer_->rows, .keyed = answer_->key.has_value(), .stopped = stopped};
+    if (adopted_.empty() || adopted_.size() < lent_.size()) own.missing = readers_.Missing();
+    if (!own.missing.empty()) {
+      Relation bounded = Answer(Assume::kNothing);
+      own.keyed &= bounded.key.has_value();
+      own.bounded = std::move(bounded.rows);
+    }
+    return own;
+  }
+
+  query::Result Describe(PartOutcome all, size_t max_rows) {
+    const auto render = [&](std::vector<Row>& rows, const std::function<Reason(const Row&)>& why) {
+      return Render({answer_->columns, std::move(rows), all.keyed ? answer_->key : std::nullopt},
+                    why, max_rows);
+    };
+    const auto why = [&](const Row& row) { return Why(row, all.stopped); };
+    query::Result seen = render(all.seen, why);
     if (setup_.strategy == Strategy::kSampling) {
       return {
           .columns = seen.columns,
           .affected = {{.reason = Reason::kCoarse}},
           .suspects = Render(Evaluate(query_.steps, readers_.Extrapolated()), why, max_rows).rows};
     }
-    if (missing.empty()) return seen;
-    const auto blame = [](const Row&) { return Reason::kSwitchMissing; };
-    query::Result result = Render(Answer(Assume::kNothing), blame, max_rows);
+    if (all.missing.empty()) return seen;
+    query::Result result = render(all.bounded, [](const Row&) { return Reason::kSwitchMissing; });
+    std::vector<std::string> missing;
+    for (const uint32_t s : all.missing) missing.push_back(setup_.topology->switches[s].name);
     for (query::Affected& entry : result.affected) entry.switches = missing;
     if (!result.affected.empty()) result.suspects = std::move(seen.rows);
     return result;
@@ -233,12 +298,28 @@ class Run : public QueryRun {
   std::vector<bool> given_up_;
   std::optional<Relation> answer_;  // On the switches that are present; unset when out of date.
   std::vector<Proposal> proposals_;
+  std::vector<pipeline::Slices> lent_;
+  std::vector<PartOutcome> adopted_;
   int64_t tuples_ = 0;
   int rounds_ = 0;
   bool starved_ = false;
 };
 
 }  // namespace
+
+void LeafUsage::AddDoubts(const LeafUsage& other) {
+  crowded_cells += other.crowded_cells;
+  keys_in_doubt += other.keys_in_doubt;
+  pins_wanted += other.pins_wanted;
+  for (const Prefix& prefix : other.crowded_prefixes) AddCrowded(prefix);
+}
+
+void LeafUsage::AddCrowded(const Prefix& prefix) {
+  if (crowded_prefixes.size() < kMaxCrowdedPrefixes &&
+      std::ranges::count(crowded_prefixes, prefix) == 0) {
+    crowded_prefixes.push_back(prefix);
+  }
+}
 
 std::string FormatUsage(const Usage& usage) {
   std::string text = fmt::format("{}{}, {} tuples, {} rounds", usage.exact ? "exact" : "inexact",

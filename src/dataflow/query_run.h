@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "dataflow/relation.h"
 #include "dataflow/split_query.h"
 #include "pipeline/readout.h"
 #include "query/result.h"
@@ -26,6 +27,9 @@ struct LeafUsage {
   uint32_t keys_in_doubt = 0;  // Named, but not settled.
   uint32_t pins_wanted = 0;
   std::vector<Prefix> crowded_prefixes;  // A few routes of regions with crowded cells.
+
+  void AddDoubts(const LeafUsage& other);  // Those of another part of the same run.
+  void AddCrowded(const Prefix& prefix);
 };
 
 struct Usage {
@@ -60,6 +64,7 @@ struct RunSetup {
   std::vector<bool> drained;  // By switch, or empty. What these do not report does not exist.
   bool coarse = false;        // Admitted at coarser refinement.
   std::shared_ptr<const Hints> hints;
+  pipeline::Slices slices = pipeline::kAllSlices;  // Or one of the parts that Split gave.
 };
 
 struct Round {
@@ -72,6 +77,19 @@ struct Outcome {
   std::vector<pipeline::Focus> focus;  // For every switch, from window + 2, once committed.
   Usage usage;
   std::shared_ptr<const Hints> hints;
+};
+
+// What a run found for one part of a query's keys, to be sent to the query's owner.
+struct PartOutcome {
+  std::vector<Row> seen;          // As if the missing switches had no traffic.
+  std::vector<uint32_t> missing;  // Switches.
+  std::vector<Row> bounded;       // If any are missing: what holds whatever they saw.
+  bool keyed = false;             // The rows keep Relation::key.
+  std::optional<query::Reason> stopped;
+  std::vector<pipeline::Focus> focus;
+  std::vector<LeafUsage> leaves;
+
+  int64_t Tuples() const;
 };
 
 // No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that
@@ -100,6 +118,18 @@ class QueryRun {
   // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline. The result has
   // at most `max_rows` rows and as many affected entries; past that it is degraded.
   virtual Outcome Finish(std::optional<query::Reason> stopped, size_t max_rows) = 0;
+
+  // Between rounds: two to `helpers` parts for other nodes to run, if the rest of the run is too
+  // much for `budget` and its keys can be divided; otherwise none. A run splits once at most, and a
+  // part never does.
+  virtual std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) = 0;
+
+  // In place of Finish, for a part. It holds at most `max_tuples`, or three.
+  virtual PartOutcome FinishPart(std::optional<query::Reason> stopped, int64_t max_tuples) = 0;
+
+  // Takes a part's answer, which must be of the same layouts. The run goes on with the parts that
+  // it has not adopted, so losing one only costs precision. Repeats are ignored.
+  virtual void Adopt(pipeline::Slices slices, PartOutcome part) = 0;
 };
 
 }  // namespace needlepoint::dataflow

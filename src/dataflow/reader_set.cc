@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dataflow/mirror_reader.h"
+#include "dataflow/parts.h"
 
 namespace needlepoint::dataflow {
 namespace {
@@ -75,6 +76,13 @@ ReaderSet::ReaderSet(const RunSetup& setup)
   for (uint32_t leaf = 0; leaf < query_.leaves.size(); ++leaf) {
     const bool follows = lead && local_bounds;
     if (!lead || leaf != lead->leaf) Open(leaf, {.scans = !follows}, follows);
+  }
+  auto* leader =
+      lead && local_bounds ? dynamic_cast<KeyedReader*>(reader_of_[lead->leaf]) : nullptr;
+  if (leader != nullptr && leader->map().IsDivisible() &&
+      std::ranges::count(reader_of_, leader) == 1 && IsDivisibleBy(query_, lead->leaf)) {
+    divisible_ = leader;
+    leader->Confine(setup.slices);
   }
 }
 

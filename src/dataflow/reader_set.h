@@ -19,6 +19,9 @@ class ReaderSet {
   std::vector<Relation> Extrapolated() const;  // For the sampling baseline.
   std::vector<uint32_t> Missing() const;
 
+  // The leader, if the query can be divided by its regions.
+  KeyedReader* divisible() const { return divisible_; }
+
   Proposal Propose(const Doubt& doubt) { return readers_[doubt.reader]->Propose(doubt); }
   void Widen(const Doubt& doubt) { Keyed(doubt.reader)->Widen(); }
 
@@ -48,6 +51,7 @@ class ReaderSet {
   // By leaf. None if its window had no packets. Leaves of one view and window share a reader.
   std::vector<Reader*> reader_of_;
   std::vector<bool> unplanned_;  // By leaf: its window ran without its view.
+  KeyedReader* divisible_ = nullptr;
 };
 
 }  // namespace needlepoint::dataflow

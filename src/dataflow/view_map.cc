@@ -38,13 +38,14 @@ ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,
       secret_(program.secret),
       routed_key_(pipeline::RoutedKey(table_)) {
   for (const uint32_t region : view.regions) {
-    prefixes_[region];
+    const pipeline::Slices slice = pipeline::SliceOf(regions_.size());
+    regions_[region].slice = slice;
     if (std::ranges::find(shifts_, Shift(region)) == shifts_.end())
       shifts_.push_back(Shift(region));
   }
   for (const pipeline::Route& route : table_.routes) {
-    if (const auto found = prefixes_.find(route.region); found != prefixes_.end()) {
-      found->second.push_back(route.prefix);
+    if (const auto found = regions_.find(route.region); found != regions_.end()) {
+      found->second.prefixes.push_back(route.prefix);
     }
   }
 }
@@ -61,7 +62,7 @@ absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const 
   if (routed_key_) {
     if (!router_) router_.emplace(table_.routes);
     region = router_->RegionOf(std::get<Prefix>(Unpack(key)[*routed_key_]));
-    if (!prefixes_.contains(region)) return {};
+    if (!regions_.contains(region)) return {};
   }
   if (!Zooms()) {
     return {{region, pipeline::CellOf(pipeline::HashKey(key, secret_), table_.regions[region])}};
@@ -84,20 +85,25 @@ std::vector<Value> ViewMap::Unpack(const pipeline::Key& key) const {
   return pipeline::UnpackKey(table_.keys, key, topology_);
 }
 
-const std::vector<Prefix>& ViewMap::Scope() const {
-  if (scope_) return *scope_;
+std::vector<Prefix> ViewMap::PrefixesIn(pipeline::Slices slices) const {
   std::vector<Prefix> all;
-  for (const auto& [region, prefixes] : prefixes_)
-    all.insert(all.end(), prefixes.begin(), prefixes.end());
-  return scope_.emplace(Merged(std::move(all)));
+  for (const auto& [index, region] : regions_) {
+    if ((region.slice & slices) != 0)
+      all.insert(all.end(), region.prefixes.begin(), region.prefixes.end());
+  }
+  return Merged(std::move(all));
+}
+
+const std::vector<Prefix>& ViewMap::Scope() const {
+  return scope_ ? *scope_ : scope_.emplace(PrefixesIn(pipeline::kAllSlices));
 }
 
 std::vector<Prefix> ViewMap::PrefixesOf(uint32_t region) const {
-  return Merged(prefixes_.at(region));
+  return Merged(regions_.at(region).prefixes);
 }
 
-std::vector<std::vector<Bound>> ViewMap::Patterns() const {
-  return PatternsWithin(routed_key_, Scope());
+std::vector<std::vector<Bound>> ViewMap::Patterns(pipeline::Slices slices) const {
+  return PatternsWithin(routed_key_, slices == pipeline::kAllSlices ? Scope() : PrefixesIn(slices));
 }
 
 std::vector<std::vector<Bound>> ViewMap::Patterns(const CellId& cell) const {

@@ -8,6 +8,7 @@
 
 #include "dataflow/bound.h"
 #include "pipeline/key.h"
+#include "pipeline/readout.h"
 
 namespace needlepoint::dataflow {
 
@@ -48,15 +49,25 @@ class ViewMap {
 
   std::vector<Value> Unpack(const pipeline::Key& key) const;
 
+  // Whether the view has several regions, and a key tells which it falls in.
+  bool IsDivisible() const { return routed_key_ && view_.regions.size() > 1 && !Zooms(); }
+  pipeline::Slices SliceOf(uint32_t region) const { return regions_.at(region).slice; }
+
   // The prefixes of the route field that hold the view's packets, or the region's.
   const std::vector<Prefix>& Scope() const;
   std::vector<Prefix> PrefixesOf(uint32_t region) const;
 
-  // Bounds on the key columns, which between them hold every key of the view, region or cell.
-  std::vector<std::vector<Bound>> Patterns() const;
+  // Bounds on the key columns, which between them hold every key of the slices or the cell.
+  std::vector<std::vector<Bound>> Patterns(pipeline::Slices slices = pipeline::kAllSlices) const;
   std::vector<std::vector<Bound>> Patterns(const CellId& cell) const;
 
  private:
+  struct Region {
+    pipeline::Slices slice = 0;
+    std::vector<Prefix> prefixes;
+  };
+
+  std::vector<Prefix> PrefixesIn(pipeline::Slices slices) const;
   std::vector<std::vector<Bound>> PatternsWithin(std::optional<uint32_t> column,
                                                  const std::vector<Prefix>& prefixes) const;
 
@@ -65,8 +76,8 @@ class ViewMap {
   const Topology& topology_;
   const uint64_t secret_;
   const std::optional<uint32_t> routed_key_;
-  mutable std::optional<pipeline::Router> router_;               // Most runs never meet a key.
-  absl::flat_hash_map<uint32_t, std::vector<Prefix>> prefixes_;  // Of each of the view's regions.
+  mutable std::optional<pipeline::Router> router_;  // Most runs never meet a key.
+  absl::flat_hash_map<uint32_t, Region> regions_;
   mutable std::optional<std::vector<Prefix>> scope_;
   std::vector<int> shifts_;
 };

@@ -149,6 +149,7 @@ class Answerer {
     const uint64_t ceiling = layout_.Ceiling(ask_.measure);
     std::vector<Listed> listed;
     for (uint32_t position = 0; position < view_.regions.size(); ++position) {
+      if ((ask_.slices & SliceOf(position)) == 0) continue;
       const uint32_t region = view_.regions[position];
       const RegionLayout& slots = table_.refinement().regions()[region];
       const auto [first, end] = table_.EntriesOf(region);

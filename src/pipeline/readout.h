@@ -21,6 +21,12 @@ using Counts = absl::InlinedVector<uint64_t, 2>;  // One for each measure.
 
 inline constexpr uint64_t kUnbounded = ~uint64_t{0};
 
+// A set of a view's regions, by their positions in it. Past kSlices, several share a bit.
+using Slices = uint64_t;
+inline constexpr size_t kSlices = 64;
+inline constexpr Slices kAllSlices = ~Slices{0};
+constexpr Slices SliceOf(size_t position) { return Slices{1} << position % kSlices; }
+
 struct Cutoff {
   Key key;
   uint64_t value = 0;
@@ -48,6 +54,7 @@ struct Ask {
   // Lists the entries whose total is over their cell's cutoff, largest first.
   uint64_t cutoff =
       kUnbounded;  // For cells not named below. kUnbounded lists none, saturated or not.
+  Slices slices = kAllSlices;  // Other regions list nothing.
   std::vector<Cutoff> cell_cutoffs;
   std::vector<Key> except;  // Entries, by Reading::key, that the reader has.
 

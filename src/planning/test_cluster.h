@@ -104,7 +104,7 @@ class TestCluster {
     }
     const auto snapshot_at = [&](uint32_t s, Window at) { return snapshots_.at(at)[s].get(); };
     const int64_t budget = CapacityOf(config_).node;
-    return dataflow::RunLocally(std::move(setup), snapshot_at, budget, budget).outcome;
+    return dataflow::RunLocally(setup, snapshot_at, budget, budget).outcome;
   }
 
   const Config config_;

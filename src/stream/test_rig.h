@@ -53,6 +53,14 @@ class ScriptedRun : public dataflow::QueryRun {
     }
     return outcome;
   }
+  std::vector<pipeline::Slices> Split(int64_t /*budget*/, size_t /*helpers*/) override {
+    return {};
+  }
+  dataflow::PartOutcome FinishPart(std::optional<query::Reason> stopped,
+                                   int64_t /*max_tuples*/) override {
+    return {.stopped = stopped};
+  }
+  void Adopt(pipeline::Slices /*slices*/, dataflow::PartOutcome /*part*/) override {}
 
  private:
   std::function<void()> on_round_;

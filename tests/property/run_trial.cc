@@ -69,6 +69,7 @@ class Runner {
     if (trial_.squeezed) {
       Dice dice(Mix(trial_.seed, window));
       Squeeze(decision.plan.program, dice);
+      if (trial_.helpers > 0) Subdivide(decision.plan.program, dice);
       NP_RETURN_IF_ERROR(pipeline::Place(decision.plan.program, trial_.config.limits));
     }
     plans_[window] = std::make_shared<const Plan>(std::move(decision.plan));
@@ -156,9 +157,10 @@ class Runner {
     const auto snapshot_at = [&](uint32_t index, Window w) {
       return ++reads > kMaxReads ? nullptr : snapshots_[{index, w}].get();
     };
-    dataflow::Outcome outcome = dataflow::RunLocally(SetUp(planned, window), snapshot_at, budget,
-                                                     trial_.grant, trial_.max_rows)
-                                    .outcome;
+    dataflow::LocalOutcome local = dataflow::RunLocally(
+        SetUp(planned, window), snapshot_at, budget, trial_.grant, trial_.max_rows, trial_.helpers);
+    dataflow::Outcome& outcome = local.outcome;
+    tally_["parts"] += static_cast<int64_t>(local.parts);
     if (reads > kMaxReads) return Broken("{} never ends in window {}", planned.name, window);
     hints_[planned.name] = outcome.hints;
     planner_->Observe(planned.name, planned.version, window, outcome.usage);

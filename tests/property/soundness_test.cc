@@ -39,6 +39,10 @@ TEST(Results, HoldTheTruthInCrowdedCells) {
   RunSeeds(CrowdedTrial, 150, {"exact, with rows", "overflow", "refining"});
 }
 
+TEST(Results, HoldTheTruthWhenRunsAreDivided) {
+  RunSeeds(DividedTrial, 300, {"parts", "degraded, with rows", "switch_missing"});
+}
+
 TEST(Results, HoldTheTruthUnderHarshLimits) {
   RunSeeds(HarshTrial, 300,
            {"exact, with rows", "degraded, with rows", "refused", "pins", "zooms", "refining",

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "pipeline/key.h"
 #include "property/random_query.h"
 #include "query/result.h"
 
@@ -51,6 +52,14 @@ Trial RandomTrial(uint64_t seed, Dice& dice) {
   return trial;
 }
 
+void AddOutages(Trial& trial, Dice& dice) {
+  for (int64_t n = dice.Percent(25) ? dice.Between(1, 4) : 0; n > 0; --n) {
+    const uint32_t index = dice.Below(trial.topology.switches.size());
+    const Window window = dice.Between(trial.windows.first, trial.windows.last);
+    trial.outages[{index, window}] = dice.Pick({Outage::kSilent, Outage::kRestarted});
+  }
+}
+
 std::string DescribePacket(const MemoryPacket& held, Nanos window_length) {
   std::string text = fmt::format("window {} s{}", held.time / window_length, held.switch_index);
   for (const Field field : {Field::kInPort, Field::kNetSrc, Field::kNetDst, Field::kNetProto,
@@ -98,11 +107,7 @@ Trial HarshTrial(uint64_t seed) {
   if (dice.Percent(80)) trial.budget = dice.Percent(50) ? dice.Magnitude(1'000) : 100'000;
   if (dice.Percent(30)) trial.grant = 1 + dice.Magnitude(200);
   if (dice.Percent(10)) trial.max_rows = 1 + dice.Magnitude(20);
-  for (int64_t n = dice.Percent(25) ? dice.Between(1, 4) : 0; n > 0; --n) {
-    const uint32_t index = dice.Below(trial.topology.switches.size());
-    const Window window = dice.Between(trial.windows.first, trial.windows.last);
-    trial.outages[{index, window}] = dice.Pick({Outage::kSilent, Outage::kRestarted});
-  }
+  AddOutages(trial, dice);
   return trial;
 }
 
@@ -112,6 +117,42 @@ Trial CrowdedTrial(uint64_t seed) {
   trial.squeezed = true;
   trial.budget = dice.Percent(80) ? 100'000 : dice.Magnitude(1'000);
   return trial;
+}
+
+Trial DividedTrial(uint64_t seed) {
+  Dice dice(Mix(seed, 4));
+  Trial trial = RandomTrial(seed, dice);
+  trial.squeezed = true;
+  trial.config.levers.local_bounds = true;
+  trial.helpers = dice.Between(2, 6);
+  trial.budget = 10 + dice.Magnitude(200);
+  AddOutages(trial, dice);
+  return trial;
+}
+
+void Subdivide(pipeline::Program& program, Dice& dice) {
+  for (uint32_t t = 0; t < program.tables.size(); ++t) {
+    pipeline::Table& table = program.tables[t];
+    const std::optional<uint32_t> key = pipeline::RoutedKey(table);
+    for (int cut = 0; cut < 6 && key && table.zoom_levels.empty(); ++cut) {
+      const Prefix host = Host(dice.Magnitude(100), dice.Percent(25));
+      const pipeline::Operand& operand = table.keys[*key];
+      const Prefix inner = host.Truncated(
+          static_cast<int>(dice.Between(0, host.v6 ? operand.v6_bits : operand.v4_bits)));
+      const uint32_t outer = pipeline::Router(table.routes).RegionOf(inner);
+      if (outer == pipeline::kNoRegion ||
+          std::ranges::count(table.routes, inner, &pipeline::Route::prefix) > 0)
+        continue;
+      const auto added = static_cast<uint32_t>(table.regions.size());
+      table.regions.push_back(
+          {.cells = 8, .pins = 2, .cache_slots = std::min(table.regions[outer].cache_slots, 8U)});
+      table.routes.push_back({inner, added});
+      for (pipeline::View& view : program.views) {
+        if (view.table == t && std::ranges::count(view.regions, outer) > 0)
+          view.regions.push_back(added);
+      }
+    }
+  }
 }
 
 void Squeeze(pipeline::Program& program, Dice& dice) {

@@ -32,6 +32,7 @@ struct Trial {
   std::optional<int64_t> budget;
   int64_t grant = 1'000'000;
   size_t max_rows = 1'000'000;
+  size_t helpers = 0;     // Nodes that may take parts of a run.
   bool squeezed = false;  // Each plan's regions are cut down at random before switches get it.
   bool must_be_exact = false;
 };
@@ -44,6 +45,12 @@ Trial HarshTrial(uint64_t seed);
 
 // Sound switches and an ample budget, but squeezed plans: many keys share each cell.
 Trial CrowdedTrial(uint64_t seed);
+
+// Squeezed plans and short budgets, so that runs are divided among helpers; some switches fail.
+Trial DividedTrial(uint64_t seed);
+
+// Cuts more regions out of the tables that can have several, inside the routes of others.
+void Subdivide(pipeline::Program& program, Dice& dice);
 
 // Regions that a planner would hardly choose, but that readers must still bound.
 void Squeeze(pipeline::Program& program, Dice& dice);

@@ -238,6 +238,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
   // Not everything fits, as in a surge. Half of the grant goes to the switches that withhold the
   // largest entries, as those name the most, until a key is named. The others may skip the cells
   // that are known to be over the bound: what is left then fits, and clears every other cell.
+  round.Forgo();
   const std::vector<const CellRecord*> heavy = HeavyCells(false);
   const std::vector<const CellRecord*> named = HeavyCells(true);
   std::ranges::stable_sort(due, std::greater(), [&](uint32_t s) { return sources[s].cutoff; });

@@ -48,16 +48,13 @@ class Run : public QueryRun {
         given_up_(asked_.size()) {}
 
   int64_t Wanted(int64_t budget) override {
-    Prepare();
-    RoundBuilder round = Build(budget, true);
-    starved_ = round.forgone();
+    const int64_t price = Price(budget);
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
     const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
-    if (!starved_ || round.granted() == 0 || proposals_[0].remedy == Remedy::kScan)
-      return round.granted();
-    if (round.granted() > least) return round.granted() / 2;
+    if (!starved_ || price == 0 || proposals_[0].remedy == Remedy::kScan) return price;
+    if (price > least) return price / 2;
     // Grants are mostly left unspent, so the last of a budget could trickle out for ever.
-    return rounds_ < kRoundsBeforeTrickle ? round.granted() : 0;
+    return rounds_ < kRoundsBeforeTrickle ? price : 0;
   }
 
   Round Next(int64_t grant) override {
@@ -67,7 +64,7 @@ class Run : public QueryRun {
       if (!round.asks[s].empty()) asked_[s] = true;
     }
     rounds_ += round.granted > 0 ? 1 : 0;
-    answer_.reset();
+    Reconsider();
     return round;
   }
 
@@ -75,7 +72,7 @@ class Run : public QueryRun {
               const std::vector<pipeline::Section>& sections) override {
     heard_[switch_index] = true;
     given_up_[switch_index] = false;
-    answer_.reset();
+    Reconsider();
     std::vector<const pipeline::Section*> section_of(asks.size());
     for (const pipeline::Section& section : sections) {
       tuples_ += section.Tuples();
@@ -90,7 +87,7 @@ class Run : public QueryRun {
 
   void GiveUp(uint32_t switch_index) override {
     given_up_[switch_index] = true;
-    answer_.reset();
+    Reconsider();
   }
 
   Outcome Finish(std::optional<Reason> stopped, size_t max_rows) override {
@@ -118,8 +115,8 @@ class Run : public QueryRun {
         rounds_ == 0 || helpers < 2) {
       return {};
     }
-    Prepare();
-    if (!Build(budget, true).forgone()) return {};
+    Price(budget);
+    if (!starved_) return {};
     const int64_t price = Build(budget * kMostParts / kPartMargin, true).granted();
     lent_ = DivideRegions(leader->map().view().regions.size(),
                           std::clamp<size_t>(kPartMargin * price / budget, 2, helpers));
@@ -143,12 +140,26 @@ class Run : public QueryRun {
     }
     adopted_.push_back(std::move(part));
     leader->Confine(~slices);
-    answer_.reset();
+    Reconsider();
     proposals_.clear();
   }
 
  private:
   Relation Answer(Assume assume) { return Evaluate(query_.steps, readers_.Leaves(assume)); }
+
+  void Reconsider() {
+    answer_.reset();
+    priced_for_.reset();
+  }
+
+  // Of the next round, as far as the budget goes.
+  int64_t Price(int64_t budget) {
+    if (std::exchange(priced_for_, budget) == budget) return price_;
+    Prepare();
+    const RoundBuilder round = Build(budget, true);
+    starved_ = round.forgone();
+    return price_ = round.granted();
+  }
 
   void SetReach() {
     std::vector<bool> silent(asked_.size());
@@ -302,6 +313,8 @@ class Run : public QueryRun {
   std::vector<PartOutcome> adopted_;
   int64_t tuples_ = 0;
   int rounds_ = 0;
+  std::optional<int64_t> priced_for_;  // A budget.
+  int64_t price_ = 0;
   bool starved_ = false;
 };
 

@@ -52,6 +52,21 @@ Trial RandomTrial(uint64_t seed, Dice& dice) {
   return trial;
 }
 
+// Few random queries can be divided, and these can.
+std::string PerHostQuery(size_t number, Dice& dice) {
+  const std::string_view leader =
+      dice.Pick<std::string_view>({"reduce n = count() by net.dst",
+                                   "distinct net.dst, net.src | reduce n = count() by net.dst"});
+  const std::string_view tail = dice.Pick<std::string_view>(
+      {"", "| map host = net.dst", "| left join other on net.dst | filter n > 2 * m",
+       "| join other on net.dst", "| anti join previous(other) on net.dst"});
+  return fmt::format(
+      "query q{} {{ let other = packets | filter tcp.flags & 0x10 != 0 | reduce m = count() by "
+      "net.dst;\n"
+      "packets | {} | filter n > {} {} }}",
+      number, leader, dice.Between(1, 12), tail);
+}
+
 void AddOutages(Trial& trial, Dice& dice) {
   for (int64_t n = dice.Percent(25) ? dice.Between(1, 4) : 0; n > 0; --n) {
     const uint32_t index = dice.Below(trial.topology.switches.size());
@@ -124,6 +139,7 @@ Trial DividedTrial(uint64_t seed) {
   Trial trial = RandomTrial(seed, dice);
   trial.squeezed = true;
   trial.config.levers.local_bounds = true;
+  for (size_t i = 0; i < trial.queries.size(); i += 2) trial.queries[i] = PerHostQuery(i, dice);
   trial.helpers = dice.Between(2, 6);
   trial.budget = 10 + dice.Magnitude(200);
   AddOutages(trial, dice);

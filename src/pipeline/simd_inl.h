@@ -8,6 +8,7 @@
 
 #include <hwy/highway.h>
 
+#include <array>
 #include <bit>
 #include <cstdint>
 
@@ -36,11 +37,29 @@ HWY_INLINE uint64_t BitsOf(hn::Mask<LaneTag> mask) {
   return bits;
 }
 
+// The lanes that the bits choose, moved to the front.
+HWY_INLINE Vector Chosen(Vector vector, uint64_t bits) {
+#if HWY_TARGET <= HWY_AVX3
+  return hn::Compress(vector, hn::LoadMaskBits(Tag(), reinterpret_cast<const uint8_t*>(&bits)));
+#else
+  // Here Highway 1.0's Compress copies its table to the stack on every call.
+  alignas(64) static constexpr auto kOrders = [] {
+    std::array<std::array<int32_t, kLanes>, 1U << kLanes> orders{};
+    for (uint32_t choice = 0; choice < orders.size(); ++choice) {
+      for (uint32_t left = choice, i = 0; left != 0; left &= left - 1) {
+        orders[choice][i++] = std::countr_zero(left);
+      }
+    }
+    return orders;
+  }();
+  return hn::TableLookupLanes(vector, hn::SetTableIndices(Tag(), kOrders[bits].data()));
+#endif
+}
+
 // Stores the lanes that the low bits choose, and returns their end. May write a whole vector.
 HWY_INLINE uint32_t* StoreChosen(Vector vector, uint64_t bits, uint32_t* to) {
   const uint64_t chosen = bits & ((1U << kLanes) - 1);
-  Store(hn::Compress(vector, hn::LoadMaskBits(Tag(), reinterpret_cast<const uint8_t*>(&chosen))),
-        to);
+  Store(Chosen(vector, chosen), to);
   return to + std::popcount(chosen);
 }
 

@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
 #include <cereal/cereal.hpp>
 #include <cereal/types/map.hpp>
@@ -21,6 +22,9 @@
 namespace needlepoint::wire {
 
 inline constexpr int kMaxDepth = 512;
+inline constexpr size_t kMaxVarintBytes = 10;
+// A list's length is taken on trust up to this much, before its elements have been read.
+inline constexpr size_t kMaxReservedBytes = 4 << 20;
 
 class Writer : public cereal::OutputArchive<Writer, cereal::AllowEmptyClassElision> {
  public:
@@ -36,14 +40,10 @@ class Reader : public cereal::InputArchive<Reader, cereal::AllowEmptyClassElisio
  public:
   explicit Reader(std::string_view input) : InputArchive(this), bytes(input) {}
   uint64_t Varint() {
-    uint64_t value = 0;
-    for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(bytes.front());
-      bytes.remove_prefix(1);
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
-    }
-    throw cereal::Exception("cut short");
+    if (bytes.empty() || static_cast<uint8_t>(bytes.front()) >= 0x80) return LongVarint();
+    const uint64_t value = static_cast<uint8_t>(bytes.front());
+    bytes.remove_prefix(1);
+    return value;
   }
   // Every element takes a byte or more, so a forged length cannot allocate much.
   size_t Length() {
@@ -53,6 +53,20 @@ class Reader : public cereal::InputArchive<Reader, cereal::AllowEmptyClassElisio
   }
   std::string_view bytes;
   int depth = 0;
+
+ private:
+  uint64_t LongVarint() {
+    uint64_t value = 0;
+    const size_t most = std::min(bytes.size(), kMaxVarintBytes);
+    for (size_t i = 0; i < most; ++i) {
+      const auto byte = static_cast<uint8_t>(bytes[i]);
+      value |= uint64_t{byte & 0x7fU} << (7 * i);
+      if (byte >= 0x80) continue;
+      bytes.remove_prefix(i + 1);
+      return value;
+    }
+    throw cereal::Exception("cut short");
+  }
 };
 
 template <typename T>
@@ -106,7 +120,9 @@ requires kIsList<T>
 void load(Reader& in, T& list) {
   if (++in.depth > kMaxDepth) throw cereal::Exception("nested too deeply");
   list.clear();
-  for (size_t left = in.Length(); left > 0; --left) in(list.emplace_back());
+  const size_t length = in.Length();
+  list.reserve(std::min(length, kMaxReservedBytes / sizeof(typename T::value_type)));
+  for (size_t i = 0; i < length; ++i) in(list.emplace_back());
   --in.depth;
 }
 

@@ -5,59 +5,63 @@
 
 namespace needlepoint::dataflow {
 
-Bound Bound::Of(Value value) {
+Bound::Bound(Kind kind, const Prefix& prefix)
+    : Bound(kind, static_cast<int64_t>(prefix.low), static_cast<int64_t>(prefix.high)) {
+  v6_ = prefix.v6;
+  length_ = prefix.length;
+}
+
+Bound Bound::Of(const Value& value) {
   if (const auto* number = std::get_if<int64_t>(&value)) return Between(*number, *number);
-  Bound bound;
-  if (IsAbsent(value)) return bound;
-  bound.kind_ = Kind::kOne;
-  bound.may_be_absent_ = false;
-  bound.value_ = std::move(value);
+  if (const auto* prefix = std::get_if<Prefix>(&value)) return {Kind::kPrefix, *prefix};
+  if (IsAbsent(value)) return {};
+  Bound bound(Kind::kText, 0, 0);
+  bound.text_ = new Text(std::get<std::string>(value));
   return bound;
 }
 
-Bound Bound::Between(int64_t low, int64_t high) {
-  Bound bound;
-  bound.kind_ = Kind::kNumber;
-  bound.may_be_absent_ = false;
-  bound.low_ = low;
-  bound.high_ = high;
-  return bound;
-}
-
-Bound Bound::Within(const Prefix& prefix) {
-  Bound bound = Of(prefix);
-  bound.kind_ = Kind::kWithin;
-  return bound;
-}
+Bound Bound::Within(const Prefix& prefix) { return {Kind::kWithin, prefix}; }
 
 Bound Bound::Any(Type type) {
-  if (type == Type::kNumber) return Between(kLowest, kHighest);
-  Bound bound;
-  bound.kind_ = Kind::kAny;
-  bound.may_be_absent_ = false;
-  return bound;
+  return type == Type::kNumber ? Between(kLowest, kHighest) : Bound(Kind::kAny, 0, 0);
 }
 
-Value Bound::value() const { return IsNumber() ? Value(low_) : value_; }
+Value Bound::value() const {
+  if (IsNumber()) return low_;
+  if (kind_ == Kind::kText) return text();
+  if (const std::optional<Prefix> prefix = enclosing()) return *prefix;
+  return {};
+}
+
+std::optional<Prefix> Bound::enclosing() const {
+  if (kind_ != Kind::kPrefix && kind_ != Kind::kWithin) return std::nullopt;
+  return Prefix{v6_, static_cast<uint64_t>(high_), static_cast<uint64_t>(low_), length_};
+}
+
+bool Bound::HoldsSame(const Bound& other) const {
+  return kind_ == other.kind_ && low_ == other.low_ && high_ == other.high_ && v6_ == other.v6_ &&
+         length_ == other.length_ && (text_ == other.text_ || text() == other.text());
+}
 
 Bound Bound::OrAbsent(bool absent) const {
   Bound bound = *this;
-  bound.may_be_absent_ |= absent;
+  bound.AllowAbsent(absent);
   return bound;
 }
 
 Bound Bound::Present() const {
   Bound bound = *this;
-  bound.may_be_absent_ = !MayBePresent();
+  bound.AssumePresent();
   return bound;
 }
 
 bool Bound::MayEqual(const Bound& other) const {
   if (!MayBePresent() || !other.MayBePresent()) return false;
   if (IsNumber()) return low_ <= other.high_ && other.low_ <= high_;
-  if (kind_ == Kind::kOne && other.kind_ == Kind::kOne) return value_ == other.value_;
-  return enclosing() == nullptr || other.enclosing() == nullptr ||
-         enclosing()->Overlaps(*other.enclosing());
+  if (IsSingle() && other.IsSingle()) return HoldsSame(other);
+  const std::optional<Prefix> mine = enclosing();
+  const std::optional<Prefix> theirs = other.enclosing();
+  return !mine || !theirs || mine->Overlaps(*theirs);
 }
 
 void Bound::Widen(const Bound& other) {
@@ -67,10 +71,11 @@ void Bound::Widen(const Bound& other) {
   } else if (IsNumber() && other.IsNumber()) {
     low_ = std::min(low_, other.low_);
     high_ = std::max(high_, other.high_);
-  } else if (other.MayBePresent() && (kind_ != other.kind_ || value_ != other.value_)) {
-    const std::optional<Prefix> common = enclosing() != nullptr && other.enclosing() != nullptr
-                                             ? CommonPrefix(*enclosing(), *other.enclosing())
-                                             : std::nullopt;
+  } else if (other.MayBePresent() && !HoldsSame(other)) {
+    const std::optional<Prefix> mine = enclosing();
+    const std::optional<Prefix> theirs = other.enclosing();
+    const std::optional<Prefix> common =
+        mine && theirs ? CommonPrefix(*mine, *theirs) : std::nullopt;
     *this = common ? Within(*common) : Any(Type::kText);
   }
   may_be_absent_ = absent;

@@ -1,10 +1,13 @@
 // What is known of one value.
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
 #include <limits>
 #include <optional>
 
+#include "base/hash.h"
 #include "packet/value.h"
 
 namespace needlepoint::dataflow {
@@ -17,11 +20,12 @@ inline constexpr int64_t kHighest = std::numeric_limits<int64_t>::max();
 inline constexpr int64_t kMaxPacketsPerWindow = int64_t{1} << 40;
 inline constexpr int64_t kMaxSumPerWindow = int64_t{1} << 54;
 
+// Rows are made of these by the million, so one is four words and copies without allocating.
 class Bound {
  public:
   Bound() = default;  // Certainly absent.
-  static Bound Of(Value value);
-  static Bound Between(int64_t low, int64_t high);
+  static Bound Of(const Value& value);
+  static Bound Between(int64_t low, int64_t high) { return {Kind::kNumber, low, high}; }
   static Bound Within(const Prefix& prefix);  // Some address or prefix inside it.
   static Bound Any(Type type);                // Present.
 
@@ -31,14 +35,19 @@ class Bound {
   // One value, certainly present.
   bool IsPoint() const { return !may_be_absent_ && IsSingle(); }
   // One value, if it is present.
-  bool IsSingle() const { return kind_ == Kind::kOne || (IsNumber() && low_ == high_); }
+  bool IsSingle() const {
+    return IsNumber() ? low_ == high_ : kind_ == Kind::kPrefix || kind_ == Kind::kText;
+  }
   bool IsExact() const { return !MayBePresent() || IsPoint(); }
 
-  int64_t low() const { return low_; }
+  int64_t low() const { return low_; }  // These two are for numbers.
   int64_t high() const { return high_; }
-  Value value() const;  // Needs IsSingle() or !MayBePresent().
-  const Prefix* enclosing() const { return std::get_if<Prefix>(&value_); }
+  Value value() const;                                     // Needs IsSingle() or !MayBePresent().
+  const std::string& text() const { return text_->text; }  // Needs a single text.
+  std::optional<Prefix> enclosing() const;
 
+  void AllowAbsent(bool absent) { may_be_absent_ |= absent; }
+  void AssumePresent() { may_be_absent_ = !MayBePresent(); }
   Bound OrAbsent(bool absent = true) const;
   Bound Present() const;
 
@@ -48,17 +57,36 @@ class Bound {
 
   template <typename Archive>
   void serialize(Archive& archive) {  // NOLINT(readability-identifier-naming): cereal's name.
-    archive(kind_, may_be_absent_, low_, high_, value_);
+    std::string content = text_ ? text() : "";
+    archive(kind_, may_be_absent_, v6_, length_, low_, high_, content);
+    if (Archive::is_loading::value) text_ = kind_ == Kind::kText ? new Text(content) : nullptr;
+  }
+
+  // Of a single value.
+  uint64_t Hash(uint64_t seed) const {
+    if (kind_ == Kind::kText) return HashBytes(text(), seed);
+    return Mix(Mix(seed ^ static_cast<uint64_t>(low_)) ^ (static_cast<uint64_t>(high_) + length_));
   }
 
  private:
-  enum class Kind : uint8_t { kNothing, kNumber, kOne, kWithin, kAny };
+  enum class Kind : uint8_t { kNothing, kNumber, kPrefix, kText, kWithin, kAny };
+  struct Text : boost::intrusive_ref_counter<Text> {
+    explicit Text(std::string content) : text(std::move(content)) {}
+    const std::string text;
+  };
+
+  Bound(Kind kind, int64_t low, int64_t high)
+      : kind_(kind), may_be_absent_(false), low_(low), high_(high) {}
+  Bound(Kind kind, const Prefix& prefix);
+  bool HoldsSame(const Bound& other) const;
 
   Kind kind_ = Kind::kNothing;
   bool may_be_absent_ = true;
+  bool v6_ = false;  // A prefix is these two and the next two.
+  uint8_t length_ = 0;
   int64_t low_ = 0;
   int64_t high_ = 0;
-  Value value_;
+  boost::intrusive_ptr<const Text> text_;
 };
 
 // The narrowest prefix that holds both, if they are of one version.

@@ -75,27 +75,28 @@ Bound Unary(const query::Expr& expr, const Bound& a) {
   const auto literal = [&](size_t i) { return std::get<int64_t>(expr.literals[i]); };
   if (expr.op == Op::kNegate) return Wrapped(-Wide{a.high()}, -Wide{a.low()});
   if (expr.op == Op::kPrefix) {
-    if (a.enclosing() == nullptr) return Bound::Any(expr.type);
-    const auto bits = static_cast<int>(literal(a.enclosing()->v6 ? 1 : 0));
-    const Prefix cut = a.enclosing()->Truncated(bits);
+    const std::optional<Prefix> whole = a.enclosing();
+    if (!whole) return Bound::Any(expr.type);
+    const auto bits = static_cast<int>(literal(whole->v6 ? 1 : 0));
+    const Prefix cut = whole->Truncated(bits);
     return a.IsSingle() || cut.length == bits ? Bound::Of(cut) : Bound::Within(cut);
   }
   if (!a.IsSingle()) {
     return expr.op == Op::kLen ? Bound::Between(0, kMaxPacketsPerWindow) : Bound::Any(expr.type);
   }
-  const auto text = std::get<std::string>(a.value());
+  const std::string& text = a.text();
   if (expr.op == Op::kLen) return Bound::Of(static_cast<int64_t>(text.size()));
   return Bound::Of(LastLabels(text, literal(0)));
 }
 
-Truth IsIn(const Bound& a, const std::vector<Value>& members) {
+Truth IsIn(const Bound& a, const std::vector<Bound>& members) {
+  const std::optional<Prefix> enclosing = a.enclosing();
   Truth truth = Truth::kFalse;
-  for (const Value& member : members) {
-    const auto* prefix = std::get_if<Prefix>(&member);
-    if (prefix != nullptr && a.enclosing() != nullptr) {
-      truth = std::max(truth, Decide(prefix->Contains(*a.enclosing()),
-                                     !a.IsSingle() && a.enclosing()->Contains(*prefix)));
-    } else if (a.MayEqual(Bound::Of(member))) {
+  for (const Bound& member : members) {
+    if (const std::optional<Prefix> prefix = member.enclosing(); prefix && enclosing) {
+      truth = std::max(truth, Decide(prefix->Contains(*enclosing),
+                                     !a.IsSingle() && enclosing->Contains(*prefix)));
+    } else if (a.MayEqual(member)) {
       truth = std::max(truth, Decide(a.IsSingle(), true));
     }
   }
@@ -119,9 +120,7 @@ Truth Compare(Op op, const Bound& a, const Bound& b) {
       return Not(Compare(Op::kLess, a, b));
     default:
       if (!single) return Truth::kMaybe;
-      return Decide(std::get<std::string>(a.value()).find(std::get<std::string>(b.value())) !=
-                        std::string::npos,
-                    false);
+      return Decide(a.text().find(b.text()) != std::string::npos, false);
   }
 }
 
@@ -141,12 +140,12 @@ Bound Wrapped(Wide low, Wide high) {
 
 Expression::Expression(const query::Expr& expr, const Relation& input) : expr_(&expr) {
   if (expr.op == Op::kColumn) column_ = input.IndexOf(expr.column);
+  for (const Value& literal : expr.literals) literals_.push_back(Bound::Of(literal));
   for (const query::Expr& arg : expr.args) args_.emplace_back(arg, input);
 }
 
-Bound Expression::Evaluate(const Row& row) const {
-  if (column_) return row.cells[*column_];
-  if (expr_->op == Op::kLiteral) return Bound::Of(expr_->literals[0]);
+Bound Expression::Compute(const Row& row) const {
+  if (expr_->op == Op::kLiteral) return literals_[0];
   if (IsCondition(expr_->op)) {
     const Truth truth = Test(row);
     return Bound::Between(truth == Truth::kTrue ? 1 : 0, truth == Truth::kFalse ? 0 : 1);
@@ -156,14 +155,16 @@ Bound Expression::Evaluate(const Row& row) const {
   if (args_.size() == 1) return Unary(*expr_, a).OrAbsent(a.MayBeAbsent());
   const Bound b = args_[1].Evaluate(row);
   if (!b.MayBePresent()) return {};
-  return Arithmetic(expr_->op, a, b).OrAbsent(a.MayBeAbsent() || b.MayBeAbsent());
+  Bound outcome = Arithmetic(expr_->op, a, b);
+  outcome.AllowAbsent(a.MayBeAbsent() || b.MayBeAbsent());
+  return outcome;
 }
 
 Truth Expression::Test(const Row& row) const {
   const Op op = expr_->op;
   if (!IsCondition(op)) {
     const Bound number = Evaluate(row);
-    return Needing(number, Compare(Op::kNotEqual, number, Bound::Of(int64_t{0})));
+    return Needing(number, Compare(Op::kNotEqual, number, Bound::Between(0, 0)));
   }
   if (op == Op::kNot) return Not(args_[0].Test(row));
   if (op == Op::kAnd || op == Op::kOr) {
@@ -177,7 +178,7 @@ Truth Expression::Test(const Row& row) const {
     return truth;
   }
   const Bound a = args_[0].Evaluate(row);
-  if (op == Op::kIn) return Needing(a, IsIn(a, expr_->literals));
+  if (op == Op::kIn) return Needing(a, IsIn(a, literals_));
   const Bound b = args_[1].Evaluate(row);
   if (!a.MayBePresent() || !b.MayBePresent()) return Truth::kFalse;
   return Needing(a, Needing(b, Compare(op, a, b)));

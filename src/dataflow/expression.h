@@ -14,15 +14,18 @@ class Expression {
  public:
   Expression(const query::Expr& expr, const Relation& input);
 
-  Bound Evaluate(const Row& row) const;
+  Bound Evaluate(const Row& row) const { return column_ ? row.cells[*column_] : Compute(row); }
   Truth Test(const Row& row) const;
 
   // The input column, if that is all that the expression is.
   std::optional<uint32_t> column() const { return column_; }
 
  private:
+  Bound Compute(const Row& row) const;
+
   const query::Expr* expr_;
   std::optional<uint32_t> column_;
+  std::vector<Bound> literals_;
   std::vector<Expression> args_;
 };
 

@@ -1,8 +1,6 @@
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
+#include "dataflow/hash_index.h"
 #include "dataflow/operators.h"
 
 namespace needlepoint::dataflow {
@@ -20,126 +18,157 @@ ColumnSet IndexesOf(const Relation& relation, const std::vector<std::string>& na
   return set;
 }
 
+constexpr uint32_t kNone = HashIndex::kNone;
+
+// Turns the left side into the output where it lies. Only a row with several matches adds rows.
 class Joiner {
  public:
   Joiner(const query::Step& step, Relation left, const Relation& right)
       : kind_(step.kind),
-        left_(std::move(left)),
+        output_(std::move(left)),
         right_(right),
-        left_on_(IndexesOf(left_, step.on)),
+        left_on_(IndexesOf(output_, step.on)),
         right_on_(IndexesOf(right, step.on)),
-        one_match_(right.IsKeyedWithin(right_on_)),
-        output_{.columns = left_.columns, .key = left_.key} {
+        one_match_(right.IsKeyedWithin(right_on_)) {
     for (uint32_t i = 0; i < right.columns.size() && kind_ != StepKind::kAntiJoin; ++i) {
       if (std::ranges::find(right_on_, i) != right_on_.end()) continue;
       added_.push_back(i);
       output_.columns.push_back(right.columns[i]);
     }
-    right_points_.reserve(right.rows.size());
-    for (const Row& row : right.rows) {
-      if (std::optional<Point> point = PointOf(row, right_on_)) {
-        right_points_[*std::move(point)].push_back(&row);
-      } else if (row.most > 0) {
-        right_loose_.push_back(&row);
-      }
-    }
-    const auto is_loose = [&](const Row& row) { return row.most > 0 && !IsPoint(row, left_on_); };
-    if (!left_.IsKeyedWithin(left_on_) || std::ranges::none_of(left_.rows, is_loose)) return;
-    left_owned_.reserve(left_.rows.size());
-    for (const Row& row : left_.rows) {
-      if (std::optional<Point> point = PointOf(row, left_on_))
-        left_owned_.insert(*std::move(point));
-    }
   }
 
   Relation Run() && {
-    output_.rows.reserve(left_.rows.size());
-    for (Row& row : left_.rows) {
-      const Matches matches = row.most > 0 ? Match(row) : Matches{};
-      Emit(std::move(row), matches);
-      if (output_.rows.size() > kMaxJoinRows || comparisons_ > kMaxJoinComparisons) {
+    std::vector<Row>& rows = output_.rows;
+    const std::vector<uint32_t> first_equal = PairPoints();
+    Matches matches;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      matches.Clear();
+      if (rows[i].most > 0) Match(rows[i], first_equal[i], matches);
+      Emit(rows[i], matches);
+      if (pairs_.size() > kMaxJoinRows || comparisons_ > kMaxJoinComparisons) {
         return {.columns = output_.columns, .rows = {AnyRow(output_.columns)}};
       }
     }
+    std::ranges::move(pairs_, std::back_inserter(rows));
     return std::move(output_);
   }
 
  private:
   struct Matches {
-    absl::InlinedVector<const Row*, 2> rows;
+    std::vector<const Row*> rows;
     size_t equal = 0;  // The first so many certainly have the left row's key.
     bool certain = false;
+
+    void Clear() {
+      rows.clear();
+      equal = 0;
+      certain = false;
+    }
   };
 
-  Matches Match(const Row& row) {
-    Matches matches;
-    const std::optional<Point> point = PointOf(row, left_on_);
-    if (const auto found = point ? right_points_.find(*point) : right_points_.end();
-        found != right_points_.end()) {
-      for (const Row* other : found->second) {
-        if (other->most > 0) matches.rows.push_back(other);
-        matches.certain |= other->fewest > 0;
+  // For each left row that is a point, the first right row that is the same point.
+  std::vector<uint32_t> PairPoints() {
+    HashIndex index;
+    index.Reserve(right_.rows.size());
+    std::vector<uint32_t> firsts;  // Of each point.
+    std::vector<uint32_t> lasts;
+    const auto equals = [&](const Row& row, const ColumnSet& on) {
+      return
+          [&](uint32_t point) { return MayAgree(row, on, right_.rows[firsts[point]], right_on_); };
+    };
+    next_equal_.assign(right_.rows.size(), kNone);
+    const auto hash_right = [&](size_t i) { return HashPoint(right_.rows[i], right_on_); };
+    ForEachHashed(index, right_.rows.size(), hash_right, [&](uint32_t i, uint64_t hash) {
+      const Row& row = right_.rows[i];
+      if (!IsPoint(row, right_on_)) {
+        if (row.most > 0) right_loose_.push_back(&row);
+      } else if (const uint32_t point = index.FindOrAdd(hash, equals(row, right_on_));
+                 point < firsts.size()) {
+        next_equal_[std::exchange(lasts[point], i)] = i;
+      } else {
+        firsts.push_back(i);
+        lasts.push_back(i);
       }
-      matches.equal = matches.rows.size();
-      if (one_match_) return matches;
+    });
+
+    const bool keyed = output_.IsKeyedWithin(left_on_);
+    owned_.resize(right_.rows.size());
+    std::vector<uint32_t> first_equal(output_.rows.size(), kNone);
+    const auto hash_left = [&](size_t i) { return HashPoint(output_.rows[i], left_on_); };
+    ForEachHashed(index, output_.rows.size(), hash_left, [&](size_t i, uint64_t hash) {
+      const Row& row = output_.rows[i];
+      const uint32_t point =
+          IsPoint(row, left_on_) ? index.Find(hash, equals(row, left_on_)) : kNone;
+      if (point == kNone) return;
+      first_equal[i] = firsts[point];
+      for (uint32_t r = firsts[point]; keyed && r != kNone; r = next_equal_[r]) owned_[r] = true;
+    });
+    return first_equal;
+  }
+
+  void Match(const Row& row, uint32_t first_equal, Matches& matches) {
+    for (uint32_t r = first_equal; r != kNone; r = next_equal_[r]) {
+      const Row& other = right_.rows[r];
+      if (other.most > 0) matches.rows.push_back(&other);
+      matches.certain |= other.fewest > 0;
     }
-    if (point) {
+    matches.equal = matches.rows.size();
+    if (first_equal != kNone && one_match_) return;
+    if (IsPoint(row, left_on_)) {
       comparisons_ += right_loose_.size();
       for (const Row* other : right_loose_) {
         if (MayAgree(row, left_on_, *other, right_on_)) matches.rows.push_back(other);
       }
-      return matches;
+      return;
     }
     comparisons_ += right_.rows.size();
-    for (const Row& other : right_.rows) {
-      if (other.most == 0 || !MayAgree(row, left_on_, other, right_on_)) continue;
-      const std::optional<Point> key = PointOf(other, right_on_);
-      if (!key || !left_owned_.contains(*key)) matches.rows.push_back(&other);
+    for (size_t r = 0; r < right_.rows.size(); ++r) {
+      const Row& other = right_.rows[r];
+      if (!owned_[r] && other.most > 0 && MayAgree(row, left_on_, other, right_on_)) {
+        matches.rows.push_back(&other);
+      }
     }
-    return matches;
   }
 
-  void Emit(Row row, const Matches& matches) {
-    if (kind_ == StepKind::kAntiJoin || matches.rows.empty()) {
-      EmitUnmatched(std::move(row), matches);
-    } else if (one_match_ && (kind_ == StepKind::kLeftJoin || IsPoint(row, left_on_))) {
-      EmitOnce(std::move(row), matches);
-    } else {
+  void Emit(Row& row, const Matches& matches) {
+    if (kind_ != StepKind::kAntiJoin && !matches.rows.empty()) {
+      if (one_match_ && (kind_ == StepKind::kLeftJoin || IsPoint(row, left_on_))) {
+        return EmitOnce(row, matches);
+      }
       EmitPairs(row, matches);
-      if (kind_ == StepKind::kLeftJoin) EmitUnmatched(std::move(row), matches);
     }
+    EmitUnmatched(row, matches);
   }
 
   Bound Unmatched(uint32_t right_column) const {
-    return right_.columns[right_column].type == Type::kNumber ? Bound::Of(int64_t{0}) : Bound();
+    return right_.columns[right_column].type == Type::kNumber ? Bound::Between(0, 0) : Bound();
   }
 
-  void EmitUnmatched(Row row, const Matches& matches) {
-    Row& out = output_.rows.emplace_back(std::move(row));
-    for (const uint32_t column : added_) out.cells.push_back(Unmatched(column));
-    if (kind_ == StepKind::kJoin || !matches.rows.empty()) out.fewest = 0;
-    if (kind_ == StepKind::kJoin || matches.certain) out.most = 0;
-    for (const Row* other : matches.rows) out.AddDoubts(other->doubts);
+  void EmitUnmatched(Row& row, const Matches& matches) {
+    if (kind_ == StepKind::kJoin || !matches.rows.empty()) row.fewest = 0;
+    if (kind_ == StepKind::kJoin || matches.certain) row.most = 0;
+    for (const uint32_t column : added_) row.cells.push_back(Unmatched(column));
+    if (row.most == 0) return;
+    for (const Row* other : matches.rows) row.AddDoubts(other->doubts);
   }
 
   // With at most one match, a left row that is certainly there stays certain, whichever it is.
-  void EmitOnce(Row row, const Matches& matches) {
+  void EmitOnce(Row& row, const Matches& matches) {
     const Row hull = matches.rows.size() > 1 ? Hull(matches.rows) : Row{};
     const Row& other = matches.rows.size() > 1 ? hull : *matches.rows[0];
-    Row& out = output_.rows.emplace_back(std::move(row));
     for (const uint32_t column : added_) {
-      Bound& cell = out.cells.emplace_back(other.cells[column]);
+      Bound& cell = row.cells.emplace_back(other.cells[column]);
       if (kind_ == StepKind::kLeftJoin && !matches.certain) cell.Widen(Unmatched(column));
     }
-    if (kind_ == StepKind::kJoin && !matches.certain) out.fewest = 0;
-    out.AddDoubts(other.doubts);
+    if (kind_ == StepKind::kJoin && !matches.certain) row.fewest = 0;
+    row.AddDoubts(other.doubts);
   }
 
   void EmitPairs(const Row& row, const Matches& matches) {
     output_.key.reset();
     for (size_t i = 0; i < matches.rows.size(); ++i) {
       const Row& other = *matches.rows[i];
-      Row& out = output_.rows.emplace_back(row);
+      Row& out = pairs_.emplace_back(row);
       for (size_t k = 0; k < left_on_.size(); ++k) {
         Bound& cell = out.cells[left_on_[k]];
         cell = (other.cells[right_on_[k]].IsSingle() ? other.cells[right_on_[k]] : cell).Present();
@@ -152,17 +181,17 @@ class Joiner {
   }
 
   const StepKind kind_;
-  Relation left_;
+  Relation output_;
   const Relation& right_;
   const ColumnSet left_on_;
   const ColumnSet right_on_;
   const bool one_match_;
   ColumnSet added_;
-  absl::flat_hash_map<Point, absl::InlinedVector<const Row*, 1>, PointHash> right_points_;
+  std::vector<uint32_t> next_equal_;  // By right row: the next that is the same point.
+  std::vector<bool> owned_;  // By right row: one left row stands for its key, and no other can.
   std::vector<const Row*> right_loose_;
-  absl::flat_hash_set<Point, PointHash> left_owned_;
+  std::vector<Row> pairs_;
   size_t comparisons_ = 0;
-  Relation output_;
 };
 
 }  // namespace

@@ -119,7 +119,7 @@ class KeyedReader::RowMaker {
     Bounds values = Values(key.estimate, key.shift);
     if (key.skim_shift > 0) values[0] = WithSkim(key, values[0]);
     row.cells.reserve(map_.table().keys.size() + values.size());
-    for (Value& value : map_.Unpack(key.key)) row.cells.push_back(Bound::Of(std::move(value)));
+    for (const Value& value : map_.Unpack(key.key)) row.cells.push_back(Bound::Of(value));
     const int64_t packets = key.cell != nullptr ? values[0].high() : 0;
     if (bag_) {
       row.fewest = key.occurs ? values[0].low() : 0;
@@ -149,9 +149,10 @@ class KeyedReader::RowMaker {
             {reader_.About(Doubt::About::kRemainder).Pack()});
   }
 
-  void AddRows(std::vector<std::vector<Bound>> patterns, const Bounds& values,
+  void AddRows(const std::vector<std::vector<Bound>>& patterns, const Bounds& values,
                const Doubts& doubts) {
-    for (std::vector<Bound>& cells : patterns) {
+    for (const std::vector<Bound>& pattern : patterns) {
+      Cells cells(pattern.begin(), pattern.end());
       if (!bag_) cells.insert(cells.end(), values.begin(), values.end());
       relation_.rows.push_back({std::move(cells), 0, kMaxPacketsPerWindow, doubts});
     }

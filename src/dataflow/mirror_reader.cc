@@ -8,12 +8,6 @@ namespace {
 // Shared by all switches in the first round, which also learns how many packets each holds.
 constexpr int64_t kFirstRoundPackets = 2'000;
 
-bool FitsType(const Value& value, Type type) {
-  if (type == Type::kNumber) return IsAbsent(value) || std::holds_alternative<int64_t>(value);
-  if (type == Type::kText) return IsAbsent(value) || std::holds_alternative<std::string>(value);
-  return IsAbsent(value) || std::holds_alternative<Prefix>(value);
-}
-
 }  // namespace
 
 MirrorReader::MirrorReader(const ReaderSetup& setup, bool follows)
@@ -23,25 +17,38 @@ void MirrorReader::Take(uint32_t switch_index, const pipeline::Ask& ask,
                         const pipeline::Section& section) {
   uint32_t& fetched = fetched_[switch_index];
   if (ask.fetches.empty() || ask.fetches[0].skip > fetched) return;
-  for (size_t i = fetched - ask.fetches[0].skip; i < section.spills.size(); ++i) {
-    const Point& fields = section.spills[i].fields;
-    const auto fits = [](const Value& value, Field field) {
-      return FitsType(value, Info(field).type);
-    };
-    if (std::ranges::equal(fields, map_.table().carried, fits)) {
-      ++packets_[fields];
-      ++fetched;
-    }
+  const std::vector<std::string_view> all = section.mirrored.Rows();
+  const auto rows =
+      std::span(all).subspan(std::min<size_t>(fetched - ask.fetches[0].skip, all.size()));
+  ForEachHashed(
+      index_, rows.size(), [&](size_t i) { return HashBytes(rows[i], map_.secret()); },
+      [&](size_t i, uint64_t hash) { fetched += Count(rows[i], hash) ? 1 : 0; });
+}
+
+// False if the row is damaged.
+bool MirrorReader::Count(std::string_view row, uint64_t hash) {
+  const auto matches = [&](uint32_t i) { return alike_[i].row == row; };
+  if (const uint32_t known = index_.Find(hash, matches); known != HashIndex::kNone) {
+    ++alike_[known].packets;
+    return true;
   }
+  const auto values = pipeline::UnpackMirrored(row, map_.table().carried);
+  if (!values) return false;
+  index_.FindOrAdd(hash, matches);
+  alike_.push_back({std::string(row), 1});
+  for (const Value& value : *values) cells_.push_back(Bound::Of(value));
+  return true;
 }
 
 Relation MirrorReader::Fetched(int64_t weight) const {
+  const size_t fields = map_.table().carried.size();
   Relation relation;
-  relation.rows.reserve(packets_.size() + 1);
-  for (const auto& [fields, count] : packets_) {
-    Row& row = relation.rows.emplace_back(Row{.fewest = count * weight, .most = count * weight});
-    row.cells.reserve(fields.size());
-    for (const Value& value : fields) row.cells.push_back(Bound::Of(value));
+  relation.rows.reserve(alike_.size() + 1);
+  for (size_t i = 0; i < alike_.size(); ++i) {
+    Row& row = relation.rows.emplace_back();
+    row.fewest = row.most = alike_[i].packets * weight;
+    for (const Bound& cell : std::span(cells_).subspan(i * fields, fields))
+      row.cells.push_back(cell);
   }
   return relation;
 }

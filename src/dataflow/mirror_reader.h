@@ -1,8 +1,10 @@
 // Reads a view of mirrored packets.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <string>
+#include <vector>
 
+#include "dataflow/hash_index.h"
 #include "dataflow/reader.h"
 
 namespace needlepoint::dataflow {
@@ -23,12 +25,21 @@ class MirrorReader : public Reader {
  private:
   void Take(uint32_t switch_index, const pipeline::Ask& ask,
             const pipeline::Section& section) override;
+  bool Count(std::string_view row, uint64_t hash);
   Relation Fetched(int64_t weight) const;
   bool HasMore(uint32_t s) const;
 
   const bool follows_;
   std::vector<uint32_t> fetched_;  // By switch.
-  absl::flat_hash_map<Point, int64_t, PointHash> packets_;
+
+  // Like packets are kept once, with their number.
+  struct Alike {
+    std::string row;
+    int64_t packets = 0;
+  };
+  HashIndex index_;
+  std::vector<Alike> alike_;
+  std::vector<Bound> cells_;  // The carried fields of each, end to end.
 };
 
 }  // namespace needlepoint::dataflow

@@ -10,23 +10,27 @@ namespace {
 
 using query::StepKind;
 
+// Doubts pile up in aggregates and joins, and would otherwise be copied again by each later step.
+void TidyDoubts(Row& row) {
+  if (row.most == 0) row.doubts.clear();
+  if (row.doubts.size() < 2) return;
+  std::ranges::sort(row.doubts);
+  row.doubts.erase(std::unique(row.doubts.begin(), row.doubts.end()), row.doubts.end());
+}
+
 // A row that is certainly absent is worth keeping only while it overrides one for "any other key".
-void DropAbsentRows(Relation& relation) {
-  const auto is_open = [&](const Row& row) { return row.most > 0 && !IsPoint(row, *relation.key); };
-  const bool overrides = relation.key && std::ranges::any_of(relation.rows, is_open);
+void Tidy(Relation& relation) {
+  bool any_absent = false;
+  bool overrides = false;
+  for (Row& row : relation.rows) {
+    TidyDoubts(row);
+    any_absent |= row.most == 0;
+    overrides |= relation.key && row.most > 0 && !IsPoint(row, *relation.key);
+  }
+  if (!any_absent) return;
   std::erase_if(relation.rows, [&](const Row& row) {
     return row.most == 0 && !(overrides && IsPoint(row, *relation.key));
   });
-}
-
-// Doubts pile up in aggregates and joins, and would otherwise be copied again by each later step.
-void TidyDoubts(Relation& relation) {
-  for (Row& row : relation.rows) {
-    if (row.most == 0) row.doubts.clear();
-    if (row.doubts.size() < 2) continue;
-    std::ranges::sort(row.doubts);
-    row.doubts.erase(std::unique(row.doubts.begin(), row.doubts.end()), row.doubts.end());
-  }
 }
 
 std::optional<ColumnSet> KeyAfter(const Relation& input, std::span<const Expression> items) {
@@ -64,17 +68,17 @@ Relation Project(const query::Step& step, Relation input) {
   for (const query::Aggregate& aggregate : step.aggregates) add(aggregate.name, aggregate.argument);
   output.key = KeyAfter(input, std::span(expressions).first(step.items.size()));
 
-  std::vector<Bound> cells;
+  std::vector<Bound> cells(expressions.size());
   for (Row& row : input.rows) {
-    cells.clear();
-    for (const Expression& expression : expressions) {
-      Bound& cell = cells.emplace_back(expression.Evaluate(row));
+    for (size_t i = 0; i < cells.size(); ++i) {
+      Bound& cell = cells[i] = expressions[i].Evaluate(row);
       if (!cell.MayBeAbsent()) continue;
       row.fewest = 0;
       if (!cell.MayBePresent()) row.most = 0;
-      cell = cell.Present();
+      cell.AssumePresent();
     }
-    row.cells.swap(cells);
+    row.cells.resize(cells.size());
+    std::ranges::move(cells, row.cells.begin());
   }
   output.rows = std::move(input.rows);
   return output;
@@ -115,8 +119,7 @@ Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> l
         NP_CHECK(step.inputs.size() == 2);
         output = Join(step, take(step.inputs[0]), take(step.inputs[1]));
     }
-    DropAbsentRows(output);
-    TidyDoubts(output);
+    Tidy(output);
   }
   Relation& answer = outputs.back();
   NP_CHECK(answer.columns.size() == steps.back().columns.size());

@@ -1,8 +1,7 @@
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "dataflow/expression.h"
+#include "dataflow/hash_index.h"
 #include "dataflow/operators.h"
 
 namespace needlepoint::dataflow {
@@ -52,35 +51,43 @@ class Accumulator {
   int64_t max_at_least_ = kLowest;
 };
 
-class Group {
+// Makes the output's rows. Until Finish each holds only its key.
+class Groups {
  public:
-  Group(const query::Step& step, const Row& member) : row_{.fewest = 0, .most = 0} {
-    row_.cells.reserve(member.cells.size());
-    row_.cells.assign(member.cells.begin(), member.cells.begin() + std::ssize(step.items));
-    for (const query::Aggregate& aggregate : step.aggregates) folds_.emplace_back(aggregate.fold);
+  Groups(const query::Step& step, std::vector<Row>& rows) : step_(step), rows_(rows) {}
+
+  void Open(const Row& member) {
+    Row& row = rows_.emplace_back();
+    row.cells.assign(member.cells.begin(), member.cells.begin() + std::ssize(step_.items));
+    row.fewest = row.most = 0;
+    for (const query::Aggregate& aggregate : step_.aggregates) folds_.emplace_back(aggregate.fold);
   }
 
-  const Row& key() const { return row_; }
-
-  void Add(const Row& member, int64_t fewest) {
+  void Add(size_t group, const Row& member, int64_t fewest) {
     if (member.most == 0) return;
-    if (fewest > 0) row_.fewest = 1;
-    row_.most = 1;
-    row_.AddDoubts(member.doubts);
-    for (size_t i = 0; i < folds_.size(); ++i) {
-      folds_[i].Add(member.cells[row_.cells.size() + i], fewest, member.most);
+    Row& row = rows_[group];
+    if (fewest > 0) row.fewest = 1;
+    row.most = 1;
+    if (!member.doubts.empty()) row.AddDoubts(member.doubts);
+    size_t column = step_.items.size();
+    for (Accumulator& fold : FoldsOf(group)) fold.Add(member.cells[column++], fewest, member.most);
+  }
+
+  void Finish(size_t group) {
+    Row& row = rows_[group];
+    for (const Accumulator& fold : FoldsOf(group)) {
+      row.cells.push_back(row.most > 0 ? fold.Finish() : Bound());
     }
   }
 
-  Row Finish() && {
-    for (const Accumulator& fold : folds_)
-      row_.cells.push_back(row_.most > 0 ? fold.Finish() : Bound());
-    return std::move(row_);
+ private:
+  std::span<Accumulator> FoldsOf(size_t group) {
+    return std::span(folds_).subspan(group * step_.aggregates.size(), step_.aggregates.size());
   }
 
- private:
-  Row row_;
-  absl::InlinedVector<Accumulator, 1> folds_;
+  const query::Step& step_;
+  std::vector<Row>& rows_;
+  std::vector<Accumulator> folds_;
 };
 
 }  // namespace
@@ -90,40 +97,45 @@ Relation Reduce(const query::Step& step, Relation input) {
   const ColumnSet key = FirstColumns(step.items.size());
   Relation output{.columns = members.columns, .key = key};
 
-  std::vector<Group> groups;
-  absl::flat_hash_map<Point, size_t, PointHash> group_of;
+  output.rows.reserve(members.rows.size());
+  Groups groups(step, output.rows);
+  HashIndex index;
   std::vector<const Row*> loose;
-  for (const Row& row : members.rows) {
-    if (std::optional<Point> point = PointOf(row, key)) {
-      const auto [slot, is_new] = group_of.try_emplace(*std::move(point), groups.size());
-      if (is_new) groups.emplace_back(step, row);
-      groups[slot->second].Add(row, row.fewest);
+  const auto hash_of = [&](size_t i) { return HashPoint(members.rows[i], key); };
+  ForEachHashed(index, members.rows.size(), hash_of, [&](size_t i, uint64_t hash) {
+    const Row& row = members.rows[i];
+    if (IsPoint(row, key)) {
+      const uint32_t group = index.FindOrAdd(
+          hash, [&](uint32_t known) { return MayAgree(output.rows[known], key, row, key); });
+      if (group == output.rows.size()) groups.Open(row);
+      groups.Add(group, row, row.fewest);
     } else if (row.most > 0) {
       loose.push_back(&row);
     }
-  }
+  });
   Row merged;
   if (loose.size() > kMaxLooseRows) {
     merged = Hull(loose);
     loose = {&merged};
   }
-  const auto add_loose = [&](Group& group) {
+  const auto add_loose = [&](size_t group) {
     for (const Row* row : loose) {
-      if (MayAgree(group.key(), key, *row, key)) group.Add(*row, 0);
+      if (MayAgree(output.rows[group], key, *row, key)) groups.Add(group, *row, 0);
     }
   };
 
-  for (Group& group : groups) {
+  for (size_t group = 0; group < output.rows.size(); ++group) {
     // A keyed input's point row is the only one of its key, and so of its group.
     if (!members.key) add_loose(group);
-    output.rows.push_back(std::move(group).Finish());
+    groups.Finish(group);
   }
   // A group that has no row above is made of loose rows alone.
   for (const Row* row : loose) {
-    Group group(step, *row);
+    const size_t group = output.rows.size();
+    groups.Open(*row);
     add_loose(group);
-    output.rows.push_back(std::move(group).Finish());
-    output.rows.back().most = row->most;
+    groups.Finish(group);
+    output.rows[group].most = row->most;
   }
   return output;
 }

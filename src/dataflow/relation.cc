@@ -5,23 +5,13 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/hash.h"
 #include "base/status.h"
 
 namespace needlepoint::dataflow {
 
-size_t PointHash::operator()(const Point& point) const {
-  size_t hash = absl::HashOf(point.size());  // Differs by process, so traffic cannot aim at it.
-  for (const Value& value : point) {
-    if (const auto* number = std::get_if<int64_t>(&value)) {
-      hash = Mix(hash ^ static_cast<uint64_t>(*number));
-    } else if (const auto* prefix = std::get_if<Prefix>(&value)) {
-      hash = Mix(Mix(hash ^ prefix->high) ^ prefix->low) + prefix->length;
-    } else {
-      const auto* text = std::get_if<std::string>(&value);
-      hash = text != nullptr ? absl::HashOf(hash, *text) : Mix(hash);
-    }
-  }
+uint64_t HashPoint(const Row& row, const ColumnSet& columns) {
+  uint64_t hash = absl::HashOf(columns.size());
+  for (const uint32_t column : columns) hash = row.cells[column].Hash(hash);
   return hash;
 }
 
@@ -37,10 +27,6 @@ bool Relation::IsKeyedWithin(const ColumnSet& set) const {
   return key && std::ranges::all_of(*key, [&](uint32_t column) {
            return std::ranges::find(set, column) != set.end();
          });
-}
-
-bool IsPoint(const Row& row, const ColumnSet& columns) {
-  return std::ranges::all_of(columns, [&](uint32_t column) { return row.cells[column].IsPoint(); });
 }
 
 std::optional<Point> PointOf(const Row& row, const ColumnSet& columns) {

@@ -7,6 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,8 +21,10 @@ namespace needlepoint::dataflow {
 // The caller's numbers for the things that it could find out more about.
 using Doubts = absl::InlinedVector<uint64_t, 2>;
 
+using Cells = absl::InlinedVector<Bound, 3>;
+
 struct Row {
-  std::vector<Bound> cells;
+  Cells cells;
   int64_t fewest = 1;
   int64_t most = 1;  // 0 records that a key is certainly not there.
   Doubts doubts;     // Those that went into this row.
@@ -32,10 +35,6 @@ struct Row {
 
 using ColumnSet = std::vector<uint32_t>;
 using Point = absl::InlinedVector<Value, 2>;
-
-struct PointHash {
-  size_t operator()(const Point& point) const;
-};
 
 struct Relation {
   std::vector<query::Column> columns;
@@ -48,7 +47,13 @@ struct Relation {
   bool IsKeyedWithin(const ColumnSet& set) const;
 };
 
-bool IsPoint(const Row& row, const ColumnSet& columns);
+inline bool IsPoint(const Row& row, const ColumnSet& columns) {
+  return std::ranges::all_of(columns, [&](uint32_t column) { return row.cells[column].IsPoint(); });
+}
+
+// The same for rows that are one point in their columns. It differs from process to process, so
+// traffic cannot aim at it.
+uint64_t HashPoint(const Row& row, const ColumnSet& columns);
 
 // The row's values in the columns, if each is a point.
 std::optional<Point> PointOf(const Row& row, const ColumnSet& columns);

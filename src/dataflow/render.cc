@@ -63,7 +63,7 @@ class Renderer {
 
   // A range with an open end is left out of an entry's keys, so it matches anything.
   static bool IsOpen(const Bound& cell) {
-    if (!cell.IsNumber()) return !cell.IsSingle() && cell.enclosing() == nullptr;
+    if (!cell.IsNumber()) return !cell.IsSingle() && !cell.enclosing();
     const query::Range range = RangeOf(cell);
     return !range.low || !range.high;
   }

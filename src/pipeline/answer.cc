@@ -243,12 +243,13 @@ class Answerer {
   bool Send(const Fetch& fetch) {
     std::vector<uint32_t> serials = Choose(fetch);
     if (!std::ranges::is_sorted(serials)) std::ranges::sort(serials);
+    if (layout_.table.kind == TableKind::kMirror) return SendPackets(fetch, serials);
     const bool filters = layout_.table.kind == TableKind::kDistinct && !fetch.known.empty();
     const absl::flat_hash_set<Key> known(fetch.known.begin(), fetch.known.end());
     absl::flat_hash_set<std::pair<Key, Key>> sent;
     uint32_t wanted = fetch.limit;
     for (size_t i = fetch.skip; i < serials.size() && wanted > 0; ++i) {
-      Spill spill = table_.ReadSpill(serials[i], names_);
+      Spill spill = table_.ReadSpill(serials[i]);
       if (fetch.sample_shift > 0 &&
           !IsSampled(HashPair(spill.key, spill.element, table_.sample_seed()), fetch.sample_shift))
         continue;
@@ -262,6 +263,17 @@ class Answerer {
       section_.spills.push_back(std::move(spill));
     }
     return true;
+  }
+
+  bool SendPackets(const Fetch& fetch, Words serials) {
+    const Words left = serials.subspan(std::min<size_t>(fetch.skip, serials.size()));
+    const size_t wanted = std::min<size_t>(fetch.limit, left.size());
+    const size_t sent = std::min<size_t>(wanted, room_);
+    for (const uint32_t serial : left.first(sent)) {
+      section_.mirrored.Add(table_.ReadMirrored(serial, names_));
+    }
+    room_ -= sent;
+    return sent == wanted;
   }
 
   void Summarize() {

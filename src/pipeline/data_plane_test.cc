@@ -254,15 +254,15 @@ TEST_F(DataPlaneTest, ThinningSparesPinnedKeys) {
 }
 
 TEST_F(DataPlaneTest, MirrorsCarryTheirFieldsAndSkipCorePorts) {
-  Install(MirrorOf({Field::kSite, Field::kIpDst, Field::kPayload, Field::kUdpLength},
-                   {.spill_quota = 1}));
+  const std::vector carried = {Field::kSite, Field::kIpDst, Field::kPayload, Field::kUdpLength};
+  Install(MirrorOf(carried, {.spill_quota = 1}));
   Packet from_core = TcpTo(9);
   from_core.SetBits(Field::kInPort, 7);
   Run({from_core, TcpTo(1), TcpTo(2)});
   const Section all = Answer({.limit = 9, .summary = true, .fetches = {{.limit = 9}}});
-  ASSERT_THAT(all.spills, SizeIs(1));
-  EXPECT_THAT(all.spills[0].fields,
-              testing::ElementsAreArray(std::vector<Value>{"fra", Prefix::V4(1), "payload", {}}));
+  ASSERT_EQ(all.mirrored.count, 1);
+  EXPECT_EQ(UnpackMirrored(all.mirrored.Rows()[0], carried),
+            (CarriedValues{"fra", Prefix::V4(1), "payload", {}}));
   EXPECT_EQ(all.packets, 2);
   EXPECT_FALSE(all.spills_whole);
 }

@@ -211,12 +211,12 @@ void ExpectBounds(const Table& table, const Reading& reading, const KeyTruth& tr
   }
 }
 
-void ExpectSpills(const Table& table, const Reading& reading, const std::vector<Spill>& spills,
+void ExpectSpills(const Table& table, const Reading& reading, const Section& section,
                   const KeyTruth& truth) {
-  EXPECT_EQ(reading.spills, spills.size());
-  Counts sum = table.kind == TableKind::kReduce ? reading.counted : Counts{0};
+  EXPECT_EQ(reading.spills, section.spills.size() + section.mirrored.Rows().size());
+  Counts sum = table.kind == TableKind::kReduce ? reading.counted : Counts{section.mirrored.count};
   std::set<Key> elements;
-  for (const Spill& spill : spills) {
+  for (const Spill& spill : section.spills) {
     EXPECT_EQ(spill.key, reading.key);
     FoldInto(sum, table.kind == TableKind::kReduce ? spill.counts : Counts{1}, table);
     elements.insert(spill.element);
@@ -236,7 +236,7 @@ void ExpectSummary(const Table& table, const View& view, const std::map<Key, Key
   const Section all = *snapshot.Answer(
       {.view = view.id, .limit = kAll, .summary = true, .cutoff = 0, .fetches = {{.limit = kAll}}});
   EXPECT_EQ(all.entries.size(), all.entries_used);
-  EXPECT_EQ(all.spills.size(), all.spills_held);
+  EXPECT_EQ(all.spills.size() + all.mirrored.count, all.spills_held);
   bool saturated = false;
   for (const Reading& entry : all.entries) {
     EXPECT_TRUE(table.anonymous && !entry.pinned ? ParseCellName(table, entry.key).has_value()
@@ -277,7 +277,7 @@ std::vector<Key> ExpectSound(const Program& program, const View& view, Window wi
     }
     const Reading& reading = section->keys[0];
     ExpectBounds(table, reading, one, seen);
-    ExpectSpills(table, reading, section->spills, one);
+    ExpectSpills(table, reading, *section, one);
     seen.pinned += reading.pinned;
     seen.not_whole += !reading.whole;
     seen.whole_with_spills += reading.whole && reading.spills > 0;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "pipeline/mirrored.h"
 #include "pipeline/program.h"
 
 namespace needlepoint::pipeline {
@@ -83,9 +84,8 @@ struct Reading {
 struct Spill {
   uint32_t serial = 0;  // Unique in its table, window and switch.
   Key key;
-  Counts counts;                         // kReduce
-  Key element;                           // kDistinct
-  absl::InlinedVector<Value, 2> fields;  // kMirror
+  Counts counts;  // kReduce
+  Key element;    // kDistinct
 };
 
 // The answer to one Ask. It is left out if it would be kComplete and hold no record, with nothing
@@ -105,6 +105,7 @@ struct Section {
   std::vector<Reading> keys;
   uint32_t probes_done = 0;  // Those after were cut off.
   std::vector<Spill> spills;
+  Mirrored mirrored;  // The spills of a kMirror table.
   uint32_t fetches_done = 0;
 
   // Of the whole view; set if `summary`.
@@ -117,7 +118,7 @@ struct Section {
 
   // Each record is a tuple, and so is the section itself.
   int64_t Tuples() const {
-    return static_cast<int64_t>(1 + entries.size() + keys.size() + spills.size());
+    return static_cast<int64_t>(1 + entries.size() + keys.size() + spills.size() + mirrored.count);
   }
 };
 

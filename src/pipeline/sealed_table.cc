@@ -87,29 +87,34 @@ Words SealedTable::SpillsOf(uint32_t entry, Words key) {
           std::ranges::upper_bound(sorted->second, key, less, key_of)};
 }
 
-Spill SealedTable::ReadSpill(uint32_t serial, const Topology& names) const {
+Spill SealedTable::ReadSpill(uint32_t serial) const {
   const Words key = KeyOfSpill(serial);
   const Words tail = TailOfSpill(serial);
   Spill spill{serial, Key(key.begin(), key.end())};
   if (layout_.table.kind == TableKind::kDistinct) {
     spill.element.assign(tail.begin(), tail.end());
-  } else if (layout_.table.kind == TableKind::kReduce) {
-    for (size_t m = 0; m < layout_.measures; ++m) spill.counts.push_back(CountAt(tail, m));
   } else {
-    Packet packet;
-    std::ranges::copy(tail.first(kPacketWords), packet.words.begin());
-    const std::string_view payload =
-        std::string_view(contents_.payloads).substr(tail[kPacketWords], tail[kPacketWords + 1]);
-    const Topology::Switch& self = names.switches[0];
-    for (const Field field : layout_.table.carried) {
-      if (Info(field).storage == Storage::kOrigin) {
-        spill.fields.emplace_back(field == Field::kSwitch ? self.name : names.sites[self.site]);
-      } else {
-        spill.fields.push_back(ReadField(field, packet, payload));
-      }
-    }
+    for (size_t m = 0; m < layout_.measures; ++m) spill.counts.push_back(CountAt(tail, m));
   }
   return spill;
+}
+
+CarriedValues SealedTable::ReadMirrored(uint32_t serial, const Topology& names) const {
+  const Words tail = TailOfSpill(serial);
+  Packet packet;
+  std::ranges::copy(tail.first(kPacketWords), packet.words.begin());
+  const std::string_view payload =
+      std::string_view(contents_.payloads).substr(tail[kPacketWords], tail[kPacketWords + 1]);
+  const Topology::Switch& self = names.switches[0];
+  CarriedValues values;
+  for (const Field field : layout_.table.carried) {
+    if (Info(field).storage == Storage::kOrigin) {
+      values.emplace_back(field == Field::kSwitch ? self.name : names.sites[self.site]);
+    } else {
+      values.push_back(ReadField(field, packet, payload));
+    }
+  }
+  return values;
 }
 
 int64_t SealedTable::Bytes() const {

@@ -67,7 +67,8 @@ class SealedTable {
   Words SpillsOf(uint32_t entry, Words key);
   Words KeyOfSpill(uint32_t serial) const { return Row(serial).subspan(1, layout_.key_words); }
   Words TailOfSpill(uint32_t serial) const { return Row(serial).subspan(1 + layout_.key_words); }
-  Spill ReadSpill(uint32_t serial, const Topology& names) const;
+  Spill ReadSpill(uint32_t serial) const;
+  CarriedValues ReadMirrored(uint32_t serial, const Topology& names) const;
 
   int64_t Bytes() const;
 

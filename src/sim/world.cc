@@ -159,7 +159,7 @@ void World::Count(NodeId from, const messages::Message& message) {
   Counters& counters = history_.counters;
   if (const auto* report = std::get_if<messages::Report>(&message)) {
     for (const pipeline::Section& section : report->sections) {
-      counters["spills fetched"] += std::ssize(section.spills);
+      counters["spills fetched"] += std::ssize(section.spills) + section.mirrored.count;
     }
     Window& plan_from = plan_from_.try_emplace(from, kFirstWindow).first->second;
     if (report->plan_from > plan_from) ++counters["program swaps"];

@@ -8,6 +8,7 @@
 #include "net/environment.h"
 #include "packet/memory_source.h"
 #include "query/query.h"
+#include "store/store.h"
 
 namespace needlepoint::sim {
 
@@ -35,6 +36,7 @@ struct Workload {
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.
   std::vector<query::Query> first_queries;
+  std::vector<store::Entry> stored;  // What an earlier cluster left, in place of a first plan.
 };
 
 Workload MakeWorkload(Dice dice);

@@ -1,5 +1,6 @@
 #include "sim/world.h"
 
+#include "store/keys.h"
 #include "store/plan_log.h"
 #include "stream/stream_node.h"
 #include "switch/switch_node.h"
@@ -25,7 +26,7 @@ World::World(const Workload& workload, Dice dice, Tamper tamper)
       dice_(dice) {
   conditions_.one_way = dice_.Percent(50) ? 40 * kMillisecond : 2 * kMillisecond;
   history_.intake.resize(workload.cluster.config.stream_nodes);
-  PublishFirstPlan();
+  workload.stored.empty() ? PublishFirstPlan() : RestoreStore();
   listener_ =
       std::make_shared<store::MemoryDatabase::Listener>(std::bind_front(&World::NotePut, this));
   database_.Listen(listener_);
@@ -59,6 +60,20 @@ void World::PublishFirstPlan() {
   NP_CHECK(database_.Apply(publication.commit).ok());
   for (size_t i = 0; i < decision.verdicts.size(); ++i) {
     history_.changes.push_back({workload_.first_queries[i], decision.verdicts[i], time_.Now()});
+  }
+}
+
+// Each entry gets its old revision, as positions in the logs refer to them.
+void World::RestoreStore() {
+  std::map<store::Revision, store::Txn> writes;
+  for (const store::Entry& entry : workload_.stored) {
+    writes[entry.modified].then.push_back(store::Put(entry.key, entry.value));
+  }
+  for (const auto& [revision, txn] : writes) {
+    while (database_.revision() + 1 < revision) {
+      NP_CHECK(database_.Apply({.then = {store::Put("overwritten", "")}}).ok());
+    }
+    NP_CHECK(database_.Apply(txn).ok());
   }
 }
 

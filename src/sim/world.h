@@ -30,6 +30,7 @@ class World {
   net::VirtualTime& time() { return time_; }
   Conditions& conditions() { return conditions_; }
   History& history() { return history_; }
+  store::MemoryDatabase& database() { return database_; }
 
   std::vector<NodeId> Nodes(Role role) const;
 
@@ -47,6 +48,7 @@ class World {
   std::shared_ptr<planning::Planner> MakePlanner() const;
   std::unique_ptr<net::Node> MakeNode(NodeId id, Process& process) const;
   void PublishFirstPlan();
+  void RestoreStore();
   void NotePut(const store::Entry& put);
   void Send(NodeId from, NodeId to, messages::Message message);
   void Carry(NodeId from, NodeId to, Nanos transit, messages::Message message, bool original);

@@ -17,31 +17,35 @@ inline constexpr size_t kAnyWidth = std::dynamic_extent;
 template <bool kDistinct, size_t kKeyWords, size_t kTailWords>
 class CountingKernel final : public Kernel {
  public:
-  explicit CountingKernel(TableState& state) : state_(state), layout_(state.layout) {}
+  CountingKernel(TableState& state, int worker, KernelScratch& scratch)
+      : state_(state),
+        layout_(state.layout),
+        worker_(worker),
+        scratch_(scratch),
+        waiting_{std::vector<Column>(UpdateWords(layout_))} {}
 
-  void Prepare(const PacketBatch& batch, const PacketMask& mask, const Classified& classified,
-               KernelScratch& scratch) const override {
-    ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, scratch.prepared);
-    if constexpr (!kDistinct) Locate(scratch.prepared, scratch);
-  }
-
-  void Apply(Updates& updates, int shard_index, KernelScratch& scratch) const override {
-    TableState::Shard& shard = state_.shards[shard_index];
-    if constexpr (kDistinct) {
-      DropRepeats(updates, shard, scratch.indexes);
-      Locate(updates, scratch);
+  void Process(const PacketBatch& batch, const PacketMask& mask,
+               const Classified& classified) override {
+    Updates& prepared = scratch_.prepared;
+    ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, prepared);
+    if (prepared.count >= kFewestToApply) {
+      Apply(waiting_);
+      Apply(prepared);
+    } else if (prepared.count > 0) {
+      AppendUpdates(prepared, waiting_);
+      if (waiting_.count >= kFewestToApply) Apply(waiting_);
     }
-    const uint32_t count = std::exchange(updates.count, 0);
-    if (kDistinct && layout_.table.anonymous)
-      return CountAnonymously(Cursor(updates), count, shard);
-    Count(Cursor(updates), count, shard);
   }
+
+  void Flush() override { Apply(waiting_); }
 
  private:
   static constexpr bool kFixed = kKeyWords != kAnyWidth;
   static constexpr bool kMayThin = kDistinct || !kFixed;
   static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
   static constexpr uint32_t kPrefetchAhead = 16;
+  // Fewer would neither fill vectors, nor overlap their cache misses, nor be worth a lock.
+  static constexpr uint32_t kFewestToApply = PacketBatch::kCapacity / 4;
 
   // Points at one update.
   struct Cursor {
@@ -77,18 +81,26 @@ class CountingKernel final : public Kernel {
     return std::span<const uint32_t, kKeyWords>(buffer.data(), KeyWords());
   }
 
-  // Gives each update its slot and its key's tag.
-  void Locate(Updates& updates, KernelScratch& scratch) const {
+  // Uses up the updates.
+  void Apply(Updates& updates) {
     if (updates.count == 0) return;
+    if constexpr (kDistinct) DropRepeats(updates);
+    Locate(updates);
+    const std::scoped_lock lock(state_.mutex);
+    Count(updates, state_.shared);
+  }
+
+  // Gives each update its slot and its key's tag.
+  void Locate(Updates& updates) {
     const Refinement& refinement = *state_.refinement;
-    const uint32_t doubtful = HashUpdates(layout_, refinement, updates, scratch.indexes);
+    const uint32_t doubtful = HashUpdates(layout_, refinement, updates, scratch_.indexes);
     const Cursor first(updates);
     Column& slots = updates.words[kUpdateSlot];
     KeyBuffer key;
     for (uint32_t i = 0; refinement.Zooms() && i < updates.count; ++i) {
       slots[i] = refinement.ZoomedCellOf(KeyOf(first + i, key)).slot;
     }
-    for (const uint32_t i : std::span(scratch.indexes).first(doubtful)) {
+    for (const uint32_t i : std::span(scratch_.indexes).first(doubtful)) {
       const Cursor update = first + i;
       const uint32_t pin =
           refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);
@@ -97,7 +109,7 @@ class CountingKernel final : public Kernel {
     for (uint32_t i = 0; kMayThin && layout_.thins && i < updates.count; ++i) {
       uint32_t& index = updates.words[kUpdateRegion][i];
       const RegionLayout& region = refinement.regions()[index];
-      if (slots[i] < region.FirstPin() && region.ThinsOut(scratch.draws)) index |= kMuted;
+      if (slots[i] < region.FirstPin() && region.ThinsOut(scratch_.draws)) index |= kMuted;
     }
   }
 
@@ -129,7 +141,8 @@ class CountingKernel final : public Kernel {
     return std::min(first_differs, second_differs) == 0;
   }
 
-  void DropRepeats(Updates& all, TableState::Shard& shard, Column& sets) const {
+  void DropRepeats(Updates& all) {
+    Column& sets = scratch_.indexes;
     const Cursor updates(all);
     const uint32_t count = all.count;
     const size_t pair_words = PairWords();
@@ -141,9 +154,10 @@ class CountingKernel final : public Kernel {
       __builtin_prefetch(cache + set * SetWords(pair_words), 1);
       sets[i] = set | AllIf(!UsesCache(updates + i, region));
     }
-    if (shard.sets.Admits(count)) {
+    const std::scoped_lock lock(state_.mutex);
+    if (state_.touched_sets.Admits(count)) {
       for (const uint32_t set : std::span(sets).first(count)) {
-        if (set != kNoSlot) shard.sets.Add(set);
+        if (set != kNoSlot) state_.touched_sets.Add(set);
       }
     }
     Column* fresh = all.words.data();
@@ -159,16 +173,15 @@ class CountingKernel final : public Kernel {
   }
 
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
-  [[gnu::noinline, gnu::cold]] void Spill(Cursor update, bool ousts,
-                                          TableState::Shard& shard) const {
+  [[gnu::noinline, gnu::cold]] void Spill(Cursor update, bool ousts, Registers& registers) const {
     if (!state_.PassMeter(update[kUpdateRegion])) return;
-    std::vector<uint32_t>& out = shard.spills;
+    std::vector<uint32_t>& out = registers.spills;
     out.push_back(update[kUpdateSlot]);
     if constexpr (kDistinct) {
       for (size_t w = 0; w < PairWords(); ++w) out.push_back(update[kUpdateKey + w]);
       return;
     }
-    const SlotView slot = SlotAt(state_.slots, update[kUpdateSlot]);
+    const SlotView slot = SlotAt(registers.slots, update[kUpdateSlot]);
     for (size_t w = 0; w < KeyWords(); ++w) {
       out.push_back(ousts ? slot.key[w] : update[kUpdateKey + w]);
     }
@@ -178,27 +191,36 @@ class CountingKernel final : public Kernel {
     }
   }
 
-  void CountAnonymously(Cursor update, uint32_t count, TableState::Shard& shard) const {
-    uint64_t* const counters = state_.Counters();
-    const bool logs = shard.slots.Admits(count);
+  void CountAnonymously(Cursor update, uint32_t count, Registers& registers) const {
+    uint64_t* const counters = registers.Counters();
+    const bool logs = registers.touched.Admits(count);
     for (; count > 0; --count, update = update + 1) {
-      if (logs) shard.slots.Add(update[kUpdateSlot]);
+      if (logs) registers.touched.Add(update[kUpdateSlot]);
       ++counters[update[kUpdateSlot]];
       const uint32_t region = update[kUpdateRegion];
-      if (region < kMuted && shard.spill_credit[region]-- > 0) Spill(update, false, shard);
+      if (region < kMuted && registers.spill_credit[region]-- > 0) Spill(update, false, registers);
     }
+  }
+
+  // Uses up the updates.
+  void Count(Updates& updates, Registers& registers) const {
+    const uint32_t count = std::exchange(updates.count, 0);
+    if (kDistinct && layout_.table.anonymous) {
+      return CountAnonymously(Cursor(updates), count, registers);
+    }
+    CountByKey(Cursor(updates), count, registers);
   }
 
   // The elector sees only fingerprints, and decides only when a new key is seated. Counts go under
   // the incumbent's name only if the whole key is the same.
-  void Count(Cursor update, uint32_t count, TableState::Shard& shard) const {
-    std::byte* const slots = state_.slots;
-    int64_t* const spill_credit = shard.spill_credit.data();
+  void CountByKey(Cursor update, uint32_t count, Registers& registers) const {
+    std::byte* const slots = registers.slots;
+    int64_t* const spill_credit = registers.spill_credit.data();
     const uint64_t most_votes = layout_.most_votes;
-    const bool logs = shard.slots.Admits(count);
+    const bool logs = registers.touched.Admits(count);
     for (uint32_t i = 0; i < (logs ? count : std::min(count, kPrefetchAhead)); ++i) {
       __builtin_prefetch(SlotAt(slots, (update + i)[kUpdateSlot]).elector, 1);
-      if (logs) shard.slots.Add((update + i)[kUpdateSlot]);
+      if (logs) registers.touched.Add((update + i)[kUpdateSlot]);
     }
     for (; count > 0; --count, update = update + 1) {
       if (count > kPrefetchAhead) {
@@ -219,7 +241,7 @@ class CountingKernel final : public Kernel {
           AllIf((!kMayThin || region < kMuted) & (kDistinct || std::min(differs, elected) != 0)));
       int64_t& credit = spill_credit[kMayThin ? region & ~kMuted : region];
       if ((std::exchange(credit, credit + spills) & spills) > 0) [[unlikely]] {
-        Spill(update, seats != 0, shard);
+        Spill(update, seats != 0, registers);
       }
 
       slot.elector->fingerprint = elected ^ ((elected ^ fingerprint) & seats);
@@ -246,6 +268,9 @@ class CountingKernel final : public Kernel {
 
   TableState& state_;
   const TableLayout& layout_;
+  const int worker_;
+  KernelScratch& scratch_;
+  Updates waiting_;
 };
 
 }  // namespace needlepoint::pipeline

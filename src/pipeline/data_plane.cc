@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "pipeline/answer.h"
-#include "pipeline/exchange.h"
+#include "pipeline/kernel.h"
 #include "pipeline/resources.h"
 #include "pipeline/taps.h"
 
@@ -116,23 +116,19 @@ class Emulator final : public DataPlane {
   }
 
   void Process(const PacketBatch& batch, int worker_index) override {
-    auto& [classified, scratch] = workers_[worker_index];
+    Worker& worker = workers_[worker_index];
+    Classified& classified = worker.classified;
     layout_->classifier.Run(batch, classified);
-    for (uint32_t t = 0; t < kernels_.size(); ++t) {
-      if (!classified.tables[t].Any()) continue;
-      kernels_[t]->Prepare(batch, classified.tables[t], classified, scratch);
-      if (scratch.prepared.count == 0) continue;
-      if (exchange_) {
-        exchange_->Add(worker_index, t, scratch);
-      } else {
-        kernels_[t]->Apply(scratch.prepared, 0, scratch);
-      }
+    for (uint32_t t = 0; t < worker.kernels.size(); ++t) {
+      if (classified.tables[t].Any())
+        worker.kernels[t]->Process(batch, classified.tables[t], classified);
     }
-    if (exchange_) exchange_->EndBatch(worker_index, scratch);
   }
 
   std::unique_ptr<Snapshot> Seal() override {
-    if (exchange_) exchange_->Finish(workers_[0].scratch);
+    for (Worker& worker : workers_) {
+      for (const auto& kernel : worker.kernels) kernel->Flush();
+    }
     std::vector<SealedTable> tables;
     tables.reserve(states_.size());
     for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
@@ -143,6 +139,7 @@ class Emulator final : public DataPlane {
   struct Worker {
     Classified classified;
     KernelScratch scratch;
+    std::vector<std::unique_ptr<Kernel>> kernels;  // By table.
   };
 
   std::shared_ptr<const ProgramLayout> LayOut(std::shared_ptr<const Program> program) const {
@@ -150,8 +147,7 @@ class Emulator final : public DataPlane {
   }
 
   void Load(std::shared_ptr<const ProgramLayout> layout) {
-    exchange_.reset();
-    kernels_.clear();
+    for (Worker& worker : workers_) worker.kernels.clear();
     states_.clear();
     layout_ = std::move(layout);
     taps_.Adopt(layout_);
@@ -164,14 +160,17 @@ class Emulator final : public DataPlane {
     if (!memory_ || memory_->size() < bytes) memory_.emplace(bytes);
     std::byte* next = memory_->data();
     for (const TableLayout& table : layout_->tables) {
-      kernels_.push_back(
-          Kernel::For(states_.emplace_back(table, next, workers_.size()), payload_room_));
+      states_.emplace_back(table, next);
       next += TableState::BytesOf(table);
     }
-    for (Worker& worker : workers_) {
-      worker.scratch.prepared.words.resize(update_words);
+    for (int w = 0; w < std::ssize(workers_); ++w) {
+      KernelScratch& scratch = workers_[w].scratch;
+      scratch.prepared.words.resize(update_words);
+      scratch.aside.words.resize(update_words);
+      for (TableState& state : states_) {
+        workers_[w].kernels.push_back(Kernel::For(state, w, scratch, payload_room_));
+      }
     }
-    if (workers_.size() > 1) exchange_.emplace(*layout_, kernels_, workers_.size());
   }
 
   const SwitchLimits limits_;
@@ -188,8 +187,6 @@ class Emulator final : public DataPlane {
   std::shared_ptr<const ProgramLayout> layout_;
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
-  std::vector<std::unique_ptr<Kernel>> kernels_;
-  std::optional<Exchange> exchange_;
   std::atomic<int64_t> payload_room_ = 0;
   std::vector<uint32_t> seal_scratch_;
 };

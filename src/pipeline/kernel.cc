@@ -8,34 +8,33 @@
 namespace needlepoint::pipeline {
 namespace {
 
-// Does all its work in Prepare, while the packets are at hand.
 class MirrorKernel final : public Kernel {
  public:
-  MirrorKernel(TableState& state, std::atomic<int64_t>& payload_room)
+  MirrorKernel(TableState& state, KernelScratch& scratch, std::atomic<int64_t>& payload_room)
       : state_(state),
+        scratch_(scratch),
         payload_room_(payload_room),
         keeps_payloads_(KeepsPayloads(state.layout.table)) {}
 
-  void Prepare(const PacketBatch& batch, const PacketMask& mask, const Classified& classified,
-               KernelScratch& scratch) const override {
-    scratch.prepared.count = 0;
+  void Process(const PacketBatch& batch, const PacketMask& mask,
+               const Classified& classified) override {
     const TableLayout& layout = state_.layout;
-    const uint32_t count = Select(mask, scratch.indexes);
-    const std::scoped_lock lock(state_.mirror_mutex);
-    TableState::Shard& shard = state_.shards[0];
-    const bool logs = shard.slots.Admits(count);
-    for (const uint32_t i : std::span(scratch.indexes).first(count)) {
+    const uint32_t count = Select(mask, scratch_.indexes);
+    const std::scoped_lock lock(state_.mutex);
+    Registers& registers = state_.shared;
+    const bool logs = registers.touched.Admits(count);
+    for (const uint32_t i : std::span(scratch_.indexes).first(count)) {
       const std::optional<Field> routed = layout.table.route_field;
       const uint32_t index =
           layout.RegionOfClass(routed ? classified.classes[SideOf(*routed)][i] : 0);
       if (index == kNoRegion) continue;
       const RegionLayout& region = state_.refinement->regions()[index];
-      if (logs) shard.slots.Add(region.first_slot);
-      const SlotView slot(state_.slots, region.first_slot, 0, 1);
+      if (logs) registers.touched.Add(region.first_slot);
+      const SlotView slot(registers.slots, region.first_slot, 0, 1);
       slot.counted[0] = ++slot.totals[0];
-      if (!region.ThinsOut(scratch.draws) && shard.spill_credit[index]-- > 0 &&
+      if (!region.ThinsOut(scratch_.draws) && registers.spill_credit[index]-- > 0 &&
           state_.PassMeter(index)) {
-        Keep(batch, i, region.first_slot, shard.spills);
+        Keep(batch, i, region.first_slot, registers.spills);
       }
     }
   }
@@ -53,6 +52,7 @@ class MirrorKernel final : public Kernel {
   }
 
   TableState& state_;
+  KernelScratch& scratch_;
   std::atomic<int64_t>& payload_room_;
   const bool keeps_payloads_;
 };
@@ -64,35 +64,38 @@ struct Widths {
 
 // Takes the first of the widths that are the table's, or else the general code.
 template <bool kDistinct, Widths... kCommon>
-std::unique_ptr<Kernel> CountingKernelFor(TableState& state) {
+std::unique_ptr<Kernel> CountingKernelFor(TableState& state, int worker, KernelScratch& scratch) {
   const TableLayout& layout = state.layout;
   const auto sums = [](const Measure& measure) { return measure.fold == query::Fold::kSum; };
   std::unique_ptr<Kernel> kernel;
   const auto offer = [&]<Widths kWidths>() {
     if (layout.key_words != kWidths.key || layout.sources.size() != kWidths.key + kWidths.tail)
       return;
-    kernel = std::make_unique<CountingKernel<kDistinct, kWidths.key, kWidths.tail>>(state);
+    kernel = std::make_unique<CountingKernel<kDistinct, kWidths.key, kWidths.tail>>(state, worker,
+                                                                                    scratch);
   };
   if (std::ranges::all_of(std::span(layout.table.measures).subspan(1), sums) &&
       (kDistinct || !layout.thins)) {
     (offer.template operator()<kCommon>(), ...);
   }
   return kernel ? std::move(kernel)
-                : std::make_unique<CountingKernel<kDistinct, kAnyWidth, kAnyWidth>>(state);
+                : std::make_unique<CountingKernel<kDistinct, kAnyWidth, kAnyWidth>>(state, worker,
+                                                                                    scratch);
 }
 
 }  // namespace
 
-std::unique_ptr<Kernel> Kernel::For(TableState& state, std::atomic<int64_t>& payload_room) {
+std::unique_ptr<Kernel> Kernel::For(TableState& state, int worker, KernelScratch& scratch,
+                                    std::atomic<int64_t>& payload_room) {
   switch (state.layout.table.kind) {
     case TableKind::kReduce:  // An address of each version, alone or with a port.
       return CountingKernelFor<false, Widths{1, 0}, Widths{1, 1}, Widths{2, 1}, Widths{4, 0},
-                               Widths{4, 1}, Widths{5, 1}>(state);
+                               Widths{4, 1}, Widths{5, 1}>(state, worker, scratch);
     case TableKind::kDistinct:  // Two addresses, alone or with a port.
       return CountingKernelFor<true, Widths{1, 1}, Widths{1, 2}, Widths{2, 1}, Widths{4, 4},
-                               Widths{4, 5}, Widths{8, 1}>(state);
+                               Widths{4, 5}, Widths{8, 1}>(state, worker, scratch);
     default:
-      return std::make_unique<MirrorKernel>(state, payload_room);
+      return std::make_unique<MirrorKernel>(state, scratch, payload_room);
   }
 }
 

@@ -29,22 +29,20 @@ size_t TableState::BytesOf(const TableLayout& layout) {
          WholeLines(layout.sets * SetWords(layout.sources.size()) * sizeof(uint32_t));
 }
 
-TableState::TableState(const TableLayout& layout, std::byte* memory, int shard_count)
+TableState::TableState(const TableLayout& layout, std::byte* memory)
     : layout(layout),
-      slots(memory),
-      cache(reinterpret_cast<uint32_t*>(memory + SlotBytes(layout))),
       spill_room(layout.regions.size()),
-      shards(shard_count) {}
+      shared{.slots = memory, .spill_credit = std::vector<int64_t>(layout.regions.size())},
+      cache(reinterpret_cast<uint32_t*>(memory + SlotBytes(layout))) {}
 
 void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window) {
   refinement = std::move(refined);
   sample_seed = SampleSeed(layout.secret, window);
   pool_room = layout.table.spill_pool;
-  for (Shard& shard : shards) shard.spill_credit.resize(layout.regions.size());
   for (size_t region = 0; region < layout.regions.size(); ++region) {
     const int64_t quota = layout.regions[region].MostSpills();
     spill_room[region].store(quota, std::memory_order_relaxed);
-    for (Shard& shard : shards) shard.spill_credit[region] = quota;
+    shared.spill_credit[region] = quota;
   }
 }
 
@@ -56,12 +54,12 @@ bool TableState::PassMeter(uint32_t region) {
 
 void TableState::MoveSlot(uint32_t index, SealedTable::Contents& contents) const {
   if (layout.table.anonymous) {
-    if (Counters()[index] == 0) return;
+    if (shared.Counters()[index] == 0) return;
     contents.slots.push_back(index);
-    contents.totals.push_back(ReadCounter(layout, 0, std::exchange(Counters()[index], 0)));
+    contents.totals.push_back(ReadCounter(layout, 0, std::exchange(shared.Counters()[index], 0)));
     return;
   }
-  const SlotView slot(slots, index, layout.key_words, layout.measures);
+  const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
   if (slot.totals[0] == 0) return;
   contents.slots.push_back(index);
   for (uint32_t m = 0; m < layout.measures; ++m) {
@@ -75,17 +73,14 @@ void TableState::MoveSlot(uint32_t index, SealedTable::Contents& contents) const
 void TableState::ClearCache() {
   const size_t words = SetWords(layout.sources.size());
   std::vector<uint32_t> touched;
-  bool listed = true;
-  for (Shard& shard : shards) listed &= shard.sets.MoveTo(touched);
-  if (!listed) std::fill_n(cache, layout.sets * words, 0);
+  if (!touched_sets.MoveTo(touched)) std::fill_n(cache, layout.sets * words, 0);
   for (const uint32_t set : touched) std::fill_n(cache + set * words, words, 0);
 }
 
 SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   ClearCache();
   std::vector<uint32_t> touched;
-  bool listed = true;
-  for (Shard& shard : shards) listed &= shard.slots.MoveTo(touched);
+  const bool listed = shared.touched.MoveTo(touched);
   SealedTable::Contents contents;
   if (listed) {
     std::ranges::sort(touched);
@@ -101,13 +96,11 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   contents.payloads = payloads;
   payloads.clear();
   if (!contents.slots.empty()) contents.spills_wanted.resize(layout.regions.size());
-  for (Shard& shard : shards) {
-    contents.spills.insert(contents.spills.end(), shard.spills.begin(), shard.spills.end());
-    shard.spills.clear();
-    for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
-      contents.spills_wanted[region] +=
-          layout.regions[region].MostSpills() - shard.spill_credit[region];
-    }
+  contents.spills = shared.spills;
+  shared.spills.clear();
+  for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
+    contents.spills_wanted[region] =
+        layout.regions[region].MostSpills() - shared.spill_credit[region];
   }
   return {layout, refinement, std::move(contents), scratch};
 }

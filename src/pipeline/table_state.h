@@ -78,39 +78,39 @@ class TouchLog {
   bool overflowed_ = false;
 };
 
-// Each slot and cache set belongs to one shard, and a shard is worked on by one thread at a time.
-struct TableState {
-  struct alignas(64) Shard {
-    std::vector<uint32_t> spills;  // See SpillWords.
-    // By region: its MostSpills, less those that this shard wanted. Spares a look at the meter.
-    std::vector<int64_t> spill_credit;
-    TouchLog slots;
-    TouchLog sets;
-  };
+// A table's slots, and what has left them.
+struct alignas(kLineBytes) Registers {
+  uint64_t* Counters() const { return reinterpret_cast<uint64_t*>(slots); }
 
+  std::byte* slots = nullptr;    // See SlotView; for an anonymous table, Counters.
+  std::vector<uint32_t> spills;  // See SpillWords.
+  // By region: how many more spills are worth a look at the meter. Each that is wanted takes one.
+  std::vector<int64_t> spill_credit;
+  TouchLog touched;
+};
+
+struct TableState {
   static size_t BytesOf(const TableLayout& layout);
 
   // `memory` has BytesOf bytes, all 0, as they are again after each Seal.
-  TableState(const TableLayout& layout, std::byte* memory, int shard_count);
+  TableState(const TableLayout& layout, std::byte* memory);
 
   void Begin(std::shared_ptr<const Refinement> refined, Window window);
   SealedTable Seal(std::vector<uint32_t>& scratch);
-
-  uint64_t* Counters() const { return reinterpret_cast<uint64_t*>(slots); }
 
   // Takes one spill from the region's quota, or else from the pool.
   bool PassMeter(uint32_t region);
 
   const TableLayout& layout;
-  std::byte* const slots;  // See SlotView; for an anonymous table, Counters.
-  uint32_t* const cache;
   std::shared_ptr<const Refinement> refinement;
   uint64_t sample_seed = 0;
   std::vector<std::atomic<int64_t>> spill_room;  // By region.
   std::atomic<int64_t> pool_room = 0;
-  std::vector<Shard> shards;
 
-  std::mutex mirror_mutex;  // A mirror has all in its first shard, under this lock.
+  alignas(kLineBytes) std::mutex mutex;  // While workers run, guards all below.
+  Registers shared;
+  uint32_t* const cache;
+  TouchLog touched_sets;
   std::string payloads;
 
  private:

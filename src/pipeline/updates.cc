@@ -22,10 +22,6 @@ constexpr uint32_t kWideLanes = hn::MaxLanes(WideTag());
 // From this many packets on, squeezing a whole column is quicker than fetching each packet's word.
 constexpr uint32_t kFewestToSqueeze = PacketBatch::kCapacity / 5;
 
-// Slots go to shards in stripes, so that two shards seldom write to one cache line.
-constexpr int kStripeBits = 3;
-constexpr uint32_t kGoldenRatio = 0x9e3779b1;
-
 HWY_INLINE Wide Widen(uint64_t value) { return hn::Set(WideTag(), value); }
 HWY_INLINE Wide LoadWide(const uint32_t* from) {
   return hn::PromoteTo(WideTag(), hn::LoadU(NarrowTag(), from));
@@ -240,29 +236,14 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   return out - maybe_pinned.data();
 }
 
-void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards,
-                  Column& owners) {
-  const bool by_region = layout.table.kind == TableKind::kDistinct;
-  const Column& places = updates.words[by_region ? kUpdateRegion : kUpdateSlot];
-  const Vector salt = Broadcast(layout.slots);  // So that tables' first regions are spread too.
-  const uint32_t count = updates.count;
-  for (uint32_t i = 0; i < count; i += kLanes) {
-    const Vector stripe = hn::ShiftRightSame(Load(&places[i]), by_region ? 0 : kStripeBits);
-    const Vector mixed = hn::Mul(hn::Add(stripe, salt), Broadcast(kGoldenRatio));
-    Store(hn::ShiftRight<16>(hn::Mul(hn::ShiftRight<16>(mixed), Broadcast(shards))), &owners[i]);
+void AppendUpdates(const Updates& from, Updates& to) {
+  const uint32_t count = from.count;
+  const uint32_t end = std::exchange(to.count, to.count + count);
+  const Column* column = from.words.data();
+  for (Column& longer : to.words) {
+    for (uint32_t i = 0; i < count; i += kLanes) Store(Load(&(*column)[i]), &longer[end + i]);
+    ++column;
   }
-}
-
-uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners,
-                   uint32_t shard, uint32_t* out) {
-  const PacketMask own = Where(updates.count, [&](uint32_t i) HWY_ATTR {
-    return hn::Eq(Load(&owners[i]), Broadcast(shard));
-  });
-  const uint32_t count = CountBits(own);
-  for (size_t w = 0; count > 0 && w < UpdateWords(layout); ++w) {
-    Squeeze(updates.words[w], own, updates.count, out + w * count);
-  }
-  return count;
 }
 
 }  // namespace needlepoint::pipeline::HWY_NAMESPACE
@@ -273,8 +254,7 @@ namespace needlepoint::pipeline {
 
 HWY_EXPORT(ReadUpdates);
 HWY_EXPORT(HashUpdates);
-HWY_EXPORT(AssignShards);
-HWY_EXPORT(CopyShard);
+HWY_EXPORT(AppendUpdates);
 
 void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
                  const PacketMask& mask, const Classified& classified, Updates& updates) {
@@ -286,14 +266,8 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
 }
 
-void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards,
-                  Column& owners) {
-  HWY_DYNAMIC_DISPATCH(AssignShards)(layout, updates, shards, owners);
-}
-
-uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners,
-                   uint32_t shard, uint32_t* out) {
-  return HWY_DYNAMIC_DISPATCH(CopyShard)(layout, updates, owners, shard, out);
+void AppendUpdates(const Updates& from, Updates& to) {
+  HWY_DYNAMIC_DISPATCH(AppendUpdates)(from, to);
 }
 
 }  // namespace needlepoint::pipeline

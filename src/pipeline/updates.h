@@ -28,14 +28,7 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
 uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
                      Column& maybe_pinned);
 
-// Says which shard must apply each update: that of its slot, or for kDistinct that of its region,
-// as one cache serves all the region's cells.
-void AssignShards(const TableLayout& layout, const Updates& updates, uint32_t shards,
-                  Column& owners);
-
-// Copies a shard's updates to `out`, one column after another, and returns how many they are. May
-// write one vector more.
-uint32_t CopyShard(const TableLayout& layout, const Updates& updates, const Column& owners,
-                   uint32_t shard, uint32_t* out);
+// `to` must have room.
+void AppendUpdates(const Updates& from, Updates& to);
 
 }  // namespace needlepoint::pipeline

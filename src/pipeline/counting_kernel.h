@@ -42,7 +42,6 @@ class CountingKernel final : public Kernel {
  private:
   static constexpr bool kFixed = kKeyWords != kAnyWidth;
   static constexpr bool kMayThin = kDistinct || !kFixed;
-  static constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
   static constexpr uint32_t kPrefetchAhead = 16;
   // Fewer would neither fill vectors, nor overlap their cache misses, nor be worth a lock.
   static constexpr uint32_t kFewestToApply = PacketBatch::kCapacity / 4;
@@ -86,8 +85,20 @@ class CountingKernel final : public Kernel {
     if (updates.count == 0) return;
     if constexpr (kDistinct) DropRepeats(updates);
     Locate(updates);
-    const std::scoped_lock lock(state_.mutex);
-    Count(updates, state_.shared);
+    Copy* const copy = state_.CopyFor(worker_, updates.count);
+    if (copy == nullptr) {
+      const std::unique_lock lock = state_.Lock();
+      return Count(updates, state_.shared);
+    }
+    Updates& aside = scratch_.aside;
+    if (copy->sharing_regions > 0)
+      SetAside(copy->shared_below, UpdateWords(layout_), updates, aside);
+    Count(updates, *copy);
+    if (aside.count == 0) return;
+    const Words regions = Words(aside.words[kUpdateRegion]).first(aside.count);
+    const std::unique_lock lock = state_.Lock();
+    Count(aside, state_.shared);
+    state_.ReleaseSpent(regions, *copy);
   }
 
   // Gives each update its slot and its key's tag.
@@ -126,7 +137,7 @@ class CountingKernel final : public Kernel {
   // The first way keeps the first pair that it gets, and the second the latest other one.
   bool IsRepeat(Cursor update, uint32_t* set) const {
     const size_t pair_words = PairWords();
-    uint32_t* second = set + 1 + pair_words;
+    const uint32_t* second = set + 1 + pair_words;
     uint32_t first_differs = set[0] ^ 1;
     uint32_t second_differs = second[0] ^ 1;
 #pragma GCC unroll 10
@@ -134,42 +145,42 @@ class CountingKernel final : public Kernel {
       first_differs |= set[1 + w] ^ update[kUpdateKey + w];
       second_differs |= second[1 + w] ^ update[kUpdateKey + w];
     }
-    uint32_t* way = set + ((1 + pair_words) & AllIf(std::min(set[0], first_differs) != 0));
+    const bool repeats = std::min(first_differs, second_differs) == 0;
+    // A repeat is written elsewhere, so that other cores keep their copies of the set's line.
+    const std::array<uint32_t*, 2> places = {set + (1 + pair_words) * set[0],
+                                             scratch_.discarded.data()};
+    uint32_t* way = places[repeats];
     way[0] = 1;
 #pragma GCC unroll 10
     for (size_t w = 0; w < pair_words; ++w) way[1 + w] = update[kUpdateKey + w];
-    return std::min(first_differs, second_differs) == 0;
+    return repeats;
   }
 
   void DropRepeats(Updates& all) {
-    Column& sets = scratch_.indexes;
     const Cursor updates(all);
     const uint32_t count = all.count;
-    const size_t pair_words = PairWords();
+    const size_t set_words = SetWords(PairWords());
     const RegionLayout* regions = layout_.regions.data();
     uint32_t* const cache = state_.cache;
+    Column& sets = all.words[kUpdateSlot];  // Until Locate.
+    uint32_t cached = 0;
     for (uint32_t i = 0; i < count; ++i) {
       const RegionLayout& region = regions[(updates + i)[kUpdateRegion]];
-      const uint32_t set = region.first_set + Spread((updates + i)[kUpdateTag], region.sets);
-      __builtin_prefetch(cache + set * SetWords(pair_words), 1);
-      sets[i] = set | AllIf(!UsesCache(updates + i, region));
+      sets[i] = region.first_set + Spread((updates + i)[kUpdateTag], region.sets);
+      __builtin_prefetch(cache + sets[i] * set_words);
+      scratch_.indexes[cached] = i;
+      cached += UsesCache(updates + i, region);
     }
-    const std::scoped_lock lock(state_.mutex);
-    if (state_.touched_sets.Admits(count)) {
-      for (const uint32_t set : std::span(sets).first(count)) {
-        if (set != kNoSlot) state_.touched_sets.Add(set);
-      }
+    if (cached == 0) return;
+    PacketMask kept = PacketMask::First(count);
+    std::unique_lock lock = state_.Lock();
+    const bool logs = state_.touched_sets.Admits(cached);
+    for (const uint32_t i : std::span(scratch_.indexes).first(cached)) {
+      if (logs) state_.touched_sets.Add(sets[i]);
+      kept.words[i / 64] ^= uint64_t{IsRepeat(updates + i, cache + sets[i] * set_words)} << i % 64;
     }
-    Column* fresh = all.words.data();
-    uint32_t kept = 0;
-    for (uint32_t i = 0; i < count; ++i) {
-      const Cursor update = updates + i;
-      fresh[kUpdateRegion][kept] = update[kUpdateRegion];
-#pragma GCC unroll 10
-      for (size_t w = 0; w < pair_words; ++w) fresh[kUpdateKey + w][kept] = update[kUpdateKey + w];
-      kept += sets[i] == kNoSlot || !IsRepeat(update, cache + sets[i] * SetWords(pair_words));
-    }
-    all.count = kept;
+    lock.unlock();
+    KeepUpdates(kept, UpdateWords(layout_), all);
   }
 
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
@@ -259,10 +270,8 @@ class CountingKernel final : public Kernel {
 #pragma GCC unroll 2
     for (size_t m = 0; m < measures; ++m) {
       const uint64_t value = InvertIfMin(FoldOf(m), ValueOf(update, m));
-      const bool adds = FoldOf(m) <= query::Fold::kSum;
-      const auto fold = [adds](uint64_t a, uint64_t b) { return adds ? a + b : std::max(a, b); };
-      slot.totals[m] = fold(slot.totals[m], value);
-      slot.counted[m] = fold(slot.counted[m] & ~seats, value & named);
+      slot.totals[m] = FoldStored(FoldOf(m), slot.totals[m], value);
+      slot.counted[m] = FoldStored(FoldOf(m), slot.counted[m] & ~seats, value & named);
     }
   }
 

@@ -1,7 +1,5 @@
 #include "pipeline/data_plane.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <deque>
 
@@ -13,34 +11,8 @@
 namespace needlepoint::pipeline {
 namespace {
 
-constexpr size_t kHugePageBytes = 2 << 20;
 constexpr int64_t kMostPayloadBytes = int64_t{1} << 31;  // Spills hold 32-bit offsets.
 constexpr size_t kMostFocusWaiting = 1 << 16;
-
-// Zeroed memory in huge pages, as registers are touched at random.
-class RegisterMemory {
- public:
-  explicit RegisterMemory(size_t bytes) : bytes_(bytes) {
-    mapping_ = mmap(nullptr, Mapped(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    NP_CHECK(mapping_ != MAP_FAILED);
-    if (bytes >= kHugePageBytes / 4) madvise(mapping_, Mapped(), MADV_HUGEPAGE);
-  }
-  RegisterMemory(const RegisterMemory&) = delete;
-  RegisterMemory& operator=(const RegisterMemory&) = delete;
-  ~RegisterMemory() { munmap(mapping_, Mapped()); }
-
-  size_t size() const { return bytes_; }
-  std::byte* data() const {
-    return static_cast<std::byte*>(mapping_) +
-           (-reinterpret_cast<uintptr_t>(mapping_) % kHugePageBytes);
-  }
-
- private:
-  size_t Mapped() const { return bytes_ + 2 * kHugePageBytes; }
-
-  size_t bytes_;
-  void* mapping_;
-};
 
 class SealedWindow final : public Snapshot {
  public:
@@ -154,15 +126,13 @@ class Emulator final : public DataPlane {
     size_t bytes = 0;
     size_t update_words = 0;
     for (const TableLayout& table : layout_->tables) {
-      bytes += TableState::BytesOf(table);
+      bytes += TableState::BytesOf(table, workers_.size());
       update_words = std::max(update_words, UpdateWords(table));
     }
     if (!memory_ || memory_->size() < bytes) memory_.emplace(bytes);
-    std::byte* next = memory_->data();
-    for (const TableLayout& table : layout_->tables) {
-      states_.emplace_back(table, next);
-      next += TableState::BytesOf(table);
-    }
+    memory_->TakeBack();
+    for (const TableLayout& table : layout_->tables)
+      states_.emplace_back(table, *memory_, workers_.size());
     for (int w = 0; w < std::ssize(workers_); ++w) {
       KernelScratch& scratch = workers_[w].scratch;
       scratch.prepared.words.resize(update_words);

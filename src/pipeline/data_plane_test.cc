@@ -326,6 +326,48 @@ TEST_F(DataPlaneTest, ZoomsWhileThereAreCellsForIt) {
   EXPECT_EQ(Probe(0x0b010101).zoom_length, 8);
 }
 
+class WorkersTest : public DataPlaneTest {
+ protected:
+  // Worker w gets a full batch for each of hosts[w].
+  void RunWorkers(Region region, const std::vector<std::vector<uint32_t>>& hosts) {
+    plane_ = DataPlane::Create(limits_, kTestWindow, kTestTopology, 1, hosts.size());
+    CountHosts(region);
+    plane_->Begin(0);
+    const auto batch = std::make_unique<PacketBatch>();
+    for (size_t worker = 0; worker < hosts.size(); ++worker) {
+      for (const uint32_t host : hosts[worker]) {
+        for (batch->Clear(); !batch->Full();) batch->Add(0, TcpTo(host), "");
+        plane_->Process(*batch, worker);
+      }
+    }
+    snapshot_ = plane_->Seal();
+  }
+
+  static constexpr uint32_t kBatch = PacketBatch::kCapacity;
+};
+
+TEST_F(WorkersTest, ACellEndsWithOneIncumbentAndEveryPacket) {
+  RunWorkers({.cells = 1}, {{1}, {2, 2}, {2}});
+  EXPECT_THAT(Hosts(Answer({.limit = kAll, .cutoff = 0}).entries), ElementsAre(2));
+  EXPECT_THAT(Probe(2).counted, ElementsAre(3 * kBatch));
+  EXPECT_THAT(Probe(1).counted, ElementsAre(0));
+  EXPECT_THAT(Probe(1).rest, ElementsAre(kBatch));
+  EXPECT_FALSE(Probe(1).whole);
+}
+
+TEST_F(WorkersTest, KeysCollideAcrossWorkersWhileTheirRegionCanSpill) {
+  RunWorkers({.cells = 1, .spill_quota = 2 * kBatch}, {{1, 1}, {2}});
+  EXPECT_EQ(Probe(2).spills, kBatch);
+  EXPECT_TRUE(Probe(2).whole);
+}
+
+TEST_F(WorkersTest, TheyShareOneQuota) {
+  RunWorkers({.cells = 1, .spill_quota = 10}, {{1, 1, 1, 1, 2}, {3}, {4, 4}});
+  const Section all = Answer({.summary = true});
+  EXPECT_EQ(all.spills_held, 10);
+  EXPECT_EQ(all.packets, 8 * kBatch);
+}
+
 TEST_F(DataPlaneTest, ASnapshotOutlivesItsProgramAndItsSwitch) {
   CountHosts({.cells = 9});
   const std::unique_ptr<Snapshot> first = RunWindow(*plane_, 0, {TcpTo(1)});

@@ -20,7 +20,7 @@ class MirrorKernel final : public Kernel {
                const Classified& classified) override {
     const TableLayout& layout = state_.layout;
     const uint32_t count = Select(mask, scratch_.indexes);
-    const std::scoped_lock lock(state_.mutex);
+    const std::unique_lock lock = state_.Lock();
     Registers& registers = state_.shared;
     const bool logs = registers.touched.Admits(count);
     for (const uint32_t i : std::span(scratch_.indexes).first(count)) {

@@ -14,7 +14,8 @@ struct KernelScratch {
   Updates prepared;
   Updates aside;
   Column indexes;
-  uint64_t draws = 0;  // For thinning.
+  std::array<uint32_t, 1 + kMaxKeyWords> discarded;  // A way of a cache that nothing reads.
+  uint64_t draws = 0;                                // For thinning.
 };
 
 class Kernel {

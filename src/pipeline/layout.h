@@ -24,6 +24,8 @@ struct WordSource {
   uint32_t constant = 0;
 };
 
+inline constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
+
 // A table's registers are slots: each region's cells, then its pins. As regions pool their pins,
 // where they start is settled for each window, by its Refinement.
 struct RegionLayout {

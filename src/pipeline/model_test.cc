@@ -322,7 +322,7 @@ void RunSeed(uint64_t seed, int workers, Seen& seen) {
     }
     plane->Begin(window);
     std::vector<std::jthread> threads;
-    const int busy = 1 + dice.Below(workers);  // The others' inboxes fill up.
+    const int busy = 1 + dice.Below(workers);
     for (int worker = 0; worker < busy; ++worker) {
       threads.emplace_back([&, worker] {
         for (size_t i = worker; i < batches.size(); i += busy) plane->Process(*batches[i], worker);

@@ -1,5 +1,7 @@
 #include "pipeline/table_state.h"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -7,6 +9,8 @@
 
 namespace needlepoint::pipeline {
 namespace {
+
+constexpr int kTriesBeforeSleep = 1'000;
 
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
@@ -16,6 +20,12 @@ size_t SlotBytes(const TableLayout& layout) {
   return WholeLines(layout.slots * each);
 }
 
+size_t CacheBytes(const TableLayout& layout) {
+  return WholeLines(layout.sets * SetWords(layout.sources.size()) * sizeof(uint32_t));
+}
+
+size_t CopiesFor(size_t workers) { return workers > 1 ? workers : 0; }
+
 }  // namespace
 
 bool TouchLog::MoveTo(std::vector<uint32_t>& all) {
@@ -24,16 +34,18 @@ bool TouchLog::MoveTo(std::vector<uint32_t>& all) {
   return !std::exchange(overflowed_, false);
 }
 
-size_t TableState::BytesOf(const TableLayout& layout) {
-  return SlotBytes(layout) +
-         WholeLines(layout.sets * SetWords(layout.sources.size()) * sizeof(uint32_t));
+size_t TableState::BytesOf(const TableLayout& layout, size_t workers) {
+  return SlotBytes(layout) * (1 + CopiesFor(workers)) + CacheBytes(layout);
 }
 
-TableState::TableState(const TableLayout& layout, std::byte* memory)
+TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers)
     : layout(layout),
       spill_room(layout.regions.size()),
-      shared{.slots = memory, .spill_credit = std::vector<int64_t>(layout.regions.size())},
-      cache(reinterpret_cast<uint32_t*>(memory + SlotBytes(layout))) {}
+      shared{.slots = memory.Take(SlotBytes(layout)),
+             .spill_credit = std::vector<int64_t>(layout.regions.size())},
+      cache(reinterpret_cast<uint32_t*>(memory.Take(CacheBytes(layout)))),
+      memory_(memory),
+      copies_(CopiesFor(workers)) {}
 
 void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window) {
   refinement = std::move(refined);
@@ -46,10 +58,95 @@ void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window)
   }
 }
 
+// It is held for microseconds, and a sleep would take far longer.
+std::unique_lock<std::mutex> TableState::Lock() {
+  std::unique_lock lock(mutex_, std::defer_lock);
+  for (int tries = 0; tries < kTriesBeforeSleep; ++tries) {
+    if (lock.try_lock()) return lock;
+    hwy::Pause();
+  }
+  lock.lock();
+  return lock;
+}
+
+// What a kDistinct table spills is the update itself, whatever its slot holds.
+int64_t TableState::FirstCreditOfCopy(size_t region) const {
+  return layout.table.kind == TableKind::kDistinct ? layout.regions[region].MostSpills() : 0;
+}
+
+Copy* TableState::CopyFor(int worker, uint32_t updates) {
+  if (copies_.empty()) return nullptr;
+  Copy& copy = copies_[worker];
+  if (InUse(copy)) return &copy;
+  copy.offered += updates;
+  if (!InUse(copy)) return nullptr;
+
+  if (copy.slots == nullptr) copy.slots = memory_.Take(SlotBytes(layout));
+  copy.touched.GiveUp();
+  copy.spill_credit.clear();
+  copy.shared_below.clear();
+  copy.sharing_regions = 0;
+  for (const RegionLayout& region : refinement->regions()) {
+    const int64_t credit = FirstCreditOfCopy(copy.spill_credit.size());
+    const bool shares = credit < region.MostSpills();
+    copy.spill_credit.push_back(credit);
+    copy.shared_below.push_back(shares ? region.FirstPin() : 0);
+    copy.sharing_regions += shares;
+  }
+  return &copy;
+}
+
+void TableState::ReleaseSpent(Words regions, Copy& copy) const {
+  for (const uint32_t marked : regions) {
+    const uint32_t region = marked & ~kMuted;
+    if (shared.spill_credit[region] > 0 || copy.shared_below[region] == 0) continue;
+    copy.shared_below[region] = 0;
+    --copy.sharing_regions;
+  }
+}
+
 bool TableState::PassMeter(uint32_t region) {
   const int64_t room = spill_room[region].fetch_sub(1, std::memory_order_relaxed);
   if (room > layout.regions[region].pool_draw) return true;
   return room > 0 && pool_room.fetch_sub(1, std::memory_order_relaxed) > 0;
+}
+
+// Two incumbents meet as a packet meets one: votes cancel, and the loser's counts lose their name.
+void TableState::MergeSlot(SlotView from, SlotView into) const {
+  const bool same = std::equal(from.key, from.key + layout.key_words, into.key);
+  const uint64_t theirs = from.elector->votes;
+  const uint64_t ours = into.elector->votes;
+  const bool seats = into.totals[0] == 0 || (!same && theirs > ours);
+  into.elector->votes = same ? std::min<uint64_t>(ours + theirs, layout.most_votes)
+                             : std::max(ours, theirs) - std::min(ours, theirs);
+  if (seats) {
+    into.elector->fingerprint = from.elector->fingerprint;
+    std::copy_n(from.key, layout.key_words, into.key);
+  }
+  for (uint32_t m = 0; m < layout.measures; ++m) {
+    const query::Fold fold = layout.table.measures[m].fold;
+    into.totals[m] = FoldStored(fold, into.totals[m], from.totals[m]);
+    into.counted[m] =
+        FoldStored(fold, seats ? 0 : into.counted[m], seats || same ? from.counted[m] : 0);
+  }
+}
+
+void TableState::Merge(Copy& copy) {
+  shared.touched.GiveUp();
+  for (uint32_t slot = 0; slot < layout.slots; ++slot) {
+    if (layout.table.anonymous) {
+      shared.Counters()[slot] += copy.Counters()[slot];
+    } else if (const SlotView from(copy.slots, slot, layout.key_words, layout.measures);
+               from.totals[0] > 0) {
+      MergeSlot(from, {shared.slots, slot, layout.key_words, layout.measures});
+    }
+  }
+  std::memset(copy.slots, 0, SlotBytes(layout));
+  shared.spills.insert(shared.spills.end(), copy.spills.begin(), copy.spills.end());
+  copy.spills.clear();
+  for (size_t region = 0; region < layout.regions.size(); ++region) {
+    shared.spill_credit[region] -= FirstCreditOfCopy(region) - copy.spill_credit[region];
+  }
 }
 
 void TableState::MoveSlot(uint32_t index, SealedTable::Contents& contents) const {
@@ -78,6 +175,10 @@ void TableState::ClearCache() {
 }
 
 SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
+  for (Copy& copy : copies_) {
+    if (InUse(copy)) Merge(copy);
+    copy.offered = 0;
+  }
   ClearCache();
   std::vector<uint32_t> touched;
   const bool listed = shared.touched.MoveTo(touched);

@@ -1,6 +1,12 @@
 // One table's live registers, cache and spills.
+//
+// Workers share them under a lock. That is too slow for a busy table, so there each worker counts
+// in a copy of the slots, which is merged into them at the seal. A copy must not save a spill that
+// one set of registers would have made. It therefore takes only updates whose spill, or lack of
+// one, does not depend on what the slot holds. The cache and the meters are never copied.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <memory>
@@ -9,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "pipeline/register_memory.h"
 #include "pipeline/sealed_table.h"
 
 namespace needlepoint::pipeline {
@@ -52,6 +59,11 @@ constexpr uint64_t InvertIfMin(query::Fold fold, uint64_t value) {
   return fold == query::Fold::kMin ? ~value : value;
 }
 
+// Of two stored values.
+constexpr uint64_t FoldStored(query::Fold fold, uint64_t a, uint64_t b) {
+  return fold <= query::Fold::kSum ? a + b : std::max(a, b);
+}
+
 // A counter is cut to its width as it leaves, which gives what saturating it would have.
 inline uint64_t ReadCounter(const TableLayout& layout, uint32_t measure, uint64_t stored) {
   return std::min(InvertIfMin(layout.table.measures[measure].fold, stored),
@@ -69,6 +81,8 @@ class TouchLog {
     return !overflowed_;
   }
   void Add(uint32_t index) { indexes_.push_back(index); }
+
+  void GiveUp() { overflowed_ = true; }
 
   // Appends them, and starts afresh. False if some are missing.
   bool MoveTo(std::vector<uint32_t>& all);
@@ -89,14 +103,30 @@ struct alignas(kLineBytes) Registers {
   TouchLog touched;
 };
 
-struct TableState {
-  static size_t BytesOf(const TableLayout& layout);
+// One worker's copy of the slots.
+struct Copy : Registers {
+  uint64_t offered = 0;  // Updates, in this window.
+  // By region of a kReduce table: slots below this may still spill, so they are not counted here.
+  std::vector<uint32_t> shared_below;
+  uint32_t sharing_regions = 0;  // Those for which that is not 0.
+};
 
-  // `memory` has BytesOf bytes, all 0, as they are again after each Seal.
-  TableState(const TableLayout& layout, std::byte* memory);
+struct TableState {
+  static size_t BytesOf(const TableLayout& layout, size_t workers);
+
+  // Takes up to BytesOf bytes of the memory. They are all 0 again after each Seal.
+  TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers);
 
   void Begin(std::shared_ptr<const Refinement> refined, Window window);
   SealedTable Seal(std::vector<uint32_t>& scratch);
+
+  std::unique_lock<std::mutex> Lock();
+
+  // Where the worker counts so many more updates: null until they are enough to repay a merge.
+  Copy* CopyFor(int worker, uint32_t updates);
+
+  // Lets the copy take those of the regions that can spill no more. Needs the lock.
+  void ReleaseSpent(Words regions, Copy& copy) const;
 
   // Takes one spill from the region's quota, or else from the pool.
   bool PassMeter(uint32_t region);
@@ -107,15 +137,23 @@ struct TableState {
   std::vector<std::atomic<int64_t>> spill_room;  // By region.
   std::atomic<int64_t> pool_room = 0;
 
-  alignas(kLineBytes) std::mutex mutex;  // While workers run, guards all below.
+  // While workers run, these four need the lock.
   Registers shared;
   uint32_t* const cache;
   TouchLog touched_sets;
   std::string payloads;
 
  private:
+  bool InUse(const Copy& copy) const { return copy.offered > layout.slots; }
+  int64_t FirstCreditOfCopy(size_t region) const;
+  void MergeSlot(SlotView from, SlotView into) const;
+  void Merge(Copy& copy);
   void MoveSlot(uint32_t index, SealedTable::Contents& contents) const;
   void ClearCache();
+
+  alignas(kLineBytes) std::mutex mutex_;
+  alignas(kLineBytes) RegisterMemory& memory_;
+  std::vector<Copy> copies_;  // By worker, if there are several.
 };
 
 }  // namespace needlepoint::pipeline

@@ -22,6 +22,8 @@ constexpr uint32_t kWideLanes = hn::MaxLanes(WideTag());
 // From this many packets on, squeezing a whole column is quicker than fetching each packet's word.
 constexpr uint32_t kFewestToSqueeze = PacketBatch::kCapacity / 5;
 
+constexpr uint32_t kShareToCopyOneByOne = 2 * kLanes;
+
 HWY_INLINE Wide Widen(uint64_t value) { return hn::Set(WideTag(), value); }
 HWY_INLINE Wide LoadWide(const uint32_t* from) {
   return hn::PromoteTo(WideTag(), hn::LoadU(NarrowTag(), from));
@@ -74,6 +76,22 @@ void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t
 #pragma GCC unroll 8
     for (uint32_t i = 0; i < 64; i += kLanes)
       out = StoreChosen(Load(&from[first + i]), bits >> i, out);
+  }
+}
+
+// Can work in place.
+void CopyChosen(const PacketMask& chosen, size_t words, const Updates& from, Updates& to) {
+  const uint32_t size = from.count;
+  const uint32_t count = to.count = CountBits(chosen);
+  if (count == 0 || (count == size && &from == &to)) return;
+  if (count > size / kShareToCopyOneByOne) {
+    for (size_t w = 0; w < words; ++w) Squeeze(from.words[w], chosen, size, to.words[w].data());
+    return;
+  }
+  Column indexes;
+  pipeline::Select(chosen, indexes);
+  for (uint32_t i = 0; i < count; ++i) {
+    for (size_t w = 0; w < words; ++w) to.words[w][i] = from.words[w][indexes[i]];
   }
 }
 
@@ -183,11 +201,7 @@ void Sample(size_t pair_words, uint64_t seed, Updates& updates) {
     const Vector highest = hn::Shr(Broadcast(~0U), hn::ShiftRight<kRegionBits>(route));
     return hn::Not(hn::Lt(highest, Load(&high_halves[i])));
   });
-  updates.count = CountBits(kept);
-  if (updates.count == count || updates.count == 0) return;
-  for (size_t w = 0; w < kUpdateKey + pair_words; ++w) {
-    if (w != kUpdateSlot) Squeeze(words[w], kept, count, words[w].data());
-  }
+  CopyChosen(kept, kUpdateKey + pair_words, updates, updates);
 }
 
 }  // namespace
@@ -236,6 +250,23 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   return out - maybe_pinned.data();
 }
 
+void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {
+  CopyChosen(kept, words, updates, updates);
+}
+
+void SetAside(Words limits, size_t words, Updates& updates, Updates& aside) {
+  Column& regions = updates.words[kUpdateRegion];
+  EndIndexes(regions, updates.count);
+  const PacketMask below = Where(updates.count, [&](uint32_t i) HWY_ATTR {
+    const Vector limit = Gather(limits.data(), hn::AndNot(Broadcast(kMuted), Load(&regions[i])));
+    return hn::Lt(Load(&updates.words[kUpdateSlot][i]), limit);
+  });
+  CopyChosen(below, words, updates, aside);
+  PacketMask others = PacketMask::First(updates.count);
+  for (uint32_t w = 0; w < PacketMask::kWords; ++w) others.words[w] ^= below.words[w];
+  CopyChosen(others, words, updates, updates);
+}
+
 void AppendUpdates(const Updates& from, Updates& to) {
   const uint32_t count = from.count;
   const uint32_t end = std::exchange(to.count, to.count + count);
@@ -254,6 +285,8 @@ namespace needlepoint::pipeline {
 
 HWY_EXPORT(ReadUpdates);
 HWY_EXPORT(HashUpdates);
+HWY_EXPORT(KeepUpdates);
+HWY_EXPORT(SetAside);
 HWY_EXPORT(AppendUpdates);
 
 void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
@@ -264,6 +297,14 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
 uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
                      Column& maybe_pinned) {
   return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
+}
+
+void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {
+  HWY_DYNAMIC_DISPATCH(KeepUpdates)(kept, words, updates);
+}
+
+void SetAside(Words limits, size_t words, Updates& updates, Updates& aside) {
+  HWY_DYNAMIC_DISPATCH(SetAside)(limits, words, updates, aside);
 }
 
 void AppendUpdates(const Updates& from, Updates& to) {

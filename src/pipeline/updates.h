@@ -28,6 +28,12 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
 uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
                      Column& maybe_pinned);
 
+// Drops the updates that the mask leaves out. Each has so many words.
+void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates);
+
+// Moves to `aside` the updates whose slot is below their region's limit.
+void SetAside(Words limits, size_t words, Updates& updates, Updates& aside);
+
 // `to` must have room.
 void AppendUpdates(const Updates& from, Updates& to);
 

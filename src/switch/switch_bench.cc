@@ -1,5 +1,5 @@
 // Runs one switch of a scenario under the scenario's whole plan, with the generator included.
-// Usage: switch_bench SCENARIO [WORKERS [WINDOWS [SWITCH]]]
+// Usage: switch_bench SCENARIO [WORKERS [WINDOWS [SWITCH [FIRST_WINDOW]]]]
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -99,13 +99,13 @@ void RunWindow(const pipeline::Program& program, Window window, Nanos length, La
 }
 
 absl::Status Run(const std::vector<std::string>& args) {
-  std::array<uint32_t, 3> numbers = {1, 3, 0};
+  std::array<uint32_t, 4> numbers = {1, 3, 0, 0};
   bool usable = !args.empty() && args.size() <= 1 + numbers.size();
   for (size_t i = 1; usable && i < args.size(); ++i)
     usable = absl::SimpleAtoi(args[i], &numbers[i - 1]);
-  const auto [workers, windows, index] = numbers;
+  const auto [workers, windows, index, skipped] = numbers;
   if (!usable || workers == 0) {
-    return BadInput("usage: switch_bench SCENARIO [WORKERS [WINDOWS [SWITCH]]]");
+    return BadInput("usage: switch_bench SCENARIO [WORKERS [WINDOWS [SWITCH [FIRST_WINDOW]]]]");
   }
   NP_ASSIGN_OR_RETURN(const auto scenario, traffic::Scenario::Load(args[0]));
   NP_ASSIGN_OR_RETURN(const auto queries, query::Compile({scenario->Queries()}));
@@ -126,7 +126,8 @@ absl::Status Run(const std::vector<std::string>& args) {
   NP_ASSIGN_OR_RETURN(Lanes lanes, traffic.open(index));
   fmt::print("{} queries, {} tables, {} views, {} lanes; install {:.1f} ms\n", queries.size(),
              program->tables.size(), program->views.size(), lanes.size(), install.count());
-  for (Window window = first; window < first + windows; ++window) {
+  for (const auto& lane : lanes) lane->SkipTo((first + skipped) * config.window_length);
+  for (Window window = first + skipped; window < first + skipped + windows; ++window) {
     RunWindow(*program, window, config.window_length, lanes, *plane, workers);
   }
   return absl::OkStatus();

@@ -93,12 +93,12 @@ inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
   bytes = file_.Peek(count);
   if (bytes.size() >= count) return true;
   if (bytes.empty() && file_.failure().empty()) return false;
-  return Fail("the file ends inside a record");
+  return Fail("the file ends inside a record; `editcap FILE NEW` keeps the whole packets");
 }
 
 bool CaptureReader::ReadFileHeader() {
   std::string_view bytes = file_.Peek(4);
-  if (!IsCaptureStart(bytes)) return Fail("not a pcap or pcapng file");
+  if (!IsCaptureStart(bytes)) return Fail("not a pcap or pcapng file, plain or gzip");
   const auto section = std::make_shared<Section>();
   section_ = section;
   section->pcapng = Load32(bytes, 0) == kSectionBlock;

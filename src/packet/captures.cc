@@ -1,6 +1,7 @@
 #include "packet/captures.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/parallel.h"
 #include "packet/capture_source.h"
@@ -10,6 +11,9 @@ namespace needlepoint {
 namespace {
 
 namespace fs = std::filesystem;
+
+// These cannot be read. To pass over such a capture would leave out its switch's packets.
+constexpr std::array kOtherCompressions = {".bz2", ".lz4", ".xz", ".zip", ".zst", ".7z"};
 
 bool HasCaptureExtension(const fs::path& name) {
   return name.extension() == ".pcap" || name.extension() == ".pcapng";
@@ -29,7 +33,8 @@ bool IsCapture(const fs::directory_entry& entry) {
   std::error_code ignored;
   if (entry.path().filename().string().starts_with('.') || entry.is_directory(ignored))
     return false;
-  return HasCaptureExtension(UncompressedName(entry)) ||
+  const bool packed = std::ranges::count(kOtherCompressions, entry.path().extension()) > 0;
+  return HasCaptureExtension(packed ? entry.path().stem() : UncompressedName(entry)) ||
          (entry.is_regular_file(ignored) && CaptureReader::StartsLikeCapture(entry));
 }
 

@@ -73,6 +73,8 @@ TEST_F(CapturesTest, NamesSwitchesAfterFilesAndSkipsLongGaps) {
 
 TEST_F(CapturesTest, RefusesEmptyFoldersTwinsAndDamage) {
   EXPECT_THAT(Open().status().ToString(), HasSubstr("holds no pcap"));
+  Save("b.pcap.zst", "packed");
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("b.pcap.zst: at byte 0"));
   Save("a.pcap", "text");
   EXPECT_THAT(Open().status().ToString(), HasSubstr("a.pcap: at byte 0"));
   Capture("a.pcapng", {});

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "packet/frame_parser.h"
 
@@ -17,6 +18,8 @@ namespace {
 constexpr int kBufferBytes = 64 << 20;
 // Holds a jumbo frame. The kernel's buffer has room for kBufferBytes / kSnapBytes packets.
 constexpr int kSnapBytes = 9'216;
+constexpr uint32_t kMaxFeatures = 512;  // Linux 6 has 64.
+constexpr std::array kMergingFeatures = {"rx-gro", "rx-gro-hw", "rx-lro"};
 
 using Handle = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
 
@@ -24,18 +27,47 @@ absl::Status Failure(const std::string& interface, std::string_view reason) {
   return absl::UnavailableError(fmt::format("cannot capture on {}: {}", interface, reason));
 }
 
-// Receive offload joins a flow's packets before a capture sees them, so they would count as one.
-bool MergesPackets(const std::string& interface, int socket) {
-  const auto setting = [&](uint32_t command) {
-    ethtool_value value = {.cmd = command};
+// The names of the interface's features that are on, as the kernel spells them.
+std::vector<std::string> ActiveFeatures(const std::string& interface, int socket) {
+  const auto ask = [&](void* message) {
     ifreq request = {};
     interface.copy(request.ifr_name, IFNAMSIZ - 1);
-    request.ifr_data = reinterpret_cast<char*>(&value);
-    return ioctl(socket, SIOCETHTOOL, &request) == 0 ? value.data : 0;
+    request.ifr_data = static_cast<char*>(message);
+    return ioctl(socket, SIOCETHTOOL, &request) == 0;
   };
-  // Loopback always claims the first, and never uses it.
-  return interface != "lo" &&
-         (setting(ETHTOOL_GGRO) != 0 || (setting(ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0);
+  // Each message ends in an array, which the kernel fills.
+  struct {
+    uint32_t command = ETHTOOL_GFEATURES;
+    uint32_t size = kMaxFeatures / 32;
+    std::array<ethtool_get_features_block, kMaxFeatures / 32> blocks = {};
+  } states;
+  struct {
+    uint32_t command = ETHTOOL_GSTRINGS;
+    uint32_t set = ETH_SS_FEATURES;
+    uint32_t count = 0;
+    std::array<std::array<char, ETH_GSTRING_LEN>, kMaxFeatures> text = {};
+  } names;
+  std::vector<std::string> active;
+  if (!ask(&states) || states.size > states.blocks.size() || !ask(&names)) return active;
+  for (uint32_t i = 0; i < names.count; ++i) {
+    if ((states.blocks[i / 32].active >> i % 32 & 1) == 0) continue;
+    active.emplace_back(names.text[i].data(), strnlen(names.text[i].data(), ETH_GSTRING_LEN));
+  }
+  return active;
+}
+
+// Receive offload joins a flow's packets before a capture sees them, so they would count as one.
+absl::Status CheckNoMerging(const std::string& interface, int socket) {
+  if (interface == "lo") return absl::OkStatus();  // It always claims offload, and never uses it.
+  std::string remedy;
+  for (const std::string& feature : ActiveFeatures(interface, socket)) {
+    if (std::ranges::count(kMergingFeatures, feature) > 0) remedy += ' ' + feature + " off";
+  }
+  if (remedy.empty()) return absl::OkStatus();
+  return Failure(
+      interface,
+      fmt::format("it merges packets, which would be undercounted: run `ethtool -K {}{}`",
+                  interface, remedy));
 }
 
 class LiveSource : public PacketSource {
@@ -109,13 +141,7 @@ absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface&
     return Failure(interface.name,
                    fmt::format("{} ({})", pcap_statustostr(outcome), pcap_geterr(pcap)));
   }
-  if (MergesPackets(interface.name, pcap_fileno(pcap))) {
-    return Failure(
-        interface.name,
-        fmt::format(
-            "it merges packets, which would be undercounted: run `ethtool -K {} gro off lro off`",
-            interface.name));
-  }
+  NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, pcap_fileno(pcap)));
   if (pcap_setdirection(pcap, PCAP_D_IN) != 0) return Failure(interface.name, pcap_geterr(pcap));
   if (pcap_setnonblock(pcap, 1, error.data()) != 0) return Failure(interface.name, error.data());
   const std::optional<Link> link = FindLink(pcap_datalink(pcap));

@@ -136,5 +136,17 @@ TEST(ReadSources, ReadsAFolderInNameOrderWithoutHiddenFiles) {
   EXPECT_THAT(ReadSources(folder).status().ToString(), HasSubstr("No such file"));
 }
 
+TEST(ReadSources, FollowsALinkedFolderOnce) {
+  namespace fs = std::filesystem;
+  const TemporaryFolder queries;
+  const TemporaryFolder shared;
+  std::ofstream(shared.path() / "a.npq") << "linked";
+  fs::create_directory_symlink(shared.path(), queries.path() / "shared");
+  fs::create_directory_symlink(queries.path(), shared.path() / "back");
+  const std::vector<SourceFile> files = ReadSources(queries.path()).value();
+  ASSERT_EQ(files.size(), 1);
+  EXPECT_EQ(files[0].text, "linked");
+}
+
 }  // namespace
 }  // namespace needlepoint::query

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "base/file.h"
 #include "query/compile.h"
@@ -9,14 +10,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Skips hidden entries, such as .git and editors' lock files.
+// Skips hidden entries, such as .git and editors' lock files. Follows links, or `--prune` would
+// remove the queries of a linked folder.
 absl::StatusOr<std::vector<fs::path>> FindQueryFiles(const fs::path& folder) {
   std::vector<fs::path> paths;
   std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end;
+  std::set<fs::path> linked = {fs::canonical(folder, error)};  // So that a cycle of links ends.
+  constexpr auto kFollow = fs::directory_options::follow_directory_symlink;
+  for (fs::recursive_directory_iterator entry(folder, kFollow, error), end; !error && entry != end;
        entry.increment(error)) {
     if (entry->path().filename().string().starts_with('.')) {
       entry.disable_recursion_pending();
+    } else if (std::error_code ignored;
+               entry->is_symlink(ignored) && entry->is_directory(ignored)) {
+      if (!linked.insert(fs::canonical(*entry, ignored)).second) entry.disable_recursion_pending();
     } else if (std::error_code ignored;
                entry->path().extension() == ".npq" && !entry->is_directory(ignored)) {
       paths.push_back(entry->path());

@@ -12,11 +12,16 @@ from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
 
 
 class Pager(http.server.BaseHTTPRequestHandler):
-    """Like many small servers, it ends an answer by closing, without TLS's goodbye."""
+    """Like many small servers, it ends an answer by closing, without TLS's goodbye.
+
+    Like some, it sends an interim response that nobody asked for.
+    """
 
     def do_POST(self):
         event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.calls.append((self.path, self.headers["Authorization"], event))
+        self.send_response_only(100)
+        self.end_headers()
         self.send_response(200)
         self.end_headers()
         self.wfile.write(b"ok")

@@ -1,6 +1,7 @@
 #include "api/http_server.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -20,11 +21,13 @@ using net::ErrorCode;
 
 constexpr Nanos kLingerTime = 2 * kSecond;
 constexpr size_t kLingerReadBytes = 64 << 10;
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 absl::StatusOr<Call> ReadCall(const http::request<http::string_body>& request) {
   const auto url = boost::urls::parse_origin_form(request.target());
   if (!url) return BadInput("the request's target is not a valid path and query");
   Call call{.method = request.method_string(), .path = url->path()};
+  if (request.method() == http::verb::head) call.method = "GET";
   boost::urls::encoding_opts form;
   form.space_as_plus = true;
   for (const auto& parameter : url->params(form)) {
@@ -145,8 +148,12 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       return Send(Reply::Error(429, absl::UnavailableError("too many large requests at once")));
     }
     server_->body_bytes += body_bytes_ = bytes;
-    http::async_read(*socket_, buffer_, *parser_, AfterRead(&Connection::Answer));
+    // curl holds back a large body until it hears this, or for a second.
+    if (!absl::EqualsIgnoreCase(call_.Header("expect"), "100-continue")) return ReadBody();
+    asio::async_write(*socket_, asio::buffer(kContinue), Then(&Connection::ReadBody));
   }
+
+  void ReadBody() { http::async_read(*socket_, buffer_, *parser_, AfterRead(&Connection::Answer)); }
 
   void Answer() {
     deadline_.cancel();
@@ -167,10 +174,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     response_ = MakeResponse(reply, keep_alive);
     serializer_.emplace(response_);
     ExpireIn(kIdleTimeout);
-    if (!reply.stream) {
-      return http::async_write(*socket_, *serializer_,
-                               Then(keep_alive ? &Connection::ReadHeader : &Connection::Linger));
+    const Completion next = Then(keep_alive ? &Connection::ReadHeader : &Connection::Linger);
+    if (parser_->get().method() == http::verb::head) {
+      return http::async_write_header(*socket_, *serializer_, next);
     }
+    if (!reply.stream) return http::async_write(*socket_, *serializer_, next);
     stream_ = std::move(reply.stream);
     ++server_->streams;
     http::async_write_header(*socket_, *serializer_, Then(&Connection::BeginStream));

@@ -75,6 +75,15 @@ TEST_F(ServerTest, RefusesALargeRequestBeforeReadingIt) {
               Status(431));
 }
 
+TEST_F(ServerTest, AnswersHeadWithoutABodyAndAsksForAnExpectedOne) {
+  Start();
+  for (const std::string path : {"/", "/v1/status", "/v1/results"}) {
+    EXPECT_THAT(Http("HEAD " + path), AllOf(Status(200), testing::EndsWith("\r\n\r\n"))) << path;
+  }
+  EXPECT_THAT(Http("POST /v1/changes", kJson + "Expect: 100-continue\r\n", "[]"),
+              AllOf(Status(100), HasSubstr("HTTP/1.1 400")));
+}
+
 TEST_F(ServerTest, AnotherSitesPageCannotCallIt) {
   Start();
   const std::string drain = R"({"drain": ["ams-1"]})";

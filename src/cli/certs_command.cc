@@ -26,7 +26,9 @@ void AddCertsCommand(CLI::App& program) {
       "needlepoint certs --out credentials '*.telemetry.example.net'",
       [options] { return Certs(*options); });
   command.add_option("--out", options->out, "The folder for them")->type_name("DIR")->required();
-  command.add_option("hosts", options->hosts, "The names and addresses that nodes are reached by")
+  command
+      .add_option("hosts", options->hosts,
+                  "Names and addresses of hosts, added to those it already has")
       ->delimiter(',');
 }
 

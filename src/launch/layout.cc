@@ -2,6 +2,7 @@
 
 #include "base/process.h"
 #include "net/credentials.h"
+#include "net/local_peer.h"
 #include "packet/captures.h"
 
 namespace needlepoint::launch {
@@ -90,9 +91,13 @@ absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,
   const std::vector<std::string> here = {kLoopback};
   NP_RETURN_IF_ERROR(PlaceNodes(cluster, {here, here, here, here},
                                 [&](const std::string&) { return ports.Reserve(); }));
-  cluster.store_credentials = "store-credentials";
+  if (net::CanTellUsersApart()) {
+    cluster.store_credentials = "store-credentials";
+  } else {
+    cluster.credentials = "credentials";
+  }
   NP_RETURN_IF_ERROR(cluster.Validate());
-  NP_RETURN_IF_ERROR(net::IssueCredentials(dir / cluster.store_credentials, {}));
+  NP_RETURN_IF_ERROR(net::IssueCredentials(dir / cluster.StoreCredentials(), {}));
   NP_RETURN_IF_ERROR(WriteClusterFile(cluster, dir / kClusterFileName));
   NP_ASSIGN_OR_RETURN(cluster, ReadClusterFile(dir / kClusterFileName));
   return absl::OkStatus();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -9,6 +10,7 @@
 #include <algorithm>
 #include <boost/asio/ip/address.hpp>
 #include <memory>
+#include <set>
 
 #include "base/file.h"
 
@@ -20,8 +22,8 @@ namespace fs = std::filesystem;
 constexpr size_t kTokenBytes = 32;
 constexpr size_t kMaxTokenFileBytes = 4'096;
 constexpr int kAuthorityDays = 3'650;
-constexpr int kCertificateDays = 825;
-constexpr int kBackdatedDays = 2;  // For hosts whose clocks are behind.
+constexpr int kCertificateDays = 820;  // With the backdating, under the 825 that Apple accepts.
+constexpr int kBackdatedDays = 2;      // For hosts whose clocks are behind.
 
 template <typename T, auto Free>
 using Owned = std::unique_ptr<T, std::integral_constant<decltype(Free), Free>>;
@@ -106,19 +108,35 @@ absl::StatusOr<Identity> FindOrMakeAuthority(const fs::path& folder) {
   return found;
 }
 
-absl::StatusOr<std::string> AlternativeNames(const std::vector<std::string>& hosts) {
-  // etcd's JSON gateway calls its own server on loopback.
-  std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
+// None if there is no such certificate yet.
+std::set<std::string> HostsOf(const fs::path& path) {
+  const Buffer file(BIO_new_file(path.c_str(), "r"));
+  const Owned<X509, X509_free> certificate(
+      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (!certificate) return {};
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, nullptr, nullptr)));
+  std::set<std::string> hosts;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    const Buffer text(BIO_new(BIO_s_mem()));
+    GENERAL_NAME_print(text.get(), sk_GENERAL_NAME_value(names.get(), i));  // "KIND:host"
+    hosts.emplace(Content(text).substr(Content(text).find(':') + 1));
+  }
+  return hosts;
+}
+
+absl::StatusOr<std::string> AlternativeNames(const std::set<std::string>& hosts) {
+  std::set<std::string> names;
   for (const std::string& host : hosts) {
     boost::system::error_code not_an_ip;
-    boost::asio::ip::make_address(host, not_an_ip);
+    const auto ip = boost::asio::ip::make_address(host, not_an_ip);
     const bool is_name = !host.empty() && std::ranges::all_of(host, [](char c) {
       return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_' || c == '*';
     });
     if (not_an_ip && !is_name) return BadInput("'{}' is not a host name or an address", host);
-    names += (not_an_ip ? ",DNS:" : ",IP:") + host;
+    names.insert(not_an_ip ? "DNS:" + host : "IP:" + ip.to_string());
   }
-  return names;
+  return absl::StrJoin(names, ",");
 }
 
 }  // namespace
@@ -137,7 +155,10 @@ absl::StatusOr<std::string> ReadToken(const fs::path& file) {
 }
 
 absl::Status IssueCredentials(const fs::path& folder, const std::vector<std::string>& hosts) {
-  NP_ASSIGN_OR_RETURN(const std::string names, AlternativeNames(hosts));
+  std::set<std::string> all = HostsOf(folder / kCertificateFile);
+  all.insert(hosts.begin(), hosts.end());
+  all.insert({"localhost", "127.0.0.1", "::1"});  // etcd's JSON gateway calls its own server there.
+  NP_ASSIGN_OR_RETURN(const std::string names, AlternativeNames(all));
   NP_RETURN_IF_ERROR(MakeFolder(folder));
   NP_ASSIGN_OR_RETURN(const Identity authority, FindOrMakeAuthority(folder));
   NP_ASSIGN_OR_RETURN(const Identity node, Issue("Needlepoint node", kCertificateDays,

@@ -21,8 +21,8 @@ inline constexpr std::string_view kWriteTokenFile = "write.token";
 // The token in a file, without the white space around it.
 absl::StatusOr<std::string> ReadToken(const std::filesystem::path& file);
 
-// Issues a node certificate that is valid for the hosts. An authority and tokens that are already
-// in the folder are kept, so that hosts can be added and certificates renewed.
+// Issues a node certificate that is valid for the hosts. The authority, tokens and hosts that the
+// folder already has are kept, so that hosts can be added and certificates renewed.
 absl::Status IssueCredentials(const std::filesystem::path& folder,
                               const std::vector<std::string>& hosts);
 

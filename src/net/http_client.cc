@@ -42,7 +42,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     for (const auto& [name, value] : request.headers) request_.set(name, value);
     request_.body() = std::move(request.body);
     request_.prepare_payload();
-    parser_.body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes);
+    ExpectResponse();
     buffer_.reserve(kReadBytes);
   }
 
@@ -64,6 +64,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
  private:
   static constexpr size_t kReadBytes = 32 * 1'024;
+
+  void ExpectResponse() { parser_.emplace().body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes); }
 
   void RestartTimer() {
     timer_.expires_after(patience_);
@@ -91,28 +93,30 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Continue(ErrorCode error) {
     // Many servers end a body of unstated length by closing, without TLS's goodbye.
-    if (error == asio::ssl::error::stream_truncated && parser_.is_header_done()) {
-      parser_.put_eof(error);
+    if (error == asio::ssl::error::stream_truncated && parser_->is_header_done()) {
+      parser_->put_eof(error);
     }
     if (error) return Fail(absl::StatusCode::kAborted, error.message());
-    if (done_ && on_body_ && parser_.is_header_done() && parser_.get().result_int() == 200) {
-      on_body_(std::exchange(parser_.get().body(), {}));
+    if (done_ && on_body_ && parser_->is_header_done() && parser_->get().result_int() == 200) {
+      on_body_(std::exchange(parser_->get().body(), {}));
     }
     if (!done_) return;
-    if (parser_.is_done()) return Finish();
+    // A server may send interim responses, such as 100 Continue, without being asked.
+    if (parser_->is_done() && parser_->get().result_int() / 100 == 1) ExpectResponse();
+    if (parser_->is_done()) return Finish();
     reading_ = true;
     RestartTimer();
     http::async_read_some(
-        *socket_, buffer_, parser_,
+        *socket_, buffer_, *parser_,
         [self = shared_from_this()](ErrorCode failure, size_t) { self->Continue(failure); });
   }
 
   void Finish() {
-    if (parser_.keep_alive() && pool_->idle.size() < kMaxIdleConnections) {
+    if (parser_->keep_alive() && pool_->idle.size() < kMaxIdleConnections) {
       pool_->idle.push_back(std::move(socket_));
     }
-    Abandon()(HttpResponse{static_cast<int>(parser_.get().result_int()),
-                           std::move(parser_.get().body())});
+    Abandon()(HttpResponse{static_cast<int>(parser_->get().result_int()),
+                           std::move(parser_->get().body())});
   }
 
   void Fail(absl::StatusCode code, std::string_view what) {
@@ -131,7 +135,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   bool reading_ = false;
   http::request<http::string_body> request_;
   boost::beast::flat_buffer buffer_;
-  http::response_parser<http::string_body> parser_;
+  std::optional<http::response_parser<http::string_body>> parser_;
 };
 
 HttpClient::HttpClient(asio::io_context& io, Address address, Tls tls)

@@ -46,6 +46,12 @@ std::optional<uid_t> OwnerOf(const tcp::endpoint& near, const tcp::endpoint& far
 
 }  // namespace
 
+bool CanTellUsersApart() {
+  asio::io_context io;
+  const tcp::acceptor own(io, {asio::ip::address_v4::loopback(), 0});
+  return OwnerOf(own.local_endpoint(), {}) == geteuid();
+}
+
 bool IsFromAnotherUser(Socket& socket) {
   if (socket.secure() != nullptr) return false;
   ErrorCode gone;

@@ -5,8 +5,11 @@
 
 namespace needlepoint::net {
 
-// True for a plain connection that neither this user nor root holds open. Always false on a kernel
-// without socket diagnostics, which cannot tell.
+// False on a kernel without socket diagnostics.
+bool CanTellUsersApart();
+
+// True for a plain connection that neither this user nor root holds open. Always false unless
+// CanTellUsersApart.
 bool IsFromAnotherUser(Socket& socket);
 
 }  // namespace needlepoint::net

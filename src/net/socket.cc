@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/connect.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 #include <tuple>
 
 #include "net/credentials.h"
@@ -17,6 +19,7 @@ constexpr Nanos kHandshakeTimeout = 5 * kSecond;
 constexpr size_t kMaxHandshakes = 4'096;
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
 constexpr int kTimeoutsOfLostPath = 2;  // In a row. One is just a lost packet.
+constexpr int kRenewalNoticeDays = 60;
 constexpr int kKeepAliveProbes = 5;
 constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveIntervalSeconds = 2;
@@ -32,6 +35,33 @@ void Tune(tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
   set(IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
+}
+
+// Once it has expired, no node can reach another or the store.
+void WarnOfExpiry(asio::ssl::context& tls, const std::filesystem::path& credentials) {
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr,
+                 X509_get0_notAfter(SSL_CTX_get0_certificate(tls.native_handle())));
+  if (days >= kRenewalNoticeDays) return;
+  spdlog::warn("the certificate has {} days left: renew it with `needlepoint certs --out {}`",
+               std::max(days, 0), credentials.string());
+}
+
+// Peers may resolve a name to an address of either IP version.
+tcp::acceptor Bind(asio::io_context& io, const Address& address) {
+  ErrorCode not_an_ip;
+  asio::ip::make_address(address.host, not_an_ip);
+  tcp::acceptor acceptor(io);
+  ErrorCode no_ipv6;
+  if (!not_an_ip || address.IsLoopback() || acceptor.open(tcp::v6(), no_ipv6)) {
+    return {io, {asio::ip::make_address(address.ListenIp()), address.port}};
+  }
+  acceptor.set_option(tcp::acceptor::reuse_address(true));
+  acceptor.set_option(asio::ip::v6_only(false));
+  acceptor.bind({tcp::v6(), address.port});
+  acceptor.listen();
+  return acceptor;
 }
 
 class Dialer : public std::enable_shared_from_this<Dialer> {
@@ -186,6 +216,7 @@ absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use
     return BadInput("cannot use {}: {}; `needlepoint certs` makes credentials", file.string(),
                     error.code().message());
   }
+  WarnOfExpiry(*tls, credentials);
   return tls;
 }
 
@@ -227,9 +258,8 @@ absl::StatusOr<std::shared_ptr<Listener>> Listener::Open(asio::io_context& io,
                     address.ToString());
   }
   try {
-    tcp::acceptor acceptor(io, {asio::ip::make_address(address.ListenIp()), address.port});
     auto listener =
-        std::make_shared<TcpListener>(std::move(acceptor), std::move(tls), std::move(handler));
+        std::make_shared<TcpListener>(Bind(io, address), std::move(tls), std::move(handler));
     listener->Accept();
     return listener;
   } catch (const boost::system::system_error& error) {

@@ -1,6 +1,7 @@
 #include "net/transport.h"
 
 #include <gtest/gtest.h>
+#include <openssl/x509v3.h>
 
 #include "net/credentials.h"
 #include "net/port_reservations.h"
@@ -149,6 +150,34 @@ TEST_F(TransportTest, ChecksThatTheCertificateNamesTheHost) {
   addresses_[kSwitch].host = "127.0.0.2";
   const Tls tls = Credentials("ours");
   EXPECT_FALSE(Reaches(*Start(kStream, tls), *Start(kSwitch, tls), kSwitch, kTriesOfStranger));
+}
+
+TEST_F(TransportTest, ARenewedCertificateKeepsItsHosts) {
+  addresses_[kSwitch].host = "127.0.0.2";
+  ASSERT_TRUE(
+      IssueCredentials(folder_.path() / "ours", {"127.0.0.2", "2001:db8::1", "a.test"}).ok());
+  const Tls tls = Credentials("ours");
+  EXPECT_TRUE(Reaches(*Start(kStream, tls), *Start(kSwitch, tls), kSwitch));
+  X509* certificate = SSL_CTX_get0_certificate(tls->native_handle());
+  EXPECT_EQ(X509_check_ip_asc(certificate, "2001:db8::1", 0), 1);
+  EXPECT_EQ(X509_check_host(certificate, "a.test", 0, 0, nullptr), 1);
+}
+
+TEST_F(TransportTest, AHostWithANameListensOnBothIpVersions) {
+  asio::io_context io;
+  ErrorCode error;
+  asio::ip::tcp::socket probe(io);
+  if (probe.open(asio::ip::tcp::v6(), error) ||
+      probe.bind({asio::ip::address_v6::loopback(), 0}, error)) {
+    GTEST_SKIP() << "needs IPv6";
+  }
+  const auto listener =
+      Listener::Open(io, {"switch.test", 0}, Credentials("ours"), nullptr).value();
+  for (const char* ip : {"127.0.0.1", "::1"}) {
+    EXPECT_FALSE(
+        asio::ip::tcp::socket(io).connect({asio::ip::make_address(ip), listener->port()}, error))
+        << ip;
+  }
 }
 
 TEST_F(TransportTest, WillNotListenOffLoopbackWithoutCredentials) {

@@ -120,6 +120,30 @@ class RunTest(ClusterTestCase):
                 done = needlepoint(command, *inputs, option, path)
                 self.assertEqual((done.returncode, path.read_bytes()), (2, before), done.stderr)
 
+    def test_results_and_statistics_need_two_files(self):
+        out = self.write("kept.jsonl", "kept")
+        done = needlepoint("run", *self.capture("ams", [3000]), "--out", out, "--stats", out)
+        self.assertEqual((done.returncode, out.read_text()), (2, "kept"), done.stderr)
+
+    def test_gen_spares_files_that_it_did_not_write(self):
+        gen = ["gen", "--scenario", DEMO, "--windows", 1, "--out", self.folder]
+        for name in ("queries.npq", "config.toml"):
+            mine = self.write(name, "# mine")
+            self.assertEqual((needlepoint(*gen).returncode, mine.read_text()), (2, "# mine"))
+            mine.unlink()
+        for again in (["--queries-only"], [], ["--seed", 9]):
+            needlepoint(*gen, *again).check_returncode()
+
+    def test_a_mistyped_command_gets_a_suggestion(self):
+        for words, hint in (
+            (["stauts"], "`status`"),
+            (["query", "explian", "q"], "`explain`"),
+            (["run", "--querys", "q.npq"], "`--queries`"),
+        ):
+            done = needlepoint(*words)
+            self.assertEqual(done.returncode, 2)
+            self.assertIn(f"did you mean {hint}", done.stderr)
+
     def test_a_setting_for_an_unknown_switch_gets_a_warning(self):
         config = self.write("ports.toml", "[core_ports]\nams = [1]\nasm = [2]")
         done = needlepoint("run", *self.capture("ams", [3000]), "--config", config)
@@ -188,6 +212,17 @@ class StandingClusterTest(ClusterTestCase):
         self.assertEqual(results[0], first)
         self.assertEqual([result["window"] - first["window"] for result in results], [0, 1, 2])
 
+    def test_a_typed_cluster_beats_one_in_the_environment(self):
+        self.succeed("up", "--scenario", DEMO)
+        api = self.processes("planner")[0]["api"]
+        with mock.patch.dict(os.environ, NEEDLEPOINT_API=api):
+            elsewhere = needlepoint("query", "rm", "syn_flood", "--dir", self.folder / "lab")
+            self.assertIn("there is no cluster", elsewhere.stderr)
+            self.assertIn("syn_flood", needlepoint("query", "ls").stdout)
+        absent = str(self.folder / "absent")
+        with mock.patch.dict(os.environ, NEEDLEPOINT_CLUSTER=absent, NEEDLEPOINT_CREDENTIALS=absent):
+            self.assert_runs("syn_flood")
+
     def test_query_run_ends_when_its_query_is_removed(self):
         self.succeed("up", "--scenario", DEMO)
         count = "packets | reduce n = count()"
@@ -208,6 +243,13 @@ class StandingClusterTest(ClusterTestCase):
 
 
 class DeploymentTest(ClusterTestCase):
+    def test_core_ports_of_an_unknown_switch_are_refused(self):
+        config = self.write("ports.toml", "[core_ports]\nasm = [1]")
+        hosts = [f"--{role}-hosts=localhost" for role in ("stream", "planner", "etcd")]
+        site = ["--out", self.dir / "cluster.toml", "--switch", "ams=localhost/eth1"]
+        done = needlepoint("init", *site, *hosts, "--config", config)
+        self.assertEqual((done.returncode, self.dir.exists()), (2, False), done.stderr)
+
     def test_two_hosts_run_a_scenario_and_restart_a_dead_node(self):
         hosts = [f"127.0.{random.randrange(1, 255)}.{i}" for i in (1, 2)]
         file = self.folder / "site" / "cluster.toml"

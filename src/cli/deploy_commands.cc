@@ -4,6 +4,7 @@
 
 #include "base/time_format.h"
 #include "cli/local_cluster.h"
+#include "cli/output_file.h"
 #include "launch/layout.h"
 #include "launch/supervisor.h"
 #include "net/credentials.h"
@@ -65,6 +66,12 @@ absl::Status Init(InitOptions options) {
   NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
                       options.live.empty() ? PrepareCluster(options.cluster, /*standing=*/true)
                                            : DescribeLiveCluster(options));
+  for (const auto& [name, ports] : cluster.config.core_ports) {
+    if (HasSwitch(cluster, name)) continue;
+    return BadInput(
+        "remove or correct `{}` in [core_ports]: a misspelt switch would count its transit packets",
+        name);
+  }
   cluster.start = ParseInstant(options.start);
   if (!cluster.start && !options.start.empty()) {
     return BadInput("--start must be a time such as 2030-01-31T12:00:00Z");
@@ -118,6 +125,8 @@ struct CollectOptions {
 absl::Status Collect(const CollectOptions& options) {
   const Nanos began = net::SteadyNow();
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+  NP_RETURN_IF_ERROR(CheckApart(options.recording.out, options.cluster.Path()));
+  NP_RETURN_IF_ERROR(CheckApart(options.recording.stats, options.cluster.Path()));
   NP_ASSIGN_OR_RETURN(const auto self,
                       launch::Participant::Join(cluster, {messages::Role::kConductor, 0}));
   self->loop().StopOnSignals();

@@ -1,3 +1,4 @@
+#include "base/file.h"
 #include "cli/command.h"
 #include "packet/timeline.h"
 #include "traffic/scenario_files.h"
@@ -12,14 +13,29 @@ struct Options {
   bool queries_only = false;
 };
 
+// Only traces/ marks a folder as earlier output, and its captures are checked when they are
+// replaced. Any other queries.npq or config.toml may be the user's own work.
+absl::Status CheckNothingIsLost(const Options& options, const traffic::Scenario& scenario) {
+  const std::filesystem::path folder = options.out;
+  if (!options.queries_only && is_directory(folder / "traces")) return absl::OkStatus();
+  const auto check = [](const std::filesystem::path& path, const std::string& text) {
+    if (!exists(path) || ReadFile(path, text.size()).value_or("") == text) return absl::OkStatus();
+    return BadInput("{} is not this scenario's; move it, or pick another folder", path.string());
+  };
+  NP_RETURN_IF_ERROR(check(folder / "queries.npq", scenario.Queries().text));
+  if (options.queries_only) return absl::OkStatus();
+  return check(folder / "config.toml", FormatConfig(scenario.config()));
+}
+
 absl::Status Gen(const Options& options) {
   NP_ASSIGN_OR_RETURN(const auto scenario,
                       traffic::Scenario::Load(options.scenario, options.changes));
+  NP_RETURN_IF_ERROR(CheckNothingIsLost(options, *scenario));
   if (options.queries_only) return traffic::WriteScenarioQueries(*scenario, options.out);
   NP_RETURN_IF_ERROR(traffic::WriteScenarioFiles(*scenario, options.out));
   const Traffic traffic = scenario->traffic();
-  fmt::print(stderr, "Wrote {} windows of {} switches to {}.\n", CountWindows(traffic.timeline),
-             traffic.topology.switches.size(), options.out);
+  fmt::print(stderr, "Wrote {}. Switches: {}; windows: {}.\n", options.out,
+             traffic.topology.switches.size(), CountWindows(traffic.timeline));
   const auto [first, last] = traffic.timeline.stretches.front();
   for (Window window = first; window <= last; ++window) {
     if (scenario->ChangesAt(window).empty()) continue;

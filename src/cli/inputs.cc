@@ -40,7 +40,7 @@ absl::StatusOr<launch::ClusterFile> ClusterChoice::Read() const {
 void AddDirOption(CLI::App& command, ClusterChoice& choice) {
   command.add_option("--dir", choice.dir, "Where the cluster's state lives on this machine")
       ->type_name("DIR")
-      ->envname("NEEDLEPOINT_DIR")
+      ->envname(kDirVariable)
       ->capture_default_str();
 }
 
@@ -48,7 +48,7 @@ void AddClusterOptions(CLI::App& command, ClusterChoice& choice) {
   AddDirOption(command, choice);
   command.add_option("--cluster", choice.file, "The cluster file of a deployment")
       ->type_name("FILE")
-      ->envname("NEEDLEPOINT_CLUSTER");
+      ->envname(kClusterVariable);
 }
 
 }  // namespace needlepoint::cli

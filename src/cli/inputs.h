@@ -15,6 +15,9 @@ namespace needlepoint::cli {
 // --strategy. `options` must outlive the parsing.
 void AddInputOptions(CLI::App& command, launch::InputOptions& options);
 
+inline constexpr char kDirVariable[] = "NEEDLEPOINT_DIR";
+inline constexpr char kClusterVariable[] = "NEEDLEPOINT_CLUSTER";
+
 // Which cluster a command speaks to.
 struct ClusterChoice {
   std::string dir = ".needlepoint";

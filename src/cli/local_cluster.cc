@@ -57,9 +57,13 @@ void AddClusterInputs(CLI::App& command, ClusterOptions& options) {
       ->type_name("N");
 }
 
+bool HasSwitch(const launch::ClusterFile& cluster, const std::string& name) {
+  return std::ranges::count(cluster.switches, name, &launch::SwitchEntry::name) > 0;
+}
+
 void WarnOfUnknownSwitches(const launch::ClusterFile& cluster) {
   const auto check = [&](std::string_view table, const std::string& name) {
-    if (std::ranges::count(cluster.switches, name, &launch::SwitchEntry::name) > 0) return;
+    if (HasSwitch(cluster, name)) return;
     spdlog::warn("[{}] names `{}`, which is not one of the switches", table, name);
   };
   for (const auto& [name, ports] : cluster.config.core_ports) check("core_ports", name);
@@ -71,6 +75,10 @@ void WarnOfUnknownSwitches(const launch::ClusterFile& cluster) {
 absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing) {
   if (!(options.speed >= 0 && options.speed <= kMaxSpeed) || (standing && options.speed == 0)) {
     return BadInput("--speed must be above 0 and at most {}", kMaxSpeed);
+  }
+  for (const std::string& path : {options.inputs.queries, options.inputs.scenario}) {
+    if (std::error_code absent; !std::filesystem::is_other(path, absent)) continue;
+    return BadInput("{} is a pipe or a device, but several nodes must read it: give a file", path);
   }
   ProgressLine progress;
   progress.Show("Reading the inputs");
@@ -103,6 +111,7 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.out, options.inputs));
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.stats, options.inputs));
   cluster.scratch = true;
+  if (!cluster.config.webhooks.empty()) spdlog::warn("this replay's alerts go to the webhooks");
   Recording recording(recording_options, cluster);
   const bool no_packets = cluster.timeline.stretches.empty();
   if (no_packets) fmt::print(stderr, "The captures hold no packet, so there is no window.\n");

@@ -25,8 +25,10 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
 absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& recording,
                       const std::string& dir);
 
-// A misspelt name under [core_ports] would have transit packets counted twice. It is not an error,
-// as one config file may serve replays of any few switches.
+bool HasSwitch(const launch::ClusterFile& cluster, const std::string& name);
+
+// A misspelt name under [core_ports] would have transit packets counted twice. It is an error only
+// in a deployment, as one config file may serve replays of any few switches.
 void WarnOfUnknownSwitches(const launch::ClusterFile& cluster);
 
 }  // namespace needlepoint::cli

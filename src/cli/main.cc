@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/usage_error.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -36,6 +37,7 @@ ExitStatus Main(int count, char** arguments) {
   program.set_version_flag("--version", NEEDLEPOINT_VERSION);
   program.footer("`needlepoint COMMAND --help` shows a command's options, with examples.");
   program.require_subcommand(0, 1);
+  program.failure_message(DescribeUsageError);
   for (const auto add : kCommands) add(program);
   try {
     program.parse(count, arguments);

@@ -35,6 +35,18 @@ absl::Status CheckNotAnInput(const std::string& path, const launch::InputOptions
   return absl::OkStatus();
 }
 
+absl::Status CheckApart(const std::string& output, const std::string& other) {
+  namespace fs = std::filesystem;
+  if (output.empty() || other.empty()) return absl::OkStatus();
+  std::error_code absent;
+  const bool device = fs::is_other(output, absent);  // Such as /dev/null, or a pipe.
+  const auto resolve = [&](const fs::path& path) {
+    return fs::weakly_canonical(fs::absolute(path), absent);
+  };
+  if (device || resolve(output) != resolve(other)) return absl::OkStatus();
+  return BadInput("{} is named twice: write to another file", output);
+}
+
 absl::Status OpenOutput(const std::string& path, std::ofstream& file) {
   if (path.empty()) return absl::OkStatus();
   file.open(path);

@@ -53,6 +53,7 @@ absl::Status ReportAdmission(const std::vector<std::string>& refusals,
 }
 
 absl::Status Recording::OpenFiles() {
+  NP_RETURN_IF_ERROR(CheckApart(options_.out, options_.stats));
   NP_RETURN_IF_ERROR(OpenOutput(options_.stats, stats_));
   return OpenOutput(options_.out, out_);
 }

@@ -1,5 +1,6 @@
 #include "cli/remote.h"
 
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -11,22 +12,48 @@
 namespace needlepoint::cli {
 namespace {
 
-constexpr const char* kTokenVariable = "NEEDLEPOINT_TOKEN";
 constexpr double kMaxTimeoutSeconds = 3'600;
+
+std::string Variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+absl::StatusOr<api::Endpoint> FindEndpoint(Remote remote) {
+  if (remote.dir.empty() && remote.file.empty() && remote.addresses.empty()) {
+    remote.dir = Variable(kDirVariable);
+    remote.file = Variable(kClusterVariable);
+    remote.addresses = Variable("NEEDLEPOINT_API");
+  }
+  api::Endpoint endpoint{.credentials = Variable("NEEDLEPOINT_CREDENTIALS")};
+  if (remote.addresses.empty()) {
+    ClusterChoice choice{.file = remote.file};
+    if (!remote.dir.empty()) choice.dir = remote.dir;
+    NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, choice.Read());
+    endpoint.addresses = cluster.ApiAddresses();
+    const bool local = remote.file.empty();
+    if (local || endpoint.credentials.empty()) endpoint.credentials = cluster.credentials;
+  }
+  for (const auto address : absl::StrSplit(remote.addresses, ',', absl::SkipEmpty())) {
+    NP_ASSIGN_OR_RETURN(endpoint.addresses.emplace_back(),
+                        net::Address::Parse(std::string(address)));
+  }
+  if (!remote.credentials.empty()) endpoint.credentials = remote.credentials;
+  return endpoint;
+}
 
 }  // namespace
 
 void AddRemoteOptions(CLI::App& command, Remote& remote) {
-  AddClusterOptions(command, remote.cluster);
   const auto option = [&](const char* name, auto& value, const char* type, const char* help) {
-    return command.add_option(name, value, help)->type_name(type)->group("A remote cluster");
+    return command.add_option(name, value, help)->type_name(type)->group("The cluster");
   };
-  option("--api", remote.addresses, "HOST:PORT,...", "Its planners, in place of a cluster file")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->envname("NEEDLEPOINT_API");
-  option("--credentials", remote.credentials, "DIR", "A folder with ca.pem, and maybe a token")
-      ->envname("NEEDLEPOINT_CREDENTIALS");
+  option("--dir", remote.dir, "DIR", "A local one; by default NEEDLEPOINT_DIR, or .needlepoint");
+  option("--cluster", remote.file, "FILE", "A deployment's file; or set NEEDLEPOINT_CLUSTER");
+  option("--api", remote.addresses, "HOST:PORT,...", "Its planners; or set NEEDLEPOINT_API")
+      ->join(',');
+  option("--credentials", remote.credentials, "DIR",
+         "A folder with ca.pem and a token; or set NEEDLEPOINT_CREDENTIALS");
   option("--token-file", remote.token_file, "FILE", "The API token; or set NEEDLEPOINT_TOKEN");
   option("--timeout", remote.timeout_seconds, "SECONDS", "How long to keep trying")
       ->check(CLI::Range(0.1, kMaxTimeoutSeconds).description(""))
@@ -35,20 +62,11 @@ void AddRemoteOptions(CLI::App& command, Remote& remote) {
 }
 
 absl::StatusOr<std::unique_ptr<api::Client>> Remote::Connect() const {
-  api::Endpoint endpoint{.credentials = credentials,
-                         .timeout = static_cast<Nanos>(timeout_seconds * kSecond)};
-  for (const std::string& address : addresses) {
-    NP_ASSIGN_OR_RETURN(endpoint.addresses.emplace_back(), net::Address::Parse(address));
-  }
-  if (addresses.empty()) {
-    NP_ASSIGN_OR_RETURN(const launch::ClusterFile file, cluster.Read());
-    endpoint.addresses = file.ApiAddresses();
-    if (credentials.empty()) endpoint.credentials = file.credentials;
-  }
+  NP_ASSIGN_OR_RETURN(api::Endpoint endpoint, FindEndpoint(*this));
+  endpoint.timeout = static_cast<Nanos>(timeout_seconds * kSecond);
+  endpoint.token = Variable("NEEDLEPOINT_TOKEN");
   if (!token_file.empty()) {
     NP_ASSIGN_OR_RETURN(endpoint.token, net::ReadToken(token_file));
-  } else if (const char* token = std::getenv(kTokenVariable)) {
-    endpoint.token = token;
   }
   return api::Client::Open(std::move(endpoint));
 }

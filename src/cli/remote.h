@@ -9,8 +9,12 @@
 namespace needlepoint::cli {
 
 struct Remote {
-  ClusterChoice cluster;
-  std::vector<std::string> addresses;  // In place of the cluster file.
+  // As typed. The environment names the cluster only if none of these three does, so that a
+  // variable left over from production cannot redirect a change that is meant for a lab.
+  std::string dir;
+  std::string file;
+  std::string addresses;  // With commas between.
+
   std::string credentials;
   std::string token_file;
   double timeout_seconds = 60;

@@ -16,6 +16,7 @@ constexpr Nanos kRoundTimeout = 200 * kMillisecond;
 struct Options {
   ClusterOptions wanted{.speed = 1};
   ClusterChoice cluster;
+  bool speed_given = false;
 };
 
 // What cannot change during a cluster's life.
@@ -31,11 +32,17 @@ absl::Status CheckSameInputs(const Options& options, const launch::ClusterFile& 
   if (!inputs.queries.empty()) {
     fmt::print(stderr, "The cluster keeps the queries that it has; `query add` changes them.\n");
   }
-  if (inputs.traces.empty() && inputs.scenario.empty() && inputs.config.empty()) {
-    return absl::OkStatus();
+  if (options.speed_given && options.wanted.speed != existing.speed) {
+    fmt::print(stderr, "The cluster keeps its speed of {}.\n", existing.speed);
   }
-  NP_ASSIGN_OR_RETURN(const auto wanted, PrepareCluster(options.wanted, /*standing=*/true));
-  if (FixedInputs(wanted) == FixedInputs(existing)) return absl::OkStatus();
+  if (inputs.traces.empty() && inputs.scenario.empty() && inputs.config.empty()) {
+    if (inputs.strategy.empty() || inputs.strategy == StrategyName(existing.config.strategy)) {
+      return absl::OkStatus();
+    }
+  } else {
+    NP_ASSIGN_OR_RETURN(const auto wanted, PrepareCluster(options.wanted, /*standing=*/true));
+    if (FixedInputs(wanted) == FixedInputs(existing)) return absl::OkStatus();
+  }
   return BadInput(
       "{} holds a cluster with other traffic or settings: leave out the inputs to start that one, "
       "choose another --dir, or discard it with `needlepoint down --purge`",
@@ -80,8 +87,11 @@ absl::Status Start(const launch::ClusterFile& cluster, const launch::StateFolder
   if (started.ok() || !is_new) supervisor.Release();
   NP_RETURN_IF_ERROR(started.status());
   NP_RETURN_IF_ERROR(self->AwaitCluster().status());
-  fmt::print("The cluster in {} is ready; nodes started: {}. Its web page is http://{}/\n",
-             folder.path.string(), *started, cluster.planners[0].api.ToString());
+  const bool secure = !cluster.credentials.empty();
+  fmt::print("The cluster in {} is ready; nodes started: {}. Its web page is {}://{}/\n",
+             folder.path.string(), *started, secure ? "https" : "http",
+             cluster.planners[0].api.ToString());
+  if (secure) fmt::print("Its authority and tokens are in {}.\n", cluster.credentials);
   return is_new ? ReportAdmission(self->start().refusals, self->start().coarse) : absl::OkStatus();
 }
 
@@ -132,6 +142,8 @@ void AddUpCommand(CLI::App& program) {
                  "needlepoint up --scenario scenarios/demo.toml\nneedlepoint up --dir lab",
                  [options] { return Up(*options); });
   AddClusterInputs(command, options->wanted);
+  command.get_option("--speed")->each(
+      [options](const std::string&) { options->speed_given = true; });
   AddDirOption(command, options->cluster);
 }
 

@@ -65,10 +65,10 @@ absl::StatusOr<std::function<Window(Window)>> MoveToRun(launch::InputOptions inp
 }
 
 absl::Status ReadTruth(const std::string& path, const std::function<Window(Window)>& move,
-                       reference::Ledger& ledger) {
+                       reference::Scorebook& scorebook) {
   NP_ASSIGN_OR_RETURN(const Lines lines, ReadLines(path));
   for (size_t i = 0; i < lines.size(); ++i) {
-    if (const absl::Status status = ledger.AddTruthLine(lines[i], move); !status.ok()) {
+    if (const absl::Status status = scorebook.AddTruthLine(lines[i], move); !status.ok()) {
       return BadInput("{}: entry {}: {}", path, i + 1, std::string(status.message()));
     }
   }
@@ -115,23 +115,24 @@ absl::Status Check(const Options& options) {
                                   max_delay, workload.submissions);
   const std::vector<Assignment> assignments = ScheduleAsRun(workload, answered);
   const auto sampled = SampleAssignments(assignments, workload, options.truth);
-  const reference::EvaluationOptions& evaluation = options.truth.evaluation;
+  const reference::EvaluationOptions evaluation = ChooseEvaluation(options.truth, workload);
 
-  reference::Ledger ledger(assignments, workload.traffic.timeline, workload.traffic.window_length);
+  reference::Scorebook scorebook(assignments, workload.traffic.timeline,
+                                 workload.traffic.window_length);
   NP_ASSIGN_OR_RETURN(const auto move, MoveToRun(options.truth.inputs));
   for (const std::string& path : options.truth_files) {
-    NP_RETURN_IF_ERROR(ReadTruth(path, move, ledger));
+    NP_RETURN_IF_ERROR(ReadTruth(path, move, scorebook));
   }
   if (options.truth_files.empty()) {
     NP_RETURN_IF_ERROR(
         reference::Evaluate(workload.traffic, sampled, evaluation, [&](query::Result truth) {
-          ledger.AddTruth(std::move(truth));
+          scorebook.AddTruth(std::move(truth));
           return absl::OkStatus();
         }));
   }
-  for (const std::string& line : results) ledger.AddResultLine(line);
+  for (const std::string& line : results) scorebook.AddResultLine(line);
 
-  reference::Report report = reference::Score(ledger, workload.attacks);
+  reference::Report report = reference::Score(scorebook, workload.attacks);
   report.delayed_changes = delayed;
   if (report.results > 0 && report.results_checked.count == 0) {
     return BadInput(

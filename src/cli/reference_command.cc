@@ -11,6 +11,7 @@ namespace {
 struct Options {
   TruthOptions truth;
   std::string out;
+  uint32_t from = 0;
   std::pair<uint32_t, uint32_t> shard = {0, 1};
 };
 
@@ -28,16 +29,18 @@ absl::Status Reference(const Options& options) {
                : SystemError("cannot write " + (options.out.empty() ? "results" : options.out));
   };
 
-  const size_t begin = workload.windows.size() * shard / shards;
-  const size_t end = workload.windows.size() * (shard + 1) / shards;
+  const size_t from = std::min<size_t>(options.from, workload.windows.size());
+  const size_t begin = from + (workload.windows.size() - from) * shard / shards;
+  const size_t end = from + (workload.windows.size() - from) * (shard + 1) / shards;
   if (begin == end) return absl::OkStatus();
-  reference::EvaluationOptions evaluation = options.truth.evaluation;
+  reference::EvaluationOptions evaluation = ChooseEvaluation(options.truth, workload);
   evaluation.windows = {workload.windows[begin], workload.windows[end - 1]};
   NP_RETURN_IF_ERROR(reference::Evaluate(
       workload.traffic,
       SampleAssignments(reference::Schedule(workload.submissions), workload, options.truth),
       evaluation, [&](const query::Result& result) {
         out << query::FormatResult(result) << '\n';
+        if (evaluation.sieve) out.flush();  // A window may take minutes.
         return written();
       }));
   out.flush();
@@ -57,6 +60,7 @@ void AddReferenceCommand(CLI::App& program) {
   command.add_option("--out", options->out, "Where to write the results, as JSON Lines")
       ->type_name("FILE");
   command.add_flag("--json")->description("No effect: the results are always JSON Lines");
+  command.add_option("--from", options->from, "Leave out the first N windows")->type_name("N");
   command.add_option("--shard", options->shard, "Only part I of N of the windows, counting from 0")
       ->type_name("I/N")
       ->delimiter('/');

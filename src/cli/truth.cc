@@ -16,6 +16,7 @@ namespace {
 
 constexpr int64_t kMaxWindows = 10'000'000;
 constexpr size_t kMinGroupBytes = 1 << 20;
+constexpr double kMinSievedPacketsPerWindow = 1e8;
 constexpr int kWindowsToNameSlowConnections = 3;
 
 reference::Injection ToInjection(const traffic::Attack& attack) {
@@ -106,6 +107,17 @@ void AddTruthOptions(CLI::App& command, TruthOptions& options) {
       ->type_name("SIZE")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
       ->check(CLI::Range(kMinGroupBytes, SIZE_MAX).description(""));
+  command.add_flag_function(
+      "--sieve,!--no-sieve", [&](int64_t votes) { options.sieve = votes > 0; },
+      "Read the packets again to rule out keys first; the default for large scenarios");
+}
+
+reference::EvaluationOptions ChooseEvaluation(const TruthOptions& options,
+                                              const Workload& workload) {
+  reference::EvaluationOptions evaluation = options.evaluation;
+  evaluation.sieve =
+      options.sieve.value_or(workload.packets_per_window >= kMinSievedPacketsPerWindow);
+  return evaluation;
 }
 
 absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
@@ -121,7 +133,7 @@ absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
 
   LogSkippedWindows(timeline);
 
-  Workload workload = {inputs.traffic};
+  Workload workload = {inputs.traffic, scenario != nullptr ? scenario->PacketsPerWindow() : 0};
   const Window first = timeline.AtOrAfter(reference::kAllWindows.first);
   NP_ASSIGN_OR_RETURN(const auto queries, launch::LoadQueries(options, scenario));
   for (const query::Query& query : queries)

@@ -14,6 +14,7 @@ struct TruthOptions {
   double sample_percent = 100;
   std::vector<std::string> only;  // Patterns for query names.
   std::vector<std::string> skip;
+  std::optional<bool> sieve;
   reference::EvaluationOptions evaluation;
 };
 
@@ -21,12 +22,16 @@ void AddTruthOptions(CLI::App& command, TruthOptions& options);
 
 struct Workload {
   Traffic traffic;
+  double packets_per_window = 0;  // Known only for a scenario.
   std::vector<Window> windows;
   std::vector<reference::Submission> submissions;
   std::vector<reference::Injection> attacks;
 };
 
 absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options);
+
+reference::EvaluationOptions ChooseEvaluation(const TruthOptions& options,
+                                              const Workload& workload);
 
 // A share of the chosen queries, and the others around the windows in which an attack touches them.
 // The choice depends only on the names, so separate runs agree.

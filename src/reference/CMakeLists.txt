@@ -1,1 +1,1 @@
-needlepoint_module(reference USES query)
+needlepoint_module(reference USES query LIBRARIES hwy)

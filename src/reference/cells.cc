@@ -1,5 +1,7 @@
 #include "reference/cells.h"
 
+#include <bit>
+
 #include "packet/bytes.h"
 
 namespace needlepoint::reference {
@@ -20,6 +22,23 @@ uint64_t Take(size_t count, std::string_view& bytes) {
 }
 
 }  // namespace
+
+Mask Mask::First(size_t rows) {
+  Mask mask;
+  std::fill_n(mask.parts.begin(), rows / kPartRows, ~uint64_t{0});
+  if (rows % kPartRows > 0) mask.parts[rows / kPartRows] = (uint64_t{1} << rows % kPartRows) - 1;
+  return mask;
+}
+
+void Selection::SelectMarked(const Mask& mask) {
+  size_t size = 0;
+  for (size_t part = 0; part < mask.parts.size(); ++part) {
+    for (uint64_t marks = mask.parts[part]; marks != 0; marks &= marks - 1) {
+      rows_[size++] = part * Mask::kPartRows + std::countr_zero(marks);
+    }
+  }
+  size_ = size;
+}
 
 Cells::Cells(Type type) : type(type) {
   if (type == Type::kNumber) {

@@ -15,6 +15,31 @@ namespace needlepoint::reference {
 
 inline constexpr size_t kChunkRows = PacketBatch::kCapacity;
 
+// A bit for each row of a chunk.
+struct Mask {
+  static constexpr size_t kPartRows = 64;
+
+  static Mask First(size_t rows);
+
+  bool operator==(const Mask&) const = default;
+  void Remove(size_t row) { parts[row / kPartRows] &= ~(uint64_t{1} << row % kPartRows); }
+  Mask& operator&=(const Mask& other) {
+    for (size_t i = 0; i < parts.size(); ++i) parts[i] &= other.parts[i];
+    return *this;
+  }
+  Mask& operator|=(const Mask& other) {
+    for (size_t i = 0; i < parts.size(); ++i) parts[i] |= other.parts[i];
+    return *this;
+  }
+  Mask operator~() const {
+    Mask opposite;
+    for (size_t i = 0; i < parts.size(); ++i) opposite.parts[i] = ~parts[i];
+    return opposite;
+  }
+
+  std::array<uint64_t, kChunkRows / kPartRows> parts = {};
+};
+
 // The numbers of the rows of a chunk that are still in play.
 class Selection {
  public:
@@ -35,6 +60,8 @@ class Selection {
     for (size_t row = 0; row < count; ++row) rows_[row] = row;
     size_ = count;
   }
+
+  void SelectMarked(const Mask& mask);
 
   // `from` may be this selection.
   template <typename Predicate>

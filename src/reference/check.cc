@@ -13,8 +13,8 @@ namespace {
 using query::Affected;
 using query::Result;
 using query::Row;
-using Account = Ledger::Account;
-using Entry = Ledger::Entry;
+using Account = Scorebook::Account;
+using Entry = Scorebook::Entry;
 
 constexpr int kNarrowIpv4Bits = 24;
 constexpr int kNarrowIpv6Bits = 48;
@@ -90,16 +90,16 @@ std::string SizeClass(double multiple) {
 
 class Scorer {
  public:
-  Scorer(const Ledger& ledger, const std::vector<Injection>& attacks)
-      : ledger_(ledger), length_(ledger.window_length()), attacks_(attacks) {}
+  Scorer(const Scorebook& scorebook, const std::vector<Injection>& attacks)
+      : scorebook_(scorebook), length_(scorebook.window_length()), attacks_(attacks) {}
 
   Report Score() {
-    report_.faults = ledger_.faults();
+    report_.faults = scorebook_.faults();
     FindWindows();
     FindSurgeReach();
     std::map<std::string, ExactShare> exact_by_query;
     std::map<std::string, bool> checked;
-    for (const auto& [name, account] : ledger_.accounts()) {
+    for (const auto& [name, account] : scorebook_.accounts()) {
       report_.refused += account.assignment.refused ? 1 : 0;
       for (const auto& [window, entry] : account.entries) {
         checked[name] |= entry.truth.has_value();
@@ -133,7 +133,7 @@ class Scorer {
 
   void FindWindows() {
     std::set<Window> windows;
-    for (const auto& [name, account] : ledger_.accounts()) {
+    for (const auto& [name, account] : scorebook_.accounts()) {
       for (const auto& [window, entry] : account.entries) {
         windows.insert(window);
         if (entry.result && HasSwitchMissing(*entry.result)) switch_missing_.insert(window);
@@ -145,7 +145,7 @@ class Scorer {
 
   void FindSurgeReach() {
     std::vector<const query::Query*> queries;
-    for (const auto& [name, account] : ledger_.accounts())
+    for (const auto& [name, account] : scorebook_.accounts())
       queries.push_back(&account.assignment.query);
     for (const Injection& attack : attacks_) {
       if (!attack.query.empty()) continue;
@@ -272,7 +272,7 @@ class Scorer {
     }
   }
 
-  const Ledger& ledger_;
+  const Scorebook& scorebook_;
   const Nanos length_;
   const std::vector<Injection>& attacks_;
   std::set<Window> switch_missing_;
@@ -283,8 +283,8 @@ class Scorer {
 
 }  // namespace
 
-Report Score(const Ledger& ledger, const std::vector<Injection>& attacks) {
-  return Scorer(ledger, attacks).Score();
+Report Score(const Scorebook& scorebook, const std::vector<Injection>& attacks) {
+  return Scorer(scorebook, attacks).Score();
 }
 
 }  // namespace needlepoint::reference

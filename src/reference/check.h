@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "reference/ledger.h"
 #include "reference/report.h"
+#include "reference/scorebook.h"
 
 namespace needlepoint::reference {
 
@@ -22,6 +22,6 @@ struct Injection {
   std::vector<Packet> packets;  // Of a surge: typical ones, to tell which queries it reaches.
 };
 
-Report Score(const Ledger& ledger, const std::vector<Injection>& attacks);
+Report Score(const Scorebook& scorebook, const std::vector<Injection>& attacks);
 
 }  // namespace needlepoint::reference

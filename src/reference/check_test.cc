@@ -44,11 +44,12 @@ class CheckTest : public testing::Test {
   }
 
   Report Check(const std::vector<std::string>& more_lines = {}) {
-    Ledger ledger(assignments_, traffic_.timeline, kSecond);
-    for (const Result& truth : truth_) EXPECT_TRUE(ledger.AddTruthLine(FormatResult(truth)).ok());
-    for (const Result& result : results_) ledger.AddResultLine(FormatResult(result));
-    for (const std::string& line : more_lines) ledger.AddResultLine(line);
-    return Score(ledger, attacks_);
+    Scorebook scorebook(assignments_, traffic_.timeline, kSecond);
+    for (const Result& truth : truth_)
+      EXPECT_TRUE(scorebook.AddTruthLine(FormatResult(truth)).ok());
+    for (const Result& result : results_) scorebook.AddResultLine(FormatResult(result));
+    for (const std::string& line : more_lines) scorebook.AddResultLine(line);
+    return Score(scorebook, attacks_);
   }
 
   std::string Faults(const std::vector<std::string>& more_lines = {}) {

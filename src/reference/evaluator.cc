@@ -18,6 +18,11 @@ constexpr size_t kMaxOpenSwitches = 256;
 constexpr size_t kMinRowsPerThread = 16'384;
 constexpr size_t kBatchesPerMemoryCheck = 64;
 
+bool IsBehindShutGate(const Node& table) {
+  const Node& input = *table.inputs[0];
+  return input.IsGate() && AreShut(input.GateScreens());
+}
+
 // Builds one thread's operators between a pass's source and its targets.
 class Wiring {
  public:
@@ -25,7 +30,7 @@ class Wiring {
 
   void Connect(const Node& target) {
     Operator& input = Build(*target.inputs[0]);
-    input.AddConsumer(target.table->NewWriter(input.scope()));
+    if (auto writer = target.table->NewWriter(input.scope())) input.AddConsumer(std::move(writer));
   }
 
  private:
@@ -33,8 +38,16 @@ class Wiring {
     if (const auto found = built_.find(&node); found != built_.end()) return *found->second;
     const query::Step& step = *node.step;
     Operator& input = InputOf(node);
+    auto* packets = dynamic_cast<MaskedPackets*>(&input);
+    if (packets != nullptr && step.kind == query::StepKind::kFilter) {
+      if (auto condition = AsHeaderCondition(step.condition)) {
+        return *(built_[&node] = &packets->AddFilter(*std::move(condition)));
+      }
+    }
     std::unique_ptr<Operator> made;
-    if (step.kind == query::StepKind::kFilter) {
+    if (node.IsGate()) {
+      made = MakeGate(node.gate_keys, node.GateScreens(), input.scope());
+    } else if (step.kind == query::StepKind::kFilter) {
       made = MakeFilter(step, input.scope());
     } else if (step.kind == query::StepKind::kMap) {
       made = MakeMap(step, input.scope());
@@ -125,6 +138,7 @@ class Evaluator {
       : traffic_(traffic),
         assignments_(assignments),
         options_(options),
+        graph_(options.sieve),
         lanes_(traffic.topology.switches.size()) {}
 
   absl::Status Run(const std::function<absl::Status(query::Result)>& deliver) {
@@ -168,11 +182,36 @@ class Evaluator {
          passes = graph_.NextPasses(window)) {
       for (Graph::Pass& pass : passes) {
         NP_RETURN_IF_ERROR(pass.source->table ? ScanTable(pass) : ScanPackets(pass));
+        std::vector<NodePtr> sieves = TakeSieves(pass.targets);
         NP_RETURN_IF_ERROR(Conclude(std::move(pass.targets)));
+        EndRounds(sieves);
         pass = {};
       }
     }
     return absl::OkStatus();
+  }
+
+  static std::vector<NodePtr> TakeSieves(std::vector<NodePtr>& tables) {
+    std::vector<NodePtr> sieves;
+    std::ranges::copy_if(tables, std::back_inserter(sieves), &Node::sieve);
+    std::erase_if(tables, std::mem_fn(&Node::sieve));
+    return sieves;
+  }
+
+  // If what is left would not fit in one reading, sieves stay unfilled for another round. Each gets
+  // memory in proportion to its own part.
+  void EndRounds(const std::vector<NodePtr>& sieves) const {
+    size_t total = 0;
+    for (const NodePtr& node : sieves) {
+      node->sieve()->EndRound();
+      total += node->sieve()->DistinctBytes();
+    }
+    for (const NodePtr& node : sieves) {
+      const double part =
+          static_cast<double>(node->sieve()->DistinctBytes()) / static_cast<double>(total + 1);
+      const auto bytes = static_cast<size_t>(part * static_cast<double>(options_.group_bytes));
+      if (total < options_.group_bytes || !node->sieve()->StartRound(bytes)) node->inputs.clear();
+    }
   }
 
   // For tables that have been given all their input. Groups are emptied at once into the tables
@@ -187,6 +226,8 @@ class Evaluator {
         NP_RETURN_IF_ERROR(ScanTable(pass));
         if (groups->StartNextPass()) continue;
         NP_RETURN_IF_ERROR(Conclude(std::move(pass.targets)));
+      } else if (node->inputs.size() == 2) {
+        dynamic_cast<RowList&>(*node->table).Append(node->inputs[1]->sieve()->settled());
       }
       node->inputs.clear();
     }
@@ -206,9 +247,10 @@ class Evaluator {
     });
   }
 
-  absl::Status ScanPackets(const Graph::Pass& pass) {
+  absl::Status ScanPackets(Graph::Pass pass) {
     const Window window = pass.source->window;
-    if (!traffic_.timeline.Contains(window)) return absl::OkStatus();
+    std::erase_if(pass.targets, [](const NodePtr& target) { return IsBehindShutGate(*target); });
+    if (pass.targets.empty() || !traffic_.timeline.Contains(window)) return absl::OkStatus();
     if (window <= last_read_) {
       for (Lanes& lanes : lanes_) lanes.clear();
     }

@@ -31,6 +31,8 @@ struct EvaluationOptions {
   size_t threads = CoreCount();
   // For the groups that one reading of the packets fills. Those that do not fit take another.
   size_t group_bytes = DefaultGroupBytes();
+  // Spends further readings on ruling out keys before it groups them. The answers are the same.
+  bool sieve = false;
 };
 
 // Delivers results window by window, in the order of `assignments`, with their rows sorted.

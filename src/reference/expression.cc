@@ -170,15 +170,8 @@ class Any : public Condition {
 template <typename Predicate>
 class NumberTest : public Condition {
  public:
-  NumberTest(ExpressionPtr arg, Predicate holds)
-      : arg_(std::move(arg)), header_(arg_->AsHeaderNumber()), holds_(holds) {}
+  NumberTest(ExpressionPtr arg, Predicate holds) : arg_(std::move(arg)), holds_(holds) {}
   void Narrow(const Selection& rows, Selection& passed) override {
-    if (header_) {
-      const Packet* packets = (*header_->batch)->packets.data();
-      return passed.SelectIf(rows, [this, packets, field = header_->field](size_t row) {
-        return Both(packets[row].Has(field), holds_(packets[row].Bits(field)));
-      });
-    }
     const Cells& cells = arg_->Read(rows);
     passed.SelectIf(
         rows, [&](size_t row) { return Both(cells.present[row], holds_(cells.numbers[row])); });
@@ -186,18 +179,13 @@ class NumberTest : public Condition {
 
  private:
   const ExpressionPtr arg_;
-  const std::optional<HeaderNumber> header_;
+
   const Predicate holds_;
 };
 
 template <typename Predicate>
 ExpressionPtr TestNumber(const ExpressionPtr& arg, Predicate holds) {
   return std::make_shared<NumberTest<Predicate>>(arg, holds);
-}
-
-std::optional<int64_t> ConstantOf(const Expr& expr) {
-  const auto* number = expr.op == Op::kLiteral ? std::get_if<int64_t>(&expr.literals[0]) : nullptr;
-  return number != nullptr ? std::optional(*number) : std::nullopt;
 }
 
 template <typename Predicate>
@@ -298,6 +286,11 @@ bool ContainsBytes(std::string_view text, std::string_view part) {
 }
 
 }  // namespace
+
+std::optional<int64_t> ConstantOf(const Expr& expr) {
+  const auto* number = expr.op == Op::kLiteral ? std::get_if<int64_t>(&expr.literals[0]) : nullptr;
+  return number != nullptr ? std::optional(*number) : std::nullopt;
+}
 
 void Expression::Narrow(const Selection& rows, Selection& passed) {
   const Cells& cells = Read(rows);

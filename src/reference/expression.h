@@ -12,12 +12,6 @@
 
 namespace needlepoint::reference {
 
-// A number that can be read straight from the current batch.
-struct HeaderNumber {
-  Field field;
-  const PacketBatch* const* batch;
-};
-
 // A value for each row of the current chunk. Not thread-safe: each thread builds its own.
 class Expression {
  public:
@@ -28,8 +22,6 @@ class Expression {
 
   // Selects the rows for which the value is true. `passed` may be `rows`.
   virtual void Narrow(const Selection& rows, Selection& passed);
-
-  virtual std::optional<HeaderNumber> AsHeaderNumber() const { return std::nullopt; }
 };
 
 using ExpressionPtr = std::shared_ptr<Expression>;
@@ -43,6 +35,9 @@ struct StoredColumn : Expression {
   const Cells& Read(const Selection& /*rows*/) override { return cells; }
   Cells cells;
 };
+
+// The number, if the expression is a literal one.
+std::optional<int64_t> ConstantOf(const query::Expr& expr);
 
 ExpressionPtr Bind(const query::Expr& expr, const Scope& scope);
 

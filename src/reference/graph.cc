@@ -65,6 +65,8 @@ NodePtr Graph::Resolve(const query::Query& query, uint32_t index, Window window)
     node = ResolveJoin(query, step, window);
   } else if (step.kind == StepKind::kDistinct || step.kind == StepKind::kReduce) {
     node = ResolveGroups(query, index, window);
+  } else if (const auto thresholded = FindThresholded(query, index); thresholded && sieves_) {
+    node = ResolveSieved(query, step, *thresholded, window);
   } else {
     const NodePtr input = Resolve(query, step.inputs[0], window);
     node = Intern("step", step, input->window, {input}, [&](Node& made) {
@@ -77,22 +79,73 @@ NodePtr Graph::Resolve(const query::Query& query, uint32_t index, Window window)
 // A `distinct` is split into parts by the keys of the `reduce` after it. That one then needs no
 // table, as it can finish one part at a time.
 NodePtr Graph::ResolveGroups(const query::Query& query, uint32_t index, Window window,
-                             const std::vector<std::string>& leading) {
+                             const NodePtr& gate, const std::vector<std::string>& leading) {
   const query::Step& step = query.steps[index];
   const std::vector<std::string> keys = KeysFromDistinct(query, step);
-  const NodePtr input = keys.empty() ? Resolve(query, step.inputs[0], window)
-                                     : ResolveGroups(query, step.inputs[0], window, keys);
+  NodePtr input = keys.empty() ? gate : ResolveGroups(query, step.inputs[0], window, gate, keys);
+  if (input == nullptr) input = Resolve(query, step.inputs[0], window);
   return Intern(wire::Encode(leading), step, input->window, {input}, [&](Node& node) {
     node.codec = std::make_unique<GroupCodec>(query, index, leading, node.id);
     if (keys.empty()) node.table = std::make_unique<Groups>(*node.codec);
   });
 }
 
+NodePtr Graph::ResolveSieve(const query::Query& query, const Thresholded& thresholded,
+                            Window window) {
+  const query::Step& grouping = query.steps[thresholded.grouping];
+  const NodePtr packets = Resolve(query, grouping.inputs[0], window);
+  const NodePtr cells = Intern("cells" + wire::Encode(thresholded.keys, thresholded.weight),
+                               grouping, packets->window, {packets}, [&](Node& node) {
+                                 node.table = std::make_unique<KeyCells>(grouping, thresholded);
+                               });
+  const std::string role = "sieve" + wire::Encode(thresholded.threshold, thresholded.only_tests);
+  return Intern(role, grouping, packets->window, {packets, cells}, [&](Node& node) {
+    node.table =
+        std::make_unique<Sieve>(query, thresholded, dynamic_cast<KeyCells&>(*cells->table));
+  });
+}
+
+NodePtr Graph::Gate(const query::Step& grouping, const NodePtr& packets, const NodePtr& sieve,
+                    const std::vector<query::Item>& keys, bool right_side) {
+  const std::string role = "gate" + wire::Encode(keys, right_side);
+  const Window window = std::max(packets->window, sieve->window);
+  return Intern(role, grouping, window, {packets, sieve}, [&](Node& node) {
+    node.gate_keys = keys;
+    node.gates_right_side = right_side;
+  });
+}
+
+// The usual steps, for the keys that pass the sieve, and then its settled rows.
+NodePtr Graph::ResolveSieved(const query::Query& query, const query::Step& filter,
+                             const Thresholded& thresholded, Window window) {
+  const query::Step& grouping = query.steps[thresholded.grouping];
+  const NodePtr sieve = ResolveSieve(query, thresholded, window);
+  const NodePtr gate =
+      Gate(grouping, Resolve(query, grouping.inputs[0], window), sieve, thresholded.keys, false);
+  const NodePtr groups = ResolveGroups(query, thresholded.reduce, window, gate);
+  const NodePtr passed = Intern("step", filter, groups->window, {groups});
+  return Intern("rows", filter, passed->window, {passed, sieve}, [&](Node& node) {
+    node.table = std::make_unique<RowList>(filter.columns, nullptr);
+  });
+}
+
+// A key that cannot be on the left of a join need not be on its right.
+NodePtr Graph::ResolveRightSide(const query::Query& query, const query::Step& join, Window window) {
+  const std::optional<Thresholded> left = FindThresholded(query, join.inputs[0]);
+  const std::vector<query::Item> keys =
+      sieves_ && left ? KeysOnRight(query, join, *left) : std::vector<query::Item>();
+  if (keys.empty()) return Resolve(query, join.inputs[1], window);
+  const query::Step& reduce = query.steps[join.inputs[1]];
+  const NodePtr packets = Resolve(query, reduce.inputs[0], window);
+  return ResolveGroups(query, join.inputs[1], window,
+                       Gate(reduce, packets, ResolveSieve(query, *left, window), keys, true));
+}
+
 NodePtr Graph::ResolveJoin(const query::Query& query, const query::Step& join, Window window) {
   NodePtr left = Resolve(query, join.inputs[0], window);
   // Groups are read as soon as they are filled, when the right side may not be ready.
   if (Origin(*left).groups() != nullptr) left = Collect(query.steps[join.inputs[0]], left);
-  const NodePtr right = Resolve(query, join.inputs[1], window);
+  const NodePtr right = ResolveRightSide(query, join, window);
   const NodePtr index = Intern("index", join, right->window, {right}, [&](Node& node) {
     node.table = std::make_unique<JoinIndex>(join, query.steps[join.inputs[1]].columns);
   });

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "reference/groups.h"
+#include "reference/sieve.h"
 
 namespace needlepoint::reference {
 
@@ -17,12 +18,24 @@ struct Node {
   uint64_t id = 0;
   const query::Step* step = nullptr;
   Window window = 0;  // The latest whose packets it depends on.
-  // Where its rows come from, then for a join the node of its JoinIndex. A table lets go of these
-  // when it has been filled, which frees whatever nothing else needs.
+  // Where its rows come from, then the node of a join's JoinIndex, of a Sieve's KeyCells, or of the
+  // Sieve that a gate applies or whose settled rows a RowList adds. A table lets go of these when
+  // it has been filled, which frees whatever nothing else needs.
   std::vector<std::shared_ptr<Node>> inputs;
   std::unique_ptr<GroupCodec> codec;  // For `distinct` and `reduce`.
   std::unique_ptr<Table> table;       // Null if rows only pass through.
 
+  // A gate passes on the packets whose keys pass its sieve. For the right side of a join it applies
+  // only the first screen, which the settled keys pass too.
+  std::vector<query::Item> gate_keys;
+  bool gates_right_side = false;
+
+  bool IsGate() const { return !gate_keys.empty(); }
+  std::span<const Screen> GateScreens() const {
+    const std::span<const Screen> all = inputs[1]->sieve()->screens();
+    return gates_right_side ? all.first(1) : all;
+  }
+  Sieve* sieve() const { return dynamic_cast<Sieve*>(table.get()); }
   Groups* groups() const { return dynamic_cast<Groups*>(table.get()); }
   bool Unfilled() const { return table != nullptr && !inputs.empty(); }
 };
@@ -31,6 +44,8 @@ using NodePtr = std::shared_ptr<Node>;
 
 class Graph {
  public:
+  explicit Graph(bool sieves) : sieves_(sieves) {}
+
   // A node whose table is a RowList of the query's answer. The query must outlive the graph.
   NodePtr AddOutput(const query::Query& query, Window window);
 
@@ -48,15 +63,24 @@ class Graph {
 
  private:
   NodePtr Resolve(const query::Query& query, uint32_t index, Window window);
+  // `gate`, if any, takes the place of the input of the first step that groups.
   NodePtr ResolveGroups(const query::Query& query, uint32_t index, Window window,
+                        const NodePtr& gate = nullptr,
                         const std::vector<std::string>& leading = {});
+  NodePtr ResolveSieve(const query::Query& query, const Thresholded& thresholded, Window window);
+  NodePtr ResolveSieved(const query::Query& query, const query::Step& filter,
+                        const Thresholded& thresholded, Window window);
+  NodePtr ResolveRightSide(const query::Query& query, const query::Step& join, Window window);
   NodePtr ResolveJoin(const query::Query& query, const query::Step& join, Window window);
+  NodePtr Gate(const query::Step& grouping, const NodePtr& packets, const NodePtr& sieve,
+               const std::vector<query::Item>& keys, bool right_side);
   NodePtr Collect(const query::Step& step, const NodePtr& rows);
 
   // `equip` is called if the node is new.
   NodePtr Intern(std::string_view role, const query::Step& step, Window window,
                  std::vector<NodePtr> inputs, const std::function<void(Node&)>& equip = nullptr);
 
+  const bool sieves_;
   absl::flat_hash_map<std::string, std::weak_ptr<Node>> nodes_;         // By content.
   absl::flat_hash_map<std::pair<uint32_t, Window>, NodePtr> resolved_;  // In the query being added.
   std::vector<NodePtr> unfilled_;

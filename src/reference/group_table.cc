@@ -16,16 +16,6 @@ namespace {
 constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kPrefetchGroups = 32;  // How far ahead.
 
-// Large blocks bypass the heap, which would keep them once freed, and may get huge pages.
-std::shared_ptr<uint32_t[]> AllocateZeros(size_t words) {
-  const size_t bytes = words * sizeof(uint32_t);
-  if (bytes < kHugePageBytes) return std::make_shared<uint32_t[]>(words);
-  void* block = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (block == MAP_FAILED) throw std::bad_alloc();
-  madvise(block, bytes, MADV_HUGEPAGE);
-  return {static_cast<uint32_t*>(block), [bytes](uint32_t* start) { munmap(start, bytes); }};
-}
-
 bool IsZero(const uint32_t* key, size_t words) {
   uint32_t bits = 0;
   for (size_t i = 0; i < words; ++i) bits |= key[i];
@@ -69,6 +59,16 @@ void DrainSlots(const GroupShape& shape, std::span<uint32_t> slots,
 }
 
 }  // namespace
+
+// Large blocks bypass the heap, which would keep them once freed, and may get huge pages.
+std::shared_ptr<uint32_t[]> AllocateZeros(size_t words) {
+  const size_t bytes = words * sizeof(uint32_t);
+  if (bytes < kHugePageBytes) return std::make_shared<uint32_t[]>(words);
+  void* block = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (block == MAP_FAILED) throw std::bad_alloc();
+  madvise(block, bytes, MADV_HUGEPAGE);
+  return {static_cast<uint32_t*>(block), [bytes](uint32_t* start) { munmap(start, bytes); }};
+}
 
 void GroupTable::Fold(Groups groups) {
   const size_t words = shape_.words();

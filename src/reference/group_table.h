@@ -11,6 +11,8 @@
 
 namespace needlepoint::reference {
 
+std::shared_ptr<uint32_t[]> AllocateZeros(size_t words);
+
 struct GroupShape {
   static constexpr size_t kValueWords = sizeof(int64_t) / sizeof(uint32_t);
 

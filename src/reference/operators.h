@@ -21,6 +21,8 @@ class Operator : public Consumer {
   void Flush() override;
 
  protected:
+  bool HasConsumers() const { return !consumers_.empty(); }
+
   Scope columns_;
   const Scope* scope_ = &columns_;
 

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <set>
 
+#include "reference/screen.h"
+
 namespace needlepoint::reference {
 namespace {
 
@@ -16,11 +18,7 @@ constexpr int kMinBranchIpv6Bits = 24;
 int BlockEnd(bool v6) { return 16 << int{v6}; }
 
 uint32_t BlockOf(bool v6, uint32_t first_word) {
-  return uint32_t{v6} << 16 | (first_word >> (32 - BlockEnd(v6)) & 0xffff);
-}
-
-uint32_t BlockOf(const Packet& packet) {
-  return BlockOf(packet.Has(Field::kIpv6Dst), packet.words[kDstWord]);
+  return v6 ? 1U << 16 | (first_word & 0xffff) : first_word >> 16;
 }
 
 // Those that a packet must be sent to if it is to meet the condition. Empty if they are not few.
@@ -92,11 +90,6 @@ class PacketScan::FieldColumn : public Expression {
     return *cells_;
   }
 
-  std::optional<HeaderNumber> AsHeaderNumber() const override {
-    if (Info(field_).storage != Storage::kBits) return std::nullopt;
-    return HeaderNumber{field_, &scan_.batch_};
-  }
-
  private:
   void LoadHeaderField(const auto& rows) {
     const Field field = field_;
@@ -124,8 +117,47 @@ class PacketScan::FieldColumn : public Expression {
   uint64_t loaded_batch_ = 0;
 };
 
+// What a RowHasher would make of an address field, shared by all of them.
+class PacketScan::AddressHashes : public Expression {
+ public:
+  AddressHashes(const PacketScan& scan, Word word) : scan_(scan), word_(word) {}
+
+  const Cells& Read(const Selection& rows) override {
+    if (loaded_batch_ == scan_.batches_) return cells_;
+    if (2 * rows.size() < scan_.batch_->size) {
+      Load(rows);
+    } else {
+      Load(std::views::iota(size_t{0}, size_t{scan_.batch_->size}));
+      loaded_batch_ = scan_.batches_;
+    }
+    return cells_;
+  }
+
+ private:
+  void Load(const auto& rows) {
+    const Packet* packets = scan_.batch_->packets.data();
+    int64_t* hashes = cells_.numbers.data();
+    for (const size_t row : rows) {
+      const uint32_t* words = &packets[row].words[word_];
+      hashes[row] =
+          HashAddress(uint64_t{words[0]} << 32 | words[1], uint64_t{words[2]} << 32 | words[3]);
+    }
+  }
+
+  const PacketScan& scan_;
+  const Word word_;
+  Cells cells_{Type::kNumber};
+  uint64_t loaded_batch_ = 0;
+};
+
 PacketScan::PacketScan(const Topology& topology) : topology_(topology) {
+  const auto sources = std::make_shared<AddressHashes>(*this, kSrcWord);
+  const auto destinations = std::make_shared<AddressHashes>(*this, kDstWord);
   for (size_t i = 0; i < kFields.size(); ++i) {
+    if (kFields[i].storage == Storage::kAddress) {
+      columns_[HashColumnName(kFields[i].name)] =
+          kFields[i].word == kSrcWord ? sources : destinations;
+    }
     columns_.emplace(kFields[i].name, std::make_shared<FieldColumn>(*this, static_cast<Field>(i)));
   }
 }
@@ -135,37 +167,50 @@ PacketScan::~PacketScan() = default;
 void PacketScan::Feed(const PacketBatch& batch) {
   batch_ = &batch;
   ++batches_;
-  Selection rows;
-  rows.SelectFirst(batch.size);
+  words_.Reset(batch);
+  Mask rows = Mask::First(batch.size);
   const Topology::Switch& origin = topology_.switches[batch.switch_index];
   if (!origin.core_ports.empty()) {
-    rows.SelectIf(rows, [&](size_t row) { return origin.Counts(batch.packets[row]); });
+    for (size_t row = 0; row < batch.size; ++row) {
+      if (!origin.Counts(batch.packets[row])) rows.Remove(row);
+    }
   }
-  Push(rows);
+  PushMask(rows, words_);
   if (!branches_.empty()) FeedBranches(rows);
 }
 
-void PacketScan::FeedBranches(const Selection& rows) {
-  const PacketBatch& batch = *batch_;
-  Selection wanted;
-  wanted.SelectIf(rows, [&](size_t row) { return block_has_branch_[BlockOf(batch.packets[row])]; });
-  for (const size_t row : wanted) {
-    for (Branch* branch : branches_by_block_[BlockOf(batch.packets[row])]) branch->Add(batch, row);
+void PacketScan::FeedBranches(const Mask& rows) {
+  const WordColumn& presence = words_[kPresentWord];
+  const WordColumn& destinations = words_[kDstWord];
+  WordColumn lists;
+  for (size_t row = 0; row < kChunkRows; ++row) {
+    lists[row] = BlockOf((presence[row] & kHasIpv6) != 0, destinations[row]);
+  }
+  for (uint32_t& each : lists) each = list_by_block_[each];
+  Mask wanted = InRange(lists, UINT32_MAX, 1, UINT32_MAX);
+  wanted &= rows;
+  Selection selection;
+  selection.SelectMarked(wanted);
+  for (const size_t row : selection) {
+    for (Branch* branch : lists_[lists[row]]) branch->Add(*batch_, row);
   }
 }
 
 void PacketScan::Flush() {
   for (const auto& branch : branches_) branch->Flush();
-  Operator::Flush();
+  MaskedPackets::Flush();
 }
 
 PacketScan& PacketScan::ScanFor(const query::Expr& condition) {
   const std::set<uint32_t> blocks = BlocksFor(condition);
   if (blocks.empty()) return *this;
   Branch& branch = *branches_.emplace_back(std::make_unique<Branch>(topology_));
+  list_by_block_.resize(kBlocks);
+  std::map<uint32_t, uint32_t> extended;  // By the list without this branch.
   for (const uint32_t block : blocks) {
-    branches_by_block_[block].push_back(&branch);
-    block_has_branch_[block] = true;
+    const auto [list, is_new] = extended.try_emplace(list_by_block_[block], lists_.size());
+    if (is_new) lists_.emplace_back(std::vector(lists_[list->first])).push_back(&branch);
+    list_by_block_[block] = list->second;
   }
   return branch.scan();
 }

@@ -1,18 +1,15 @@
 // Where packets become rows.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <bitset>
 #include <memory>
 #include <vector>
 
-#include "reference/operators.h"
+#include "reference/header_filter.h"
 
 namespace needlepoint::reference {
 
 // Gives the packets of batches as rows, except those from core-facing ports.
-class PacketScan : public Operator {
+class PacketScan : public MaskedPackets {
  public:
   explicit PacketScan(const Topology& topology);
   ~PacketScan() override;
@@ -26,19 +23,22 @@ class PacketScan : public Operator {
 
  private:
   class FieldColumn;
+  class AddressHashes;
   class Branch;
 
   // A destination's block is 16 of its bits, with its IP version.
   static constexpr size_t kBlocks = 2 << 16;
 
-  void FeedBranches(const Selection& rows);
+  void FeedBranches(const Mask& rows);
 
   const Topology& topology_;
   const PacketBatch* batch_ = nullptr;
   uint64_t batches_ = 0;
+  WordColumns words_;
   std::vector<std::unique_ptr<Branch>> branches_;
-  absl::flat_hash_map<uint32_t, std::vector<Branch*>> branches_by_block_;
-  std::bitset<kBlocks> block_has_branch_;
+  // Only with branches. Many blocks share a list, and the first list is empty.
+  std::vector<uint32_t> list_by_block_;
+  std::vector<std::vector<Branch*>> lists_ = {{}};
 };
 
 }  // namespace needlepoint::reference

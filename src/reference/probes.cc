@@ -4,6 +4,7 @@
 
 #include "packet/memory_source.h"
 #include "reference/evaluator.h"
+#include "reference/thresholds.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -14,14 +15,6 @@ using query::Op;
 using query::Query;
 using query::Step;
 using query::StepKind;
-
-// Whether the step's rows are packets that have only been filtered or delayed.
-bool HoldsPackets(const Query& query, uint32_t index) {
-  const Step& step = query.steps[index];
-  return step.kind == StepKind::kPackets ||
-         ((step.kind == StepKind::kFilter || step.kind == StepKind::kPrevious) &&
-          HoldsPackets(query, step.inputs[0]));
-}
 
 // The steps whose packets go on to something other than a filter, or to the output.
 std::vector<uint32_t> PacketFeeds(const Query& query) {

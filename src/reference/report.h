@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "reference/ledger.h"
+#include "reference/scorebook.h"
 
 namespace needlepoint::reference {
 

@@ -29,6 +29,7 @@ class Consumer {
 class Table {
  public:
   virtual ~Table() = default;
+  // Null if the table needs nothing from this reading.
   virtual std::unique_ptr<Consumer> NewWriter(const Scope& input) = 0;
 };
 
@@ -56,6 +57,9 @@ class RowList : public ScannableTable {
             const std::function<void(size_t)>& emit) override;
 
   const std::vector<query::Row>& rows() const { return rows_; }
+  void Append(const std::vector<query::Row>& rows) {
+    rows_.insert(rows_.end(), rows.begin(), rows.end());
+  }
 
  private:
   class Writer;

@@ -1,4 +1,4 @@
-#include "reference/ledger.h"
+#include "reference/scorebook.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -8,7 +8,7 @@
 namespace needlepoint::reference {
 namespace {
 
-const std::vector<query::Column>& ColumnsOf(const Ledger::Account& account) {
+const std::vector<query::Column>& ColumnsOf(const Scorebook::Account& account) {
   return account.assignment.query.steps.back().columns;
 }
 
@@ -33,7 +33,8 @@ void Faults::Add(int64_t Faults::*kind, std::string example) {
   if (examples.size() < kMaxExamples) examples.push_back(std::move(example));
 }
 
-Ledger::Ledger(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length)
+Scorebook::Scorebook(std::vector<Assignment> assignments, const Timeline& timeline,
+                     Nanos window_length)
     : window_length_(window_length) {
   for (Assignment& assignment : assignments) {
     Account account;
@@ -48,7 +49,7 @@ Ledger::Ledger(std::vector<Assignment> assignments, const Timeline& timeline, Na
   }
 }
 
-Ledger::Account* Ledger::Find(const ResultId& id) {
+Scorebook::Account* Scorebook::Find(const ResultId& id) {
   for (auto [each, end] = accounts_.equal_range(id.query); each != end; ++each) {
     Account& account = each->second;
     if (account.assignment.version == id.version && account.entries.contains(id.window))
@@ -57,15 +58,15 @@ Ledger::Account* Ledger::Find(const ResultId& id) {
   return nullptr;
 }
 
-void Ledger::AddTruth(query::Result truth) {
+void Scorebook::AddTruth(query::Result truth) {
   if (Account* account = Find({truth.query, truth.version, truth.window})) {
     Entry& entry = account->entries[truth.window];
     entry.truth = std::move(truth);
   }
 }
 
-absl::Status Ledger::AddTruthLine(std::string_view line,
-                                  const std::function<Window(Window)>& move) {
+absl::Status Scorebook::AddTruthLine(std::string_view line,
+                                     const std::function<Window(Window)>& move) {
   std::optional<ResultId> id = IdentifyResult(line);
   if (!id) return BadInput("not a result");
   id->window = move(id->window);
@@ -86,7 +87,7 @@ absl::Status Ledger::AddTruthLine(std::string_view line,
   return absl::OkStatus();
 }
 
-void Ledger::AddResultLine(std::string_view line) {
+void Scorebook::AddResultLine(std::string_view line) {
   ++lines_;
   const std::optional<ResultId> id = IdentifyResult(line);
   if (!id) return faults_.Add(&Faults::wrong, fmt::format("entry {} is not a result", lines_));
@@ -109,8 +110,8 @@ void Ledger::AddResultLine(std::string_view line) {
   }
 }
 
-std::optional<std::string> Ledger::Judge(std::string_view line, const Account& account,
-                                         Entry& entry) const {
+std::optional<std::string> Scorebook::Judge(std::string_view line, const Account& account,
+                                            Entry& entry) const {
   absl::StatusOr<query::Result> parsed = query::ParseResult(line, ColumnsOf(account));
   if (!parsed.ok()) return std::string(parsed.status().message());
   const query::Result& result = entry.result.emplace(*std::move(parsed));
@@ -118,7 +119,7 @@ std::optional<std::string> Ledger::Judge(std::string_view line, const Account& a
   return entry.truth ? FindFault(result, *entry.truth) : std::nullopt;
 }
 
-Faults Ledger::faults() const {
+Faults Scorebook::faults() const {
   Faults faults = faults_;
   for (const auto& [name, account] : accounts_) {
     if (account.assignment.refused) continue;

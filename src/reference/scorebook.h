@@ -32,7 +32,7 @@ struct Faults {
   void Add(int64_t Faults::*kind, std::string example);
 };
 
-class Ledger {
+class Scorebook {
  public:
   struct Entry {
     std::optional<query::Result> result;
@@ -48,7 +48,7 @@ class Ledger {
   };
 
   // The timeline must end.
-  Ledger(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length);
+  Scorebook(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length);
 
   // All truths come before the first result. One that the run did not owe is ignored.
   void AddTruth(query::Result truth);

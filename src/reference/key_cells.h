@@ -1,0 +1,42 @@
+// Packets' weights added up in a few cells by the hash of their key. No key outweighs its cell.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "reference/screen.h"
+#include "reference/thresholds.h"
+
+namespace needlepoint::reference {
+
+class KeyCells : public Table {
+ public:
+  // Any threshold on the same keys and weight may use it.
+  KeyCells(const query::Step& grouping, const Thresholded& thresholded)
+      : grouping_(grouping), keys_(thresholded.keys), weight_(thresholded.weight) {}
+
+  std::unique_ptr<Consumer> NewWriter(const Scope& input) override;
+
+  // Opens the cells that weigh more.
+  Screen Over(int64_t threshold) const;
+  uint64_t TotalWeight() const;
+
+  // An estimate of the rows of a `distinct` whose keys pass the screens. 0 for a `reduce`.
+  size_t DistinctRows(std::span<const Screen> screens) const;
+
+ private:
+  class Writer;
+  using Sample = absl::flat_hash_map<uint64_t, uint64_t>;  // The key's hash, by the whole row's.
+
+  const query::Step& grouping_;
+  const std::vector<query::Item> keys_;
+  const query::Expr weight_;
+  std::mutex mutex_;
+  std::vector<uint64_t> weights_;  // Empty until a packet comes.
+  Sample sample_;
+};
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,215 @@
+#include "reference/rounds.h"
+
+#include <atomic>
+
+#include "reference/groups.h"
+
+namespace needlepoint::reference {
+namespace {
+
+constexpr size_t kUnsettledCells = 1 << 22;
+constexpr size_t kMaxSettlingBytes = 1 << 30;  // Of bounds. Past it, the round settles nothing.
+constexpr const char* kFirstSight = "first sight";  // No query can have a column of this name.
+
+class FineRound : public Round {
+ public:
+  FineRound(SieveState& state, size_t cells)
+      : state_(state), screen_(cells), counts_(AllocateZeros(cells)) {}
+
+  std::unique_ptr<Consumer> NewWriter(const Scope& input) override {
+    return std::make_unique<Writer>(*this, input);
+  }
+
+  void End() override {
+    for (size_t cell = 0; cell < screen_.cells(); ++cell) {
+      if (counts_.get()[cell] > state_.thresholded.threshold) screen_.Open(cell);
+    }
+    state_.screens.push_back(std::move(screen_));
+  }
+
+ private:
+  class Writer : public Consumer {
+   public:
+    Writer(FineRound& round, const Scope& input)
+        : round_(round), keys_(round.state_.thresholded.keys, input) {}
+
+    void Push(const Selection& rows) override {
+      Selection left = rows;
+      const Hashes keys = keys_.Hash(left);
+      Sift(round_.state_.screens, keys, left);
+      const auto cell = [&](size_t row) {
+        return round_.counts_.get() + round_.screen_.CellOf(keys[row]);
+      };
+      for (const size_t row : left) __builtin_prefetch(cell(row));
+      for (const size_t row : left) {
+        // A cell stops once it is over, so that it cannot wrap around.
+        const std::atomic_ref count(*cell(row));
+        if (count.load(std::memory_order_relaxed) <= round_.state_.thresholded.threshold) ++count;
+      }
+    }
+
+   private:
+    FineRound& round_;
+    RowHasher keys_;
+  };
+
+  SieveState& state_;
+  Screen screen_;
+  const std::shared_ptr<uint32_t[]> counts_;
+};
+
+// Ends in a `reduce` of the grouping step's input, by the sieve's keys, to two bounds.
+query::Query BoundsQuery(const SieveState& state) {
+  query::Query query = state.query;
+  query::Step reduce = query.steps[state.thresholded.reduce];
+  reduce.inputs = state.grouping().inputs;
+  reduce.items = state.thresholded.keys;
+  reduce.aggregates = {
+      {"at most", query::Fold::kCount, state.thresholded.weight},
+      {"at least", query::Fold::kSum, {query::Op::kColumn, Type::kNumber, kFirstSight}}};
+  reduce.columns.back().name = "at most";
+  reduce.columns.push_back({"at least", Type::kNumber});
+  query.steps.push_back(std::move(reduce));
+  return query;
+}
+
+class SettlingRound : public Round {
+ public:
+  SettlingRound(SieveState& state, size_t bytes)
+      : state_(state),
+        query_(BoundsQuery(state)),
+        codec_(query_, query_.steps.size() - 1, {}, /*seed=*/0),
+        bounds_(codec_),
+        words_(std::clamp<size_t>(bytes / sizeof(uint32_t), 1, UINT32_MAX)),
+        seen_(AllocateZeros(words_)) {}
+
+  std::unique_ptr<Consumer> NewWriter(const Scope& input) override {
+    return std::make_unique<Writer>(*this, input);
+  }
+
+  void End() override {
+    if (GaveUp()) return;
+    TableScan scan(query_.steps.back().columns);
+    auto owned = std::make_unique<Sorter>(state_.thresholded, scan.scope());
+    Sorter& sorter = *owned;
+    scan.AddConsumer(std::move(owned));
+    for (size_t part = 0; part < bounds_.parts(); ++part) scan.Feed(bounds_, part);
+
+    // A key that passes along with an unsettled one gets its true count, and needs no other.
+    state_.screens.push_back(std::move(sorter.unsettled));
+    for (auto& [key_hash, row] : sorter.settled) {
+      if (!PassesAll(state_.screens, key_hash)) state_.settled.push_back(std::move(row));
+    }
+  }
+
+ private:
+  class Writer : public Consumer {
+   public:
+    Writer(SettlingRound& round, const Scope& input)
+        : round_(round),
+          keys_(round.state_.thresholded.keys, input),
+          whole_rows_(round.state_.grouping().items, input) {
+      for (const query::Item& item : round.state_.grouping().items)
+        values_.Add(Bind(item.expr, input));
+      Scope scope = input;
+      scope[kFirstSight] = first_sight_;
+      bounds_ = round.bounds_.NewWriter(scope);
+    }
+
+    void Push(const Selection& rows) override {
+      if (round_.GaveUp()) return;
+      Selection left = rows;
+      Sift(round_.state_.screens, keys_.Hash(left), left);
+      values_.ReadComplete(left);
+      const Hashes whole = whole_rows_.Hash(left);
+      const auto word = [&](size_t row) {
+        return round_.seen_.get() + Spread(whole[row] >> 32, round_.words_);
+      };
+      for (const size_t row : left) __builtin_prefetch(word(row));
+      for (const size_t row : left) {
+        const uint32_t bit = 1U << (whole[row] % 32);
+        const std::atomic_ref seen(*word(row));
+        const bool first =
+            (seen.load(std::memory_order_relaxed) & bit) == 0 && (seen.fetch_or(bit) & bit) == 0;
+        first_sight_->cells.SetNumber(row, first ? 1 : 0);
+      }
+      bounds_->Push(left);
+    }
+
+    void Flush() override { bounds_->Flush(); }
+
+   private:
+    SettlingRound& round_;
+    RowHasher keys_;
+    RowHasher whole_rows_;
+    ExpressionList values_;
+    const std::shared_ptr<StoredColumn> first_sight_ =
+        std::make_shared<StoredColumn>(Type::kNumber);
+    std::unique_ptr<Consumer> bounds_;
+  };
+
+  // Takes each key with its bounds. One that cannot pass the threshold is dropped.
+  class Sorter : public Consumer {
+   public:
+    Sorter(const Thresholded& thresholded, const Scope& input)
+        : thresholded_(thresholded), hasher_(Copies(thresholded.keys), input) {
+      for (const query::Item& key : thresholded.keys) keys_.Add(input.at(key.name));
+      bounds_.Add(input.at("at least"));
+      bounds_.Add(input.at("at most"));
+    }
+
+    void Push(const Selection& rows) override {
+      const Hashes hashes = hasher_.Hash(rows);
+      const auto& bounds = bounds_.Read(rows);
+      const auto& keys = keys_.Read(rows);
+      for (const size_t row : rows) {
+        const int64_t least = bounds[0]->numbers[row];
+        const int64_t most = bounds[1]->numbers[row];
+        if (most <= thresholded_.threshold) continue;
+        const auto in_doubt = [&](int64_t test) { return least <= test && test < most; };
+        if (std::ranges::any_of(thresholded_.only_tests, in_doubt)) {
+          unsettled.Open(hashes[row]);
+          continue;
+        }
+        query::Row& values = settled.emplace_back(hashes[row], query::Row()).second;
+        for (const Cells* key : keys) values.push_back(key->Get(row));
+        values.emplace_back(least);
+      }
+    }
+
+    Screen unsettled{kUnsettledCells};
+    std::vector<std::pair<uint64_t, query::Row>> settled;  // With the key's hash.
+
+   private:
+    static std::vector<query::Item> Copies(std::vector<query::Item> items) {
+      for (query::Item& item : items) item.expr = {query::Op::kColumn, item.expr.type, item.name};
+      return items;
+    }
+
+    const Thresholded& thresholded_;
+    RowHasher hasher_;
+    ExpressionList keys_;
+    ExpressionList bounds_;
+  };
+
+  bool GaveUp() const { return bounds_.bytes() > kMaxSettlingBytes; }
+
+  SieveState& state_;
+  const query::Query query_;
+  GroupCodec codec_;
+  Groups bounds_;
+  const size_t words_;
+  const std::shared_ptr<uint32_t[]> seen_;
+};
+
+}  // namespace
+
+std::unique_ptr<Round> MakeFineRound(SieveState& state, size_t cells) {
+  return std::make_unique<FineRound>(state, cells);
+}
+
+std::unique_ptr<Round> MakeSettlingRound(SieveState& state, size_t bytes) {
+  return std::make_unique<SettlingRound>(state, bytes);
+}
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,41 @@
+// The later rounds of a Sieve. Estimates decide how much a round rules out, but never whether it is
+// right.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "reference/screen.h"
+#include "reference/thresholds.h"
+
+namespace needlepoint::reference {
+
+inline constexpr int64_t kMaxFineThreshold = 1 << 30;  // Leaves room above it in a 32-bit cell.
+
+// What the rounds so far have found.
+struct SieveState {
+  const query::Query& query;
+  const Thresholded thresholded;
+  std::vector<Screen> screens;
+  std::vector<query::Row> settled;
+
+  const query::Step& grouping() const { return query.steps[thresholded.grouping]; }
+};
+
+class Round : public Table {
+ public:
+  // Adds what it found to the state.
+  virtual void End() = 0;
+};
+
+// Counts the remaining packets in as many cells as a flood of keys needs, and opens those that are
+// over the threshold.
+std::unique_ptr<Round> MakeFineRound(SieveState& state, size_t cells);
+
+// Bounds each remaining key's distinct count from both sides: by its packets, and by those of them
+// that were the first to set their row's bit in a bitmap of `bytes`. A key is settled if no test of
+// the query lies between its bounds.
+std::unique_ptr<Round> MakeSettlingRound(SieveState& state, size_t bytes);
+
+}  // namespace needlepoint::reference

@@ -1,0 +1,46 @@
+#include "reference/sieve.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace needlepoint::reference {
+namespace {
+
+constexpr size_t kBytesPerDistinctRow = 20;   // Two or three words, in a table that is half full.
+constexpr size_t kFineCellsPerThreshold = 4;  // So that a cell seldom opens by chance.
+constexpr size_t kBitmapBytesPerRow = 1;      // Then a lower bound is about 6% short.
+
+}  // namespace
+
+void Sieve::EndRound() {
+  if (round_ != nullptr) return std::exchange(round_, nullptr)->End();
+  state_.screens.push_back(cells_.Over(state_.thresholded.threshold));
+}
+
+size_t Sieve::DistinctBytes() const {
+  return kBytesPerDistinctRow * cells_.DistinctRows(screens());
+}
+
+bool Sieve::AreCellsCrowded() const {
+  const Screen half_full = cells_.Over(state_.thresholded.threshold / 2);
+  return half_full.open_cells() > half_full.cells() / 2;
+}
+
+bool Sieve::StartRound(size_t bytes) {
+  const Thresholded& thresholded = state_.thresholded;
+  if (!thresholded.CountsDistinct() || AreShut(screens()) || has_settled_) return false;
+  if (screens().size() == 1 && AreCellsCrowded() && thresholded.threshold < kMaxFineThreshold) {
+    const size_t wanted =
+        kFineCellsPerThreshold * cells_.TotalWeight() / (thresholded.threshold + 1);
+    const size_t most = std::max<size_t>(bytes / sizeof(uint32_t), 1);
+    round_ = MakeFineRound(state_, std::min(std::bit_ceil(wanted), std::bit_floor(most)));
+  } else if (!thresholded.only_tests.empty()) {
+    has_settled_ = true;
+    round_ = MakeSettlingRound(
+        state_, std::min(cells_.DistinctRows(screens()) * kBitmapBytesPerRow, bytes));
+  }
+  return round_ != nullptr;
+}
+
+}  // namespace needlepoint::reference

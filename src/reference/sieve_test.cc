@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "packet/make_packet.h"
+#include "packet/memory_source.h"
+#include "query/test_queries.h"
+#include "reference/evaluator.h"
+#include "reference/thresholds.h"
+
+namespace needlepoint::reference {
+namespace {
+
+using query::CompileBody;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kLittleMemory = 1 << 20;
+const std::string kSources = "packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst";
+
+std::optional<Thresholded> FirstThresholded(const std::string& body) {
+  const query::Query query = CompileBody(body);
+  for (uint32_t i = 0; i < query.steps.size(); ++i) {
+    if (auto found = FindThresholded(query, i)) return found;
+  }
+  return std::nullopt;
+}
+
+std::vector<int64_t> OnlyTests(const std::string& body) {
+  return FirstThresholded(body).value_or(Thresholded{.only_tests = {-1}}).only_tests;
+}
+
+TEST(Thresholds, NeedAValueThatOnlyGrowsWithPackets) {
+  EXPECT_TRUE(FirstThresholded("packets | reduce n = sum(ip.len) by ip.dst | filter n > 5"));
+  EXPECT_FALSE(FirstThresholded("packets | reduce n = sum(ip.len - 60) by ip.dst | filter n > 5"));
+  EXPECT_FALSE(FirstThresholded("packets | reduce n = min(ip.len) by ip.dst | filter n > 5"));
+  EXPECT_FALSE(FirstThresholded("packets | reduce n = count() by ip.dst | filter n < 5"));
+  EXPECT_FALSE(FirstThresholded("packets | reduce n = count() by ip.dst | filter n > -1"));
+}
+
+TEST(Thresholds, ListTheTestsOfACountThatNothingElseReads) {
+  const std::string over = kSources + " | filter n > 5";
+  EXPECT_THAT(OnlyTests(over + " | filter n > 20 | map ip.dst"), ElementsAre(5, 20));
+  EXPECT_THAT(OnlyTests(over), IsEmpty());
+  EXPECT_THAT(OnlyTests(over + " | filter n < 20 | map ip.dst"), IsEmpty());
+  EXPECT_THAT(OnlyTests(over + " | top 1 by n | map ip.dst"), IsEmpty());
+  EXPECT_THAT(OnlyTests("let a = " + over + "; previous(a) | reduce all = sum(n)"), IsEmpty());
+}
+
+class SieveTest : public testing::Test {
+ protected:
+  // Each of `sources` sends `each` packets to the host.
+  void Flood(uint32_t host, uint32_t sources, uint32_t each = 1) {
+    for (uint32_t i = 0; i < sources * each; ++i) {
+      packets_.push_back(
+          {0, 0, MakeTcp({Prefix::V4(host << 20 | i % sources), Prefix::V4(host)}, 2)});
+    }
+  }
+
+  // The last byte of each row's first address. The plain form must agree.
+  std::vector<uint32_t> Hosts(const std::string& body, size_t group_bytes = DefaultGroupBytes()) {
+    Traffic traffic = MemoryTraffic({{{"a"}}, {"site"}}, kSecond, packets_);
+    const query::Query query = CompileBody(body);
+    const std::vector<query::Row> plain = Must(EvaluateAll(traffic, {query}))[0].rows;
+    readings_ = 0;
+    traffic.open = [this, open = traffic.open](uint32_t index) {
+      ++readings_;
+      return open(index);
+    };
+    const auto compare = [&](const query::Result& result) {
+      EXPECT_EQ(result.rows, plain);
+      return absl::OkStatus();
+    };
+    EXPECT_TRUE(
+        Evaluate(traffic, {{query}}, {.group_bytes = group_bytes, .sieve = true}, compare).ok());
+    std::vector<uint32_t> hosts;
+    for (const query::Row& row : plain) hosts.push_back(std::get<Prefix>(row[0]).high >> 32 & 0xff);
+    return hosts;
+  }
+
+  std::vector<MemoryPacket> packets_;
+  int readings_ = 0;
+};
+
+TEST_F(SieveTest, OneReadingShowsThatNoKeyPasses) {
+  Flood(1, 10);
+  Flood(2, 11);
+  EXPECT_THAT(Hosts(kSources + " | filter n > 11"), IsEmpty());
+  EXPECT_EQ(readings_, 1);
+  EXPECT_THAT(Hosts(kSources + " | filter n > 10"), ElementsAre(2));
+  EXPECT_EQ(readings_, 2);
+}
+
+TEST_F(SieveTest, TheRightSideOfAJoinKeepsTheKeysOfTheLeft) {
+  Flood(1, 10);
+  Flood(2, 3);
+  EXPECT_THAT(Hosts("let bytes = packets | reduce b = sum(ip.len) by ip.dst;" + kSources +
+                    " | filter n > 5 | left join bytes on ip.dst"),
+              ElementsAre(1));
+  EXPECT_EQ(readings_, 2);
+}
+
+TEST_F(SieveTest, FloodedHostsAreSettledWithoutTheirSources) {
+  for (uint32_t host = 1; host <= 4; ++host) Flood(host, 60'000);
+  const std::string over = kSources + " | filter n > 40000";
+  EXPECT_THAT(Hosts(over + " | map ip.dst", kLittleMemory), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(readings_, 2);
+  EXPECT_THAT(Hosts(over, kLittleMemory), ElementsAre(1, 2, 3, 4));
+  EXPECT_GT(readings_, 2);
+}
+
+TEST_F(SieveTest, AKeyNearAnyTestIsCountedExactly) {
+  Flood(1, 40'000, 2);
+  Flood(2, 40'001);
+  Flood(3, 50'000);
+  Flood(4, 50'001);
+  Flood(5, 70'000);
+  const std::string over = kSources + " | filter n > 40000";
+  EXPECT_THAT(Hosts(over + " | map ip.dst", kLittleMemory), ElementsAre(2, 3, 4, 5));
+  EXPECT_THAT(Hosts(over + " | filter n > 50000 | map ip.dst", kLittleMemory), ElementsAre(4, 5));
+}
+
+TEST_F(SieveTest, AFloodOfKeysTakesFinerCellsInsteadOfMoreReadings) {
+  Flood(1, 300'000);
+  for (uint32_t host = 2; host <= 7; ++host) {
+    packets_.push_back({0, 0, MakeTcp({Prefix::V4(9), Prefix::V4(host)}, 2)});
+  }
+  EXPECT_THAT(
+      Hosts("packets | distinct ip.src, ip.dst | reduce n = count() by ip.src | filter n > 5",
+            kLittleMemory),
+      ElementsAre(9));
+  EXPECT_EQ(readings_, 3);
+}
+
+}  // namespace
+}  // namespace needlepoint::reference

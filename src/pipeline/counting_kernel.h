@@ -45,6 +45,10 @@ class CountingKernel final : public Kernel {
   static constexpr uint32_t kPrefetchAhead = 16;
   // Fewer would neither fill vectors, nor overlap their cache misses, nor be worth a lock.
   static constexpr uint32_t kFewestToApply = PacketBatch::kCapacity / 4;
+  // Against one for any other key. With one each, equal rivals would keep ousting each other, and
+  // neither would have much counted under its name. Sums keep one each, as they come in bursts: a
+  // large flow must oust a small one at once.
+  static constexpr int64_t kIncumbentVotes = 4;
 
   // Points at one update.
   struct Cursor {
@@ -228,6 +232,8 @@ class CountingKernel final : public Kernel {
     std::byte* const slots = registers.slots;
     int64_t* const spill_credit = registers.spill_credit.data();
     const uint64_t most_votes = layout_.most_votes;
+ const size_t voting = kFixed ? Measures() - 1 : layout_.voting_measure;
+ const int64_t gain = voting == 0 ? kIncumbentVotes : 1;
     const bool logs = registers.touched.Admits(count);
     for (uint32_t i = 0; i < (logs ? count : std::min(count, kPrefetchAhead)); ++i) {
       __builtin_prefetch(SlotAt(slots, (update + i)[kUpdateSlot]).elector, 1);
@@ -241,8 +247,8 @@ class CountingKernel final : public Kernel {
       const auto [elected, votes] = *slot.elector;
       const uint32_t fingerprint = update[kUpdateTag] >> (32 - kFingerprintBits);
       const int64_t weight =
-          std::max(1U, ValueOf(update, kFixed ? Measures() - 1 : layout_.voting_measure));
-      const int64_t balance = votes - weight + (2 * weight & AllIf(elected == fingerprint));
+          std::max(1U, ValueOf(update, voting));
+      const int64_t balance = votes - weight + ((1 + gain) * weight & AllIf(elected == fingerprint));
       const uint64_t seats = balance >> 63;
       uint32_t differs = 0;
       for (size_t w = 0; w < KeyWords(); ++w) differs |= slot.key[w] ^ update[kUpdateKey + w];
@@ -256,7 +262,7 @@ class CountingKernel final : public Kernel {
       }
 
       slot.elector->fingerprint = elected ^ ((elected ^ fingerprint) & seats);
-      slot.elector->votes = std::min<uint64_t>((balance ^ seats) - seats, most_votes);
+      slot.elector->votes = std::min<uint64_t>(((balance ^ seats) - seats) + ((gain - 1) & seats), most_votes);
       for (size_t w = 0; w < KeyWords(); ++w) {
         slot.key[w] ^= (slot.key[w] ^ update[kUpdateKey + w]) & seats;
       }

@@ -64,15 +64,21 @@ class DataPlaneTest : public testing::Test {
 
 TEST_F(DataPlaneTest, AHeavyKeyTakesTheSeatAndTheOustedCountsSpill) {
   CountHosts({.cells = 1, .spill_quota = 100});
-  Send({{1, 3}, {2, 10}});
+  Send({{1, 2}, {2, 15}});
   const Reading heavy = Probe(2);
   EXPECT_THAT(heavy.counted, ElementsAre(7));
-  EXPECT_THAT(heavy.rest, ElementsAre(6));
-  EXPECT_EQ(heavy.spills, 3);
+  EXPECT_THAT(heavy.rest, ElementsAre(10));
+  EXPECT_EQ(heavy.spills, 8);
   EXPECT_TRUE(heavy.whole);
   const Section spilled = Answer({.limit = kAll, .fetches = {{.limit = kAll}}});
-  EXPECT_THAT(Hosts(spilled.spills), ElementsAre(2, 2, 2, 1));
-  EXPECT_THAT(spilled.spills[3].counts, ElementsAre(3));
+  EXPECT_THAT(Hosts(spilled.spills), ElementsAre(2, 2, 2, 2, 2, 2, 2, 2, 1));
+  EXPECT_THAT(spilled.spills[8].counts, ElementsAre(2));
+}
+
+TEST_F(DataPlaneTest, AnEqualRivalDoesNotOustTheIncumbent) {
+  CountHosts({.cells = 1});
+  Send({{1, 10}, {2, 20}, {1, 20}, {2, 11}});
+  EXPECT_THAT(Probe(1).counted, ElementsAre(30));
 }
 
 TEST_F(DataPlaneTest, BytesOutvotePackets) {

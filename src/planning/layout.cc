@@ -22,6 +22,7 @@ constexpr int64_t kFewestRegionCells = 8;
 constexpr double kGreatWant = 4'096;  // Cells, pins or cache slots.
 constexpr int kSignificantBits = 3;
 constexpr double kPinPriority = 16;    // A pin does far more for exactness than a cell does.
+constexpr double kSurgePriority = 8;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
 // Whole spills make a key exact before it is pinned. That matters most where rows come and go.
@@ -57,8 +58,9 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, double spare) {
   for (const Atom::Reader& reader : atom.readers) {
     const Tap& tap = *shared.taps[reader.tap];
     region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
-    region.cache_slots =
-        std::max(region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)));
+    const double surge_cells = std::min(1.0, kSurgePriority * spare) * reader.net_share * static_cast<double>(SurgeCells(tap));
+    region.cells = std::max(region.cells, Quantize(surge_cells));
+    region.cache_slots = std::max(region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)));
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {

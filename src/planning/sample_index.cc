@@ -31,18 +31,23 @@ size_t SampleIndex::Selection::CountAllIn(const Prefix& prefix) const {
   return end - begin;
 }
 
+size_t SampleIndex::Selection::CountNetsIn(const Prefix& prefix) const {
+  const auto [begin, end] = PlacesOf(prefix);
+  return std::ranges::lower_bound(net_starts_, end) - std::ranges::lower_bound(net_starts_, begin);
+}
+
 std::pair<const PacketBatch&, uint32_t> SampleIndex::Selection::At(uint32_t place) const {
   const uint32_t packet = entries_[place].packet;
   return {*sample_->batches[packet / kBatch], packet % kBatch};
 }
 
 SampleIndex::SampleIndex(TrafficSample sample) : sample_(std::move(sample)) {
-  const std::jthread sources([&] { orders_[1] = Sorted(Field::kNetSrc); });
-  orders_[0] = Sorted(Field::kNetDst);
+  const std::jthread sources([&] { Sort(1, Field::kNetSrc); });
+  Sort(0, Field::kNetDst);
 }
 
-std::vector<SampleIndex::Entry> SampleIndex::Sorted(Field address) const {
-  std::vector<Entry> entries;
+void SampleIndex::Sort(size_t order, Field address) {
+ std::vector<Entry>& entries = orders_[order];
   for (uint32_t b = 0; b < sample_.batches.size(); ++b) {
     for (uint32_t i = 0; i < sample_.batches[b]->size; ++i) {
       const Packet& packet = sample_.batches[b]->packets[i];
@@ -53,7 +58,13 @@ std::vector<SampleIndex::Entry> SampleIndex::Sorted(Field address) const {
   std::ranges::sort(entries, [](const Entry& a, const Entry& b) {
     return a.version != b.version ? a.version < b.version : a.address < b.address;
   });
-  return entries;
+  const auto net = [&](uint32_t place) {
+    const Entry& entry = entries[place];
+    return std::pair(entry.version, entry.address >> (64 - (entry.version == kHasIpv6 ? kNetBitsV6 : kNetBitsV4)));
+  };
+  for (uint32_t place = 0; place < entries.size(); ++place) {
+    if (place == 0 || net(place) != net(place - 1)) net_starts_[order].push_back(place);
+  }
 }
 
 SampleIndex::Selection SampleIndex::Select(const pipeline::Table& shape,
@@ -67,6 +78,7 @@ SampleIndex::Selection SampleIndex::Select(const pipeline::Table& shape,
   Selection selection;
   selection.sample_ = &sample_;
   selection.entries_ = orders_[order];
+ selection.net_starts_ = net_starts_[order];
   selection.places_ =
       selections_.Get(wire::Encode(shape.match, std::vector(headers.begin(), headers.end()), order),
                       [&] { return Classify(shape.match, fields, orders_[order]); });

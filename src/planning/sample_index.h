@@ -12,6 +12,10 @@
 
 namespace needlepoint::planning {
 
+// The smallest networks that are routed on their own.
+inline constexpr int kNetBitsV4 = 24;
+inline constexpr int kNetBitsV6 = 48;
+
 // Thread-safe.
 class SampleIndex {
   struct Entry {
@@ -30,6 +34,8 @@ class SampleIndex {
 
     // Of all the sample's packets, selected or not.
     size_t CountAllIn(const Prefix& prefix) const;
+    // The /24s and /48s that they have.
+    size_t CountNetsIn(const Prefix& prefix) const;
 
     std::pair<const PacketBatch&, uint32_t> At(uint32_t place) const;
 
@@ -39,6 +45,7 @@ class SampleIndex {
 
     const TrafficSample* sample_ = nullptr;
     std::span<const Entry> entries_;
+ std::span<const uint32_t> net_starts_;
     std::shared_ptr<const std::vector<uint32_t>> places_;
   };
 
@@ -53,12 +60,13 @@ class SampleIndex {
  private:
   static constexpr size_t kMaxSelections = 256;
 
-  std::vector<Entry> Sorted(Field address) const;
+  void Sort(size_t order, Field address);
   std::vector<uint32_t> Classify(const pipeline::Match& match, const std::vector<Field>& fields,
                                  std::span<const Entry> order) const;
 
   const TrafficSample sample_;
   std::array<std::vector<Entry>, 2> orders_;  // By destination, and by source.
+  std::array<std::vector<uint32_t>, 2> net_starts_;  // Places in those.
   mutable Memo<std::vector<uint32_t>> selections_{kMaxSelections};
 };
 

@@ -12,11 +12,12 @@ namespace {
 using pipeline::TableKind;
 using Taps = std::vector<const Tap*>;
 
-constexpr int kLongestV4Cut = 24;
-constexpr int kLongestV6Cut = 48;
 constexpr double kEvenShare = 0.15;  // Of a tap's room, spread without regard to training.
 constexpr double kMostSlack = 4;     // Times its room, for a tap whose traffic could be anywhere.
 constexpr double kConvincingPackets = 64;  // In the sample, for it to be trusted halfway.
+
+// A run is divided by regions, so none should hold more than this part of a surge's victims.
+constexpr double kNetParts = 24;
 
 // Whether a key, or a mirrored packet, tells which of several regions it belongs to.
 bool SpansRegions(const Source& source) {
@@ -30,7 +31,7 @@ class Cutter {
       : taps_(taps),
         source_(taps.front()->source),
         trained_(!training.empty()),
-        selection_(training.index().Select(source_.shape, source_.scope_field)) {
+        selection_(training.index().Select(source_.shape, source_.scope_field)), all_nets_(WeightOf(Prefix::All(false)).nets + WeightOf(Prefix::All(true)).nets) {
     for (const Tap* tap : taps) {
       Weight& total = totals_.emplace_back();
       for (const Prefix& prefix : tap->source.scope) total.Add(WeightOf(prefix), 1);
@@ -51,9 +52,11 @@ class Cutter {
   struct Weight {
     double all = 0;  // Sampled packets; without training, the share of the address space.
     double matched = 0;
+ double nets = 0;
     void Add(const Weight& other, double sign) {
       all = std::max(0.0, all + sign * other.all);
       matched = std::max(0.0, matched + sign * other.matched);
+ nets = std::max(0.0, nets + sign * other.nets);
     }
   };
 
@@ -67,7 +70,7 @@ class Cutter {
   Weight WeightOf(const Prefix& prefix) const {
     if (!trained_) return {std::ldexp(1, -prefix.length)};
     return {static_cast<double>(selection_.CountAllIn(prefix)),
-            static_cast<double>(selection_.In(prefix).size())};
+            static_cast<double>(selection_.In(prefix).size()), static_cast<double>(selection_.CountNetsIn(prefix))};
   }
 
   std::vector<Root> FindRoots() const {
@@ -93,14 +96,16 @@ class Cutter {
   // Goes by all traffic, and not by the table's own, so that tables are cut at the same points.
   bool Overfills(const Weight& weight, const std::vector<uint32_t>& readers) const {
     return std::ranges::any_of(readers, [&](uint32_t tap) {
-      return taps_[tap]->parts > 1 && weight.all * taps_[tap]->parts > totals_[tap].all;
+      const uint32_t parts = taps_[tap]->parts;
+      const bool by_nets = SurgeCells(*taps_[tap]) > 0 && weight.nets * kNetParts > all_nets_;
+      return parts > 1 && (weight.all * parts > totals_[tap].all || by_nets);
     });
   }
 
   int LongestCut(bool v6) const {
     const pipeline::Operand& key = source_.shape.keys[*ScopedKey(source_)];
-    return v6 ? std::min<int>(key.v6_bits, kLongestV6Cut)
-              : std::min<int>(key.v4_bits, kLongestV4Cut);
+    return v6 ? std::min<int>(key.v6_bits, kNetBitsV6)
+              : std::min<int>(key.v4_bits, kNetBitsV4);
   }
 
   void Cut(const Prefix& prefix, const std::vector<Prefix>& nested,
@@ -155,7 +160,8 @@ class Cutter {
                     weights_[atom].matched / std::max(total.matched, 1.0), own_trust);
       Atom::Reader& reader = *std::ranges::find(atoms_[atom].readers, tap, &Atom::Reader::tap);
       reader.share = std::lerp(unknown, std::lerp(seen, 1 / count, kEvenShare), trust);
-      reader.spare_share = std::max(reader.share, taps_[tap]->load.struggled ? unknown : 0);
+      reader.net_share = weights_[atom].nets / std::max(all_nets_, 1.0);
+ reader.spare_share = std::max(reader.share, taps_[tap]->load.struggled ? unknown : 0);
       if (IsCrowded(atoms_[atom], *taps_[tap]))
         reader.spare_share = std::max(reader.spare_share, 1 / crowded);
     }
@@ -165,6 +171,7 @@ class Cutter {
   const Source& source_;
   const bool trained_;
   const SampleIndex::Selection selection_;
+ const double all_nets_;
   std::vector<Weight> totals_;  // By tap.
   std::vector<Atom> atoms_;
   std::vector<Weight> weights_;                         // By atom.

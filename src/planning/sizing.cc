@@ -38,6 +38,9 @@ constexpr int64_t kMostPins = 4'096;
 constexpr int64_t kSurgeKeys =
     4'096;  // Heavy keys that a network-wide leader should have room for.
 
+// Floods of opens are the usual attack on many hosts. Victims that share a cell split its seat.
+constexpr int64_t kCellsPerVictim = 5;
+
 constexpr double kFewestSamples = 256;
 constexpr double kVerdictsPerNode = 10;  // In a window.
 // What a key at the leader's threshold should spill, for each element that a follower must show.
@@ -86,10 +89,7 @@ void SizeLeader(Tap& tap) {
   tap.need.pins =
       std::clamp(Whole(std::max(2 * load.rows, load.rows > 0 ? near : 0)), kFewestPins, kMostPins);
   tap.want.pins = std::clamp(Whole(2 * load.heavy_keys), kFewestWantedPins, kMostPins);
-  if (IsNetworkWide(tap.source) && !load.small && !load.hot) {
-    tap.want.cells = std::max(tap.want.cells, kSurgeKeys);
-    tap.want.pins = std::max(tap.want.pins, kSurgeKeys / 4);
-  }
+  if (SurgeCells(tap) > 0 && !load.hot) tap.want.pins = std::max(tap.want.pins, kSurgeKeys / 4);
 }
 
 // A follower is often compared with its leader, so its cells should be as quiet where that is
@@ -315,6 +315,16 @@ uint32_t PartsFor(const Tap& tap, const Network& network) {
   const auto parts = static_cast<uint32_t>(tap.need.cells / kCellsPerPart / (spills ? 4 : 1));
   return std::clamp(std::bit_floor(parts), IsNetworkWide(tap.source) ? kFewestWideParts : 1,
                     spills ? kMostSpillingParts : kMostParts);
+}
+
+int64_t SurgeCells(const Tap& tap) {
+  const pipeline::Table& shape = tap.source.shape;
+  if (tap.role != Role::kLeader || !IsNetworkWide(tap.source) || tap.load.small || shape.keys.size() != 1 ||
+      Info(shape.keys[0].field).word != kDstWord || !shape.zoom_levels.empty()) {
+    return 0;
+  }
+  const bool counts_opens = shape.kind == TableKind::kReduce && OnlyOpens(shape);
+  return counts_opens ? kCellsPerVictim * kSurgeKeys : kSurgeKeys / 2;
 }
 
 const Tap* LeaderOf(const PlannedQuery& query) {

@@ -33,4 +33,8 @@ uint32_t PartsFor(const Tap& tap, const Network& network);
 // Null if there is none.
 const Tap* LeaderOf(const PlannedQuery& query);
 
+// Cells that it wants spread over all live networks, whatever their traffic: a surge
+// may aim at any of them.
+int64_t SurgeCells(const Tap& tap);
+
 }  // namespace needlepoint::planning

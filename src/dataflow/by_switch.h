@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace needlepoint::dataflow {
 
 // Most keys are seen at a few switches and some at all, and a run looks up every switch for each.
@@ -42,8 +44,8 @@ class BySwitch {
   }
 
   void Prefetch() const {
-    __builtin_prefetch(entries_.data());
-    __builtin_prefetch(places_.data());
+    PrefetchAt(entries_.data());
+    PrefetchAt(places_.data());
   }
 
   auto begin() { return entries_.begin(); }

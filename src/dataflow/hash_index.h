@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace needlepoint::dataflow {
 
 // Items are numbered from 0 as they are added. Unlike a hash map it holds no key, so it takes 8
@@ -36,7 +38,7 @@ class HashIndex {
   }
 
   void Prefetch(uint64_t hash) const {
-    if (!slots_.empty()) __builtin_prefetch(&slots_[TagOf(hash) & (slots_.size() - 1)]);
+    if (!slots_.empty()) PrefetchAt(&slots_[TagOf(hash) & (slots_.size() - 1)]);
   }
 
  private:
@@ -70,14 +72,20 @@ class HashIndex {
   uint32_t size_ = 0;
 };
 
-// Calls `visit(i, hash_of(i))` for each i below `count`. A large index is not in the cache, so the
-// slots of several are asked for before the first is needed.
-void ForEachHashed(const HashIndex& index, size_t count, const auto& hash_of, const auto& visit) {
-  constexpr size_t kBatch = 32;
+// Calls `visit(i, hash_of(i))` for each i below `count`. A large index and its items are not in the
+// cache, so it asks for several slots, and has `prefetch` ask for their items, before any is
+// needed.
+void ForEachHashed(const HashIndex& index, size_t count, const auto& hash_of, const auto& prefetch,
+                   const auto& visit) {
+  constexpr size_t kBatch = 64;
   std::array<uint64_t, kBatch> hashes;
   for (size_t first = 0; first < count; first += kBatch) {
     const size_t size = std::min(kBatch, count - first);
     for (size_t i = 0; i < size; ++i) index.Prefetch(hashes[i] = hash_of(first + i));
+    for (size_t i = 0; i < size; ++i) {
+      const uint32_t likely = index.Find(hashes[i], [](uint32_t) { return true; });
+      if (likely != HashIndex::kNone) prefetch(likely);
+    }
     for (size_t i = 0; i < size; ++i) visit(first + i, hashes[i]);
   }
 }

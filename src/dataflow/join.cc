@@ -49,6 +49,8 @@ class Joiner {
         return {.columns = output_.columns, .rows = {AnyRow(output_.columns)}};
       }
     }
+    // With no key left, a row that is certainly absent overrides nothing.
+    if (!pairs_.empty()) std::erase_if(rows, [](const Row& row) { return row.most == 0; });
     std::ranges::move(pairs_, std::back_inserter(rows));
     return std::move(output_);
   }
@@ -76,9 +78,10 @@ class Joiner {
       return
           [&](uint32_t point) { return MayAgree(row, on, right_.rows[firsts[point]], right_on_); };
     };
+    const auto prefetch = [&](uint32_t point) { Prefetch(right_.rows[firsts[point]]); };
     next_equal_.assign(right_.rows.size(), kNone);
     const auto hash_right = [&](size_t i) { return HashPoint(right_.rows[i], right_on_); };
-    ForEachHashed(index, right_.rows.size(), hash_right, [&](uint32_t i, uint64_t hash) {
+    ForEachHashed(index, right_.rows.size(), hash_right, prefetch, [&](uint32_t i, uint64_t hash) {
       const Row& row = right_.rows[i];
       if (!IsPoint(row, right_on_)) {
         if (row.most > 0) right_loose_.push_back(&row);
@@ -95,7 +98,7 @@ class Joiner {
     owned_.resize(right_.rows.size());
     std::vector<uint32_t> first_equal(output_.rows.size(), kNone);
     const auto hash_left = [&](size_t i) { return HashPoint(output_.rows[i], left_on_); };
-    ForEachHashed(index, output_.rows.size(), hash_left, [&](size_t i, uint64_t hash) {
+    ForEachHashed(index, output_.rows.size(), hash_left, prefetch, [&](size_t i, uint64_t hash) {
       const Row& row = output_.rows[i];
       const uint32_t point =
           IsPoint(row, left_on_) ? index.Find(hash, equals(row, left_on_)) : kNone;

@@ -79,6 +79,7 @@ class KeyedReader : public Reader {
   // keyed_scan.cc
   void Weigh(const std::function<uint64_t(uint32_t)>& volume_at);
   void SetQuiet(std::optional<int64_t> quiet);
+  std::optional<int64_t> Negligible() const;
   void Refresh();
   int64_t KthWeight() const;
   std::vector<uint64_t> Shares(uint64_t total, const std::vector<uint32_t>& among) const;

@@ -40,10 +40,11 @@ class KeyedReader::RowMaker {
       if (cell.unnamed == ledger_.Unrecorded(cell.shift)) continue;
       AddToCrowd(cell, cell.unnamed);
     }
-    if (!reader_.quiet_) relation_.rows.reserve(ledger_.keys().size() + kSpareRows);
+    if (!reader_.quiet_) relation_.rows.reserve(ledger_.table().size() + kSpareRows);
     for (const KeyRecord& key : ledger_.keys()) {
       if (reader_.Sees(key.cell)) AddKey(key);
     }
+    if (!reader_.quiet_) AddExactKeys();
     if (keyless_) return std::move(relation_);
     for (const auto& [index, crowd] : crowds_) {
       members[index].assign(crowd.cells.begin(), crowd.cells.end());
@@ -56,8 +57,6 @@ class KeyedReader::RowMaker {
   }
 
  private:
-  using Bounds = absl::InlinedVector<Bound, 2>;
-
   // The crowded cells of a region share a row, as users cannot tell them apart.
   struct Crowd {
     const CellRecord* cell = nullptr;
@@ -72,9 +71,9 @@ class KeyedReader::RowMaker {
     crowd.cells.insert(cell.index);
   }
 
-  Bounds Values(Estimate estimate, int shift) const {
+  Cells Values(Estimate estimate, int shift) const {
     if (blind_) estimate.unseen = tally_.unknown();
-    Bounds values;
+    Cells values;
     for (size_t i = 0; i < estimate.seen.size(); ++i) values.push_back(tally_.BoundOf(estimate, i));
     if (ledger_.IsDistinct()) {
       const int64_t most =
@@ -113,26 +112,41 @@ class KeyedReader::RowMaker {
   }
 
   void AddKey(const KeyRecord& key) {
-    if (key.key.size() != pipeline::WordsOf(map_.table().keys) || Fold(key)) return;
-    Row& row = relation_.rows.emplace_back();
-    row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
-    Bounds values = Values(key.estimate, key.shift);
+    if (Fold(key)) return;
+    Cells values = Values(key.estimate, key.shift);
     if (key.skim_shift > 0) values[0] = WithSkim(key, values[0]);
-    row.cells.reserve(map_.table().keys.size() + values.size());
-    for (const Value& value : map_.Unpack(key.key)) row.cells.push_back(Bound::Of(value));
-    const int64_t packets = key.cell != nullptr ? values[0].high() : 0;
-    if (bag_) {
-      row.fewest = key.occurs ? values[0].low() : 0;
-      row.most = packets;
-      return;
+    Row& row = AddKey(key.key, values, key.occurs);
+    if (key.cell == nullptr) row.fewest = row.most = 0;
+    row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
+  }
+
+  // Those that needed no record.
+  void AddExactKeys() {
+    const KeyTable& table = ledger_.table();
+    Estimate estimate{tally_.none(), tally_.none()};
+    for (uint32_t row = 0; row < table.size(); ++row) {
+      if (table.RecordAt(row) != nullptr) continue;
+      std::ranges::copy(table.SumsAt(row), estimate.seen.begin());
+      AddKey(table.KeyAt(row), Values(estimate, 0), true);
     }
-    row.cells.insert(row.cells.end(), values.begin(), values.end());
-    row.most = packets > 0 ? 1 : 0;
-    row.fewest = key.occurs ? row.most : 0;
+  }
+
+  Row& AddKey(KeyTable::Words key, const Cells& values, bool occurs) {
+    Row& row = relation_.rows.emplace_back();
+    for (const Value& value : map_.Unpack(key)) row.cells.push_back(Bound::Of(value));
+    if (bag_) {
+      row.fewest = occurs ? values[0].low() : 0;
+      row.most = values[0].high();
+      return row;
+    }
+    for (const Bound& value : values) row.cells.push_back(value);
+    row.most = values[0].high() > 0 ? 1 : 0;
+    row.fewest = occurs ? row.most : 0;
+    return row;
   }
 
   void AddRemainder() {
-    Bounds values;
+    Cells values;
     for (const int shift : map_.shifts()) {
       Counts most = ledger_.Unrecorded(shift);
       if (const int64_t quiet = reader_.quiet_by_shift_.at(shift); quiet >= 0) {
@@ -140,7 +154,7 @@ class KeyedReader::RowMaker {
         most = tally_.unknown();
         most[ledger_.measure()] = size;
       }
-      const Bounds these = Values({tally_.none(), most}, shift);
+      const Cells these = Values({tally_.none(), most}, shift);
       if (values.empty()) values = these;
       for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
     }
@@ -149,7 +163,7 @@ class KeyedReader::RowMaker {
             {reader_.About(Doubt::About::kRemainder).Pack()});
   }
 
-  void AddRows(const std::vector<std::vector<Bound>>& patterns, const Bounds& values,
+  void AddRows(const std::vector<std::vector<Bound>>& patterns, const Cells& values,
                const Doubts& doubts) {
     for (const std::vector<Bound>& pattern : patterns) {
       Cells cells(pattern.begin(), pattern.end());

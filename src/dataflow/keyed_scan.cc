@@ -26,6 +26,9 @@ constexpr uint32_t kFewestSwitchesToSurvey = 16;
 
 constexpr int64_t kHeavyDivisor = 4;
 
+// A key that cannot have more than this part of the quiet bound gets no row and no pin.
+constexpr int64_t kNegligibleDivisor = 8;
+
 // Entries that a first scan makes room for beyond the last window's: at each switch, and in all.
 constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
@@ -128,8 +131,14 @@ int64_t KeyedReader::KthWeight() const {
   return weights[style_.top - 1];
 }
 
+// A leader that has given up its bound still needs a record of each key, for followers and `top`.
+std::optional<int64_t> KeyedReader::Negligible() const {
+  if (quiet_ && *quiet_ >= 0) return *quiet_ / kNegligibleDivisor;
+  return quiet_ || style_.local_bounds ? std::optional(-1) : std::nullopt;
+}
+
 void KeyedReader::Refresh() {
-  ledger_.Settle(absent_);
+  ledger_.Settle(absent_, Negligible());
   const auto surveyed = [&](uint32_t s) { return summaries_[s].has_value(); };
   if (surveys_ && std::ranges::any_of(askable_, surveyed)) {
     surveys_ = false;

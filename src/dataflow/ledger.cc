@@ -10,26 +10,11 @@ using pipeline::Fetch;
 using pipeline::Key;
 using pipeline::kUnbounded;
 
-// The record of whichever cell holds the key at this switch, if that cell has been read.
-template <typename Cell>
-auto* ReadCellAt(Cell& cell, uint32_t s) {
-  const auto read = [&](Cell& level) {
-    auto* found = level.at.Find(s);
-    return found != nullptr && !found->rest.empty() ? found : nullptr;
-  };
-  auto* at = read(cell);
-  for (size_t i = 0; at == nullptr && i < cell.parents.size(); ++i) at = read(*cell.parents[i]);
-  return at;
-}
+// A shorter list is cheap to keep in full, and where a key was seen steers later questions.
+constexpr size_t kFewestBulkEntries = 256;
 
-// Records are far more than the caches hold, so loops ask for them this many turns early.
-constexpr size_t kLookAhead = 4;
-
-void Prefetch(const auto& record) {
-  constexpr size_t kCacheLineBytes = 64;
-  for (size_t offset = 0; offset < sizeof(record); offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&record) + offset);
-  }
+uint64_t HashOf(const CellId& id) {
+  return Mix((uint64_t{id.region} << 32 | id.index) ^ Mix(id.prefix.high ^ id.prefix.low));
 }
 
 void Advance(Held& held, const Fetch& fetch) {
@@ -43,21 +28,29 @@ Ledger::Ledger(const ViewMap& map, uint8_t measure, size_t switches)
       measure_(measure),
       tally_(map.table().measures, measure),
       sources_(switches),
-      key_of_(0, KeyHash{Mix(map.secret())}) {}
+      table_(pipeline::WordsOf(map.table().keys), tally_.none(), map.secret()),
+      stray_{.estimate = {tally_.none(), tally_.none()}} {}
 
 void Ledger::MarkStale(CellRecord& cell) {
   if (!std::exchange(cell.stale, true)) stale_.push_back(&cell);
 }
 
 CellRecord* Ledger::Record(const CellId& id, const Key& name) {
-  CellRecord*& cell = cell_of_[id];
-  if (cell == nullptr) {
-    const auto index = static_cast<uint32_t>(cells_.size());
-    cell = &cells_.emplace_back(CellRecord{
+  const uint32_t index =
+      cell_index_.FindOrAdd(HashOf(id), [&](uint32_t known) { return cells_[known].id == id; });
+  if (index == cells_.size()) {
+    cells_.emplace_back(CellRecord{
         .id = id, .name = map_.NameOf(id, name), .index = index, .shift = map_.Shift(id.region)});
   }
-  MarkStale(*cell);
-  return cell;
+  CellRecord& cell = cells_[index];
+  MarkStale(cell);
+  return &cell;
+}
+
+const CellRecord* Ledger::Find(const CellId& id) const {
+  const uint32_t index =
+      cell_index_.Find(HashOf(id), [&](uint32_t known) { return cells_[known].id == id; });
+  return index == HashIndex::kNone ? nullptr : &cells_[index];
 }
 
 CellRecord* Ledger::CellNamed(const Key& key) {
@@ -74,12 +67,17 @@ CellRecord* Ledger::CellNamed(const Key& key) {
 }
 
 KeyRecord& Ledger::Track(const Key& key) {
-  KeyRecord*& record = key_of_[key];
+  return table_.IsKey(key) ? RecordAt(table_.RowOf(key, table_.Hash(key))) : stray_;
+}
+
+KeyRecord& Ledger::RecordAt(uint32_t row) {
+  KeyRecord*& record = table_.RecordAt(row);
   if (record == nullptr) {
-    const auto index = static_cast<uint32_t>(keys_.size());
-    record = &keys_.emplace_back(KeyRecord{.key = key, .index = index, .cell = CellNamed(key)});
-    // What is not a key at all is certainly not there, and must not be unpacked.
-    if (key.size() != pipeline::WordsOf(map_.table().keys)) record->cell = nullptr;
+    record = &keys_.emplace_back();
+    record->key.assign(table_.KeyAt(row).begin(), table_.KeyAt(row).end());
+    record->index = keys_.size() - 1;
+    record->row = row;
+    record->cell = CellNamed(record->key);
     record->estimate = {tally_.none(), tally_.none()};
     if (record->cell == nullptr) return *record;
     record->shift = record->cell->shift;
@@ -89,39 +87,77 @@ KeyRecord& Ledger::Track(const Key& key) {
   return *record;
 }
 
-// Each turn takes three later items one link further: to the index, the record, what it points to.
-void Ledger::LookAhead(const std::vector<pipeline::Reading>& items, size_t i) const {
-  if (i + 3 * kLookAhead >= items.size()) return;
-  key_of_.prefetch(items[i + 3 * kLookAhead].key);
-  if (const auto far = key_of_.find(items[i + 2 * kLookAhead].key); far != key_of_.end()) {
-    Prefetch(*far->second);
-  }
-  if (const auto near = key_of_.find(items[i + kLookAhead].key); near != key_of_.end()) {
-    const KeyRecord& key = *near->second;
-    if (key.cell != nullptr) Prefetch(*key.cell);
-    key.at.Prefetch();
-  }
-}
-
 void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
                     const pipeline::Section& section) {
-  AbsorbScan(switch_index, ask, section);
+  if (IsBulk(switch_index, ask, section)) {
+    AbsorbBulk(switch_index, section);
+  } else {
+    AbsorbDeferred(switch_index);
+    AbsorbEntries(switch_index, section.entries, false);
+  }
+  AbsorbCutoffs(switch_index, ask, section);
   AbsorbProbes(switch_index, ask, section);
   AbsorbSpills(switch_index, ask, section);
 }
 
-void Ledger::AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
-  Source& source = sources_[s];
-  for (size_t i = 0; i < section.entries.size(); ++i) {
-    LookAhead(section.entries, i);
-    const pipeline::Reading& entry = section.entries[i];
-    if (map_.IsCellName(entry.key)) {
-      AbsorbAnonymous(s, entry);
-    } else {
-      AbsorbReading(s, entry, false);
-    }
-  }
+// Whether it is part of a long list of the whole view, in which no entry can be a repeat.
+bool Ledger::IsBulk(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) const {
+  const Source& source = sources_[s];
+  return section.entries.size() + source.deferred.size() >= kFewestBulkEntries && ask.cutoff == 0 &&
+         ask.cell_cutoffs.empty() && ask.probes.empty() && ask.fetches.empty() &&
+         ask.except.size() == source.listed.size() && !source.summed && !IsDistinct() &&
+         !map_.Zooms();
+}
 
+void Ledger::AbsorbBulk(uint32_t s, const pipeline::Section& section) {
+  Source& source = sources_[s];
+  if (section.more_entries > 0) {
+    for (const pipeline::Reading& entry : section.entries) source.listed.push_back(entry.key);
+    source.deferred.insert(source.deferred.end(), section.entries.begin(), section.entries.end());
+    return;
+  }
+  AbsorbEntries(s, std::exchange(source.deferred, {}), true);
+  AbsorbEntries(s, section.entries, true);
+  source.summed = true;
+}
+
+void Ledger::AbsorbDeferred(uint32_t s) {
+  Source& source = sources_[s];
+  source.listed.resize(source.listed.size() - source.deferred.size());
+  AbsorbEntries(s, std::exchange(source.deferred, {}), false);
+}
+
+// Whether its cell holds nothing else at that switch. A pinned key keeps its record, to stay
+// pinned.
+bool Ledger::IsExact(const pipeline::Reading& reading) const {
+  return !reading.pinned && tally_.IsNone(reading.rest) && tally_.IsPlain(reading.counted);
+}
+
+void Ledger::AbsorbEntries(uint32_t s, std::span<const pipeline::Reading> entries, bool sum) {
+  const auto hash_of = [&](size_t i) { return table_.Hash(entries[i].key); };
+  const auto prefetch = [&](uint32_t row) { table_.Prefetch(row); };
+  ForEachHashed(table_.index(), entries.size(), hash_of, prefetch, [&](size_t i, uint64_t hash) {
+    const pipeline::Reading& entry = entries[i];
+    if (!table_.IsKey(entry.key)) {
+      if (map_.IsCellName(entry.key)) AbsorbAnonymous(s, entry);
+      return;
+    }
+    const uint32_t row = table_.RowOf(entry.key, hash);
+    if (sum && IsExact(entry) && !HasRead(row, s)) {
+      tally_.Add(table_.SumsAt(row), entry.counted);
+    } else {
+      AbsorbReading(s, entry, row, false);
+    }
+  });
+}
+
+bool Ledger::HasRead(uint32_t row, uint32_t s) const {
+  const KeyRecord* key = table_.RecordAt(row);
+  return key != nullptr && key->at.Find(s) != nullptr;
+}
+
+void Ledger::AbsorbCutoffs(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
+  Source& source = sources_[s];
   const auto proved = [&](uint64_t asked) {
     return section.more_entries > 0 ? std::max({asked, section.withheld, uint64_t{1}}) : asked;
   };
@@ -147,7 +183,10 @@ void Ledger::AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Se
 }
 
 void Ledger::AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
-  for (const pipeline::Reading& reading : section.keys) AbsorbReading(s, reading, true);
+  for (const pipeline::Reading& reading : section.keys) {
+    if (!table_.IsKey(reading.key)) continue;
+    AbsorbReading(s, reading, table_.RowOf(reading.key, table_.Hash(reading.key)), true);
+  }
   for (size_t i = 0; i < std::min<size_t>(section.probes_done, ask.probes.size()); ++i) {
     KeyRecord& key = Track(ask.probes[i].key);
     if (key.cell == nullptr) continue;
@@ -168,8 +207,10 @@ void Ledger::AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry) {
   sources_[s].listed.push_back(entry.key);
 }
 
-void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool probed) {
-  KeyRecord& key = Track(reading.key);
+void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_t row,
+                           bool probed) {
+  if (sources_[s].summed && IsExact(reading) && !HasRead(row, s)) return;  // It is in the sums.
+  KeyRecord& key = RecordAt(row);
   if (key.cell == nullptr) return;
   CellRecord* cell = key.cell;
   for (CellRecord* parent : key.cell->parents) {
@@ -213,161 +254,10 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
     if (cell == nullptr || fetch.sample_shift > 0) continue;
     if (fetch.of == Fetch::Of::kKey) {
       Advance(Track(fetch.key).at.Get(s).spills, fetch);
-    } else if (CellRecord::AtSwitch* at = ReadCellAt(*cell, s)) {
+    } else if (CellRecord::AtSwitch* at = cell->ReadAt(s)) {
       Advance(at->spills, fetch);
     }
   }
-}
-
-uint32_t Ledger::SpillsAccounted(const KeyRecord::AtSwitch& at) {
-  return std::max(at.spills_seen, at.spills.fetched);
-}
-
-// The key may be an entry that was not listed, or hide in the rest of a cell that was.
-Counts Ledger::UnnamedAt(const CellRecord& cell, uint32_t switch_index) const {
-  Counts bound = tally_.Under(CutoffAt(cell, switch_index), cell.shift);
-  if (const auto* at = ReadCellAt(cell, switch_index)) tally_.Loosen(bound, at->unexplained);
-  return bound;
-}
-
-bool Ledger::IsSilent(const KeyRecord& key, uint32_t s) const {
-  return key.at.Find(s) == nullptr && ReadCellAt(std::as_const(*key.cell), s) == nullptr;
-}
-
-uint64_t Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index, size_t measure) const {
-  if (!IsSilent(key, switch_index)) return UnseenAt(key, switch_index)[measure];
-  const uint64_t cutoff = std::min(CutoffAt(*key.cell, switch_index), key.CutoffAt(switch_index));
-  return tally_.Under(cutoff, key.shift, measure);
-}
-
-Counts Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index) const {
-  const KeyRecord::AtSwitch* found = key.at.Find(switch_index);
-  if (found == nullptr || found->counted.empty()) {
-    Counts bound = UnnamedAt(*key.cell, switch_index);
-    tally_.Tighten(bound, tally_.Under(key.CutoffAt(switch_index), key.shift));
-    return bound;
-  }
-  const KeyRecord::AtSwitch& at = *found;
-  const uint32_t accounted = SpillsAccounted(at);
-  if (at.spills.whole && accounted >= at.spills.count) return tally_.none();
-  Counts bound = at.pin_overflow;
-  if (bound.empty()) {
-    const auto* in_cell = ReadCellAt(*key.cell, switch_index);
-    bound = in_cell != nullptr ? in_cell->unexplained : tally_.unknown();
-  }
-  if (IsDistinct()) {
-    // What the switch counted are pairs that seemed new: only their spills show which were.
-    tally_.Add(bound, {at.counted[0] - std::min<uint64_t>(at.counted[0], accounted)});
-    if (at.spills.whole) tally_.Tighten(bound, {at.spills.count - accounted});
-  }
-  return bound;
-}
-
-// Takes the key's spills out of the rest of its cells.
-void Ledger::Explain(const KeyRecord& key) {
-  for (const auto& [s, at] : key.at) {
-    if (SpillsAccounted(at) == 0 || !at.pin_overflow.empty()) continue;
-    CellRecord::AtSwitch* in_cell = ReadCellAt(*key.cell, s);
-    if (in_cell == nullptr) continue;
-    if (!IsDistinct()) {
-      if (!at.spilled.empty()) tally_.Remove(in_cell->unexplained, at.spilled);
-    } else if (!at.counted.empty() || in_cell->listed) {
-      const uint64_t counted = at.counted.empty() ? 0 : at.counted[0];
-      tally_.Remove(in_cell->unexplained,
-                    {std::max<uint64_t>(SpillsAccounted(at), counted) - counted});
-    }
-  }
-}
-
-void Ledger::SettleCell(CellRecord& cell) {
-  const int shift = cell.shift;
-  cell.unnamed_parts = silences_.at(shift);
-  const auto replace_silence = [&](uint32_t s) {
-    if (absent_[s]) return;
-    tally_.Remove(cell.unnamed_parts, tally_.Under(sources_[s].cutoff, shift));
-    tally_.Add(cell.unnamed_parts, UnnamedAt(cell, s));
-  };
-  if (map_.Zooms()) {
-    for (uint32_t s = 0; s < sources_.size(); ++s) replace_silence(s);
-  } else {
-    for (const auto& [s, at] : cell.at) replace_silence(s);
-    for (const auto& [s, cutoff] : cell.cutoffs) {
-      if (absent_[s] || cell.at.Find(s) != nullptr) continue;
-      tally_.MoveCutoff(cell.unnamed_parts, sources_[s].cutoff, cutoff, shift);
-    }
-  }
-  // An unread level of a table that zooms is covered by the level above it.
-  cell.unnamed = cell.read || !map_.Zooms() ? tally_.Total(cell.unnamed_parts) : tally_.none();
-}
-
-void Ledger::SettleKey(KeyRecord& key) {
-  Counts named = tally_.none();
-  RunningTotal unseen = key.cell->unnamed_parts;
-  key.occurs = false;
-  const auto narrow = [&](uint32_t s) {
-    tally_.Remove(unseen, UnnamedAt(*key.cell, s));
-    tally_.Add(unseen, UnseenAt(key, s));
-  };
-  for (uint32_t s = 0; s < key.cutoffs.size(); ++s) {
-    const uint64_t cutoff = key.cutoffs[s];
-    if (cutoff == kUnbounded || absent_[s] || key.at.Find(s) != nullptr) continue;
-    if (IsSilent(key, s)) {
-      const uint64_t before = CutoffAt(*key.cell, s);
-      tally_.MoveCutoff(unseen, before, std::min(before, cutoff), key.shift);
-    } else {
-      narrow(s);
-    }
-  }
-  for (const auto& [s, at] : key.at) {
-    if (!absent_[s]) narrow(s);
-    if (!at.counted.empty()) tally_.Add(named, at.counted);
-    if (!at.spilled.empty()) tally_.Add(named, at.spilled);
-    key.occurs |= at.spills.count > 0 || at.spills_seen > 0;
-  }
-  key.occurs |= named[0] > 0;
-  key.estimate.seen = IsDistinct() ? Counts{key.elements.size()} : named;
-  key.weight = std::max(named[measure_], key.estimate.seen[measure_]);
-  key.estimate.unseen = tally_.Total(unseen);
-}
-
-void Ledger::SettleSilences(const std::vector<bool>& absent) {
-  all_stale_ |= absent != absent_;
-  if (!all_stale_) return;
-  absent_ = absent;
-  for (const int shift : map_.shifts()) {
-    RunningTotal& silence = silences_[shift] = tally_.Zero();
-    for (uint32_t s = 0; s < sources_.size(); ++s) {
-      if (!absent[s]) tally_.Add(silence, tally_.Under(sources_[s].cutoff, shift));
-    }
-  }
-}
-
-void Ledger::Settle(const std::vector<bool>& absent) {
-  SettleSilences(absent);
-  // The levels of a table that zooms rest on each other.
-  if (std::exchange(all_stale_, false) || (map_.Zooms() && !stale_.empty())) {
-    stale_.clear();
-    for (CellRecord& cell : cells_) stale_.push_back(&cell);
-  }
-  const auto explain = [&](CellRecord& cell) {
-    for (auto& [s, at] : cell.at) at.unexplained = at.rest;
-    for (const KeyRecord* key : cell.keys) Explain(*key);
-  };
-  for (size_t i = 0; map_.Zooms() && i < stale_.size(); ++i) explain(*stale_[i]);  // Widest first.
-  for (size_t i = 0; i < stale_.size(); ++i) {
-    if (i + 3 * kLookAhead < stale_.size()) {
-      Prefetch(*stale_[i + 3 * kLookAhead]);
-      stale_[i + 2 * kLookAhead]->at.Prefetch();
-      for (const KeyRecord* key : stale_[i + 2 * kLookAhead]->keys) Prefetch(*key);
-      for (const KeyRecord* key : stale_[i + kLookAhead]->keys) key->at.Prefetch();
-    }
-    CellRecord* cell = stale_[i];
-    if (!map_.Zooms()) explain(*cell);
-    SettleCell(*cell);
-    for (KeyRecord* key : cell->keys) SettleKey(*key);
-    cell->stale = false;
-  }
-  stale_.clear();
 }
 
 }  // namespace needlepoint::dataflow

@@ -1,21 +1,24 @@
 // All that the switches have said about one keyed view in one window, and all that their silence
 // has proved. It records facts and adds them up; what to ask next is decided elsewhere.
+//
+// A record keeps what each switch said, to bound what the others withheld. A switch that lists its
+// whole view withholds nothing, so there an entry with no rest is only added to its key's sums, and
+// most keys of such a view never get a record.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <boost/container/deque.hpp>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "dataflow/by_switch.h"
+#include "dataflow/key_table.h"
 #include "dataflow/tally.h"
 #include "dataflow/view_map.h"
 
 namespace needlepoint::dataflow {
-
-struct KeyRecord;
 
 // Records stay where they are, and lie side by side: std::deque would allocate each by itself.
 template <typename T>
@@ -53,7 +56,21 @@ struct CellRecord {
   Counts unnamed;                           // The most that a key with no record can have.
   RunningTotal unnamed_parts;
   int tightenings = 0;
+
+  // Its own record at the switch if it has been read there, or else a wider cell's that has.
+  const AtSwitch* ReadAt(uint32_t s) const;
+  AtSwitch* ReadAt(uint32_t s) { return const_cast<AtSwitch*>(std::as_const(*this).ReadAt(s)); }
 };
+
+inline const CellRecord::AtSwitch* CellRecord::ReadAt(uint32_t s) const {
+  const auto read = [&](const CellRecord& level) {
+    const AtSwitch* found = level.at.Find(s);
+    return found != nullptr && !found->rest.empty() ? found : nullptr;
+  };
+  const AtSwitch* found = read(*this);
+  for (size_t i = 0; found == nullptr && i < parents.size(); ++i) found = read(*parents[i]);
+  return found;
+}
 
 struct KeyRecord {
   struct AtSwitch {
@@ -68,6 +85,7 @@ struct KeyRecord {
   };
   pipeline::Key key;
   uint32_t index = 0;
+  uint32_t row = 0;            // In the KeyTable.
   int shift = 0;               // Its cell's.
   CellRecord* cell = nullptr;  // The finest; none if the key lies outside the view.
   BySwitch<AtSwitch> at;
@@ -97,6 +115,8 @@ class Ledger {
     std::vector<CellRecord*> cells;  // Those with a cutoff of their own here.
     std::vector<pipeline::Key> listed;
     absl::flat_hash_set<uint32_t> serials;
+    std::vector<pipeline::Reading> deferred;  // The last of `listed`, until the rest have come.
+    bool summed = false;  // It listed everything, and its exact entries went into sums.
   };
 
   // `map` must outlive it.
@@ -105,12 +125,15 @@ class Ledger {
   // `section` is empty if the switch left it out.
   void Absorb(uint32_t switch_index, const pipeline::Ask& ask, const pipeline::Section& section);
 
+  // Gives the key a record.
   KeyRecord& Track(const pipeline::Key& key);
-  bool Tracks(const pipeline::Key& key) const { return key_of_.contains(key); }
+  bool Tracks(const pipeline::Key& key) const { return table_.FindRecord(key) != nullptr; }
   CellRecord* CellNamed(const pipeline::Key& key);
 
   // Brings every estimate up to date. What an `absent` switch has not shown is taken not to exist.
-  void Settle(const std::vector<bool>& absent);
+  // Afterwards a key with sums but no record has at most `negligible`, in the cutoffs' measure; if
+  // that is not given, it has exactly its sums.
+  void Settle(const std::vector<bool>& absent, std::optional<int64_t> negligible);
 
   // The part of Settle that Unrecorded needs.
   void SettleSilences(const std::vector<bool>& absent);
@@ -134,31 +157,38 @@ class Ledger {
   uint8_t measure() const { return measure_; }
   bool IsDistinct() const { return map_.table().kind == pipeline::TableKind::kDistinct; }
   const std::vector<Source>& sources() const { return sources_; }
+  const KeyTable& table() const { return table_; }
   Records<CellRecord>& cells() { return cells_; }
   Records<KeyRecord>& keys() { return keys_; }
   const Records<CellRecord>& cells() const { return cells_; }
   const Records<KeyRecord>& keys() const { return keys_; }
 
  private:
-  struct KeyHash {
-    size_t operator()(const pipeline::Key& key) const { return pipeline::HashKey(key, secret); }
-    uint64_t secret = 0;
-  };
-
-  void AbsorbScan(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
+  // ledger.cc
+  bool IsBulk(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) const;
+  void AbsorbBulk(uint32_t s, const pipeline::Section& section);
+  void AbsorbDeferred(uint32_t s);
+  void AbsorbEntries(uint32_t s, std::span<const pipeline::Reading> entries, bool sum);
+  void AbsorbCutoffs(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry);
-  void AbsorbReading(uint32_t s, const pipeline::Reading& reading, bool probed);
+  void AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_t row, bool probed);
+  bool HasRead(uint32_t row, uint32_t s) const;
+  bool IsExact(const pipeline::Reading& reading) const;
+  KeyRecord& RecordAt(uint32_t row);
   CellRecord* Record(const CellId& id, const pipeline::Key& name);
+  const CellRecord* Find(const CellId& id) const;
+  void MarkStale(CellRecord& cell);
 
+  // ledger_bounds.cc
   // Whether nothing but cutoffs is known of the key and its cell there.
   bool IsSilent(const KeyRecord& key, uint32_t s) const;
-  void LookAhead(const std::vector<pipeline::Reading>& items, size_t i) const;
-  void MarkStale(CellRecord& cell);
   void Explain(const KeyRecord& key);
   void SettleCell(CellRecord& cell);
   void SettleKey(KeyRecord& key);
+  void SettleStale();
+  bool NeedsRecord(uint32_t row, const Counts& unrecorded) const;
 
   const ViewMap& map_;
   const uint8_t measure_;
@@ -166,12 +196,14 @@ class Ledger {
   std::vector<Source> sources_;
   Records<CellRecord> cells_;
   Records<KeyRecord> keys_;
-  absl::flat_hash_map<CellId, CellRecord*> cell_of_;
-  absl::flat_hash_map<pipeline::Key, KeyRecord*, KeyHash> key_of_;
+  HashIndex cell_index_;
+  KeyTable table_;
+  KeyRecord stray_;  // Stands for whatever is not a key at all.
 
   std::vector<CellRecord*> stale_;
   bool all_stale_ = true;  // A silence has changed, and every estimate rests on those.
   std::vector<bool> absent_;
+  std::optional<int64_t> negligible_;
   std::map<int, RunningTotal> silences_;  // Of all present switches, by sample shift.
 };
 

@@ -22,6 +22,7 @@ void MirrorReader::Take(uint32_t switch_index, const pipeline::Ask& ask,
       std::span(all).subspan(std::min<size_t>(fetched - ask.fetches[0].skip, all.size()));
   ForEachHashed(
       index_, rows.size(), [&](size_t i) { return HashBytes(rows[i], map_.secret()); },
+      [&](uint32_t known) { Prefetch(alike_[known]); },
       [&](size_t i, uint64_t hash) { fetched += Count(rows[i], hash) ? 1 : 0; });
 }
 

@@ -21,13 +21,13 @@ void TidyDoubts(Row& row) {
 // A row that is certainly absent is worth keeping only while it overrides one for "any other key".
 void Tidy(Relation& relation) {
   bool any_absent = false;
-  bool overrides = false;
   for (Row& row : relation.rows) {
     TidyDoubts(row);
     any_absent |= row.most == 0;
-    overrides |= relation.key && row.most > 0 && !IsPoint(row, *relation.key);
   }
   if (!any_absent) return;
+  const auto is_open = [&](const Row& row) { return row.most > 0 && !IsPoint(row, *relation.key); };
+  const bool overrides = relation.key && std::ranges::any_of(relation.rows, is_open);
   std::erase_if(relation.rows, [&](const Row& row) {
     return row.most == 0 && !(overrides && IsPoint(row, *relation.key));
   });

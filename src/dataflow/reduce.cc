@@ -102,7 +102,8 @@ Relation Reduce(const query::Step& step, Relation input) {
   HashIndex index;
   std::vector<const Row*> loose;
   const auto hash_of = [&](size_t i) { return HashPoint(members.rows[i], key); };
-  ForEachHashed(index, members.rows.size(), hash_of, [&](size_t i, uint64_t hash) {
+  const auto prefetch = [&](uint32_t group) { Prefetch(output.rows[group]); };
+  ForEachHashed(index, members.rows.size(), hash_of, prefetch, [&](size_t i, uint64_t hash) {
     const Row& row = members.rows[i];
     if (IsPoint(row, key)) {
       const uint32_t group = index.FindOrAdd(

@@ -39,7 +39,16 @@ Counts Tally::Read(const Counts& counts) const {
   return read[0] == 0 ? none_ : read;
 }
 
-void Tally::Add(Counts& total, const Counts& more) const {
+bool Tally::IsNone(const Counts& counts) const {
+  return counts.size() == none_.size() && counts[0] == 0 &&
+         std::ranges::find(counts, pipeline::kUnbounded) == counts.end();
+}
+
+bool Tally::IsPlain(const Counts& counts) const {
+  return std::ranges::equal(counts, ceilings_, std::less_equal()) && counts[0] > 0;
+}
+
+void Tally::Add(std::span<uint64_t> total, std::span<const uint64_t> more) const {
   for (size_t i = 0; i < total.size(); ++i) {
     if (Adds(i)) {
       total[i] = std::min(total[i] + more[i], ceilings_[i]);

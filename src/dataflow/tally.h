@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 #include <vector>
 
 #include "dataflow/expression.h"
@@ -43,7 +44,10 @@ class Tally {
   // A switch's reading, made safe to compute with.
   Counts Read(const Counts& counts) const;
 
-  void Add(Counts& total, const Counts& more) const;
+  bool IsNone(const Counts& counts) const;   // Whether it certainly has no packet.
+  bool IsPlain(const Counts& counts) const;  // Whether it has a packet, and Read changes nothing.
+
+  void Add(std::span<uint64_t> total, std::span<const uint64_t> more) const;
   void Remove(Counts& total, const Counts& part) const;    // `part` is certainly within `total`.
   void Loosen(Counts& bound, const Counts& other) const;   // To hold whichever is true.
   void Tighten(Counts& bound, const Counts& other) const;  // Both are true.

@@ -61,13 +61,13 @@ absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const 
   uint32_t region = view_.regions[0];
   if (routed_key_) {
     if (!router_) router_.emplace(table_.routes);
-    region = router_->RegionOf(std::get<Prefix>(Unpack(key)[*routed_key_]));
+    region = router_->RegionOf(pipeline::AddressIn(table_.keys, key, *routed_key_));
     if (!regions_.contains(region)) return {};
   }
   if (!Zooms()) {
     return {{region, pipeline::CellOf(pipeline::HashKey(key, secret_), table_.regions[region])}};
   }
-  const auto address = std::get<Prefix>(Unpack(key)[table_.zoom_key]);
+  const Prefix address = pipeline::AddressIn(table_.keys, key, table_.zoom_key);
   absl::InlinedVector<CellId, 1> cells;
   for (const uint8_t length : table_.zoom_levels) {
     cells.push_back({.region = region, .index = length, .prefix = address.Truncated(length)});
@@ -81,7 +81,7 @@ pipeline::Key ViewMap::NameOf(const CellId& cell, const pipeline::Key& key) cons
   return pipeline::MakeCellName(table_, {static_cast<uint32_t>(position), cell.index});
 }
 
-std::vector<Value> ViewMap::Unpack(const pipeline::Key& key) const {
+pipeline::KeyValues ViewMap::Unpack(std::span<const uint32_t> key) const {
   return pipeline::UnpackKey(table_.keys, key, topology_);
 }
 

@@ -47,7 +47,7 @@ class ViewMap {
   // How asks name the cell that `key` falls in or names.
   pipeline::Key NameOf(const CellId& cell, const pipeline::Key& key) const;
 
-  std::vector<Value> Unpack(const pipeline::Key& key) const;
+  pipeline::KeyValues Unpack(std::span<const uint32_t> key) const;
 
   // Whether the view has several regions, and a key tells which it falls in.
   bool IsDivisible() const { return routed_key_ && view_.regions.size() > 1 && !Zooms(); }

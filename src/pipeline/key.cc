@@ -35,10 +35,13 @@ uint32_t WordsOf(std::span<const Operand> operands) {
   return words;
 }
 
-std::vector<Value> UnpackKey(std::span<const Operand> operands, const Key& key,
-                             const Topology& topology) {
-  std::vector<Value> values;
-  values.reserve(operands.size());
+Prefix AddressIn(std::span<const Operand> operands, std::span<const uint32_t> key, size_t operand) {
+  return UnpackAddress(operands[operand], key.data() + WordsOf(operands.first(operand)));
+}
+
+KeyValues UnpackKey(std::span<const Operand> operands, std::span<const uint32_t> key,
+                    const Topology& topology) {
+  KeyValues values;
   const uint32_t* words = key.data();
   for (const Operand& operand : operands) {
     if (Info(operand.field).type == Type::kAddress) {

@@ -20,9 +20,12 @@ constexpr uint32_t WordsOf(const Operand& operand) {
 
 uint32_t WordsOf(std::span<const Operand> operands);
 
-// Needs a key of WordsOf(operands) words.
-std::vector<Value> UnpackKey(std::span<const Operand> operands, const Key& key,
-                             const Topology& topology);
+using KeyValues = absl::InlinedVector<Value, 2>;
+
+// These need a key of WordsOf(operands) words.
+KeyValues UnpackKey(std::span<const Operand> operands, std::span<const uint32_t> key,
+                    const Topology& topology);
+Prefix AddressIn(std::span<const Operand> operands, std::span<const uint32_t> key, size_t operand);
 
 // The key of a packet that has all the fields.
 Key PackKey(std::span<const Operand> operands, const PacketBatch& batch, uint32_t i);

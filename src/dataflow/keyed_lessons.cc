@@ -24,6 +24,12 @@ constexpr uint64_t kLeastSteadyCount = 4;
 // The next window's k-th value may be lower than this one's.
 constexpr double kTopThresholdShare = 0.6;
 
+// Within these parts of the quiet bound, drift may soon take a key where its sample cannot decide
+// it.
+constexpr double kLeastCloseShare = 0.5;
+constexpr double kMostCloseShare = 1.25;
+constexpr size_t kMaxCloseHosts = 8;
+
 template <typename T>
 std::vector<T> Largest(std::vector<std::pair<double, T>> scored, size_t count) {
   count = std::min(count, scored.size());
@@ -140,10 +146,25 @@ ReaderHints KeyedReader::Lessons() const {
   return hints;
 }
 
+std::vector<Prefix> KeyedReader::CloseHosts() const {
+  std::vector<Prefix> hosts;
+  if (!quiet_ || map_.table().keys.size() != 1 || !pipeline::RoutedKey(map_.table())) return hosts;
+  for (const KeyRecord& key : ledger_.keys()) {
+    if (key.shift == 0 || hosts.size() == kMaxCloseHosts) continue;
+    const double share =
+        std::ldexp(static_cast<double>(key.weight), key.shift) / static_cast<double>(*quiet_);
+    if (share > kLeastCloseShare && share < kMostCloseShare) {
+      hosts.push_back(std::get<Prefix>(map_.Unpack(key.key)[0]));
+    }
+  }
+  return hosts;
+}
+
 void KeyedReader::Report(LeafUsage& usage) {
   Reader::Report(usage);
   usage.threshold = quiet_.value_or(0);
   usage.pins_wanted = PinCandidates().size();
+  usage.close_hosts = CloseHosts();
   std::vector<uint64_t> doubts(unsettled_.begin(), unsettled_.end());
   std::ranges::sort(doubts);
   for (const uint64_t packed : doubts) {

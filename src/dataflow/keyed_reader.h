@@ -21,6 +21,7 @@ struct ReadingStyle {
   int64_t top = 0;  // Above 0: the quiet bound is whatever leaves this many keys over it.
   bool scans = false;
   bool local_bounds = false;  // Otherwise a scan lists every entry.
+  int64_t enough = 0;         // A distinct follower: the fewest elements that can give a key a row.
 };
 
 class KeyedReader : public Reader {
@@ -103,6 +104,7 @@ class KeyedReader : public Reader {
   template <typename Record>
   std::vector<uint32_t> Unread(const Record& record) const;
   std::vector<uint32_t> Holding(const KeyRecord& key) const;
+  bool HoldsEnough(const KeyRecord& key) const;
   bool WorthFetching(const CellRecord& cell) const;
   std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,
                                      const std::vector<uint32_t>& among) const;
@@ -115,6 +117,7 @@ class KeyedReader : public Reader {
 
   // keyed_lessons.cc
   std::vector<std::pair<double, pipeline::Key>> PinCandidates() const;
+  std::vector<Prefix> CloseHosts() const;
   void LearnStandingBounds(ReaderHints& hints) const;
 
   ReadingStyle style_;

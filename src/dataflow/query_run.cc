@@ -325,6 +325,7 @@ void LeafUsage::AddDoubts(const LeafUsage& other) {
   keys_in_doubt += other.keys_in_doubt;
   pins_wanted += other.pins_wanted;
   for (const Prefix& prefix : other.crowded_prefixes) AddCrowded(prefix);
+  close_hosts.insert(close_hosts.end(), other.close_hosts.begin(), other.close_hosts.end());
 }
 
 void LeafUsage::AddCrowded(const Prefix& prefix) {

@@ -27,6 +27,7 @@ struct LeafUsage {
   uint32_t keys_in_doubt = 0;  // Named, but not settled.
   uint32_t pins_wanted = 0;
   std::vector<Prefix> crowded_prefixes;  // A few routes of regions with crowded cells.
+  std::vector<Prefix> close_hosts;       // A few keys whose sampled count is near the threshold.
 
   void AddDoubts(const LeafUsage& other);  // Those of another part of the same run.
   void AddCrowded(const Prefix& prefix);

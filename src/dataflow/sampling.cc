@@ -9,9 +9,12 @@ namespace needlepoint::dataflow {
 namespace {
 
 bool IsPlausible(int64_t elements, int64_t sampled, int shift) {
-  const double mean = std::ldexp(static_cast<double>(elements), -shift);
+  const auto n = static_cast<double>(elements);
   const auto k = static_cast<double>(sampled);
-  return mean - k + (sampled > 0 ? k * std::log(k / mean) : 0) < kSamplingExponent;
+  const double mean = std::ldexp(n, -shift);
+  const double kept = k > 0 ? k * std::log(k / mean) : 0;
+  const double dropped = n > k ? (n - k) * std::log1p((mean - k) / (n - mean)) : 0;
+  return kept + dropped < kSamplingExponent - std::log(std::max(n, 1.0));
 }
 
 // The first number in [low, high) that fails the test, which all before it pass; or `high`.

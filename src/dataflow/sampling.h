@@ -1,10 +1,11 @@
 // Bounds on a distinct count from the number of its elements that a secret hash sampled.
 //
-// With each element sampled at rate p, the number sampled has mean m = pn, and by the Chernoff
-// bound lands at or beyond k on either side with probability at most exp(-(m - k + k ln(k / m))).
-// A bound is the furthest n at which that exponent is still under kSamplingExponent. Over both
-// sides of all 2^40 keys that a window can hold, at any of 32 rates, one fails with probability
-// under 2^46 e^-69, which is below 1e-16 for each sampled count in a query, whatever the traffic.
+// With each of n elements sampled at rate p, the number sampled lands at or beyond k, on either
+// side, with probability at most exp(-n D(k / n, p)), where D is the relative entropy (Chernoff).
+// A bound is the furthest n at which that is still over n exp(-kSamplingExponent). All the keys of
+// a window have at most 2^40 elements between them. So over both sides of every key, at any of 32
+// rates, a bound fails with probability under 2^46 e^-69, which is below 1e-16 for each sampled
+// count in a query, whatever the traffic.
 #pragma once
 
 #include <cstdint>

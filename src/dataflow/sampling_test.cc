@@ -17,15 +17,19 @@ TEST(Sampling, IsExactWithoutSampling) {
 
 TEST(Sampling, TrueBinomialTailsAreWithinTheStatedChance) {
   for (const int shift : {1, 4, 9}) {
-    for (const int64_t sampled : {0, 1, 90, 4'000}) {
+    for (const int64_t sampled : {0, 1, 90, 4'000, 40'000}) {
       const auto with = [&](int64_t elements) {
         return boost::math::binomial(static_cast<double>(elements), std::ldexp(1, -shift));
       };
       const auto k = static_cast<double>(sampled);
-      EXPECT_LT(cdf(with(MostElements(sampled, shift) + 1), k), std::exp(-kSamplingExponent));
+      const auto allowed = [](int64_t elements) {
+        return static_cast<double>(elements) * std::exp(-kSamplingExponent);
+      };
+      const int64_t too_many = MostElements(sampled, shift) + 1;
+      EXPECT_LT(cdf(with(too_many), k), allowed(too_many));
       const int64_t too_few = FewestElements(sampled, shift) - 1;
       if (too_few < sampled) continue;
-      EXPECT_LT(cdf(complement(with(too_few), k - 1)), std::exp(-kSamplingExponent));
+      EXPECT_LT(cdf(complement(with(too_few), k - 1)), allowed(too_few));
     }
   }
 }

@@ -8,6 +8,7 @@
 
 #include "base/wire.h"
 #include "pipeline/limits.h"
+#include "planning/close_hosts.h"
 #include "planning/sharing.h"
 #include "planning/spill_quotas.h"
 
@@ -21,8 +22,9 @@ using pipeline::Table;
 constexpr int64_t kFewestRegionCells = 8;
 constexpr double kGreatWant = 4'096;  // Cells, pins or cache slots.
 constexpr int kSignificantBits = 3;
-constexpr double kPinPriority = 16;    // A pin does far more for exactness than a cell does.
+constexpr double kPinPriority = 16;  // A pin does far more for exactness than a cell does.
 constexpr double kSurgePriority = 8;
+constexpr uint8_t kMostThriftForDenseSamples = 12;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
 // Whole spills make a key exact before it is pinned. That matters most where rows come and go.
@@ -51,32 +53,44 @@ uint32_t PinQuota(const Tap& tap, double spare) {
   return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, kPinPriority * spare));
 }
 
+// Calls `visit` with each tap that has demands on the atom, and the atom's shares of them.
+void ForEachReader(const SharedTable& shared, const Atom& atom, uint8_t thrift,
+                   const Network& network, const auto& visit) {
+  for (const Atom::Reader& reader : atom.readers) visit(*shared.taps[reader.tap], reader);
+  if (!atom.close_for) return;
+  const bool dense = thrift <= kMostThriftForDenseSamples;
+  visit(ForCloseHost(*shared.taps[*atom.close_for], dense, network), Atom::Reader{});
+}
+
 // The most demanding reader decides everything but pins, of which each has its own.
-Region RegionFor(const SharedTable& shared, const Atom& atom, double spare) {
+Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
+                 const Network& network) {
+  const double spare = SpareShare(thrift);
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = pipeline::kMaxSampleShift, .thinning = ~0U};
-  for (const Atom::Reader& reader : atom.readers) {
-    const Tap& tap = *shared.taps[reader.tap];
+  ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
     region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
-    const double surge_cells = std::min(1.0, kSurgePriority * spare) * reader.net_share * static_cast<double>(SurgeCells(tap));
+    const double surge_cells = std::min(1.0, kSurgePriority * spare) * reader.net_share *
+                               static_cast<double>(SurgeCells(tap));
     region.cells = std::max(region.cells, Quantize(surge_cells));
-    region.cache_slots = std::max(region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)));
+    region.cache_slots =
+        std::max(region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)));
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {
       region.pins += static_cast<uint32_t>(std::ceil(reader.share * PinQuota(tap, spare)));
     }
-  }
+  });
   region.cells = shape.keys.empty() ? 1 : std::max<uint32_t>(region.cells, kFewestRegionCells);
   return region;
 }
 
-SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, const Network& network) {
+SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
+                    const Network& network) {
   SpillClaim claim{
       .all_or_nothing = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce,
       .worth = kWorthToFollower};
-  for (const Atom::Reader& reader : atom.readers) {
-    const Tap& tap = *shared.taps[reader.tap];
+  ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
     const auto part = [](int64_t spills, double share) {
       return std::llround(share * static_cast<double>(spills));
     };
@@ -90,18 +104,18 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, const Network& 
     if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
     if (tap.load.struggled || tap.load.rows > 0) claim.worth = kWorthWithRows;
     if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
-  }
+  });
   return claim;
 }
 
 // Keeps within the rate of mirrors, and within the agent's memory for them.
-void SetSpillQuotas(const std::vector<SharedTable>& shared, const Network& network, bool needs_only,
-                    Program& program) {
+void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t thrift, const Network& network,
+                    bool needs_only, Program& program) {
   const Config& config = network.config;
   std::vector<std::vector<SpillClaim>> claims;
   for (const SharedTable& table : shared) {
     std::vector<SpillClaim>& of_table = claims.emplace_back();
-    for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, network));
+    for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, thrift, network));
   }
   const int64_t memory = config.limits.agent_memory_bytes / pipeline::kSnapshotsHeld -
                          UsableRegisterBits(config.limits) / pipeline::kBanks / 8;
@@ -115,7 +129,7 @@ void SetSpillQuotas(const std::vector<SharedTable>& shared, const Network& netwo
   }
 }
 
-Program Build(const std::vector<SharedTable>& shared, uint8_t thrift) {
+Program Build(const std::vector<SharedTable>& shared, uint8_t thrift, const Network& network) {
   Program program;
   for (const SharedTable& from : shared) {
     Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
@@ -124,7 +138,7 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t thrift) {
       for (const Prefix& route : atom.routes) {
         table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});
       }
-      table.regions.push_back(RegionFor(from, atom, SpareShare(thrift)));
+      table.regions.push_back(RegionFor(from, atom, thrift, network));
     }
   }
   return program;
@@ -163,11 +177,11 @@ bool PlainlyTooLarge(const Program& program, const SwitchLimits& limits) {
 absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t thrift,
                                 bool needed_spills_only, const Network& network) {
   const Config& config = network.config;
-  Program program = Build(shared, thrift);
+  Program program = Build(shared, thrift, network);
   if (thrift < kMostThrift && PlainlyTooLarge(program, config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
-  SetSpillQuotas(shared, network, needed_spills_only, program);
+  SetSpillQuotas(shared, thrift, network, needed_spills_only, program);
   AddViews(shared, thrift, program);
   NP_RETURN_IF_ERROR(pipeline::Place(program, config.limits));
   NP_RETURN_IF_ERROR(pipeline::Check(program, config.limits, config.window_length));

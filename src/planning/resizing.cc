@@ -4,6 +4,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "planning/close_hosts.h"
+
 namespace needlepoint::planning {
 namespace {
 
@@ -210,7 +212,13 @@ std::optional<Revision> Revise(const PlannedQuery& query, const History& history
     }
     outgrown |= tap.load.small && !small;
   }
-  for (Tap& tap : revised.taps) tap.load.small &= !outgrown;
+  bool watches = false;
+  for (Tap& tap : revised.taps) {
+    tap.load.small &= !outgrown;
+    for (const LeafUsage& usage : history.recent.back().usage.leaves) {
+      if (usage.tap == tap.id) watches |= NoteCloseHosts(usage.close_hosts, network, tap);
+    }
+  }
   revised.live_tuples = MedianTuples(history);
   revised.revised_for = history.recent.back().window + kPlanDelayWindows;
   Size(revised, network);
@@ -220,10 +228,10 @@ std::optional<Revision> Revise(const PlannedQuery& query, const History& history
   }
 
   const bool changed = DiffersMuch(query, revised);
-  revision.urgent |= outgrown || (IsNew(query, history) && !small);
+  revision.urgent |= outgrown || watches || (IsNew(query, history) && !small);
   const bool helps =
       struggling && !std::ranges::equal(query.taps, revised.taps, std::not_fn(GainsRoom));
-  return changed || outgrown || helps ? std::optional(revision) : std::nullopt;
+  return changed || outgrown || watches || helps ? std::optional(revision) : std::nullopt;
 }
 
 }  // namespace needlepoint::planning

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/wire.h"
+#include "planning/close_hosts.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -31,10 +32,14 @@ class Cutter {
       : taps_(taps),
         source_(taps.front()->source),
         trained_(!training.empty()),
-        selection_(training.index().Select(source_.shape, source_.scope_field)), all_nets_(WeightOf(Prefix::All(false)).nets + WeightOf(Prefix::All(true)).nets) {
+        selection_(training.index().Select(source_.shape, source_.scope_field)),
+        all_nets_(WeightOf(Prefix::All(false)).nets + WeightOf(Prefix::All(true)).nets) {
     for (const Tap* tap : taps) {
       Weight& total = totals_.emplace_back();
       for (const Prefix& prefix : tap->source.scope) total.Add(WeightOf(prefix), 1);
+      for (const Prefix& host : CloseHostsOf(*tap)) {
+        close_for_.emplace(host, totals_.size() - 1);
+      }
     }
   }
 
@@ -42,7 +47,13 @@ class Cutter {
     for (const Root& root : FindRoots()) Cut(root.prefix, root.nested, root.readers);
     std::vector<std::vector<size_t>> atoms_of(taps_.size());
     for (size_t i = 0; i < atoms_.size(); ++i) {
-      for (const Atom::Reader& reader : atoms_[i].readers) atoms_of[reader.tap].push_back(i);
+      for (Atom::Reader& reader : atoms_[i].readers) {
+        if (atoms_[i].close_for) {
+          reader.share = reader.spare_share = 0;
+        } else {
+          atoms_of[reader.tap].push_back(i);
+        }
+      }
     }
     for (uint32_t tap = 0; tap < taps_.size(); ++tap) SetShares(tap, atoms_of[tap]);
     return std::move(atoms_);
@@ -52,11 +63,11 @@ class Cutter {
   struct Weight {
     double all = 0;  // Sampled packets; without training, the share of the address space.
     double matched = 0;
- double nets = 0;
+    double nets = 0;
     void Add(const Weight& other, double sign) {
       all = std::max(0.0, all + sign * other.all);
       matched = std::max(0.0, matched + sign * other.matched);
- nets = std::max(0.0, nets + sign * other.nets);
+      nets = std::max(0.0, nets + sign * other.nets);
     }
   };
 
@@ -70,7 +81,8 @@ class Cutter {
   Weight WeightOf(const Prefix& prefix) const {
     if (!trained_) return {std::ldexp(1, -prefix.length)};
     return {static_cast<double>(selection_.CountAllIn(prefix)),
-            static_cast<double>(selection_.In(prefix).size()), static_cast<double>(selection_.CountNetsIn(prefix))};
+            static_cast<double>(selection_.In(prefix).size()),
+            static_cast<double>(selection_.CountNetsIn(prefix))};
   }
 
   std::vector<Root> FindRoots() const {
@@ -78,6 +90,7 @@ class Cutter {
     for (uint32_t tap = 0; tap < taps_.size(); ++tap) {
       for (const Prefix& prefix : taps_[tap]->source.scope) owners[prefix].push_back(tap);
     }
+    for (const auto& [host, tap] : close_for_) owners.try_emplace(host);
     std::vector<Root> roots;
     std::vector<size_t> around;
     for (auto& [prefix, readers] : owners) {
@@ -104,8 +117,7 @@ class Cutter {
 
   int LongestCut(bool v6) const {
     const pipeline::Operand& key = source_.shape.keys[*ScopedKey(source_)];
-    return v6 ? std::min<int>(key.v6_bits, kNetBitsV6)
-              : std::min<int>(key.v4_bits, kNetBitsV4);
+    return v6 ? std::min<int>(key.v6_bits, kNetBitsV6) : std::min<int>(key.v4_bits, kNetBitsV4);
   }
 
   void Cut(const Prefix& prefix, const std::vector<Prefix>& nested,
@@ -123,15 +135,26 @@ class Cutter {
     }
   }
 
+  Atom& OpenAtom(const std::vector<uint32_t>& readers) {
+    weights_.emplace_back();
+    Atom& atom = atoms_.emplace_back();
+    for (const uint32_t tap : readers) atom.readers.push_back({tap});
+    return atom;
+  }
+
   void AddRoute(const Prefix& prefix, const Weight& weight, const std::vector<uint32_t>& readers) {
+    if (const auto close = close_for_.find(prefix); close != close_for_.end()) {
+      Atom& atom = OpenAtom(readers);
+      atom.routes = {prefix};
+      atom.close_for = close->second;
+      return;
+    }
     auto [open, added] = open_atoms_.try_emplace(readers, atoms_.size());
     Weight joined = weight;
     if (!added) joined.Add(weights_[open->second], 1);
     if (added || Overfills(joined, readers)) {
       open->second = atoms_.size();
-      Atom& atom = atoms_.emplace_back();
-      for (const uint32_t tap : readers) atom.readers.push_back({tap});
-      weights_.emplace_back();
+      OpenAtom(readers);
     }
     atoms_[open->second].routes.push_back(prefix);
     weights_[open->second].Add(weight, 1);
@@ -146,7 +169,7 @@ class Cutter {
 
   // Where traffic is unknown, each atom gets more than an even share, as it may all be in a few.
   void SetShares(uint32_t tap, const std::vector<size_t>& atoms) {
-    if (atoms.size() == 1) return;
+    if (atoms.size() <= 1) return;
     const auto count = static_cast<double>(atoms.size());
     const double unknown = std::min(1 / std::sqrt(count), kMostSlack / count);
     const auto crowded = static_cast<double>(std::ranges::count_if(
@@ -161,7 +184,7 @@ class Cutter {
       Atom::Reader& reader = *std::ranges::find(atoms_[atom].readers, tap, &Atom::Reader::tap);
       reader.share = std::lerp(unknown, std::lerp(seen, 1 / count, kEvenShare), trust);
       reader.net_share = weights_[atom].nets / std::max(all_nets_, 1.0);
- reader.spare_share = std::max(reader.share, taps_[tap]->load.struggled ? unknown : 0);
+      reader.spare_share = std::max(reader.share, taps_[tap]->load.struggled ? unknown : 0);
       if (IsCrowded(atoms_[atom], *taps_[tap]))
         reader.spare_share = std::max(reader.spare_share, 1 / crowded);
     }
@@ -171,8 +194,9 @@ class Cutter {
   const Source& source_;
   const bool trained_;
   const SampleIndex::Selection selection_;
- const double all_nets_;
-  std::vector<Weight> totals_;  // By tap.
+  const double all_nets_;
+  std::vector<Weight> totals_;            // By tap.
+  std::map<Prefix, uint32_t> close_for_;  // The tap, by close host.
   std::vector<Atom> atoms_;
   std::vector<Weight> weights_;                         // By atom.
   std::map<std::vector<uint32_t>, size_t> open_atoms_;  // The latest, by its readers.

@@ -1,6 +1,7 @@
 // Gathers the taps of all queries into as few tables as can be, and cuts those into regions.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "planning/sizing.h"
@@ -18,6 +19,7 @@ struct Atom {
   };
   std::vector<Prefix> routes;
   std::vector<Reader> readers;
+  std::optional<uint32_t> close_for;  // If it is one of that tap's close hosts.
 };
 
 struct SharedTable {

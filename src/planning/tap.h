@@ -65,8 +65,10 @@ struct Tap {
   bool isolated = false;  // It wants several cells for each key.
   uint8_t sample_shift = 0;
   uint32_t thinning = 1;
-  uint32_t parts = 1;           // Regions of equal traffic that its scope is cut into, at least.
-  std::vector<Prefix> crowded;  // Routes that carry more traffic than training showed.
+  uint32_t parts = 1;  // Regions of equal traffic that its scope is cut into, at least.
+  // Routes that need more than their share: they carry more traffic than training showed, or are
+  // hosts close to a sampled threshold.
+  std::vector<Prefix> crowded;
 };
 
 // Only taps of one class share a table: a region samples and thins no more than any of its readers

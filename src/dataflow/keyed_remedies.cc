@@ -14,10 +14,10 @@ constexpr int kMaxTightenings = 2;
 
 // Of the room left under the quiet bound, the part handed out as new cutoffs. The rest lets a few
 // switches exceed theirs without another round.
-constexpr double kTighteningShare = 0.75;
+constexpr double kTighteningShare = 0.9;
 
 // A key that has shown this much of the quiet bound will not be cleared by silence.
-constexpr double kHopelessShare = 0.55;
+constexpr double kHopelessShare = 0.7;
 
 // Elements are fetched in growing batches, as a few often decide. Up to kMaxKnownElements that are
 // already held are named in the fetch, so that no switch sends them again.
@@ -30,6 +30,9 @@ constexpr int64_t kEntriesPerCell = 2;
 // Most of a key's traffic enters at a few switches. A follower's count there alone often rules the
 // key out, as when a host has many SYNs but far more data.
 constexpr size_t kGlancedSwitches = 4;
+
+// The elements found there often prove a distinct count, so they are fetched before all are read.
+constexpr int kMaxHopefulFetches = 3;
 
 // Where the glance finds little, as at a flood's victim, silence may show the follower's count to
 // be this many times smaller than the leader's, which is what such queries ask.
@@ -45,7 +48,8 @@ constexpr int kFewestSkimShifts = 2;
 void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key) {
   const KeyRecord& led = leader.ledger_.keys()[key.index];
   KeyRecord& record = ledger_.Track(led.key);
-  if (ledger_.IsDistinct() || switches() <= 2 * kGlancedSwitches) return;
+  if (ledger_.IsDistinct() && style_.enough == 0) return;
+  if (switches() <= 2 * kGlancedSwitches) return;
   std::vector<std::pair<uint64_t, uint32_t>> sightings;
   for (const auto& [s, at] : led.at) {
     if (!at.counted.empty()) sightings.emplace_back(at.counted[leader.style_.measure], s);
@@ -53,7 +57,7 @@ void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key) {
   std::ranges::sort(sightings, std::greater());
   sightings.resize(std::min(sightings.size(), kGlancedSwitches));
   for (const auto& [count, s] : sightings) record.likely_at.push_back(s);
-  if (map_.table().measures.size() == 1 && !leader.ledger_.IsDistinct() &&
+  if (map_.table().measures.size() == 1 && !ledger_.IsDistinct() && !leader.ledger_.IsDistinct() &&
       leader.style_.measure == 0) {
     record.likely_under = static_cast<int64_t>(led.weight) / kFollowerDivisor;
     record.tightenings = kMaxTightenings - 1;
@@ -110,6 +114,14 @@ std::vector<uint32_t> KeyedReader::Holding(const KeyRecord& key) const {
   return holding;
 }
 
+// Whether the switches that were read hold the elements that the key lacks, or seem to.
+bool KeyedReader::HoldsEnough(const KeyRecord& key) const {
+  int64_t lacking = style_.enough - std::ssize(key.elements);
+  if (lacking <= 0 || key.fetches >= kMaxHopefulFetches) return false;
+  for (const uint32_t s : Holding(key)) lacking -= key.at.Find(s)->spills.Left();
+  return lacking <= 0;
+}
+
 // Whether the cell would be cleared if all its spills were fetched.
 bool KeyedReader::WorthFetching(const CellRecord& cell) const {
   int64_t left = 0;
@@ -154,6 +166,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   const auto weight = static_cast<double>(key.weight);
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
   if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
+  if (HoldsEnough(key)) return {Remedy::kFetch, doubt, false, weight};
   if (HasUnread(key)) {
     const bool tighten = key.tightenings < kMaxTightenings &&
                          weight < kHopelessShare * static_cast<double>(BoundToProve(key));
@@ -280,7 +293,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;
   if (ledger_.IsDistinct() && (quiet_ || !style_.scans)) {
-    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, key.shift) : 0;
+    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, key.shift) : style_.enough;
     const int64_t wanted =
         held < proof ? (proof - held) * 9 / 8 + 16 : std::max(kFirstElementBatch, 2 * held);
     batch = wanted << std::min(key.fetches, 16);

@@ -11,11 +11,12 @@ namespace {
 
 // Of the quiet bound, the part that goes into cutoffs. The rest is room for what switches do list,
 // and for standing bounds.
-constexpr double kCutoffShare = 0.75;
+constexpr double kCutoffShare = 0.85;
 
-// A cutoff of 0 lists everything, so a cutoff of 1 at every switch, and a little more at the
-// busiest, may take up to this much.
+// The lowest cutoffs list far more than the next ones up. So to bring the mean cutoff towards
+// kLowCutoff, they may take up to this much.
 constexpr double kMostCutoffShare = 0.95;
+constexpr double kLowCutoff = 3;
 
 // Traffic is lumpy, so part of the bound is spread evenly whatever each switch's load.
 constexpr double kEvenShare = 0.4;
@@ -75,14 +76,23 @@ void KeyedReader::Weigh(const std::function<uint64_t(uint32_t)>& volume_at) {
 // Rounds so that the shares add up to the total, however small it is.
 std::vector<uint64_t> KeyedReader::Shares(uint64_t total,
                                           const std::vector<uint32_t>& among) const {
-  const uint64_t each = total >= among.size() ? 1 : 0;
-  const auto left = static_cast<double>(total - each * among.size());
+  if (total < among.size()) {
+    // A cutoff of 0 lists everything, so it goes to the switches with least to list.
+    std::vector<size_t> order(among.size());
+    std::iota(order.begin(), order.end(), 0);
+    const auto last = order.begin() + static_cast<std::ptrdiff_t>(total);
+    std::ranges::nth_element(order, last, std::greater(),
+                             [&](size_t i) { return weights_[among[i]]; });
+    std::vector<uint64_t> shares(among.size());
+    std::for_each(order.begin(), last, [&](size_t i) { shares[i] = 1; });
+    return shares;
+  }
+  const auto left = static_cast<double>(total - among.size());
   double load = 0;
   for (const uint32_t s : among) load += weights_[s];
   // The rest goes to the switches whose share would be more than that.
   const auto excess = [&](uint32_t s) {
-    return std::max(weights_[s] / load * static_cast<double>(total) - static_cast<double>(each),
-                    1e-9);
+    return std::max(weights_[s] / load * static_cast<double>(total) - 1, 1e-9);
   };
   double all = 0;
   for (const uint32_t s : among) all += excess(s);
@@ -92,7 +102,7 @@ std::vector<uint64_t> KeyedReader::Shares(uint64_t total,
   for (const uint32_t s : among) {
     weight += excess(s);
     const auto due = static_cast<uint64_t>(left * std::min(1.0, weight / all));
-    shares.push_back(each + due - given);
+    shares.push_back(1 + due - given);
     given = due;
   }
   return shares;
@@ -113,10 +123,8 @@ void KeyedReader::SetQuiet(std::optional<int64_t> quiet) {
   allowance_ = quiet && style_.local_bounds && !map_.Zooms() ? allowance : 0;
 
   const auto samples = static_cast<double>(allowance_ >> coarsest);
-  auto total = static_cast<uint64_t>(samples * kCutoffShare);
-  if (total < switches() * 5 / 4)
-    total =
-        std::min<uint64_t>(switches() * 5 / 4, static_cast<uint64_t>(samples * kMostCutoffShare));
+  const auto total = static_cast<uint64_t>(
+      std::clamp(kLowCutoff * switches(), kCutoffShare * samples, kMostCutoffShare * samples));
   std::vector<uint32_t> all(switches());
   std::iota(all.begin(), all.end(), 0);
   cutoffs_ = Shares(total, all);

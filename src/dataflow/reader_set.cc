@@ -75,7 +75,12 @@ ReaderSet::ReaderSet(const RunSetup& setup)
   }
   for (uint32_t leaf = 0; leaf < query_.leaves.size(); ++leaf) {
     const bool follows = lead && local_bounds;
-    if (!lead || leaf != lead->leaf) Open(leaf, {.scans = !follows}, follows);
+    if (lead && leaf == lead->leaf) continue;
+    ReadingStyle style{.scans = !follows};
+    if (follows && query_.leaves[leaf].kind == pipeline::TableKind::kDistinct) {
+      style.enough = QuietBound(query_, leaf, 0).value_or(-1) + 1;
+    }
+    Open(leaf, style, follows);
   }
   auto* leader =
       lead && local_bounds ? dynamic_cast<KeyedReader*>(reader_of_[lead->leaf]) : nullptr;

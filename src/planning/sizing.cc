@@ -18,6 +18,11 @@ using pipeline::TableKind;
 constexpr double kNeededCellsPerThreshold = 1.75;
 constexpr double kWantedCellsPerThreshold = 16;
 constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out of the CPU's cache.
+// Anonymous cells are cheap. Under this cutoff a few keys in one cell break it, so they are
+// doubled.
+constexpr double kAnonymousCellsPerThreshold = 8;
+constexpr double kTightCutoff = 3;
+constexpr double kNeededAnonymousCacheShare = 0.25;  // Of the mean switch's packets.
 constexpr double kCellsPerKey = 3;
 constexpr double kIsolatingCellsPerKey = 8;
 constexpr int64_t kIsolatingStages = 2;  // The most registers that one tap may want for that.
@@ -67,7 +72,7 @@ double Thresholds(const Tap& tap) {
          static_cast<double>(std::max<int64_t>(tap.threshold, 1));
 }
 
-void SizeLeader(Tap& tap) {
+void SizeLeader(Tap& tap, const Network& network) {
   const Load& load = tap.load;
   const auto cells = [&](double per_threshold) {
     return Whole(
@@ -79,8 +84,10 @@ void SizeLeader(Tap& tap) {
   tap.want.cells =
       cells(load.crowding * (load.hot ? kWantedHotCellsPerThreshold : kWantedCellsPerThreshold));
   if (tap.source.shape.anonymous) {
-    tap.need.cells = cells(kAnonymousCellsFactor * kNeededCellsPerThreshold);
-    tap.want.cells = cells(load.crowding * kAnonymousCellsFactor * 2 * kNeededCellsPerThreshold);
+    const bool tight = static_cast<double>(tap.threshold) < kTightCutoff * network.Switches();
+    const double per_threshold = kAnonymousCellsPerThreshold * (tight ? 2 : 1);
+    tap.need.cells = cells(per_threshold);
+    tap.want.cells = cells(load.crowding * 2 * per_threshold);
     tap.need.pins = tap.want.pins = kFewestPins;
     return;
   }
@@ -184,6 +191,14 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   // through.
   tap.want.spills = Whole((tap.role == Role::kFollower ? 3 : 1.25) * pairs);
   tap.want.burst = Whole(attack) + 4 * kFewestSpills;
+  if (tap.source.shape.anonymous) {
+    // A repeat enters where its pair did, and so breaks a low cutoff. The most repeated pairs come
+    // early, so a small cache stops most of that.
+    const double usual = load.packets / network.Switches();
+    tap.need.cache_slots = Whole(kNeededAnonymousCacheShare * usual);
+    tap.want.cache_slots = Whole(usual);
+    return;
+  }
   if (!cached) return;
   tap.need.cache_slots =
       kFewestCells + Whole(all_read || network.IsBaseline() ? pairs : pairs / 16);
@@ -289,7 +304,7 @@ void Size(PlannedQuery& query, const Network& network) {
       } else if (tap.role == Role::kWhole || all_keys) {
         SizeWhole(tap);
       } else if (leading) {
-        SizeLeader(tap);
+        SizeLeader(tap, network);
       } else {
         SizeFollower(tap, *leader);
       }

@@ -10,6 +10,7 @@ namespace {
 constexpr double kNodeBusyShare = 2.0 / 3;
 constexpr double kClusterBusyShare = 0.85;
 constexpr double kReserveShare = 0.02;
+constexpr double kLastResortShare = 0.08;
 constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
 constexpr double kImbalance = 1.25;
 
@@ -28,11 +29,18 @@ Capacity CapacityOf(const Config& config) {
   const auto nodes = static_cast<double>(config.stream_nodes);
   const double node = static_cast<double>(config.budget) / nodes * seconds;
   const double cluster = kClusterBusyShare * node * std::max(1.0, nodes - 1);
+  const double kept = config.strategy == Strategy::kNeedlepoint ? kLastResortShare : 0;
   return {static_cast<int64_t>(kNodeBusyShare * node), static_cast<int64_t>(cluster),
-          static_cast<int64_t>(cluster * (1 - kReserveShare))};
+          static_cast<int64_t>(cluster * (1 - kReserveShare)),
+          static_cast<int64_t>(cluster * (1 - kReserveShare - kept))};
 }
 
-absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config) {
+int64_t ChargeOf(const PlannedQuery& query) {
+  return query.live_tuples ? query.reservation : std::max(query.reservation, query.expected_tuples);
+}
+
+absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config,
+                         bool last_resort) {
   const Capacity capacity = CapacityOf(config);
   std::map<std::string_view, const PlannedQuery*> largest;  // Two versions never run at once.
   for (const PlannedQuery& query : queries) {
@@ -41,17 +49,18 @@ absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config&
                        query.reservation, capacity.node);
     }
     const PlannedQuery*& entry = largest[query.name];
-    if (entry == nullptr || entry->reservation < query.reservation) entry = &query;
+    if (entry == nullptr || ChargeOf(*entry) < ChargeOf(query)) entry = &query;
   }
   int64_t all = 0;
   int64_t standing = 0;
   for (const auto& [name, query] : largest) {
-    all += query->reservation;
-    if (!query->expires) standing += query->reservation;
+    all += ChargeOf(*query);
+    if (!query->expires) standing += ChargeOf(*query);
   }
-  const int64_t excess = std::max(all - capacity.cluster, standing - capacity.standing);
+  const int64_t excess = std::max(all - capacity.cluster,
+                                  standing - (last_resort ? capacity.standing : capacity.choice));
   if (excess <= 0) return absl::OkStatus();
-  const int64_t wanted = queries.back().reservation;
+  const int64_t wanted = ChargeOf(queries.back());
   return OverLimit("it needs {} tuples a window, and {} are left of the stream budget", wanted,
                    std::max<int64_t>(0, wanted - excess));
 }

@@ -13,11 +13,18 @@ struct Capacity {
   int64_t node = 0;
   int64_t cluster = 0;   // With one node lost.
   int64_t standing = 0;  // The cluster's, less a reserve for queries that expire.
+  int64_t choice = 0;    // That, less what is kept for queries at their coarsest.
 };
 Capacity CapacityOf(const Config& config);
 
-// kResourceExhausted names the limit, and what would fit.
-absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config);
+// The tuples that a query takes of the cluster's. Until its real use has been seen, they include
+// what it is expected to need beyond its reservation.
+int64_t ChargeOf(const PlannedQuery& query);
+
+// kResourceExhausted names the limit, and what would fit. `last_resort` is for a query that would
+// be refused otherwise.
+absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config,
+                         bool last_resort = false);
 
 inline constexpr uint32_t kNoOwner = ~0U;
 

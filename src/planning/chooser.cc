@@ -31,6 +31,11 @@ double WorthOf(const PlannedQuery& candidate, const Capacity& capacity) {
   return worth * (1 - 0.5 * std::min(tuples, 1.0));
 }
 
+// A query that expires has a reserve of its own, which standing queries must not bar it from.
+bool IsLastResort(const PlannedQuery& candidate) {
+  return candidate.coarseness == kCoarsest || candidate.expires;
+}
+
 pipeline::Table AloneInTable(const Tap& tap) {
   pipeline::Table table = tap.source.shape;
   table.regions = {{.cells = static_cast<uint32_t>(tap.need.cells),
@@ -41,8 +46,8 @@ pipeline::Table AloneInTable(const Tap& tap) {
 
 }  // namespace
 
-absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries) const {
-  NP_RETURN_IF_ERROR(CheckBudget(queries, network_.config));
+absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, bool last_resort) const {
+  NP_RETURN_IF_ERROR(CheckBudget(queries, network_.config, last_resort));
   return CheckNeeds(queries, training_, network_);
 }
 
@@ -50,7 +55,7 @@ Choice Chooser::AddBest(const Candidates& candidates, std::vector<PlannedQuery>&
   Choice choice;
   for (size_t i = 0; i < candidates.size(); ++i) {
     running.push_back(candidates[i]);
-    const absl::Status status = Fits(running);
+    const absl::Status status = Fits(running, IsLastResort(candidates[i]));
     if (status.ok()) return {i, choice.why};
     if (i == 0) choice.why = std::string(status.message());
     running.pop_back();
@@ -73,7 +78,7 @@ std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
     }
     if (wishes.empty()) return std::move(progress.choices);
     std::ranges::stable_sort(
-        wishes, {}, [&](const Wish& wish) { return queries[wish.query][candidate].reservation; });
+        wishes, {}, [&](const Wish& wish) { return ChargeOf(queries[wish.query][candidate]); });
     progress.tries_left = kMaxTriesPerPass;
     AddWhatFits(wishes, progress);
   }
@@ -87,7 +92,7 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
   std::map<std::string, size_t> tables;
   const auto price = [&](const PlannedQuery& candidate) {
     Option option{.worth = WorthOf(candidate, capacity)};
-    option.uses[kTuples] = static_cast<double>(candidate.reservation);
+    option.uses[kTuples] = static_cast<double>(ChargeOf(candidate));
     if (candidate.reservation > capacity.node) option.worth = -1;
     for (const Tap& tap : candidate.taps) {
       const auto arrays = pipeline::ArraysOf(AloneInTable(tap), config.limits);
@@ -107,7 +112,7 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
       kFirstUnitsPerUnit *
       static_cast<double>(config.limits.stages * config.limits.stateful_per_stage);
   problem.capacity[kSpills] = network_.SpillsPerWindow();
-  problem.capacity[kTuples] = static_cast<double>(capacity.standing);
+  problem.capacity[kTuples] = static_cast<double>(capacity.choice);
   for (const PlannedQuery& query : running) {
     const Amounts uses = price(query).uses;
     std::ranges::transform(problem.capacity, uses, problem.capacity.begin(), std::minus());
@@ -143,7 +148,8 @@ absl::Status Chooser::AddAll(std::span<const Wish> wishes, Progress& progress) c
   for (const Wish& wish : wishes) {
     progress.running.push_back(progress.queries[wish.query][wish.candidate]);
   }
-  absl::Status status = CheckBudget(progress.running, network_.config);
+  absl::Status status = CheckBudget(progress.running, network_.config,
+                                    !wishes.empty() && IsLastResort(progress.running.back()));
   if (status.ok()) {
     --progress.tries_left;
     status = CheckNeeds(progress.running, training_, network_);

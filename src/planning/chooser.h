@@ -24,7 +24,7 @@ class Chooser {
       : training_(training), network_(network) {}
 
   // Whether all the queries' needs and reservations can be met.
-  absl::Status Fits(const std::vector<PlannedQuery>& queries) const;
+  absl::Status Fits(const std::vector<PlannedQuery>& queries, bool last_resort = false) const;
 
   // Adds the first candidate that fits beside `running` to it.
   Choice AddBest(const Candidates& candidates, std::vector<PlannedQuery>& running) const;

@@ -67,7 +67,7 @@ class PlannerTest : public testing::Test {
     plan_ = Must(wire::Decode<Plan>(wire::Encode(decision.plan)));
     EXPECT_EQ(pipeline::Check(plan_.program, config_.limits, config_.window_length),
               absl::OkStatus());
-    EXPECT_EQ(CheckBudget(plan_.queries, config_), absl::OkStatus());
+    EXPECT_EQ(CheckBudget(plan_.queries, config_, /*last_resort=*/true), absl::OkStatus());
     for (const PlannedQuery& query : plan_.queries) {
       EXPECT_LT(query.owner, config_.stream_nodes);
       for (const dataflow::Leaf& leaf : query.split.leaves) {

@@ -135,7 +135,7 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
 void Replanner::ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const {
   const Capacity capacity = CapacityOf(network_.config);
   int64_t left = capacity.standing / 100 * kTupleGrowthPercent;
-  for (const PlannedQuery& query : plan.queries) left -= query.reservation;
+  for (const PlannedQuery& query : plan.queries) left -= ChargeOf(query);
   auto waiting = std::ssize(revisions);
   for (const auto& [index, revision] : revisions) {
     int64_t& reservation = plan.queries[index].reservation;

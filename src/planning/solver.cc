@@ -3,6 +3,7 @@
 #include <CbcHeuristic.hpp>
 #include <CbcHeuristicDiveFractional.hpp>
 #include <CbcModel.hpp>
+#include <ClpSolve.hpp>
 #include <CoinModel.hpp>
 #include <OsiClpSolverInterface.hpp>
 #include <map>
@@ -65,6 +66,9 @@ std::optional<Picks> Solve(const Problem& problem, double seconds) {
   if (formulation.numberColumns() == 0) return std::nullopt;  // The library would abort.
   OsiClpSolverInterface relaxation;
   relaxation.messageHandler()->setLogLevel(0);
+  ClpSolve options;
+  options.setSpecialOption(2, 1);  // Or it takes over SIGINT.
+  relaxation.setSolveOptions(options);
   relaxation.loadFromCoinModel(formulation);
   CbcModel model(relaxation);
   model.setLogLevel(0);

@@ -10,11 +10,27 @@ namespace {
 
 using pipeline::TableKind;
 
-constexpr double kQuietTuplesPerSwitch = 1;
-constexpr double kReservedTuplesPerSwitch = 0.1;
-constexpr double kReservedDoubtShare = 0.01;  // Of a node's budget; the pool pays for the rest.
+// At each switch: the marks of its replies, and now and then a summary for each leaf.
+constexpr double kQuietTuplesPerSwitch = 0.15;
+constexpr double kLeastTuplesPerSwitch = 0.1;
 constexpr int64_t kFewestTuples = 32;
 constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter at any switch.
+
+// Of a leader's volume, the parts that lie in entries over their cutoffs, counted in cutoffs. Flows
+// lift a count or a sum over any cutoff under kLargeFlowPackets. Pairs come one at a time.
+constexpr double kListedLumpyShare = 0.12;
+constexpr double kListedSmoothShare = 0.03;
+constexpr double kListedPairShare = 0.005;
+constexpr double kListedChanceShare = 0.08;  // More, where a cutoff is about one pair.
+constexpr double kLargeFlowPackets = 2'000;
+constexpr double kLightSwitchLoad = 0.55;  // Times the mean, at those that get a cutoff of 0.
+// Training counts repeats of a pair as new, so that far fewer keys pass than it says.
+constexpr double kPassingDistinctShare = 0.15;
+// A glance at a count that follows rules out nearly every key.
+constexpr double kFollowedCountShare = 0.05;
+
+// A run can outlast its reservation, as far as the end of its node's window.
+constexpr double kMostNodeCapacities = 1.5;
 
 // The fewest tuples that deliver what the tap is read for.
 double LeastTuples(const Tap& tap, const PlannedQuery& query, const Network& network) {
@@ -35,15 +51,48 @@ double LeastTuples(const Tap& tap, const PlannedQuery& query, const Network& net
   return leader.load.row_sightings + elements;
 }
 
-// Cells that chance lifts over a switch's cutoff. At under a packet a switch, that is every cell.
+// Entries that a scan lists although their keys are no rows.
 double NoiseTuples(const Tap& leader, const Network& network) {
-  if (network.IsBaseline()) return 0;
-  const double used = std::min(leader.load.key_sightings,
-                               static_cast<double>(leader.need.cells) * network.Switches()) /
-                      (leader.source.shape.anonymous ? kAnonymousCellsFactor : 1);
-  const double cutoff =
-      std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / network.Switches();
-  return used * (network.config.levers.local_bounds ? std::exp(-cutoff) : 1);
+  const Load& load = leader.load;
+  const double switches = network.Switches();
+  const double entries =
+      std::min(load.key_sightings, static_cast<double>(leader.need.cells) * switches);
+  if (!network.config.levers.local_bounds) return entries;
+  const double cutoff = std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / switches;
+  const double share =
+      leader.source.shape.kind == TableKind::kDistinct || OnlyOpens(leader.source.shape)
+          ? kListedPairShare + kListedChanceShare * std::exp(-cutoff)
+          : std::lerp(kListedSmoothShare, kListedLumpyShare, std::exp(-cutoff / kLargeFlowPackets));
+  const double cutoffs = load.volume * load.cell_share * switches /
+                         std::max(static_cast<double>(leader.threshold), switches);
+  const double unbounded = std::max(0.0, 1 - cutoff);  // Of the switches, those that list all.
+  return std::min(
+      entries, share * cutoffs + unbounded * std::lerp(kLightSwitchLoad, 1.0, unbounded) * entries);
+}
+
+// How many nodes can read for the query. Half of its regions may well hold all its doubts.
+double NodesFor(const PlannedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
+  const int64_t parts = leader != nullptr ? PartsFor(*leader, network) : 1;
+  return std::max(1.0, static_cast<double>(std::min(parts, network.config.stream_nodes)) / 2);
+}
+
+double ExpectedTuples(const PlannedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
+  const bool bounded = leader != nullptr && !network.IsBaseline();
+  double rows = 0;
+  double quiet = kQuietTuplesPerSwitch;
+  for (const Tap& tap : query.taps) {
+    const TableKind kind = tap.source.shape.kind;
+    const bool glanced = bounded && tap.role == Role::kFollower && kind == TableKind::kReduce;
+    rows += LeastTuples(tap, query, network) * (glanced ? kFollowedCountShare : 1);
+    quiet += kind == TableKind::kMirror ? 1 : kQuietTuplesPerSwitch;
+  }
+  if (!bounded) return rows + (network.IsBaseline() ? 0 : quiet * network.Switches());
+  if (leader->source.shape.kind == TableKind::kDistinct) rows *= kPassingDistinctShare;
+  const double records = rows + NoiseTuples(*leader, network);
+  // A switch that has any record to send also sends the section that holds it.
+  return records + quiet * network.Switches() + Sightings(records, network);
 }
 
 }  // namespace
@@ -60,32 +109,18 @@ double Sightings(double packets, const Network& network) {
 }
 
 void PriceTuples(PlannedQuery& query, const Network& network) {
-  const Tap* leader = LeaderOf(query);
-  // Keys that only pass the first of several tests are not the answer, and may not all be read.
-  const bool screens = leader != nullptr && query.split.leaves.size() > 1 && !network.IsBaseline();
-  double certain = 0;
-  double doubtful = leader == nullptr ? 0 : NoiseTuples(*leader, network);
-  for (const Tap& tap : query.taps) {
-    // Training overestimates distinct counts, so their keys pass less often than it says.
-    const bool overestimated = tap.role == Role::kLeader &&
-                               tap.source.shape.kind == TableKind::kDistinct &&
-                               !network.IsBaseline();
-    (screens || overestimated ? doubtful : certain) += LeastTuples(tap, query, network);
-  }
-  const auto node = static_cast<double>(CapacityOf(network.config).node);
-  double reserved = certain + std::min(doubtful, kReservedDoubtShare * node);
-  double expected = certain + doubtful + kQuietTuplesPerSwitch * network.Switches();
+  double tuples = ExpectedTuples(query, network);
   if (query.coarse) {
-    reserved = expected =
-        query.coarseness == kCoarsest ? 0 : std::ldexp(reserved, -2 * query.coarseness);
+    tuples = query.coarseness == kCoarsest ? 0 : std::ldexp(tuples, -2 * query.coarseness);
   } else if (query.live_tuples) {
-    reserved = expected = static_cast<double>(*query.live_tuples);
+    tuples = static_cast<double>(*query.live_tuples);
   }
-  const int64_t floor =
-      kFewestTuples + std::llround(std::ceil(kReservedTuplesPerSwitch * network.Switches()));
-  query.reservation = floor + std::llround(reserved);
-  query.expected_tuples =
-      floor + std::llround(network.IsBaseline() ? expected : std::min(expected, node));
+  const double least = kFewestTuples + kLeastTuplesPerSwitch * network.Switches();
+  query.reservation = query.expected_tuples = std::llround(least + tuples);
+  const int64_t node = CapacityOf(network.config).node;
+  const double most = kMostNodeCapacities * NodesFor(query, network) * static_cast<double>(node);
+  if (!network.IsBaseline() && tuples <= most)
+    query.reservation = std::min(query.reservation, node);
 }
 
 }  // namespace needlepoint::planning

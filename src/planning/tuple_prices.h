@@ -8,10 +8,6 @@ namespace needlepoint::planning {
 // Samples at a sampled threshold, up to twice this: enough to decide a key at about 1.2 thresholds.
 inline constexpr double kSampledThreshold = 2'048;
 
-// Near one packet a switch, two keys in a cell are enough to break a cutoff. Anonymous cells are
-// cheap, so a table has this many times more of them.
-inline constexpr double kAnonymousCellsFactor = 12;
-
 // A key at the threshold has about this many packets, or pairs.
 double PacketsAtThreshold(const Tap& tap);
 

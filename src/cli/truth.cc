@@ -22,6 +22,8 @@ constexpr int kWindowsToNameSlowConnections = 3;
 reference::Injection ToInjection(const traffic::Attack& attack) {
   reference::Injection injection = {attack.kind, attack.query,   attack.multiple, attack.start,
                                     attack.end,  attack.sources, attack.victims};
+  injection.abrupt = attack.abrupt;
+  injection.packets_per_victim = attack.packets_per_victim;
   std::ranges::sort(injection.sources);
   std::ranges::sort(injection.victims);
   if (attack.kind == "slow_connections") injection.windows_to_name = kWindowsToNameSlowConnections;

@@ -113,6 +113,10 @@ class Scorer {
         report_.worst_query = name;
         report_.worst_query_exact = exact;
       }
+      if (report_.worst_query_over_all.of == 0 ||
+          exact.all.Ratio() < report_.worst_query_over_all.Ratio()) {
+        report_.worst_query_over_all = exact.all;
+      }
     }
     for (const Injection& attack : attacks_) ScoreDetection(attack);
     return report_;
@@ -139,6 +143,7 @@ class Scorer {
         if (entry.result && HasSwitchMissing(*entry.result)) switch_missing_.insert(window);
       }
     }
+    if (!windows.empty()) report_.first_window = *windows.begin();
     report_.windows = std::ssize(windows);
     report_.windows_with_switch_missing = std::ssize(switch_missing_);
   }
@@ -165,20 +170,28 @@ class Scorer {
     if (switch_missing_.contains(window)) return AddTo(report_.exact_with_switch_missing, entry);
     AddTo(report_.exact, entry);
     AddTo(of_query, entry);
+    const query::Query& query = account.assignment.query;
+    if (!entry.Exact()) NoteMiss("not exact", query, window);
 
     bool during_surge = false;
     bool surged = false;
     for (const auto& [surge, reached] : surges_) {
       if (Overlap(*surge, window) == 0) continue;
       during_surge = true;
-      surged |= reached.contains(&account.assignment.query);
+      surged |= reached.contains(&query);
     }
-    if (during_surge && !surged) AddTo(report_.exact_missed_by_surge, entry);
+    if (during_surge && !surged) {
+      AddTo(report_.exact_missed_by_surge, entry);
+      if (!entry.Exact()) NoteMiss("not exact, though the surge misses it", query, window);
+    }
 
     if (entry.result) {
       for (const Affected& affected : entry.result->affected) {
-        report_.narrow_entries.Add(IsNarrow(affected, *entry.result));
-        report_.entries_covering_all += CoversAllKeys(affected) ? 1 : 0;
+        Count(report_.narrow_entries, IsNarrow(affected, *entry.result), "wide entries", query,
+              window);
+        if (!CoversAllKeys(affected)) continue;
+        ++report_.entries_covering_all;
+        NoteMiss("entries that cover all keys", query, window);
       }
     }
     if (entry.truth) ScoreRows(account, entry, surged);
@@ -186,9 +199,10 @@ class Scorer {
 
   void ScoreRows(const Account& account, const Entry& entry, bool surged) {
     const Result& truth = *entry.truth;
+    const query::Query& query = account.assignment.query;
     const std::set<Row> named = entry.result ? KeysOf(entry.result->rows, truth) : std::set<Row>();
     const std::set<Row> alarms = entry.result ? Alarms(*entry.result) : std::set<Row>();
-    CountFalseAlarms(account.assignment.query, alarms, KeysOf(truth.rows, truth));
+    CountFalseAlarms(query, alarms, KeysOf(truth.rows, truth));
     const auto coverage = entry.result ? std::optional(Coverage(*entry.result)) : std::nullopt;
 
     for (const Row& row : truth.rows) {
@@ -203,15 +217,24 @@ class Scorer {
       }
       const int64_t age = truth.window - WindowOf(attack->start, length_) + 1;
       if (age >= attack->windows_to_name) {
-        report_.attack_rows_named.Add(named.contains(key));
-        if (Multiple(*attack, account, truth.window, row) >= 2) {
-          report_.attack_rows_named_at_twice.Add(named.contains(key));
+        const bool is_named = named.contains(key);
+        report_.attack_rows_named.Add(is_named);
+        const std::optional<double> multiple = Multiple(*attack, query, truth.window, row);
+        if (!multiple) {
+          Count(report_.attack_rows_named_of_unknown_size, is_named, "unnamed, of unknown size",
+                query, truth.window);
+        } else if (*multiple >= 2) {
+          Count(report_.attack_rows_named_at_twice, is_named, "unnamed, at twice the threshold",
+                query, truth.window);
         }
       }
       if (age >= 3) {
         const bool exact = coverage && !entry.wrong && coverage->Of(row).empty();
         report_.attack_rows_exact.Add(exact);
-        if (!surged) report_.attack_rows_exact_outside_surge.Add(exact);
+        if (!surged) {
+          Count(report_.attack_rows_exact_outside_surge, exact,
+                "attack rows not exact, outside a surge", query, truth.window);
+        }
       }
     }
   }
@@ -227,7 +250,7 @@ class Scorer {
   }
 
   // An attack causes the rows with its addresses in its own query, and those in any other query
-  // that were not there in the window before it began.
+  // that are not known to have been there in the window before it began.
   const Injection* FindCause(const Account& account, const Result& truth, const Row& row,
                              bool surged) const {
     const Injection* cause = nullptr;
@@ -238,25 +261,43 @@ class Scorer {
       }
       if (attack.query == truth.query) return &attack;
       const auto before = account.entries.find(WindowOf(attack.start, length_) - 1);
-      if (before == account.entries.end() || !before->second.truth) continue;
+      const bool known = before != account.entries.end() && before->second.truth;
       const Row key = KeyOf(row, truth.columns);
       const auto has_key = [&](const Row& old) { return KeyOf(old, truth.columns) == key; };
-      if (std::ranges::none_of(before->second.truth->rows, has_key)) cause = &attack;
+      if (!known || std::ranges::none_of(before->second.truth->rows, has_key)) cause = &attack;
     }
     return cause;
   }
 
   // The row's size as a multiple of its query's threshold: its own value where the query outputs
-  // that, else the size that the attack was given. 0 if neither tells.
-  double Multiple(const Injection& attack, const Account& account, Window window,
-                  const Row& row) const {
-    const query::Query& query = account.assignment.query;
-    const std::optional<Threshold> threshold = FindThreshold(query);
-    if (const auto* value = threshold ? std::get_if<int64_t>(&row[threshold->column]) : nullptr) {
-      return static_cast<double>(*value) /
-             static_cast<double>(std::max<int64_t>(threshold->value, 1));
+  // that, else what the attack or the query's further tests tell of it, if anything.
+  std::optional<double> Multiple(const Injection& attack, const query::Query& query, Window window,
+                                 const Row& row) const {
+    const double part = attack.abrupt ? 1 : Overlap(attack, window);
+    const double given = attack.query == query.name ? attack.multiple * part : 0;
+    double least = 0;
+    if (const std::optional<Threshold> threshold = FindThreshold(query)) {
+      const auto unit = static_cast<double>(std::max<int64_t>(threshold->value, 1));
+      if (const auto* value =
+              threshold->column ? std::get_if<int64_t>(&row[*threshold->column]) : nullptr) {
+        return static_cast<double>(*value) / unit;
+      }
+      const double passed =
+          threshold->highest > threshold->value ? static_cast<double>(threshold->highest) : 0;
+      least = std::max(passed, attack.packets_per_victim * part) / unit;
     }
-    return attack.query == query.name ? attack.multiple * Overlap(attack, window) : 0;
+    return given > 0 || least > 0 ? std::optional(std::max(given, least)) : std::nullopt;
+  }
+
+  // Counts a case towards a share, and notes where it was if it fails.
+  void Count(Share& share, bool good, std::string_view miss, const query::Query& query,
+             Window window) {
+    share.Add(good);
+    if (!good) NoteMiss(miss, query, window);
+  }
+
+  void NoteMiss(std::string_view miss, const query::Query& query, Window window) {
+    ++report_.misses[std::string(miss)][query.name][window - report_.first_window];
   }
 
   void ScoreDetection(const Injection& attack) {

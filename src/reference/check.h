@@ -18,8 +18,10 @@ struct Injection {
   // Each list is sorted, with no prefix inside another. Sources are empty if spoofed or many.
   std::vector<Prefix> sources;
   std::vector<Prefix> victims;
-  int windows_to_name = 1;      // Its rows need not be named any sooner.
-  std::vector<Packet> packets;  // Of a surge: typical ones, to tell which queries it reaches.
+  int windows_to_name = 1;        // Its rows need not be named any sooner.
+  std::vector<Packet> packets;    // Of a surge: typical ones, to tell which queries it reaches.
+  double packets_per_victim = 0;  // Of a surge, in a window, each from another source.
+  bool abrupt = false;            // Its first window has the packets of a whole one.
 };
 
 Report Score(const Scorebook& scorebook, const std::vector<Injection>& attacks);

@@ -125,6 +125,35 @@ TEST_F(CheckTest, DegradedResultsCostExactnessAndNaming) {
   EXPECT_EQ(Show(report.attack_rows_exact), "1/2");
 }
 
+TEST_F(CheckTest, SaysWhichQueriesAndWindowsMiss) {
+  for (const Window window : {0, 2, 3, 4}) Degrade(Flood(window), "10.0.0.1");
+  Degrade(Udp(1), "0.0.0.0/0");
+  Flood(3).rows.clear();
+  auto misses = nlohmann::json::parse(FormatReportAsJson(Check()))["misses"];
+  EXPECT_EQ(misses["not exact"][0].dump(), R"({"count":4,"query":"flood","windows":"0, 2-4"})");
+  EXPECT_EQ(misses["entries that cover all keys"][0]["query"], "udp");
+  EXPECT_EQ(misses["unnamed, at twice the threshold"][0]["windows"], "3");
+  EXPECT_THAT(FormatReport(Check()), testing::HasSubstr("4 in windows 0, 2-4"));
+}
+
+TEST_F(CheckTest, SizesARowWithoutValuesByItsAttackOrItsTests) {
+  const auto at_twice = [&](const std::string& tests) {
+    assignments_[0].query = CompileBody(
+        "packets | reduce n = count() by ip.dst | filter " + tests + " | map ip.dst", "flood");
+    truth_ = results_ = *EvaluateAll(traffic_, {assignments_[0].query, assignments_[1].query});
+    return Show(Check().attack_rows_named_at_twice);
+  };
+  EXPECT_EQ(at_twice("n > 2"), "3/3");
+  attacks_[0].abrupt = true;
+  EXPECT_EQ(at_twice("n > 2"), "4/4");
+  attacks_[0].query = "another";
+  EXPECT_EQ(at_twice("n > 2"), "0/0");
+  EXPECT_EQ(Show(Check().attack_rows_named_of_unknown_size), "4/4");
+  EXPECT_EQ(at_twice("n > 2 | filter n > 4"), "3/3");
+  attacks_[0].packets_per_victim = 6;
+  EXPECT_EQ(at_twice("n > 2"), "4/4");
+}
+
 TEST_F(CheckTest, ARefusedQueryCountsAgainstTheExactShare) {
   assignments_[1].refused = true;
   std::erase_if(results_, [](const Result& result) { return result.query == "udp"; });

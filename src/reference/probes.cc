@@ -122,19 +122,24 @@ std::vector<bool> AreReached(const std::vector<const Query*>& queries,
 }
 
 std::optional<Threshold> FindThreshold(const Query& query) {
-  for (const Step& step : query.steps) {
-    if (step.kind != StepKind::kFilter || query.steps[step.inputs[0]].kind != StepKind::kReduce) {
-      continue;
-    }
-    const Expr& test = step.condition;
-    if (test.op != Op::kGreater || test.args[1].op != Op::kLiteral) return std::nullopt;
-    const std::vector<Column>& output = query.steps.back().columns;
-    const auto column = std::ranges::find(output, test.args[0].column, &Column::name);
-    if (column == output.end() || !column->is_value) return std::nullopt;
-    return Threshold{static_cast<size_t>(column - output.begin()),
-                     std::get<int64_t>(test.args[1].literals[0])};
+  const auto first = std::ranges::find_if(query.steps, [&](const Step& step) {
+    return step.kind == StepKind::kFilter && query.steps[step.inputs[0]].kind == StepKind::kReduce;
+  });
+  if (first == query.steps.end() || first->condition.op != Op::kGreater) return std::nullopt;
+  const std::string& name = first->condition.args[0].column;
+  const std::optional<int64_t> bound = BoundOn(name, first->condition);
+  if (!bound) return std::nullopt;
+
+  Threshold threshold = {.value = *bound, .highest = *bound};
+  const std::vector<Column>& output = query.steps.back().columns;
+  const auto column = std::ranges::find(output, name, &Column::name);
+  if (column != output.end() && column->is_value) threshold.column = column - output.begin();
+  for (const Step* step = &query.steps.back(); !step->inputs.empty();
+       step = &query.steps[step->inputs[0]]) {
+    threshold.highest =
+        std::max(threshold.highest, BoundOn(name, step->condition).value_or(*bound));
   }
-  return std::nullopt;
+  return threshold;
 }
 
 std::optional<Query> FloorQuery(const Query& query) {

@@ -16,10 +16,11 @@ bool MaySee(const query::Query& query, const std::vector<Prefix>& destinations);
 std::vector<bool> AreReached(const std::vector<const query::Query*>& queries,
                              const std::vector<Packet>& packets);
 
-// The query's first `aggregate > N`, if its output has that aggregate.
+// The query's first `aggregate > N`.
 struct Threshold {
-  size_t column = 0;
   int64_t value = 0;
+  std::optional<size_t> column;  // Of the output, if it has that aggregate.
+  int64_t highest = 0;           // The largest N of the tests that a row's aggregate has passed.
 };
 std::optional<Threshold> FindThreshold(const query::Query& query);
 

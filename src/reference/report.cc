@@ -1,5 +1,7 @@
 #include "reference/report.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -8,6 +10,8 @@ namespace needlepoint::reference {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxShownQueries = 5;  // For each kind of miss.
 
 double MeanSeconds(const Detection& detection) {
   return std::reduce(detection.seconds.begin(), detection.seconds.end()) /
@@ -34,9 +38,36 @@ Json ToJson(const Detection& detection) {
           {"seconds_worst", any ? Json(std::ranges::max(detection.seconds)) : Json()}};
 }
 
-Json ToJson(const std::map<std::string, Detection>& detections) {
+// Such as "0, 5-14".
+std::string ListWindows(const std::map<int64_t, int64_t>& counts) {
+  std::vector<std::string> stretches;
+  for (const auto& [window, count] : counts) {
+    if (counts.contains(window - 1)) continue;
+    int64_t last = window;
+    while (counts.contains(last + 1)) ++last;
+    stretches.push_back(last == window ? std::to_string(window)
+                                       : fmt::format("{}-{}", window, last));
+  }
+  return fmt::format("{}", fmt::join(stretches, ", "));
+}
+
+// The queries with the most misses come first.
+Json ToJson(const Misses& misses) {
+  Json json = Json::array();
+  for (const auto& [query, counts] : misses) {
+    int64_t total = 0;
+    for (const auto& [window, count] : counts) total += count;
+    json.push_back({{"query", query}, {"count", total}, {"windows", ListWindows(counts)}});
+  }
+  std::ranges::stable_sort(json.get_ref<Json::array_t&>(), std::greater(),
+                           [](const Json& each) { return each.at("count").get<int64_t>(); });
+  return json;
+}
+
+template <typename T>
+Json ToJson(const std::map<std::string, T>& named) {
   Json json = Json::object();
-  for (const auto& [name, detection] : detections) json[name] = ToJson(detection);
+  for (const auto& [name, each] : named) json[name] = ToJson(each);
   return json;
 }
 
@@ -59,6 +90,19 @@ class Text {
                          : fmt::format(", after {:.1f} s on average", MeanSeconds(detection))));
   }
 
+  void List(std::string_view what, const Misses& misses) {
+    text += fmt::format("\nMisses: {}\n", what);
+    const Json queries = ToJson(misses);
+    for (size_t i = 0; i < std::min(queries.size(), kMaxShownQueries); ++i) {
+      const Json& each = queries[i];
+      Line("  " + each.at("query").get<std::string>(),
+           fmt::format("{} in windows {}", each.at("count").get<int64_t>(),
+                       each.at("windows").get<std::string>()));
+    }
+    if (queries.size() > kMaxShownQueries)
+      Line("  further queries", queries.size() - kMaxShownQueries);
+  }
+
   std::string text;
 };
 
@@ -67,6 +111,9 @@ class Text {
 std::string FormatReport(const Report& report) {
   Text out;
   out.Line("Windows", report.windows);
+  if (report.windows_with_switch_missing > 0) {
+    out.Line("  with a switch missing, scored apart", report.windows_with_switch_missing);
+  }
   out.Line("Queries checked against the reference", report.queries_checked);
   out.Line("Results checked against the reference", report.results_checked);
   out.Line("Wrong results", report.faults.wrong);
@@ -85,6 +132,7 @@ std::string FormatReport(const Report& report) {
   out.Line("Affected entries that cover all keys", report.entries_covering_all);
   out.Line("Attack rows named", report.attack_rows_named);
   out.Line("  at twice the threshold or more", report.attack_rows_named_at_twice);
+  out.Line("  of unknown size", report.attack_rows_named_of_unknown_size);
   out.Line("Attack rows exact from the third window", report.attack_rows_exact);
   out.Line("  outside the surge", report.attack_rows_exact_outside_surge);
   out.Line("Attacks found", report.detection);
@@ -94,6 +142,7 @@ std::string FormatReport(const Report& report) {
   if (report.floor_tuples_per_second) {
     out.Line("Floor, in tuples a second", fmt::format("{:.0f}", *report.floor_tuples_per_second));
   }
+  for (const auto& [what, misses] : report.misses) out.List(what, misses);
   if (!report.faults.examples.empty()) out.text += "\nFirst faults:\n";
   for (const std::string& example : report.faults.examples) out.text += "  " + example + "\n";
   return out.text;
@@ -117,12 +166,14 @@ std::string FormatReportAsJson(const Report& report) {
       {"exact", ToJson(report.exact)},
       {"worst_query", report.worst_query},
       {"worst_query_exact", ToJson(report.worst_query_exact)},
+      {"worst_query_over_all", ToJson(report.worst_query_over_all)},
       {"exact_missed_by_surge", ToJson(report.exact_missed_by_surge)},
       {"exact_with_switch_missing", ToJson(report.exact_with_switch_missing)},
       {"narrow_entries", ToJson(report.narrow_entries)},
       {"entries_covering_all", report.entries_covering_all},
       {"attack_rows_named", ToJson(report.attack_rows_named)},
       {"attack_rows_named_at_twice", ToJson(report.attack_rows_named_at_twice)},
+      {"attack_rows_named_of_unknown_size", ToJson(report.attack_rows_named_of_unknown_size)},
       {"attack_rows_exact", ToJson(report.attack_rows_exact)},
       {"attack_rows_exact_outside_surge", ToJson(report.attack_rows_exact_outside_surge)},
       {"detection", ToJson(report.detection)},
@@ -130,6 +181,7 @@ std::string FormatReportAsJson(const Report& report) {
       {"detection_by_size", ToJson(report.detection_by_size)},
       {"false_alarms", report.false_alarms},
       {"false_alarms_by_kind", report.false_alarms_by_kind},
+      {"misses", ToJson(report.misses)},
       {"floor_tuples_per_second", floor ? Json(*floor) : Json()}};
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }

@@ -36,7 +36,11 @@ struct Detection {
   std::vector<double> seconds;  // For each one found: from its start to that window's end.
 };
 
+// How many cases missed, by query name and by window, counted from the run's first.
+using Misses = std::map<std::string, std::map<int64_t, int64_t>>;
+
 struct Report {
+  Window first_window = 0;
   int64_t windows = 0;
   int64_t windows_with_switch_missing = 0;
   int64_t results = 0;
@@ -52,12 +56,14 @@ struct Report {
   ExactShare exact_missed_by_surge;
   std::string worst_query;
   ExactShare worst_query_exact;
+  Share worst_query_over_all;  // The lowest `all` of any query.
 
   Share narrow_entries;
   int64_t entries_covering_all = 0;
 
   Share attack_rows_named;
   Share attack_rows_named_at_twice;
+  Share attack_rows_named_of_unknown_size;
   Share attack_rows_exact;  // From the attack's third window.
   Share attack_rows_exact_outside_surge;
 
@@ -66,6 +72,8 @@ struct Report {
   std::map<std::string, Detection> detection_by_size;
   int64_t false_alarms = 0;
   std::map<std::string, int64_t> false_alarms_by_kind;  // By the query's label `kind`, or its name.
+
+  std::map<std::string, Misses> misses;  // By what was missed.
 
   std::optional<double> floor_tuples_per_second;  // Of the queries checked.
 };

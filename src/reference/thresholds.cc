@@ -14,14 +14,6 @@ using query::Query;
 using query::Step;
 using query::StepKind;
 
-// The N of `column > N`.
-std::optional<int64_t> BoundOn(const std::string& column, const Expr& test) {
-  if (test.op != Op::kGreater || test.args[0].op != Op::kColumn || test.args[0].column != column) {
-    return std::nullopt;
-  }
-  return ConstantOf(test.args[1]);
-}
-
 bool Mentions(const Expr& expr, const std::string& column) {
   return (expr.op == Op::kColumn && expr.column == column) ||
          std::ranges::any_of(expr.args, [&](const Expr& arg) { return Mentions(arg, column); });
@@ -73,6 +65,13 @@ std::vector<Item> Through(const Step& source, const std::vector<Item>& items) {
 }
 
 }  // namespace
+
+std::optional<int64_t> BoundOn(const std::string& column, const Expr& test) {
+  if (test.op != Op::kGreater || test.args[0].op != Op::kColumn || test.args[0].column != column) {
+    return std::nullopt;
+  }
+  return ConstantOf(test.args[1]);
+}
 
 bool HoldsPackets(const Query& query, uint32_t index) {
   const Step& step = query.steps[index];

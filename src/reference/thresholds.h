@@ -2,11 +2,15 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "query/query.h"
 
 namespace needlepoint::reference {
+
+// The N of `column > N`.
+std::optional<int64_t> BoundOn(const std::string& column, const query::Expr& test);
 
 // Whether the step's rows are packets that have only been filtered or delayed.
 bool HoldsPackets(const query::Query& query, uint32_t index);

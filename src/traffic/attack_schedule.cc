@@ -69,7 +69,7 @@ std::unique_ptr<Stream> PlannedAttack::StreamFor(const Network& network,
     return std::clamp(static_cast<double>(time - where.window * length) / length, 0.0, 1.0);
   };
   Stream::Extent extent = {.start = fraction(summary.start), .end = fraction(summary.end)};
-  const double part = abrupt && extent.start > 0 ? 1 : extent.end - extent.start;
+  const double part = summary.abrupt && extent.start > 0 ? 1 : extent.end - extent.start;
   const auto total = static_cast<uint64_t>(std::ceil(part * packets.per_window()));
   const uint64_t step = switches.size() * network.Lanes();
   const uint64_t first = where.lane * switches.size() + (entry - switches.begin());
@@ -117,12 +117,13 @@ void AttackSchedule::AddSurge() {
   }
 
   const Nanos length = settings.config.window_length;
+  const double syns = (settings.surge.factor - 1) * kSynShare * settings.PacketsPerWindow();
   const Attack summary = {.kind = "surge",
                           .multiple = settings.surge.factor,
                           .start = settings.surge.start_window * length,
                           .end = (settings.surge.start_window + settings.surge.windows) * length,
-                          .victims = victims};
-  const double syns = (settings.surge.factor - 1) * kSynShare * settings.PacketsPerWindow();
+                          .victims = victims,
+                          .packets_per_victim = syns / victims.size()};
   const auto add = [&](const Attack& attack, double share, const std::vector<uint32_t>& switches) {
     fixed_.push_back(std::make_shared<PlannedAttack>(PlannedAttack{
         attack, AttackPackets(Kind::kSynFlood, share * syns, victims, random.Bits()), switches}));
@@ -199,11 +200,11 @@ PlannedAttack AttackSchedule::Plan(const DrawnQuery& query, double multiple, con
                     .victims = victims};
   if (packets.source()) summary.sources = {*packets.source()};
   // A host that gains its sources over two windows is not suddenly popular.
-  const bool abrupt = timing.pulse || query.kind == Kind::kSuddenlyPopular;
-  if (const Nanos length = settings.config.window_length; abrupt) {
+  summary.abrupt = timing.pulse || query.kind == Kind::kSuddenlyPopular;
+  if (const Nanos length = settings.config.window_length; summary.abrupt) {
     summary.start -= std::max<Nanos>(0, summary.start % length - kLatestAbruptStart * length);
   }
-  return {summary, packets, switches, abrupt};
+  return {summary, packets, switches};
 }
 
 std::shared_ptr<const PlannedAttack> AttackSchedule::Drawn(int64_t number) const {

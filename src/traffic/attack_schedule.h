@@ -16,7 +16,6 @@ struct PlannedAttack {
   Attack summary;  // Its times count from the scenario's start. No kind: part of the last.
   AttackPackets packets;
   std::vector<uint32_t> switches;  // They take its packets in turn.
-  bool abrupt = false;             // Its first window has the packets of a whole one.
 
   // The part of it that a lane gets.
   std::unique_ptr<Stream> StreamFor(const Network& network, const LaneWindow& where) const;

@@ -28,6 +28,8 @@ struct Attack {
   bool spread = false;          // Evenly over all switches.
   std::vector<Prefix> sources;  // Empty if spoofed or many.
   std::vector<Prefix> victims;
+  bool abrupt = false;            // Its first window has the packets of a whole one.
+  double packets_per_victim = 0;  // Of the surge, in a window.
 };
 
 struct ScenarioOptions {

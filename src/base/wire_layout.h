@@ -27,6 +27,16 @@ class LayoutText {
   const std::string& text() const { return text_; }
 
  private:
+  // Stands in for an archive, to a class that lists its own members.
+  struct Members {
+    using is_loading = std::false_type;  // NOLINT(readability-identifier-naming): cereal's name.
+    template <typename... Parts>
+    void operator()(const Parts&... /*parts*/) {
+      layout.Group<Parts...>("struct");
+    }
+    LayoutText& layout;
+  };
+
   template <typename... Parts>
   void Group(std::string_view kind) {
     text_ += fmt::format("{}( ", kind);
@@ -45,6 +55,9 @@ class LayoutText {
       Group<>("text");
     } else if constexpr (kIsList<T>) {
       Group<typename T::value_type>("list");
+    } else if constexpr (std::is_class_v<T> && !std::is_aggregate_v<T>) {
+      Members members{*this};
+      T().serialize(members);
     } else {
       [this]<size_t... Index>(std::index_sequence<Index...>) {
         Group<boost::pfr::tuple_element_t<Index, T>...>("struct");

@@ -134,7 +134,9 @@ class Run : public QueryRun {
 
   void Adopt(pipeline::Slices slices, PartOutcome part) override {
     KeyedReader* leader = readers_.divisible();
-    if (std::ranges::count(lent_, slices) == 0 || (leader->slices() & slices) == 0 ||
+    pipeline::Slices whole_parts = 0;
+    for (const pipeline::Slices lent : lent_) whole_parts |= (lent & slices) == lent ? lent : 0;
+    if (slices == 0 || slices != whole_parts || (leader->slices() & slices) != slices ||
         !Fits(part, query_.steps.back().columns.size(), asked_.size())) {
       return;
     }
@@ -270,7 +272,10 @@ class Run : public QueryRun {
                      .exact = std::ranges::all_of(answer_->rows, &Row::IsExact)};
     readers_.Conclude(*answer_, outcome);
     PartOutcome own{.seen = answer_->rows, .keyed = answer_->key.has_value(), .stopped = stopped};
-    if (adopted_.empty() || adopted_.size() < lent_.size()) own.missing = readers_.Missing();
+    const auto kept = [&](pipeline::Slices part) {
+      return (readers_.divisible()->slices() & part) != 0;
+    };
+    if (adopted_.empty() || std::ranges::any_of(lent_, kept)) own.missing = readers_.Missing();
     if (!own.missing.empty()) {
       Relation bounded = Answer(Assume::kNothing);
       own.keyed &= bounded.key.has_value();

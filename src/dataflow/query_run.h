@@ -128,8 +128,8 @@ class QueryRun {
   // In place of Finish, for a part. It holds at most `max_tuples`, or three.
   virtual PartOutcome FinishPart(std::optional<query::Reason> stopped, int64_t max_tuples) = 0;
 
-  // Takes a part's answer, which must be of the same layouts. The run goes on with the parts that
-  // it has not adopted, so losing one only costs precision. Repeats are ignored.
+  // Takes the answer for one or more parts, of the same layouts. The run goes on with the parts
+  // that it has not adopted, so losing one only costs precision. Repeats are ignored.
   virtual void Adopt(pipeline::Slices slices, PartOutcome part) = 0;
 };
 

@@ -142,7 +142,7 @@ bool Conductor::MadeProgress() {
 
 void Conductor::Receive(NodeId from, const messages::Message& message) {
   if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
-    if (!cluster_.unpaced && usage->window <= last_) statistics_.NoteUsage(from.index, *usage);
+    if (usage->window <= last_) statistics_.NoteUsage(from.index, *usage);
   }
   const auto* done = std::get_if<messages::Done>(&message);
   for (Section* section : {&switches_, &streams_, &planners_}) {

@@ -65,6 +65,37 @@ struct Pong {
   Nanos sent = 0;     // The ping's.
   Nanos clock = 0;    // The answering node's.
   bool able = false;  // It reaches the store and most switches.
+  Nanos trace = 0;    // Its trace time, which is not its clock in an unpaced replay.
+  // Of its share, the tuples that are taken or about to be. None if it can run no part.
+  std::optional<int64_t> load;
+  uint64_t part = 0;                // The one that it holds for the asking node; 0 if none.
+  std::optional<Nanos> part_ready;  // Since when that is over, in trace time.
+};
+
+// Asks a peer to run a part of a query's keys, in place of any that it runs for the sender.
+struct Delegate {
+  uint64_t id = 0;
+  std::string query;
+  Window window = 0;
+  int64_t plans = 0;  // The store's revision of the plans up to `window`.
+  pipeline::Slices slices = 0;
+  Nanos from = 0;  // In trace time, like the next.
+  Nanos deadline = 0;
+};
+
+// Ends a part's run, and grants its answer.
+struct Collect {
+  uint64_t id = 0;
+  int64_t max_tuples = 0;  // Of the outcome.
+  Nanos expires = 0;       // As a Pull's.
+};
+
+struct Part {
+  uint64_t id = 0;
+  std::optional<dataflow::PartOutcome> outcome;  // None if the peer learned nothing.
+  std::vector<uint32_t> unheard;                 // Switches that it asked in vain.
+
+  int64_t Tuples() const { return 1 + (outcome ? outcome->Tuples() : 0); }
 };
 
 // Stream node to every planner, after its commits for a window.
@@ -108,7 +139,7 @@ struct Vitals {
   std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
 };
 
-using Message =
-    std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done, Probe, Vitals>;
+using Message = std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done, Probe,
+                             Vitals, Delegate, Collect, Part>;
 
 }  // namespace needlepoint::messages

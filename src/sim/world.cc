@@ -167,11 +167,16 @@ void World::NoteIntake(NodeId to, const messages::Message& message) {
   if (const auto* report = std::get_if<messages::Report>(&message)) {
     for (const pipeline::Section& section : report->sections) tuples += section.Tuples();
   }
+  if (const auto* part = std::get_if<messages::Part>(&message)) tuples = part->Tuples();
   history_.intake[to.index].push_back({time_.Now(), tuples});
 }
 
 void World::Count(NodeId from, const messages::Message& message) {
   Counters& counters = history_.counters;
+  if (std::holds_alternative<messages::Delegate>(message)) ++counters["parts: handed out"];
+  if (const auto* part = std::get_if<messages::Part>(&message); part && part->outcome) {
+    ++counters["parts: answered"];
+  }
   if (const auto* report = std::get_if<messages::Report>(&message)) {
     for (const pipeline::Section& section : report->sections) {
       counters["spills fetched"] += std::ssize(section.spills) + section.mirrored.count;

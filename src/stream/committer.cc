@@ -42,12 +42,12 @@ void Committer::Flush() {
 }
 
 void Committer::DropSpent() {
-  const auto& cursors = ledger_.cursors().by_query;
+  const auto& cursors = book_.cursors().by_query;
   for (auto& [query, queue] : held_) {
     if (queue.in_flight) continue;
     for (auto entry = queue.results.begin(); entry != queue.results.end();) {
       Held& held = entry->second;
-      if (ledger_.Stands(held.finished.debt)) {
+      if (book_.Stands(held.finished.debt)) {
         ++entry;
         continue;
       }
@@ -63,8 +63,8 @@ void Committer::DropSpent() {
 }
 
 void Committer::AddTurn(const std::string& query, Queue& queue, Batch& batch) {
-  const auto account = ledger_.accounts().find(query);
-  if (account == ledger_.accounts().end()) return;
+  const auto account = book_.accounts().find(query);
+  if (account == book_.accounts().end()) return;
   std::vector<store::NewResult> turn;
   for (const Debt& debt : account->second.debts) {
     const auto held = queue.results.find(debt.window);
@@ -84,18 +84,18 @@ void Committer::AddTurn(const std::string& query, Queue& queue, Batch& batch) {
   queue.in_flight = true;
   batch.latest = std::max(batch.latest, turn.back().window);
   batch.moves[query] =
-      store::AddCommit(batch.txn, ledger_.cursors(), query, turn, context_.environment.Now());
+      store::AddCommit(batch.txn, book_.cursors(), query, turn, context_.environment.Now());
 }
 
 void Committer::Send(Batch batch) {
   // Every result in the batch still stands, so one guard covers the plans of all.
-  batch.txn.conditions.push_back(ledger_.plans().Guard(batch.latest));
-  if (ledger_.settled() >= ledger_.cursors().settled + kSettledMarkStride) {
-    batch.txn.then.push_back(store::MarkSettled(ledger_.settled()));
+  batch.txn.conditions.push_back(book_.plans().Guard(batch.latest));
+  if (book_.settled() >= book_.cursors().settled + kSettledMarkStride) {
+    batch.txn.then.push_back(store::MarkSettled(book_.settled()));
   }
   batch.txn.otherwise = store::CursorReads();
   ++in_flight_;
-  ledger_.Run(std::move(batch.txn), [this, moves = std::move(batch.moves)](const auto& result) {
+  book_.Run(std::move(batch.txn), [this, moves = std::move(batch.moves)](const auto& result) {
     --in_flight_;
     Conclude(moves, result);
   });
@@ -104,20 +104,20 @@ void Committer::Send(Batch batch) {
 void Committer::Conclude(const std::map<std::string, store::Cursor>& moves,
                          const absl::StatusOr<store::TxnResult>& result) {
   const bool committed = result.ok() && result->succeeded;
-  if (result.ok() && !committed) ledger_.Merge(*result);
+  if (result.ok() && !committed) book_.Merge(*result);
   bool lost_a_race = false;
   for (const auto& [query, cursor] : moves) {
     Queue& queue = held_.at(query);
     queue.in_flight = false;
-    if (committed) ledger_.NoteCommit(query, cursor);
+    if (committed) book_.NoteCommit(query, cursor);
     for (auto& [window, held] : queue.results) {
       if (window > cursor.last) break;
       held.maybe_committed |= committed || !result.ok();
-      lost_a_race |= !ledger_.Stands(held.finished.debt);
+      lost_a_race |= !book_.Stands(held.finished.debt);
     }
   }
   if (committed || lost_a_race) return;
-  if (result.ok()) ledger_.Doubt();
+  if (result.ok()) book_.Doubt();
   retry_at_ = context_.clock.Awake() + context_.timing.store_retry;
 }
 
@@ -151,7 +151,7 @@ void Committer::Announce(const std::set<Window>& busy) {
 void Committer::Publish(Window window, News news) {
   net::Environment& environment = context_.environment;
   const messages::Committed committed{window + kFocusLag, std::move(news.focus),
-                                      ledger_.OldestNeeded()};
+                                      book_.OldestNeeded()};
   for (uint32_t index = 0; index < context_.switches(); ++index) {
     environment.Send({messages::Role::kSwitch, index}, committed);
   }

@@ -6,14 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "stream/job.h"
+#include "stream/finished.h"
 
 namespace needlepoint::stream {
 
 // Results that are ready together share a transaction, but none waits for company.
 class Committer {
  public:
-  Committer(const Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+  Committer(const Context& context, DebtBook& book) : context_(context), book_(book) {}
 
   void Add(Finished finished);
   bool Holds(const Debt& debt) const;
@@ -61,7 +61,7 @@ class Committer {
   void Publish(Window window, News news);
 
   const Context& context_;
-  Ledger& ledger_;
+  DebtBook& book_;
   std::map<std::string, Queue> held_;
   size_t held_bytes_ = 0;
   int in_flight_ = 0;

@@ -21,6 +21,10 @@ struct Context {
 
   uint32_t switches() const { return static_cast<uint32_t>(cluster.topology.switches.size()); }
   uint32_t nodes() const { return static_cast<uint32_t>(cluster.config.stream_nodes); }
+
+  // How long an answer may take to leave, and to arrive.
+  Nanos PullLife() const { return cluster.unpaced ? timing.unpaced_pull_life : timing.pull_life; }
+  Nanos GrantLife() const { return timing.grant_life - timing.pull_life + PullLife(); }
 };
 
 }  // namespace needlepoint::stream

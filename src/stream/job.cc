@@ -1,31 +1,54 @@
 #include "stream/job.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace needlepoint::stream {
 namespace {
 
-constexpr size_t kRowCutFactor = 4;
+// A run is heavy from the lesser of these on.
+constexpr int64_t kHeavyTuples = 4'000;
+constexpr int64_t kHeavyFraction = 8;  // Of the share.
+
+// Tuples a switch. A round is cut down to no less than the first, or the second if the share is
+// small.
+constexpr int64_t kWorthwhileGrant = 8;
+constexpr int64_t kSmallestGrant = 2;
+
+struct Quote {
+  std::vector<pipeline::Slices> parts;
+  int64_t wanted = 0;
+  bool needs_more = false;
+};
+
+int64_t WorthwhileGrant(const Context& context) {
+  const int64_t switches = context.switches();
+  return std::clamp(context.budget.share() / 4, kSmallestGrant * switches,
+                    kWorthwhileGrant * switches);
+}
 
 }  // namespace
 
-Job::Job(const Context& context, Puller& puller, Debt debt, std::unique_ptr<dataflow::QueryRun> run)
+Job::Job(const Context& context, Contacts contacts, Debt debt, Terms terms,
+         std::unique_ptr<dataflow::QueryRun> run)
     : context_(context),
-      puller_(puller),
+      contacts_(contacts),
       debt_(std::move(debt)),
-      run_(std::move(run)),
+      terms_(terms),
+      worker_(context, std::move(run)),
       questions_(context.switches()),
-      deadline_(DeadlineFromNow()) {}
+      heard_(context.switches()),
+      deadline_(terms.part_deadline.value_or(DeadlineFromNow())) {}
 
 // The first target that leaves time for a fair run: prompt delivery, then the two-window promise.
+// A run that was taken over gets as long as the owner had, so that it can be as exact.
 Nanos Job::DeadlineFromNow() const {
   const Timing& timing = context_.timing;
   const Nanos now = context_.clock.Trace();
   const Nanos prompt = timing.Close(debt_.window) + timing.finish;
   const Nanos promised = timing.Close(debt_.window) + timing.latest_finish;
-  if (prompt - now >= timing.fair_run) return prompt;
+  if (prompt - now >= timing.fair_run) {
+    return debt_.rank == 0 ? prompt : std::max(prompt, now + timing.finish);
+  }
   const Nanos late = timing.Close(debt_.window) + timing.late_finish;
   if (late - now >= timing.fair_run) return std::min(late, now + timing.finish);
   if (promised - now >= timing.shortest_run) return std::min(promised, now + timing.finish);
@@ -36,83 +59,169 @@ void Job::MakeUpForPause() {
   if (!std::exchange(made_up_, true)) Extend(DeadlineFromNow());
 }
 
-int64_t Job::InFlight() const {
-  int64_t tuples = 0;
-  for (const Question& question : questions_) {
-    if (question.Open() && !question.given_up) tuples += question.errand->Cost();
-  }
-  return tuples;
+bool Job::IsHeavy() const {
+  return spent_ >= std::min(kHeavyTuples, context_.budget.share() / kHeavyFraction);
 }
 
-bool Job::BetweenRounds() {
-  if (awaited_ == 0) return true;
+bool Job::IsHungry() const {
+  const int64_t assured = std::max(terms_.usual, debt_.query->reservation);
+  return !delegation_ && (terms_.was_hungry || (spent_ > assured && IsHeavy()));
+}
 
+void Job::Advance() {
+  if (worker_.busy()) return;
+  if (delegation_) {
+    delegation_->Advance(std::bind_front(&Job::Adopt, this));
+    Extend(delegation_->deadline());
+    if (delegation_->Over()) delegation_.reset();
+  }
+  if (awaited_ > 0) DropStragglers();
+}
+
+void Job::DropStragglers() {
   std::vector<uint32_t> stragglers;
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     const Question& question = questions_[index];
     if (!question.Open() || question.given_up) continue;
-    if (puller_.Silent(index)) {
+    if (contacts_.puller.Silent(index)) {
       GiveUp(index);
     } else if (IsStraggler(question)) {
       stragglers.push_back(index);
     } else {
-      return false;
+      return;
     }
   }
   // Going on without most switches would waste tuples, so that waits until time is short.
   const bool time_is_short = deadline_ - context_.clock.Trace() < context_.timing.fair_run;
-  if (2 * stragglers.size() > questions_.size() && !time_is_short) return false;
+  if (2 * stragglers.size() > questions_.size() && !time_is_short) return;
   for (const uint32_t index : stragglers) GiveUp(index);
-  return true;
 }
 
 void Job::GiveUp(uint32_t switch_index) {
   questions_[switch_index].given_up = true;
   --awaited_;
-  run_->GiveUp(switch_index);
+  worker_.Apply([switch_index](dataflow::QueryRun& run) { run.GiveUp(switch_index); });
   wanted_.reset();
 }
 
-int64_t Job::Wanted(int64_t budget) {
-  if (!wanted_) wanted_ = run_->Wanted(budget);
-  return *wanted_;
+int64_t Job::InFlight() const {
+  int64_t tuples = 0;
+  for (size_t index = 0; awaited_ > 0 && index < questions_.size(); ++index) {
+    const Question& question = questions_[index];
+    if (question.Open() && !question.given_up) tuples += question.errand->Cost();
+  }
+  return tuples;
+}
+
+Claim Job::ClaimAt(Window closed) const {
+  if (delegation_) return delegation_->ClaimAfter(spent_);
+  Claim claim{.spent = spent_, .for_peer = terms_.part_deadline.has_value()};
+  // A reservation is for each window in its turn, and for a takeover just after it. A backlog lives
+  // off the pool.
+  if (!claim.for_peer && debt_.window + (debt_.rank > 0 ? 1 : 0) >= closed) {
+    claim.reserved = debt_.query->reservation;
+    claim.usual = terms_.usual;
+  }
+  claim.parked = parked_at_.has_value();
+  claim.in_flight = InFlight() + being_built_;
+  claim.wants_more_soon = awaited_ > 0 || worker_.busy();
+  if (claim.wants_more_soon) return claim;
+  claim.wanted = wanted_.value_or(0);
+  claim.least = std::min(claim.wanted, std::max(WorthwhileGrant(context_), least_useful_));
+  return claim;
+}
+
+void Job::Price(int64_t allowance, int64_t capacity) {
+  const bool more_now =
+      parked_at_ && (allowance >= capacity || allowance > *parked_at_ + *parked_at_ / 4);
+  if (awaited_ > 0 || Occupied() || (wanted_ && !more_now)) return;
+  const Timing& timing = context_.timing;
+  const Nanos now = context_.clock.Trace();
+  const bool may_split = !was_split_ && !terms_.part_deadline && spent_ > 0 &&
+                         deadline_ - now >= timing.fair_run &&
+                         now < timing.Close(debt_.window) + timing.takeover_finish;
+  const size_t helpers = may_split ? std::min(context_.nodes() - 1, kMaxParts) : 0;
+  // A grant is a limit that answers seldom reach, so any allowance is good for a round.
+  const int64_t budget =
+      allowance == 0 ? 0 : std::min(capacity, std::max(allowance, WorthwhileGrant(context_)));
+  const auto work = [=](dataflow::QueryRun& run) {
+    Quote quote;
+    if (helpers > 1) quote.parts = run.Split(budget, helpers);
+    if (!quote.parts.empty()) return quote;
+    quote.wanted = run.Wanted(budget);
+    quote.needs_more = quote.wanted == 0 && budget < capacity && run.Wanted(capacity) > 0;
+    return quote;
+  };
+  worker_.Compute(IsHeavy(), work, [this, allowance](Quote quote) {
+    parked_at_ = quote.needs_more ? std::optional(allowance) : std::nullopt;
+    wanted_ = quote.wanted;
+    if (quote.needs_more || !quote.parts.empty()) {
+      throttled_ = true;
+      context_.wake();
+    }
+    if (quote.parts.empty()) return;
+    was_split_ = true;
+    wanted_.reset();
+    delegation_.emplace(context_, contacts_.peers, contacts_.crew, debt_, std::move(quote.parts),
+                        allowance, deadline_);
+  });
 }
 
 void Job::BeginRound(int64_t grant) {
+  if (delegation_) return delegation_->Collect(grant);
   const int64_t wanted = wanted_.value_or(0);
   throttled_ |= grant < wanted;
   if (grant == 0) return;
   wanted_.reset();
   context_.wake();
-  dataflow::Round round = run_->Next(grant);
+  being_built_ = grant;
+  worker_.Compute(
+      IsHeavy(), [grant](dataflow::QueryRun& run) { return run.Next(grant); },
+      [=, this](dataflow::Round round) { Ask(std::move(round), grant, wanted); });
+}
 
+void Job::Ask(dataflow::Round round, int64_t grant, int64_t wanted) {
+  being_built_ = 0;
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
     if (round.asks[index].empty()) continue;
     ++awaited_;
-    auto errand = std::make_shared<Errand>(
-        Errand{.asks = std::move(round.asks[index]),
-               .window = debt_.window,
-               .on_answer = [this, index](const auto& sections) { Absorb(index, sections); }});
-    puller_.Add(index, errand);
+    auto errand =
+        std::make_shared<Errand>(Errand{.asks = std::move(round.asks[index]),
+                                        .window = debt_.window,
+                                        .on_answer = std::bind_front(&Job::Absorb, this, index)});
+    contacts_.puller.Add(index, errand);
     questions_[index] = {std::move(errand)};
   }
   const bool asked = awaited_ > 0;
-
   least_useful_ = asked ? 0 : 2 * grant;
   if (!asked && grant >= wanted) wanted_ = 0;
 }
 
-void Job::Absorb(uint32_t switch_index, const std::vector<pipeline::Section>& sections) {
+void Job::Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections) {
   for (const pipeline::Section& section : sections) spent_ += section.Tuples();
-  run_->Absorb(switch_index, questions_[switch_index].errand->asks, sections);
-  wanted_.reset();
+  heard_[switch_index] = true;
   if (!questions_[switch_index].given_up) --awaited_;
+  worker_.Apply([this, switch_index, errand = questions_[switch_index].errand,
+                 sections = std::move(sections)](dataflow::QueryRun& run) {
+    run.Absorb(switch_index, errand->asks, sections);
+    wanted_.reset();
+  });
   if (awaited_ == 0) context_.wake();
+}
+
+// A peer that could not reach a switch must not have the result blame it.
+bool Job::Adopt(pipeline::Slices slices, messages::Part part) {
+  const auto heard_here = [&](uint32_t index) { return index >= heard_.size() || heard_[index]; };
+  if (!part.outcome || std::ranges::any_of(part.unheard, heard_here)) return false;
+  spent_ += part.Tuples();
+  worker_.Apply([&](dataflow::QueryRun& run) { run.Adopt(slices, *std::move(part.outcome)); });
+  wanted_.reset();
+  return true;
 }
 
 bool Job::ExpectsAnswers() const {
   for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (questions_[index].Open() && !puller_.Silent(index)) return true;
+    if (questions_[index].Open() && !contacts_.puller.Silent(index)) return true;
   }
   return false;
 }
@@ -144,44 +253,49 @@ bool Job::LacksMostSwitches() const {
     return question.Open() && (question.given_up || IsStraggler(question));
   });
   if (lacking == 0) return false;
-  return !puller_.ReachesMostSwitches() ||
+  return !contacts_.puller.ReachesMostSwitches() ||
          2 * static_cast<size_t>(lacking) + debt_.plan->drained.size() > questions_.size();
 }
 
-Finished Job::Finish(std::shared_ptr<const dataflow::Hints>& hints) {
+std::optional<Nanos> Job::NextEvent() const {
+  if (worker_.busy()) return std::nullopt;
+  return delegation_ ? delegation_->NextEvent() : deadline_;
+}
+
+std::optional<query::Reason> Job::WhyStopped() const {
+  if (WantsNothing()) return std::nullopt;
   const bool unsent = std::ranges::any_of(questions_, [](const Question& question) {
     return question.Open() && !question.given_up && !question.errand->first_sent;
   });
-  std::optional<query::Reason> stopped;
-  if (awaited_ > 0 || wanted_ != 0) {
-    const bool out_of_time = awaited_ > 0 && !unsent && !throttled_;
-    stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
+  const bool out_of_time = awaited_ > 0 && !unsent && !throttled_ && !terms_.part_deadline;
+  return out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
+}
+
+void Job::Finish(std::function<void(Finished)> done) {
+  worker_.Compute(
+      IsHeavy(),
+      [debt = debt_, length = context_.timing.window, stopped = WhyStopped()](
+          dataflow::QueryRun& run) { return FinishRun(run, debt, length, stopped); },
+      [this, done = std::move(done)](Finished finished) {
+        finished.usage.tuples = spent_;
+        done(std::move(finished));
+      });
+}
+
+void Job::FinishPart(int64_t max_tuples, std::function<void(messages::Part)> done) {
+  messages::Part part;
+  if (std::ranges::count(heard_, true) == 0) return done(std::move(part));
+  for (uint32_t index = 0; index < questions_.size(); ++index) {
+    const Question& question = questions_[index];
+    if (question.Open() && (!heard_[index] || question.given_up)) part.unheard.push_back(index);
   }
-  for (size_t max_rows = kMaxRows;; max_rows = std::max<size_t>(max_rows / kRowCutFactor, 1)) {
-    dataflow::Outcome outcome = run_->Finish(stopped, max_rows);
-    query::Result& result = outcome.result;
-    result.query = debt_.query->name;
-    result.version = debt_.query->version;
-    result.window = debt_.window;
-    result.start = debt_.window * context_.timing.window;
-    result.labels = debt_.query->labels;
-    absl::StatusOr<store::PackedLine> line = store::PackLine(query::FormatResult(result));
-    if (!line.ok() && max_rows == 1) {
-      // Even one row is too large: say only that nothing is known.
-      result = {result.query, result.version, result.window, result.start};
-      result.affected = {{.reason = query::Reason::kOverflow}};
-      line = store::PackLine(query::FormatResult(result));
-      NP_CHECK(line.ok());
-    }
-    if (!line.ok()) continue;
-    hints = std::move(outcome.hints);
-    outcome.usage.tuples = spent_;
-    if (spdlog::should_log(spdlog::level::debug)) {
-      spdlog::debug("{} in window {}: {} rows, {}", result.query, result.window, result.rows.size(),
-                    FormatUsage(outcome.usage));
-    }
-    return {debt_, *std::move(line), std::move(outcome.focus), std::move(outcome.usage)};
-  }
+  worker_.Compute(
+      IsHeavy(),
+      [part = std::move(part), max_tuples, stopped = WhyStopped()](dataflow::QueryRun& run) {
+        return messages::Part{.outcome = run.FinishPart(stopped, max_tuples),
+                              .unheard = part.unheard};
+      },
+      std::move(done));
 }
 
 }  // namespace needlepoint::stream

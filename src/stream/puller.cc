@@ -5,8 +5,6 @@
 namespace needlepoint::stream {
 namespace {
 
-// Without a clock to keep, a loaded machine may take this long to answer.
-constexpr Nanos kUnpacedPullLife = 10 * kSecond;
 // A pull is remembered for this many lives, so that a late answer can still be used.
 constexpr int kRememberedLives = 4;
 // A report must fit in one message. The first does with ordinary packets, the second with any.
@@ -111,7 +109,7 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
   Link& link = links_[sent.switch_index];
   link.last_sent = sent.awake;
   if (!link.unanswered_since) link.unanswered_since = sent.awake;
-  const Nanos life = context_.cluster.unpaced ? kUnpacedPullLife : context_.timing.pull_life;
+  const Nanos life = context_.PullLife();
   context_.budget.Grant(sent.grant);
   context_.environment.Send(
       {messages::Role::kSwitch, sent.switch_index},
@@ -121,7 +119,7 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
 
 void Puller::Tick() {
   const Nanos awake = context_.clock.Awake();
-  const Nanos life = context_.timing.grant_life + (context_.cluster.unpaced ? kUnpacedPullLife : 0);
+  const Nanos life = context_.GrantLife();
   for (auto pull = sent_.begin(); pull != sent_.end() && awake - pull->second.awake > life;) {
     context_.budget.Release(std::exchange(pull->second.grant, 0));
     const bool forgotten = awake - pull->second.awake > kRememberedLives * life;
@@ -181,7 +179,7 @@ void Puller::Deliver(const Sent& sent, std::vector<pipeline::Section> sections) 
     }
     first_ask += part.asks;
     const auto errand = part.errand.lock();
-    if (errand && !std::exchange(errand->answered, true)) errand->on_answer(own);
+    if (errand && !std::exchange(errand->answered, true)) errand->on_answer(std::move(own));
   }
 }
 

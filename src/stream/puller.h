@@ -14,7 +14,7 @@ struct Errand {
   std::vector<pipeline::Ask> asks;
   Window window = 0;
   // Runs once, with `ask` indexes into `asks`. Must not destroy any errand.
-  std::function<void(const std::vector<pipeline::Section>&)> on_answer;
+  std::function<void(std::vector<pipeline::Section>)> on_answer;
 
   uint64_t pull = 0;                // The latest that carried it; 0 if it is waiting to be sent.
   std::optional<Nanos> first_sent;  // In awake time.

@@ -1,38 +1,40 @@
 #include "stream/runner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "stream/rationer.h"
 
 namespace needlepoint::stream {
 namespace {
 
 constexpr int kBacklogRunsPerQuery = 3;  // More would only starve each other.
-// Tuples a switch. A round is cut down to no less than the first, or the second if the share is
-// small.
-constexpr int64_t kWorthwhileGrant = 8;
-constexpr int64_t kSmallestGrant = 2;
-constexpr Window kHintLifeWindows = 10;
-// With no hints, a run costs up to this many times its reservation.
-constexpr int64_t kTakeoverReservations = 4;
+// Of the share: the most that is kept for one run that has not begun, and for all of them.
+constexpr int64_t kUpcomingRunFraction = 8;
+constexpr int64_t kUpcomingFraction = 2;
 
 }  // namespace
 
-Runner::Runner(const Context& context, RunFactory make_run, Ledger& ledger, Puller& puller,
-               Standby& standby, Committer& committer)
+Runner::Runner(const Context& context, RunFactory make_run, DebtBook& book, Contacts contacts,
+               Committer& committer)
     : context_(context),
-      make_run_(std::move(make_run)),
-      ledger_(ledger),
-      puller_(puller),
-      standby_(standby),
-      committer_(committer) {}
+      book_(book),
+      puller_(contacts.puller),
+      committer_(committer),
+      standby_(context, book, contacts.peers),
+      maker_(context, std::move(make_run), book, contacts),
+      parts_(context, book, maker_) {}
 
 void Runner::Begin(Window closed, bool able) {
-  std::erase_if(jobs_, [&](const auto& entry) {
-    return entry.first.first > closed || !ledger_.Stands(entry.second.debt());
+  closed_ = closed;
+  std::erase_if(slots_, [&](const auto& entry) {
+    const Slot& slot = entry.second;
+    return slot.ended || entry.first.first > closed || !book_.Stands(slot.job->debt());
   });
-  for (const auto& [name, account] : ledger_.accounts()) BeginFor(account, closed, able);
-  std::erase_if(memories_, [&](const auto& entry) {
-    return entry.second.window + kHintLifeWindows < ledger_.settled();
-  });
+  looming_.clear();
+  for (const auto& [name, account] : book_.accounts()) BeginFor(account, closed, able);
+  parts_.Begin(closed);
 }
 
 void Runner::BeginFor(const Account& account, Window closed, bool able) {
@@ -40,89 +42,52 @@ void Runner::BeginFor(const Account& account, Window closed, bool able) {
   for (const Debt& debt : account.debts) {
     if (debt.window > closed) return;
     if (committer_.Holds(debt)) continue;
-    const bool running = jobs_.contains({debt.window, debt.query->name});
+    if (slots_.contains({debt.window, debt.query->name})) {
+      ++backlog_runs;
+      continue;
+    }
     const bool has_turn = debt.window == closed || backlog_runs < kBacklogRunsPerQuery;
     const bool has_room = !committer_.Full() || &debt == &account.debts.front();
-    const bool begin = !running && has_turn && has_room && standby_.ShouldRun(account, debt, able);
-    if (begin) BeginJob(debt);
-    backlog_runs += running || begin ? 1 : 0;
-  }
-}
-
-void Runner::BeginJob(const Debt& debt) {
-  const Config& config = context_.cluster.config;
-  dataflow::RunSetup setup{.topology = &context_.cluster.topology,
-                           .strategy = config.strategy,
-                           .levers = config.levers,
-                           .window = debt.window,
-                           .coarse = debt.query->coarse};
-  for (int lag = 0; lag <= Lookback(*debt.query); ++lag) {
-    std::optional<dataflow::Layout> layout = LayoutIn(debt.window - lag, debt);
-    if (!layout) return;
-    setup.layouts.push_back(*std::move(layout));
-  }
-  if (!debt.plan->drained.empty()) setup.drained.resize(context_.switches());
-  for (const uint32_t index : debt.plan->drained) {
-    if (index < context_.switches()) setup.drained[index] = true;
-  }
-  const auto memory = memories_.find(debt.query->name);
-  if (memory != memories_.end() && memory->second.version == debt.query->version) {
-    setup.hints = memory->second.hints;
-  }
-  jobs_.try_emplace({debt.window, debt.query->name}, context_, puller_, debt,
-                    make_run_(std::move(setup)));
-}
-
-// None while the window's plan is being loaded.
-std::optional<dataflow::Layout> Runner::LayoutIn(Window window, const Debt& debt) {
-  dataflow::Layout own = {{debt.plan, &debt.plan->program}, {debt.plan, &debt.query->split}};
-  if (!context_.cluster.timeline.Contains(window)) return dataflow::Layout{nullptr, own.query};
-  // Without the layout of that window, switches say which views they do not know.
-  if (window >= debt.plan->from || window < ledger_.plans().FirstFrom()) return own;
-  const auto plan = ledger_.plans().At(window);
-  if (!plan) return std::nullopt;
-  for (const planning::PlannedQuery& query : plan->queries) {
-    if (query.name == debt.query->name && query.version == debt.query->version) {
-      return dataflow::Layout{{plan, &plan->program}, {plan, &query.split}};
+    if (!has_turn || !has_room) continue;
+    if (standby_.ShouldRun(account, debt, able)) {
+      ++backlog_runs;
+      if (auto job = maker_.Make(debt)) slots_[{debt.window, debt.query->name}] = {std::move(job)};
+    } else if (debt.window == closed && standby_.Looms(debt)) {
+      looming_.push_back({.reserved = debt.query->reservation,
+                          .usual = maker_.Usual(*debt.query),
+                          .wants_more_soon = true});
     }
   }
-  return own;
+}
+
+std::vector<Job*> Runner::OwnJobs() const {
+  std::vector<Job*> jobs;
+  for (const auto& [key, slot] : slots_) {
+    if (!slot.ended) jobs.push_back(slot.job.get());
+  }
+  return jobs;
+}
+
+std::vector<Job*> Runner::AllJobs() const {
+  std::vector<Job*> jobs = OwnJobs();
+  parts_.List(jobs);
+  return jobs;
 }
 
 void Runner::Advance(Window closed) {
-  int64_t reserved = 0;
-  int64_t on_the_pool = 0;
-  for (const auto& [key, job] : jobs_) {
-    reserved += Unspent(job, closed);
-    on_the_pool += Unspent(job, closed) == 0 ? 1 : 0;
+  if (slots_.empty() && parts_.Empty()) return;
+  for (Job* job : AllJobs()) job->Advance();
+  Rationer(context_, AllJobs(), looming_, closed).Price();
+  for (auto& [key, slot] : slots_) {
+    if (!slot.ended && !slot.job->Occupied() && IsOver(*slot.job)) End(slot);
   }
-  const auto allowance = [&](const Job& job) {
-    const Nanos left = job.deadline() - context_.clock.Trace() - context_.timing.round_trip;
-    const int64_t capacity = context_.budget.Capacity(left);
-    const int64_t own = Unspent(job, closed);
-    const int64_t pool = std::max<int64_t>(capacity - reserved, 0);
-    const int64_t fair = own + pool / (on_the_pool + (own > 0 ? 1 : 0));
-    // What reservations hold now is mostly left unused, so any run may count on its first round.
-    return std::min(capacity, job.spent() > 0 ? fair : std::max(fair, context_.budget.share()));
-  };
-
-  std::vector<Job*> ready;
-  for (auto entry = jobs_.begin(); entry != jobs_.end();) {
-    Job& job = entry->second;
-    const bool between_rounds = job.BetweenRounds();
-    const bool wants = between_rounds && job.Wanted(allowance(job)) > 0;
-    if (IsOver(job, between_rounds && !wants)) {
-      End(job);
-      entry = jobs_.erase(entry);
-      continue;
-    }
-    if (wants) ready.push_back(&job);
-    ++entry;
-  }
-  if (!ready.empty()) Grant(std::move(ready), closed);
+  std::erase_if(slots_, [](const auto& entry) { return entry.second.ended; });
+  if (AnyHungry()) parts_.DeclineFresh();
+  parts_.Conclude();
+  Rationer(context_, AllJobs(), looming_, closed).Grant(puller_.Backlog(), Upcoming(closed));
 }
 
-bool Runner::IsOver(Job& job, bool wants_nothing) {
+bool Runner::IsOver(Job& job) {
   const Timing& timing = context_.timing;
   const Nanos now = context_.clock.Trace();
   const Nanos close = timing.Close(job.debt().window);
@@ -135,93 +100,81 @@ bool Runner::IsOver(Job& job, bool wants_nothing) {
     if (!no_help && now >= job.deadline()) {
       job.Extend(std::min(now + timing.ping_interval, close + last_resort));
     }
-    const bool hopeless = no_help && wants_nothing && !job.ExpectsAnswers();
+    const bool hopeless = no_help && job.WantsNothing() && !job.ExpectsAnswers();
     return now >= job.deadline() || (hopeless && now >= close + timing.finish);
   }
   // A round that has just gone out either comes back soon or shows that this node is cut off.
   if (job.AwaitsMostSwitches() && now < close + timing.last_resort) return false;
-  // A run that was taken over may have found the last second's share already spent.
-  if (!wants_nothing && IsTakenOver(job) &&
-      job.spent() < kTakeoverReservations * job.debt().query->reservation) {
-    job.Extend(std::min(now + timing.round_trip, close + timing.takeover_finish));
-  }
   if (now >= job.deadline()) return true;
-  return wants_nothing && !job.ExpectsAnswers() &&
+  return job.WantsNothing() && !job.ExpectsAnswers() &&
          (context_.clock.Witnessed(close) || now >= close + timing.straggler_wait);
 }
 
-void Runner::End(Job& job) {
-  const Debt& debt = job.debt();
-  std::shared_ptr<const dataflow::Hints> hints;
-  committer_.Add(job.Finish(hints));
-  Memory& memory = memories_[debt.query->name];
-  if (debt.window >= memory.window) memory = {debt.query->version, debt.window, std::move(hints)};
-}
-
-// A reservation is for each window in its turn, and for a takeover just after it. A backlog lives
-// off the pool.
-int64_t Runner::Unspent(const Job& job, Window closed) const {
-  if (job.debt().window + (IsTakenOver(job) ? 1 : 0) < closed) return 0;
-  return std::max<int64_t>(job.debt().query->reservation - job.spent(), 0);
+void Runner::End(Slot& slot) {
+  slot.job->Finish([this, &slot](Finished finished) {
+    slot.ended = true;
+    const Debt& debt = finished.debt;
+    if (spdlog::should_log(spdlog::level::debug)) {
+      spdlog::debug("{} in window {}, after {} ms: {}", debt.query->name, debt.window,
+                    (context_.clock.Trace() - context_.timing.Close(debt.window)) / kMillisecond,
+                    FormatUsage(finished.usage));
+    }
+    maker_.Remember(*slot.job, finished);
+    committer_.Add(std::move(finished));
+    context_.wake();
+  });
 }
 
 // What arrives now stays in the way for a second, and more windows may close in that time.
-int64_t Runner::UpcomingReservations(Window closed) {
+int64_t Runner::Upcoming(Window closed) {
   const Timing& timing = context_.timing;
   const Nanos reach = context_.clock.Trace() + context_.budget.span() - timing.Close(closed);
-  const auto plan = ledger_.plans().LatestLoaded(closed);
-  if (reach < timing.window || !plan) return 0;
-  int64_t reserved = 0;
+  if (reach < timing.window) return 0;
+  const auto plan = book_.plans().LatestLoaded(closed);
+  if (!plan) return 0;
+  const int64_t share = context_.budget.share();
+  int64_t tuples = 0;
   for (const planning::PlannedQuery& query : plan->queries) {
-    if (query.owner == context_.index) reserved += query.reservation;
+    if (query.owner != context_.index && !maker_.RanSince(query, closed)) continue;
+    tuples +=
+        std::min(std::max(query.reservation, maker_.Usual(query)), share / kUpcomingRunFraction);
   }
-  return std::min(reserved * (reach / timing.window), context_.budget.share() / 2);
+  return std::min(tuples * (reach / timing.window), share / kUpcomingFraction);
 }
 
-void Runner::Grant(std::vector<Job*> ready, Window closed) {
-  std::ranges::stable_sort(ready, {}, [&](const Job* job) {
-    return std::tuple(Unspent(*job, closed) == 0, job->debt().window, job->spent());
-  });
-  const int64_t switches = context_.switches();
-  const int64_t share = context_.budget.share();
-  const int64_t backlog = puller_.Backlog();
-  Supply supply{.available = context_.budget.Available() - backlog - switches,
-                .reserved_elsewhere = UpcomingReservations(closed)};
-  for (const auto& [key, job] : jobs_) {
-    if (std::ranges::find(ready, &job) != ready.end()) continue;
-    const int64_t unspent = Unspent(job, closed);
-    supply.reserved_elsewhere += std::max<int64_t>(unspent - job.InFlight(), 0);
-    supply.rivals_elsewhere += unspent == 0 && job.InFlight() > 0 ? 1 : 0;
-  }
-  const int64_t worthwhile =
-      std::clamp(share / 4, kSmallestGrant * switches, kWorthwhileGrant * switches);
-  std::vector<Claim> claims;
-  for (Job* job : ready) {
-    const int64_t wanted = job->Wanted(0);
-    claims.push_back({wanted, std::min(wanted, std::max(worthwhile, job->least_useful())),
-                      Unspent(*job, closed)});
-  }
-  std::vector<int64_t> grants = ShareOut(claims, supply);
-  // A round that would never fit in the pool at once goes out switch by switch, in its turn.
-  const bool stuck = std::ranges::count(grants, 0) == std::ssize(grants);
-  if (stuck && backlog == 0 && claims[0].least + switches > share / 2) grants[0] = claims[0].least;
-  for (size_t i = 0; i < ready.size(); ++i) ready[i]->BeginRound(grants[i]);
+bool Runner::AnyHungry() const { return std::ranges::any_of(OwnJobs(), &Job::IsHungry); }
+
+std::optional<int64_t> Runner::Load() const {
+  if (AnyHungry()) return std::nullopt;
+  TupleBudget& budget = context_.budget;
+  const int64_t last_second = budget.share() - budget.outstanding() - budget.Available();
+  return last_second + Rationer(context_, OwnJobs(), looming_, closed_).Assured() +
+         parts_.Unfinished() * budget.share();
 }
 
 void Runner::MakeUpForPause() {
-  for (auto& [key, job] : jobs_) job.MakeUpForPause();
+  for (Job* job : OwnJobs()) job->MakeUpForPause();
+}
+
+void Runner::AbandonAll() {
+  slots_.clear();
+  parts_.AbandonAll();
 }
 
 std::set<Window> Runner::Windows() const {
   std::set<Window> windows;
-  for (const auto& [key, job] : jobs_) windows.insert(key.first);
+  for (const Job* job : OwnJobs()) windows.insert(job->debt().window);
   return windows;
 }
 
-std::optional<Nanos> Runner::NextDeadline() const {
-  std::optional<Nanos> next;
-  for (const auto& [key, job] : jobs_) next = std::min(next.value_or(kNever), job.deadline());
-  return next;
+std::optional<Nanos> Runner::NextEvent() const {
+  Nanos next = kNever;
+  for (const Job* job : AllJobs()) {
+    const std::optional<Nanos> event = job->NextEvent();
+    if (!event) return std::nullopt;
+    next = std::min(next, *event);
+  }
+  return next == kNever ? std::nullopt : std::optional(next);
 }
 
 }  // namespace needlepoint::stream

@@ -1,4 +1,4 @@
-// The runs in progress: begins them, grants their rounds and ends them.
+// The runs in progress: begins them, has their rounds granted and ends them.
 #pragma once
 
 #include <map>
@@ -6,18 +6,15 @@
 #include <string>
 
 #include "stream/committer.h"
-#include "stream/job.h"
-#include "stream/share_out.h"
+#include "stream/part_runner.h"
 #include "stream/standby.h"
 
 namespace needlepoint::stream {
 
-using RunFactory = std::function<std::unique_ptr<dataflow::QueryRun>(dataflow::RunSetup)>;
-
 class Runner {
  public:
-  Runner(const Context& context, RunFactory make_run, Ledger& ledger, Puller& puller,
-         Standby& standby, Committer& committer);
+  Runner(const Context& context, RunFactory make_run, DebtBook& book, Contacts contacts,
+         Committer& committer);
 
   // Begins the runs that this node should make for windows up to `closed`.
   void Begin(Window closed, bool able);
@@ -26,38 +23,42 @@ class Runner {
   void Advance(Window closed);
 
   void MakeUpForPause();
-  void AbandonAll() { jobs_.clear(); }
+  void AbandonAll();
+
+  PartRunner& parts() { return parts_; }
+
+  // The tuples of the share that are taken, or are about to be. None if there are none to spare.
+  std::optional<int64_t> Load() const;
 
   std::set<Window> Windows() const;
-  std::optional<Nanos> NextDeadline() const;
+
+  // Unpaced: how far the clock may skip. None if no run is waiting for that.
+  std::optional<Nanos> NextEvent() const;
 
  private:
-  using Jobs = std::map<std::pair<Window, std::string>, Job>;
-  struct Memory {
-    int64_t version = 0;
-    Window window = 0;
-    std::shared_ptr<const dataflow::Hints> hints;
+  struct Slot {
+    std::unique_ptr<Job> job;
+    bool ended = false;
   };
 
   void BeginFor(const Account& account, Window closed, bool able);
-  void BeginJob(const Debt& debt);
-  std::optional<dataflow::Layout> LayoutIn(Window window, const Debt& debt);
-
-  bool IsOver(Job& job, bool wants_nothing);
-  void End(Job& job);
-  bool IsTakenOver(const Job& job) const { return job.debt().query->owner != context_.index; }
-  int64_t Unspent(const Job& job, Window closed) const;
-  int64_t UpcomingReservations(Window closed);
-  void Grant(std::vector<Job*> ready, Window closed);
+  std::vector<Job*> OwnJobs() const;
+  std::vector<Job*> AllJobs() const;
+  bool AnyHungry() const;
+  bool IsOver(Job& job);
+  void End(Slot& slot);
+  int64_t Upcoming(Window closed);
 
   const Context& context_;
-  const RunFactory make_run_;
-  Ledger& ledger_;
+  DebtBook& book_;
   Puller& puller_;
-  Standby& standby_;
   Committer& committer_;
-  Jobs jobs_;
-  std::map<std::string, Memory> memories_;
+  Standby standby_;
+  JobMaker maker_;
+  PartRunner parts_;
+  std::map<std::pair<Window, std::string>, Slot> slots_;
+  std::vector<Claim> looming_;
+  Window closed_ = 0;
 };
 
 }  // namespace needlepoint::stream

@@ -1,52 +1,89 @@
 #include "stream/share_out.h"
 
 #include <algorithm>
+#include <compare>
+#include <numeric>
 
 namespace needlepoint::stream {
 namespace {
 
-// Raises each grant toward its ceiling by equal steps, leaving equal shares for `other_sharers`.
-// Returns what it gave.
-int64_t FillEvenly(std::vector<int64_t>& grants, const std::vector<int64_t>& ceilings,
-                   int64_t amount, int64_t other_sharers) {
-  std::vector<size_t> order;
-  for (size_t i = 0; i < grants.size(); ++i) {
-    if (ceilings[i] > grants[i]) order.push_back(i);
-  }
-  std::ranges::stable_sort(order, {}, [&](size_t i) { return ceilings[i] - grants[i]; });
-  int64_t given = 0;
-  int64_t sharers = std::ssize(order) + other_sharers;
-  for (const size_t i : order) {
-    const int64_t step =
-        std::clamp<int64_t>((amount - given) / sharers--, 0, ceilings[i] - grants[i]);
-    grants[i] += step;
-    given += step;
-  }
-  return given;
-}
+// A run on the pool has outgrown what was expected of it, so it counts as this many times its size.
+constexpr int64_t kOutgrownFactor = 4;
+
+// A claim has one turn for what it is assured of, and one at the pool. The lesser goes first.
+struct Turn {
+  bool for_peer = false;
+  int64_t size = 0;
+  size_t claim = 0;
+  bool from_pool = false;
+  auto operator<=>(const Turn&) const = default;
+};
 
 }  // namespace
 
-std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Supply& supply) {
-  int64_t left = supply.available;
-  int64_t pool = supply.available - supply.reserved_elsewhere;
-  for (const Claim& claim : claims) pool -= claim.reserved;
-
-  std::vector<int64_t> grants(claims.size());
-  std::vector<int64_t> ceilings(claims.size());
+Allowances::Allowances(std::span<const Claim> claims, int64_t capacity)
+    : claims_(claims), assured_(claims.size()) {
+  std::vector<int64_t> beyond(claims.size());  // Usual needs, past the reservation.
   for (size_t i = 0; i < claims.size(); ++i) {
     const Claim& claim = claims[i];
-    // A grant is a limit that answers seldom reach, so any reservation entitles a run to a round.
-    if (claim.least > (claim.reserved > 0 ? left : std::min(left, pool))) continue;
-    grants[i] = claim.least;
-    ceilings[i] = std::min(claim.wanted, claim.reserved);
-    left -= claim.least;
-    pool -= std::max<int64_t>(claim.least - claim.reserved, 0);
+    assured_[i] = std::max<int64_t>(claim.reserved - claim.spent, 0);
+    beyond[i] = std::max<int64_t>(claim.usual - claim.spent - assured_[i], 0);
+    if (!claim.parked) all_assured_ += assured_[i];
   }
-  left -= FillEvenly(grants, ceilings, left, 0);
+  std::vector<size_t> order(claims.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t i) { return beyond[i]; });
+  auto sharers = std::ssize(order);
+  for (const size_t i : order) {
+    const int64_t step = std::clamp<int64_t>((capacity - all_assured_) / sharers--, 0, beyond[i]);
+    assured_[i] += step;
+    if (!claims[i].parked) all_assured_ += step;
+    if (!OnThePool(i)) continue;
+    Crowd& crowd = claims[i].for_peer ? for_peers_ : own_;
+    crowd = {crowd.runs + 1, crowd.spent + claims[i].spent};
+  }
+}
 
-  for (size_t i = 0; i < claims.size(); ++i) ceilings[i] = grants[i] > 0 ? claims[i].wanted : 0;
-  FillEvenly(grants, ceilings, std::min(left, pool), supply.rivals_elsewhere);
+int64_t Allowances::Of(size_t index, int64_t capacity) const {
+  const Claim& claim = claims_[index];
+  const int64_t own = assured_[index];
+  const int64_t pool = std::max<int64_t>(capacity - all_assured_ - (claim.parked ? own : 0), 0);
+  const int64_t base = claim.spent + own;
+  Crowd crowd = own_;
+  if (claim.for_peer) crowd = {crowd.runs + for_peers_.runs, crowd.spent + for_peers_.spent};
+  if (!OnThePool(index)) crowd = {crowd.runs + 1, crowd.spent + base};
+  const int64_t level = (pool + crowd.spent) / crowd.runs;
+  return std::min(capacity, own + std::clamp<int64_t>(level - base, 0, pool));
+}
+
+std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& allowances,
+                              const Supply& supply) {
+  std::vector<Turn> turns;
+  for (size_t i = 0; i < claims.size(); ++i) {
+    const Claim& claim = claims[i];
+    if (claim.wanted == 0 && !claim.wants_more_soon) continue;
+    const int64_t assured = allowances.Assured(i);
+    if (assured > 0) turns.push_back({claim.for_peer, claim.spent + assured, i, false});
+    const int64_t size = supply.light + kOutgrownFactor * claim.spent + claim.wanted;
+    turns.push_back({claim.for_peer, std::max(size, claim.spent + assured), i, true});
+  }
+  std::ranges::sort(turns);
+
+  std::vector<int64_t> grants(claims.size());
+  std::vector<int64_t> kept(claims.size());  // The grant, and room for the next rounds.
+  int64_t left = supply.available;
+  for (const Turn& turn : turns) {
+    const size_t i = turn.claim;
+    const Claim& claim = claims[i];
+    const int64_t assured = allowances.Assured(i);
+    left += kept[i];
+    const int64_t most =
+        turn.from_pool ? left - supply.upcoming : std::min(left, std::max(assured, claim.least));
+    if (most >= claim.least) grants[i] = std::clamp(most, grants[i], claim.wanted);
+    const int64_t next_rounds = assured > 0 ? assured : claim.spent;
+    kept[i] = std::max({grants[i], claim.least, next_rounds - claim.in_flight});
+    left -= kept[i];
+  }
   return grants;
 }
 

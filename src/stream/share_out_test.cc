@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/dice.h"
 #include "stream/succession.h"
 
 namespace needlepoint::stream {
@@ -12,32 +13,58 @@ namespace {
 
 using testing::ElementsAre;
 
-TEST(ShareOut, ThePoolIsSplitEvenlyAndSmallClaimsLeaveMoreForTheRest) {
-  EXPECT_THAT(ShareOut({{{900, 10}, {100, 10}, {900, 10}}}, {.available = 1'000}),
-              ElementsAre(450, 100, 450));
+std::vector<int64_t> AllowancesOf(const std::vector<Claim>& claims, int64_t capacity) {
+  const Allowances allowances(claims, capacity);
+  std::vector<int64_t> each;
+  for (size_t i = 0; i < claims.size(); ++i) each.push_back(allowances.Of(i, capacity));
+  return each;
 }
 
-TEST(ShareOut, ReservationsAreNotLent) {
-  EXPECT_THAT(ShareOut({{{900, 10, 0}, {900, 10, 600}}}, {.available = 1'000}),
-              ElementsAre(205, 795));
-  EXPECT_THAT(ShareOut({{{900, 10, 0}}}, {.available = 1'000, .reserved_elsewhere = 1'000}),
-              ElementsAre(0));
+std::vector<int64_t> Grants(const std::vector<Claim>& claims, const Supply& supply) {
+  return ShareOut(claims, Allowances(claims, 3 * supply.available), supply);
+}
+
+TEST(Allowances, ThePoolBringsRunsToOneLevel) {
+  EXPECT_THAT(AllowancesOf({{.spent = 100}, {.spent = 500}}, 1'000), ElementsAre(700, 300));
+}
+
+TEST(Allowances, ReservationsComeBeforeUsualNeedsAndBothBeforeThePool) {
+  EXPECT_THAT(AllowancesOf({{.reserved = 700}, {.usual = 100}, {.usual = 900}, {}}, 1'000),
+              ElementsAre(700, 100, 200, 0));
+}
+
+TEST(Allowances, WorkForPeersAndParkedRunsTakeNothingFromTheOthers) {
+  EXPECT_THAT(AllowancesOf({{}, {.for_peer = true}, {.parked = true}}, 1'000),
+              ElementsAre(1'000, 500, 500));
+}
+
+TEST(ShareOut, AHeavyRunGetsWhatLighterOnesLeave) {
+  const Claim heavy{.spent = 500, .wanted = 900, .least = 10};
+  const Claim ready{.usual = 300, .wanted = 100, .least = 10};
+  const Claim waiting{.spent = 50, .usual = 250, .in_flight = 40, .wants_more_soon = true};
+  EXPECT_THAT(Grants({heavy, ready, waiting}, {.available = 1'000}), ElementsAre(540, 100, 0));
+}
+
+TEST(ShareOut, OnlyThePoolYieldsToTheNextWindow) {
+  const Supply supply{.available = 1'000, .upcoming = 400};
+  EXPECT_THAT(Grants({{.wanted = 900, .least = 10}}, supply), ElementsAre(600));
+  EXPECT_THAT(Grants({{.reserved = 900, .wanted = 900, .least = 10}}, supply), ElementsAre(900));
 }
 
 TEST(ShareOut, NeverGivesMoreThanIsAvailableOrWanted) {
-  for (uint64_t seed = 0; seed < 2'000; ++seed) {
-    uint64_t draws = 0;
-    const auto draw = [&](int64_t limit) {
-      return static_cast<int64_t>(Mix(seed, ++draws) % limit);
-    };
-    std::vector<Claim> claims(draw(6));
+  Dice dice(1);
+  for (int trial = 0; trial < 2'000; ++trial) {
+    std::vector<Claim> claims(dice.Below(6));
     for (Claim& claim : claims) {
-      claim.wanted = 1 + draw(500);
-      claim.least = 1 + draw(claim.wanted);
-      claim.reserved = draw(2) * draw(400);
+      claim = {.spent = dice.Below(400),
+               .reserved = dice.Percent(50) ? dice.Below(400) : 0,
+               .usual = dice.Below(400),
+               .for_peer = dice.Percent(20),
+               .wanted = 1 + dice.Below(500)};
+      claim.least = 1 + dice.Below(claim.wanted);
     }
-    const Supply supply{draw(1'000), draw(300), draw(3)};
-    const std::vector<int64_t> grants = ShareOut(claims, supply);
+    const Supply supply{dice.Below(1'000), dice.Below(300), dice.Below(300)};
+    const std::vector<int64_t> grants = Grants(claims, supply);
     EXPECT_LE(std::reduce(grants.begin(), grants.end()), supply.available);
     for (size_t i = 0; i < claims.size(); ++i) {
       EXPECT_TRUE(grants[i] == 0 ||

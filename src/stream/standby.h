@@ -1,49 +1,36 @@
 // Decides when this node answers a query that another owns.
 #pragma once
 
-#include <vector>
-
-#include "stream/ledger.h"
+#include "stream/debt_book.h"
+#include "stream/peers.h"
 
 namespace needlepoint::stream {
 
 // A wrong decision only costs tuples: the cursor's compare-and-swap lets one result through.
 class Standby {
  public:
-  // The most pings and pongs that a node gets in a second.
-  static int64_t MessagesPerSecond(const Timing& timing, int64_t nodes);
-
-  Standby(const Context& context, const Ledger& ledger);
+  Standby(const Context& context, const DebtBook& book, Peers& peers)
+      : context_(context), book_(book), peers_(peers) {}
 
   // Whether to begin the debt's run now. Asking has the nodes before this one pinged, if it is
   // time. `able`: this node reaches the store and most switches.
   bool ShouldRun(const Account& account, const Debt& debt, bool able);
 
+  // All the nodes before this one are slow to answer, so the debt may soon be this node's.
+  bool Looms(const Debt& debt) const;
+
   // Whether the other nodes first in line for the debt reach most switches. Pings them.
   enum class Help : uint8_t { kNone, kPerhaps, kAtHand };
   Help HelpFor(const Debt& debt);
 
-  void Receive(uint32_t node, const messages::Pong& pong);
-
-  // Forgets what a pause or a step of the clock has made stale.
-  void Reset();
-
  private:
-  enum class Health : uint8_t { kUnknown, kAble, kUnable, kSilent };
-  struct Peer {  // In awake time.
-    std::optional<Nanos> checked;
-    std::optional<Nanos> pinged;
-    std::optional<Nanos> unanswered_since;
-    std::optional<Nanos> ponged;
-    bool able = false;
-  };
+  using Health = Peers::Health;
 
-  Health Check(uint32_t node);
   bool PredecessorsYield(const Debt& debt, bool outrank_unable);
 
   const Context& context_;
-  const Ledger& ledger_;
-  std::vector<Peer> peers_;
+  const DebtBook& book_;
+  Peers& peers_;
 };
 
 }  // namespace needlepoint::stream

@@ -12,7 +12,7 @@ TupleBudget MakeBudget(const net::Cluster& cluster, const NodeClock& clock, cons
   const int64_t nodes = cluster.config.stream_nodes;
   const int64_t share = cluster.config.budget / nodes;
   return {clock, timing, share,
-          std::min(Standby::MessagesPerSecond(timing, nodes), share / kMostHeadroomFraction)};
+          std::min(Peers::MessagesPerSecond(timing, nodes), share / kMostHeadroomFraction)};
 }
 
 }  // namespace
@@ -24,14 +24,15 @@ StreamNode::StreamNode(net::Cluster cluster, uint32_t index, net::Environment& e
       clock_(environment, timing_, cluster_.unpaced),
       budget_(MakeBudget(cluster_, clock_, timing_)),
       context_{cluster_, index, environment, timing_, clock_, budget_, [this] { Wake(); }},
-      ledger_(context_, store),
+      book_(context_, store),
       puller_(context_),
-      standby_(context_, ledger_),
-      committer_(context_, ledger_),
-      runner_(context_, std::move(make_run), ledger_, puller_, standby_, committer_) {}
+      peers_(context_),
+      crew_(context_),
+      committer_(context_, book_),
+      runner_(context_, std::move(make_run), book_, {puller_, peers_, crew_}, committer_) {}
 
 void StreamNode::Start() {
-  ledger_.Start();
+  book_.Start();
   if (!cluster_.unpaced) HoldForEarlierProcess();
   context_.environment.After(timing_.tick, [this] { Tick(); });
 }
@@ -50,13 +51,14 @@ void StreamNode::Tick() {
   context_.environment.After(timing_.tick, [this] { Tick(); });
   if (clock_.Tick()) {
     runner_.MakeUpForPause();
-    standby_.Reset();
-    ledger_.Doubt();
+    peers_.Reset();
+    book_.Doubt();
   }
   if (clock_.Awake() > timing_.grant_life) {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   puller_.Tick();
+  crew_.Tick();
   AnswerPings();
   cluster_.unpaced ? StepUnpaced() : StepPaced();
 }
@@ -74,33 +76,50 @@ void StreamNode::Receive(messages::NodeId from, messages::Message message, size_
   const bool from_peer = from.role == messages::Role::kStream && from.index < context_.nodes();
   if (auto* report = std::get_if<messages::Report>(&message); report && from_switch) {
     puller_.Receive(from.index, std::move(*report), bytes);
-  } else if (const auto* ping = std::get_if<messages::Ping>(&message); ping && from_peer) {
-    budget_.Receive(1, bytes);
-    pings_[from] = *ping;
-    AnswerPings();
-  } else if (const auto* pong = std::get_if<messages::Pong>(&message); pong && from_peer) {
-    budget_.Receive(1, bytes);
-    standby_.Receive(from.index, *pong);
+  } else if (from_peer) {
+    ReceiveFromPeer(from.index, std::move(message), bytes);
   } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
     if (cluster_.unpaced) Proceed(proceed->window);
   }
 }
 
-void StreamNode::AnswerPings() {
-  if (!clock_.Trusted()) return;
-  for (const auto& [peer, ping] : std::exchange(pings_, {})) {
-    context_.environment.Send(peer, messages::Pong{ping.sent, context_.environment.Now(), Able()});
+void StreamNode::ReceiveFromPeer(uint32_t peer, messages::Message message, size_t bytes) {
+  if (auto* part = std::get_if<messages::Part>(&message)) {
+    return crew_.Receive(peer, std::move(*part), bytes);
+  }
+  budget_.Receive(1, bytes);
+  if (const auto* ping = std::get_if<messages::Ping>(&message)) {
+    pings_[peer] = *ping;
+    AnswerPings();
+  } else if (const auto* pong = std::get_if<messages::Pong>(&message)) {
+    peers_.Receive(peer, *pong);
+  } else if (auto* request = std::get_if<messages::Delegate>(&message)) {
+    runner_.parts().Receive(peer, std::move(*request));
+  } else if (const auto* collect = std::get_if<messages::Collect>(&message)) {
+    runner_.parts().Receive(peer, *collect);
   }
 }
 
-bool StreamNode::Able() const { return ledger_.StoreWorks() && puller_.ReachesMostSwitches(); }
+void StreamNode::AnswerPings() {
+  // Unpaced, a peer may be ahead, and the load is known only once the runs have begun.
+  if (pings_.empty() || !clock_.Trusted() || begun_ != allowed_) return;
+  const bool can_help = cluster_.unpaced || (Able() && held_for_earlier_process_ == 0);
+  const std::optional<int64_t> load = can_help ? runner_.Load() : std::nullopt;
+  for (const auto& [peer, ping] : std::exchange(pings_, {})) {
+    messages::Pong pong{ping.sent, context_.environment.Now(), Able(), clock_.Trace(), load};
+    runner_.parts().Describe(peer, pong);
+    context_.environment.Send({messages::Role::kStream, peer}, pong);
+  }
+}
+
+bool StreamNode::Able() const { return book_.StoreWorks() && puller_.ReachesMostSwitches(); }
 
 void StreamNode::StepPaced() {
   // Between ticks, a pause or a step of the clock has not been allowed for yet.
   if (clock_.Leaping()) return;
   // A tick early: switches hold a pull until they have sealed its window.
   const Window closed = WindowOf(clock_.Trace() + timing_.tick, timing_.window) - 1;
-  ledger_.Advance(clock_.Trusted() ? closed : std::min(closed, ledger_.settled()));
+  book_.Advance(clock_.Trusted() ? closed : std::min(closed, book_.settled()));
   if (clock_.Trusted()) {
     runner_.Begin(closed, Able());
   } else {
@@ -125,36 +144,52 @@ void StreamNode::Proceed(Window window) {
   }
   if (allowed_ && window <= *allowed_) return;
   allowed_ = window;
-  ledger_.Doubt();
+  book_.Doubt();
   Wake();
 }
 
 void StreamNode::StepUnpaced() {
-  if (!allowed_ || (done_ && done_->window == *allowed_)) return;
-  ledger_.Advance(*allowed_);
-  Window oldest = kNever;
-  for (const auto& [name, account] : ledger_.accounts()) {
-    const auto own = std::ranges::find(account.debts, 0U, &Debt::rank);
-    if (own != account.debts.end()) oldest = std::min(oldest, own->window);
-  }
-  if (oldest != kNever) {
-    running_ = oldest;
+  const bool done = done_ && done_->window == allowed_;
+  if (!allowed_ || (done && runner_.parts().Empty())) return;
+  book_.Advance(*allowed_);
+  const Window oldest = OldestOwnDebt();
+  running_ = std::min(oldest, *allowed_);
+  if (book_.Verified(running_) && book_.Listed(running_)) {
     clock_.SkipTo(timing_.Close(running_));
-    if (ledger_.Verified(running_)) runner_.Begin(running_, true);
+    runner_.Begin(running_, true);
+    begun_ = running_;
   }
   Work(running_);
 
-  const std::optional<Nanos> deadline = runner_.NextDeadline();
-  if (deadline && budget_.outstanding() == 0 && !waking_) {
-    clock_.SkipTo(std::min(*deadline, budget_.NextRelease().value_or(kNever)));
+  const std::optional<Nanos> next = runner_.NextEvent();
+  if (next && budget_.outstanding() == 0 && !waking_) {
+    clock_.SkipTo(std::min(*next, budget_.NextRelease().value_or(kNever)));
     Wake();
   }
+  if (done) return ReportHelp();
   if (oldest != kNever || !committer_.Idle()) return;
-  if (!ledger_.Verified(*allowed_) || !ledger_.Listed(*allowed_)) return;
+  if (!book_.Verified(*allowed_) || !book_.Listed(*allowed_)) return;
   done_ = {.window = *allowed_, .usage = budget_.TakeUsage()};
   done_->usage.window = *allowed_;
   done_->usage.entries = committer_.TakeEntries();
   context_.environment.Send(kConductor, *done_);
+}
+
+Window StreamNode::OldestOwnDebt() const {
+  Window oldest = kNever;
+  for (const auto& [name, account] : book_.accounts()) {
+    const auto own = std::ranges::find(account.debts, 0U, &Debt::rank);
+    if (own != account.debts.end()) oldest = std::min(oldest, own->window);
+  }
+  return oldest;
+}
+
+// What was taken in for peers, after the node's own work was done.
+void StreamNode::ReportHelp() {
+  if (runner_.parts().Unfinished() > 0) return;
+  messages::UsageReport report = budget_.TakeUsage();
+  report.window = *allowed_;
+  if (report.tuples > 0) context_.environment.Send(kConductor, std::move(report));
 }
 
 }  // namespace needlepoint::stream

@@ -23,9 +23,12 @@ class StreamNode : public net::Node {
   void StepPaced();
   void StepUnpaced();
   void Work(Window closed);
+  void ReceiveFromPeer(uint32_t peer, messages::Message message, size_t bytes);
   void AnswerPings();
   bool Able() const;
   void Proceed(Window window);
+  Window OldestOwnDebt() const;
+  void ReportHelp();
   void HoldForEarlierProcess();
 
   const net::Cluster cluster_;
@@ -33,19 +36,21 @@ class StreamNode : public net::Node {
   NodeClock clock_;
   TupleBudget budget_;
   const Context context_;
-  Ledger ledger_;
+  DebtBook book_;
   Puller puller_;
-  Standby standby_;
+  Peers peers_;
+  Crew crew_;
   Committer committer_;
   Runner runner_;
 
-  std::map<messages::NodeId, messages::Ping> pings_;  // They wait while the clock is in doubt.
+  std::map<uint32_t, messages::Ping> pings_;  // They wait while the clock is in doubt.
   bool waking_ = false;
   int64_t held_for_earlier_process_ = 0;  // Tuples.
 
   // Unpaced.
   std::optional<Window> allowed_;
   Window running_ = 0;
+  std::optional<Window> begun_;
   std::optional<messages::Done> done_;
 };
 

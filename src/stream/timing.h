@@ -17,7 +17,7 @@ struct Timing {
   // After a window's close, in proportion to the window.
   Nanos finish = OfWindow(2'500);           // Runs end.
   Nanos regardless = OfWindow(3'400);       // The first successor stops trusting a live owner.
-  Nanos takeover_finish = OfWindow(4'000);  // A successor's run that lacked budget ends.
+  Nanos takeover_finish = OfWindow(4'000);  // A part that is run again ends.
   Nanos next_in_line = OfWindow(900);       // And each further one, this much later.
   Nanos late_finish = OfWindow(4'600);      // Runs that began late end, ahead of the last resort.
   Nanos last_resort = OfWindow(5'000);      // A result that lacks most switches is committed.
@@ -43,7 +43,8 @@ struct Timing {
   Nanos clock_tolerance = std::max(Short(250), 25 * kMillisecond);
 
   Nanos pull_life = 800 * kMillisecond;
-  Nanos transit = 250 * kMillisecond;  // The longest that the budget assumes for one way.
+  Nanos unpaced_pull_life = 10 * kSecond;  // A loaded machine may take this long to answer.
+  Nanos transit = 250 * kMillisecond;      // The longest that the budget assumes for one way.
   Nanos grant_life = pull_life + clock_tolerance + transit;
 
  private:

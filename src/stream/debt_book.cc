@@ -1,4 +1,4 @@
-#include "stream/ledger.h"
+#include "stream/debt_book.h"
 
 #include <spdlog/spdlog.h>
 
@@ -17,7 +17,7 @@ int Lookback(const planning::PlannedQuery& query) {
   return lookback;
 }
 
-Ledger::Ledger(const Context& context, store::Store& store)
+DebtBook::DebtBook(const Context& context, store::Store& store)
     : context_(context),
       store_(store),
       plans_(store, context.environment, store::PlanParts::kWhole, [this] {
@@ -25,7 +25,7 @@ Ledger::Ledger(const Context& context, store::Store& store)
         context_.wake();
       }) {}
 
-void Ledger::Advance(Window closed) {
+void DebtBook::Advance(Window closed) {
   const Nanos now = context_.clock.Trace();
   store_works_ = cursors_.revision > 0 && !last_failed_ &&
                  (running_since_.empty() || context_.clock.Awake() - *running_since_.begin() <
@@ -36,18 +36,18 @@ void Ledger::Advance(Window closed) {
   PollIfDue(closed);
 }
 
-bool Ledger::Stands(const Debt& debt) const {
+bool DebtBook::Stands(const Debt& debt) const {
   const auto cursor = cursors_.by_query.find(debt.query->name);
   return debt.window >= settled_ && plans_.Guard(debt.window).revision == debt.guard &&
          (cursor == cursors_.by_query.end() || cursor->second.last < debt.window);
 }
 
-void Ledger::Relist() {
+void DebtBook::Relist() {
   for (auto& [name, account] : accounts_) account.debts.clear();
   next_ = settled_;
 }
 
-void Ledger::List(Window closed) {
+void DebtBook::List(Window closed) {
   const Timeline& timeline = context_.cluster.timeline;
   if (plans_.FirstFrom() == kNever) return;
   for (int listed = 0; listed < kMaxWindowsListedAtOnce; ++listed) {
@@ -71,7 +71,7 @@ void Ledger::List(Window closed) {
   context_.wake();
 }
 
-Window Ledger::OldestOpen() const {
+Window DebtBook::OldestOpen() const {
   Window oldest = next_;
   for (const auto& [name, account] : accounts_) {
     if (!account.debts.empty()) oldest = std::min(oldest, account.debts.front().window);
@@ -79,7 +79,7 @@ Window Ledger::OldestOpen() const {
   return oldest;
 }
 
-void Ledger::Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) {
+void DebtBook::Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) {
   const auto running = running_since_.insert(context_.clock.Awake());
   store_.Run(std::move(txn),
              [this, running, done = std::move(done)](absl::StatusOr<store::TxnResult> result) {
@@ -94,7 +94,7 @@ void Ledger::Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnRes
              });
 }
 
-bool Ledger::Merge(const store::TxnResult& reading) {
+bool DebtBook::Merge(const store::TxnResult& reading) {
   const absl::StatusOr<store::Cursors> read = store::DecodeCursors(reading);
   if (!read.ok()) {
     spdlog::error("cannot read the cursors: {}", std::string(read.status().message()));
@@ -115,11 +115,11 @@ bool Ledger::Merge(const store::TxnResult& reading) {
   return true;
 }
 
-void Ledger::NoteCommit(const std::string& query, const store::Cursor& cursor) {
+void DebtBook::NoteCommit(const std::string& query, const store::Cursor& cursor) {
   Move(query, cursor, true);
 }
 
-void Ledger::Move(const std::string& query, const store::Cursor& cursor, bool ours) {
+void DebtBook::Move(const std::string& query, const store::Cursor& cursor, bool ours) {
   const auto [known, added] = cursors_.by_query.try_emplace(query, cursor);
   const bool moved = added || known->second.last < cursor.last;
   if (moved) known->second = cursor;
@@ -134,7 +134,7 @@ void Ledger::Move(const std::string& query, const store::Cursor& cursor, bool ou
   account.others_moved = ours ? 0 : context_.clock.Trace();
 }
 
-void Ledger::PollIfDue(Window closed) {
+void DebtBook::PollIfDue(Window closed) {
   const Timing& timing = context_.timing;
   const Nanos now = context_.clock.Trace();
   if (reading_ || context_.clock.Awake() < read_not_before_) return;
@@ -167,7 +167,7 @@ void Ledger::PollIfDue(Window closed) {
   near.size() > store::kMaxTxnOperations ? ReadAll(closed) : ReadNear(near);
 }
 
-void Ledger::ReadAll(Window closed) {
+void DebtBook::ReadAll(Window closed) {
   reading_ = true;
   doubted_ = false;
   verified_ = -1;
@@ -202,7 +202,7 @@ void Ledger::ReadAll(Window closed) {
   });
 }
 
-void Ledger::ReadNear(const std::vector<std::string>& queries) {
+void DebtBook::ReadNear(const std::vector<std::string>& queries) {
   reading_ = true;
   store::Txn txn;
   for (const std::string& query : queries) txn.then.push_back(store::CursorRead(query));

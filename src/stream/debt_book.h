@@ -33,9 +33,9 @@ struct Account {
   bool last_was_ours = false;  // This node committed the latest result.
 };
 
-class Ledger {
+class DebtBook {
  public:
-  Ledger(const Context& context, store::Store& store);
+  DebtBook(const Context& context, store::Store& store);
 
   void Start() { plans_.Start(); }
 

@@ -1,14 +1,16 @@
-"""python3 -m faults run | record | check. promises.md explains each."""
+"""python3 -m faults run | beacon | record | check. promises.md explains each."""
 
 import argparse
+import contextlib
 import os
 import sys
 import time
 from pathlib import Path
 
-from . import checker, nemesis, network, truth
+from . import checker, nemesis, network, truth, witness
 from .cluster import Cluster
 from .deployment import Deployment
+from .distance import Distance
 from .history import History
 from .record import Record, read_lines
 from .recorder import Recorder
@@ -19,6 +21,11 @@ FULL_ROUNDS = 2  # Ten minutes.
 
 def run(options):
     own_network = network.enter()
+    distance = None
+    if options.round_trip or options.loss:
+        if not own_network:
+            sys.exit("--round-trip and --loss need root, nft and ip.")
+        distance = Distance(options.round_trip / 1000, options.loss / 100, options.everywhere)
     if not own_network:
         print("Pauses stand in for cuts, which need root, nft and ip.", file=sys.stderr)
     short = options.form == "short"
@@ -28,7 +35,7 @@ def run(options):
     options.faults = options.out / "faults.jsonl"
     events = Record(options.out / "record.jsonl")
     scenario = HERE / f"{options.form}.toml"
-    with Cluster(options.program, scenario, options.out, own_network) as cluster:
+    with Cluster(options.program, scenario, options.out, own_network, distance) as cluster:
         cluster.start(cluster.nodes)
         cluster.await_ready()
         burst_gap = 30 if short else 100
@@ -38,10 +45,19 @@ def run(options):
     return check(options)
 
 
+def beacon(options):
+    witness.serve_beacon(options.port)
+
+
 def record(options):
     options.out.mkdir(parents=True, exist_ok=True)
     events = Record(options.out / "record.jsonl")
-    with Recorder(options.program, Deployment(options.cluster), events, options.seed):
+    deployment = Deployment(options.cluster)
+    with contextlib.ExitStack() as running:
+        if options.beacons:
+            seen = options.out / "faults.jsonl"
+            running.enter_context(witness.Witness(options.program, deployment, options.port, seen))
+        running.enter_context(Recorder(options.program, deployment, events, options.seed))
         time.sleep(options.seconds)
     return 0
 
@@ -76,8 +92,17 @@ def parse_options():
     running = command(run, "start a cluster here, record it through faults, and check")
     recording = command(record, "record a running cluster, while something else breaks it")
     checking = command(check, "check a record")
+    answering = commands.add_parser("beacon", help="let a recorder see this host's faults")
+    answering.set_defaults(action=beacon)
     running.add_argument("form", choices=["short", "full"])
+    path = running.add_argument_group("the path between the switches and the other nodes")
+    path.add_argument("--round-trip", type=float, default=0, metavar="MS")
+    path.add_argument("--loss", type=float, default=0, metavar="PERCENT", help="each way")
+    path.add_argument("--everywhere", action="store_true", help="between all nodes and clients")
     recording.add_argument("--seconds", type=float, required=True)
+    recording.add_argument("--beacons", action="store_true", help="list the hosts' faults")
+    for each in answering, recording:
+        each.add_argument("--port", type=int, default=witness.DEFAULT_PORT, help="the beacons'")
     checking.add_argument("--faults", type=Path, help="what was broken when, as JSON Lines")
     for each in running, recording:
         each.add_argument("--seed", type=int, default=1)

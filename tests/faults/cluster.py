@@ -14,12 +14,14 @@ import time
 from pathlib import Path
 
 from .deployment import DIE_WITH_PARENT, NETWORK_ERRORS, SILENCE_SECONDS, Deployment
+from .distance import FAR, NEAR
 from .record import of_role
 
 LOOPBACK = "127.0.0.1"
 PORTS_NEEDED = 100
 PORT_BASES = range(10_000, 16_000, PORTS_NEEDED)  # Below those that `up` and the kernel pick.
 READY_SECONDS = 90
+ELECTION_ROUND_TRIPS = 10  # As docs/operations.md advises.
 
 
 def _free_base_port():
@@ -31,24 +33,48 @@ def _free_base_port():
     raise OSError("no range of ports is free")
 
 
+def _placement(distance):
+    options = []
+    for role in "switch", "stream", "planner", "etcd":
+        options += [f"--{role}-hosts", FAR if distance else LOOPBACK]
+    if distance and distance.everywhere:
+        election_ms = round(ELECTION_ROUND_TRIPS * distance.round_trip_seconds * 1000)
+        options += ["--election-timeout", str(election_ms)]
+    return options
+
+
 class Cluster:
-    def __init__(self, program, scenario, folder, network):
+    def __init__(self, program, scenario, folder, network, distance):
         self._program = program
         self._folder = folder
         self._processes = {}
         self._pids = {}  # As `status` last gave them. An etcd server is its node's child.
         self.network = network
         command = [program, "init", "--out", folder / "cluster.toml", "--scenario", scenario]
-        for role in "switch", "stream", "planner", "etcd":
-            command += [f"--{role}-hosts", LOOPBACK]
-        command += ["--base-port", str(_free_base_port())]
+        command += [*_placement(distance), "--base-port", str(_free_base_port())]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        if distance:
+            distance.open_tunnel()
+        self._switches_file = shutil.copy(folder / "cluster.toml", folder / "switches.toml")
         self.deployment = Deployment(folder / "cluster.toml")
+        if distance and not distance.everywhere:
+            self._bring_near()
         self.nodes = list(self.deployment.addresses)
         self._place = ["--cluster", self.deployment.file, "--dir", folder]
         (folder / "logs").mkdir()
         if network:
             network.attach(self.deployment.addresses)
+
+    def _bring_near(self):
+        """In the file that all but the switches read, only the switches stay far."""
+        renew = [self._program, "certs", "--out", self.deployment.credentials, NEAR, FAR]
+        subprocess.run(renew, check=True, stdout=subprocess.DEVNULL)
+        text = self.deployment.file.read_text()
+        for node, addresses in self.deployment.addresses.items():
+            for address in [] if node.startswith("switch/") else addresses:
+                text = text.replace(address, address.replace(FAR, NEAR))
+        self.deployment.file.write_text(text)
+        self.deployment = Deployment(self.deployment.file)
 
     def __enter__(self):
         return self
@@ -61,10 +87,11 @@ class Cluster:
     def start(self, nodes):
         for node in nodes:
             role, _, name = node.partition("/")
-            command = [*DIE_WITH_PARENT, self._program, role, f"--id={name}"]
+            file = self._switches_file if role == "switch" else self.deployment.file
+            command = [*DIE_WITH_PARENT, self._program, role, f"--id={name}", "--cluster", file]
             with open(self._folder / "logs" / f"{role}-{name}.log", "a") as log:
                 self._processes[node] = subprocess.Popen(
-                    command + self._place,
+                    [*command, "--dir", self._folder],
                     stdout=log,
                     stderr=log,
                     group=self.network and self.network.groups[node],

@@ -1,6 +1,6 @@
 """A network namespace of the test's own, in which nftables cuts nodes off from each other.
 
-All nodes share the loopback address. Each runs under a group id of its own, which marks the
+All nodes share one address. Each runs under a group id of its own, which marks the
 connections that it opens; the port shows which node accepted one.
 """
 
@@ -10,6 +10,7 @@ import subprocess
 
 CLONE_NEWNET = 0x4000_0000
 FIRST_GROUP = 50_000
+DOOMED_TTL = 1
 CLIENTS = "clients"  # Whatever is not a node. Its connections have no mark.
 
 
@@ -27,11 +28,14 @@ class _Network:
         """Call it before the nodes start, each under `groups[node]`."""
         self.groups = {node: FIRST_GROUP + index for index, node in enumerate(addresses)}
         self._ports = {n: [a.rpartition(":")[2] for a in ours] for n, ours in addresses.items()}
-        # Packets are dropped on arrival, so that the sender learns nothing.
+        # Packets are doomed as they leave and dropped on arrival, so the sender learns nothing.
         self._apply(
             "add table inet faults",
             "add chain inet faults marks { type filter hook output priority 0; }",
-            "add chain inet faults cuts { type filter hook input priority 0; }",
+            "add chain inet faults leaving { type filter hook output priority 1; }",
+            "add chain inet faults arriving { type filter hook input priority 0; }",
+            "add chain inet faults doomed { type filter hook prerouting priority -300; }",
+            f"add rule inet faults doomed ip ttl {DOOMED_TTL} drop",
             *(
                 f"add rule inet faults marks ct state new meta skgid {group} ct mark set {group}"
                 for group in self.groups.values()
@@ -40,20 +44,18 @@ class _Network:
 
     def block(self, senders, receivers):
         """Loses what the senders send to the receivers, whichever side connected."""
-        for callers, callees, direction in (
-            (senders, receivers, "original"),
-            (receivers, senders, "reply"),
+        # Through a tunnel, only the caller's end of a connection has its mark.
+        for callers, callees, rule in (
+            (senders, receivers, f"leaving {{}} tcp dport {{}} ip ttl set {DOOMED_TTL}"),
+            (receivers, senders, "arriving {} tcp sport {} drop"),
         ):
             marks = ",".join(str(self.groups.get(node, 0)) for node in callers)
             ports = ",".join(port for node in callees for port in self._ports.get(node, []))
-            field = "dport" if direction == "original" else "sport"
-            self._apply(
-                f"add rule inet faults cuts ct direction {direction} ct mark {{{marks}}} "
-                f"tcp {field} {{{ports}}} drop"
-            )
+            matches = f"ct mark {{{marks}}}", f"{{{ports}}}"
+            self._apply("add rule inet faults " + rule.format(*matches))
 
     def heal(self):
-        self._apply("flush chain inet faults cuts")
+        self._apply("flush chain inet faults leaving", "flush chain inet faults arriving")
 
     def _apply(self, *commands):
         subprocess.run(["nft", "-f", "-"], input="\n".join(commands) + "\n", text=True, check=True)

@@ -19,8 +19,8 @@ inline constexpr int64_t kRequestBurst = 1'000;
 inline constexpr int64_t kMaxExpiringWindows = 1'200;
 inline constexpr size_t kMaxMetricRowsPerQuery = 10;
 
-inline constexpr int kDeadlineWindows =
-    2;  // From a window's close; after that its results are late.
+// From a window's close; after that its results are late.
+inline constexpr int kDeadlineWindows = 2;
 
 inline constexpr Nanos kIdleTimeout = 30 * kSecond;  // To send a request, or to take a reply.
 inline constexpr Nanos kHeartbeatInterval = 500 * kMillisecond;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "api/limits.h"
 #include "base/wire.h"
 #include "cli/text_table.h"
 #include "net/credentials.h"
@@ -17,7 +18,6 @@ using planning::Verdict;
 
 constexpr size_t kRunNameBytes = 4;
 constexpr size_t kExpressionHeadBytes = 256;
-constexpr Window kDeliveryWindows = 2;
 
 absl::StatusOr<std::vector<query::SourceFile>> ReadAll(const std::vector<std::string>& paths) {
   std::vector<query::SourceFile> sources;
@@ -120,7 +120,7 @@ absl::Status CheckStillOwed(api::Client& client, const std::string& name,
   if (!status.ok()) return absl::OkStatus();  // The watch waits out an outage.
   const Window now = status->at("window");
   if (!gone_from) gone_from = std::max<Window>(now, status->at("plan").at("from"));
-  if (now <= *gone_from + kDeliveryWindows) return absl::OkStatus();
+  if (now <= *gone_from + api::kDeadlineWindows) return absl::OkStatus();
   return absl::AbortedError(fmt::format(
       "{0} was removed, or its last results are overdue; `needlepoint watch {0} --from oldest` "
       "shows any that still come",

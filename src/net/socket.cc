@@ -213,8 +213,9 @@ absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use
     tls->use_certificate_chain_file(file = credentials / kCertificateFile);
     tls->use_private_key_file(file = credentials / kKeyFile, ssl::context::pem);
   } catch (const boost::system::system_error& error) {
-    return BadInput("cannot use {}: {}; `needlepoint certs` makes credentials", file.string(),
-                    error.code().message());
+    return BadInput(
+        "cannot use {}: {}; it must be from `needlepoint certs`, and readable by this user",
+        file.string(), error.code().message());
   }
   WarnOfExpiry(*tls, credentials);
   return tls;

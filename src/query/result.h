@@ -1,6 +1,7 @@
 // One query's answer for one window. docs/results.md gives the meaning.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -29,6 +30,10 @@ enum class Reason : uint8_t {
   kDeadline,
   kSwitchMissing
 };
+
+// In the order of Reason.
+inline constexpr std::array<std::string_view, 6> kReasonNames = {
+    "refining", "overflow", "throttled", "coarse", "deadline", "switch_missing"};
 
 struct Affected {
   // By column name. A Prefix matches all that it contains.

@@ -1,12 +1,9 @@
-#include <spdlog/spdlog.h>
-
 #include <set>
 
 #include "base/time_format.h"
 #include "cli/local_cluster.h"
-#include "cli/output_file.h"
 #include "launch/layout.h"
-#include "launch/supervisor.h"
+#include "launch/node_name.h"
 #include "net/credentials.h"
 
 namespace needlepoint::cli {
@@ -16,7 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr char kCredentialsFolder[] = "credentials";
 
-struct InitOptions {
+struct Options {
   ClusterOptions cluster{.speed = 1, .threads = 1};
   std::string out;
   launch::Hosts hosts;
@@ -27,7 +24,7 @@ struct InitOptions {
 };
 
 // Fills in the switches' hosts too.
-absl::StatusOr<launch::ClusterFile> DescribeLiveCluster(InitOptions& options) {
+absl::StatusOr<launch::ClusterFile> DescribeLiveCluster(Options& options) {
   NP_RETURN_IF_ERROR(launch::LoadQueries(options.cluster.inputs, nullptr).status());
   launch::Inputs inputs;
   NP_ASSIGN_OR_RETURN(inputs.config, launch::LoadConfig(options.cluster.inputs, nullptr));
@@ -58,7 +55,7 @@ void MakePathsRelative(launch::ClusterFile& cluster, const fs::path& folder) {
   for (launch::SwitchEntry& node : cluster.switches) shorten(node.capture);
 }
 
-absl::Status Init(InitOptions options) {
+absl::Status Init(Options options) {
   if (fs::exists(options.out)) return BadInput("{} already exists", options.out);
   if (options.live.empty() == options.hosts.switches.empty()) {
     return BadInput("give either --switch-hosts, with a scenario or captures, or --switch");
@@ -96,51 +93,10 @@ absl::Status Init(InitOptions options) {
   return absl::OkStatus();
 }
 
-absl::Status Host(const ClusterChoice& choice, const std::string& name) {
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, choice.Read());
-  NP_RETURN_IF_ERROR(net::LoadTls(cluster.credentials, net::TlsUse::kMutual).status());
-  std::vector<launch::NodeName> nodes = launch::ListNodes(cluster);
-  std::erase_if(nodes, [&](const launch::NodeName& node) { return node.address.host != name; });
-  if (nodes.empty()) return BadInput("{} puts no node on {}", choice.Path().string(), name);
-  net::EventLoop loop;
-  loop.StopOnSignals();
-  const launch::StateFolder folder{choice.dir};
-  launch::Supervisor supervisor(loop, {.cluster_file = choice.Path(),
-                                       .folder = folder,
-                                       .may_restart = [](auto&, int) { return true; }});
-  for (const launch::NodeName& node : nodes) {
-    NP_RETURN_IF_ERROR(supervisor.Start(node));
-    spdlog::info("started {}; its log is {}", node.ToString(), folder.Log(node).string());
-  }
-  const absl::Status stopped = loop.Run();
-  return absl::IsCancelled(stopped) ? absl::OkStatus() : stopped;
-}
-
-struct CollectOptions {
-  ClusterChoice cluster;
-  RecordingOptions recording;
-  int64_t windows = kNever;
-};
-
-absl::Status Collect(const CollectOptions& options) {
-  const Nanos began = net::SteadyNow();
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
-  NP_RETURN_IF_ERROR(CheckApart(options.recording.out, options.cluster.Path()));
-  NP_RETURN_IF_ERROR(CheckApart(options.recording.stats, options.cluster.Path()));
-  NP_ASSIGN_OR_RETURN(const auto self,
-                      launch::Participant::Join(cluster, {messages::Role::kConductor, 0}));
-  self->loop().StopOnSignals();
-  Recording recording(options.recording, cluster);
-  NP_RETURN_IF_ERROR(recording.OpenFiles());
-  const absl::Status followed = recording.Follow(*self, options.windows);
-  const absl::Status finished = recording.Finish(net::SteadyNow() - began);
-  return followed.ok() || absl::IsCancelled(followed) ? finished : followed;
-}
-
 }  // namespace
 
 void AddInitCommand(CLI::App& program) {
-  const auto options = std::make_shared<InitOptions>();
+  const auto options = std::make_shared<Options>();
   CLI::App& command = AddCommand(
       program, "init", "Write the cluster file and credentials for a list of hosts",
       "needlepoint init --out site/cluster.toml --switch ams-1=tap1/eth1 --switch ams-2=tap2/eth1 "
@@ -173,33 +129,6 @@ void AddInitCommand(CLI::App& program) {
       ->capture_default_str();
   command.add_option("--start", options->start, "The first window does not begin before this")
       ->type_name("TIME");
-}
-
-void AddHostCommand(CLI::App& program) {
-  const auto cluster = std::make_shared<ClusterChoice>();
-  const auto name = std::make_shared<std::string>();
-  CLI::App& command = AddCommand(
-      program, "host", "Run one host's nodes in the foreground, and restart those that die",
-      "needlepoint host --cluster cluster.toml --name c1 --dir /var/lib/needlepoint",
-      [=] { return Host(*cluster, *name); });
-  AddClusterOptions(command, *cluster);
-  command.add_option("--name", *name, "This host, as the cluster file names it")
-      ->type_name("HOST")
-      ->required();
-}
-
-void AddCollectCommand(CLI::App& program) {
-  const auto options = std::make_shared<CollectOptions>();
-  CLI::App& command = AddCommand(program, "collect",
-                                 "Record a running cluster's results and statistics, as `run` does",
-                                 "needlepoint collect --cluster cluster.toml --windows 100 --out "
-                                 "results.jsonl --stats stats.json",
-                                 [options] { return Collect(*options); });
-  AddClusterOptions(command, options->cluster);
-  AddRecordingOptions(command, options->recording);
-  command.add_option("--windows", options->windows, "Stop after the cluster's first N windows")
-      ->type_name("N")
-      ->check(CLI::PositiveNumber);
 }
 
 }  // namespace needlepoint::cli

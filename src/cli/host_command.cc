@@ -1,0 +1,45 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/inputs.h"
+#include "launch/supervisor.h"
+#include "net/socket.h"
+
+namespace needlepoint::cli {
+namespace {
+
+absl::Status Host(const ClusterChoice& choice, const std::string& name) {
+  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, choice.Read());
+  NP_RETURN_IF_ERROR(net::LoadTls(cluster.credentials, net::TlsUse::kMutual).status());
+  std::vector<launch::NodeName> nodes = launch::ListNodes(cluster);
+  std::erase_if(nodes, [&](const launch::NodeName& node) { return node.address.host != name; });
+  if (nodes.empty()) return BadInput("{} puts no node on {}", choice.Path().string(), name);
+  net::EventLoop loop;
+  loop.StopOnSignals();
+  const launch::StateFolder folder{choice.dir};
+  launch::Supervisor supervisor(loop, {.cluster_file = choice.Path(),
+                                       .folder = folder,
+                                       .may_restart = [](auto&, int) { return true; }});
+  for (const launch::NodeName& node : nodes) {
+    NP_RETURN_IF_ERROR(supervisor.Start(node));
+    spdlog::info("started {}; its log is {}", node.ToString(), folder.Log(node).string());
+  }
+  const absl::Status stopped = loop.Run();
+  return absl::IsCancelled(stopped) ? absl::OkStatus() : stopped;
+}
+
+}  // namespace
+
+void AddHostCommand(CLI::App& program) {
+  const auto cluster = std::make_shared<ClusterChoice>();
+  const auto name = std::make_shared<std::string>();
+  CLI::App& command = AddCommand(
+      program, "host", "Run one host's nodes in the foreground, and restart those that die",
+      "needlepoint host --cluster cluster.toml --name c1 --dir /var/lib/needlepoint",
+      [=] { return Host(*cluster, *name); });
+  AddClusterOptions(command, *cluster);
+  command.add_option("--name", *name, "This host, as the cluster file names it")
+      ->type_name("HOST")
+      ->required();
+}
+
+}  // namespace needlepoint::cli

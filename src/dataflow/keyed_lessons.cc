@@ -12,6 +12,9 @@ namespace {
 // cross.
 constexpr int64_t kPinDivisor = 8;
 
+// Where there are too few pins for all, a key that has a cell to itself is named without one.
+constexpr double kContestedWorth = 64;
+
 // A standing bound is this many times what the cell held, so that drift seldom breaks it.
 constexpr double kStandingMargin = 2;
 constexpr double kLeastStandingMargin = 1.25;
@@ -49,8 +52,10 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
     // A follower tracks only the keys that mattered; a reader with no threshold needs them all.
     const bool near =
         !quiet_ || (key.weight > 1 && std::cmp_greater(key.weight, QuietIn(key) / kPinDivisor));
-    if (near)
-      candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), key.shift), key.key);
+    if (!near) continue;
+    const double worth = triage_ && NeedsPin(key) ? kContestedWorth : 1;
+    candidates.emplace_back(worth * std::ldexp(static_cast<double>(key.weight), key.shift),
+                            key.key);
   }
   return candidates;
 }

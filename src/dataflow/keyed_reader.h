@@ -41,6 +41,12 @@ class KeyedReader : public Reader {
   // Whether the doubt is about unnamed keys that this reader cannot show to be under its bound.
   bool IsCrowd(const Doubt& doubt) const;
 
+  // keyed_triage.cc
+  int64_t ScanPrice() const;  // Of the entries that switches have said they still hold.
+  void SetTriage(bool triage);
+  // In triage: its cells are full of small keys, as from spoofed sources. No scan can clear them.
+  bool IsFlooded() const { return flooded_; }
+
   // keyed_lessons.cc
   void Report(LeafUsage& usage) override;
   pipeline::Focus Focus() const;
@@ -52,8 +58,10 @@ class KeyedReader : public Reader {
   // From now on the view is as if it had only these of its regions.
   void Confine(pipeline::Slices slices) { blank_.slices &= slices; }
   pipeline::Slices slices() const { return blank_.slices; }
-  // Starts to track another reader's key.
-  void Follow(const KeyedReader& leader, const Doubt& key);
+  // The least that the key's row can have, if it is to matter.
+  int64_t LeastOf(const Doubt& key) const;
+  // Starts to track another reader's key. Its row is certain if the count here is at most `under`.
+  void Follow(const KeyedReader& leader, const Doubt& key, int64_t under);
   void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
 
  private:
@@ -87,6 +95,7 @@ class KeyedReader : public Reader {
   bool RemainderIsQuiet() const;
   Proposal ProposeForRemainder(const Doubt& doubt) const;
   bool NeedsScan(uint32_t s) const { return ledger_.sources()[s].cutoff > cutoffs_[s]; }
+  bool IsHeavy(const KeyRecord& key) const;
   std::vector<const CellRecord*> HeavyCells(bool named) const;
   void Scan(RoundBuilder& round);
   void ScanSwitch(uint32_t s, int64_t limit, const std::vector<const CellRecord*>& exempt,
@@ -115,6 +124,12 @@ class KeyedReader : public Reader {
   bool Skim(KeyRecord& key, RoundBuilder& round);
   void FetchKey(KeyRecord& key, RoundBuilder& round);
 
+  // keyed_triage.cc
+  bool HasHeavyKey(const CellRecord& cell) const;
+  bool NeedsPin(const KeyRecord& key) const;
+  static std::vector<uint32_t> StandingOut(std::vector<uint32_t> among,
+                                           const std::function<uint64_t(uint32_t)>& most_at);
+
   // keyed_lessons.cc
   std::vector<std::pair<double, pipeline::Key>> PinCandidates() const;
   std::vector<Prefix> CloseHosts() const;
@@ -132,6 +147,8 @@ class KeyedReader : public Reader {
   absl::flat_hash_map<uint32_t, Remedy> crowd_remedies_;
   bool seeks_top_ = false;
   bool surveys_ = false;
+  bool triage_ = false;
+  bool flooded_ = false;
   absl::flat_hash_set<uint64_t> unsettled_;
 };
 

@@ -34,22 +34,29 @@ constexpr size_t kGlancedSwitches = 4;
 // The elements found there often prove a distinct count, so they are fetched before all are read.
 constexpr int kMaxHopefulFetches = 3;
 
-// Where the glance finds little, as at a flood's victim, silence may show the follower's count to
-// be this many times smaller than the leader's, which is what such queries ask.
-constexpr int64_t kFollowerDivisor = 4;
+// Where there are many tightenings, a switch gets room to answer one in this many. A follower's
+// cells were not sized to stay silent.
+constexpr int64_t kRareAnswers = 16;
+constexpr int64_t kFollowerAnswers = 4;
 
-// A skim aims at this many times the samples that would prove a count, and is tried only if it cuts
-// the fetch to a quarter or less.
-constexpr double kSkimMargin = 1.5;
-constexpr int kFewestSkimShifts = 2;
+// A skim aims at more samples than would prove a count: a part more for repeats, and some standard
+// deviations for chance.
+constexpr double kSkimMargin = 1.1;
+constexpr double kSkimDeviations = 3;
 
 }  // namespace
 
-void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key) {
+int64_t KeyedReader::LeastOf(const Doubt& key) const {
+  const KeyRecord& record = ledger_.keys()[key.index];
+  return std::max(static_cast<int64_t>(record.weight) << record.shift, quiet_.value_or(0) + 1);
+}
+
+void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, int64_t under) {
   const KeyRecord& led = leader.ledger_.keys()[key.index];
   KeyRecord& record = ledger_.Track(led.key);
-  if (ledger_.IsDistinct() && style_.enough == 0) return;
   if (switches() <= 2 * kGlancedSwitches) return;
+  record.likely_under = under > 0 ? SampledProvingAtMost(under, record.shift) : 0;
+  if (ledger_.IsDistinct() && style_.enough == 0) return;
   std::vector<std::pair<uint64_t, uint32_t>> sightings;
   for (const auto& [s, at] : led.at) {
     if (!at.counted.empty()) sightings.emplace_back(at.counted[leader.style_.measure], s);
@@ -57,11 +64,6 @@ void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key) {
   std::ranges::sort(sightings, std::greater());
   sightings.resize(std::min(sightings.size(), kGlancedSwitches));
   for (const auto& [count, s] : sightings) record.likely_at.push_back(s);
-  if (map_.table().measures.size() == 1 && !ledger_.IsDistinct() && !leader.ledger_.IsDistinct() &&
-      leader.style_.measure == 0) {
-    record.likely_under = static_cast<int64_t>(led.weight) / kFollowerDivisor;
-    record.tightenings = kMaxTightenings - 1;
-  }
 }
 
 void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
@@ -138,6 +140,7 @@ bool KeyedReader::WorthFetching(const CellRecord& cell) const {
 }
 
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
+  if (flooded_ || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
   if (!HasUnread(cell)) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
   return allowance_ > 0 && cell.tightenings < kMaxTightenings ? Remedy::kTighten : Remedy::kRead;
 }
@@ -172,6 +175,8 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
                          weight < kHopelessShare * static_cast<double>(BoundToProve(key));
     return {tighten ? Remedy::kTighten : Remedy::kRead, doubt, false, weight};
   }
+  // A surge overruns the meters, so the spills of a sum would add little to it.
+  if (triage_ && !ledger_.IsDistinct()) return {};
   return {Holding(key).empty() ? Remedy::kNone : Remedy::kFetch, doubt, false, weight};
 }
 
@@ -207,7 +212,7 @@ bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
     const uint32_t s = unread[i];
     if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
     pipeline::Ask* ask =
-        tighten ? round.BuyChance(s, blank_) : round.Buy(s, blank_, kEntriesPerCell);
+        tighten ? round.BuyChance(s, blank_, kRareAnswers) : round.Buy(s, blank_, kEntriesPerCell);
     if (ask == nullptr) return true;
     const bool is_first = !std::exchange(asked, true);
     if (round.rehearsal()) continue;
@@ -226,17 +231,24 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
       return at != nullptr && at->listed;
     });
     if (unread.empty()) return Probe(key, false, round);
+  } else if (triage_) {
+    const auto unseen = [&](uint32_t s) { return ledger_.UnseenAt(key, s, style_.measure); };
+    if (std::vector<uint32_t> hot = StandingOut(unread, unseen); !hot.empty())
+      unread = std::move(hot);
   }
   std::vector<uint64_t> cutoffs(unread.size());
   if (tighten && !round.rehearsal()) {
-    int64_t slack = BoundToProve(key) - Size(key.estimate.seen) - Size(key.estimate.unseen);
-    for (const uint32_t s : unread)
-      slack += static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
+    int64_t slack = BoundToProve(key) - Size(key.estimate.seen);
+    for (const uint32_t s : askable_) {
+      if (slack <= 0 || std::ranges::binary_search(unread, s)) continue;
+      slack -= static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
+    }
     cutoffs = LowerCutoffs(slack, key.shift, unread);
   }
   for (size_t i = 0; i < unread.size(); ++i) {
     pipeline::Ask* ask =
-        tighten ? round.BuyChance(unread[i], blank_) : round.Buy(unread[i], blank_, 1);
+        tighten ? round.BuyChance(unread[i], blank_, Leads() ? kRareAnswers : kFollowerAnswers)
+                : round.Buy(unread[i], blank_, 1);
     if (ask == nullptr) return;
     if (round.rehearsal()) continue;
     ask->probes.push_back({key.key, cutoffs[i]});
@@ -271,10 +283,10 @@ bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
   const auto suffices = [&](int shift) {
     const auto proof = static_cast<double>(SampledProvingMoreThan(*quiet_, key.shift + shift));
     return key.shift + shift <= int{pipeline::kMaxSampleShift} &&
-           std::ldexp(held, -shift) >= kSkimMargin * proof;
+           std::ldexp(held, -shift) >= kSkimMargin * proof + kSkimDeviations * std::sqrt(proof);
   };
   while (suffices(extra + 1)) ++extra;
-  if (extra < kFewestSkimShifts) return false;
+  if (extra == 0) return false;
 
   const auto shift = static_cast<uint8_t>(key.shift + extra);
   for (const uint32_t s : holding) {

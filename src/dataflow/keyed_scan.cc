@@ -169,6 +169,7 @@ void KeyedReader::Widen() {
 
 Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
   if (!style_.scans) return {Remedy::kWiden, doubt};
+  if (flooded_) return {Remedy::kNone, doubt};
   if (std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); })) {
     return {Remedy::kScan, doubt};
   }
@@ -211,17 +212,19 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
   }
 }
 
+bool KeyedReader::IsHeavy(const KeyRecord& key) const {
+  return std::cmp_greater(key.weight, QuietIn(key) / kHeavyDivisor);
+}
+
 // Cells with a key that has shown much of the quiet bound; if `named`, where all such keys passed
 // it.
 std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
   if (allowance_ == 0) return {};
   std::map<uint32_t, bool> all_passed;
   for (const KeyRecord& key : ledger_.keys()) {
-    if (key.cell == nullptr) continue;
-    const int64_t quiet = QuietIn(key);
-    if (std::cmp_less_equal(key.weight, quiet / kHeavyDivisor)) continue;
+    if (key.cell == nullptr || !Sees(key.cell) || !IsHeavy(key)) continue;
     all_passed.try_emplace(key.cell->index, true).first->second &=
-        std::cmp_greater(key.weight, quiet);
+        std::cmp_greater(key.weight, QuietIn(key));
   }
   std::vector<const CellRecord*> cells;
   for (const auto& [index, passed] : all_passed) {
@@ -247,7 +250,16 @@ void KeyedReader::Scan(RoundBuilder& round) {
     total += 1 + wanted(s);
   }
   const int64_t room = round.room();
-  if (total <= room) {
+  if (triage_) {
+    // A few switches often see most of a surge, and a tuple from those shows the most.
+    const std::vector<uint32_t> hot =
+        StandingOut(due, [&](uint32_t s) { return sources[s].cutoff; });
+    for (size_t i = 0; i < hot.size(); ++i) {
+      const int64_t share = round.room() / static_cast<int64_t>(hot.size() - i) - 1;
+      ScanSwitch(hot[i], std::clamp<int64_t>(share, 1, wanted(hot[i])), {}, round);
+    }
+    if (!hot.empty()) return;
+  } else if (total <= room) {
     for (const uint32_t s : due) ScanSwitch(s, wanted(s), {}, round);
     return;
   }
@@ -259,13 +271,16 @@ void KeyedReader::Scan(RoundBuilder& round) {
   const std::vector<const CellRecord*> heavy = HeavyCells(false);
   const std::vector<const CellRecord*> named = HeavyCells(true);
   std::ranges::stable_sort(due, std::greater(), [&](uint32_t s) { return sources[s].cutoff; });
+  const auto outside = [&](uint32_t s, const std::vector<const CellRecord*>& exempt) {
+    return std::max(wanted(s) - std::ssize(exempt), 0L) + (exempt.empty() ? 0 : spare);
+  };
   for (size_t i = 0; i < due.size(); ++i) {
     const uint32_t s = due[i];
-    if (sources[s].scanned && round.room() - wanted(s) > room / 2) {
-      ScanSwitch(s, wanted(s), named, round);
+    if (sources[s].scanned && round.room() - outside(s, named) > room / 2) {
+      ScanSwitch(s, outside(s, named), named, round);
     } else {
       const int64_t share = round.room() / static_cast<int64_t>(due.size() - i) - 1;
-      ScanSwitch(s, std::clamp<int64_t>(share, 1, wanted(s)), heavy, round);
+      ScanSwitch(s, std::clamp<int64_t>(share, 1, outside(s, heavy)), heavy, round);
     }
   }
 }

@@ -22,9 +22,9 @@ constexpr size_t kLeastHalvedRound = 32;  // Tuples a switch.
 // Past this, evaluating the query between the rounds of a scan costs more than it might save.
 constexpr int64_t kBulkTuples = 20'000;
 
-// A run that splits knows only its next round's price, and later rounds may cost as much again.
-constexpr int64_t kPartMargin = 2;
-constexpr int64_t kMostParts = 16;
+// A run that splits knows only its next round's price, and later rounds may cost more.
+constexpr int64_t kPartMargin = 3;
+constexpr int64_t kMostParts = 12;
 constexpr int64_t kFewestPartTuples = 3;  // In its answer.
 
 constexpr size_t kMaxCrowdedPrefixes = 8;
@@ -63,6 +63,7 @@ class Run : public QueryRun {
     for (size_t s = 0; s < round.asks.size(); ++s) {
       if (!round.asks[s].empty()) asked_[s] = true;
     }
+    began_triage_ = triage_;
     rounds_ += round.granted > 0 ? 1 : 0;
     Reconsider();
     return round;
@@ -109,18 +110,18 @@ class Run : public QueryRun {
   }
 
   std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) override {
-    const KeyedReader* leader = readers_.divisible();
     helpers = std::min<size_t>(helpers, std::max<int64_t>(budget, 0) / kFewestPartTuples);
-    if (leader == nullptr || leader->slices() != pipeline::kAllSlices || !lent_.empty() ||
-        rounds_ == 0 || helpers < 2) {
-      return {};
-    }
+    if (!readers_.IsDivisible() || IsPart() || lent_ != 0 || rounds_ == 0 || helpers < 2) return {};
+    const KeyedReader& leader = *readers_.leader();
     Price(budget);
-    if (!starved_) return {};
-    const int64_t price = Build(budget * kMostParts / kPartMargin, true).granted();
-    lent_ = DivideRegions(leader->map().view().regions.size(),
-                          std::clamp<size_t>(kPartMargin * price / budget, 2, helpers));
-    return lent_;
+    if (!(starved_ || triage_) || leader.IsFlooded()) return {};
+    const int64_t price = std::max(leader.ScanPrice(), Build(budget * kMostParts, true).granted());
+    const std::vector<pipeline::Slices> parts = DivideRegions(
+        leader.map().view().regions.size(),
+        std::min<size_t>(std::clamp<int64_t>(kPartMargin * price / budget, 2, kMostParts),
+                         helpers));
+    for (const pipeline::Slices part : parts) lent_ |= part;
+    return parts;
   }
 
   PartOutcome FinishPart(std::optional<Reason> stopped, int64_t max_tuples) override {
@@ -133,10 +134,8 @@ class Run : public QueryRun {
   }
 
   void Adopt(pipeline::Slices slices, PartOutcome part) override {
-    KeyedReader* leader = readers_.divisible();
-    pipeline::Slices whole_parts = 0;
-    for (const pipeline::Slices lent : lent_) whole_parts |= (lent & slices) == lent ? lent : 0;
-    if (slices == 0 || slices != whole_parts || (leader->slices() & slices) != slices ||
+    KeyedReader* leader = readers_.leader();
+    if (lent_ == 0 || slices == 0 || (slices & ~(lent_ & leader->slices())) != 0 ||
         !Fits(part, query_.steps.back().columns.size(), asked_.size())) {
       return;
     }
@@ -157,11 +156,34 @@ class Run : public QueryRun {
   // Of the next round, as far as the budget goes.
   int64_t Price(int64_t budget) {
     if (std::exchange(priced_for_, budget) == budget) return price_;
+    SetReach();
+    const KeyedReader* leader = readers_.leader();
+    SetTriage(began_triage_ ||
+              (leader != nullptr && leader->ScanPrice() > (IsPart() ? budget / 2 : budget)));
+    Rehearse(budget);
+    // A part has no one to pass the work on to.
+    if (starved_ && IsPart() && !triage_) {
+      SetTriage(true);
+      Rehearse(budget);
+    }
+    return price_;
+  }
+
+  void Rehearse(int64_t budget) {
     Prepare();
     const RoundBuilder round = Build(budget, true);
     starved_ = round.forgone();
-    return price_ = round.granted();
+    price_ = round.granted();
   }
+
+  void SetTriage(bool triage) {
+    if (std::exchange(triage_, triage) == triage) return;
+    readers_.leader()->SetTriage(triage);
+    answer_.reset();
+    proposals_.clear();
+  }
+
+  bool IsPart() const { return readers_.IsDivisible() && setup_.slices != pipeline::kAllSlices; }
 
   void SetReach() {
     std::vector<bool> silent(asked_.size());
@@ -196,7 +218,7 @@ class Run : public QueryRun {
     std::map<uint64_t, Proposal> chosen;
     bool changed = false;
     for (const Row& row : answer_->rows) {
-      if (row.IsExact()) continue;
+      if (row.IsExact() || (triage_ && row.fewest > 0)) continue;
       std::vector<const Proposal*> options;
       Remedy first = Remedy::kNone;
       for (const uint64_t packed : row.doubts) {
@@ -266,16 +288,13 @@ class Run : public QueryRun {
   PartOutcome Conclude(std::optional<Reason> stopped, Outcome& outcome) {
     Deliberate();
     if (!stopped && starved_) stopped = Reason::kThrottled;
-    if (proposals_.empty()) stopped.reset();
+    if (proposals_.empty()) stopped = triage_ ? std::optional(Reason::kThrottled) : std::nullopt;
     outcome.usage = {.tuples = tuples_,
                      .rounds = rounds_,
                      .exact = std::ranges::all_of(answer_->rows, &Row::IsExact)};
     readers_.Conclude(*answer_, outcome);
     PartOutcome own{.seen = answer_->rows, .keyed = answer_->key.has_value(), .stopped = stopped};
-    const auto kept = [&](pipeline::Slices part) {
-      return (readers_.divisible()->slices() & part) != 0;
-    };
-    if (adopted_.empty() || std::ranges::any_of(lent_, kept)) own.missing = readers_.Missing();
+    if (lent_ == 0 || (lent_ & readers_.leader()->slices()) != 0) own.missing = readers_.Missing();
     if (!own.missing.empty()) {
       Relation bounded = Answer(Assume::kNothing);
       own.keyed &= bounded.key.has_value();
@@ -314,13 +333,15 @@ class Run : public QueryRun {
   std::vector<bool> given_up_;
   std::optional<Relation> answer_;  // On the switches that are present; unset when out of date.
   std::vector<Proposal> proposals_;
-  std::vector<pipeline::Slices> lent_;
+  pipeline::Slices lent_ = 0;
   std::vector<PartOutcome> adopted_;
   int64_t tuples_ = 0;
   int rounds_ = 0;
   std::optional<int64_t> priced_for_;  // A budget.
   int64_t price_ = 0;
   bool starved_ = false;
+  bool triage_ = false;  // See keyed_triage.cc.
+  bool began_triage_ = false;
 };
 
 }  // namespace

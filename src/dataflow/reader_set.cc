@@ -1,6 +1,7 @@
 #include "dataflow/reader_set.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
 #include "dataflow/mirror_reader.h"
@@ -13,6 +14,8 @@ using query::StepKind;
 
 // Summaries cost a tuple a switch, so a query that is doing well asks only this often.
 constexpr uint64_t kSummaryPeriodWindows = 8;
+
+constexpr uint64_t kRoundingSteps = 8;  // To each doubling.
 
 struct Lead {
   uint32_t leaf = 0;
@@ -82,13 +85,10 @@ ReaderSet::ReaderSet(const RunSetup& setup)
     }
     Open(leaf, style, follows);
   }
-  auto* leader =
-      lead && local_bounds ? dynamic_cast<KeyedReader*>(reader_of_[lead->leaf]) : nullptr;
-  if (leader != nullptr && leader->map().IsDivisible() &&
-      std::ranges::count(reader_of_, leader) == 1 && IsDivisibleBy(query_, lead->leaf)) {
-    divisible_ = leader;
-    leader->Confine(setup.slices);
-  }
+  if (lead && local_bounds) leader_ = dynamic_cast<KeyedReader*>(reader_of_[lead->leaf]);
+  divisible_ = leader_ != nullptr && leader_->map().IsDivisible() &&
+               std::ranges::count(reader_of_, leader_) == 1 && IsDivisibleBy(query_, lead->leaf);
+  if (divisible_) leader_->Confine(setup.slices);
 }
 
 void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
@@ -163,6 +163,21 @@ std::vector<uint32_t> ReaderSet::Missing() const {
   return {missing.begin(), missing.end()};
 }
 
+int64_t ReaderSet::BoundToFollow(const KeyedReader& follower, const KeyedReader& from,
+                                 const Doubt& key) {
+  if (&from != leader_) return 0;
+  const auto leaf_of = [&](const Reader& reader) {
+    return static_cast<uint32_t>(std::ranges::find(reader_of_, &reader) - reader_of_.begin());
+  };
+  // Rounded, so that a surge's keys share a few evaluations.
+  const int64_t least = from.LeastOf(key);
+  const int64_t step = std::max<int64_t>(1, std::bit_floor<uint64_t>(least) / kRoundingSteps);
+  const auto [bound, is_new] =
+      follower_bounds_.try_emplace({leaf_of(follower), least / step * step});
+  if (is_new) bound->second = FollowerBound(query_, leaf_of(from), least, leaf_of(follower));
+  return bound->second;
+}
+
 bool ReaderSet::ShareKeys(const Row& row) {
   bool shared = false;
   for (const uint64_t packed : row.doubts) {
@@ -175,7 +190,7 @@ bool ReaderSet::ShareKeys(const Row& row) {
       const KeyedReader& from = *Keyed(known.reader);
       if (from.map().table().keys != to->map().table().keys || to->Tracks(from.KeyOf(known)))
         continue;
-      to->Follow(from, known);
+      to->Follow(from, known, BoundToFollow(*to, from, known));
       shared = true;
     }
   }

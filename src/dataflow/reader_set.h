@@ -1,6 +1,7 @@
 // The readers behind one query's leaves, and what passes between them.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -19,8 +20,9 @@ class ReaderSet {
   std::vector<Relation> Extrapolated() const;  // For the sampling baseline.
   std::vector<uint32_t> Missing() const;
 
-  // The leader, if the query can be divided by its regions.
-  KeyedReader* divisible() const { return divisible_; }
+  // Null if no reader has local bounds.
+  KeyedReader* leader() const { return leader_; }
+  bool IsDivisible() const { return divisible_; }  // By the leader's regions.
 
   Proposal Propose(const Doubt& doubt) { return readers_[doubt.reader]->Propose(doubt); }
   void Widen(const Doubt& doubt) { Keyed(doubt.reader)->Widen(); }
@@ -43,6 +45,7 @@ class ReaderSet {
   KeyedReader* Keyed(size_t reader) const {
     return dynamic_cast<KeyedReader*>(readers_[reader].get());
   }
+  int64_t BoundToFollow(const KeyedReader& follower, const KeyedReader& from, const Doubt& key);
   void AddFocus(std::vector<pipeline::Focus>& all) const;
 
   const RunSetup& setup_;
@@ -51,7 +54,9 @@ class ReaderSet {
   // By leaf. None if its window had no packets. Leaves of one view and window share a reader.
   std::vector<Reader*> reader_of_;
   std::vector<bool> unplanned_;  // By leaf: its window ran without its view.
-  KeyedReader* divisible_ = nullptr;
+  KeyedReader* leader_ = nullptr;
+  bool divisible_ = false;
+  std::map<std::pair<uint32_t, int64_t>, int64_t> follower_bounds_;  // By leaf and leader's count.
 };
 
 }  // namespace needlepoint::dataflow

@@ -34,12 +34,13 @@ class RoundBuilder {
     return &asks[place];
   }
 
-  // The same for an item that will most likely get no answer: room for one in every few.
-  pipeline::Ask* BuyChance(uint32_t switch_index, const pipeline::Ask& blank) {
+  // The same for an item that will most likely get no answer: room for one in every few, and
+  // once there are many, for one in `rarity`.
+  pipeline::Ask* BuyChance(uint32_t switch_index, const pipeline::Ask& blank, int64_t rarity) {
     const size_t place = PlaceOf(switch_index, blank);
     auto& chances = chances_[switch_index];
     if (chances.size() <= place) chances.resize(place + 1);
-    pipeline::Ask* ask = Buy(switch_index, blank, Price(chances[place]));
+    pipeline::Ask* ask = Buy(switch_index, blank, Price(chances[place], rarity));
     if (ask != nullptr) ++chances[place];
     return ask;
   }
@@ -65,8 +66,8 @@ class RoundBuilder {
   }
 
   // The more such items there are, the likelier that they come from a surge and are all silent.
-  static int64_t Price(int64_t earlier) {
-    return earlier < 4 || (earlier < 128 ? earlier % 3 : earlier % 16) == 0 ? 1 : 0;
+  static int64_t Price(int64_t earlier, int64_t rarity) {
+    return earlier < 4 || (earlier < 128 ? earlier % 3 : earlier % rarity) == 0 ? 1 : 0;
   }
 
   int64_t grant_;

@@ -25,31 +25,64 @@ Relation UnknownLeaf(const Leaf& leaf, const std::vector<query::Column>& columns
   return relation;
 }
 
-}  // namespace
-
-std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure) {
+std::vector<Relation> UnknownLeaves(const SplitQuery& query) {
   std::vector<Relation> leaves(query.leaves.size());
   for (const query::Step& step : query.steps) {
     if (step.kind != query::StepKind::kLeaf) continue;
     leaves[step.limit] = UnknownLeaf(query.leaves[step.limit], step.columns);
   }
+  return leaves;
+}
+
+// The last number from 1 up to `high` that passes, if those before it all do.
+std::optional<int64_t> LastPassing(int64_t high, const auto& passes) {
+  int64_t low = 1;
+  if (!passes(low)) return std::nullopt;
+  while (high - low > 1) {
+    const int64_t middle = low + (high - low) / 2;
+    (passes(middle) ? low : high) = middle;
+  }
+  return low;
+}
+
+}  // namespace
+
+int64_t FollowerBound(const SplitQuery& query, uint32_t leader, int64_t least, uint32_t follower) {
+  std::vector<Relation> leaves = UnknownLeaves(query);
+  const uint32_t keys = query.leaves[leader].key_count;
+  const std::optional<Threshold>& threshold = query.leaves[leader].threshold;
+  if (!threshold || !leaves[leader].key || leaves[leader].key != leaves[follower].key) return 0;
+  Row& led = leaves[leader].rows[0];
+  Row& following = leaves[follower].rows[0];
+  for (uint32_t i = 0; i < keys; ++i) {
+    // Which key it is makes no difference to the usual query.
+    const Type type = leaves[leader].columns[i].type;
+    if (type == Type::kText) return 0;
+    following.cells[i] = led.cells[i] =
+        type == Type::kNumber ? Bound::Of(int64_t{0}) : Bound::Of(Prefix::V4(0));
+  }
+  led.fewest = led.most = following.most = 1;
+  Bound& count = led.cells[keys + threshold->measure];
+  count = Bound::Between(std::min(least, count.high()), count.high());
+  const auto gives_row = [&](int64_t bound) {
+    following.cells[keys] = Bound::Between(1, bound);
+    return std::ranges::any_of(Evaluate(query.steps, leaves).rows,
+                               [](const Row& row) { return row.fewest > 0; });
+  };
+  return LastPassing(kMaxPacketsPerWindow, gives_row).value_or(0);
+}
+
+std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure) {
+  std::vector<Relation> leaves = UnknownLeaves(query);
   const size_t column = query.leaves[leaf].key_count + measure;
   if (!leaves[leaf].key || column >= leaves[leaf].columns.size()) return std::nullopt;
 
   Bound& cell = leaves[leaf].rows[0].cells[column];
   const int64_t floor = cell.low();
-  int64_t loud = cell.high();
-  const auto is_quiet = [&](int64_t bound) {
+  return LastPassing(cell.high(), [&](int64_t bound) {
     cell = Bound::Between(floor, bound);
     return Evaluate(query.steps, leaves).rows.empty();
-  };
-  int64_t quiet = 1;
-  if (!is_quiet(quiet)) return std::nullopt;
-  while (loud - quiet > 1) {
-    const int64_t middle = quiet + (loud - quiet) / 2;
-    (is_quiet(middle) ? quiet : loud) = middle;
-  }
-  return quiet;
+  });
 }
 
 }  // namespace needlepoint::dataflow

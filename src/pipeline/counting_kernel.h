@@ -232,8 +232,8 @@ class CountingKernel final : public Kernel {
     std::byte* const slots = registers.slots;
     int64_t* const spill_credit = registers.spill_credit.data();
     const uint64_t most_votes = layout_.most_votes;
- const size_t voting = kFixed ? Measures() - 1 : layout_.voting_measure;
- const int64_t gain = voting == 0 ? kIncumbentVotes : 1;
+    const size_t voting = kFixed ? Measures() - 1 : layout_.voting_measure;
+    const int64_t gain = voting == 0 ? kIncumbentVotes : 1;
     const bool logs = registers.touched.Admits(count);
     for (uint32_t i = 0; i < (logs ? count : std::min(count, kPrefetchAhead)); ++i) {
       __builtin_prefetch(SlotAt(slots, (update + i)[kUpdateSlot]).elector, 1);
@@ -246,9 +246,9 @@ class CountingKernel final : public Kernel {
       const SlotView slot = SlotAt(slots, update[kUpdateSlot]);
       const auto [elected, votes] = *slot.elector;
       const uint32_t fingerprint = update[kUpdateTag] >> (32 - kFingerprintBits);
-      const int64_t weight =
-          std::max(1U, ValueOf(update, voting));
-      const int64_t balance = votes - weight + ((1 + gain) * weight & AllIf(elected == fingerprint));
+      const int64_t weight = std::max(1U, ValueOf(update, voting));
+      const int64_t balance =
+          votes - weight + ((1 + gain) * weight & AllIf(elected == fingerprint));
       const uint64_t seats = balance >> 63;
       uint32_t differs = 0;
       for (size_t w = 0; w < KeyWords(); ++w) differs |= slot.key[w] ^ update[kUpdateKey + w];
@@ -262,7 +262,8 @@ class CountingKernel final : public Kernel {
       }
 
       slot.elector->fingerprint = elected ^ ((elected ^ fingerprint) & seats);
-      slot.elector->votes = std::min<uint64_t>(((balance ^ seats) - seats) + ((gain - 1) & seats), most_votes);
+      slot.elector->votes =
+          std::min<uint64_t>(((balance ^ seats) - seats) + ((gain - 1) & seats), most_votes);
       for (size_t w = 0; w < KeyWords(); ++w) {
         slot.key[w] ^= (slot.key[w] ^ update[kUpdateKey + w]) & seats;
       }

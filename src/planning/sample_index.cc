@@ -47,7 +47,7 @@ SampleIndex::SampleIndex(TrafficSample sample) : sample_(std::move(sample)) {
 }
 
 void SampleIndex::Sort(size_t order, Field address) {
- std::vector<Entry>& entries = orders_[order];
+  std::vector<Entry>& entries = orders_[order];
   for (uint32_t b = 0; b < sample_.batches.size(); ++b) {
     for (uint32_t i = 0; i < sample_.batches[b]->size; ++i) {
       const Packet& packet = sample_.batches[b]->packets[i];
@@ -60,7 +60,8 @@ void SampleIndex::Sort(size_t order, Field address) {
   });
   const auto net = [&](uint32_t place) {
     const Entry& entry = entries[place];
-    return std::pair(entry.version, entry.address >> (64 - (entry.version == kHasIpv6 ? kNetBitsV6 : kNetBitsV4)));
+    return std::pair(entry.version,
+                     entry.address >> (64 - (entry.version == kHasIpv6 ? kNetBitsV6 : kNetBitsV4)));
   };
   for (uint32_t place = 0; place < entries.size(); ++place) {
     if (place == 0 || net(place) != net(place - 1)) net_starts_[order].push_back(place);
@@ -78,7 +79,7 @@ SampleIndex::Selection SampleIndex::Select(const pipeline::Table& shape,
   Selection selection;
   selection.sample_ = &sample_;
   selection.entries_ = orders_[order];
- selection.net_starts_ = net_starts_[order];
+  selection.net_starts_ = net_starts_[order];
   selection.places_ =
       selections_.Get(wire::Encode(shape.match, std::vector(headers.begin(), headers.end()), order),
                       [&] { return Classify(shape.match, fields, orders_[order]); });

@@ -45,7 +45,7 @@ class SampleIndex {
 
     const TrafficSample* sample_ = nullptr;
     std::span<const Entry> entries_;
- std::span<const uint32_t> net_starts_;
+    std::span<const uint32_t> net_starts_;
     std::shared_ptr<const std::vector<uint32_t>> places_;
   };
 
@@ -65,7 +65,7 @@ class SampleIndex {
                                  std::span<const Entry> order) const;
 
   const TrafficSample sample_;
-  std::array<std::vector<Entry>, 2> orders_;  // By destination, and by source.
+  std::array<std::vector<Entry>, 2> orders_;         // By destination, and by source.
   std::array<std::vector<uint32_t>, 2> net_starts_;  // Places in those.
   mutable Memo<std::vector<uint32_t>> selections_{kMaxSelections};
 };

@@ -334,12 +334,15 @@ uint32_t PartsFor(const Tap& tap, const Network& network) {
 
 int64_t SurgeCells(const Tap& tap) {
   const pipeline::Table& shape = tap.source.shape;
-  if (tap.role != Role::kLeader || !IsNetworkWide(tap.source) || tap.load.small || shape.keys.size() != 1 ||
-      Info(shape.keys[0].field).word != kDstWord || !shape.zoom_levels.empty()) {
+  const bool by_destination = shape.keys.size() == 1 && Info(shape.keys[0].field).word == kDstWord;
+  if (!by_destination || !IsNetworkWide(tap.source) || tap.load.small ||
+      !shape.zoom_levels.empty()) {
     return 0;
   }
-  const bool counts_opens = shape.kind == TableKind::kReduce && OnlyOpens(shape);
-  return counts_opens ? kCellsPerVictim * kSurgeKeys : kSurgeKeys / 2;
+  const bool counts = shape.kind == TableKind::kReduce && shape.measures.size() == 1;
+  // A follower's cells must hold little, to show that a victim has little.
+  if (tap.role != Role::kLeader) return tap.role == Role::kFollower && counts ? kSurgeKeys : 0;
+  return counts && OnlyOpens(shape) ? kCellsPerVictim * kSurgeKeys : kSurgeKeys / 2;
 }
 
 const Tap* LeaderOf(const PlannedQuery& query) {

@@ -1,0 +1,67 @@
+// What a leader does when its entries are more than the run can pay for, as in a surge. An exact
+// result is then out of reach, so it names as many keys as it can, and asks nothing else.
+#include <algorithm>
+
+#include "dataflow/keyed_reader.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+// A switch stands out if it may hold this many times more of a key than the median one.
+constexpr uint64_t kStandingOut = 4;
+
+// Cells are flooded if their incumbents hold less than this part of them.
+constexpr uint64_t kFloodDivisor = 16;
+
+constexpr uint64_t kRivalDivisor = 4;
+
+}  // namespace
+
+int64_t KeyedReader::ScanPrice() const {
+  int64_t price = 0;
+  for (const uint32_t s : askable_) {
+    if (allowance_ > 0 && NeedsScan(s)) price += ledger_.sources()[s].more_entries;
+  }
+  return price;
+}
+
+void KeyedReader::SetTriage(bool triage) {
+  triage_ = triage;
+  uint64_t named = 0;
+  uint64_t listed = 0;
+  for (size_t i = 0; triage && i < ledger_.keys().size(); ++i) {
+    for (const auto& [s, at] : ledger_.keys()[i].at) {
+      if (!at.counted.empty()) named += at.counted[style_.measure];
+    }
+  }
+  for (size_t i = 0; triage && i < ledger_.cells().size(); ++i) {
+    for (const auto& [s, at] : ledger_.cells()[i].at) listed += at.largest;
+  }
+  flooded_ = named < listed / kFloodDivisor;
+}
+
+bool KeyedReader::HasHeavyKey(const CellRecord& cell) const {
+  return std::ranges::any_of(cell.keys, [&](const KeyRecord* key) { return IsHeavy(*key); });
+}
+
+// Whether its cell is also that of a key of about its size, pinned or not.
+bool KeyedReader::NeedsPin(const KeyRecord& key) const {
+  const auto is_rival = [&](const KeyRecord* other) {
+    return other != &key && other->weight > key.weight / kRivalDivisor;
+  };
+  return std::ranges::any_of(key.cell->keys, is_rival);
+}
+
+// Empty if none does.
+std::vector<uint32_t> KeyedReader::StandingOut(std::vector<uint32_t> among,
+                                               const std::function<uint64_t(uint32_t)>& most_at) {
+  if (among.empty()) return among;
+  std::vector<uint64_t> amounts;
+  for (const uint32_t s : among) amounts.push_back(most_at(s));
+  const auto median = amounts.begin() + std::ssize(amounts) / 2;
+  std::ranges::nth_element(amounts, median);
+  std::erase_if(among, [&](uint32_t s) { return most_at(s) / kStandingOut <= *median; });
+  return among;
+}
+
+}  // namespace needlepoint::dataflow

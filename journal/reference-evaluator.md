@@ -45,3 +45,23 @@ A surge window is still too dear. At 1/400 of its size and memory it took 174 CP
 without the four kinds that count distinct spoofed sources. Counting packets by hashed key first would
 rule out nearly every source for two of those kinds. It was not built: the other two must hold some
 9 billion pairs whatever is done.
+
+## Sieves
+
+The plain form left only 153 full-size results compared, and no surge. Two things were built.
+
+- **A first reading of hashed counts**, which rules out keys, also on the right side of a join. By
+  itself it was *slower*: 58 CPU seconds against 48 on 240 million packets, because each sieve hashed
+  every packet again and filters ran once for each reading. Address hashes shared by the batch, cells
+  shared between thresholds, and header filters on bit masks brought it to 29. Byte masks left to the
+  compiler's vectoriser had gained almost nothing over the old row lists. All on a loaded machine.
+- **A lower bound from a bitmap**, for a surge's victims. The section above says that two kinds must
+  hold 9 billion pairs whatever is done. That was wrong: they output only keys, so a bound on the
+  right side of each test is enough. Stopping an exact set at its threshold was rejected on paper,
+  since 4,000 victims at 2 million sources each is still most of those pairs.
+
+Not built: guessing the open cells from the window before, to save the second reading. A new attack
+defeats the guess, and the estimated gain was a fifth.
+
+A full `kestrel-storm` window now takes about 12 CPU minutes and 0.5 GB, against 40 and 12.7. The
+generator is nearly half of that time.

@@ -94,6 +94,7 @@ class Lab:
 
     def queries_of(self, scenario: Scenario) -> Path:
         folder = self.options.cache / f"queries-{digest(scenario.text())}"
+        (folder / "queries.npq").unlink(missing_ok=True)
         self.call("gen", "--scenario", self.file_of(scenario), "--queries-only", "--out", folder)
         return folder / "queries.npq"
 
@@ -116,14 +117,9 @@ class Lab:
         """In tuples a second, for all queries, in the first `floor_windows` windows."""
         windows = min(scenario["windows"], self.options.floor_windows)
         start = scenario.traffic_only() | {"windows": windows}
-
-        def measure(to: Path) -> None:
-            truth = self._truth(start, 100)
-            to.write_text(
-                self._check(truth, "--scenario", self.file_of(start), "--truth", truth, "--floor")
-            )
-
-        path = self._kept(f"floor-{digest(self._truth_key, start.text())}.json", measure)
+        inputs = ["--scenario", self.file_of(start), "--floor", *self._threads()]
+        name = f"floor-{digest(self._truth_key, start.text())}.json"
+        path = self._kept(name, lambda to: self.call("reference", *inputs, "--out", to))
         return float(json.loads(path.read_text())["floor_tuples_per_second"])
 
     def _kept(self, name: str, write: Callable[[Path], object]) -> Path:
@@ -137,8 +133,8 @@ class Lab:
     def _threads(self) -> list[object]:
         return ["--threads", self.options.threads] if self.options.threads else []
 
-    def _truth(self, scenario: Scenario, percent: float) -> Path:
-        traffic = scenario.traffic_only()
+    def _truth(self, scenario: Scenario) -> Path:
+        traffic, percent = scenario.traffic_only(), self.options.sample_percent
         inputs = ["--scenario", self.file_of(traffic), "--sample", percent, *self._threads()]
         name = f"truth-{digest(self._truth_key, traffic.text(), float(percent))}.jsonl"
         return self._kept(name, lambda to: self.call("reference", *inputs, "--out", to))
@@ -177,7 +173,7 @@ class Lab:
         if self.options.speed:
             scenario |= {"first_window": figures["first_window"]}
             inputs += ["--first-window", figures["first_window"]]
-        truth = self._truth(scenario, self.options.sample_percent)
+        truth = self._truth(scenario)
         score = json.loads(self._check(results, *inputs, "--truth", truth))
         with results.open() as lines:
             admitted = sorted({json.loads(line)["query"] for line in lines})

@@ -11,6 +11,7 @@ from harness.table import NOTHING, Table, failures, percent, seconds, times, who
 MEAN_LOAD = {"calm": 0.15, "storm": 0.25, "kestrel-1000": 0.6}
 DELIVERY_SECONDS = {"calm": 1, "storm": 1.5, "surge": 3}
 TOFINO_REGISTER_BITS = 6_291_456
+MAX_SHOWN_QUERIES = 3
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,10 @@ def share(name: str, key: str, at_least: float | None = None) -> Figure:
     return Figure(name, lambda run: run.score[key]["share"], percent, at_least)
 
 
+def count(name: str, key: str, at_most: float | None = None) -> Figure:
+    return Figure(name, lambda run: run.score[key], at_most=at_most)
+
+
 def stat(name: str, key: str, at_most: float | None) -> Figure:
     return Figure(name, lambda run: run.stats[key], at_most=at_most)
 
@@ -52,16 +57,13 @@ def exactness(shape: str) -> Iterator[Figure]:
     exact = "attack rows exact, from the third window"
     if shape != "calm":
         yield share(named, "attack_rows_named_at_twice", 0.99)
+        yield share("attack rows named, of unknown size", "attack_rows_named_of_unknown_size")
     if shape == "storm":
         yield share(exact, "attack_rows_exact", 0.95)
     if shape == "surge":
         yield share(f"{exact}, outside the surge", "attack_rows_exact_outside_surge", 0.95)
         yield share("exact share of queries that the surge misses", "exact_missed_by_surge", 0.95)
-        yield Figure(
-            "affected entries that cover all keys",
-            lambda run: run.score["entries_covering_all"],
-            at_most=0,
-        )
+        yield count("affected entries that cover all keys", "entries_covering_all", 0)
     narrow = None if shape == "surge" else 0.95
     yield share("affected entries no wider than a /24 or /48", "narrow_entries", narrow)
 
@@ -91,22 +93,37 @@ def figures(lab: Lab, scenario: Scenario, shape: str, mean_load: float | None) -
         seconds,
         at_most=DELIVERY_SECONDS[shape],
     )
-    yield share("results checked against the reference", "results_checked")
+    yield count("windows with a switch down, scored apart", "windows_with_switch_missing")
+    yield Figure("results compared", lambda run: run.score["results_checked"]["count"])
+    yield count("results in all", "results")
 
 
-def target_table(lab: Lab, title: str, scenario: Scenario, shape: str) -> Table:
+def miss_table(title: str, runs: dict[str, Run]) -> Table:
+    rows = [
+        [label, what, f"`{each['query']}`", whole(each["count"]), each["windows"]]
+        for label, run in runs.items()
+        for what, queries in run.score.get("misses", {}).items()
+        for each in queries[:MAX_SHOWN_QUERIES]
+    ]
+    note = f"The {MAX_SHOWN_QUERIES} queries with the most of each. Windows count from 0."
+    return Table(f"{title}: misses", note, ["", "miss", "query", "count", "windows"], rows)
+
+
+def target_tables(lab: Lab, title: str, scenario: Scenario, shape: str) -> Iterator[Table]:
     runs = {f"seed {run.scenario['seed']}": run for run in lab.run_seeds(scenario)}
     note = f"{scenario.describe()}."
     if windows := min(lab.options.floor_windows, scenario["windows"]):
         note += f" Windows that the floor is taken from: the first {windows}."
     mean_load = MEAN_LOAD.get(title, MEAN_LOAD.get(shape))
     rows = [each.row(list(runs.values())) for each in figures(lab, scenario, shape, mean_load)]
-    return Table(title, note + failures(runs), ["", "target", *runs, ""], rows)
+    yield Table(title, note + failures(runs), ["", "target", *runs, ""], rows)
+    if (misses := miss_table(title, runs)).rows:
+        yield misses
 
 
 def targets(lab: Lab) -> Iterator[Table]:
     for shape in ("calm", "storm", "surge"):
-        yield target_table(lab, shape, lab.scenario(shape), shape)
+        yield from target_tables(lab, shape, lab.scenario(shape), shape)
 
 
 def thousand(lab: Lab) -> Iterator[Table]:
@@ -117,7 +134,7 @@ def thousand(lab: Lab) -> Iterator[Table]:
         "queries.network_wide": 4 * storm["queries.network_wide"],
     }
     scenario = lab.scenario("kestrel-1000") if lab.options.full else grown
-    yield target_table(lab, "kestrel-1000", scenario, "storm")
+    yield from target_tables(lab, "kestrel-1000", scenario, "storm")
 
 
 def tofino(lab: Lab) -> Iterator[Table]:
@@ -127,4 +144,4 @@ def tofino(lab: Lab) -> Iterator[Table]:
     bits = TOFINO_REGISTER_BITS * storm[key] // DEFAULTS[key]
     for profile in ("tofino2", "tofino1"):
         scenario = storm | {"switch.profile": profile, key: bits}
-        yield target_table(lab, f"storm on {profile}", scenario, "storm")
+        yield from target_tables(lab, f"storm on {profile}", scenario, "storm")

@@ -2,7 +2,6 @@
 
 #include "base/file.h"
 #include "cli/truth.h"
-#include "reference/probes.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -73,25 +72,6 @@ absl::Status ReadTruth(const std::string& path, const std::function<Window(Windo
     }
   }
   return absl::OkStatus();
-}
-
-// In tuples a second.
-absl::StatusOr<double> MeasureFloor(const Workload& workload,
-                                    const std::vector<Assignment>& sampled,
-                                    const reference::EvaluationOptions& evaluation) {
-  std::vector<Assignment> floors;
-  for (const Assignment& each : sampled) {
-    if (auto floor = reference::FloorQuery(each.query))
-      floors.push_back({*std::move(floor), each.version, each.windows});
-  }
-  int64_t tuples = 0;
-  NP_RETURN_IF_ERROR(
-      reference::Evaluate(workload.traffic, floors, evaluation, [&](const query::Result& count) {
-        if (!count.rows.empty()) tuples += std::get<int64_t>(count.rows[0][0]);
-        return absl::OkStatus();
-      }));
-  const Nanos duration = std::ssize(workload.windows) * workload.traffic.window_length;
-  return tuples == 0 ? 0 : static_cast<double>(tuples) * kSecond / static_cast<double>(duration);
 }
 
 absl::Status Verdict(const reference::Report& report) {

@@ -11,6 +11,7 @@ namespace {
 struct Options {
   TruthOptions truth;
   std::string out;
+  bool floor = false;
   uint32_t from = 0;
   std::pair<uint32_t, uint32_t> shard = {0, 1};
 };
@@ -29,16 +30,22 @@ absl::Status Reference(const Options& options) {
                : SystemError("cannot write " + (options.out.empty() ? "results" : options.out));
   };
 
+  const auto sampled =
+      SampleAssignments(reference::Schedule(workload.submissions), workload, options.truth);
+  reference::EvaluationOptions evaluation = ChooseEvaluation(options.truth, workload);
+  if (options.floor) {
+    NP_ASSIGN_OR_RETURN(const double floor, MeasureFloor(workload, sampled, evaluation));
+    out << fmt::format("{{\"floor_tuples_per_second\":{}}}\n", floor) << std::flush;
+    return written();
+  }
+
   const size_t from = std::min<size_t>(options.from, workload.windows.size());
   const size_t begin = from + (workload.windows.size() - from) * shard / shards;
   const size_t end = from + (workload.windows.size() - from) * (shard + 1) / shards;
   if (begin == end) return absl::OkStatus();
-  reference::EvaluationOptions evaluation = ChooseEvaluation(options.truth, workload);
   evaluation.windows = {workload.windows[begin], workload.windows[end - 1]};
-  NP_RETURN_IF_ERROR(reference::Evaluate(
-      workload.traffic,
-      SampleAssignments(reference::Schedule(workload.submissions), workload, options.truth),
-      evaluation, [&](const query::Result& result) {
+  NP_RETURN_IF_ERROR(
+      reference::Evaluate(workload.traffic, sampled, evaluation, [&](const query::Result& result) {
         out << query::FormatResult(result) << '\n';
         if (evaluation.sieve) out.flush();  // A window may take minutes.
         return written();
@@ -60,10 +67,15 @@ void AddReferenceCommand(CLI::App& program) {
   command.add_option("--out", options->out, "Where to write the results, as JSON Lines")
       ->type_name("FILE");
   command.add_flag("--json")->description("No effect: the results are always JSON Lines");
-  command.add_option("--from", options->from, "Leave out the first N windows")->type_name("N");
+  auto* floor = command.add_flag("--floor", options->floor,
+                                 "Give only the fewest tuples that could give the true results");
+  command.add_option("--from", options->from, "Leave out the first N windows")
+      ->type_name("N")
+      ->excludes(floor);
   command.add_option("--shard", options->shard, "Only part I of N of the windows, counting from 0")
       ->type_name("I/N")
-      ->delimiter('/');
+      ->delimiter('/')
+      ->excludes(floor);
 }
 
 }  // namespace needlepoint::cli

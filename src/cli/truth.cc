@@ -176,4 +176,22 @@ std::vector<reference::Assignment> SampleAssignments(
   return sampled;
 }
 
+absl::StatusOr<double> MeasureFloor(const Workload& workload,
+                                    const std::vector<reference::Assignment>& sampled,
+                                    const reference::EvaluationOptions& evaluation) {
+  std::vector<reference::Assignment> floors;
+  for (const reference::Assignment& each : sampled) {
+    if (auto floor = reference::FloorQuery(each.query))
+      floors.push_back({*std::move(floor), each.version, each.windows});
+  }
+  int64_t tuples = 0;
+  NP_RETURN_IF_ERROR(
+      reference::Evaluate(workload.traffic, floors, evaluation, [&](const query::Result& count) {
+        if (!count.rows.empty()) tuples += std::get<int64_t>(count.rows[0][0]);
+        return absl::OkStatus();
+      }));
+  const Nanos duration = std::ssize(workload.windows) * workload.traffic.window_length;
+  return tuples == 0 ? 0 : static_cast<double>(tuples) * kSecond / static_cast<double>(duration);
+}
+
 }  // namespace needlepoint::cli

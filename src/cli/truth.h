@@ -39,4 +39,9 @@ std::vector<reference::Assignment> SampleAssignments(
     const std::vector<reference::Assignment>& assignments, const Workload& workload,
     const TruthOptions& options);
 
+// In tuples a second.
+absl::StatusOr<double> MeasureFloor(const Workload& workload,
+                                    const std::vector<reference::Assignment>& sampled,
+                                    const reference::EvaluationOptions& evaluation);
+
 }  // namespace needlepoint::cli

@@ -65,6 +65,33 @@ uint32_t AppendDistinct(Query& query, uint32_t input, const std::vector<Column>&
   return Append(query, std::move(step));
 }
 
+uint32_t AppendJoin(Query& query, uint32_t left, uint32_t right, const std::vector<Column>& on) {
+  Step join = {
+      .kind = StepKind::kJoin, .inputs = {left, right}, .columns = query.steps[left].columns};
+  for (const Column& key : on) join.on.push_back(key.name);
+  std::ranges::copy_if(
+      query.steps[right].columns, std::back_inserter(join.columns),
+      [&](const Column& each) { return std::ranges::count(join.on, each.name) == 0; });
+  return Append(query, std::move(join));
+}
+
+// A thresholded step with just these keys, which every row of the output has come through.
+std::optional<uint32_t> ThresholdOnOutput(const Query& query, const std::vector<Column>& keys) {
+  const auto is_copy = [](const query::Item& item) { return item.expr.column == item.name; };
+  for (uint32_t index = query.steps.size() - 1;; index = query.steps[index].inputs[0]) {
+    if (const std::optional<Thresholded> found = FindThresholded(query, index)) {
+      const bool same =
+          std::ranges::equal(found->keys, keys, {}, &query::Item::name, &Column::name);
+      return same ? std::optional(index) : std::nullopt;
+    }
+    const Step& step = query.steps[index];
+    const bool keeps_keys =
+        step.kind == StepKind::kFilter || step.inputs.size() == 2 ||
+        (step.kind == StepKind::kMap && std::ranges::all_of(step.items, is_copy));
+    if (!keeps_keys) return std::nullopt;
+  }
+}
+
 // Maps packets to the output's keys, as the first step that groups them so does.
 std::optional<Step> MapToKeys(const Query& query, const std::vector<Column>& keys) {
   for (const Step& step : query.steps) {
@@ -152,10 +179,16 @@ std::optional<Query> FloorQuery(const Query& query) {
 
   Query floor = query;
   const uint32_t true_keys = AppendDistinct(floor, query.steps.size() - 1, keys);
-  Step join = {
-      .kind = StepKind::kJoin, .inputs = {Append(floor, *map), true_keys}, .columns = map->columns};
-  for (const Column& key : keys) join.on.push_back(key.name);
-  AppendCount(floor, AppendDistinct(floor, Append(floor, join), map->columns));
+  uint32_t sightings = 0;
+  if (const std::optional<uint32_t> thresholded = ThresholdOnOutput(query, keys)) {
+    // The join changes nothing, but lets the threshold's sieve thin out the packets.
+    map->kind = StepKind::kReduce;
+    sightings = AppendJoin(floor, *thresholded, Append(floor, *map), keys);
+  } else {
+    sightings = Append(floor, *map);
+  }
+  AppendCount(floor,
+              AppendDistinct(floor, AppendJoin(floor, sightings, true_keys, keys), map->columns));
   return floor;
 }
 

@@ -196,10 +196,16 @@ FlowWriter::FlowWriter() : applications_(Applications()), single_open_chance_(Si
     const Prefix any = Prefix::All(i / kVariants % 2 == 1);
     Packet packet = MakeVariant(pattern, i % kVariants, {any, any});
     packet.SetBits(Field::kIpTtl, 0);
-    std::copy(packet.words.begin() + kPortsWord, packet.words.end(), shapes_[i].words.begin());
-    const bool has_ports = packet.Has(Field::kTcpSrcPort) || packet.Has(Field::kUdpSrcPort);
-    shapes_[i].ports_mask = has_ports ? ~0U : 0;
-    shapes_[i].payload = PayloadOf(pattern);
+    std::memcpy(&shapes_[i], &packet.words[kPortsWord], sizeof(Shape));
+  }
+}
+
+void FlowWriter::Finish(const FlowState& flow, uint32_t k, uint32_t place, PacketBatch& batch) {
+  const auto pattern = static_cast<Pattern>(flow.patterns[FlowState::kMiddle] / 2);
+  if (pattern != Pattern::kFragments) {
+    AttachPayload(PayloadOf(pattern), uint64_t{flow.salt} << 32 | k, place, batch);
+  } else if (!batch.packets[place].Has(Field::kUdpSrcPort)) {
+    batch.packets[place].words[kPortsWord] = 0;
   }
 }
 
@@ -229,7 +235,8 @@ FlowState FlowWriter::Start(const Application& application, const Prefix& source
   packet.SetBits(Field::kTcpDstPort, application.port);
   packet.SetBits(Field::kIpTtl, 44 + (source.high * kGoldenRatio >> 60));
   packet.SetBits(Field::kTcpWindow, tcp * (512 + (more_bits >> 49)));
-  FlowState flow = {.ports = std::rotl(packet.words[kPortsWord], 16 * application.reply),
+  const uint32_t ports = std::rotl(packet.words[kPortsWord], 16 * application.reply);
+  FlowState flow = {.ports = ports * (usual != Pattern::kPing),
                     .proto_word = packet.words[kProtoWord],
                     .salt = static_cast<uint32_t>(more_bits >> 16),
                     .patterns = {first, choose(opens, Pattern::kBareAck, middle), middle,

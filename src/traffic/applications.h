@@ -37,8 +37,8 @@ enum class Pattern : uint8_t {
   kOtherUdp,
   kNtpQuery,  // From here on, flows are brief.
   kNtpReply,
-  kFragments,
   kPing,
+  kFragments,  // From here on, a packet needs more than its shape and its flow.
   kDnsQuery,
   kDnsAnswer,
   kLongDnsQuery,
@@ -90,32 +90,37 @@ class FlowWriter {
     const uint32_t pattern = flow.patterns[role];
     const uint32_t variant = ((flow.salt + k * 0x9e3779b9U) >> 29) * 2 + k % 2;
     const Shape& shape = shapes_[pattern * kVariants + variant];
+    Quad own;
+    std::memcpy(&own, &flow.ports, sizeof own);
+    const Shape tail = {shape[0] | (own & Quad{~0U, 0, 0, 0}),
+                        shape[1] | (own & Quad{0, ~0U, 0, 0})};
     uint32_t* words = batch.packets[place].words.data();
     std::memcpy(words, flow.addresses.data(), sizeof flow.addresses);
-    std::memcpy(words + kPortsWord, shape.words.data(), sizeof shape.words);
-    words[kPortsWord] = shape.words[0] | (flow.ports & shape.ports_mask);
-    words[kProtoWord] = shape.words[kProtoWord - kPortsWord] | flow.proto_word;
-    if (shape.payload != Payload::kNone) [[unlikely]] {
-      AttachPayload(shape.payload, uint64_t{flow.salt} << 32 | k, place, batch);
+    std::memcpy(words + kPortsWord, &tail[0], sizeof(Quad));
+    std::memcpy(words + kPortsWord + 4, &tail[1], sizeof(Quad));
+    if (pattern >= 2 * static_cast<uint32_t>(Pattern::kFragments)) [[unlikely]] {
+      Finish(flow, k, place, batch);
     }
   }
 
  private:
   static constexpr uint32_t kVariants = 16;
 
-  // A packet less what its flow supplies.
-  struct Shape {
-    std::array<uint32_t, kPacketWords - kPortsWord> words;
-    uint32_t ports_mask;
-    Payload payload;
-  };
+  // A packet from its ports on, less the two words that its flow supplies. Those lie in a
+  // FlowState's last quad as they do in these.
+  using Quad = uint32_t __attribute__((vector_size(16)));
+  using Shape = std::array<Quad, 2>;
+  static_assert(kPortsWord % 4 == 0 && kProtoWord == kPortsWord + 5);
+
+  static void Finish(const FlowState& flow, uint32_t k, uint32_t place, PacketBatch& batch);
 
   FlowWriter();
 
   std::span<const Application> applications_;
   std::array<WeightedChoice, 2> choices_;  // For brief flows, and for long ones.
   double single_open_chance_;
-  std::array<Shape, (static_cast<size_t>(Pattern::kTelnet) + 1) * 2 * kVariants> shapes_;
+  alignas(
+      64) std::array<Shape, (static_cast<size_t>(Pattern::kTelnet) + 1) * 2 * kVariants> shapes_;
 };
 
 }  // namespace needlepoint::traffic

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/status.h"
 #include "packet/protocols.h"
 #include "traffic/random.h"
 
@@ -39,6 +40,11 @@ AttackPackets::AttackPackets(Kind kind, double value, std::vector<Prefix> victim
   if (kind == Kind::kSuperspreader || kind == Kind::kPortScan || kind == Kind::kDnsTunnelling) {
     source_ = Bot(0);
   }
+  if (kind == Kind::kNewTcpConnections || kind == Kind::kSynFlood ||
+      kind == Kind::kIncompleteFlows) {
+    syns_ = {MakeTcp({Bot(0), victims_.front()}, kSyn),
+             MakeTcp({Bot(0), victims_.front()}, kSyn | kEcnSetup)};
+  }
 }
 
 uint64_t AttackPackets::CountPackets() const {
@@ -66,8 +72,12 @@ uint64_t AttackPackets::CountPackets() const {
   }
 }
 
+const Prefix& AttackPackets::VictimOf(uint64_t hash) const {
+  return victims_[Spread(hash >> 32, victims_.size())];
+}
+
 // Spread over the whole address space, and different for each number below 2^32.
-Prefix AttackPackets::Bot(uint64_t number) const {
+inline Prefix AttackPackets::Bot(uint64_t number) const {
   if (victims_.front().v6) return Prefix::V6(Mix(key_ + number) >> 4 | 2ULL << 60, number + 1);
   auto address = static_cast<uint32_t>((key_ + number) * kGoldenRatio);
   address = (address ^ address >> 15) * 0x2c1b3c6dU;
@@ -88,15 +98,19 @@ Flow AttackPackets::Connection(uint64_t number, uint16_t port) const {
   return {Bot(number / kConnectionsPerBot), victims_.front(), EphemeralPort(number), port};
 }
 
+// In a surge these are most of a switch's packets, so they are not made from scratch.
+void AttackPackets::WriteSyn(uint64_t hash, Packet& packet) const {
+  packet = syns_[hash % 5 == 0];
+  packet.SetAddress(Field::kNetSrc, Bot(hash));
+  packet.SetAddress(Field::kNetDst, VictimOf(hash));
+  packet.SetBits(Field::kTcpSrcPort, EphemeralPort(hash));
+  packet.SetBits(Field::kTcpDstPort, kHttpsPort - (kHttpsPort - kHttpPort) * (hash % 4 == 0));
+}
+
 Packet AttackPackets::Make(uint64_t index, uint64_t hash) const {
-  const Prefix& victim = victims_[Spread(hash >> 32, victims_.size())];
+  const Prefix& victim = VictimOf(hash);
   const uint16_t port = EphemeralPort(hash);
   switch (kind_) {
-    case Kind::kNewTcpConnections:
-    case Kind::kSynFlood:
-    case Kind::kIncompleteFlows:
-      return MakeTcp({Bot(hash), victim, port, hash % 4 == 0 ? kHttpPort : kHttpsPort},
-                     hash % 5 == 0 ? kSyn | kEcnSetup : kSyn);
     case Kind::kSlowConnections:
       return MakeTcp(Connection(index % value_, kHttpPort), kAck | kPush, 8 + hash % 32);
     case Kind::kSshBruteForce:
@@ -125,10 +139,10 @@ Packet AttackPackets::Make(uint64_t index, uint64_t hash) const {
       return MakeDatagram(
           {Bot(hash % kReflectors), victim, kAmplifierPorts[key_ % kAmplifierPorts.size()], port},
           kLargePayloadBytes);
-    case Kind::kFragmentFlood:
-      break;
+    default:
+      NP_CHECK(kind_ == Kind::kFragmentFlood);
+      return MakeFragment({Bot(index / 2), victim, port, 4500}, index % 2 == 0);
   }
-  return MakeFragment({Bot(index / 2), victim, port, 4500}, index % 2 == 0);
 }
 
 Payload AttackPackets::PayloadOf(uint64_t index) const {
@@ -141,6 +155,7 @@ Payload AttackPackets::PayloadOf(uint64_t index) const {
 void AttackPackets::Write(uint64_t index, int64_t window, uint32_t place,
                           PacketBatch& batch) const {
   const uint64_t hash = Mix(key_ + window * kGoldenRatio + index);
+  if (!syns_.empty()) return WriteSyn(hash, batch.packets[place]);
   batch.packets[place] = Make(index, hash);
   if (const Payload payload = PayloadOf(index); payload != Payload::kNone) {
     AttachPayload(payload, hash, place, batch);

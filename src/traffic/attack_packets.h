@@ -26,9 +26,11 @@ class AttackPackets {
 
  private:
   uint64_t CountPackets() const;
+  const Prefix& VictimOf(uint64_t hash) const;
   Prefix Bot(uint64_t number) const;
   Prefix SweptAddress(uint64_t index) const;
   Flow Connection(uint64_t number, uint16_t port) const;
+  void WriteSyn(uint64_t hash, Packet& packet) const;
   Packet Make(uint64_t index, uint64_t hash) const;
   Payload PayloadOf(uint64_t index) const;
 
@@ -39,6 +41,7 @@ class AttackPackets {
   uint64_t victim_addresses_ = 0;  // Of IPv6 prefixes, only the first address of each /64.
   uint64_t per_window_;
   std::optional<Prefix> source_;
+  std::vector<Packet> syns_;  // Of a SYN flood, less their flows: a plain one, and one with ECN.
 };
 
 }  // namespace needlepoint::traffic

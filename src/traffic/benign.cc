@@ -71,7 +71,7 @@ class FlowStream final : public Stream {
 
   // For one pass every slot is stale: it needs its flow made, even in the middle of it.
   void Restart(uint64_t index) {
-    ring_.resize(slots_);
+    ring_.resize(slots_ + kPrefetchedSlots);
     stale_until_ = index + slots_;
     prepared_until_ = index;
     next_upcoming_ = upcoming_.size();
@@ -83,26 +83,41 @@ class FlowStream final : public Stream {
     size_t count = 0;
     while (count < numbers.size() && prepared_until_ < extent().packets) {
       const Turn turn = TurnOf(prepared_until_);
-      if (turn.k == 0 || prepared_until_ < stale_until_) numbers[count++] = FlowNumber(turn);
-      const uint64_t next_start = std::min<uint64_t>(series_.packets - turn.k, slots_ - turn.slot);
-      prepared_until_ += prepared_until_ + 1 < stale_until_ ? 1 : next_start;
+      if (prepared_until_ < stale_until_) {
+        numbers[count++] = FlowNumber(turn);
+        ++prepared_until_;
+        continue;
+      }
+      // The flows that start in the rest of this pass are of one cohort.
+      uint64_t slot = turn.slot + (turn.k == 0 ? 0 : series_.packets - turn.k);
+      const uint64_t cohort_start = FlowNumber({turn.pass, static_cast<uint32_t>(slot)}) - slot;
+      for (; slot < slots_ && count < numbers.size(); slot += series_.packets) {
+        numbers[count++] = cohort_start + slot;
+      }
+      prepared_until_ += std::min(slot, slots_) - turn.slot;
     }
     maker_.Make(series_, std::span(numbers).first(count), upcoming_);
     next_upcoming_ = 0;
   }
 
+  // Gives every `step`th of the slots its next flow.
+  void Refill(std::span<FlowState> slots, uint64_t first, uint64_t step) {
+    for (uint64_t i = first; i < slots.size(); i += step) {
+      if (next_upcoming_ == upcoming_.size()) PrepareUpcoming();
+      slots[i] = upcoming_[next_upcoming_++];
+    }
+  }
+
   void WriteRun(const Turn& turn, uint64_t count, bool stale, Placer& shared_placer) {
-    Placer placer = shared_placer;  // Copies stay in registers.
     const uint32_t packets = series_.packets;
-    const FlowState* const last = &ring_.back();
+    const std::span<FlowState> flows = std::span(ring_).subspan(turn.slot, count);
+    Refill(flows, stale || turn.k == 0 ? 0 : packets - turn.k, stale ? 1 : packets);
+    Placer placer = shared_placer;  // Copies stay in registers.
+    const FlowWriter& writer = writer_;
     uint32_t k = turn.k;
-    for (FlowState& flow : std::span(ring_).subspan(turn.slot, count)) {
-      __builtin_prefetch(&flow + std::min(kPrefetchedSlots, last - &flow));
-      if (k == 0 || stale) {
-        if (next_upcoming_ == upcoming_.size()) PrepareUpcoming();
-        flow = upcoming_[next_upcoming_++];
-      }
-      writer_.Write(flow, k, packets, placer.Next(), placer.batch());
+    for (const FlowState& flow : flows) {
+      __builtin_prefetch(&flow + kPrefetchedSlots);
+      writer.Write(flow, k, packets, placer.Next(), placer.batch());
       k = k + 1 == packets ? 0 : k + 1;
     }
     shared_placer = placer;

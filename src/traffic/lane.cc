@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <mutex>
 #include <optional>
+#include <utility>
 
 #include "packet/timeline.h"
 #include "traffic/benign.h"
@@ -82,8 +84,10 @@ class SlicedWindow {
     if (batch.size == 0) return;
 
     const Nanos gap = (TimeOf(slice_) - start) / batch.size;
-    for (uint32_t i = 0; i < batch.size; ++i) batch.times[i] = start + i * gap;
-    std::fill_n(batch.payloads.begin(), batch.size, PacketBatch::Extent{});
+    Nanos time = start;
+#pragma GCC unroll 8
+    for (Nanos& stamp : batch.times) stamp = std::exchange(time, time + gap);
+    std::memset(batch.payloads.data(), 0, sizeof batch.payloads);
     Placer placer(batch, Mix(slice_) % batch.size, kShufflePrime % batch.size);
     for (size_t i = 0; i < streams_.size(); ++i) {
       if (due_[i] > written_[i]) streams_[i]->Write(written_[i], due_[i], placer);

@@ -75,6 +75,17 @@ TEST(Scenario, ShippedFilesLoad) {
   EXPECT_GE(files, 9);
 }
 
+// Stored reference answers hold only while a scenario and a seed give the same packets.
+TEST(Scenario, GivesThePacketsThatItAlwaysHas) {
+  const Traffic traffic = ParseScenario(BusyScenario())->traffic();
+  uint64_t digest = 0;
+  ForEachPacket(traffic, FirstWindow(traffic) + 1, [&](const PacketBatch& batch, uint32_t i) {
+    digest =
+        HashBytes(batch.Payload(i), HashWords(batch.packets[i].words, digest + batch.times[i]));
+  });
+  EXPECT_EQ(digest, 0x761624bd6c2a0aa9);
+}
+
 TEST(Scenario, PacketsDoNotDependOnHowReadsAreCut) {
   const Traffic traffic = ParseScenario(BusyScenario())->traffic();
   const Nanos start = FirstWindow(traffic) * traffic.window_length;

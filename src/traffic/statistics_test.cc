@@ -56,6 +56,8 @@ TEST(Statistics, ProtocolMix) {
   EXPECT_NEAR(has(Field::kDnsResponse), 0.01, 0.0005);
   EXPECT_NEAR(ShareWith(Field::kNetFragment, 1), 0.002, 0.0003);
   EXPECT_NEAR(ShareWith(Field::kUdpSrcPort, 123), 0.0025, 0.0003);
+  EXPECT_NEAR(ShareWith(Field::kUdpSrcPort, 443) + ShareWith(Field::kUdpDstPort, 443), 0.15, 0.003);
+  EXPECT_GT(ShareWith(Field::kTcpFlags, 0x12), 0.002);  // Servers' halves of handshakes.
   EXPECT_NEAR(SampledShare(IsSyn), 0.8 * 0.02, 0.0005);
   const double closes = ShareWith(Field::kTcpFlagsFin, 1) + ShareWith(Field::kTcpFlagsReset, 1);
   EXPECT_NEAR(closes / ShareWith(Field::kTcpFlagsSyn, 1), 1, 0.04);
@@ -264,6 +266,18 @@ TEST(Statistics, DriftAndTurnover) {
   std::set<Prefix> both = top(-5);
   both.merge(top(15));
   EXPECT_NEAR(both.size(), 10'100, 3);
+}
+
+TEST(Statistics, TrainingIsTheSameNetworkWithoutAttacks) {
+  const auto digest = [](std::string_view name) {
+    uint64_t hash = 0;
+    for (const auto& batch :
+         Must(Scenario::Load(ShippedPath(name)))->SampleTraining(100'000).batches) {
+      for (uint32_t i = 0; i < batch->size; ++i) hash += HashWords(batch->packets[i].words, 1);
+    }
+    return hash;
+  };
+  EXPECT_EQ(digest("small-surge"), digest("small-calm"));
 }
 
 TEST(Statistics, Customers) {

@@ -1,14 +1,16 @@
 #include "pipeline/address_classes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace needlepoint::pipeline {
 namespace {
 
-// Vectors walk the trie for the whole batch, which pays from one packet in so many.
+// Vectors enter the trie for the whole batch, which pays from one packet in so many.
 constexpr uint32_t kShareToWalkTogether = 4;
 
-static_assert(kTrieNodeBits == 8);
+constexpr uint32_t kTrieNodeBits = 8;
+
 uint32_t ByteAt(const uint32_t* address, uint32_t bit) {
   return (address[bit / 32] >> (24 - bit % 32)) & 0xff;
 }
@@ -50,15 +52,24 @@ uint32_t AddressClasses::Find(bool v6, const uint32_t* address) const {
 
 void AddressClasses::FindAll(const PacketBatch& batch, const Columns& columns, Word field,
                              const PacketMask& mask, Column& scratch, Column& classes) const {
-  uint32_t count = Select(mask, scratch);
-  if (count >= batch.size / kShareToWalkTogether) {
-    const PacketMask left =
-        WalkTrie(entries_.data(), columns[field], columns[kPresentWord], batch.size, classes);
-    count = Select(left, scratch);
+  if (mask.Count() < batch.size / kShareToWalkTogether) {
+    for (const uint32_t i : std::span(scratch).first(Select(mask, scratch))) {
+      const auto& words = batch.packets[i].words;
+      classes[i] = Find((words[kPresentWord] & kHasIpv6) != 0, &words[field]);
+    }
+    return;
   }
-  for (const uint32_t i : std::span(scratch).first(count)) {
-    const auto& words = batch.packets[i].words;
-    classes[i] = Find((words[kPresentWord] & kHasIpv6) != 0, &words[field]);
+  const uint32_t* entries = entries_.data();
+  uint32_t count =
+      EnterTrie(entries, columns[field], columns[kPresentWord], batch.size, classes, scratch);
+  for (uint32_t bit = kTrieRootBits; count > 0; bit += kTrieNodeBits) {
+    for (const uint32_t i : std::span(scratch).first(std::exchange(count, 0))) {
+      const uint32_t entry =
+          entries[(classes[i] & ~kTrieNode) + ByteAt(&batch.packets[i].words[field], bit)];
+      classes[i] = entry;
+      scratch[count] = i;
+      count += entry / kTrieNode;
+    }
   }
 }
 

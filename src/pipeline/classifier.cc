@@ -1,6 +1,7 @@
 #include "pipeline/classifier.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "pipeline/key.h"
 #include "pipeline/match.h"
@@ -43,7 +44,9 @@ class Classifier::Builder {
  public:
   Builder(Classifier& built, const Origin& origin) : built_(built), origin_(origin) {}
 
-  uint32_t Presence(uint32_t bits) { return Intern({kPresentWord, bits, {{1, ~0U}}}); }
+  uint32_t Presence(uint32_t bits) {
+    return Intern({kPresentWord, bits, {{std::has_single_bit(bits) ? bits : 1, bits}}});
+  }
 
   Literal Compile(const Test& test) {
     const FieldInfo& info = Info(test.field);

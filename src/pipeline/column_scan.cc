@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint32_t kHalf = kPacketWords / 2;
 constexpr uint32_t kVectorsPerMaskWord = 64 / kLanes;
+constexpr int kMostBitsToListOneByOne = kLanes < 16 ? 8 : 4;  // Of a mask's word.
 constexpr size_t kMostRangesToScan = 64;  // With more, a binary search is quicker.
 
 // The `index`th vector of the halves of consecutive packets, laid end to end.
@@ -75,11 +76,15 @@ void ScanRange(const Column& column, uint32_t size, uint32_t mask, Test::Range r
   const Vector kept = Broadcast(mask);
   const Vector low = Broadcast(range.low);
   const Vector width = Broadcast(range.high - range.low + 1);
-  for (uint32_t i = 0; i < size; i += 64) {
-    MarkWhere(&column[i], passed.words[i / 64], [&](Vector words, uint32_t) HWY_ATTR {
-      return hn::Lt(hn::Sub(hn::And(words, kept), low), width);
-    });
-  }
+  const auto scan = [&](auto passes) HWY_ATTR {
+    for (uint32_t i = 0; i < size; i += 64) {
+      MarkWhere(&column[i], passed.words[i / 64],
+                [&](Vector words, uint32_t) HWY_ATTR { return passes(hn::And(words, kept)); });
+    }
+  };
+  if (range.low == range.high)
+    return scan([&](Vector value) HWY_ATTR { return hn::Eq(value, low); });
+  scan([&](Vector value) HWY_ATTR { return hn::Lt(hn::Sub(value, low), width); });
 }
 
 // Keeps for each word a miss that is 0 once a range has held it.
@@ -91,12 +96,19 @@ HWY_INLINE void ScanRanges(const uint32_t* words, const WordTest& test, uint64_t
     values[v] = hn::And(Load(words + v * kLanes), Broadcast(test.mask));
     misses[v] = Broadcast(1);
   }
-  for (const Test::Range& range : test.ranges) {
+  const auto compare = [&](auto nearest) HWY_ATTR {
 #pragma GCC unroll 8
     for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
-      const Vector nearest =
-          hn::Min(hn::Max(values[v], Broadcast(range.low)), Broadcast(range.high));
-      misses[v] = hn::Min(misses[v], hn::Xor(values[v], nearest));
+      misses[v] = hn::Min(misses[v], hn::Xor(values[v], nearest(values[v])));
+    }
+  };
+  for (const Test::Range& range : test.ranges) {
+    const Vector low = Broadcast(range.low);
+    if (range.low == range.high) {
+      compare([&](Vector) HWY_ATTR { return low; });
+    } else {
+      compare([&](Vector value)
+                  HWY_ATTR { return hn::Min(hn::Max(value, low), Broadcast(range.high)); });
     }
   }
   MarkWhere(words, bits,
@@ -169,16 +181,20 @@ uint32_t Select(const PacketMask& mask, Column& selection) {
   int most = 0;
   for (const uint64_t bits : mask.words) most = std::max(most, std::popcount(bits));
   // Either way the number of steps does not depend on the bits, which spares the branch predictor.
-  if (most <= 2) {
+  if (most <= kMostBitsToListOneByOne) {
     for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
-      const uint64_t bits = mask.words[w];
-      out[0] = 64 * w + std::countr_zero(bits);
-      out[1] = 64 * w + std::countr_zero(bits & (bits - 1));
-      out += std::popcount(bits);
+      uint64_t bits = mask.words[w];
+      for (int i = 0; i < most; i += 2) {
+        out[i] = 64 * w + std::countr_zero(bits);
+        bits &= bits - 1;
+        out[i + 1] = 64 * w + std::countr_zero(bits);
+        bits &= bits - 1;
+      }
+      out += std::popcount(mask.words[w]);
     }
     return out - selection.data();
   }
-  Vector indexes = hn::Iota(Tag(), 0);
+  Vector indexes = Numbered(0);
   for (const uint64_t bits : mask.words) {
 #pragma GCC unroll 8
     for (uint32_t i = 0; i < 64; i += kLanes) {
@@ -189,31 +205,23 @@ uint32_t Select(const PacketMask& mask, Column& selection) {
   return out - selection.data();
 }
 
-PacketMask WalkTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
-                    uint32_t size, Column& reached) {
+uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
+                   uint32_t size, Column& reached, Column& at_nodes) {
   constexpr int kVersionShift = kTrieRootBits - std::countr_zero<uint32_t>(kHasIpv6);
-  const Vector node = Broadcast(kTrieNode);
   for (uint32_t i = 0; i < size; i += kLanes) {
     const Vector root =
         hn::ShiftLeft<kVersionShift>(hn::And(Load(&presence[i]), Broadcast(kHasIpv6)));
-    const Vector top = hn::ShiftRight<32 - kTrieRootBits>(Load(&addresses[i]));
-    Store(Gather(trie, hn::Or(root, top)), &reached[i]);
+    Store(hn::Or(root, hn::ShiftRight<32 - kTrieRootBits>(Load(&addresses[i]))), &reached[i]);
   }
-  PacketMask unfinished;
-  for (int shift = 32 - kTrieRootBits - kTrieNodeBits; shift >= 0; shift -= kTrieNodeBits) {
-    unfinished = {};
-    for (uint32_t i = 0; i < size; i += kLanes) {
-      Vector entries = Load(&reached[i]);
-      const Mask descends = hn::TestBit(entries, node);
-      const Vector branch = hn::And(hn::ShiftRightSame(Load(&addresses[i]), shift),
-                                    Broadcast((1U << kTrieNodeBits) - 1));
-      const Vector at = hn::IfThenElseZero(descends, hn::Add(hn::AndNot(node, entries), branch));
-      entries = hn::IfThenElse(descends, Gather(trie, at), entries);
-      Store(entries, &reached[i]);
-      unfinished.words[i / 64] |= BitsOf(hn::TestBit(entries, node)) << i % 64;
-    }
+  EndIndexes(&reached[size]);
+  LookUp(trie, reached.data(), size, reached.data());
+  EndIndexes(&reached[size]);
+  uint32_t* out = at_nodes.data();
+  for (uint32_t i = 0; i < size; i += kLanes) {
+    out =
+        StoreChosen(Numbered(i), BitsOf(hn::TestBit(Load(&reached[i]), Broadcast(kTrieNode))), out);
   }
-  return unfinished;
+  return out - at_nodes.data();
 }
 
 }  // namespace needlepoint::pipeline::HWY_NAMESPACE
@@ -225,7 +233,7 @@ namespace needlepoint::pipeline {
 HWY_EXPORT(ScanBatch);
 HWY_EXPORT(Evaluate);
 HWY_EXPORT(Select);
-HWY_EXPORT(WalkTrie);
+HWY_EXPORT(EnterTrie);
 
 void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
                PacketMask* passed) {
@@ -241,9 +249,9 @@ uint32_t Select(const PacketMask& mask, Column& selection) {
   return HWY_DYNAMIC_DISPATCH(Select)(mask, selection);
 }
 
-PacketMask WalkTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
-                    uint32_t size, Column& reached) {
-  return HWY_DYNAMIC_DISPATCH(WalkTrie)(trie, addresses, presence, size, reached);
+uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
+                   uint32_t size, Column& reached, Column& at_nodes) {
+  return HWY_DYNAMIC_DISPATCH(EnterTrie)(trie, addresses, presence, size, reached, at_nodes);
 }
 
 }  // namespace needlepoint::pipeline

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -25,8 +26,17 @@ struct alignas(64) PacketMask {
 
   bool Any() const {
     uint64_t any = 0;
+#pragma GCC unroll 8
     for (const uint64_t word : words) any |= word;
     return any != 0;
+  }
+
+  // Inlined, it uses the instructions that its caller may.
+  [[gnu::always_inline]] uint32_t Count() const {
+    uint32_t count = 0;
+#pragma GCC unroll 8
+    for (const uint64_t word : words) count += std::popcount(word);
+    return count;
   }
 
   std::array<uint64_t, kWords> words{};
@@ -75,12 +85,11 @@ void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const
 // Lists the mask's bits, and returns how many there are.
 uint32_t Select(const PacketMask& mask, Column& selection);
 
-// The first 32 bits of each packet's walk down a trie; see AddressClasses. Returns the packets that
-// are then still at a node.
+// Looks up each packet's address in the root of a trie; see AddressClasses. Lists the packets that
+// reach a node, and returns how many they are.
 inline constexpr uint32_t kTrieNode = 1U << 31;
 inline constexpr uint32_t kTrieRootBits = 16;
-inline constexpr uint32_t kTrieNodeBits = 8;
-PacketMask WalkTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
-                    uint32_t size, Column& reached);
+uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
+                   uint32_t size, Column& reached, Column& at_nodes);
 
 }  // namespace needlepoint::pipeline

@@ -7,6 +7,7 @@
 #include "pipeline/kernel.h"
 #include "pipeline/key.h"
 #include "pipeline/limits.h"
+#include "pipeline/vector_count.h"
 
 namespace needlepoint::pipeline {
 
@@ -45,10 +46,6 @@ class CountingKernel final : public Kernel {
   static constexpr uint32_t kPrefetchAhead = 16;
   // Fewer would neither fill vectors, nor overlap their cache misses, nor be worth a lock.
   static constexpr uint32_t kFewestToApply = PacketBatch::kCapacity / 4;
-  // Against one for any other key. With one each, equal rivals would keep ousting each other, and
-  // neither would have much counted under its name. Sums keep one each, as they come in bursts: a
-  // large flow must oust a small one at once.
-  static constexpr int64_t kIncumbentVotes = 4;
 
   // Points at one update.
   struct Cursor {
@@ -219,11 +216,12 @@ class CountingKernel final : public Kernel {
 
   // Uses up the updates.
   void Count(Updates& updates, Registers& registers) const {
-    const uint32_t count = std::exchange(updates.count, 0);
     if (kDistinct && layout_.table.anonymous) {
-      return CountAnonymously(Cursor(updates), count, registers);
+      return CountAnonymously(Cursor(updates), std::exchange(updates.count, 0), registers);
     }
-    CountByKey(Cursor(updates), count, registers);
+    if (kKeyWords == 1 && !registers.touched.Admits(updates.count))
+      CountInVectors(layout_, updates, registers);
+    CountByKey(Cursor(updates), std::exchange(updates.count, 0), registers);
   }
 
   // The elector sees only fingerprints, and decides only when a new key is seated. Counts go under
@@ -233,7 +231,7 @@ class CountingKernel final : public Kernel {
     int64_t* const spill_credit = registers.spill_credit.data();
     const uint64_t most_votes = layout_.most_votes;
     const size_t voting = kFixed ? Measures() - 1 : layout_.voting_measure;
-    const int64_t gain = voting == 0 ? kIncumbentVotes : 1;
+    const int64_t gain = kFixed && voting != 0 ? 1 : layout_.incumbent_votes;
     const bool logs = registers.touched.Admits(count);
     for (uint32_t i = 0; i < (logs ? count : std::min(count, kPrefetchAhead)); ++i) {
       __builtin_prefetch(SlotAt(slots, (update + i)[kUpdateSlot]).elector, 1);

@@ -1,9 +1,11 @@
 #include "pipeline/data_plane.h"
 
 #include <gmock/gmock.h>
+#include <hwy/targets.h>
 
 #include <set>
 
+#include "base/wire.h"
 #include "pipeline/key.h"
 #include "pipeline/refinement.h"
 #include "pipeline/test_programs.h"
@@ -330,6 +332,42 @@ TEST_F(DataPlaneTest, ZoomsWhileThereAreCellsForIt) {
   EXPECT_THAT(Probe(0x0a010101).rest, ElementsAre(1));
   EXPECT_EQ(Probe(0x0a020101).zoom_length, 16);
   EXPECT_EQ(Probe(0x0b010101).zoom_length, 8);
+}
+
+// Vectors may reorder the packets of a cell, so each batch here has one packet for each.
+TEST_F(DataPlaneTest, EveryInstructionSetElectsAndSpillsAlike) {
+  const Region region = {.cells = PacketBatch::kCapacity, .spill_quota = 3'000};
+  Table bytes = CountBy({{Field::kIpDst}}, region);
+  bytes.measures.push_back({query::Fold::kSum, {Field::kTcpLen}, 48});
+  const Program program = ProgramOf({CountBy({{Field::kIpDst}}, region), bytes,
+                                     DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, region)});
+  std::vector<std::vector<uint32_t>> hosts(region.cells);
+  for (uint32_t host = 0; host < 20 * region.cells; ++host) {
+    hosts[CellOf(HashKey(Key{host}, program.secret), region)].push_back(host);
+  }
+  std::vector<Packet> packets;
+  for (uint32_t i = 0; i < 60 * region.cells; ++i) {
+    const std::vector<uint32_t>& rivals = hosts[i % region.cells];
+    packets.push_back(TcpTo(rivals[Mix(i) % 3], i, Mix(1, i) % 4 * 300));
+  }
+  std::set<uint64_t> outcomes;
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    Install(program);
+    snapshot_ = RunWindow(*plane_, 0, packets);
+    std::vector<Section> sections;
+    for (const View& view : program.views) {
+      sections.push_back(Answer({.view = view.id,
+                                 .limit = kAll,
+                                 .summary = true,
+                                 .cutoff = 0,
+                                 .fetches = {{.limit = kAll}}}));
+      EXPECT_THAT(sections.back().spills, SizeIs(region.spill_quota));
+    }
+    outcomes.insert(wire::Fingerprint(sections));
+  }
+  hwy::SetSupportedTargetsForTest(0);
+  EXPECT_THAT(outcomes, SizeIs(1));
 }
 
 class WorkersTest : public DataPlaneTest {

@@ -10,6 +10,11 @@
 namespace needlepoint::pipeline {
 namespace {
 
+// Against one for any other key. With one each, equal rivals would keep ousting each other, and
+// neither would have much counted under its name. Sums keep one each, as they come in bursts: a
+// large flow must oust a small one at once.
+constexpr uint32_t kIncumbentVotes = 4;
+
 uint32_t TopBits(int bits) { return bits <= 0 ? 0 : ~0U << (32 - std::min(bits, 32)); }
 
 void AddSources(const Operand& operand, const Origin& origin, std::vector<WordSource>& sources) {
@@ -46,6 +51,7 @@ TableLayout::TableLayout(const Table& table, const Classifier& classifier, const
       key_words(WordsOf(table.keys)),
       measures(table.measures.size()),
       voting_measure(VotingMeasure(table)),
+      incumbent_votes(voting_measure == 0 ? kIncumbentVotes : 1),
       most_votes((uint64_t{1} << VoteBits(table, limits)) - 1) {
   for (const Operand& operand : table.keys) AddSources(operand, origin, sources);
   for (const Operand& operand : table.elements) AddSources(operand, origin, sources);
@@ -62,6 +68,7 @@ TableLayout::TableLayout(const Table& table, const Classifier& classifier, const
     pins += region.pins;
     slots += region.cells + region.pins;
     sets += regions.back().sets;
+    spills |= regions.back().MostSpills() > 0;
     thins |= region.thinning > 1;
   }
   const auto route_to = [&](uint32_t region) {

@@ -73,7 +73,9 @@ struct TableLayout {
   uint32_t slots = 0;
   uint32_t sets = 0;
   bool thins = false;
+  bool spills = false;
   const uint32_t voting_measure;
+  const uint32_t incumbent_votes;  // For each of its packets. Above 1 only if the count votes.
   const uint32_t most_votes;
 
   const AddressClasses* classes = nullptr;  // If it has routes.

@@ -8,7 +8,7 @@ namespace needlepoint::pipeline {
 namespace {
 
 constexpr size_t kBucketsPerPin = 4;
-constexpr size_t kFilterWordsPerPin = 2;
+constexpr size_t kPinsPerFilterWord = 2;
 
 uint32_t SlotOfEntry(const uint32_t* entry) { return entry[0]; }
 
@@ -25,9 +25,6 @@ Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
                        std::span<const Prefix> zooms)
     : layout_(layout), regions_(layout.regions) {
   AddPins(pins);
-  for (const RegionLayout& region : regions_) {
-    cell_ranges_.push_back(uint64_t{region.cells} << 32 | region.first_slot);
-  }
   const Table& table = layout.table;
   if (table.zoom_levels.empty()) return;
   zoom_word_ = WordsOf(std::span(table.keys).first(table.zoom_key));
@@ -39,7 +36,7 @@ Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
 void Refinement::AddPins(std::span<const Pin> pins) {
   const size_t most = std::min<size_t>(pins.size(), layout_.pins);
   buckets_ = 1 + kBucketsPerPin * most;
-  filter_.resize(std::bit_ceil(kFilterWordsPerPin * most));
+  filter_.resize(std::bit_ceil(most / kPinsPerFilterWord));
   entries_.resize((buckets_ + most) * (kEntryHeader + layout_.key_words), kNoSlot);
   std::vector<uint32_t*> added;
   for (const auto& [region, key] : pins) {
@@ -50,7 +47,7 @@ void Refinement::AddPins(std::span<const Pin> pins) {
     entry[0] = regions_[region].pins++;
     entry[1] = region;
     std::ranges::copy(key, entry + kEntryHeader);
-    filter_[FilterWord(tag)] |= 1U << tag % 32;
+    filter_[FilterWord(tag)] |= FilterBits(tag);
     added.push_back(entry);
   }
   for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();

@@ -35,12 +35,15 @@ class Refinement {
   const std::vector<RegionLayout>& regions() const { return regions_; }
   bool Zooms() const { return !blocks_.empty(); }
 
-  // By region: its first slot, and in the high half its number of cells.
-  const std::vector<uint64_t>& cell_ranges() const { return cell_ranges_; }
-
-  // Has the bit set that the low bits of each pinned key's tag number. Its size is a power of 2.
+  // Each pinned key's tag sets two bits of one word. Its size is a power of 2.
   Words pin_filter() const { return filter_; }
-  bool MayBePinned(uint32_t tag) const { return (filter_[FilterWord(tag)] >> tag % 32 & 1) != 0; }
+  static constexpr int kFilterWordShift = 10;
+  static constexpr uint32_t FilterBits(uint32_t tag) {
+    return 1U << tag % 32 | 1U << tag / 32 % 32;
+  }
+  bool MayBePinned(uint32_t tag) const {
+    return (~filter_[FilterWord(tag)] & FilterBits(tag)) == 0;
+  }
 
   // The slot of a pinned key, or kNoSlot.
   template <size_t kExtent>
@@ -63,7 +66,7 @@ class Refinement {
  private:
   static constexpr size_t kEntryHeader = 2;  // The slot and the region come before the key.
 
-  size_t FilterWord(uint32_t tag) const { return tag / 32 & (filter_.size() - 1); }
+  size_t FilterWord(uint32_t tag) const { return tag >> kFilterWordShift & (filter_.size() - 1); }
 
   // Where the key's entry is, or would go.
   template <size_t kExtent>
@@ -84,7 +87,6 @@ class Refinement {
 
   const TableLayout& layout_;
   std::vector<RegionLayout> regions_;
-  std::vector<uint64_t> cell_ranges_;
   uint32_t buckets_ = 0;
   std::vector<uint32_t> filter_;
   std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.

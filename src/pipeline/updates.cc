@@ -13,45 +13,65 @@ HWY_BEFORE_NAMESPACE();
 namespace needlepoint::pipeline::HWY_NAMESPACE {
 namespace {
 
-// Hashes are 64 bits wide, so they take half as many updates at a time.
-using WideTag = hn::CappedTag<uint64_t, 8>;
-using NarrowTag = hn::Rebind<uint32_t, WideTag>;
-using Wide = hn::Vec<WideTag>;
-constexpr uint32_t kWideLanes = hn::MaxLanes(WideTag());
-
 // From this many packets on, squeezing a whole column is quicker than fetching each packet's word.
-constexpr uint32_t kFewestToSqueeze = PacketBatch::kCapacity / 5;
+constexpr uint32_t kFewestToSqueeze = PacketBatch::kCapacity / kLanes;
 
 constexpr uint32_t kShareToCopyOneByOne = 2 * kLanes;
 
-HWY_INLINE Wide Widen(uint64_t value) { return hn::Set(WideTag(), value); }
-HWY_INLINE Wide LoadWide(const uint32_t* from) {
-  return hn::PromoteTo(WideTag(), hn::LoadU(NarrowTag(), from));
-}
-HWY_INLINE void StoreLow(Wide wide, uint32_t* to) {
-  hn::StoreU(hn::TruncateTo(NarrowTag(), wide), NarrowTag(), to);
-}
-HWY_INLINE Wide GatherWide(const uint64_t* table, Wide indexes) {
-  return hn::GatherIndex(WideTag(), table, hn::BitCast(hn::RebindToSigned<WideTag>(), indexes));
+// A 64-bit number in each lane. Most CPUs cannot multiply vectors of those.
+struct Halves {
+  Vector low;
+  Vector high;
+};
+
+HWY_INLINE Halves WholeProduct(Vector a, Vector b) {
+#if HWY_TARGET == HWY_SCALAR
+  const uint64_t product = uint64_t{hn::GetLane(a)} * hn::GetLane(b);
+  return {Broadcast(product), Broadcast(product >> 32)};
+#else
+  const auto swapped = [](auto pairs)
+                           HWY_ATTR { return hn::Shuffle2301(hn::BitCast(Tag(), pairs)); };
+  const Vector even = hn::BitCast(Tag(), hn::MulEven(a, b));
+  const Vector odd = hn::BitCast(Tag(), hn::MulEven(swapped(a), swapped(b)));
+  return {hn::OddEven(swapped(odd), even), hn::OddEven(odd, swapped(even))};
+#endif
 }
 
-// HashWords, for the updates from `i` on.
-HWY_INLINE Wide Hash(const Column* words, size_t count, uint32_t i, uint64_t seed) {
-  Wide hash = Widen(seed);
-  for (size_t w = 0; w < count; w += 2) {
-    hash = hn::Xor(hash, LoadWide(&words[w][i]));
-    if (w + 1 < count) hash = hn::Xor(hash, hn::ShiftLeft<32>(LoadWide(&words[w + 1][i])));
-    hash = hn::Mul(hn::Xor(hash, hn::ShiftRight<32>(hash)), Widen(kMixMultiplier));
-    hash = hn::Mul(hn::Xor(hash, hn::ShiftRight<32>(hash)), Widen(kMixMultiplier));
-    hash = hn::Xor(hash, hn::ShiftRight<32>(hash));
+// One of the two rounds of Mix.
+HWY_INLINE Halves Stir(Halves x) {
+  const Vector low = hn::Xor(x.low, x.high);
+  const Vector low_factor = Broadcast(static_cast<uint32_t>(kMixMultiplier));
+  const Halves product = WholeProduct(low, low_factor);
+  const Vector crossed =
+      hn::Add(hn::Mul(low, Broadcast(kMixMultiplier >> 32)), hn::Mul(x.high, low_factor));
+  return {product.low, hn::Add(product.high, crossed)};
+}
+
+// HashWords of each update's first words. A round goes through all updates, so that they overlap.
+void Hash(const Column* words, size_t word_count, uint32_t count, uint64_t seed, Column& lows,
+          Column& highs) {
+  const Halves first = {Broadcast(static_cast<uint32_t>(seed)), Broadcast(seed >> 32)};
+  for (size_t w = 0; w == 0 || w < word_count; w += 2) {
+    for (uint32_t i = 0; i < count; i += kLanes) {
+      Halves hash = w == 0 ? first : Halves{Load(&lows[i]), Load(&highs[i])};
+      if (w + 1 < word_count) hash.high = hn::Xor(hash.high, Load(&words[w + 1][i]));
+      if (w < word_count) {
+        hash = Stir(Stir({hn::Xor(hash.low, Load(&words[w][i])), hash.high}));
+        hash.low = hn::Xor(hash.low, hash.high);
+      }
+      Store(hash.low, &lows[i]);
+      Store(hash.high, &highs[i]);
+    }
   }
-  return hash;
 }
 
-uint32_t CountBits(const PacketMask& mask) {
-  uint32_t count = 0;
-  for (const uint64_t bits : mask.words) count += std::popcount(bits);
-  return count;
+// The words of the blocks that a vector of indexes picks, among those that lie kStepBytes apart.
+template <size_t kStepBytes>
+HWY_INLINE Square LookUpBlocks(const std::byte* blocks, const uint32_t* indexes) {
+  std::array<uint32_t, kLanes> offsets;
+#pragma GCC unroll 16
+  for (uint32_t i = 0; i < kLanes; ++i) offsets[i] = indexes[i] * kStepBytes;
+  return LoadWords(blocks, offsets.data());
 }
 
 // A bit for each of `count` updates. `passes` takes the index of a vector's first.
@@ -66,9 +86,6 @@ HWY_INLINE PacketMask Where(uint32_t count, auto passes) {
   return mask;
 }
 
-// Lanes past the end are looked up with the rest, so they must be valid indexes.
-HWY_INLINE void EndIndexes(Column& column, uint32_t count) { Store(Broadcast(0), &column[count]); }
-
 // Keeps the words that the mask chooses among the first `size`. Can work in place.
 void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t* out) {
   for (uint32_t first = 0; first < size; first += 64) {
@@ -82,7 +99,7 @@ void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t
 // Can work in place.
 void CopyChosen(const PacketMask& chosen, size_t words, const Updates& from, Updates& to) {
   const uint32_t size = from.count;
-  const uint32_t count = to.count = CountBits(chosen);
+  const uint32_t count = to.count = chosen.Count();
   if (count == 0 || (count == size && &from == &to)) return;
   if (count > size / kShareToCopyOneByOne) {
     for (size_t w = 0; w < words; ++w) Squeeze(from.words[w], chosen, size, to.words[w].data());
@@ -99,11 +116,7 @@ void CopyChosen(const PacketMask& chosen, size_t words, const Updates& from, Upd
 class Picker {
  public:
   Picker(const PacketBatch& batch, const PacketMask& mask, const Columns& columns, Column& scratch)
-      : batch_(batch),
-        mask_(mask),
-        columns_(columns),
-        selection_(scratch),
-        count_(CountBits(mask)) {}
+      : batch_(batch), mask_(mask), columns_(columns), selection_(scratch), count_(mask.Count()) {}
 
   uint32_t count() const { return count_; }
 
@@ -111,34 +124,37 @@ class Picker {
   void Narrow(const PacketMask& kept) {
     List();
     Squeeze(selection_, kept, count_, selection_.data());
-    count_ = CountBits(kept);
-    EndIndexes(selection_, count_);
+    count_ = kept.Count();
+    EndIndexes(&selection_[count_]);
     narrowed_ = true;
   }
 
   void FromColumn(const Column& from, Column& to) {
     if (count_ >= kFewestToSqueeze && !narrowed_)
       return Squeeze(from, mask_, batch_.size, to.data());
-    Fetch(from.data(), 0, to);
+    List();
+    LookUp(from.data(), selection_.data(), count_, to.data());
   }
 
   void Clear() { count_ = 0; }
 
-  void FromPackets(uint32_t word, Column& to) {
-    if (HasColumn(word)) return FromColumn(columns_[word], to);
-    Fetch(&batch_.packets[0].words[word], std::countr_zero<uint32_t>(kPacketWords), to);
+  // Needs a word that has a column.
+  void FromPackets(uint32_t word, Column& to) { FromColumn(columns_[word], to); }
+
+  // Fills a column for each of its words.
+  void Ipv6Address(uint32_t word, Column* to) {
+    List();
+    const auto* blocks = reinterpret_cast<const std::byte*>(&batch_.packets[0].words[word]);
+    for (uint32_t i = 0; i < count_; i += kLanes) {
+      const Square address = LookUpBlocks<sizeof(Packet)>(blocks, &selection_[i]);
+#pragma GCC unroll 4
+      for (uint32_t w = 0; w < kBlockWords; ++w) Store(address[w], &to[w][i]);
+    }
   }
 
  private:
   void List() {
-    if (!std::exchange(listed_, true)) EndIndexes(selection_, pipeline::Select(mask_, selection_));
-  }
-
-  void Fetch(const uint32_t* words, int stride_shift, Column& to) {
-    List();
-    for (uint32_t i = 0; i < count_; i += kLanes) {
-      Store(Gather(words, hn::ShiftLeftSame(Load(&selection_[i]), stride_shift)), &to[i]);
-    }
+    if (!std::exchange(listed_, true)) EndIndexes(&selection_[pipeline::Select(mask_, selection_)]);
   }
 
   const PacketBatch& batch_;
@@ -150,8 +166,8 @@ class Picker {
   bool narrowed_ = false;
 };
 
-void ReadOperand(const WordSource& source, Picker& picker, Column& scratch, Column& to) {
-  picker.FromPackets(source.word, to);
+// Cuts a word that was picked down to the operand.
+void CutOperand(const WordSource& source, Picker& picker, Column& scratch, Column& to) {
   const auto [v4_mask, v6_mask] = source.masks;
   if ((v4_mask & v6_mask) == ~0U) return;
   if (v4_mask != v6_mask) picker.FromPackets(kPresentWord, scratch);
@@ -173,12 +189,11 @@ void Route(const TableLayout& layout, const Classified& classified, Picker& pick
     return;
   }
   picker.FromColumn(classified.classes[SideOf(*layout.table.route_field)], routes);
-  EndIndexes(routes, count);
-  for (uint32_t i = 0; i < count; i += kLanes)
-    Store(Gather(route_of_class, Load(&routes[i])), &routes[i]);
+  EndIndexes(&routes[count]);
+  LookUp(route_of_class, routes.data(), count, routes.data());
   const PacketMask kept = Where(
       count, [&](uint32_t i) HWY_ATTR { return hn::Ne(Load(&routes[i]), Broadcast(kNoRegion)); });
-  const uint32_t left = CountBits(kept);
+  const uint32_t left = kept.Count();
   if (left == count) return;
   if (left == 0) return picker.Clear();
   picker.Narrow(kept);
@@ -190,11 +205,7 @@ void Sample(size_t pair_words, uint64_t seed, Updates& updates) {
   Column* words = updates.words.data();
   Column& high_halves = words[kUpdateSlot];
   const uint32_t count = updates.count;
-  for (uint32_t i = 0; i < count; i += kWideLanes) {
-    const Wide hash = Hash(words + kUpdateKey, pair_words, i, seed);
-    StoreLow(hash, &words[kUpdateTag][i]);
-    StoreLow(hn::ShiftRight<32>(hash), &high_halves[i]);
-  }
+  Hash(words + kUpdateKey, pair_words, count, seed, words[kUpdateTag], high_halves);
   const PacketMask kept = Where(count, [&](uint32_t i) HWY_ATTR {
     const Vector route = Load(&words[kUpdateRegion][i]);
     Store(hn::And(route, Broadcast((1U << kRegionBits) - 1)), &words[kUpdateRegion][i]);
@@ -215,8 +226,19 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
   updates.count = picker.count();
   if (updates.count == 0) return;
   const size_t operands = layout.sources.size();
-  for (size_t w = 0; w < operands; ++w) {
-    ReadOperand(layout.sources[w], picker, words[kUpdateSlot], words[kUpdateKey + w]);
+  for (size_t w = 0, picked = 0; w < operands; ++w) {
+    const WordSource& source = layout.sources[w];
+    if (w == picked) {
+      // Only an IPv6 address has a second word, and then it has all four.
+      const bool starts_ipv6 = w + 1 < operands && !HasColumn(layout.sources[w + 1].word);
+      picked += starts_ipv6 ? kBlockWords : 1;
+      if (starts_ipv6) {
+        picker.Ipv6Address(source.word, &words[kUpdateKey + w]);
+      } else {
+        picker.FromPackets(source.word, words[kUpdateKey + w]);
+      }
+    }
+    CutOperand(source, picker, words[kUpdateSlot], words[kUpdateKey + w]);
   }
   if (layout.table.kind == TableKind::kDistinct) Sample(operands, sample_seed, updates);
 }
@@ -225,26 +247,31 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
                      Column& maybe_pinned) {
   Column* words = updates.words.data();
   const uint32_t count = updates.count;
-  const uint64_t* cell_ranges = refinement.cell_ranges().data();
-  const size_t key_words = layout.key_words;
-  const uint64_t secret = layout.secret;
-  EndIndexes(words[kUpdateRegion], count);
-  for (uint32_t i = 0; i < count; i += kWideLanes) {
-    const Wide hash = Hash(words + kUpdateKey, key_words, i, secret);
-    const Wide range = GatherWide(cell_ranges, LoadWide(&words[kUpdateRegion][i]));
-    const Wide spread = hn::Mul(hn::And(hash, Widen(~0U)), hn::ShiftRight<32>(range));
-    StoreLow(hn::Add(range, hn::ShiftRight<32>(spread)), &words[kUpdateSlot][i]);
-    StoreLow(hn::ShiftRight<32>(hash), &words[kUpdateTag][i]);
-  }
-  const std::span<const uint32_t> filter = refinement.pin_filter();
+  Column& slots = words[kUpdateSlot];
+  Hash(words + kUpdateKey, layout.key_words, count, layout.secret, slots, words[kUpdateTag]);
+  EndIndexes(&words[kUpdateRegion][count]);
+  const auto* regions = reinterpret_cast<const std::byte*>(refinement.regions().data());
+  const Words filter = refinement.pin_filter();
   const Vector last_word = Broadcast(filter.size() - 1);
-  uint32_t* out = maybe_pinned.data();
+  Column filter_words;
   for (uint32_t i = 0; i < count; i += kLanes) {
+    static_assert(offsetof(RegionLayout, first_slot) == 0 && offsetof(RegionLayout, cells) == 4);
+    const Square region = LookUpBlocks<sizeof(RegionLayout)>(regions, &words[kUpdateRegion][i]);
+    Store(hn::Add(region[0], WholeProduct(Load(&slots[i]), region[1]).high), &slots[i]);
     const Vector tag = hn::Max(Load(&words[kUpdateTag][i]), Broadcast(kLowestTag));
     Store(tag, &words[kUpdateTag][i]);
-    const Vector bits = Gather(filter.data(), hn::And(hn::ShiftRight<5>(tag), last_word));
-    const Mask listed = hn::TestBit(hn::Shr(bits, hn::And(tag, Broadcast(31))), Broadcast(1));
-    out = StoreChosen(hn::Iota(Tag(), i),
+    Store(hn::And(hn::ShiftRight<Refinement::kFilterWordShift>(tag), last_word), &filter_words[i]);
+  }
+  EndIndexes(&filter_words[count]);
+  LookUp(filter.data(), filter_words.data(), count, filter_words.data());
+  uint32_t* out = maybe_pinned.data();
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector tag = Load(&words[kUpdateTag][i]);
+    const Vector bits = Load(&filter_words[i]);
+    const Vector first = hn::Shr(bits, hn::And(tag, Broadcast(31)));
+    const Vector second = hn::Shr(bits, hn::And(hn::ShiftRight<5>(tag), Broadcast(31)));
+    const Mask listed = hn::TestBit(hn::And(first, second), Broadcast(1));
+    out = StoreChosen(Numbered(i),
                       BitsOf(hn::And(listed, hn::FirstN(Tag(), std::min(kLanes, count - i)))), out);
   }
   return out - maybe_pinned.data();
@@ -256,7 +283,7 @@ void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {
 
 void SetAside(Words limits, size_t words, Updates& updates, Updates& aside) {
   Column& regions = updates.words[kUpdateRegion];
-  EndIndexes(regions, updates.count);
+  EndIndexes(&regions[updates.count]);
   const PacketMask below = Where(updates.count, [&](uint32_t i) HWY_ATTR {
     const Vector limit = Gather(limits.data(), hn::AndNot(Broadcast(kMuted), Load(&regions[i])));
     return hn::Lt(Load(&updates.words[kUpdateSlot][i]), limit);

@@ -85,6 +85,14 @@ void EtcdClient::Avoid(size_t index) {
   if (current_ == index) current_ = (index + 1) % members_.size();
 }
 
+void EtcdClient::Suspect(size_t index) {
+  Avoid(index);
+  if (current_ == index) return;  // It is the only one.
+  for (const std::shared_ptr<Pending>& call : in_flight_) {
+    if (call->effect == Effect::kRead && call->waiting_at == std::vector{index}) Attempt(call);
+  }
+}
+
 void EtcdClient::Call(std::string path, const json& body, Effect effect, Done done) {
   if (queue_.size() == kMaxQueuedCalls) {
     return loop_.AfterWall(0, [done = std::move(done)] {
@@ -98,14 +106,14 @@ void EtcdClient::Call(std::string path, const json& body, Effect effect, Done do
 }
 
 void EtcdClient::StartQueued() {
-  while (in_flight_ < kMaxCallsInFlight && !queue_.empty()) {
+  while (in_flight_.size() < kMaxCallsInFlight && !queue_.empty()) {
     const std::shared_ptr<Pending> call = std::move(queue_.front());
     queue_.pop_front();
-    ++in_flight_;
+    in_flight_.push_back(call);
     if (net::SteadyNow() < call->give_up) {
       Attempt(call);
     } else {
-      loop_.AfterWall(0, [this, call] { Finish(*call, absl::UnavailableError("etcd is busy")); });
+      loop_.AfterWall(0, [this, call] { Finish(call, absl::UnavailableError("etcd is busy")); });
     }
   }
 }
@@ -113,33 +121,36 @@ void EtcdClient::StartQueued() {
 void EtcdClient::Attempt(const std::shared_ptr<Pending>& call) {
   const auto answered = [this, call, index = current_, patience = patience_,
                          sent = net::SteadyNow()](absl::StatusOr<net::HttpResponse> response) {
+    std::erase(call->waiting_at, index);
+    if (!call->done) return;
     absl::StatusOr<json> outcome = GatewayAnswer(response);
     if (!IsMemberFault(outcome.status())) {
       patience_ = std::clamp(std::max(patience_ * 3 / 4, 3 * (net::SteadyNow() - sent)),
                              min_patience_, kMaxPatienceFactor * min_patience_);
-      return Finish(*call, std::move(outcome));
+      return Finish(call, std::move(outcome));
     }
     Avoid(index);
     if (absl::IsDeadlineExceeded(outcome.status())) {
       patience_ = std::min(2 * patience, kMaxPatienceFactor * min_patience_);
     }
-    Retry(call, outcome.status());
+    if (call->waiting_at.empty()) Retry(call, outcome.status());
   };
+  call->waiting_at.push_back(current_);
   members_[current_].Send(call->request, patience_, answered);
 }
 
 void EtcdClient::Retry(const std::shared_ptr<Pending>& call, const absl::Status& failure) {
   const bool safe = call->effect == Effect::kRead || absl::IsUnavailable(failure);
   if (!safe || net::SteadyNow() >= call->give_up) {
-    return Finish(*call, absl::UnavailableError(failure.message()));
+    return Finish(call, absl::UnavailableError(failure.message()));
   }
   loop_.AfterWall(kRetryDelay, [this, call] { Attempt(call); });
 }
 
-void EtcdClient::Finish(Pending& call, absl::StatusOr<json> outcome) {
-  --in_flight_;
+void EtcdClient::Finish(const std::shared_ptr<Pending>& call, absl::StatusOr<json> outcome) {
+  std::erase(in_flight_, call);
   StartQueued();
-  call.done(std::move(outcome));
+  std::exchange(call->done, nullptr)(std::move(outcome));
 }
 
 }  // namespace needlepoint::store

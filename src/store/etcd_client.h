@@ -44,27 +44,32 @@ class EtcdClient {
   // The member in use. Calls stay with it until it fails.
   size_t current() const { return current_; }
   net::HttpClient& member(size_t index) { return members_[index]; }
-  void Avoid(size_t index);
+
+  // A watch has lost the member. Reads that wait there, perhaps with the long patience of an
+  // earlier slow spell, are also sent to the next one.
+  void Suspect(size_t index);
 
  private:
   struct Pending {
     net::HttpRequest request;
     Effect effect = Effect::kRead;
-    Done done;
+    Done done;  // Null once it has been called.
     Nanos give_up = 0;
+    std::vector<size_t> waiting_at;  // Members: one, or two for a read that was sent again.
   };
 
+  void Avoid(size_t index);
   void StartQueued();
   void Attempt(const std::shared_ptr<Pending>& call);
   void Retry(const std::shared_ptr<Pending>& call, const absl::Status& failure);
-  void Finish(Pending& call, absl::StatusOr<nlohmann::json> outcome);
+  void Finish(const std::shared_ptr<Pending>& call, absl::StatusOr<nlohmann::json> outcome);
 
   net::EventLoop& loop_;
   std::vector<net::HttpClient> members_;
   size_t current_;
   const Nanos min_patience_;
   Nanos patience_;  // Grows while the store is slow, so that load does not turn into failure.
-  size_t in_flight_ = 0;
+  std::vector<std::shared_ptr<Pending>> in_flight_;
   std::deque<std::shared_ptr<Pending>> queue_;
 };
 

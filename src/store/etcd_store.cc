@@ -123,7 +123,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
 
   void Reopen() {
     CloseStream();
-    client_.Avoid(member_);
+    client_.Suspect(member_);
     Later(kWatchRetryDelay, [this] {
       if (done_ && !cancel_) OpenStream();
     });

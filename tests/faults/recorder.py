@@ -5,6 +5,7 @@ import os
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from . import churn, queries
 from .watchers import CommandWatcher, StreamWatcher
@@ -14,6 +15,7 @@ MAX_RESULTS_BEFORE_HOP = 300
 WINDOWS_AFTER_LAST_CHANGE = 3
 WINDOWS_TO_SETTLE = 3  # After the last that is checked, for late and doubled results to show.
 MAX_SETTLE_SECONDS = 60
+REQUESTS_AT_ONCE = 16  # One at a time, listing takes over a minute on a long path.
 
 
 class Recorder:
@@ -90,12 +92,14 @@ class Recorder:
         return self._threads[-1]
 
     def _list_queries(self):
-        listed = {}
-        for query in self._deployment.get("/v1/queries")["queries"]:
-            if query["last_window"] is None:
-                shown = self._deployment.get(f"/v1/queries/{query['name']}")
-                listed[query["name"]] = {k: shown[k] for k in ("version", "first_window", "text")}
-        return listed
+        listed = self._deployment.get("/v1/queries")["queries"]
+        names = [query["name"] for query in listed if query["last_window"] is None]
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+            return dict(zip(names, pool.map(self._show_query, names), strict=True))
+
+    def _show_query(self, name):
+        shown = self._deployment.get(f"/v1/queries/{name}")
+        return {key: shown[key] for key in ("version", "first_window", "text")}
 
     def _sample_usage(self, planner):
         while not self._stop_watching.wait(SAMPLE_GAP_SECONDS):

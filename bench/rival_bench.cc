@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <chrono>
 #include <ctime>
 
 #include "base/hash.h"
@@ -82,9 +83,30 @@ class Bench {
           config_.budget, config_.budget);
       results[query.name] = query::FormatResult(run.outcome.result);
     }
+    const double answered = CpuSeconds();
     return json{{"switch_seconds", counted - start},
-                {"answer_seconds", CpuSeconds() - counted},
+                {"answer_seconds", answered - counted},
+                {"cached_seconds", SecondsFromCache(*plane)},
                 {"results", results}};
+  }
+
+  // A source hands a switch each batch as it writes it, so that it is in the CPU's cache. This is
+  // wall time, as reading the CPU clock takes about as long as a batch.
+  double SecondsFromCache(pipeline::DataPlane& plane) const {
+    std::chrono::duration<double> spent{};
+    const auto timed = [&](auto work) {
+      const auto start = std::chrono::steady_clock::now();
+      work();
+      spent += std::chrono::steady_clock::now() - start;
+    };
+    const auto written = std::make_unique<PacketBatch>();
+    timed([&] { plane.Begin(first_ + 1); });
+    for (const PacketBatch& batch : windows_[1]) {
+      *written = batch;
+      timed([&] { plane.Process(*written); });
+    }
+    timed([&] { plane.Seal(); });
+    return spent.count();
   }
 
   const Config config_;

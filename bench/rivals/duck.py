@@ -95,6 +95,7 @@ class Timing:
 
     switch: float
     answered: float  # The switch's, and those to read the answers out of it.
+    cached: float  # The switch's, if each batch is in the CPU's cache.
     rival: float
     exact: int
     queries: int
@@ -108,6 +109,7 @@ class Timing:
             ),
             times(self.rival, self.switch),
             times(self.rival, self.answered),
+            times(self.rival, self.cached),
             f"{self.exact} of {self.queries}",
             str(self.true_rows),
         ]
@@ -119,6 +121,7 @@ def measure(duck: Duck, group: dict[str, Any], truth: dict[str, Rows]) -> Timing
     return Timing(
         switch=min(run["switch_seconds"] for run in runs),
         answered=min(run["switch_seconds"] + run["answer_seconds"] for run in runs),
+        cached=min(run["cached_seconds"] for run in runs),
         # Sorting costs more than one query's scan, and far less than hundreds of them.
         rival=min(duck.seconds(queries, sort_first=len(queries) > 1) for _ in runs),
         exact=min(count_exact(run["results"], truth) for run in runs),
@@ -143,7 +146,10 @@ def compare(program: Path, folder: Path, repeats: int) -> Table:
         f"{duckdb.__version__} reads typed columns from memory, on one thread. Neither is timed "
         "on the window before, nor Needlepoint on planning. DuckDB runs one statement for each "
         "query, and for many queries sorts the packets by destination first, which is timed. "
-        "Its answers, and Needlepoint's exact ones, equal the reference's. SQL written by hand to "
+        "A parsed packet takes 64 bytes, and reading those bounds a selective query. For the "
+        "column 'from the cache', each batch is first copied, untimed, to where a source would "
+        "have just written it. "
+        "DuckDB's answers, and Needlepoint's exact ones, equal the reference's. SQL written by hand to "
         "share one network-wide aggregate among all queries of a kind would cost about as much as "
         f"the stock queries in turn, or more: {duck.packets / in_turn / 1e6:.2f} million packets a "
         f"CPU-second, against which the switch with all queries is "
@@ -156,6 +162,7 @@ def compare(program: Path, folder: Path, repeats: int) -> Table:
         "DuckDB",
         "switch against DuckDB",
         "with answers",
+        "from the cache",
         "exact in Needlepoint",
         "true rows",
     ]

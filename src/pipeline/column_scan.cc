@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint32_t kHalf = kPacketWords / 2;
 constexpr uint32_t kVectorsPerMaskWord = 64 / kLanes;
+constexpr uint32_t kPrefetchAhead = 64;                       // Packets.
 constexpr int kMostBitsToListOneByOne = kLanes < 16 ? 8 : 4;  // Of a mask's word.
 constexpr size_t kMostRangesToScan = 64;  // With more, a binary search is quicker.
 
@@ -144,7 +145,13 @@ HWY_INLINE hn::Vec<MaskTag> Narrow(hn::Vec<MaskTag> bits, std::span<const Litera
 void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
                PacketMask* passed) {
   const uint32_t size = (batch.size + 63) / 64 * 64;
+  for (uint32_t i = 0; i < kPrefetchAhead; ++i) __builtin_prefetch(&batch.packets[i]);
   for (uint32_t i = 0; i < size; i += kLanes) {
+    if (i + kPrefetchAhead < size) {
+#pragma GCC unroll 16
+      for (uint32_t j = 0; j < kLanes; ++j)
+        __builtin_prefetch(&batch.packets[i + kPrefetchAhead + j]);
+    }
     TransposeHalves<0>(batch, i, columns);
     TransposeHalves<kHalf>(batch, i, columns);
   }

@@ -5,12 +5,14 @@ import os
 import random
 import signal
 import struct
+import subprocess
 from unittest import mock
 
 from local_cluster import (
     DEMO,
     PATIENCE_SECONDS,
     ClusterTestCase,
+    command,
     eventually,
     needlepoint,
     processes_using,
@@ -125,6 +127,17 @@ class RunTest(ClusterTestCase):
         done = needlepoint("run", *self.capture("ams", [3000]), "--out", out, "--stats", out)
         self.assertEqual((done.returncode, out.read_text()), (2, "kept"), done.stderr)
 
+    def test_a_disk_without_room_is_an_error_not_a_wait(self):
+        small = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o size=8m none "$0" && exec "$@"']
+        self.dir.mkdir()
+        if subprocess.run([*small, self.dir, "true"], check=False).returncode != 0:
+            self.skipTest("needs a mount namespace")
+        for verb in ("run", "up"):
+            words = [*small, self.dir, *command(verb, "--scenario", DEMO, "--dir", self.dir)]
+            done = subprocess.run(words, capture_output=True, check=False, timeout=PATIENCE_SECONDS)
+            self.assertEqual(done.returncode, 1)
+            self.assertIn(b"MB free", done.stderr)
+
     def test_gen_spares_files_that_it_did_not_write(self):
         gen = ["gen", "--scenario", DEMO, "--windows", 1, "--out", self.folder]
         for name in ("queries.npq", "config.toml"):
@@ -220,7 +233,9 @@ class StandingClusterTest(ClusterTestCase):
             self.assertIn("there is no cluster", elsewhere.stderr)
             self.assertIn("syn_flood", needlepoint("query", "ls").stdout)
         absent = str(self.folder / "absent")
-        with mock.patch.dict(os.environ, NEEDLEPOINT_CLUSTER=absent, NEEDLEPOINT_CREDENTIALS=absent):
+        with mock.patch.dict(
+            os.environ, NEEDLEPOINT_CLUSTER=absent, NEEDLEPOINT_CREDENTIALS=absent
+        ):
             self.assert_runs("syn_flood")
 
     def test_query_run_ends_when_its_query_is_removed(self):

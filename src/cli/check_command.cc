@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "cli/terminal.h"
 #include "cli/truth.h"
 
 namespace needlepoint::cli {
@@ -122,8 +123,7 @@ absl::Status Check(const Options& options) {
     NP_ASSIGN_OR_RETURN(report.floor_tuples_per_second,
                         MeasureFloor(workload, sampled, evaluation));
   }
-  fmt::print("{}", options.json ? FormatReportAsJson(report) : FormatReport(report));
-  std::fflush(stdout);
+  NP_RETURN_IF_ERROR(Print(options.json ? FormatReportAsJson(report) : FormatReport(report)));
   return Verdict(report);
 }
 

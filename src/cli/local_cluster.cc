@@ -8,6 +8,7 @@
 #include "launch/supervisor.h"
 #include "packet/captures.h"
 #include "packet/timeline.h"
+#include "store/etcd_guard.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -19,7 +20,7 @@ constexpr int kMaxRestarts = 3;  // Of each node.
 absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recording& recording) {
   const TemporaryFolder temporary;
   const launch::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
-  NP_RETURN_IF_ERROR(folder.Claim());
+  NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(cluster, folder.path, ports));
   NP_RETURN_IF_ERROR(recording.OpenFiles());
@@ -55,6 +56,16 @@ void AddClusterInputs(CLI::App& command, ClusterOptions& options) {
   AddSpeedOption(command, options);
   command.add_option("--threads", options.threads, "Packet threads for each switch")
       ->type_name("N");
+}
+
+absl::Status ClaimFolder(const launch::StateFolder& folder) {
+  NP_RETURN_IF_ERROR(folder.Claim());
+  NP_RETURN_IF_ERROR(MakeFolder(folder.path));
+  if (std::filesystem::space(folder.path).available >= store::kMinFreeBytes)
+    return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("the store needs {} MB free in {}: choose another --dir",
+                  store::kMinFreeBytes >> 20, folder.path.string()));
 }
 
 bool HasSwitch(const launch::ClusterFile& cluster, const std::string& name) {

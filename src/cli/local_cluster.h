@@ -3,6 +3,7 @@
 
 #include "cli/inputs.h"
 #include "cli/recording.h"
+#include "launch/supervisor.h"
 
 namespace needlepoint::cli {
 
@@ -24,6 +25,9 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
 // stops it.
 absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& recording,
                       const std::string& dir);
+
+// Readies the folder for a new cluster, whose store would wait for ever on a disk without room.
+absl::Status ClaimFolder(const launch::StateFolder& folder);
 
 bool HasSwitch(const launch::ClusterFile& cluster, const std::string& name);
 

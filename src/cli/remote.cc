@@ -1,11 +1,9 @@
 #include "cli/remote.h"
 
 #include <absl/strings/str_split.h>
-#include <unistd.h>
 
 #include <cstdlib>
 
-#include "base/file.h"
 #include "cli/result_text.h"
 #include "net/credentials.h"
 
@@ -79,19 +77,11 @@ absl::StatusOr<api::Json> Remote::Get(const std::vector<std::string>& path,
   return unknown ? absl::InvalidArgumentError(answer.status().message()) : std::move(answer);
 }
 
-absl::Status Print(std::string_view text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
-    if (errno == EPIPE) return absl::CancelledError("the output was closed");
-    return SystemError("cannot write the output");
-  }
-  return absl::OkStatus();
-}
-
 absl::Status PrintLog(const Remote& remote, const std::string& log, const api::QueryString& query,
                       const std::function<bool(const std::string& line)>& last,
                       const std::function<absl::Status()>& check) {
   NP_ASSIGN_OR_RETURN(const auto client, remote.Connect());
-  const bool json = remote.json || isatty(STDOUT_FILENO) == 0;
+  const bool json = remote.json || !IsTerminal(stdout);
   const auto describe = log == "events" ? EventText : ResultText;
   absl::Status printed;
   const auto take = [&](const std::string& line) {

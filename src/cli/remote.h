@@ -5,6 +5,7 @@
 
 #include "api/client.h"
 #include "cli/inputs.h"
+#include "cli/terminal.h"
 
 namespace needlepoint::cli {
 
@@ -29,9 +30,6 @@ struct Remote {
 
 // --dir, --cluster, --api, --credentials, --token-file, --timeout and --json.
 void AddRemoteOptions(CLI::App& command, Remote& remote);
-
-// Writes to standard output at once, so that a reader at the end of a pipe is not kept waiting.
-absl::Status Print(std::string_view text);
 
 // Prints each line of "results" or "events" as it comes, until `last` says that it was the last.
 // They are JSON Lines unless standard output is a terminal. `check` is as for Client::Watch.

@@ -1,5 +1,6 @@
 #include "cli/inputs.h"
 #include "cli/result_text.h"
+#include "cli/terminal.h"
 #include "cli/text_table.h"
 #include "launch/participant.h"
 #include "launch/supervisor.h"
@@ -76,8 +77,7 @@ absl::Status Status(const Options& options) {
   }
   const ordered_json status = {{"window", store_serves ? CurrentWindow(*self) : nullptr},
                                {"processes", processes}};
-  fmt::print("{}", options.json ? status.dump() + "\n" : Describe(status));
-  return absl::OkStatus();
+  return Print(options.json ? status.dump() + "\n" : Describe(status));
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "base/file.h"
+
 namespace needlepoint::cli {
 namespace {
 
@@ -13,6 +15,14 @@ constexpr char kEraseLine[] = "\r\033[K";
 }  // namespace
 
 bool IsTerminal(FILE* stream) { return isatty(fileno(stream)) != 0; }
+
+absl::Status Print(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    if (errno == EPIPE) return absl::CancelledError("the output was closed");
+    return SystemError("cannot write the output");
+  }
+  return absl::OkStatus();
+}
 
 std::string GroupDigits(int64_t number) {
   std::string text = std::to_string(number);

@@ -1,13 +1,18 @@
-// Output for a person at a terminal.
+// Standard output, and progress for a person at a terminal.
 #pragma once
 
 #include <cstdint>
 #include <cstdio>
 #include <string>
 
+#include "base/status.h"
+
 namespace needlepoint::cli {
 
 bool IsTerminal(FILE* stream);
+
+// Writes to standard output at once, so that a reader at the end of a pipe is not kept waiting.
+absl::Status Print(std::string_view text);
 
 // 1234567 is "1,234,567".
 std::string GroupDigits(int64_t number);

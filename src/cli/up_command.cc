@@ -115,7 +115,7 @@ absl::Status Up(const Options& options) {
     }
     NP_RETURN_IF_ERROR(prepare());
   }
-  NP_RETURN_IF_ERROR(folder.Claim());
+  NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(*fresh, folder.path, ports));
   absl::Status started = Start(*fresh, folder, /*is_new=*/true);

@@ -1,5 +1,3 @@
-#include <unistd.h>
-
 #include <cstdio>
 
 #include "base/file.h"
@@ -19,7 +17,7 @@ struct Options {
 
 // A name may be meant for a query that is yet to come, so this is no error.
 void WarnOfUnknownNames(const Options& options) {
-  if (options.names.empty() || !options.from.empty() || isatty(STDERR_FILENO) == 0) return;
+  if (options.names.empty() || !options.from.empty() || !IsTerminal(stderr)) return;
   for (const std::string& name : options.names) {
     const absl::Status found = options.remote.Get({"queries", name}).status();
     if (!found.ok() && !absl::IsInvalidArgument(found)) return;

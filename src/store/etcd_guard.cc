@@ -23,7 +23,6 @@ constexpr int kElectionsBeforeStopping = 16;
 constexpr int kPatiencesIfSlow = 16;
 constexpr int kMaxStopDoublings = 5;
 constexpr size_t kMaxMarkBytes = 4'096;
-constexpr uint64_t kMinFreeBytes = 192 << 20;  // etcd sets aside two log segments of 64 MB.
 
 bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
 

@@ -16,6 +16,9 @@
 
 namespace needlepoint::store {
 
+// A member waits for this much, as etcd sets aside two log segments of 64 MB.
+inline constexpr uint64_t kMinFreeBytes = 192 << 20;
+
 // What an operator may decide when the rule above cannot be met. Either can lose writes.
 enum class Override : uint8_t {
   kNone,

@@ -65,3 +65,38 @@ it knows of and then counts under the old one, so it is missing for the new quer
 key has an upper bound, so none is certainly in the top 3; the candidates are in `affected`. That is the
 promised behaviour, and the machine was overloaded then, but this cause is inferred, not proven. The test
 again demands 3 rows, and prints the result if it fails.
+
+## A second reading, as a new user
+
+Each was reproduced first, unless it says otherwise.
+
+| of | we assumed | in fact | now |
+|---|---|---|---|
+| our folder listing | A file that is not a capture can be passed over. | `b.pcap.xz` was, and the results without it were `exact`. | A capture's name with another compression is an error. |
+| Linux | Receive offload is `gro` or `lro`. | The kernel's list of features also has `rx-gro-hw`. Not reproduced: a veth pair cannot turn it on, so the test covers the lookup by name with `rx-gro` only. | All three are looked up by name. |
+| OpenSSL | `certs` adds hosts, as the manual said. | It issued a certificate for the named hosts alone, so a renewal would have cut off the others. | The old certificate's names are kept. |
+| Apple's TLS | A certificate of 825 days is within its limit. | With two days of backdating ours had 827. No Apple client was tried. | 820 days, and a warning in the last 60. |
+| Asio | Listening on `0.0.0.0` serves a host name. | A name may have only an IPv6 address. Found by reading. | A named host listens on both versions. |
+| Beast | One request has one response. | It hands over `100 Continue` as a whole response, sends a body to `HEAD`, and leaves `Expect` to the caller. Found by reading. | All three are handled, and tested. |
+| CLI11 | A typed option beats a variable. | Only its own. With `NEEDLEPOINT_API` set, `query rm --dir lab` went to the other cluster. | Variables count only if no place is typed. |
+| `std::filesystem` | A recursive listing is complete. | It does not enter linked folders, so `--prune` would remove their queries. Found by reading. | Links are followed, each once. |
+| CBC | The solver leaves the process alone. | Clp takes over SIGINT while it solves (`ClpSolve.cpp`, and seen with strace). | That option is off. |
+
+Defaults that changed: `gen` replaced any `queries.npq`; `--stats` could overwrite `--out`; `init` only
+warned of a misspelt name under `[core_ports]`, which counts transit packets twice. On a kernel without socket
+diagnostics every local user could change a local cluster. Refusing them all would have stopped the owner
+too, so there a new cluster gets TLS and tokens. That was tried by making the netlink socket fail with a
+preloaded library, and has no test.
+
+With under 192 MB free, `run` waited for ever, saying that the store refused connections. It now says why,
+and stops.
+
+Left as they are: other local users may read a local cluster's API; a capture that is cut short is refused,
+not half read; and a replay posts to its webhooks, now with a warning.
+
+Nothing new was found in our side of etcd, pcapng or Prometheus (`promtool check metrics` is silent).
+
+The systemd units ran in a Debian 12 container from the `.deb`, with a switch on a veth pair: 20 pings were
+counted, and killed nodes came back. The manual lacked the `chown`, and removing the package left the nodes
+running. Grafana is in neither Debian nor the conda-forge mirror at hand, so the dashboard has never been
+opened in it. Each of its 17 expressions gave data in a real Prometheus.

@@ -84,8 +84,14 @@ class CountingKernel final : public Kernel {
   // Uses up the updates.
   void Apply(Updates& updates) {
     if (updates.count == 0) return;
-    if constexpr (kDistinct) DropRepeats(updates);
+    if constexpr (kDistinct)
+      std::copy_n(updates.words[kUpdateTag].begin(), updates.count, scratch_.sets.begin());
     Locate(updates);
+    if (kMayThin && (layout_.thins || layout_.sets > 0)) {
+      const uint32_t cached =
+          Sift(*state_.refinement, scratch_.draws, updates, scratch_.sets, scratch_.indexes);
+      if (cached > 0) DropRepeats(Words(scratch_.indexes).first(cached), updates);
+    }
     Copy* const copy = state_.CopyFor(worker_, updates.count);
     if (copy == nullptr) {
       const std::unique_lock lock = state_.Lock();
@@ -118,21 +124,6 @@ class CountingKernel final : public Kernel {
           refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);
       slots[i] = pin == kNoSlot ? slots[i] : pin;
     }
-    for (uint32_t i = 0; kMayThin && layout_.thins && i < updates.count; ++i) {
-      uint32_t& index = updates.words[kUpdateRegion][i];
-      const RegionLayout& region = refinement.regions()[index];
-      if (slots[i] < region.FirstPin() && region.ThinsOut(scratch_.draws)) index |= kMuted;
-    }
-  }
-
-  bool UsesCache(Cursor update, const RegionLayout& region) const {
-    if (region.sets == 0 || region.thinning == 1) return region.sets > 0;
-    KeyBuffer buffer;
-    const auto key = KeyOf(update, buffer);
-    const uint32_t tag = TagOf(HashKey(key, layout_.secret));
-    const Refinement& refinement = *state_.refinement;
-    return refinement.MayBePinned(tag) &&
-           refinement.PinOf(update[kUpdateRegion], key, tag) != kNoSlot;
   }
 
   // The first way keeps the first pair that it gets, and the second the latest other one.
@@ -157,26 +148,17 @@ class CountingKernel final : public Kernel {
     return repeats;
   }
 
-  void DropRepeats(Updates& all) {
+  // Looks for the listed updates in the cache.
+  void DropRepeats(Words cached, Updates& all) {
     const Cursor updates(all);
-    const uint32_t count = all.count;
+    const Column& sets = scratch_.sets;
     const size_t set_words = SetWords(PairWords());
-    const RegionLayout* regions = layout_.regions.data();
     uint32_t* const cache = state_.cache;
-    Column& sets = all.words[kUpdateSlot];  // Until Locate.
-    uint32_t cached = 0;
-    for (uint32_t i = 0; i < count; ++i) {
-      const RegionLayout& region = regions[(updates + i)[kUpdateRegion]];
-      sets[i] = region.first_set + Spread((updates + i)[kUpdateTag], region.sets);
-      __builtin_prefetch(cache + sets[i] * set_words);
-      scratch_.indexes[cached] = i;
-      cached += UsesCache(updates + i, region);
-    }
-    if (cached == 0) return;
-    PacketMask kept = PacketMask::First(count);
+    for (const uint32_t i : cached) __builtin_prefetch(cache + sets[i] * set_words);
+    PacketMask kept = PacketMask::First(all.count);
     std::unique_lock lock = state_.Lock();
-    const bool logs = state_.touched_sets.Admits(cached);
-    for (const uint32_t i : std::span(scratch_.indexes).first(cached)) {
+    const bool logs = state_.touched_sets.Admits(cached.size());
+    for (const uint32_t i : cached) {
       if (logs) state_.touched_sets.Add(sets[i]);
       kept.words[i / 64] ^= uint64_t{IsRepeat(updates + i, cache + sets[i] * set_words)} << i % 64;
     }

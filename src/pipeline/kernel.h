@@ -14,6 +14,7 @@ struct KernelScratch {
   Updates prepared;
   Updates aside;
   Column indexes;
+  Column sets;
   std::array<uint32_t, 1 + kMaxKeyWords> discarded;  // A way of a cache that nothing reads.
   uint64_t draws = 0;                                // For thinning.
 };

@@ -63,7 +63,7 @@ TableLayout::TableLayout(const Table& table, const Classifier& classifier, const
     }
   }
   for (const Region& region : table.regions) {
-    regions.push_back({0, region.cells, 0, sets, region.cache_slots / 2, region.spill_quota,
+    regions.push_back({0, region.cells, sets, region.cache_slots / 2, 0, region.spill_quota,
                        region.pool_draw, region.thinning, region.sample_shift});
     pins += region.pins;
     slots += region.cells + region.pins;

@@ -37,6 +37,10 @@ HWY_INLINE Halves WholeProduct(Vector a, Vector b) {
 #endif
 }
 
+HWY_INLINE Vector SpreadEach(Vector hashes, Vector sizes) {
+  return WholeProduct(hashes, sizes).high;
+}
+
 // One of the two rounds of Mix.
 HWY_INLINE Halves Stir(Halves x) {
   const Vector low = hn::Xor(x.low, x.high);
@@ -72,6 +76,19 @@ HWY_INLINE Square LookUpBlocks(const std::byte* blocks, const uint32_t* indexes)
 #pragma GCC unroll 16
   for (uint32_t i = 0; i < kLanes; ++i) offsets[i] = indexes[i] * kStepBytes;
   return LoadWords(blocks, offsets.data());
+}
+
+template <size_t kOffset>
+HWY_INLINE Square RegionWords(const Refinement& refinement, const uint32_t* regions) {
+  static_assert(kOffset + kBlockBytes <= sizeof(RegionLayout));
+  const auto* first = reinterpret_cast<const std::byte*>(refinement.regions().data());
+  return LookUpBlocks<sizeof(RegionLayout)>(first + kOffset, regions);
+}
+
+// Lists the lanes of the mask that hold one of `count` updates, and returns the list's new end.
+HWY_INLINE uint32_t* ListLanes(Mask mask, uint32_t first, uint32_t count, uint32_t* out) {
+  const Vector indexes = Numbered(first);
+  return StoreChosen(indexes, BitsOf(hn::And(mask, hn::Lt(indexes, Broadcast(count)))), out);
 }
 
 // A bit for each of `count` updates. `passes` takes the index of a vector's first.
@@ -250,14 +267,13 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   Column& slots = words[kUpdateSlot];
   Hash(words + kUpdateKey, layout.key_words, count, layout.secret, slots, words[kUpdateTag]);
   EndIndexes(&words[kUpdateRegion][count]);
-  const auto* regions = reinterpret_cast<const std::byte*>(refinement.regions().data());
   const Words filter = refinement.pin_filter();
   const Vector last_word = Broadcast(filter.size() - 1);
   Column filter_words;
   for (uint32_t i = 0; i < count; i += kLanes) {
-    static_assert(offsetof(RegionLayout, first_slot) == 0 && offsetof(RegionLayout, cells) == 4);
-    const Square region = LookUpBlocks<sizeof(RegionLayout)>(regions, &words[kUpdateRegion][i]);
-    Store(hn::Add(region[0], WholeProduct(Load(&slots[i]), region[1]).high), &slots[i]);
+    const auto [first_slot, cells, first_set, sets] =
+        RegionWords<offsetof(RegionLayout, first_slot)>(refinement, &words[kUpdateRegion][i]);
+    Store(hn::Add(first_slot, SpreadEach(Load(&slots[i]), cells)), &slots[i]);
     const Vector tag = hn::Max(Load(&words[kUpdateTag][i]), Broadcast(kLowestTag));
     Store(tag, &words[kUpdateTag][i]);
     Store(hn::And(hn::ShiftRight<Refinement::kFilterWordShift>(tag), last_word), &filter_words[i]);
@@ -271,10 +287,33 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
     const Vector first = hn::Shr(bits, hn::And(tag, Broadcast(31)));
     const Vector second = hn::Shr(bits, hn::And(hn::ShiftRight<5>(tag), Broadcast(31)));
     const Mask listed = hn::TestBit(hn::And(first, second), Broadcast(1));
-    out = StoreChosen(Numbered(i),
-                      BitsOf(hn::And(listed, hn::FirstN(Tag(), std::min(kLanes, count - i)))), out);
+    out = ListLanes(listed, i, count, out);
   }
   return out - maybe_pinned.data();
+}
+
+uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,
+              Column& cached) {
+  Column& regions = updates.words[kUpdateRegion];
+  const uint32_t count = updates.count;
+  const uint64_t seed = Mix(++draws);
+  const Vector zero = Broadcast(0);
+  EndIndexes(&regions[count]);
+  uint32_t* out = cached.data();
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const auto [first_slot, cells, first_set, sets] =
+        RegionWords<offsetof(RegionLayout, first_slot)>(refinement, &regions[i]);
+    const auto [pins, spill_quota, pool_draw, thinning] =
+        RegionWords<offsetof(RegionLayout, pins)>(refinement, &regions[i]);
+    const Mask in_cell = hn::Lt(Load(&updates.words[kUpdateSlot][i]), hn::Add(first_slot, cells));
+    const Mask thinned = hn::And(in_cell, hn::Lt(Broadcast(1), thinning));
+    const Vector draw = Stir(Stir({Numbered(seed + i), Broadcast(seed >> 32)})).high;
+    const Mask muted = hn::And(thinned, hn::Ne(SpreadEach(draw, thinning), zero));
+    Store(hn::Or(Load(&regions[i]), hn::IfThenElseZero(muted, Broadcast(kMuted))), &regions[i]);
+    Store(hn::Add(first_set, SpreadEach(Load(&pair_tags[i]), sets)), &pair_tags[i]);
+    out = ListLanes(hn::AndNot(thinned, hn::Ne(sets, zero)), i, count, out);
+  }
+  return out - cached.data();
 }
 
 void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {
@@ -312,6 +351,7 @@ namespace needlepoint::pipeline {
 
 HWY_EXPORT(ReadUpdates);
 HWY_EXPORT(HashUpdates);
+HWY_EXPORT(Sift);
 HWY_EXPORT(KeepUpdates);
 HWY_EXPORT(SetAside);
 HWY_EXPORT(AppendUpdates);
@@ -324,6 +364,11 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
 uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
                      Column& maybe_pinned) {
   return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
+}
+
+uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,
+              Column& cached) {
+  return HWY_DYNAMIC_DISPATCH(Sift)(refinement, draws, updates, pair_tags, cached);
 }
 
 void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {

@@ -28,6 +28,11 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
 uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
                      Column& maybe_pinned);
 
+// Takes updates that have their slots. Mutes those that are thinned out, and lists those that go
+// through the cache, returning how many they are. Turns `pair_tags` into sets of the cache.
+uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,
+              Column& cached);
+
 // Drops the updates that the mask leaves out. Each has so many words.
 void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates);
 

@@ -99,12 +99,13 @@ Flow AttackPackets::Connection(uint64_t number, uint16_t port) const {
 }
 
 // In a surge these are most of a switch's packets, so they are not made from scratch.
-void AttackPackets::WriteSyn(uint64_t hash, Packet& packet) const {
-  packet = syns_[hash % 5 == 0];
+[[gnu::always_inline]] inline void AttackPackets::WriteSyn(uint64_t hash, Packet& packet) const {
+  const Packet& syn = syns_[hash % 5 == 0];
   packet.SetAddress(Field::kNetSrc, Bot(hash));
   packet.SetAddress(Field::kNetDst, VictimOf(hash));
-  packet.SetBits(Field::kTcpSrcPort, EphemeralPort(hash));
-  packet.SetBits(Field::kTcpDstPort, kHttpsPort - (kHttpsPort - kHttpPort) * (hash % 4 == 0));
+  std::copy(syn.words.begin() + kPortsWord, syn.words.end(), packet.words.begin() + kPortsWord);
+  const uint32_t port = kHttpsPort - (kHttpsPort - kHttpPort) * (hash % 4 == 0);
+  packet.words[kPortsWord] = uint32_t{EphemeralPort(hash)} << Info(Field::kTcpSrcPort).shift | port;
 }
 
 Packet AttackPackets::Make(uint64_t index, uint64_t hash) const {
@@ -152,13 +153,26 @@ Payload AttackPackets::PayloadOf(uint64_t index) const {
   return index % (kGuessesPerCommand + 1) == 0 ? Payload::kTelnetCommand : Payload::kTelnetLogin;
 }
 
-void AttackPackets::Write(uint64_t index, int64_t window, uint32_t place,
-                          PacketBatch& batch) const {
-  const uint64_t hash = Mix(key_ + window * kGoldenRatio + index);
-  if (!syns_.empty()) return WriteSyn(hash, batch.packets[place]);
-  batch.packets[place] = Make(index, hash);
-  if (const Payload payload = PayloadOf(index); payload != Payload::kNone) {
-    AttachPayload(payload, hash, place, batch);
+void AttackPackets::Write(uint64_t first, uint64_t step, uint64_t count, int64_t window,
+                          Placer& placer) const {
+  std::array<uint64_t, PacketBatch::kCapacity> hashes;
+  for (uint64_t i = 0; i < count; ++i) {
+    hashes[i] = Mix(key_ + window * kGoldenRatio + first + i * step);
+    __builtin_prefetch(&VictimOf(hashes[i]));
+  }
+  PacketBatch& batch = placer.batch();
+  if (!syns_.empty()) {
+    for (const uint64_t hash : std::span(hashes).first(count))
+      WriteSyn(hash, batch.packets[placer.Next()]);
+    return;
+  }
+  for (uint64_t i = 0; i < count; ++i) {
+    const uint64_t index = first + i * step;
+    const uint32_t place = placer.Next();
+    batch.packets[place] = Make(index, hashes[i]);
+    if (const Payload payload = PayloadOf(index); payload != Payload::kNone) {
+      AttachPayload(payload, hashes[i], place, batch);
+    }
   }
 }
 

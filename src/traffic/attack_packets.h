@@ -7,6 +7,7 @@
 
 #include "traffic/headers.h"
 #include "traffic/kinds.h"
+#include "traffic/stream.h"
 
 namespace needlepoint::traffic {
 
@@ -22,7 +23,8 @@ class AttackPackets {
   // Set if all come from one host.
   const std::optional<Prefix>& source() const { return source_; }
 
-  void Write(uint64_t index, int64_t window, uint32_t place, PacketBatch& batch) const;
+  // Writes `count` packets: `first`, `first + step` and so on.
+  void Write(uint64_t first, uint64_t step, uint64_t count, int64_t window, Placer& placer) const;
 
  private:
   uint64_t CountPackets() const;

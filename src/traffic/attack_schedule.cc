@@ -27,9 +27,7 @@ class AttackStream final : public Stream {
       : Stream(extent), packets_(packets), window_(window), first_(first), step_(step) {}
 
   void Write(uint64_t first, uint64_t end, Placer& placer) override {
-    for (uint64_t i = first; i < end; ++i) {
-      packets_.Write(first_ + i * step_, window_, placer.Next(), placer.batch());
-    }
+    packets_.Write(first_ + first * step_, step_, end - first, window_, placer);
   }
 
  private:

@@ -29,12 +29,16 @@ void FlowMaker::DrawDestinations(std::span<uint8_t> pending, std::span<Draft> dr
                                  Propose propose) const {
   const float scale = popularity_.max_drift() * 0x1p-16F;
   while (!pending.empty()) {
-    size_t rejected = 0;
+    std::array<uint16_t, kMaxFlowsAtOnce> hurdles;
     for (const uint8_t i : pending) {
       const uint64_t bits = drafts[i].random.Bits();
       propose(bits, drafts[i]);
+      hurdles[i] = static_cast<uint16_t>(bits);
+    }
+    size_t rejected = 0;
+    for (const uint8_t i : pending) {
       pending[rejected] = i;
-      rejected += static_cast<uint16_t>(bits) * scale >= popularity_.Drift(drafts[i].rank);
+      rejected += hurdles[i] * scale >= popularity_.Drift(drafts[i].rank);
     }
     pending = pending.first(rejected);
   }

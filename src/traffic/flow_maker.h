@@ -21,7 +21,7 @@ struct FlowSeries {
 
 class FlowMaker {
  public:
-  static constexpr size_t kMaxFlowsAtOnce = 32;
+  static constexpr size_t kMaxFlowsAtOnce = 96;
 
   // The arguments must outlive it.
   FlowMaker(const Network& network, const Popularity& popularity, const HomeDestinations& homes,

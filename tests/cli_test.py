@@ -115,11 +115,11 @@ class RunTest(ClusterTestCase):
 
     def test_an_output_never_replaces_an_input(self):
         inputs = self.capture("ams", [3000])
-        for command, option in (("run", "--out"), ("run", "--stats"), ("reference", "--out")):
+        for verb, option in (("run", "--out"), ("run", "--stats"), ("reference", "--out")):
             for name in ("count.npq", "ams.pcap"):
                 path = next(self.folder.rglob(name))
                 before = path.read_bytes()
-                done = needlepoint(command, *inputs, option, path)
+                done = needlepoint(verb, *inputs, option, path)
                 self.assertEqual((done.returncode, path.read_bytes()), (2, before), done.stderr)
 
     def test_results_and_statistics_need_two_files(self):

@@ -1,4 +1,6 @@
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET GLOBAL libzstd)
 needlepoint_module(base
   LIBRARIES absl::status absl::statusor absl::strings absl::time absl::flat_hash_map
             absl::flat_hash_set absl::inlined_vector fmt::fmt spdlog::spdlog
-            nlohmann_json::nlohmann_json Boost::headers ZLIB::ZLIB Threads::Threads)
+            nlohmann_json::nlohmann_json Boost::headers ZLIB::ZLIB PkgConfig::ZSTD
+            Threads::Threads)

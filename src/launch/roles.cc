@@ -97,10 +97,12 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
   NP_ASSIGN_OR_RETURN(Lanes lanes, open());
   switches::SwitchNode node(cluster, index, self->loop(), self->store(), std::move(lanes),
                             static_cast<int>(threads), open);
-  self->loop().Every(kHealthPeriod, [&] {
-    // On a clock the switch recovers by itself, and results name the windows that it missed.
-    if (cluster.unpaced && !node.status().ok()) self->loop().Stop(node.status());
-  });
+  // On a clock the switch recovers by itself, and results name the windows that it missed.
+  if (cluster.unpaced) {
+    self->loop().Every(kHealthPeriod, [&] {
+      if (!node.status().ok()) self->loop().Stop(node.status());
+    });
+  }
   return Serve(*self, node, [&](messages::Vitals& vitals) { vitals.packets = node.packets(); });
 }
 

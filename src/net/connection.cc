@@ -62,7 +62,7 @@ void Connection::Flush() {
 }
 
 void Connection::CheckPath() {
-  if (closed_ || !unconfirmed_) return;
+  if (!NeedsCheck()) return;
   const Socket::Path path = socket_->CheckPath();
   if (path == Socket::Path::kLost) return Lose();
   unconfirmed_ = path == Socket::Path::kInFlight || !writing_.empty();

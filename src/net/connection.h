@@ -36,6 +36,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Gives up on a path that has stopped delivering, rather than wait out TCP's back-off.
   void CheckPath();
+  bool NeedsCheck() const { return unconfirmed_ && !closed_; }
 
   void Close();
 

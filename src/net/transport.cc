@@ -43,7 +43,6 @@ std::string Frame(const std::string& payload) {
 Transport::Transport(EventLoop& loop, Options options, Receiver receiver)
     : loop_(loop), options_(std::move(options)), receiver_(std::move(receiver)) {
   loop_.SetSender([this](NodeId to, messages::Message message) { Send(to, std::move(message)); });
-  loop_.Every(kSweepPeriod, [this] { Sweep(); });
 }
 
 Transport::~Transport() {
@@ -62,9 +61,17 @@ absl::Status Transport::Listen() {
   return absl::OkStatus();
 }
 
+Transport::Peer& Transport::Watch(NodeId id) {
+  Peer& peer = peers_[id];
+  if (std::exchange(peer.watched, true)) return peer;
+  if (watched_.empty()) loop_.AfterWall(kSweepPeriod, [this] { Sweep(); });
+  watched_.push_back(id);
+  return peer;
+}
+
 void Transport::Connect(NodeId to) {
   if (to == options_.self || !options_.addresses.contains(to)) return;
-  Peer& peer = peers_[to];
+  Peer& peer = Watch(to);
   peer.wanted = true;
   peer.dial_delay = kMinDialDelay;
   DialIfDue(to, peer);
@@ -81,7 +88,7 @@ void Transport::Send(NodeId to, messages::Message message) {
       receiver_(options_.self, message, bytes);
     });
   }
-  Peer& peer = peers_[to];
+  Peer& peer = Watch(to);
   if (Connection* connection = peer.Current()) return connection->Write(Frame(payload));
   Connect(to);
   if (peer.wanted && peer.waiting.size() < kMaxQueuedBytes) AppendFrame(peer.waiting, payload);
@@ -101,7 +108,7 @@ void Transport::DialIfDue(NodeId to, Peer& peer) {
 }
 
 void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket) {
-  Peer& peer = peers_[to];
+  Peer& peer = Watch(to);
   peer.dialing = false;
   const std::string waiting = std::exchange(peer.waiting, {});
   if (!socket.ok()) return spdlog::debug("{}", std::string(socket.status().message()));
@@ -126,7 +133,7 @@ void Transport::Accepted(std::shared_ptr<Socket> socket) {
     if (!sender.ok()) return Refuse(via, sender.status());
     *from = *sender;
     via.set_max_frame_bytes(kMaxMessageBytes);
-    Peer& peer = peers_[*sender];
+    Peer& peer = Watch(*sender);
     if (peer.accepted) peer.accepted->Close();  // Its dialer has given it up.
     peer.accepted = via.shared_from_this();
     peer.prefer_accepted = true;
@@ -165,7 +172,7 @@ void Transport::Deliver(NodeId from, Connection& connection, std::string_view pa
 }
 
 void Transport::Forget(NodeId id, const Connection& connection) {
-  Peer& peer = peers_[id];
+  Peer& peer = Watch(id);
   if (peer.dialed.get() == &connection) peer.dialed.reset();
   if (peer.accepted.get() == &connection) peer.accepted.reset();
 }
@@ -177,17 +184,25 @@ void Transport::Refuse(Connection& connection, const absl::Status& why) {
   spdlog::warn("dropped a connection: {}", std::string(why.message()));
 }
 
+// Visits only the peers with something afoot: a node may have a thousand, most of them idle.
 void Transport::Sweep() {
-  for (auto& [id, peer] : peers_) {
+  for (const NodeId id : std::exchange(watched_, {})) {
+    Peer& peer = peers_.at(id);
+    bool in_flight = false;
     for (const auto& connection : {peer.dialed, peer.accepted}) {
-      if (connection) connection->CheckPath();
+      if (!connection) continue;
+      connection->CheckPath();
+      in_flight |= connection->NeedsCheck();
     }
     DialIfDue(id, peer);
+    peer.watched = false;
+    const bool connected = peer.Current() != nullptr;
+    if (in_flight || (peer.wanted && !connected)) {
+      Watch(id);
+    } else if (!connected) {
+      peers_.erase(id);  // Observers come and go under ever new numbers.
+    }
   }
-  // Observers come and go under ever new numbers.
-  std::erase_if(peers_, [](const auto& entry) {
-    return !entry.second.wanted && entry.second.Current() == nullptr;
-  });
 }
 
 }  // namespace needlepoint::net

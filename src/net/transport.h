@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "messages/messages.h"
 #include "net/connection.h"
@@ -47,6 +48,7 @@ class Transport {
 
     bool wanted = false;  // This side keeps the connection up.
     bool dialing = false;
+    bool watched = false;  // It is due a sweep.
     Nanos last_dial = 0;
     Nanos dial_delay = 0;
     std::string waiting;  // Frames for the dial in progress, or the next.
@@ -56,6 +58,8 @@ class Transport {
     }
   };
 
+  // The peer, which the next sweep will look at.
+  Peer& Watch(messages::NodeId id);
   void DialIfDue(messages::NodeId to, Peer& peer);
   void Dialed(messages::NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket);
   void Accepted(std::shared_ptr<Socket> socket);
@@ -70,6 +74,7 @@ class Transport {
   const Receiver receiver_;
   std::shared_ptr<Listener> listener_;
   std::map<messages::NodeId, Peer> peers_;
+  std::vector<messages::NodeId> watched_;
   Nanos last_complaint_ = 0;
 };
 

@@ -20,6 +20,8 @@ class CaptureSource : public PacketSource {
         site_index_(site_index),
         max_held_bytes_(max_held_bytes) {}
 
+  bool CanWait() const override { return true; }
+
   void SkipTo(Nanos time) override { from_ = std::max(from_, time); }
 
   absl::Status Read(Nanos until, PacketBatch& batch) override {

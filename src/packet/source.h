@@ -26,6 +26,9 @@ class PacketSource {
 
   // Packets that reached the source but can never be read, such as an interface's drops.
   virtual uint64_t Lost() { return 0; }
+
+  // Whether its packets are the same however late they are read. An interface's are not.
+  virtual bool CanWait() const { return false; }
 };
 
 // Together the lanes hold one switch's packets. Each may be read by a thread of its own.

@@ -125,9 +125,10 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
     Revision& revision = prepared->revision;
     revision = layout ? Rebase(*planner, topology, *base, *layout, from)
                       : Revise(*planner, topology, *base, requests, from, opening);
-    prepared->publication =
-        revision.plan ? store::PreparePlan(*revision.plan, revision.catalog, &base->head, id)
-                      : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
+    prepared->publication = revision.plan
+                                ? store::PreparePlan(*revision.plan, revision.catalog, &base->head,
+                                                     id, base->plan.get())
+                                : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
     return prepared;
   };
   const Nanos began = context_.environment.Now();

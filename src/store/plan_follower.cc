@@ -132,8 +132,9 @@ void PlanFollower::LoadNext() {
   if (slot == slots_.end()) return;
   loading_ = true;
   const PlanHead head = slot->second.head;
-  LoadPlan(store_, environment_, head, parts_,
-           [this, head](absl::StatusOr<StoredPlan> stored) { Loaded(head, std::move(stored)); });
+  LoadPlanAfter(
+      last_loaded_, store_, environment_, head, parts_,
+      [this, head](absl::StatusOr<StoredPlan> stored) { Loaded(head, std::move(stored)); });
 }
 
 void PlanFollower::Loaded(const PlanHead& head, absl::StatusOr<StoredPlan> stored) {
@@ -151,6 +152,7 @@ void PlanFollower::Loaded(const PlanHead& head, absl::StatusOr<StoredPlan> store
     if (unreadable) spdlog::error("cannot load a plan: {}", std::string(stored.status().message()));
     return environment_.After(unreadable ? kUnreadableDelay : kRetryDelay, resume);
   }
+  last_loaded_ = std::move(stored->bytes);
   if (const auto slot = slots_.find(head.from); slot != slots_.end()) {
     slot->second.plan = std::move(stored->plan);
     slot->second.current = slot->second.head.published == head.published;

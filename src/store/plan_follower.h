@@ -62,6 +62,7 @@ class PlanFollower {
   const PlanParts parts_;
   const std::function<void()> on_change_;
   std::map<Window, Slot> slots_;  // By `from`.
+  std::shared_ptr<const PlanBytes> last_loaded_;
   Revision through_ = 0;
   int unlisted_ = 0;  // Heads seen since the last listing.
   bool loading_ = false;

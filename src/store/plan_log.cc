@@ -20,8 +20,7 @@ constexpr const char* kQueriesPart = "queries/";
 constexpr const char* kCatalogPart = "catalog/";
 
 // Appends the part's chunks to the last transaction, or to new ones when that is full.
-void AddPart(const std::string& prefix, std::string_view bytes, std::vector<Txn>& body) {
-  const std::string packed = Compress(bytes);
+void AddPart(const std::string& prefix, const std::string& packed, std::vector<Txn>& body) {
   for (size_t offset = 0; offset < packed.size(); offset += kPlanChunkBytes) {
     if (body.empty() || body.back().then.size() == 2) body.emplace_back();
     body.back().then.push_back(Put(prefix + Padded(static_cast<int64_t>(offset / kPlanChunkBytes)),
@@ -29,11 +28,17 @@ void AddPart(const std::string& prefix, std::string_view bytes, std::vector<Txn>
   }
 }
 
-absl::StatusOr<std::string> JoinPart(const std::vector<Entry>& chunks, size_t size) {
+std::string PatchPrefix(const PlanHead& head, std::string_view base) {
+  return fmt::format("{}patch/{:016x}/", head.body, HashBytes(base));
+}
+
+// With a `base`, the chunks are a patch.
+absl::StatusOr<std::string> JoinPart(const std::vector<Entry>& chunks, size_t size,
+                                     const std::string* base = nullptr) {
   if (chunks.empty()) return absl::NotFoundError("the plan was replaced while it was being read");
   std::string packed;
   for (const Entry& chunk : chunks) packed += chunk.value;
-  return Decompress(packed, size);
+  return base != nullptr ? ApplyPatch(*base, packed, size) : Decompress(packed, size);
 }
 
 absl::StatusOr<Catalog> DecodeCatalog(const PlanHead& head, const std::vector<Entry>& chunks) {
@@ -42,7 +47,8 @@ absl::StatusOr<Catalog> DecodeCatalog(const PlanHead& head, const std::vector<En
 }
 
 absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
-                                      const std::vector<std::vector<Entry>>& chunks) {
+                                      const std::vector<std::vector<Entry>>& chunks,
+                                      const PlanBytes* base) {
   if (head.layout != PlanLayout()) {
     return absl::FailedPreconditionError(fmt::format(
         "another release wrote the plan for window {}; it can be read once a planner of "
@@ -50,30 +56,49 @@ absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
         head.from));
   }
   planning::Plan plan;
+  PlanBytes bytes;
   StoredPlan stored;
   if (parts >= PlanParts::kWhole) {
-    NP_ASSIGN_OR_RETURN(const std::string bytes, JoinPart(chunks[1], head.queries_bytes));
-    NP_ASSIGN_OR_RETURN(plan, wire::Decode<planning::Plan>(bytes));
+    NP_ASSIGN_OR_RETURN(bytes.queries,
+                        JoinPart(chunks[1], head.queries_bytes, base ? &base->queries : nullptr));
+    NP_ASSIGN_OR_RETURN(plan, wire::Decode<planning::Plan>(bytes.queries));
   }
   if (parts == PlanParts::kWithCatalog) {
     NP_ASSIGN_OR_RETURN(stored.catalog, DecodeCatalog(head, chunks[2]));
   }
-  NP_ASSIGN_OR_RETURN(const std::string bytes, JoinPart(chunks[0], head.program_bytes));
-  NP_ASSIGN_OR_RETURN(plan.program, wire::Decode<pipeline::Program>(bytes));
+  NP_ASSIGN_OR_RETURN(bytes.program,
+                      JoinPart(chunks[0], head.program_bytes, base ? &base->program : nullptr));
+  NP_ASSIGN_OR_RETURN(plan.program, wire::Decode<pipeline::Program>(bytes.program));
   plan.from = head.from;
   stored.plan = std::make_shared<const planning::Plan>(std::move(plan));
+  stored.bytes = std::make_shared<const PlanBytes>(std::move(bytes));
   return stored;
 }
 
-std::string EncodeWithoutProgram(planning::Plan plan) {
-  plan.program = {};
-  return wire::Encode(plan);
+// `read` gets the parts in order, as patches if there is a `base`.
+void ReadPlan(Txn read, std::shared_ptr<const PlanBytes> base, Store& store,
+              net::Environment& environment, const PlanHead& head, PlanParts parts,
+              std::function<void(absl::StatusOr<StoredPlan>)> done) {
+  store.Run(std::move(read), [&environment, base = std::move(base), head, parts,
+                              done = std::move(done)](absl::StatusOr<TxnResult> result) {
+    if (!result.ok()) return done(result.status());
+    auto stored = std::make_shared<absl::StatusOr<StoredPlan>>();
+    environment.Offload(
+        [stored, base, head, parts, chunks = std::move(result->entries)] {
+          *stored = DecodePlan(head, parts, chunks, base.get());
+        },
+        [stored, done] { done(std::move(*stored)); });
+  });
+}
+
+PlanBytes EncodePlan(planning::Plan plan) {
+  std::string program = wire::Encode(std::exchange(plan.program, {}));
+  return {std::move(program), wire::Encode(plan)};
 }
 
 Publication PrepareWrites(const planning::Plan& plan, const Catalog& catalog, int64_t sequence,
-                          uint64_t id) {
-  const std::string program = wire::Encode(plan.program);
-  const std::string queries = EncodeWithoutProgram(plan);
+                          uint64_t id, const planning::Plan* base = nullptr) {
+  const auto [program, queries] = EncodePlan(plan);
   const std::string catalog_text = FormatCatalog(catalog);
 
   Publication publication;
@@ -84,9 +109,14 @@ Publication PrepareWrites(const planning::Plan& plan, const Catalog& catalog, in
           .queries_bytes = queries.size(),
           .catalog_bytes = catalog_text.size()};
   head.body = fmt::format("{}{}-{:016x}/", kBodyPrefix, Padded(head.sequence), id);
-  AddPart(head.body + kProgramPart, program, publication.body);
-  AddPart(head.body + kQueriesPart, queries, publication.body);
-  AddPart(head.body + kCatalogPart, catalog_text, publication.body);
+  AddPart(head.body + kProgramPart, Compress(program), publication.body);
+  AddPart(head.body + kQueriesPart, Compress(queries), publication.body);
+  AddPart(head.body + kCatalogPart, Compress(catalog_text), publication.body);
+  if (base != nullptr) {
+    const PlanBytes old = EncodePlan(*base);
+    AddPart(PatchPrefix(head, old.program), MakePatch(old.program, program), publication.body);
+    AddPart(PatchPrefix(head, old.queries), MakePatch(old.queries, queries), publication.body);
+  }
   publication.commit.then = {Put(PlanHeadKey(plan.from), FormatRecord(head))};
   return publication;
 }
@@ -118,16 +148,27 @@ void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head,
   if (parts == PlanParts::kWithCatalog) {
     read.then.push_back(Get(PrefixRange(head.body + kCatalogPart)));
   }
-  store.Run(std::move(read),
-            [&environment, head, parts, done = std::move(done)](absl::StatusOr<TxnResult> result) {
-              if (!result.ok()) return done(result.status());
-              auto stored = std::make_shared<absl::StatusOr<StoredPlan>>();
-              environment.Offload(
-                  [stored, head, parts, chunks = std::move(result->entries)] {
-                    *stored = DecodePlan(head, parts, chunks);
-                  },
-                  [stored, done] { done(std::move(*stored)); });
-            });
+  ReadPlan(std::move(read), nullptr, store, environment, head, parts, std::move(done));
+}
+
+void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store,
+                   net::Environment& environment, const PlanHead& head, PlanParts parts,
+                   std::function<void(absl::StatusOr<StoredPlan>)> done) {
+  if (earlier == nullptr || parts == PlanParts::kWithCatalog) {
+    return LoadPlan(store, environment, head, parts, std::move(done));
+  }
+  Txn read{.then = {Get(PrefixRange(PatchPrefix(head, earlier->program)))}};
+  if (parts == PlanParts::kWhole) {
+    read.then.push_back(Get(PrefixRange(PatchPrefix(head, earlier->queries))));
+  }
+  ReadPlan(std::move(read), earlier, store, environment, head, parts,
+           [&store, &environment, head, parts,
+            done = std::move(done)](absl::StatusOr<StoredPlan> stored) {
+             if (!absl::IsNotFound(stored.status()) && !absl::IsDataLoss(stored.status())) {
+               return done(std::move(stored));
+             }
+             LoadPlan(store, environment, head, parts, done);
+           });
 }
 
 void LoadCatalog(Store& store, const PlanHead& head,
@@ -143,9 +184,10 @@ Condition StillLatest(const PlanHead* base) {
 }
 
 Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, const PlanHead* base,
-                        uint64_t id) {
+                        uint64_t id, const planning::Plan* base_plan) {
   NP_CHECK(base == nullptr || plan.from >= base->from);
-  Publication publication = PrepareWrites(plan, catalog, base ? base->sequence + 1 : 1, id);
+  Publication publication =
+      PrepareWrites(plan, catalog, base ? base->sequence + 1 : 1, id, base_plan);
   publication.commit.conditions = {StillLatest(base), NoKeyIn(ResultsFrom(plan.from))};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));

@@ -3,6 +3,9 @@
 //   plans/head/<from>                      which body is in force from that window (JSON)
 //   plans/body/<sequence>-<id>/<part>/<n>  the compressed chunks of the body's parts
 //
+// Every node reads every plan, and most differ little from the one before. So a body may also hold
+// its binary parts as patches, each named by a hash of the bytes that it applies to.
+//
 // A body is written first, and a compare-and-swap on the heads then publishes it. A new plan starts
 // no earlier than the latest one, and replaces it if both start at the same window.
 #pragma once
@@ -45,9 +48,16 @@ enum class PlanParts : uint8_t {
   kWithCatalog,
 };
 
+// The binary parts, before compression.
+struct PlanBytes {
+  std::string program;
+  std::string queries;  // Empty if only the program was loaded.
+};
+
 struct StoredPlan {
   std::shared_ptr<const planning::Plan> plan;
   Catalog catalog;
+  std::shared_ptr<const PlanBytes> bytes;
 };
 
 KeyRange PlanHeads();
@@ -62,6 +72,12 @@ KeyRange PlanBodiesBefore(int64_t sequence);
 void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head, PlanParts parts,
               std::function<void(absl::StatusOr<StoredPlan>)> done);
 
+// The same without the catalog, for a node that loaded `earlier` with the same parts. It reads only
+// patches, if the plan has them for that.
+void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store,
+                   net::Environment& environment, const PlanHead& head, PlanParts parts,
+                   std::function<void(absl::StatusOr<StoredPlan>)> done);
+
 // Works for a plan of any layout.
 void LoadCatalog(Store& store, const PlanHead& head,
                  std::function<void(absl::StatusOr<Catalog>)> done);
@@ -75,9 +91,9 @@ struct Publication {
 };
 
 // `base` is the plan that this one builds on, or null for the first. `id` must differ between
-// attempts. Slow for a large plan.
+// attempts. Patches are made against `base_plan`, if it is given. Slow for a large plan.
 Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, const PlanHead* base,
-                        uint64_t id);
+                        uint64_t id, const planning::Plan* base_plan = nullptr);
 
 // Puts another layout of the same queries in the place of `old`, whatever results are committed.
 // The caller adds the commit's conditions.

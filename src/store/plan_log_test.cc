@@ -20,9 +20,10 @@ class PlanLogTest : public testing::Test {
     return {from, {.secret = 7}, {{.name = "q", .text = std::move(text)}}};
   }
 
-  std::optional<PlanHead> Put(const planning::Plan& plan, const std::optional<PlanHead>& base) {
-    Publication publication =
-        PreparePlan(plan, MakeCatalog(plan, {}), base ? &*base : nullptr, environment_.Random());
+  std::optional<PlanHead> Put(const planning::Plan& plan, const std::optional<PlanHead>& base,
+                              const planning::Plan* base_plan = nullptr) {
+    Publication publication = PreparePlan(plan, MakeCatalog(plan, {}), base ? &*base : nullptr,
+                                          environment_.Random(), base_plan);
     PlanHead head = publication.head;
     Publish(store_, std::move(publication), [&](absl::StatusOr<TxnResult> result) {
       if (result.value().succeeded) head.published = result->revision;
@@ -54,6 +55,31 @@ TEST_F(PlanLogTest, KeepsAPlanLargerThanATransaction) {
   const auto stored = Load(Put(plan, {}).value(), PlanParts::kWithCatalog);
   EXPECT_TRUE(wire::Encode(*stored.value().plan) == wire::Encode(plan));
   EXPECT_TRUE(stored->catalog == MakeCatalog(plan, {}));
+}
+
+TEST_F(PlanLogTest, ANodeWithThePlanBeforeReadsOnlyASmallPatch) {
+  std::string text;
+  while (text.size() < kPlanChunkBytes) text += fmt::format("{:x}", environment_.Random());
+  const planning::Plan first = PlanOf(10, text);
+  const planning::Plan second = PlanOf(20, text.insert(text.size() / 2, "changed"));
+  const PlanHead first_head = Put(first, {}).value();
+  const PlanHead head = Put(second, first_head, &first).value();
+  const auto load_after = [&](const std::shared_ptr<const PlanBytes>& earlier) {
+    absl::StatusOr<StoredPlan> loaded;
+    LoadPlanAfter(earlier, store_, environment_, head, PlanParts::kWhole,
+                  [&](auto stored) { loaded = stored; });
+    time_.RunFor(kSecond);
+    return loaded.ok() && wire::Encode(*loaded->plan) == wire::Encode(second);
+  };
+  const auto earlier = Load(first_head, PlanParts::kWhole).value().bytes;
+  EXPECT_TRUE(load_after(std::make_shared<PlanBytes>(PlanBytes{earlier->program, "another"})));
+
+  const auto patches = database_.Apply({.then = {Get(PrefixRange(head.body + "patch/"))}});
+  ASSERT_EQ(patches->entries[0].size(), 2);
+  for (const Entry& patch : patches->entries[0]) EXPECT_LT(patch.value.size(), 1'000);
+  ASSERT_TRUE(database_.Apply({.then = {Delete(PrefixRange(head.body + "queries/"))}}).ok());
+  EXPECT_TRUE(load_after(earlier));
+  EXPECT_FALSE(load_after(nullptr));
 }
 
 TEST_F(PlanLogTest, ASwitchLoadsOnlyTheProgram) {

@@ -34,7 +34,8 @@ struct Pump::Shared {
   Slice EndSlice() {
     uint64_t total = 0;
     for (const auto& lane : lanes) total += lane->Lost();
-    return {status, std::exchange(lost, total) != total};
+    return {status, std::exchange(lost, total) != total,
+            std::ranges::all_of(lanes, &PacketSource::CanWait)};
   }
 
   Lanes lanes;

@@ -27,6 +27,7 @@ class Pump {
   struct Slice {
     absl::Status status;  // After an error, each slice has it until the lanes are reopened.
     bool lost_packets = false;
+    bool can_wait = false;  // All the lanes can.
   };
 
   Pump(const net::Cluster& cluster, uint32_t index, net::Environment& environment, Lanes lanes,

@@ -14,6 +14,8 @@ constexpr int64_t kSlicesPerWindow = 100;
 constexpr Nanos kShortestSlice = 5 * kMillisecond;
 constexpr Nanos kLongestSlice = 30 * kMillisecond;
 constexpr int64_t kMostSlicesAtOnce = 10;
+// Waking up costs as much as a thousand packets, so light traffic that can wait is read less often.
+constexpr int64_t kPacketsWorthWaking = 20'000;
 constexpr int64_t kSlicesToAwaitPlan = 10;
 constexpr Nanos kStoreRetryDelay = 10 * kMillisecond;
 constexpr Window kWindowsAheadToRewind = 3;
@@ -143,8 +145,9 @@ void SwitchNode::StepOnClock() {
   }
   if (open_) {
     const Nanos end = StartOf(window_ + 1);
-    const Nanos due = std::min(next_packet + slice, end);
-    if (now < due) return StepAfter(std::min(due - now, slice));
+    const Nanos stride = std::clamp(open_->stride, slice, kMostSlicesAtOnce * slice);
+    const Nanos due = std::min(next_packet + stride, end);
+    if (now < due) return StepAfter(std::min(due - now, stride));
     return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
   }
   if (now < next_packet) return StepAfter(std::min(next_packet - now, slice));
@@ -215,7 +218,7 @@ void SwitchNode::Begin(Nanos from, const std::shared_ptr<const planning::Plan>& 
 }
 
 void SwitchNode::Run(Nanos until) {
-  pump_.Run(until, [this, until](const Pump::Slice& slice) {
+  pump_.Run(until, [this, until, before = packets()](const Pump::Slice& slice) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
     // What was lost may be of any time up to now.
     if (slice.lost_packets || !slice.status.ok()) {
@@ -227,7 +230,8 @@ void SwitchNode::Run(Nanos until) {
       status_.Update(slice.status);
       must_reopen_ = pump_.CanReopen();
     }
-    open_->read_until = until;
+    const Nanos span = until - std::exchange(open_->read_until, until);
+    open_->stride = slice.can_wait ? span * (kPacketsWorthWaking / (packets() - before + 1)) : 0;
     until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
   });
 }

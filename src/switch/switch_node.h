@@ -36,6 +36,7 @@ class SwitchNode : public net::Node {
   struct OpenWindow {
     Nanos read_until = 0;
     int64_t packets_before = 0;
+    Nanos stride = 0;  // How long to let packets gather, if that is more than a slice.
   };
 
   // Each of these ends by calling Step, at once or later.

@@ -150,6 +150,8 @@ class Lane final : public PacketSource {
         window_(windows.first),
         last_(windows.last) {}
 
+  bool CanWait() const override { return true; }
+
   void SkipTo(Nanos time) override {
     from_ = std::max(from_, time);
     if (const Window window = WindowOf(time, length_); window > window_) {

@@ -25,7 +25,7 @@ bool PassesOn(const query::Step& step, uint32_t input, std::vector<std::string>&
 // Certain rows are kept first.
 void MergeExcess(std::vector<Row>& rows, size_t most) {
   if (rows.size() <= most) return;
-  std::ranges::stable_partition(rows, [](const Row& row) { return row.fewest > 0; });
+  std::stable_partition(rows.begin(), rows.end(), [](const Row& row) { return row.fewest > 0; });
   std::vector<const Row*> excess;
   for (const Row& row : std::span(rows).subspan(most - 1)) excess.push_back(&row);
   Row hull = Hull(excess);

@@ -36,7 +36,8 @@ TEST_F(JanitorTest, KeepsTheRetentionAndLittleMore) {
   EXPECT_EQ(OldestResult(), kFirst + 59 - 20);
   EXPECT_TRUE(Stored(Log::Events().From(0)).empty());
   EXPECT_GT(OldestPlan(), kFirst + 40);
-  EXPECT_EQ(Stored(store::PlanBodies()).size(), 3 * Stored(store::PlanHeads()).size());
+  constexpr size_t kKeysPerBody = 5;  // Three parts, and patches of two.
+  EXPECT_EQ(Stored(store::PlanBodies()).size(), kKeysPerBody * Stored(store::PlanHeads()).size());
   EXPECT_TRUE(absl::IsOutOfRange(database_.ChangesAfter(store::PlanHeads(), early).status()));
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "planning/close_hosts.h"
 
@@ -32,8 +31,8 @@ bool Persists(const PlannedQuery& query, const History& history, int count, Symp
   const auto shows = [&](const Observation& seen) {
     return seen.window >= query.revised_for && !seen.usage.exact && symptom(seen.usage);
   };
-  return std::ranges::count_if(history.recent | std::views::reverse | std::views::take(count),
-                               shows) == count;
+  return std::ssize(history.recent) >= count &&
+         std::all_of(history.recent.end() - count, history.recent.end(), shows);
 }
 
 bool IsNew(const PlannedQuery& query, const History& history) {
@@ -52,9 +51,9 @@ bool IsStruggling(const PlannedQuery& query, const History& history) {
 }
 
 const LeafUsage* LastMeasured(const PlannedQuery& query, const History& history, const Tap& tap) {
-  for (const Observation& seen : history.recent | std::views::reverse) {
-    if (seen.window < query.revised_for) break;
-    for (const LeafUsage& leaf : seen.usage.leaves) {
+  for (auto seen = history.recent.rbegin(); seen != history.recent.rend(); ++seen) {
+    if (seen->window < query.revised_for) break;
+    for (const LeafUsage& leaf : seen->usage.leaves) {
       if (leaf.tap == tap.id && leaf.measured) return &leaf;
     }
   }

@@ -52,6 +52,7 @@ class KeyedReader : public Reader {
   pipeline::Focus Focus() const;
   ReaderHints Lessons() const;
 
+  bool IsDistinct() const { return ledger_.IsDistinct(); }
   bool Leads() const { return quiet_.has_value(); }
   const pipeline::Key& KeyOf(const Doubt& doubt) const { return ledger_.keys()[doubt.index].key; }
   bool Tracks(const pipeline::Key& key) const { return ledger_.Tracks(key); }
@@ -121,8 +122,13 @@ class KeyedReader : public Reader {
   void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
   void Glance(KeyRecord& key, RoundBuilder& round);
   void FetchCell(const CellRecord& cell, RoundBuilder& round);
-  bool Skim(KeyRecord& key, RoundBuilder& round);
   void FetchKey(KeyRecord& key, RoundBuilder& round);
+
+  // keyed_skims.cc
+  double HeldInSample(const KeyRecord& key, uint32_t s, int extra) const;
+  int SkimHalvings(const KeyRecord& key) const;
+  bool IsBeyondProof(const KeyRecord& key) const;
+  bool Skim(KeyRecord& key, RoundBuilder& round);
 
   // keyed_triage.cc
   bool HasHeavyKey(const CellRecord& cell) const;

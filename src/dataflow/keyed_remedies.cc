@@ -3,7 +3,6 @@
 
 #include "dataflow/keyed_reader.h"
 #include "dataflow/sampling.h"
-#include "pipeline/limits.h"
 
 namespace needlepoint::dataflow {
 namespace {
@@ -38,11 +37,6 @@ constexpr int kMaxHopefulFetches = 3;
 // cells were not sized to stay silent.
 constexpr int64_t kRareAnswers = 16;
 constexpr int64_t kFollowerAnswers = 4;
-
-// A skim aims at more samples than would prove a count: a part more for repeats, and some standard
-// deviations for chance.
-constexpr double kSkimMargin = 1.1;
-constexpr double kSkimDeviations = 3;
 
 }  // namespace
 
@@ -169,7 +163,8 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   const auto weight = static_cast<double>(key.weight);
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
   if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
-  if (HoldsEnough(key)) return {Remedy::kFetch, doubt, false, weight};
+  if (HoldsEnough(key) || (triage_ && SkimHalvings(key) > 0))
+    return {Remedy::kFetch, doubt, false, weight};
   if (HasUnread(key)) {
     const bool tighten = key.tightenings < kMaxTightenings &&
                          weight < kHopelessShare * static_cast<double>(BoundToProve(key));
@@ -177,7 +172,8 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   }
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {};
-  return {Holding(key).empty() ? Remedy::kNone : Remedy::kFetch, doubt, false, weight};
+  return {Holding(key).empty() || IsBeyondProof(key) ? Remedy::kNone : Remedy::kFetch, doubt, false,
+          weight};
 }
 
 Proposal KeyedReader::Propose(const Doubt& doubt) {
@@ -268,36 +264,6 @@ void KeyedReader::FetchCell(const CellRecord& cell, RoundBuilder& round) {
     ask->fetches.push_back(
         {Fetch::Of::kCell, cell.name, held.fetched, static_cast<uint32_t>(limit)});
   }
-}
-
-// A key far over the bound is proved so by a much thinner sample than its region's, which lies
-// within the one that the switches hold. False if that would not save enough.
-bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
-  if (!quiet_ || !ledger_.IsDistinct() || key.skim_shift > 0 ||
-      !setup_.run->levers.sampled_distinct)
-    return false;
-  const std::vector<uint32_t> holding = Holding(key);
-  double held = 0;
-  for (const uint32_t s : holding) held += key.at.Find(s)->spills.count;
-  int extra = 0;
-  const auto suffices = [&](int shift) {
-    const auto proof = static_cast<double>(SampledProvingMoreThan(*quiet_, key.shift + shift));
-    return key.shift + shift <= int{pipeline::kMaxSampleShift} &&
-           std::ldexp(held, -shift) >= kSkimMargin * proof + kSkimDeviations * std::sqrt(proof);
-  };
-  while (suffices(extra + 1)) ++extra;
-  if (extra == 0) return false;
-
-  const auto shift = static_cast<uint8_t>(key.shift + extra);
-  for (const uint32_t s : holding) {
-    const uint32_t limit = (key.at.Find(s)->spills.count >> extra) * 5 / 4 + 1;
-    pipeline::Ask* ask = round.Buy(s, blank_, limit);
-    if (ask == nullptr) break;
-    ask->fetches.push_back(
-        {.of = Fetch::Of::kKey, .key = key.key, .limit = limit, .sample_shift = shift});
-    if (!round.rehearsal()) key.skim_shift = shift;
-  }
-  return key.skim_shift > 0 || round.rehearsal();
 }
 
 void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {

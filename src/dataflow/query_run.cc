@@ -25,6 +25,8 @@ constexpr int64_t kBulkTuples = 20'000;
 // A run that splits knows only its next round's price, and later rounds may cost more.
 constexpr int64_t kPartMargin = 3;
 constexpr int64_t kMostParts = 12;
+constexpr int64_t kMostPartsForSamples = 24;  // Naming a key takes hundreds of them.
+constexpr size_t kFewestDoubtsToSplit = 8;
 constexpr int64_t kFewestPartTuples = 3;  // In its answer.
 
 constexpr size_t kMaxCrowdedPrefixes = 8;
@@ -114,12 +116,14 @@ class Run : public QueryRun {
     if (!readers_.IsDivisible() || IsPart() || lent_ != 0 || rounds_ == 0 || helpers < 2) return {};
     const KeyedReader& leader = *readers_.leader();
     Price(budget);
-    if (!(starved_ || triage_) || leader.IsFlooded()) return {};
-    const int64_t price = std::max(leader.ScanPrice(), Build(budget * kMostParts, true).granted());
+    // A few costly keys would cost a part as much, and all that is known would be asked again.
+    const bool many = starved_ && proposals_.size() >= kFewestDoubtsToSplit;
+    if (!(many || triage_) || leader.IsFlooded()) return {};
+    const int64_t most = leader.IsDistinct() ? kMostPartsForSamples : kMostParts;
+    const int64_t price = std::max(leader.ScanPrice(), Build(budget * most, true).granted());
     const std::vector<pipeline::Slices> parts = DivideRegions(
         leader.map().view().regions.size(),
-        std::min<size_t>(std::clamp<int64_t>(kPartMargin * price / budget, 2, kMostParts),
-                         helpers));
+        std::min<size_t>(std::clamp<int64_t>(kPartMargin * price / budget, 2, most), helpers));
     for (const pipeline::Slices part : parts) lent_ |= part;
     return parts;
   }
@@ -157,9 +161,7 @@ class Run : public QueryRun {
   int64_t Price(int64_t budget) {
     if (std::exchange(priced_for_, budget) == budget) return price_;
     SetReach();
-    const KeyedReader* leader = readers_.leader();
-    SetTriage(began_triage_ ||
-              (leader != nullptr && leader->ScanPrice() > (IsPart() ? budget / 2 : budget)));
+    SetTriage(began_triage_ || NeedsTriage(budget));
     Rehearse(budget);
     // A part has no one to pass the work on to.
     if (starved_ && IsPart() && !triage_) {
@@ -167,6 +169,13 @@ class Run : public QueryRun {
       Rehearse(budget);
     }
     return price_;
+  }
+
+  // A part leaves room for what its scan calls for, and proving a distinct count calls for most.
+  bool NeedsTriage(int64_t budget) const {
+    const KeyedReader* leader = readers_.leader();
+    if (leader == nullptr) return false;
+    return leader->ScanPrice() > (!IsPart() ? budget : budget / (leader->IsDistinct() ? 8 : 2));
   }
 
   void Rehearse(int64_t budget) {

@@ -168,13 +168,18 @@ class CountingKernel final : public Kernel {
 
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
   [[gnu::noinline, gnu::cold]] void Spill(Cursor update, bool ousts, Registers& registers) const {
-    if (!state_.PassMeter(update[kUpdateRegion])) return;
+    const uint32_t region = update[kUpdateRegion];
     std::vector<uint32_t>& out = registers.spills;
-    out.push_back(update[kUpdateSlot]);
     if constexpr (kDistinct) {
-      for (size_t w = 0; w < PairWords(); ++w) out.push_back(update[kUpdateKey + w]);
+      Key pair;
+      for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
+      if (!state_.PassMeter(region) && !state_.PassReserve(region, pair)) return;
+      out.push_back(update[kUpdateSlot]);
+      out.insert(out.end(), pair.begin(), pair.end());
       return;
     }
+    if (!state_.PassMeter(region)) return;
+    out.push_back(update[kUpdateSlot]);
     const SlotView slot = SlotAt(registers.slots, update[kUpdateSlot]);
     for (size_t w = 0; w < KeyWords(); ++w) {
       out.push_back(ousts ? slot.key[w] : update[kUpdateKey + w]);

@@ -86,11 +86,13 @@ absl::Status CheckRegions(const Table& table) {
     if (table.kind == TableKind::kMirror && region.cells != 1) {
       return BadInput("a mirror's region must have one cell");
     }
-    if (table.kind != TableKind::kDistinct && (region.sample_shift > 0 || region.cache_slots > 0)) {
-      return BadInput("only a distinct table has samples or a cache");
+    if (table.kind != TableKind::kDistinct &&
+        (region.sample_shift > 0 || region.cache_slots > 0 || region.spill_reserve > 0)) {
+      return BadInput("only a distinct table has samples, a reserve or a cache");
     }
     if (region.sample_shift > kMaxSampleShift) return BadInput("a sample is too thin");
-    slots += int64_t{region.cells} + region.pins + region.cache_slots + region.spill_quota;
+    slots += int64_t{region.cells} + region.pins + region.cache_slots + region.spill_quota +
+             region.spill_reserve;
   }
   if (slots > kMaxSlotsPerTable) return OverLimit("it has more than {} slots", kMaxSlotsPerTable);
   return absl::OkStatus();

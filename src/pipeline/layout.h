@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <limits>
 
 #include <memory>
 #include <span>
@@ -37,10 +38,15 @@ struct RegionLayout {
   uint32_t pins = 0;
   uint32_t spill_quota = 0;
   uint32_t pool_draw = 0;
+  uint32_t spill_reserve = 0;
   uint32_t thinning = 1;
   uint32_t sample_shift = 0;
 
   int64_t MostSpills() const { return int64_t{spill_quota} + pool_draw; }
+  // How many of a window's spills are worth a look at the meters.
+  int64_t Credit() const {
+    return spill_reserve > 0 ? std::numeric_limits<int64_t>::max() : MostSpills();
+  }
   uint32_t FirstPin() const { return first_slot + cells; }
   uint32_t EndSlot() const { return FirstPin() + pins; }
   bool ThinsOut(uint64_t& draws) const {

@@ -58,6 +58,8 @@ struct Measure {
 // Counts and sums add up, and can saturate. A minimum or maximum has room for its whole field.
 constexpr bool Adds(const Measure& measure) { return measure.fold <= query::Fold::kSum; }
 
+inline constexpr int kReserveShift = 3;
+
 struct Region {
   uint32_t cells = 1;
   uint32_t pins = 0;         // Counters for pinned keys. A table's regions pool them.
@@ -73,6 +75,9 @@ struct Region {
   uint32_t thinning = 1;
   // Once its quota is spent, it may spill this many more out of its table's pool.
   uint32_t pool_draw = 0;
+  // kDistinct: when both are spent, it may spill this many more, of a sample that is
+  // 2^kReserveShift times thinner. That still proves counts far over a threshold.
+  uint32_t spill_reserve = 0;
   auto operator<=>(const Region&) const = default;
 };
 

@@ -267,7 +267,8 @@ int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length) {
 }
 
 int64_t MostSpills(const Table& table) {
-  return SumOver(table, &Region::spill_quota) + table.spill_pool;
+  return SumOver(table, &Region::spill_quota) + table.spill_pool +
+         SumOver(table, &Region::spill_reserve);
 }
 
 bool KeepsPayloads(const Table& table) {

@@ -41,6 +41,7 @@ size_t TableState::BytesOf(const TableLayout& layout, size_t workers) {
 TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers)
     : layout(layout),
       spill_room(layout.regions.size()),
+      reserve_room(layout.regions.size()),
       shared{.slots = memory.Take(SlotBytes(layout)),
              .spill_credit = std::vector<int64_t>(layout.regions.size())},
       cache(reinterpret_cast<uint32_t*>(memory.Take(CacheBytes(layout)))),
@@ -52,9 +53,10 @@ void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window)
   sample_seed = SampleSeed(layout.secret, window);
   pool_room = layout.table.spill_pool;
   for (size_t region = 0; region < layout.regions.size(); ++region) {
-    const int64_t quota = layout.regions[region].MostSpills();
-    spill_room[region].store(quota, std::memory_order_relaxed);
-    shared.spill_credit[region] = quota;
+    const RegionLayout& limits = layout.regions[region];
+    spill_room[region].store(limits.MostSpills(), std::memory_order_relaxed);
+    reserve_room[region].store(limits.spill_reserve, std::memory_order_relaxed);
+    shared.spill_credit[region] = limits.Credit();
   }
 }
 
@@ -71,7 +73,7 @@ std::unique_lock<std::mutex> TableState::Lock() {
 
 // What a kDistinct table spills is the update itself, whatever its slot holds.
 int64_t TableState::FirstCreditOfCopy(size_t region) const {
-  return layout.table.kind == TableKind::kDistinct ? layout.regions[region].MostSpills() : 0;
+  return layout.table.kind == TableKind::kDistinct ? layout.regions[region].Credit() : 0;
 }
 
 Copy* TableState::CopyFor(int worker, uint32_t updates) {
@@ -105,7 +107,16 @@ void TableState::ReleaseSpent(Words regions, Copy& copy) const {
   }
 }
 
+bool TableState::PassReserve(uint32_t region, Words pair) {
+  std::atomic<int64_t>& room = reserve_room[region];
+  return room.load(std::memory_order_relaxed) > 0 &&
+         IsSampled(HashWords(pair, sample_seed),
+                   layout.regions[region].sample_shift + kReserveShift) &&
+         room.fetch_sub(1, std::memory_order_relaxed) > 0;
+}
+
 bool TableState::PassMeter(uint32_t region) {
+  if (spill_room[region].load(std::memory_order_relaxed) <= 0) return false;
   const int64_t room = spill_room[region].fetch_sub(1, std::memory_order_relaxed);
   if (room > layout.regions[region].pool_draw) return true;
   return room > 0 && pool_room.fetch_sub(1, std::memory_order_relaxed) > 0;
@@ -200,8 +211,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   contents.spills = shared.spills;
   shared.spills.clear();
   for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
-    contents.spills_wanted[region] =
-        layout.regions[region].MostSpills() - shared.spill_credit[region];
+    contents.spills_wanted[region] = layout.regions[region].Credit() - shared.spill_credit[region];
   }
   return {layout, refinement, std::move(contents), scratch};
 }

@@ -130,11 +130,14 @@ struct TableState {
 
   // Takes one spill from the region's quota, or else from the pool.
   bool PassMeter(uint32_t region);
+  // Takes one from its reserve, if the key-element pair is in the thinner sample.
+  bool PassReserve(uint32_t region, Words pair);
 
   const TableLayout& layout;
   std::shared_ptr<const Refinement> refinement;
   uint64_t sample_seed = 0;
-  std::vector<std::atomic<int64_t>> spill_room;  // By region.
+  std::vector<std::atomic<int64_t>> spill_room;  // By region, as is the next.
+  std::vector<std::atomic<int64_t>> reserve_room;
   std::atomic<int64_t> pool_room = 0;
 
   // While workers run, these four need the lock.

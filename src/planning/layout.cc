@@ -27,6 +27,11 @@ constexpr double kSurgePriority = 8;
 constexpr uint8_t kMostThriftForDenseSamples = 12;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
+// A surge's victim needs some 30 spills at each switch that sees much of it. Each sampled region
+// has a reserve for a few, and more by its share of the live networks.
+constexpr int64_t kRegionReserve = 384;
+constexpr int64_t kSurgeReserve = 80'000;
+
 // Whole spills make a key exact before it is pinned. That matters most where rows come and go.
 constexpr double kWorthWithRows = 8;
 constexpr double kWorthToFollower = 0.25;
@@ -101,6 +106,10 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
     claim.usual = std::max<int64_t>(claim.usual, part(tap.want.spills, reader.share * away));
     claim.peak =
         std::max<int64_t>(claim.peak, part(tap.want.spills, reader.spare_share) + tap.want.burst);
+    if (tap.sample_shift > 0 && tap.source.shape.keys.size() == 1 && !OnlyOpens(tap.source.shape)) {
+      claim.reserve =
+          std::max<int64_t>(claim.reserve, kRegionReserve + part(kSurgeReserve, reader.net_share));
+    }
     if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
     if (tap.load.struggled || tap.load.rows > 0) claim.worth = kWorthWithRows;
     if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;

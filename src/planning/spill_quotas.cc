@@ -9,6 +9,8 @@ namespace {
 // Kept for the all-or-nothing claims, if they can use it.
 constexpr int64_t kWholeClaimsPercent = 40;
 
+constexpr int64_t kReserveDivisor = 6;  // Reserves take at most this part of what is not needed.
+
 constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
 
 // A pool has room for this many of its regions to be at their peak at one switch.
@@ -117,11 +119,32 @@ class Divider {
   std::vector<Place> waiting_;
 };
 
+// Returns their sum.
+int64_t SetReserves(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
+                    std::vector<pipeline::Table>& tables) {
+  int64_t wanted = 0;
+  for (const std::vector<SpillClaim>& of_table : claims) {
+    for (const SpillClaim& claim : of_table) {
+      wanted += claim.reserve;
+      budget -= claim.need;
+    }
+  }
+  const int64_t given = std::clamp<int64_t>(budget / kReserveDivisor, 0, wanted);
+  for (size_t t = 0; t < tables.size(); ++t) {
+    for (size_t r = 0; r < claims[t].size(); ++r) {
+      tables[t].regions[r].spill_reserve =
+          claims[t][r].reserve * given / std::max<int64_t>(wanted, 1);
+    }
+  }
+  return given;
+}
+
 }  // namespace
 
 void DivideSpills(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
                   std::vector<pipeline::Table>& tables) {
-  const std::vector<Pool> pools = Divider(claims, budget).Run();
+  const std::vector<Pool> pools =
+      Divider(claims, budget - SetReserves(claims, budget, tables)).Run();
   for (size_t t = 0; t < tables.size(); ++t) {
     const int64_t pool = pools[t].granted;
     tables[t].spill_pool = pool;

@@ -17,13 +17,14 @@ struct SpillClaim {
   int64_t need = 0;
   int64_t usual = 0;            // At a busy switch that is not the region's home.
   int64_t peak = 0;             // At its home, or under attack.
+  int64_t reserve = 0;          // See Region::spill_reserve.
   bool all_or_nothing = false;  // Part of what it wants is of no use to it.
   double worth = 1;             // Of having all of it, against other such claims.
 };
 
 // `claims` are by table, then region. Each gets its need; then those that can use any amount get
 // fair shares of the rest, and the others are met in full, cheapest for their worth first. All
-// quotas and pools add up to at most `budget`, unless the needs alone exceed it.
+// quotas, pools and reserves add up to at most `budget`, unless the needs alone exceed it.
 void DivideSpills(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
                   std::vector<pipeline::Table>& tables);
 

@@ -183,6 +183,7 @@ void Squeeze(pipeline::Program& program, Dice& dice) {
       cut(region.cache_slots, 1, 60);
       if (dice.Percent(25)) region.sample_shift = dice.Between(1, 2);
       if (dice.Percent(25)) region.thinning = dice.Pick({2, 4});
+      region.spill_reserve = region.cells % 2 * region.cells;
     }
   }
 }

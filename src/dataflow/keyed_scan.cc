@@ -33,6 +33,7 @@ constexpr int64_t kNegligibleDivisor = 8;
 // Entries that a first scan makes room for beyond the last window's: at each switch, and in all.
 constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
+constexpr int64_t kGuessedEntries = 18;  // At each switch, where there was no last window.
 
 }  // namespace
 
@@ -239,7 +240,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
   const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
   const auto wanted = [&](uint32_t s) -> int64_t {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
-    if (setup_.hints == nullptr) return 4 * spare;
+    if (setup_.hints == nullptr) return spare + kGuessedEntries;
     return spare + setup_.hints->switches[s].entries * 2;
   };
   std::vector<uint32_t> due;

@@ -35,5 +35,20 @@ TEST(QuietBound, DoesNotExistWhereSmallValuesMatter) {
   EXPECT_EQ(Quiet("let big = b | filter m > 100; a | anti join big on ip.dst", 1), std::nullopt);
 }
 
+TEST(FollowerBound, IsTheLargestCountThatStillGivesARow) {
+  const auto bound = [](const std::string& tail, int64_t least) {
+    SplitQuery query = SplitAtReduces(
+        "let a = packets | reduce n = count(), bytes = sum(ip.len) by ip.dst;"
+        "let other = packets | reduce m = count() by ip.dst; a | filter n > 100 |" +
+        tail);
+    query.leaves[0].threshold = {0, 100};
+    return FollowerBound(query, 0, least, 1);
+  };
+  EXPECT_EQ(bound("left join other on ip.dst | filter n > 5 * m", 1'000), 199);
+  EXPECT_EQ(bound("left join other on ip.dst | filter n - m > 300", 1'000), 699);
+  EXPECT_EQ(bound("left join other on ip.dst | filter n > 5 * m", 100), 0);
+  EXPECT_EQ(bound("anti join other on ip.dst", 1'000), 0);
+}
+
 }  // namespace
 }  // namespace needlepoint::dataflow

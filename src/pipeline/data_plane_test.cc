@@ -249,6 +249,23 @@ TEST_F(DataPlaneTest, SamplesAnewEachWindowAndScalesCutoffs) {
   EXPECT_GT(in_either.size(), 300);
 }
 
+TEST_F(DataPlaneTest, TheReserveKeepsAThinnerSampleWholeOnceTheQuotaIsSpent) {
+  std::vector<Packet> packets;
+  for (uint32_t source = 0; source < 3'200; ++source) packets.push_back(TcpTo(1, source));
+  const auto thin_sample = [&](Region region) {
+    plane_.reset();
+    window_ = 0;
+    Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, region));
+    Run(packets);
+    return Answer({.limit = kAll, .fetches = {{.limit = kAll, .sample_shift = 1 + kReserveShift}}})
+        .spills.size();
+  };
+  const size_t whole = thin_sample({.spill_quota = 9'999, .sample_shift = 1});
+  EXPECT_EQ(thin_sample({.spill_quota = 10, .sample_shift = 1, .spill_reserve = 999}), whole);
+  EXPECT_FALSE(Probe(1).whole);
+  EXPECT_EQ(thin_sample({.sample_shift = 1, .spill_reserve = 50}), 50);
+}
+
 TEST_F(DataPlaneTest, ThinningSparesPinnedKeys) {
   Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}},
                      {.pins = 1, .spill_quota = 999, .cache_slots = 64, .thinning = 10}));

@@ -17,9 +17,9 @@ struct SpillClaim {
   int64_t need = 0;
   int64_t usual = 0;            // At a busy switch that is not the region's home.
   int64_t peak = 0;             // At its home, or under attack.
-  int64_t reserve = 0;          // See Region::spill_reserve.
   bool all_or_nothing = false;  // Part of what it wants is of no use to it.
   double worth = 1;             // Of having all of it, against other such claims.
+  int64_t reserve = 0;          // See Region::spill_reserve.
 };
 
 // `claims` are by table, then region. Each gets its need; then those that can use any amount get

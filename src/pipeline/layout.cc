@@ -64,8 +64,8 @@ TableLayout::TableLayout(const Table& table, const Classifier& classifier, const
   }
   for (const Region& region : table.regions) {
     regions.push_back({0, region.cells, sets, region.cache_slots / 2, 0, region.spill_quota,
-                       region.pool_draw, region.spill_reserve, region.thinning,
-                       region.sample_shift});
+                       region.pool_draw, region.thinning, region.sample_shift,
+                       region.spill_reserve});
     pins += region.pins;
     slots += region.cells + region.pins;
     sets += regions.back().sets;

@@ -38,9 +38,9 @@ struct RegionLayout {
   uint32_t pins = 0;
   uint32_t spill_quota = 0;
   uint32_t pool_draw = 0;
-  uint32_t spill_reserve = 0;
   uint32_t thinning = 1;
   uint32_t sample_shift = 0;
+  uint32_t spill_reserve = 0;
 
   int64_t MostSpills() const { return int64_t{spill_quota} + pool_draw; }
   // How many of a window's spills are worth a look at the meters.

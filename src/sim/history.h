@@ -39,6 +39,7 @@ struct History {
   std::vector<Commit> commits;
   std::vector<store::StoredResult> watched;  // What a client of `watch` got.
   std::vector<std::vector<Intake>> intake;   // By stream node.
+  std::map<std::pair<std::string, Window>, int64_t> tuples;  // As runs reported them.
   std::vector<Plan> plans;
   std::vector<Nanos> stream_crashes;
   Counters counters;

@@ -6,6 +6,7 @@
 #include "base/wire.h"
 #include "planner/request.h"
 #include "sim/clients.h"
+#include "sim/peak.h"
 
 namespace needlepoint::sim {
 namespace {
@@ -48,6 +49,9 @@ Run Simulate(uint64_t seed, const Tamper& tamper) {
   const History& history = world.history();
   Run run{.counters = history.counters, .story = Tell(workload, schedule, history)};
   run.violations = Check(workload, schedule.severity, history, run.counters);
+  if (workload.tight && !tamper) {
+    std::ranges::move(CheckPeak(workload, dice.Fork(), run.counters), std::back_inserter(run.violations));
+  }
   run.digest = wire::Fingerprint(run.story);
   return run;
 }

@@ -15,6 +15,8 @@ constexpr int kPacketsPerWindow = 160;
 constexpr int kSynPercent = 20;
 constexpr int kSurgeFactor = 50;
 constexpr int kTrainingWindows = 2;
+constexpr uint32_t kSurgeNetwork = 0x0a020000;
+constexpr uint32_t kSurgePort = 80;  // No other packet has it.
 
 // Each takes a threshold.
 constexpr std::array kQueryBodies = {
@@ -64,11 +66,34 @@ void AddBenign(Window window, size_t switches, Dice& dice, std::vector<MemoryPac
 // Spoofed SYNs: a quarter at a few victims, and the rest over enough hosts to fill registers.
 void AddSurge(Window window, size_t switches, Dice& dice, std::vector<MemoryPacket>& packets) {
   for (int i = 0; i < kPacketsPerWindow * kSynPercent / 100 * kSurgeFactor; ++i) {
-    const uint32_t victim = 0x0a020000 | dice.Below(dice.Percent(25) ? 4 : 700);
+    const uint32_t victim = kSurgeNetwork | dice.Below(dice.Percent(25) ? 4 : 700);
     packets.push_back(InWindow(window, switches, dice));
     packets.back().packet = MakeTcp(
-        {Prefix::V4(static_cast<uint32_t>(dice.Next())), Prefix::V4(victim), 40'000, 80}, kSyn);
+        {Prefix::V4(static_cast<uint32_t>(dice.Next())), Prefix::V4(victim), 40'000, kSurgePort}, kSyn);
   }
+}
+
+query::Query BusyHosts(const std::string& name, const std::string& test, int64_t threshold) {
+  return query::CompileBody(
+      fmt::format("packets | filter {} | reduce pkts = count() by ip.dst | filter pkts > {}", test,
+                  threshold),
+      name);
+}
+
+// The scopes cut the wide query's table into regions, so that its runs can be split.
+void AddDivisibleQueries(Dice& dice, std::vector<query::Query>& queries) {
+  const auto syns_to = [](const std::string& scope) { return "tcp.flags == 2 and ip.dst in " + scope; };
+  queries.push_back(BusyHosts("wide", syns_to("10.0.0.0/8"), dice.Between(0, 3)));
+  for (int i = 0; i < 3; ++i) {
+    queries.push_back(
+        BusyHosts(fmt::format("customer_{}", i), syns_to(fmt::format("10.2.{}.0/24", i)), 200));
+  }
+}
+
+void AddBystanders(Dice& dice, std::vector<query::Query>& queries) {
+  const std::string name = kBystander;
+  queries.push_back(BusyHosts(name + "_ntp", "udp.dstport == 123", dice.Between(1, 6)));
+  queries.push_back(BusyHosts(name + "_ack", "tcp.flags & 0x10 != 0", dice.Between(1, 6)));
 }
 
 Config MakeConfig(bool tight, Dice& dice) {
@@ -99,10 +124,10 @@ Workload MakeWorkload(Dice dice) {
   cluster.topology = MakeTopology(cluster.config, names);
   cluster.timeline.stretches = {{kFirstWindow, kNever}};
 
-  const Window surge = dice.Between(kFirstWindow + 1, kHealWindow - 3);
+  workload.surge = dice.Between(kFirstWindow + 1, kHealWindow - 3);
   for (Window window = kFirstWindow; window <= kLastWindow; ++window) {
     AddBenign(window, names.size(), dice, workload.packets);
-    if (window == surge || window == surge + 1) {
+    if (window >= workload.surge && window < workload.surge + kSurgeWindows) {
       AddSurge(window, names.size(), dice, workload.packets);
     }
   }
@@ -115,7 +140,11 @@ Workload MakeWorkload(Dice dice) {
   for (int i = 0; i < 3; ++i) {
     workload.first_queries.push_back(RandomQuery(fmt::format("standing_{}", i), dice));
   }
+  AddBystanders(dice, workload.first_queries);
+  if (workload.tight) AddDivisibleQueries(dice, workload.first_queries);
   return workload;
 }
+
+bool IsOfSurge(const MemoryPacket& sent) { return sent.packet.Bits(Field::kTcpDstPort) == kSurgePort; }
 
 }  // namespace needlepoint::sim

@@ -30,9 +30,14 @@ constexpr double Seconds(Nanos time) {
 // switch or of the network excuses it from being exact.
 inline constexpr const char* kCanary = "canary";
 
+// Queries with names that start so read no packet of the surge.
+inline constexpr const char* kBystander = "bystander";
+inline constexpr int kSurgeWindows = 2;
+
 struct Workload {
   net::Cluster cluster;
   bool tight = false;  // Registers and budget are so small that the surge overruns them.
+  Window surge = 0;  // Its first.
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.
   std::vector<query::Query> first_queries;
@@ -40,6 +45,8 @@ struct Workload {
 };
 
 Workload MakeWorkload(Dice dice);
+
+bool IsOfSurge(const MemoryPacket& sent);
 
 query::Query RandomQuery(const std::string& name, Dice& dice);
 

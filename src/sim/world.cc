@@ -173,6 +173,11 @@ void World::NoteIntake(NodeId to, const messages::Message& message) {
 
 void World::Count(NodeId from, const messages::Message& message) {
   Counters& counters = history_.counters;
+  if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
+    for (const auto& entry : usage->entries) {
+      history_.tuples[{entry.query, usage->window}] = entry.usage.tuples;
+    }
+  }
   if (std::holds_alternative<messages::Delegate>(message)) ++counters["parts: handed out"];
   if (const auto* part = std::get_if<messages::Part>(&message); part && part->outcome) {
     ++counters["parts: answered"];

@@ -36,6 +36,7 @@ Conductor::Conductor(Participant& self, net::Cluster cluster, Statistics& statis
       switches_{Role::kSwitch, self.cluster().switches.size()},
       streams_{Role::kStream, self.cluster().streams.size()},
       planners_{Role::kPlanner, self.cluster().planners.size()},
+      plans_(planners_.size),
       reader_(loop_, self.store(), first_),
       last_plans_(self.store(), loop_, store::PlanParts::kWhole, [] {}) {}
 
@@ -88,6 +89,7 @@ absl::Status Conductor::Replay() {
   }
   NP_RETURN_IF_ERROR(AwaitDone(streams_));
   Progress(last_, finished);
+  NP_RETURN_IF_ERROR(AwaitLastResults());
   return AwaitCommittedResults();
 }
 
@@ -111,7 +113,7 @@ void Conductor::Cue(Section& section, Window window) {
 
 void Conductor::Remind(const Section& section) {
   for (const uint32_t index : section.busy) {
-    loop_.Send({section.role, index}, messages::Proceed{section.window});
+    loop_.Send({section.role, index}, messages::Proceed{section.window, std::ranges::min(plans_) > 0 ? std::ranges::max(plans_) : 0});
   }
 }
 
@@ -147,8 +149,9 @@ void Conductor::Receive(NodeId from, const messages::Message& message) {
   const auto* done = std::get_if<messages::Done>(&message);
   for (Section* section : {&switches_, &streams_, &planners_}) {
     if (done == nullptr || section->role != from.role || section->window != done->window) continue;
-    if (section->busy.erase(from.index) == 0 || from.role != Role::kStream) continue;
-    statistics_.NoteUsage(from.index, done->usage);
+    if (section->busy.erase(from.index) == 0) continue;
+    if (from.role == Role::kStream) statistics_.NoteUsage(from.index, done->usage);
+    if (from.role == Role::kPlanner) plans_[from.index] = done->plans;
   }
 }
 

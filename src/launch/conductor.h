@@ -63,6 +63,7 @@ class Conductor {
   Section switches_;
   Section streams_;
   Section planners_;
+  std::vector<store::Revision> plans_;  // The latest that each planner knows of.
   std::map<Window, Nanos> sealed_at_;  // In a replay, the recent windows' closes.
   std::map<uint64_t, Participant::Answer> earlier_answers_;
 

@@ -119,11 +119,15 @@ struct UsageReport {
 // Repeated until it is answered; a node that is already done answers again.
 struct Proceed {
   Window window = 0;
+  // The store's revision of the latest plan that can matter to it, which spares nodes a reading of
+  // the store. 0 if it is not known.
+  int64_t plans = 0;
 };
 struct Done {
   Window window = 0;
   int64_t packets = 0;  // From a switch: all that it has processed.
   UsageReport usage;    // From a stream node.
+  int64_t plans = 0;  // From a planner: as in Proceed, as far as it knows.
 };
 
 // Answered by a node's process, not by its role, and so also before the role has started.

@@ -54,8 +54,7 @@ void PlannerNode::OnUsage(uint32_t node, const messages::UsageReport& report) {
 }
 
 void PlannerNode::OnProceed(messages::NodeId conductor, Window window) {
-  if (calendar_.Released(window))
-    return context_.environment.Send(conductor, messages::Done{window});
+  if (calendar_.Released(window)) return SendDone(conductor, window);
   if (std::exchange(proceeding_, true)) return;
   calendar_.Release(window - 1);  // The conductor need not mention every window.
   // Not the leader, whom timing picks: a replay must come out the same every time.
@@ -70,7 +69,13 @@ void PlannerNode::Release(messages::NodeId conductor, Window window) {
   }
   proceeding_ = false;
   calendar_.Release(window);
-  context_.environment.Send(conductor, messages::Done{window});
+  SendDone(conductor, window);
+}
+
+void PlannerNode::SendDone(messages::NodeId conductor, Window window) {
+  const SharedSnapshot& latest = latest_.Cached();
+  context_.environment.Send(
+      conductor, messages::Done{.window = window, .plans = latest ? latest->head.published : 0});
 }
 
 }  // namespace needlepoint::planner

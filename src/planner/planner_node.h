@@ -45,6 +45,7 @@ class PlannerNode : public net::Node {
   void OnUsage(uint32_t node, const messages::UsageReport& report);
   void OnProceed(messages::NodeId conductor, Window window);
   void Release(messages::NodeId conductor, Window window);
+  void SendDone(messages::NodeId conductor, Window window);
 
   const Context context_;
   Calendar calendar_{context_};

@@ -34,6 +34,9 @@ class PlanFollower {
   // Whether the log has been read at all.
   bool Ready() const { return through_ > 0; }
 
+  // Whether every plan published up to that revision has been seen. Never for 0.
+  bool HasSeen(Revision revision) const { return revision > 0 && through_ >= revision; }
+
   // Where the oldest plan starts; kNever if there is none.
   Window FirstFrom() const;
 

@@ -16,6 +16,8 @@ constexpr Window kFocusLag = 2;
 }  // namespace
 
 void Committer::Add(Finished finished) {
+  // A replay has no successors to fence off, and its conductor does not wait for every commit.
+  if (context_.cluster.unpaced) NoteNews(finished);
   held_bytes_ += finished.line.bytes.size();
   Queue& queue = held_[finished.debt.query->name];
   const Window window = finished.debt.window;
@@ -28,6 +30,12 @@ bool Committer::Holds(const Debt& debt) const {
 }
 
 bool Committer::Full() const { return held_bytes_ > kMaxHeldBytes; }
+
+size_t Committer::WindowsHeld() const {
+  size_t most = 0;
+  for (const auto& [query, queue] : held_) most = std::max(most, queue.results.size());
+  return most;
+}
 
 void Committer::Flush() {
   DropSpent();
@@ -52,9 +60,9 @@ void Committer::DropSpent() {
         continue;
       }
       const auto cursor = cursors.find(query);
-      if (held.maybe_committed && cursor != cursors.end() && cursor->second.last >= entry->first) {
-        NoteCommitted(held.finished);
-      }
+      const bool committed =
+          held.maybe_committed && cursor != cursors.end() && cursor->second.last >= entry->first;
+      if (committed && !context_.cluster.unpaced) NoteNews(held.finished);
       held_bytes_ -= held.finished.line.bytes.size();
       entry = queue.results.erase(entry);
     }
@@ -121,7 +129,7 @@ void Committer::Conclude(const std::map<std::string, store::Cursor>& moves,
   retry_at_ = context_.clock.Awake() + context_.timing.store_retry;
 }
 
-void Committer::NoteCommitted(Finished& finished) {
+void Committer::NoteNews(Finished& finished) {
   const Debt& debt = finished.debt;
   News& news = news_.try_emplace(debt.window, News{context_.clock.Awake()}).first->second;
   std::ranges::move(finished.focus, std::back_inserter(news.focus));
@@ -132,13 +140,11 @@ void Committer::NoteCommitted(Finished& finished) {
 void Committer::Announce(const std::set<Window>& busy) {
   for (auto news = news_.begin(); news != news_.end();) {
     const Window window = news->first;
-    const bool more_coming =
-        busy.contains(window) || std::ranges::any_of(held_, [&](const auto& q) {
-          return q.second.results.contains(window);
-        });
+    const bool paced = !context_.cluster.unpaced;
+    const auto holds = [&](const auto& queue) { return queue.second.results.contains(window); };
+    const bool more_coming = busy.contains(window) || (paced && std::ranges::any_of(held_, holds));
     const bool waited_long =
-        !context_.cluster.unpaced &&
-        context_.clock.Awake() - news->second.since >= context_.timing.announce_delay;
+        paced && context_.clock.Awake() - news->second.since >= context_.timing.announce_delay;
     if (more_coming && !waited_long) {
       ++news;
     } else {

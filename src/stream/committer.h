@@ -19,6 +19,7 @@ class Committer {
   bool Holds(const Debt& debt) const;
   // Whether to compute only the results that can be committed next.
   bool Full() const;
+  size_t WindowsHeld() const;  // For any one query.
 
   // Drops the results that can no longer be committed, and sends those whose turn it is.
   void Flush();
@@ -57,7 +58,7 @@ class Committer {
   void Send(Batch batch);
   void Conclude(const std::map<std::string, store::Cursor>& moves,
                 const absl::StatusOr<store::TxnResult>& result);
-  void NoteCommitted(Finished& finished);
+  void NoteNews(Finished& finished);
   void Publish(Window window, News news);
 
   const Context& context_;

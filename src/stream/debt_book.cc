@@ -185,7 +185,7 @@ void DebtBook::ReadAll(Window closed) {
     }
     all_read_ = asked;
     near_read_ = std::min(near_read_, asked);
-    verified_ = closed;
+    Confirm(closed);
     List(closed);
     // A plan can still be published for any window after the latest result.
     Window latest = -1;

@@ -46,6 +46,9 @@ class DebtBook {
   // Reads all cursors, and checks the plans, as soon as possible.
   void Doubt() { doubted_ = true; }
 
+  // Takes a conductor's word that the plans are current.
+  void Confirm(Window window) { verified_ = std::max(verified_, window); }
+
   // Whether the plans up to `window` were found current since the last Doubt.
   bool Verified(Window window) const { return !doubted_ && verified_ >= window; }
   bool Listed(Window window) const { return next_ > window; }

@@ -7,6 +7,10 @@ namespace {
 
 constexpr messages::NodeId kConductor{messages::Role::kConductor, 0};
 constexpr int64_t kMostHeadroomFraction = 4;  // A quarter of the share.
+// In a brisk replay.
+constexpr size_t kWindowsBetweenCommits = 16;
+constexpr int kWindowsBetweenReads = 16;
+static_assert(2 * (kWindowsBetweenCommits + kWindowsBetweenReads) < kMaxOpenWindows);
 
 TupleBudget MakeBudget(const net::Cluster& cluster, const NodeClock& clock, const Timing& timing) {
   const int64_t nodes = cluster.config.stream_nodes;
@@ -79,7 +83,7 @@ void StreamNode::Receive(messages::NodeId from, messages::Message message, size_
   } else if (from_peer) {
     ReceiveFromPeer(from.index, std::move(message), bytes);
   } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
-    if (cluster_.unpaced) Proceed(proceed->window);
+    if (cluster_.unpaced) Proceed(*proceed);
   }
 }
 
@@ -133,24 +137,39 @@ void StreamNode::Work(Window closed) {
   runner_.Advance(closed);
   clock_.NoteWork(began);
   puller_.Flush();
-  committer_.Flush();
+  if (!DefersCommits()) committer_.Flush();
   committer_.Announce(runner_.Windows());
 }
 
-void StreamNode::Proceed(Window window) {
+void StreamNode::Proceed(const messages::Proceed& proceed) {
+  const Window window = proceed.window;
   if (done_ && window <= done_->window) {
     return context_.environment.Send(kConductor,
                                      window == done_->window ? *done_ : messages::Done{window});
   }
   if (allowed_ && window <= *allowed_) return;
   allowed_ = window;
-  book_.Doubt();
+  const Nanos now = context_.environment.Now();
+  brisk_ = now - std::exchange(proceeded_, now) < timing_.brisk_replay &&
+           cluster_.timeline.AtOrAfter(window + 1) != kNever;
+  if (brisk_ && ++unread_windows_ < kWindowsBetweenReads && book_.plans().HasSeen(proceed.plans)) {
+    book_.Confirm(window);
+  } else {
+    unread_windows_ = 0;
+    book_.Doubt();
+  }
   Wake();
+}
+
+// A round trip to the store for each window would take most of a brisk replay's time.
+bool StreamNode::DefersCommits() const {
+  return brisk_ && context_.environment.Now() - proceeded_ < timing_.brisk_replay &&
+         committer_.WindowsHeld() < kWindowsBetweenCommits;
 }
 
 void StreamNode::StepUnpaced() {
   const bool done = done_ && done_->window == allowed_;
-  if (!allowed_ || (done && runner_.parts().Empty())) return;
+  if (!allowed_ || (done && runner_.parts().Empty() && committer_.Idle())) return;
   book_.Advance(*allowed_);
   const Window oldest = OldestOwnDebt();
   running_ = std::min(oldest, *allowed_);
@@ -167,7 +186,7 @@ void StreamNode::StepUnpaced() {
     Wake();
   }
   if (done) return ReportHelp();
-  if (oldest != kNever || !committer_.Idle()) return;
+  if (oldest != kNever || !(committer_.Idle() || DefersCommits())) return;
   if (!book_.Verified(*allowed_) || !book_.Listed(*allowed_)) return;
   done_ = {.window = *allowed_, .usage = budget_.TakeUsage()};
   done_->usage.window = *allowed_;
@@ -175,10 +194,12 @@ void StreamNode::StepUnpaced() {
   context_.environment.Send(kConductor, *done_);
 }
 
+// Of those that are not yet computed.
 Window StreamNode::OldestOwnDebt() const {
   Window oldest = kNever;
   for (const auto& [name, account] : book_.accounts()) {
-    const auto own = std::ranges::find(account.debts, 0U, &Debt::rank);
+    const auto own = std::ranges::find_if(
+ account.debts, [&](const Debt& debt) { return debt.rank == 0 && !committer_.Holds(debt); });
     if (own != account.debts.end()) oldest = std::min(oldest, own->window);
   }
   return oldest;

@@ -26,7 +26,8 @@ class StreamNode : public net::Node {
   void ReceiveFromPeer(uint32_t peer, messages::Message message, size_t bytes);
   void AnswerPings();
   bool Able() const;
-  void Proceed(Window window);
+  void Proceed(const messages::Proceed& proceed);
+  bool DefersCommits() const;
   Window OldestOwnDebt() const;
   void ReportHelp();
   void HoldForEarlierProcess();
@@ -49,6 +50,9 @@ class StreamNode : public net::Node {
 
   // Unpaced.
   std::optional<Window> allowed_;
+  Nanos proceeded_ = 0;  // When that was set.
+  bool brisk_ = false;
+  int unread_windows_ = 0;  // Since the cursors were last read.
   Window running_ = 0;
   std::optional<Window> begun_;
   std::optional<messages::Done> done_;

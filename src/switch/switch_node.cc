@@ -77,6 +77,7 @@ void SwitchNode::Receive(messages::NodeId from, messages::Message message, size_
       return environment_.Send(from, messages::Done{proceed->window, packets()});
     }
     allowed_ = std::max(allowed_, proceed->window);
+    if (plans_.HasSeen(proceed->plans)) confirmed_ = std::max(confirmed_, proceed->window);
     if (std::exchange(idle_, false)) Step();
   }
 }

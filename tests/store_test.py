@@ -93,6 +93,22 @@ class BadDiskTest(ClusterTestCase):
         self.succeed("up")
         self.assert_runs("precious")
 
+    def test_a_store_that_is_only_slow_is_not_stopped(self):
+        slow = [process["pid"] for process in self.processes("etcd")[:2]]
+        self.kill("etcd", 2)
+        self.add_query("precious")
+        for pid in slow:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            # The notice comes after 10 s, well past a guard's patience with a lost quorum.
+            self.assertIn(b"waiting for all three members", self.guard(2).stderr.readline())
+        finally:
+            for pid in slow:
+                os.kill(pid, signal.SIGCONT)
+        eventually(lambda: self.states() == ["up"] * 3)
+        self.assertEqual([process["pid"] for process in self.processes("etcd")[:2]], slow)
+        self.assert_runs("precious")
+
     def test_an_operator_can_start_from_the_one_disk_that_is_left(self):
         self.add_query("precious")
         self.add_query("later")

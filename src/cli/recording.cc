@@ -77,7 +77,7 @@ absl::Status Recording::Follow(launch::Participant& self, int64_t windows) {
       .Run();
 }
 
-absl::Status Recording::Deliver(const store::ResultReader::Page& page) {
+absl::Status Recording::Deliver(const std::vector<store::StoredResult>& page) {
   const bool to_file = out_.is_open();
   const bool as_text = !options_.json && (options_.narrate || (!to_file && IsTerminal(stdout)));
   if (!page.empty() && (as_text || !to_file)) progress_.Clear();

@@ -39,7 +39,7 @@ class Recording {
   absl::Status Finish(Nanos wall_duration);
 
  private:
-  absl::Status Deliver(const store::ResultReader::Page& page);
+  absl::Status Deliver(const std::vector<store::StoredResult>& page);
 
   const RecordingOptions options_;
   launch::Statistics statistics_;

@@ -37,7 +37,7 @@ Conductor::Conductor(Participant& self, net::Cluster cluster, Statistics& statis
       streams_{Role::kStream, self.cluster().streams.size()},
       planners_{Role::kPlanner, self.cluster().planners.size()},
       plans_(planners_.size),
-      reader_(loop_, self.store(), first_),
+      feed_(loop_, self.store(), planner::kResultLog),
       last_plans_(self.store(), loop_, store::PlanParts::kWhole, [] {}) {}
 
 absl::Status Conductor::Run() {
@@ -49,7 +49,8 @@ absl::Status Conductor::Run() {
     if (counting) statistics_.NoteProcesses(self_.answers());
     self_.ProbeAll();
   });
-  ReadResults();
+  feed_.Start();
+  Subscribe();
   absl::Status status = cluster_.unpaced ? Replay() : FollowClock();
   self_.AwaitStage(Participant::Stage::kLoading, kLastProbeTimeout).IgnoreError();
   statistics_.NoteProcesses(self_.answers());
@@ -113,7 +114,9 @@ void Conductor::Cue(Section& section, Window window) {
 
 void Conductor::Remind(const Section& section) {
   for (const uint32_t index : section.busy) {
-    loop_.Send({section.role, index}, messages::Proceed{section.window, std::ranges::min(plans_) > 0 ? std::ranges::max(plans_) : 0});
+    loop_.Send({section.role, index},
+               messages::Proceed{section.window,
+                                 std::ranges::min(plans_) > 0 ? std::ranges::max(plans_) : 0});
   }
 }
 
@@ -155,15 +158,30 @@ void Conductor::Receive(NodeId from, const messages::Message& message) {
   }
 }
 
+void Conductor::Subscribe() {
+  planner::Subscription::Open(feed_, {.from = first_, .from_oldest = true}, [this](auto opened) {
+    if (absl::IsUnavailable(opened.status())) {
+      return loop_.AfterWall(planner::kRetryDelay, [this] { Subscribe(); });
+    }
+    if (!opened.ok()) return loop_.Stop(opened.status());
+    results_ = *std::move(opened);
+    ReadResults();
+  });
+}
+
 void Conductor::ReadResults() {
-  reader_.Next([this](absl::StatusOr<store::ResultReader::Page> page) {
+  results_->Next([this](const absl::StatusOr<planner::Subscription::Page>& page) {
     if (!page.ok()) return loop_.Stop(page.status());
-    std::erase_if(*page, [&](const store::StoredResult& result) { return result.window > last_; });
-    for (const store::StoredResult& result : *page) {
+    std::vector<store::StoredResult> results;
+    for (const planner::Delivery& delivery : *page) {
+      const planner::Record& record = *delivery.record;
+      if (record.window > last_) continue;
+      const store::StoredResult& result = results.emplace_back(store::StoredResult{
+          record.query, record.window, record.committed, record.revision, delivery.line()});
       statistics_.NoteResult(result, DelayOf(result));
       delivered_[result.query] = result.window;
     }
-    if (absl::Status delivered = hooks_.deliver(*page); !delivered.ok()) {
+    if (absl::Status delivered = hooks_.deliver(results); !delivered.ok()) {
       return loop_.Stop(std::move(delivered));
     }
     ReadResults();

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "launch/statistics.h"
+#include "planner/subscription.h"
 #include "store/plan_follower.h"
-#include "store/result_reader.h"
 
 namespace needlepoint::launch {
 
@@ -14,7 +14,7 @@ class Conductor {
  public:
   struct Hooks {
     // Each query's come in window order. An error ends the run.
-    std::function<absl::Status(const store::ResultReader::Page&)> deliver;
+    std::function<absl::Status(const std::vector<store::StoredResult>&)> deliver;
     // Before each window, and once after the last. `total` is kNever if there is no end.
     std::function<void(Window window, int64_t finished, int64_t total)> progress;
   };
@@ -44,6 +44,7 @@ class Conductor {
   bool MadeProgress();
 
   void Receive(messages::NodeId from, const messages::Message& message);
+  void Subscribe();
   void ReadResults();
   Nanos DelayOf(const store::StoredResult& result);
 
@@ -64,10 +65,11 @@ class Conductor {
   Section streams_;
   Section planners_;
   std::vector<store::Revision> plans_;  // The latest that each planner knows of.
-  std::map<Window, Nanos> sealed_at_;  // In a replay, the recent windows' closes.
+  std::map<Window, Nanos> sealed_at_;   // In a replay, the recent windows' closes.
   std::map<uint64_t, Participant::Answer> earlier_answers_;
 
-  store::ResultReader reader_;
+  planner::Feed feed_;
+  std::shared_ptr<planner::Subscription> results_;
   store::PlanFollower last_plans_;  // Started at the end, to learn which results are still owed.
   std::map<std::string, Window> delivered_;
 };

@@ -127,7 +127,7 @@ struct Done {
   Window window = 0;
   int64_t packets = 0;  // From a switch: all that it has processed.
   UsageReport usage;    // From a stream node.
-  int64_t plans = 0;  // From a planner: as in Proceed, as far as it knows.
+  int64_t plans = 0;    // From a planner: as in Proceed, as far as it knows.
 };
 
 // Answered by a node's process, not by its role, and so also before the role has started.

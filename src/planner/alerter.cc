@@ -108,7 +108,7 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
                                               : store::Put(kStatePrefix + query, PackRecord(next))};
   if (!events.empty()) {
     writes.push_back(
-        store::Put(Log::Events().Key(window, query), Log::EncodeEvents(std::move(events))));
+        store::Put(kEventLog.keys.Key(window, query), EncodeEvents(std::move(events))));
   }
   size_t bytes = batch.bytes;
   for (const store::Operation& write : writes) bytes += write.value.size();
@@ -153,7 +153,7 @@ void Alerter::EndRemoved(Batch& batch) {
 void Alerter::Commit(Batch batch) {
   store::Txn txn{.conditions = {{.range = {kCursorKey}, .revision = cursor_revision_}},
                  .then = {store::Put(kCursorKey, position_.ToString()),
-                          Log::MarkEventsSettled(position_.Oldest())}};
+                          kEventLog.settled.Put(position_.Oldest())}};
   for (auto& [query, writes] : batch.writes) {
     std::ranges::move(writes, std::back_inserter(txn.then));
   }

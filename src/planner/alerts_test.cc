@@ -91,6 +91,8 @@ TEST(WhyTest, AnswersPresentAbsentOrUnknownWithTheNarrowestBounds) {
   EXPECT_EQ(why("192.0.2.8")["answer"], "absent");
   EXPECT_EQ(why("10.1.2.3")["answer"], "unknown");
   EXPECT_EQ(why("10.1.2.3")["affected"]["bounds"]["n"][1], 24);
+  EXPECT_EQ(why("192.0.2.0/24")["answer"], "present");
+  EXPECT_EQ(why("10.0.0.0/7")["answer"], "unknown");
   EXPECT_FALSE(result.ParseKey("").ok());
   EXPECT_FALSE(result.ParseKey("192.0.2.777").ok());
 }
@@ -104,8 +106,8 @@ class AlerterTest : public PlannersTest {
   std::vector<std::string> Story() {
     time_.RunFor(10 * kLength);
     std::vector<std::string> story;
-    for (const store::Entry& entry : Stored(Log::Events().From(0))) {
-      const Record record = Log::Events().Decode(entry).value();
+    for (const store::Entry& entry : Stored(kEventLog.keys.From(0))) {
+      const Record record = kEventLog.Decode(entry).value();
       for (const std::string& line : record.lines) {
         story.push_back(Json::parse(line).value("reason", Json::parse(line)["event"]));
       }

@@ -19,29 +19,29 @@ void Feed::Start() { ReadMark(); }
 
 // The first read also gives the revision that the tail starts from.
 void Feed::ReadMark() {
-  context_.store.Run({.then = {log_.ReadSettled()}}, [this](absl::StatusOr<store::TxnResult> read) {
+  store_.Run({.then = {log_.settled.Read()}}, [this](absl::StatusOr<store::TxnResult> read) {
     if (read.ok()) {
       const std::vector<store::Entry>& found = read->entries[0];
-      mark_ = {found.empty() ? 0 : found[0].modified, Log::DecodeSettled(found)};
+      mark_ = {found.empty() ? 0 : found[0].modified, DecodeSettled(found)};
       if (through_ == 0) {
         start_ = through_ = read->revision;
         Tail();
       }
     }
-    context_.environment.After(kBeat, [this] { ReadMark(); });
+    environment_.After(kBeat, [this] { ReadMark(); });
     Wake();
   });
 }
 
 void Feed::Tail() {
-  context_.store.Wait(log_.From(0), through_, [this](absl::StatusOr<store::Changes> changes) {
+  store_.Wait(log_.keys.From(0), through_, [this](absl::StatusOr<store::Changes> changes) {
     if (absl::IsOutOfRange(changes.status())) {
       recent_.clear();
       recent_bytes_ = 0;
       start_ = through_ = 0;
       return;
     }
-    if (!changes.ok()) return context_.environment.After(kRetryDelay, [this] { Tail(); });
+    if (!changes.ok()) return environment_.After(kRetryDelay, [this] { Tail(); });
     Take(*std::move(changes));
     Tail();
     Wake();
@@ -81,7 +81,7 @@ void Feed::Read(store::Txn txn, Callback<store::TxnResult> done) {
     return;
   }
   ++reads_;
-  context_.store.Run(std::move(txn), [this, done](absl::StatusOr<store::TxnResult> result) {
+  store_.Run(std::move(txn), [this, done](absl::StatusOr<store::TxnResult> result) {
     --reads_;
     if (!waiting_reads_.empty()) {
       auto [next, next_done] = std::move(waiting_reads_.front());

@@ -1,4 +1,4 @@
-// One tail of a log in the store, shared by all of a planner's readers.
+// One tail of a log in the store, shared by all of a process's readers.
 #pragma once
 
 #include <deque>
@@ -19,7 +19,8 @@ class Feed {
   static constexpr size_t kMaxRecentBytes = 32 << 20;
   static constexpr int kMaxReadsAtOnce = 2;  // Of readers that are behind.
 
-  Feed(const Context& context, Log log) : context_(context), log_(std::move(log)) {}
+  Feed(net::Environment& environment, store::Store& store, Log log)
+      : environment_(environment), store_(store), log_(log) {}
 
   void Start();
 
@@ -42,7 +43,8 @@ class Feed {
   void Wake();
   void Read(store::Txn txn, Callback<store::TxnResult> done);
 
-  const Context& context_;
+  net::Environment& environment_;
+  store::Store& store_;
   const Log log_;
   std::vector<std::function<void(const SharedRecord&)>> observers_;
 

@@ -22,7 +22,7 @@ void Janitor::Sweep() {
   if (survey_) return;
   survey_ = Survey{};
   store::Txn read{.then = store::CursorReads()};
-  read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), Log::Events().ReadSettled(),
+  read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
                                      store::GetKeys(Receipts())});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
@@ -37,7 +37,7 @@ absl::Status Janitor::Read(store::TxnResult result) {
     NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
   }
   if (survey_->heads.empty()) return absl::UnavailableError("there is no plan yet");
-  survey_->alerted = Log::DecodeSettled(found[1]);
+  survey_->alerted = DecodeSettled(found[1]);
   survey_->receipts = std::move(found[2]);
   sweeps_.push_back(result.revision);
   if (sweeps_.size() > kReceiptLifeSweeps) sweeps_.pop_front();
@@ -103,7 +103,7 @@ void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {
   store::DeleteResultsBefore(
       context_.store, floor, [=, this](const absl::StatusOr<store::Revision>& deleted) {
         if (!deleted.ok()) return Compact();
-        Run({.then = {store::Delete(Log::Events().Before(floor))}}, [=, this] {
+        Run({.then = {store::Delete(kEventLog.keys.Before(floor))}}, [=, this] {
           if (floor == horizon || deletions_left == 1) return Compact();
           DeleteUpTo(floor, horizon, deletions_left - 1);
         });

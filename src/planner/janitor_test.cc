@@ -16,11 +16,11 @@ class JanitorTest : public PlannersTest {
     time_.RunFor(2 * kSweepInterval);
   }
   Window OldestResult() {
-    return store::ParseResultKey(Stored(store::ResultsFrom(0))[0].key)->window;
+    return store::kResults.Parse(Stored(store::kResults.From(0))[0].key)->window;
   }
   size_t ResultBytes() {
     size_t bytes = 0;
-    for (const store::Entry& entry : Stored(store::ResultsFrom(0))) {
+    for (const store::Entry& entry : Stored(store::kResults.From(0))) {
       bytes += entry.key.size() + entry.value.size();
     }
     return bytes;
@@ -34,7 +34,7 @@ TEST_F(JanitorTest, KeepsTheRetentionAndLittleMore) {
   const store::Revision early = database_.revision();
   Play(60);
   EXPECT_EQ(OldestResult(), kFirst + 59 - 20);
-  EXPECT_TRUE(Stored(Log::Events().From(0)).empty());
+  EXPECT_TRUE(Stored(kEventLog.keys.From(0)).empty());
   EXPECT_GT(OldestPlan(), kFirst + 40);
   constexpr size_t kKeysPerBody = 5;  // Three parts, and patches of two.
   EXPECT_EQ(Stored(store::PlanBodies()).size(), kKeysPerBody * Stored(store::PlanHeads()).size());

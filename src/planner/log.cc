@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 
 #include "planner/packed_record.h"
-#include "store/keys.h"
 
 namespace needlepoint::planner {
 namespace {
@@ -14,33 +13,20 @@ struct EventLines {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventLines, events)
 
-constexpr const char* kEventsSettledKey = "alerts/settled";
-
 }  // namespace
 
-std::string Log::Key(Window window, std::string_view query) const {
-  return fmt::format("{}/{}/{}", name_, store::Padded(window), query);
-}
-
-store::KeyRange Log::From(Window window) const {
-  return {Key(window, ""), store::PrefixRange(name_ + "/").end};
-}
-
-store::KeyRange Log::Before(Window window) const { return {name_ + "/", Key(window, "")}; }
-
 absl::StatusOr<Record> Log::DecodeKey(const store::Entry& entry) const {
-  const std::vector<std::string> parts = absl::StrSplit(entry.key, absl::MaxSplits('/', 2));
-  Record record{.revision = entry.modified, .stored_bytes = entry.key.size() + entry.value.size()};
-  if (parts.size() != 3 || parts[0] != name_ || !absl::SimpleAtoi(parts[1], &record.window)) {
-    return absl::DataLossError(fmt::format("stray key in the store: {}", entry.key));
-  }
-  record.query = parts[2];
-  return record;
+  std::optional<store::ResultId> id = keys.Parse(entry.key);
+  if (!id) return absl::DataLossError(fmt::format("stray key in the store: {}", entry.key));
+  return Record{.revision = entry.modified,
+                .window = id->window,
+                .query = std::move(id->query),
+                .stored_bytes = entry.key.size() + entry.value.size()};
 }
 
 absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   NP_ASSIGN_OR_RETURN(Record record, DecodeKey(entry));
-  if (name_ == Events().name_) {
+  if (entry.key.starts_with(kEventLog.keys.prefix)) {
     NP_ASSIGN_OR_RETURN(EventLines lines, UnpackRecord<EventLines>(entry.value));
     record.lines = std::move(lines.events);
   } else {
@@ -51,21 +37,12 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   return record;
 }
 
-std::string Log::EncodeEvents(std::vector<std::string> lines) {
+std::string EncodeEvents(std::vector<std::string> lines) {
   return PackRecord(EventLines{std::move(lines)});
 }
 
-store::Operation Log::ReadSettled() const {
-  return name_ == Events().name_ ? store::Get({kEventsSettledKey}) : store::SettledRead();
-}
-
-store::Operation Log::MarkEventsSettled(Window window) {
-  return store::Put(kEventsSettledKey, store::MarkSettled(window).value);
-}
-
-// 0 claims nothing, so it is always safe.
-Window Log::DecodeSettled(const std::vector<store::Entry>& found) {
-  return store::DecodeSettled(found).value_or(0);
+Window DecodeSettled(const std::vector<store::Entry>& found) {
+  return store::WindowMark::Decode(found).value_or(0);
 }
 
 absl::Status PastRetention(Window window, Window oldest_kept) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "store/store.h"
+#include "store/result_log.h"
 
 namespace needlepoint::planner {
 
@@ -22,30 +22,21 @@ struct Record {
   size_t stored_bytes = 0;
 };
 
-class Log {
- public:
-  static Log Results() { return Log("results"); }
-  static Log Events() { return Log("events"); }
-
-  std::string Key(Window window, std::string_view query) const;
-  store::KeyRange From(Window window) const;
-  store::KeyRange Before(Window window) const;
-
+struct Log {
   // Sets all but the lines, which cost more.
   absl::StatusOr<Record> DecodeKey(const store::Entry& entry) const;
   absl::StatusOr<Record> Decode(const store::Entry& entry) const;
-  static std::string EncodeEvents(std::vector<std::string> lines);
 
-  // Every record of a window before the settled one is in the log.
-  store::Operation ReadSettled() const;
-  static store::Operation MarkEventsSettled(Window window);
-  static Window DecodeSettled(const std::vector<store::Entry>& found);
-
- private:
-  explicit Log(std::string name) : name_(std::move(name)) {}
-
-  std::string name_;
+  store::WindowKeys keys;
+  store::WindowMark settled;  // Every record of a window before it is in the log.
 };
+inline constexpr Log kResultLog{store::kResults, store::kSettled};
+inline constexpr Log kEventLog{{"events/"}, {"alerts/settled"}};
+
+std::string EncodeEvents(std::vector<std::string> lines);
+
+// 0 if the mark is damaged: that claims nothing, so it is always safe.
+Window DecodeSettled(const std::vector<store::Entry>& found);
 
 absl::Status PastRetention(Window window, Window oldest_kept);
 

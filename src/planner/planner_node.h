@@ -55,8 +55,8 @@ class PlannerNode : public net::Node {
   ClockWitness witness_{context_};
   Scheduler scheduler_{context_, latest_, calendar_, witness_};
   ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
-  Feed results_{context_, Log::Results()};
-  Feed events_{context_, Log::Events()};
+  Feed results_{context_.environment, context_.store, kResultLog};
+  Feed events_{context_.environment, context_.store, kEventLog};
   Alerter alerter_{context_, calendar_, latest_, results_};
   Janitor janitor_;
   UsageBoard usage_;

@@ -46,9 +46,23 @@ bool Holds(const Json& pattern, const Json& inner) {
   return outer && prefix ? outer->Contains(*prefix) : Same(pattern, inner);
 }
 
-bool AllHold(const Json& patterns, const Json& key, bool if_missing) {
+// A person may type an address for a column of prefixes, or a prefix for one of addresses.
+bool Meets(const Json& pattern, const Json& typed) {
+  const std::optional<Prefix> a = AsPrefix(pattern);
+  const std::optional<Prefix> b = AsPrefix(typed);
+  return a && b ? a->Overlaps(*b) : Holds(pattern, typed);
+}
+
+bool MayCover(const Json& patterns, const Json& key) {
   for (const auto& [column, pattern] : patterns.items()) {
-    if (!(key.contains(column) ? Holds(pattern, key[column]) : if_missing)) return false;
+    if (key.contains(column) && !Meets(pattern, key[column])) return false;
+  }
+  return true;
+}
+
+bool AllHold(const Json& patterns, const Json& inner) {
+  for (const auto& [column, pattern] : patterns.items()) {
+    if (!inner.contains(column) || !Holds(pattern, inner[column])) return false;
   }
   return true;
 }
@@ -67,7 +81,7 @@ Json RowsWith(const Json& rows, const Json& key) {
   Json found = Json::array();
   for (const Json& row : rows) {
     bool same = true;
-    for (const auto& [column, value] : key.items()) same &= Same(row.value(column, Json()), value);
+    for (const auto& [column, value] : key.items()) same &= Meets(row.value(column, Json()), value);
     if (same) found.push_back(row);
   }
   return found;
@@ -102,8 +116,8 @@ Json ResultView::ValuesOf(const Json& row) const {
 const Json* ResultView::Covering(const Json& key) const {
   const Json* narrowest = nullptr;
   for (const Json& entry : json_["affected"]) {
-    if (!AllHold(entry["keys"], key, true)) continue;
-    if (!narrowest || AllHold((*narrowest)["keys"], entry["keys"], false)) narrowest = &entry;
+    if (!MayCover(entry["keys"], key)) continue;
+    if (!narrowest || AllHold((*narrowest)["keys"], entry["keys"])) narrowest = &entry;
   }
   return narrowest;
 }

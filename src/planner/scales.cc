@@ -13,7 +13,7 @@ constexpr int64_t kBytesPerCatchUp = 8 << 20;
 constexpr int64_t kBytesPerRead = 32 << 10;  // What a read costs even if it finds nothing.
 
 store::KeyRange RangeOf(const Log& log, Window window) {
-  return {log.Key(window, ""), log.Key(window + 1, "")};
+  return {log.keys.Key(window, ""), log.keys.Key(window + 1, "")};
 }
 
 size_t BytesOf(const std::vector<store::Entry>& entries) {
@@ -48,9 +48,9 @@ void Scales::ReadMissed(int64_t bytes_left, std::function<void()> done) {
   const Window window = context_.cluster.timeline.AtOrAfter(missed_from_);
   if (window >= missed_end_ || bytes_left <= 0) return done();
   const bool begins = !reading_ || reading_->window != window;
-  const Reading reading = begins ? Reading{window, RangeOf(Log::Results(), window)} : *reading_;
+  const Reading reading = begins ? Reading{window, RangeOf(kResultLog, window)} : *reading_;
   store::Txn txn{.then = {{.range = reading.results, .limit = kPageResults}}};
-  if (begins) txn.then.push_back(store::Get(RangeOf(Log::Events(), window)));
+  if (begins) txn.then.push_back(store::Get(RangeOf(kEventLog, window)));
   context_.store.Run(std::move(txn), [=, this](absl::StatusOr<store::TxnResult> read) {
     if (!read.ok()) return done();
     size_t bytes = 0;

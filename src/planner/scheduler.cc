@@ -159,7 +159,7 @@ void Scheduler::Commit(const std::shared_ptr<Prepared>& prepared) {
                                      FormatReceipt(request, prepared->revision.answers[i])));
   }
   if (prepared->revision.plan) {
-    commit.otherwise = {store::GetLast(store::ResultsFrom(prepared->revision.plan->from))};
+    commit.otherwise = {store::GetLast(store::kResults.From(prepared->revision.plan->from))};
     commit.otherwise[0].keys_only = true;
   }
   store::Publication publication{.body = std::move(prepared->publication.body),
@@ -178,7 +178,7 @@ void Scheduler::Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> r
     if (!result->entries.empty() && !result->entries[0].empty()) {
       // Switches are already counting the window after the latest result.
       earliest_ =
-          store::ParseResultKey(result->entries[0][0].key).value_or(store::ResultId{}).window + 3;
+          store::kResults.Parse(result->entries[0][0].key).value_or(store::ResultId{}).window + 3;
     }
     return Retry();
   }

@@ -14,14 +14,14 @@ constexpr Window kSpanGrowth = 16;
 constexpr Window kOpenEndedSpan = 1'000;
 
 absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_entry) {
-  NP_ASSIGN_OR_RETURN(const Window floor, store::DecodeFloor(floor_entry));
+  NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(floor_entry));
   return needed >= floor ? absl::OkStatus() : PastRetention(needed, floor);
 }
 
 absl::StatusOr<Position> StartOf(const Subscription::Options& options,
                                  const store::TxnResult& read) {
-  NP_ASSIGN_OR_RETURN(const Window floor, store::DecodeFloor(read.entries[0]));
-  Position at{std::max(floor, Log::DecodeSettled(read.entries[1])), read.revision, read.revision};
+  NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[0]));
+  Position at{std::max(floor, DecodeSettled(read.entries[1])), read.revision, read.revision};
   if (options.position) {
     at = *options.position;
     if (at.through > read.revision) return BadInput("that event id is from another cluster");
@@ -35,13 +35,13 @@ absl::StatusOr<Position> StartOf(const Subscription::Options& options,
 }  // namespace
 
 void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Subscription>> done) {
-  feed.context_.store.Run({.then = {store::FloorRead(), feed.log_.ReadSettled()}},
-                          [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
-                            if (!read.ok()) return done(read.status());
-                            const absl::StatusOr<Position> at = StartOf(options, *read);
-                            if (!at.ok()) return done(at.status());
-                            done(std::make_shared<Subscription>(feed, *at, options.queries));
-                          });
+  feed.store_.Run({.then = {store::kFloor.Read(), feed.log_.settled.Read()}},
+                  [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
+                    if (!read.ok()) return done(read.status());
+                    const absl::StatusOr<Position> at = StartOf(options, *read);
+                    if (!at.ok()) return done(at.status());
+                    done(std::make_shared<Subscription>(feed, *at, options.queries));
+                  });
 }
 
 // A pass over several revisions goes in key order, which only the store can continue.
@@ -56,7 +56,7 @@ void Subscription::Next(Callback<Page> done) {
     if (const auto self = weak.lock()) self->InRecent() ? self->FromRecent(done) : done(Page{});
   };
   if (InRecent() && at_.done < feed_.through_) {
-    feed_.context_.environment.After(0, std::move(resume));
+    feed_.environment_.After(0, std::move(resume));
   } else {
     feed_.sleepers_.push_back(std::move(resume));
   }
@@ -82,8 +82,8 @@ void Subscription::FromRecent(const Callback<Page>& done) {
 }
 
 void Subscription::BeginScan(const Callback<Page>& done) {
-  Read({.then = {feed_.log_.ReadSettled()}}, done, [this, done](const store::TxnResult& read) {
-    at_ = {.low = std::max(at_.low, Log::DecodeSettled(read.entries[0])),
+  Read({.then = {feed_.log_.settled.Read()}}, done, [this, done](const store::TxnResult& read) {
+    at_ = {.low = std::max(at_.low, DecodeSettled(read.entries[0])),
            .done = at_.done,
            .through = read.revision,
            .window = at_.low};
@@ -95,12 +95,12 @@ void Subscription::BeginScan(const Callback<Page>& done) {
 // Records are written once, so leaving out those committed after the pass began makes its pages
 // one snapshot.
 void Subscription::ContinueScan(const Callback<Page>& done) {
-  store::KeyRange range = feed_.log_.From(0);
-  range.first = feed_.log_.Key(at_.window, at_.query);
+  store::KeyRange range = feed_.log_.keys.From(0);
+  range.first = feed_.log_.keys.Key(at_.window, at_.query);
   const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
   const Window end = open ? kNever : at_.window + span_;
-  if (!open) range.end = feed_.log_.Key(end, "");
-  Read({.then = {store::FloorRead(), {.range = range, .limit = kPageRecords}}}, done,
+  if (!open) range.end = feed_.log_.keys.Key(end, "");
+  Read({.then = {store::kFloor.Read(), {.range = range, .limit = kPageRecords}}}, done,
        [this, done, end](const store::TxnResult& read) { done(TakeScanned(read, end)); });
 }
 

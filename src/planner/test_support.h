@@ -66,7 +66,7 @@ inline void PutResults(store::MemoryDatabase& database, const std::vector<query:
     const store::PackedLine line = store::PackLine(query::FormatResult(result)).value();
     store::AddCommit(txn, known, result.query, {{{result.window, &line}}}, 0);
   }
-  if (settled) txn.then.push_back(store::MarkSettled(*settled));
+  if (settled) txn.then.push_back(store::kSettled.Put(*settled));
   NP_CHECK(database.Apply(txn).value().succeeded);
 }
 

@@ -37,8 +37,8 @@ struct History {
   std::vector<Acknowledged> changes;  // Each name's in order.
   int unanswered_requests = 0;
   std::vector<Commit> commits;
-  std::vector<store::StoredResult> watched;  // What a client of `watch` got.
-  std::vector<std::vector<Intake>> intake;   // By stream node.
+  std::vector<store::StoredResult> watched;                  // What a client of `watch` got.
+  std::vector<std::vector<Intake>> intake;                   // By stream node.
   std::map<std::pair<std::string, Window>, int64_t> tuples;  // As runs reported them.
   std::vector<Plan> plans;
   std::vector<Nanos> stream_crashes;

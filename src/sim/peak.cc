@@ -89,7 +89,8 @@ std::vector<Violation> CheckPeak(const Workload& workload, Dice dice, Counters& 
                                                    : "left exact and prompt")];
     if (light && !after.exact) fail(Promise::kExactOrMarked, query, "degraded " + cause);
     if (light && after.delay > kPrompt) {
-      fail(Promise::kOneResultPerWindow, query, fmt::format("took {} s {}", after.delay / 1e9, cause));
+      fail(Promise::kOneResultPerWindow, query,
+           fmt::format("took {} s {}", after.delay / 1e9, cause));
     }
   }
   return violations;

@@ -1,4 +1,5 @@
 // Runs many seeds of the cluster simulator, or tells the story of one.
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kViolationsShown = 3;  // For each of many seeds.
 
 int Replay(uint64_t seed) {
+  spdlog::cfg::load_env_levels();
   const Run run = Simulate(seed);
   for (const std::string& line : run.story) fmt::print("{}\n", line);
   for (const Violation& violation : run.violations) fmt::print("BROKEN: {}\n", violation.what);

@@ -50,7 +50,8 @@ Run Simulate(uint64_t seed, const Tamper& tamper) {
   Run run{.counters = history.counters, .story = Tell(workload, schedule, history)};
   run.violations = Check(workload, schedule.severity, history, run.counters);
   if (workload.tight && !tamper) {
-    std::ranges::move(CheckPeak(workload, dice.Fork(), run.counters), std::back_inserter(run.violations));
+    std::ranges::move(CheckPeak(workload, dice.Fork(), run.counters),
+                      std::back_inserter(run.violations));
   }
   run.digest = wire::Fingerprint(run.story);
   return run;

@@ -69,7 +69,8 @@ void AddSurge(Window window, size_t switches, Dice& dice, std::vector<MemoryPack
     const uint32_t victim = kSurgeNetwork | dice.Below(dice.Percent(25) ? 4 : 700);
     packets.push_back(InWindow(window, switches, dice));
     packets.back().packet = MakeTcp(
-        {Prefix::V4(static_cast<uint32_t>(dice.Next())), Prefix::V4(victim), 40'000, kSurgePort}, kSyn);
+        {Prefix::V4(static_cast<uint32_t>(dice.Next())), Prefix::V4(victim), 40'000, kSurgePort},
+        kSyn);
   }
 }
 
@@ -82,7 +83,9 @@ query::Query BusyHosts(const std::string& name, const std::string& test, int64_t
 
 // The scopes cut the wide query's table into regions, so that its runs can be split.
 void AddDivisibleQueries(Dice& dice, std::vector<query::Query>& queries) {
-  const auto syns_to = [](const std::string& scope) { return "tcp.flags == 2 and ip.dst in " + scope; };
+  const auto syns_to = [](const std::string& scope) {
+    return "tcp.flags == 2 and ip.dst in " + scope;
+  };
   queries.push_back(BusyHosts("wide", syns_to("10.0.0.0/8"), dice.Between(0, 3)));
   for (int i = 0; i < 3; ++i) {
     queries.push_back(
@@ -145,6 +148,8 @@ Workload MakeWorkload(Dice dice) {
   return workload;
 }
 
-bool IsOfSurge(const MemoryPacket& sent) { return sent.packet.Bits(Field::kTcpDstPort) == kSurgePort; }
+bool IsOfSurge(const MemoryPacket& sent) {
+  return sent.packet.Bits(Field::kTcpDstPort) == kSurgePort;
+}
 
 }  // namespace needlepoint::sim

@@ -37,7 +37,7 @@ inline constexpr int kSurgeWindows = 2;
 struct Workload {
   net::Cluster cluster;
   bool tight = false;  // Registers and budget are so small that the surge overruns them.
-  Window surge = 0;  // Its first.
+  Window surge = 0;    // Its first.
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.
   std::vector<query::Query> first_queries;

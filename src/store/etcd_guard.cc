@@ -135,6 +135,7 @@ class Guard {
   // Returns OK when etcd has to be started over.
   absl::Status Tend(Process& etcd) {
     Nanos last_quorum = net::SteadyNow();
+    Nanos last_led = last_quorum;
     bool is_voter = false;
     while (true) {
       NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
@@ -146,14 +147,17 @@ class Guard {
       }
       if (is_voter && net::SteadyNow() - last_quorum < kTendPeriod) continue;
       if (admin_.HasQuorum(options_.self)) {
-        last_quorum = net::SteadyNow();
+        last_quorum = last_led = net::SteadyNow();
         failed_attempts_ = 0;
         is_voter = true;
         admin_.ClearSpaceAlarm();
       } else if (!is_voter && everyone_.size() > 1 && OthersHaveQuorum()) {
         last_quorum = net::SteadyNow();
         if (admin_.PromoteSelf()) spdlog::info("caught up, and promoted to a voter");
-      } else if (LostQuorum(net::SteadyNow() - last_quorum, is_voter) && OthersAwaitComparison()) {
+      } else {
+        // A member that has not voted since it started answers nothing, so it cannot be asked.
+        if (is_voter && !admin_.IsLeaderless()) last_led = net::SteadyNow();
+        if (!LostQuorum(last_quorum, last_led) || !OthersAwaitComparison()) continue;
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
         ++failed_attempts_;
         return absl::OkStatus();
@@ -167,11 +171,12 @@ class Guard {
            << std::min<uint64_t>(failed_attempts_, kMaxStopDoublings);
   }
 
-  // Stopping a store that is only slow would turn a delay into an outage. A member that has not
-  // voted since it started answers nothing at all, so it cannot be asked.
-  bool LostQuorum(Nanos unanswered, bool has_voted) {
-    if (unanswered <= QuorumPatience()) return false;
-    return !has_voted || unanswered > kPatiencesIfSlow * QuorumPatience() || admin_.IsLeaderless();
+  // Stopping a store that is only slow would turn a delay into an outage. So would taking the
+  // election that may follow a slow spell for a lost quorum.
+  bool LostQuorum(Nanos last_quorum, Nanos last_led) const {
+    const Nanos now = net::SteadyNow();
+    return now - std::max(last_quorum, last_led) > QuorumPatience() ||
+           now - last_quorum > kPatiencesIfSlow * QuorumPatience();
   }
 
   bool OthersAwaitComparison() {

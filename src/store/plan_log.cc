@@ -188,7 +188,7 @@ Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, cons
   NP_CHECK(base == nullptr || plan.from >= base->from);
   Publication publication =
       PrepareWrites(plan, catalog, base ? base->sequence + 1 : 1, id, base_plan);
-  publication.commit.conditions = {StillLatest(base), NoKeyIn(ResultsFrom(plan.from))};
+  publication.commit.conditions = {StillLatest(base), NoKeyIn(kResults.From(plan.from))};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));
   }

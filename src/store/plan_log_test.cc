@@ -98,7 +98,7 @@ TEST_F(PlanLogTest, RefusesAChangeToAPlanThatIsNotTheLatest) {
 
 TEST_F(PlanLogTest, RefusesAChangeToAWindowWithAResult) {
   const auto first = Put(PlanOf(10), {});
-  ASSERT_TRUE(database_.Apply({.then = {store::Put(ResultKey(12, "q"), "")}}).ok());
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(kResults.Key(12, "q"), "")}}).ok());
   EXPECT_FALSE(Put(PlanOf(11), first));
   EXPECT_FALSE(Put(PlanOf(12), first));
   EXPECT_TRUE(Put(PlanOf(13), first));

@@ -15,10 +15,7 @@ constexpr char kFormatVersion = 1;
 constexpr size_t kCompressFromBytes = 400;
 constexpr size_t kWindowDigits = 20;
 
-constexpr const char* kResultPrefix = "results/";
 constexpr const char* kCursorPrefix = "cursors/";
-constexpr const char* kFloorKey = "floor";
-constexpr const char* kSettledKey = "settled";
 
 struct Record {
   Nanos committed = 0;
@@ -54,14 +51,13 @@ Condition CursorIs(const std::string& query, const Cursor& cursor) {
 }
 
 Condition FloorUnchanged(const Cursors& known) {
-  return UnchangedSince({kFloorKey}, known.revision);
+  return UnchangedSince({kFloor.key}, known.revision);
 }
 
 Txn DeletionTxn(const Cursors& known, Window window) {
   const Window floor = std::max(window, known.floor);
   Txn txn{.conditions = {FloorUnchanged(known)},
-          .then = {Put(kFloorKey, EncodeValue(floor)),
-                   Delete({kResultPrefix, ResultsFrom(floor).first})}};
+          .then = {kFloor.Put(floor), Delete(kResults.Before(floor))}};
   for (const auto& [query, cursor] : known.by_query) {
     // The cursor of a running query may lie just under the floor.
     if (cursor.last + 1 >= floor || txn.then.size() == kMaxTxnOperations) continue;
@@ -82,27 +78,37 @@ absl::StatusOr<PackedLine> PackLine(std::string line) {
   return OverLimit("a result of {} bytes is too large to store", line.size());
 }
 
-std::string ResultKey(Window window, std::string_view query) {
-  return fmt::format("{}{}/{}", kResultPrefix, Padded(window), query);
+std::string WindowKeys::Key(Window window, std::string_view query) const {
+  return fmt::format("{}{}/{}", prefix, Padded(window), query);
 }
 
-KeyRange ResultsFrom(Window window) {
-  return {ResultKey(window, ""), PrefixRange(kResultPrefix).end};
+KeyRange WindowKeys::From(Window window) const {
+  return {Key(window, ""), PrefixRange(prefix).end};
 }
 
-std::optional<ResultId> ParseResultKey(const std::string& key) {
-  const size_t name_start = std::strlen(kResultPrefix) + kWindowDigits + 1;
+KeyRange WindowKeys::Before(Window window) const { return {prefix, Key(window, "")}; }
+
+std::optional<ResultId> WindowKeys::Parse(const std::string& key) const {
+  const size_t name_start = std::strlen(prefix) + kWindowDigits + 1;
   Window window = 0;
-  if (key.size() <= name_start ||
-      !absl::SimpleAtoi(key.substr(std::strlen(kResultPrefix), kWindowDigits), &window)) {
+  if (key.size() <= name_start || !key.starts_with(prefix) ||
+      !absl::SimpleAtoi(key.substr(std::strlen(prefix), kWindowDigits), &window)) {
     return std::nullopt;
   }
   return ResultId{window, key.substr(name_start)};
 }
 
+Operation WindowMark::Read() const { return Get({key}); }
+
+Operation WindowMark::Put(Window window) const { return store::Put(key, EncodeValue(window)); }
+
+absl::StatusOr<Window> WindowMark::Decode(const std::vector<Entry>& found) {
+  return found.empty() ? 0 : DecodeValue<Window>(found.front());
+}
+
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
   NP_ASSIGN_OR_RETURN(Record record, DecodeValue<Record>(entry));
-  const std::optional<ResultId> id = ParseResultKey(entry.key);
+  const std::optional<ResultId> id = kResults.Parse(entry.key);
   absl::StatusOr<std::string> line = Unpack(std::move(record.line));
   if (!id || !line.ok()) return absl::DataLossError(fmt::format("{} is damaged", entry.key));
   return StoredResult{id->query, id->window, record.committed, entry.modified, *std::move(line)};
@@ -112,32 +118,18 @@ Operation CursorRead(const std::string& query) { return Get({CursorKey(query)});
 
 absl::StatusOr<Cursor> DecodeCursor(const Entry& entry) { return DecodeValue<Cursor>(entry); }
 
-Operation MarkSettled(Window window) { return Put(kSettledKey, EncodeValue(window)); }
-
-Operation FloorRead() { return Get({kFloorKey}); }
-
-absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found) {
-  return found.empty() ? 0 : DecodeValue<Window>(found.front());
-}
-
-Operation SettledRead() { return Get({kSettledKey}); }
-
-absl::StatusOr<Window> DecodeSettled(const std::vector<Entry>& found) { return DecodeFloor(found); }
-
 std::vector<Operation> CursorReads() {
-  return {FloorRead(), Get(PrefixRange(kCursorPrefix)), Get({kSettledKey})};
+  return {kFloor.Read(), Get(PrefixRange(kCursorPrefix)), kSettled.Read()};
 }
 
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
   Cursors cursors{.revision = result.revision};
-  NP_ASSIGN_OR_RETURN(cursors.floor, DecodeFloor(result.entries.at(0)));
+  NP_ASSIGN_OR_RETURN(cursors.floor, WindowMark::Decode(result.entries.at(0)));
   for (const Entry& entry : result.entries.at(1)) {
     NP_ASSIGN_OR_RETURN(cursors.by_query[entry.key.substr(std::strlen(kCursorPrefix))],
                         DecodeValue<Cursor>(entry));
   }
-  for (const Entry& entry : result.entries.at(2)) {
-    NP_ASSIGN_OR_RETURN(cursors.settled, DecodeValue<Window>(entry));
-  }
+  NP_ASSIGN_OR_RETURN(cursors.settled, WindowMark::Decode(result.entries.at(2)));
   return cursors;
 }
 
@@ -162,7 +154,7 @@ Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
   }
   for (const NewResult& result : results) {
     txn.then.push_back(
-        Put(ResultKey(result.window, query), EncodeValue(Record{now, *result.line})));
+        Put(kResults.Key(result.window, query), EncodeValue(Record{now, *result.line})));
   }
   txn.then.push_back(Put(CursorKey(query), EncodeValue(moved)));
   return moved;
@@ -170,8 +162,8 @@ Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
 
 void ReadResult(Store& store, const std::string& query, Window window,
                 std::function<void(absl::StatusOr<StoredResult>)> done) {
-  store.Run({.then = {Get({ResultKey(window, query)})}}, [=, done = std::move(done)](
-                                                             absl::StatusOr<TxnResult> result) {
+  store.Run({.then = {Get({kResults.Key(window, query)})}}, [=, done = std::move(done)](
+                                                                absl::StatusOr<TxnResult> result) {
     if (!result.ok()) return done(result.status());
     const std::vector<Entry>& found = result->entries.at(0);
     if (!found.empty()) return done(DecodeResult(found.front()));

@@ -58,10 +58,29 @@ struct ResultId {
   std::string query;
 };
 
-// Every result of `window` and later ones.
-KeyRange ResultsFrom(Window window);
-std::string ResultKey(Window window, std::string_view query);
-std::optional<ResultId> ParseResultKey(const std::string& key);
+// The keys <prefix><window>/<query>, which sort by window.
+struct WindowKeys {
+  std::string Key(Window window, std::string_view query) const;
+  KeyRange From(Window window) const;
+  KeyRange Before(Window window) const;
+  std::optional<ResultId> Parse(const std::string& key) const;
+
+  const char* prefix;
+};
+inline constexpr WindowKeys kResults{"results/"};
+
+// A key that holds a window. One that was never put holds 0.
+struct WindowMark {
+  Operation Read() const;
+  Operation Put(Window window) const;
+  static absl::StatusOr<Window> Decode(const std::vector<Entry>& found);
+
+  const char* key;
+};
+inline constexpr WindowMark kFloor{"floor"};
+// Spares a new stream node the search of older plans for results that are still owed.
+inline constexpr WindowMark kSettled{"settled"};
+
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry);
 
 // The reads that can start a transaction's branch, and what they found there.
@@ -69,10 +88,6 @@ std::vector<Operation> CursorReads();
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result);
 Operation CursorRead(const std::string& query);
 absl::StatusOr<Cursor> DecodeCursor(const Entry& entry);
-Operation SettledRead();
-absl::StatusOr<Window> DecodeSettled(const std::vector<Entry>& found);
-Operation FloorRead();
-absl::StatusOr<Window> DecodeFloor(const std::vector<Entry>& found);
 
 void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done);
 
@@ -86,9 +101,6 @@ struct NewResult {
 // cursor that it leaves. The caller adds each window's plan guard.
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
                  std::span<const NewResult> results, Nanos now);
-
-// Spares a new stream node the search of older plans for results that are still owed.
-Operation MarkSettled(Window window);
 
 // kNotFound if there is none.
 void ReadResult(Store& store, const std::string& query, Window window,

@@ -3,31 +3,14 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
-#include <ranges>
-
 #include "base/hash.h"
 #include "net/virtual_time.h"
 #include "store/memory_store.h"
-#include "store/result_reader.h"
 
 namespace needlepoint::store {
 namespace {
 
 using testing::ElementsAre;
-
-// Fails every third transaction.
-class FlakyStore : public MemoryStore {
- public:
-  using MemoryStore::MemoryStore;
-  void Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) override {
-    MemoryStore::Run(std::move(txn), [done, fail = ++calls_ % 3 == 0](auto result) {
-      done(fail ? absl::UnavailableError("no leader") : std::move(result));
-    });
-  }
-
- private:
-  int calls_ = 0;
-};
 
 class ResultLog : public testing::Test {
  protected:
@@ -57,16 +40,6 @@ class ResultLog : public testing::Test {
     time_.RunFor(0);
   }
 
-  absl::Status ReadPage(ResultReader& reader) {
-    absl::StatusOr<ResultReader::Page> page;
-    reader.Next([&](auto next) { page = next; });
-    time_.RunFor(MemoryStore::kWaitTimeout);
-    NP_RETURN_IF_ERROR(page.status());
-    EXPECT_LE(page->size(), ResultReader::kPageResults);
-    for (const StoredResult& result : *page) seen_[result.query].push_back(result.window);
-    return absl::OkStatus();
-  }
-
   std::string StoredHex(const std::string& key) {
     return absl::BytesToHexString(
         database_.Apply({.then = {{.range = {key}}}})->entries[0].at(0).value);
@@ -76,7 +49,6 @@ class ResultLog : public testing::Test {
   net::VirtualEnvironment environment_{time_};
   MemoryDatabase database_;
   MemoryStore store_{environment_, database_};
-  std::map<std::string, std::vector<Window>> seen_;
 };
 
 TEST_F(ResultLog, OnlyOneOfTwoRivalsCommits) {
@@ -128,46 +100,6 @@ TEST_F(ResultLog, FormatVersionOneIsStable) {
   EXPECT_EQ(compressed->window, 9);
   EXPECT_TRUE(absl::IsDataLoss(decode("02ac0200027b7d").status()));
   EXPECT_TRUE(absl::IsDataLoss(decode("01ac0205027b7d").status()));
-}
-
-TEST_F(ResultLog, ReaderHasNoGapOrRepeatThroughErrorsAndCompactions) {
-  FlakyStore flaky(environment_, database_);
-  ResultReader reader(environment_, flaky, 3);
-  std::map<std::string, Window> last = {{"fast", 700}, {"lagging", 3}, {"later", 2}};
-  Append("fast", 1, 700);
-  Append("lagging", 1, 3);
-  for (uint64_t step = 0; step < 200; ++step) {
-    for (auto& [query, window] : last) {
-      const Window count = Mix(step, window) % 50 == 0 ? 300 : Mix(step, window) % 3;
-      Append(query, window + 1, window + count);
-      window += count;
-    }
-    if (step % 7 == 6) {
-      ASSERT_TRUE(database_.Compact(database_.revision()).ok());
-    }
-    ASSERT_TRUE(ReadPage(reader).ok());
-  }
-  while (reader.through() < database_.revision()) ASSERT_TRUE(ReadPage(reader).ok());
-  for (const auto& [query, window] : last) {
-    EXPECT_TRUE(std::ranges::equal(seen_[query], std::views::iota(Window{3}, window + 1))) << query;
-  }
-}
-
-TEST_F(ResultLog, ReaderSelectsQueriesAndStartsAtTheOldestKept) {
-  Append("a", 1, 4);
-  Append("b", 1, 4);
-  DeleteBefore(3);
-  ResultReader reader(environment_, store_, 0, {"b"});
-  ASSERT_TRUE(ReadPage(reader).ok());
-  EXPECT_THAT(seen_, ElementsAre(testing::Pair("b", ElementsAre(3, 4))));
-}
-
-TEST_F(ResultLog, ReaderThatIsOvertakenByDeletionSaysSo) {
-  Append("q", 1, 600);
-  ResultReader reader(environment_, store_, 0);
-  ASSERT_TRUE(ReadPage(reader).ok());
-  DeleteBefore(500);
-  EXPECT_TRUE(absl::IsOutOfRange(ReadPage(reader)));
 }
 
 }  // namespace

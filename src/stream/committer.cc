@@ -99,7 +99,7 @@ void Committer::Send(Batch batch) {
   // Every result in the batch still stands, so one guard covers the plans of all.
   batch.txn.conditions.push_back(book_.plans().Guard(batch.latest));
   if (book_.settled() >= book_.cursors().settled + kSettledMarkStride) {
-    batch.txn.then.push_back(store::MarkSettled(book_.settled()));
+    batch.txn.then.push_back(store::kSettled.Put(book_.settled()));
   }
   batch.txn.otherwise = store::CursorReads();
   ++in_flight_;

@@ -41,7 +41,8 @@ void Runner::BeginFor(const Account& account, Window closed, bool able) {
   int backlog_runs = 0;
   for (const Debt& debt : account.debts) {
     if (debt.window > closed) return;
-    if (committer_.Holds(debt)) continue;
+    const Standby::Standing standing = standby_.StandingOf(account, debt);
+    if (standing == Standby::Standing::kNotYet || committer_.Holds(debt)) continue;
     if (slots_.contains({debt.window, debt.query->name})) {
       ++backlog_runs;
       continue;
@@ -49,7 +50,7 @@ void Runner::BeginFor(const Account& account, Window closed, bool able) {
     const bool has_turn = debt.window == closed || backlog_runs < kBacklogRunsPerQuery;
     const bool has_room = !committer_.Full() || &debt == &account.debts.front();
     if (!has_turn || !has_room) continue;
-    if (standby_.ShouldRun(account, debt, able)) {
+    if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(debt, able)) {
       ++backlog_runs;
       if (auto job = maker_.Make(debt)) slots_[{debt.window, debt.query->name}] = {std::move(job)};
     } else if (debt.window == closed && standby_.Looms(debt)) {

@@ -2,29 +2,30 @@
 
 namespace needlepoint::stream {
 
-bool Standby::ShouldRun(const Account& account, const Debt& debt, bool able) {
-  if (debt.rank == 0) return true;
-  if (context_.cluster.unpaced) return false;
+Standby::Standing Standby::StandingOf(const Account& account, const Debt& debt) const {
+  if (debt.rank == 0) return Standing::kDue;
+  if (context_.cluster.unpaced) return Standing::kNotYet;
   const Timing& timing = context_.timing;
-  const Nanos now = context_.clock.Trace();
   const Nanos close = timing.Close(debt.window);
   const Nanos seen_open = book_.LastSeenOpen(debt);
 
   // After an outage of the store every result is late, and the owners need time to catch up.
   const Nanos stuck_since = std::max({close, book_.LastStoreTrouble(), account.others_moved});
   const Nanos stuck_for = seen_open - stuck_since;
-  if (stuck_for >= timing.regardless + (debt.rank - 1) * timing.next_in_line) return true;
+  if (stuck_for >= timing.regardless + (debt.rank - 1) * timing.next_in_line) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
   const bool overdue =
       debt.rank <= kNearRank
-          ? std::max(seen_open, now - timing.store_patience) >= close + timing.overdue
+          ? std::max(seen_open, context_.clock.Trace() - timing.store_patience) >=
+                close + timing.overdue
           : stuck_for >= timing.overdue + (debt.rank - kNearRank) * timing.next_in_line;
-  if (!overdue && !account.last_was_ours) return false;
-  return PredecessorsYield(debt, able && now - book_.LastStoreTrouble() > timing.store_patience);
+  return overdue || account.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 
-bool Standby::PredecessorsYield(const Debt& debt, bool outrank_unable) {
+bool Standby::PredecessorsYield(const Debt& debt, bool able) {
+  const bool outrank_unable =
+      able && context_.clock.Trace() - book_.LastStoreTrouble() > context_.timing.store_patience;
   bool yield = true;
   // All are pinged at once, so that two dead nodes take no longer than one.
   for (uint32_t rank = 0; rank < debt.rank; ++rank) {
@@ -36,7 +37,7 @@ bool Standby::PredecessorsYield(const Debt& debt, bool outrank_unable) {
 }
 
 bool Standby::Looms(const Debt& debt) const {
-  if (debt.rank > kNearRank || context_.cluster.unpaced) return false;
+  if (debt.rank > kNearRank) return false;
   for (uint32_t rank = 0; rank < debt.rank; ++rank) {
     if (!peers_.Slow(debt.succession.NodeAt(rank))) return false;
   }

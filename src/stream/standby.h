@@ -12,9 +12,13 @@ class Standby {
   Standby(const Context& context, const DebtBook& book, Peers& peers)
       : context_(context), book_(book), peers_(peers) {}
 
-  // Whether to begin the debt's run now. Asking has the nodes before this one pinged, if it is
-  // time. `able`: this node reaches the store and most switches.
-  bool ShouldRun(const Account& account, const Debt& debt, bool able);
+  // Whether this node is to run the debt.
+  enum class Standing : uint8_t { kNotYet, kIfOthersYield, kDue };
+  Standing StandingOf(const Account& account, const Debt& debt) const;
+
+  // Pings the nodes before this one, if it is time. `able`: this node reaches the store and most
+  // switches.
+  bool PredecessorsYield(const Debt& debt, bool able);
 
   // All the nodes before this one are slow to answer, so the debt may soon be this node's.
   bool Looms(const Debt& debt) const;
@@ -25,8 +29,6 @@ class Standby {
 
  private:
   using Health = Peers::Health;
-
-  bool PredecessorsYield(const Debt& debt, bool outrank_unable);
 
   const Context& context_;
   const DebtBook& book_;

@@ -199,7 +199,7 @@ Window StreamNode::OldestOwnDebt() const {
   Window oldest = kNever;
   for (const auto& [name, account] : book_.accounts()) {
     const auto own = std::ranges::find_if(
- account.debts, [&](const Debt& debt) { return debt.rank == 0 && !committer_.Holds(debt); });
+        account.debts, [&](const Debt& debt) { return debt.rank == 0 && !committer_.Holds(debt); });
     if (own != account.debts.end()) oldest = std::min(oldest, own->window);
   }
   return oldest;

@@ -189,7 +189,7 @@ class Rig : public testing::Test {
 
   std::vector<Delivery> Results(const std::string& query) {
     std::vector<Delivery> results;
-    const auto stored = database_.Apply({.then = {store::Get(store::ResultsFrom(0))}});
+    const auto stored = database_.Apply({.then = {store::Get(store::kResults.From(0))}});
     for (const store::Entry& entry : stored->entries[0]) {
       const store::StoredResult result = *store::DecodeResult(entry);
       if (result.query != query) continue;

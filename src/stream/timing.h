@@ -43,9 +43,9 @@ struct Timing {
   Nanos clock_tolerance = std::max(Short(250), 25 * kMillisecond);
 
   Nanos pull_life = 800 * kMillisecond;
-  Nanos unpaced_pull_life = 10 * kSecond;  // A loaded machine may take this long to answer.
+  Nanos unpaced_pull_life = 10 * kSecond;   // A loaded machine may take this long to answer.
   Nanos brisk_replay = 100 * kMillisecond;  // Unpaced windows that take less share a commit.
-  Nanos transit = 250 * kMillisecond;      // The longest that the budget assumes for one way.
+  Nanos transit = 250 * kMillisecond;       // The longest that the budget assumes for one way.
   Nanos grant_life = pull_life + clock_tolerance + transit;
 
  private:

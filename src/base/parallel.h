@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -17,6 +18,18 @@ inline size_t CoreCount() {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof(allowed), &allowed) == 0) return CPU_COUNT(&allowed);
   return std::max(1U, std::thread::hardware_concurrency());
+}
+
+// What different threads write should lie this far apart.
+inline constexpr size_t kLineBytes = 64;
+
+// For a mutex that is held for microseconds, where a sleep would take far longer than the wait.
+inline std::unique_lock<std::mutex> LockEagerly(std::mutex& mutex) {
+  constexpr int kTriesBeforeSleep = 1'000;
+  for (int tries = 0; tries < kTriesBeforeSleep; ++tries) {
+    if (mutex.try_lock()) return {mutex, std::adopt_lock};
+  }
+  return std::unique_lock(mutex);
 }
 
 // Calls `absl::Status job(index, thread)` for each index below `count`, where `thread` is below

@@ -62,8 +62,6 @@ class CountingKernel final : public Kernel {
   };
   using KeyBuffer = std::array<uint32_t, kFixed ? kKeyWords : kMaxKeyWords>;
 
-  static constexpr uint64_t AllIf(bool condition) { return -uint64_t{condition}; }
-
   size_t KeyWords() const { return kFixed ? kKeyWords : layout_.key_words; }
   size_t PairWords() const { return kFixed ? kKeyWords + kTailWords : layout_.sources.size(); }
   size_t Measures() const { return kDistinct ? 1 : 1 + PairWords() - KeyWords(); }

@@ -1,7 +1,5 @@
 #include "pipeline/table_state.h"
 
-#include <hwy/cache_control.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -9,8 +7,6 @@
 
 namespace needlepoint::pipeline {
 namespace {
-
-constexpr int kTriesBeforeSleep = 1'000;
 
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
@@ -58,17 +54,6 @@ void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window)
     reserve_room[region].store(limits.spill_reserve, std::memory_order_relaxed);
     shared.spill_credit[region] = limits.Credit();
   }
-}
-
-// It is held for microseconds, and a sleep would take far longer.
-std::unique_lock<std::mutex> TableState::Lock() {
-  std::unique_lock lock(mutex_, std::defer_lock);
-  for (int tries = 0; tries < kTriesBeforeSleep; ++tries) {
-    if (lock.try_lock()) return lock;
-    hwy::Pause();
-  }
-  lock.lock();
-  return lock;
 }
 
 // What a kDistinct table spills is the update itself, whatever its slot holds.
@@ -124,21 +109,23 @@ bool TableState::PassMeter(uint32_t region) {
 
 // Two incumbents meet as a packet meets one: votes cancel, and the loser's counts lose their name.
 void TableState::MergeSlot(SlotView from, SlotView into) const {
-  const bool same = std::equal(from.key, from.key + layout.key_words, into.key);
+  uint32_t differs = 0;
+  for (uint32_t w = 0; w < layout.key_words; ++w) differs |= from.key[w] ^ into.key[w];
+  const bool same = differs == 0;
   const uint64_t theirs = from.elector->votes;
   const uint64_t ours = into.elector->votes;
-  const bool seats = into.totals[0] == 0 || (!same && theirs > ours);
-  into.elector->votes = same ? std::min<uint64_t>(ours + theirs, layout.most_votes)
-                             : std::max(ours, theirs) - std::min(ours, theirs);
-  if (seats) {
-    into.elector->fingerprint = from.elector->fingerprint;
-    std::copy_n(from.key, layout.key_words, into.key);
-  }
+  const uint64_t seats = AllIf((into.totals[0] == 0) | (!same & (theirs > ours)));
+  const uint64_t named = seats | AllIf(same);
+  const uint64_t left = std::max(ours, theirs) - std::min(ours, theirs);
+  into.elector->votes =
+      std::min<uint64_t>(left + (2 * std::min(ours, theirs) & AllIf(same)), layout.most_votes);
+  into.elector->fingerprint ^= (into.elector->fingerprint ^ from.elector->fingerprint) & seats;
+  for (uint32_t w = 0; w < layout.key_words; ++w)
+    into.key[w] ^= (into.key[w] ^ from.key[w]) & seats;
   for (uint32_t m = 0; m < layout.measures; ++m) {
     const query::Fold fold = layout.table.measures[m].fold;
     into.totals[m] = FoldStored(fold, into.totals[m], from.totals[m]);
-    into.counted[m] =
-        FoldStored(fold, seats ? 0 : into.counted[m], seats || same ? from.counted[m] : 0);
+    into.counted[m] = FoldStored(fold, into.counted[m] & ~seats, from.counted[m] & named);
   }
 }
 

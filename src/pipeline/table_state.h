@@ -15,12 +15,11 @@
 #include <string>
 #include <vector>
 
+#include "base/parallel.h"
 #include "pipeline/register_memory.h"
 #include "pipeline/sealed_table.h"
 
 namespace needlepoint::pipeline {
-
-inline constexpr size_t kLineBytes = 64;
 
 // Where the registers of one cell or pin lie.
 struct SlotView {
@@ -58,6 +57,9 @@ constexpr size_t SetWords(size_t pair_words) { return 2 * (1 + pair_words); }
 constexpr uint64_t InvertIfMin(query::Fold fold, uint64_t value) {
   return fold == query::Fold::kMin ? ~value : value;
 }
+
+// For choices that no branch predictor could foresee.
+constexpr uint64_t AllIf(bool condition) { return -uint64_t{condition}; }
 
 // Of two stored values.
 constexpr uint64_t FoldStored(query::Fold fold, uint64_t a, uint64_t b) {
@@ -120,7 +122,7 @@ struct TableState {
   void Begin(std::shared_ptr<const Refinement> refined, Window window);
   SealedTable Seal(std::vector<uint32_t>& scratch);
 
-  std::unique_lock<std::mutex> Lock();
+  std::unique_lock<std::mutex> Lock() { return LockEagerly(mutex_); }
 
   // Where the worker counts so many more updates: null until they are enough to repay a merge.
   Copy* CopyFor(int worker, uint32_t updates);

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
+
+#include "packet/lane_sharer.h"
 
 namespace needlepoint::switches {
 
@@ -15,23 +16,19 @@ struct Pump::Shared {
     lost = 0;
   }
 
-  // Takes one lane after another, until other workers have taken the rest.
-  void Work(int worker, Nanos until) {
+  void Work(int worker) {
     PacketBatch& batch = batches[worker];
-    for (size_t lane = next_lane++; lane < lanes.size(); lane = next_lane++) {
-      int64_t count = 0;
-      absl::Status read;
-      while (!stopped && (read = lanes[lane]->Read(until, batch)).ok() && batch.size > 0) {
-        plane->Process(batch, worker);
-        count += batch.size;
-      }
-      packets += count;
-      const std::scoped_lock lock(mutex);
-      status.Update(read);
+    int64_t count = 0;
+    while (sharer && !stopped && sharer->Read(worker, batch)) {
+      plane->Process(batch, worker);
+      count += batch.size;
     }
+    packets += count;
   }
 
   Slice EndSlice() {
+    if (sharer) status = sharer->status();
+    sharer.reset();
     uint64_t total = 0;
     for (const auto& lane : lanes) total += lane->Lost();
     return {status, std::exchange(lost, total) != total,
@@ -44,17 +41,16 @@ struct Pump::Shared {
   std::unique_ptr<pipeline::DataPlane> plane;
   uint64_t lost = 0;
   size_t working = 0;
-  std::atomic<size_t> next_lane = 0;
+  std::optional<LaneSharer> sharer;  // During a slice, unless the lanes have failed.
   std::atomic<int64_t> packets = 0;
   std::atomic<bool> stopped = false;
-  std::mutex mutex;  // Guards `status` while workers run.
   absl::Status status;
 };
 
 Pump::Pump(const net::Cluster& cluster, uint32_t index, net::Environment& environment, Lanes lanes,
            int workers, OpenLanes reopen)
     : environment_(environment), shared_(std::make_shared<Shared>()) {
-  workers = std::max(1, std::min<int>(workers, lanes.size()));
+  workers = std::max(1, workers);
   shared_->lanes = std::move(lanes);
   shared_->reopen = std::move(reopen);
   shared_->batches.resize(workers);
@@ -82,14 +78,13 @@ void Pump::Begin(Opening opening, std::function<void(absl::Status)> done) {
 }
 
 void Pump::Run(Nanos until, std::function<void(Slice)> done) {
-  shared_->next_lane = shared_->status.ok() ? 0 : shared_->lanes.size();
+  if (shared_->status.ok()) shared_->sharer.emplace(shared_->lanes, until, shared_->batches.size());
   shared_->working = shared_->batches.size();
   const auto worker_done = [this, done = std::move(done)] {
     if (--shared_->working == 0) done(shared_->EndSlice());
   };
   for (int worker = 0; worker < std::ssize(shared_->batches); ++worker) {
-    environment_.Offload([shared = shared_, worker, until] { shared->Work(worker, until); },
-                         worker_done);
+    environment_.Offload([shared = shared_, worker] { shared->Work(worker); }, worker_done);
   }
 }
 

@@ -3,12 +3,12 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
-#include <atomic>
 #include <chrono>
 #include <ctime>
 #include <thread>
 
 #include "base/hash.h"
+#include "packet/lane_sharer.h"
 #include "pipeline/data_plane.h"
 #include "planning/planner.h"
 #include "traffic/scenario.h"
@@ -25,11 +25,10 @@ struct Work {
   Clock::duration processing{};
 };
 
-Work Pump(PacketSource& lane, Nanos until, pipeline::DataPlane& plane, int worker, Work work) {
+Work Pump(LaneSharer& lanes, pipeline::DataPlane& plane, int worker) {
   const auto batch = std::make_unique<PacketBatch>();
-  for (Clock::time_point start = Clock::now();;) {
-    NP_CHECK(lane.Read(until, *batch).ok());
-    if (batch->size == 0) return work;
+  Work work;
+  for (Clock::time_point start = Clock::now(); lanes.Read(worker, *batch);) {
     const Clock::time_point read = Clock::now();
     plane.Process(*batch, worker);
     work.packets += batch->size;
@@ -37,21 +36,19 @@ Work Pump(PacketSource& lane, Nanos until, pipeline::DataPlane& plane, int worke
     start = Clock::now();
     work.processing += start - read;
   }
+  return work;
 }
 
 Work PumpAll(Lanes& lanes, Nanos until, pipeline::DataPlane& plane, int workers) {
   std::vector<Work> works(workers);
-  std::atomic<size_t> next = 0;
+  LaneSharer sharer(lanes, until, workers);
   std::vector<std::jthread> threads;
   threads.reserve(workers);
   for (int worker = 0; worker < workers; ++worker) {
-    threads.emplace_back([&, worker] {
-      for (size_t lane = next++; lane < lanes.size(); lane = next++) {
-        works[worker] = Pump(*lanes[lane], until, plane, worker, works[worker]);
-      }
-    });
+    threads.emplace_back([&, worker] { works[worker] = Pump(sharer, plane, worker); });
   }
   threads.clear();
+  NP_CHECK(sharer.status().ok());
   Work all;
   for (const Work& work : works) {
     all = {all.packets + work.packets, all.reading + work.reading,

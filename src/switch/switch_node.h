@@ -15,9 +15,8 @@ namespace needlepoint::switches {
 // A window is answered as complete only if all its packets went through the data plane.
 class SwitchNode : public net::Node {
  public:
-  // The environment needs `workers` threads to offload to, and one more. Workers share the lanes,
-  // so more workers than lanes do not help. With `reopen`, the switch recovers from a read error,
-  // and from a clock that was far ahead.
+  // The environment needs `workers` threads to offload to, and one more. With `reopen`, the
+  // switch recovers from a read error, and from a clock that was far ahead.
   SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
              store::Store& store, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr);
 

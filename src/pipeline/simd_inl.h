@@ -28,7 +28,7 @@ HWY_INLINE Vector Broadcast(uint32_t value) { return hn::Set(Tag(), value); }
 HWY_INLINE Vector Load(const uint32_t* from) { return hn::LoadU(Tag(), from); }
 HWY_INLINE void Store(Vector vector, uint32_t* to) { hn::StoreU(vector, Tag(), to); }
 
-// Highway's Iota goes through memory, a lane at a time.
+// Highway's Iota fills an array, a lane at a time.
 HWY_INLINE Vector Numbered(uint32_t first) {
   static constexpr auto kSteps =
       std::to_array<uint32_t>({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});

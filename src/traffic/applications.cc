@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/status.h"
-#include "packet/protocols.h"
 
 namespace needlepoint::traffic {
 namespace {

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "packet/protocols.h"
 #include "traffic/headers.h"
 #include "traffic/random.h"
 
@@ -59,7 +60,7 @@ double FlowShare(const Application& application, uint32_t packets);
 
 // These two come at a rate of their own.
 inline constexpr Application kTelnetSession = {Pattern::kTelnet, kTelnetPort};
-inline constexpr Application kLongDnsLookup = {Pattern::kLongDnsQuery, 53};
+inline constexpr Application kLongDnsLookup = {Pattern::kLongDnsQuery, kDnsPort};
 
 // All that is needed to write any packet of a flow.
 struct alignas(16) FlowState {

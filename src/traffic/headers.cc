@@ -14,7 +14,6 @@ using namespace std::string_view_literals;
 
 constexpr uint32_t kFirstFragmentBytes = 1'400;  // With the UDP header.
 constexpr uint32_t kLastFragmentBytes = 600;
-constexpr uint32_t kFragmentHeaderBytes = 8;
 constexpr uint32_t kPingDataBytes = 56;
 
 // Each '#' becomes a letter. A DNS message is an id, flags, four counts, a question, any answer.
@@ -64,7 +63,7 @@ Packet MakeFragment(const Flow& flow, bool first) {
   packet.SetBits(Field::kNetFragment, 1);
   if (flow.source.v6) {
     packet.SetBits(Field::kIpv6Nxt, kProtoFragment);
-    Lengthen(packet, kFragmentHeaderBytes);
+    Lengthen(packet, kExtensionUnitBytes);
   } else if (first) {
     packet.SetBits(Field::kIpFlagsMf, 1);
   } else {

@@ -64,6 +64,10 @@ absl::StatusOr<std::filesystem::path> FindProgram(const std::string& name);
 // To the hard limit.
 void RaiseOpenFileLimit();
 
+// Asks that this thread, while it waits in line for a core, get turns of this length and
+// correspondingly fewer. Linux before 6.12 ignores that.
+void AskForTurnsOf(Nanos length);
+
 struct ResourceUse {
   Nanos cpu = 0;
   int64_t peak_memory_bytes = 0;

@@ -3,9 +3,16 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/process.h"
 #include "packet/lane_sharer.h"
 
 namespace needlepoint::switches {
+namespace {
+
+// Unpaced switches often outnumber the cores, and each turn starts by refilling the caches.
+constexpr Nanos kUnpacedTurn = 50 * kMillisecond;
+
+}  // namespace
 
 struct Pump::Shared {
   void Reopen() {
@@ -17,6 +24,7 @@ struct Pump::Shared {
   }
 
   void Work(int worker) {
+    if (unpaced) AskForTurnsOf(kUnpacedTurn);
     PacketBatch& batch = batches[worker];
     int64_t count = 0;
     while (sharer && !stopped && sharer->Read(worker, batch)) {
@@ -35,6 +43,7 @@ struct Pump::Shared {
             std::ranges::all_of(lanes, &PacketSource::CanWait)};
   }
 
+  bool unpaced = false;
   Lanes lanes;
   OpenLanes reopen;
   std::vector<PacketBatch> batches;  // By worker.
@@ -51,6 +60,7 @@ Pump::Pump(const net::Cluster& cluster, uint32_t index, net::Environment& enviro
            int workers, OpenLanes reopen)
     : environment_(environment), shared_(std::make_shared<Shared>()) {
   workers = std::max(1, workers);
+  shared_->unpaced = cluster.unpaced;
   shared_->lanes = std::move(lanes);
   shared_->reopen = std::move(reopen);
   shared_->batches.resize(workers);

@@ -102,6 +102,8 @@ bool TableState::PassReserve(uint32_t region, Words pair) {
 
 bool TableState::PassMeter(uint32_t region) {
   if (spill_room[region].load(std::memory_order_relaxed) <= 0) return false;
+  // A spent meter is only read, so that workers do not fight over its line.
+  if (spill_room[region].load(std::memory_order_relaxed) <= 0) return false;
   const int64_t room = spill_room[region].fetch_sub(1, std::memory_order_relaxed);
   if (room > layout.regions[region].pool_draw) return true;
   return room > 0 && pool_room.fetch_sub(1, std::memory_order_relaxed) > 0;

@@ -125,6 +125,7 @@ class KeyedReader : public Reader {
   void FetchKey(KeyRecord& key, RoundBuilder& round);
 
   // keyed_skims.cc
+  int64_t BoundToPass(const KeyRecord& key) const;
   double HeldInSample(const KeyRecord& key, uint32_t s, int extra) const;
   int SkimHalvings(const KeyRecord& key) const;
   bool IsBeyondProof(const KeyRecord& key) const;

@@ -271,7 +271,8 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;
   if (ledger_.IsDistinct() && (quiet_ || !style_.scans)) {
-    const int64_t proof = quiet_ ? SampledProvingMoreThan(*quiet_, key.shift) : style_.enough;
+    const int64_t bound = BoundToPass(key);
+    const int64_t proof = bound >= 0 ? SampledProvingMoreThan(bound, key.shift) : 0;
     const int64_t wanted =
         held < proof ? (proof - held) * 9 / 8 + 16 : std::max(kFirstElementBatch, 2 * held);
     batch = wanted << std::min(key.fetches, 16);

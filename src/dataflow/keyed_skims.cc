@@ -19,6 +19,13 @@ constexpr int64_t kRepeatDivisor = 2;
 
 }  // namespace
 
+// A count that would decide the key's row if it were proved to be over it; 0 or less if unknown.
+int64_t KeyedReader::BoundToPass(const KeyRecord& key) const {
+  if (quiet_) return *quiet_;
+  if (key.likely_under <= 0) return style_.enough - 1;
+  return MostElements(key.likely_under + 1, key.shift) - 1;
+}
+
 // How many of the key's spills there are likely to be in a sample 2^extra times thinner.
 double KeyedReader::HeldInSample(const KeyRecord& key, uint32_t s, int extra) const {
   const Held& spills = key.at.Find(s)->spills;
@@ -33,7 +40,8 @@ double KeyedReader::HeldInSample(const KeyRecord& key, uint32_t s, int extra) co
 
 // The most times that the sample can be halved and still be likely to prove the count.
 int KeyedReader::SkimHalvings(const KeyRecord& key) const {
-  if (!quiet_ || !ledger_.IsDistinct() || key.skim_shift > 0 ||
+  const int64_t bound = BoundToPass(key);
+  if (bound <= 0 || !ledger_.IsDistinct() || key.skim_shift > 0 ||
       !setup_.run->levers.sampled_distinct) {
     return 0;
   }
@@ -42,7 +50,7 @@ int KeyedReader::SkimHalvings(const KeyRecord& key) const {
   for (int extra = 1; key.shift + extra <= int{pipeline::kMaxSampleShift}; ++extra) {
     double held = 0;
     for (const uint32_t s : holding) held += HeldInSample(key, s, extra);
-    const auto proof = static_cast<double>(SampledProvingMoreThan(*quiet_, key.shift + extra));
+    const auto proof = static_cast<double>(SampledProvingMoreThan(bound, key.shift + extra));
     if (held >= kSkimMargin * proof + kSkimDeviations * std::sqrt(proof)) best = extra;
     if (best < extra && extra >= pipeline::kReserveShift) break;
   }

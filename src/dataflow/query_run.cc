@@ -26,6 +26,7 @@ constexpr int64_t kBulkTuples = 20'000;
 constexpr int64_t kPartMargin = 3;
 constexpr int64_t kMostParts = 12;
 constexpr int64_t kMostPartsForSamples = 24;  // Naming a key takes hundreds of them.
+constexpr int64_t kSplitGain = 2;
 constexpr size_t kFewestDoubtsToSplit = 8;
 constexpr int64_t kFewestPartTuples = 3;  // In its answer.
 
@@ -99,7 +100,7 @@ class Run : public QueryRun {
     for (const PartOutcome& part : adopted_) Append(part, all);
     if (!adopted_.empty()) {
       AddLessons(adopted_, *setup_.layouts[0].program, outcome);
-      outcome.hints = setup_.hints;  // This run saw too little to learn from.
+      if (triage_) outcome.hints = setup_.hints;  // Its scan was too short to learn from.
     }
     outcome.usage.exact = std::ranges::all_of(all.seen, &Row::IsExact);
     outcome.usage.throttled = all.stopped == Reason::kThrottled;
@@ -116,11 +117,14 @@ class Run : public QueryRun {
     if (!readers_.IsDivisible() || IsPart() || lent_ != 0 || rounds_ == 0 || helpers < 2) return {};
     const KeyedReader& leader = *readers_.leader();
     Price(budget);
-    // A few costly keys would cost a part as much, and all that is known would be asked again.
-    const bool many = starved_ && proposals_.size() >= kFewestDoubtsToSplit;
-    if (!(many || triage_) || leader.IsFlooded()) return {};
+    if (!(starved_ || triage_) || leader.IsFlooded()) return {};
     const int64_t most = leader.IsDistinct() ? kMostPartsForSamples : kMostParts;
     const int64_t price = std::max(leader.ScanPrice(), Build(budget * most, true).granted());
+    // Parts ask again for all that is known, and have no reservation. A price is also only the most
+    // that a round can cost, and a few costly keys would cost a part as much.
+    const bool pays =
+        price > kSplitGain * (budget + tuples_) && proposals_.size() >= kFewestDoubtsToSplit;
+    if (!triage_ && !pays) return {};
     const std::vector<pipeline::Slices> parts = DivideRegions(
         leader.map().view().regions.size(),
         std::min<size_t>(std::clamp<int64_t>(kPartMargin * price / budget, 2, most), helpers));

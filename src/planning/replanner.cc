@@ -18,6 +18,9 @@ constexpr int64_t kTupleGrowthPercent = 85;
 constexpr Window kLazyWindows = 10;  // Between plans that only save room or tuples.
 constexpr int kMaxRefinements = 16;  // Coarse queries tried in one call.
 constexpr int kWorthwhileThriftSteps = 2;
+constexpr uint8_t kHarmlessThrift = 3;
+constexpr int64_t kTemperedGrowth = 2;
+constexpr int64_t kModestAmount = 128;
 
 Network WithHeadroom(Network network) {
   int64_t& bits = network.config.limits.register_bits_per_stage;
@@ -34,6 +37,20 @@ PlannedQuery WithinNeeds(PlannedQuery revised, const PlannedQuery& before) {
     }
   }
   return revised;
+}
+
+// A tap that was sized without measurements may grow freely.
+void Temper(const PlannedQuery& before, PlannedQuery& revised) {
+  for (size_t i = 0; i < revised.taps.size(); ++i) {
+    if (before.taps[i].load.small) continue;
+    for (const auto room : {&Tap::need, &Tap::want}) {
+      for (const auto part : {&Room::cells, &Room::cache_slots, &Room::spills}) {
+        int64_t& amount = revised.taps[i].*room.*part;
+        amount =
+            std::min(amount, kTemperedGrowth * std::max(before.taps[i].*room.*part, kModestAmount));
+      }
+    }
+  }
 }
 
 int64_t NeededSlots(const PlannedQuery& query) {
@@ -59,10 +76,19 @@ Replanner::Replanner(const Training& training, const Network& network)
     : training_(training), network_(network), with_headroom_(WithHeadroom(network)) {}
 
 std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<History>& histories) {
-  const std::vector<Revised> revisions = FindRevisions(current, histories);
+  std::vector<Revised> revisions = FindRevisions(current, histories);
   const bool new_roster = last_roster_.exchange(RosterOf(current)) != RosterOf(current);
   if (revisions.empty() && !new_roster) return std::nullopt;
 
+  std::optional<Plan> plan = WithRevisions(current, revisions);
+  if (!plan || plan->thrift <= std::max(current.thrift, kHarmlessThrift)) return plan;
+  // The room would come from queries that are doing well, as when a surge hits a hundred others.
+  for (auto& [index, revision] : revisions) Temper(current.queries[index], revision.query);
+  return WithRevisions(current, revisions);
+}
+
+std::optional<Plan> Replanner::WithRevisions(const Plan& current,
+                                             const std::vector<Revised>& revisions) const {
   Plan plan = current;
   bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
   if (changed) ApplyReservations(revisions, plan);

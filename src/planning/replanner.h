@@ -24,6 +24,8 @@ class Replanner {
   };
 
   std::vector<Revised> FindRevisions(const Plan& plan, const std::vector<History>& histories) const;
+  std::optional<Plan> WithRevisions(const Plan& current,
+                                    const std::vector<Revised>& revisions) const;
   bool ApplyRooms(std::vector<Revised> revisions, Plan& plan) const;
   void ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const;
   bool Refine(Plan& plan) const;

@@ -19,6 +19,20 @@ struct Span {
   Nanos end = 0;
 };
 
+using Action = std::function<void(World&)>;
+
+Action Pausing(NodeId node) {
+  return [node](World& world) {
+    if (World::Process* process = world.Find(node)) process->environment->Pause();
+  };
+}
+
+Action Resuming(NodeId node) {
+  return [node](World& world) {
+    if (World::Process* process = world.Find(node)) process->environment->Resume();
+  };
+}
+
 class Scheduler {
  public:
   Scheduler(World& world, Dice dice) : world_(world), dice_(dice) {}
@@ -40,6 +54,7 @@ class Scheduler {
       Sometimes(12 * kSecond, "store outage", &Conditions::store_down);
       Sometimes(12 * kSecond, "erratic store", &Conditions::store_erratic);
       if (dice_.Percent(25)) RestartEverything();
+      if (dice_.Percent(25)) Overload();
     }
     return std::move(schedule_);
   }
@@ -54,13 +69,20 @@ class Scheduler {
     return {start, std::min(start + length, kHealed)};
   }
 
-  void During(Span span, const std::string& kind, const std::string& detail,
-              const std::function<void(World&)>& begin, const std::function<void(World&)>& end) {
+  void During(Span span, const std::string& kind, const std::string& detail, const Action& begin,
+              const Action& end) {
     if (span.start >= span.end) return;
+    Note(span, kind, detail);
+    Between(span, begin, end);
+  }
 
+  void Note(Span span, const std::string& kind, const std::string& detail) {
     schedule_.log.push_back(fmt::format("{:6.3f} to {:6.3f}: {} {}", Seconds(span.start),
                                         Seconds(span.end), kind, detail));
     ++world_.history().counters["fault: " + kind];
+  }
+
+  void Between(Span span, const Action& begin, const Action& end) {
     net::VirtualTime& time = world_.time();
     time.After(span.start - time.Now(), [&world = world_, begin] { begin(world); });
     time.After(span.end - time.Now(), [&world = world_, end] { end(world); });
@@ -104,7 +126,7 @@ class Scheduler {
         return Crash(node, span, name);
       case 2:
       case 3:
-        return Pause(node, span, name);
+        return During(span, "pause", name, Pausing(node), Resuming(node));
       case 4:
         return Partition(node, span, name);
       case 5:
@@ -132,17 +154,6 @@ class Scheduler {
         [node](World& world) { world.Boot(node); });
   }
 
-  void Pause(NodeId node, Span span, const std::string& name) {
-    During(
-        span, "pause", name,
-        [node](World& world) {
-          if (World::Process* process = world.Find(node)) process->environment->Pause();
-        },
-        [node](World& world) {
-          if (World::Process* process = world.Find(node)) process->environment->Resume();
-        });
-  }
-
   // From all switches, all stream nodes or both; one way or both.
   void Partition(NodeId node, Span span, const std::string& name) {
     const uint32_t ways = 1 + dice_.Below(3);
@@ -164,6 +175,21 @@ class Scheduler {
     const Span span = SpanAfter(dice_.Between(kFirstFault, kHealed - 10 * kSecond), 8 * kSecond);
     for (const Role role : {Role::kSwitch, Role::kStream, Role::kPlanner}) {
       for (const NodeId node : world_.Nodes(role)) Crash(node, span, "of everything");
+    }
+  }
+
+  // As on a machine with several times more work than cores: every process runs in snatches.
+  void Overload() {
+    const Span span = SpanAfter(dice_.Between(kFirstFault, kHealed - 15 * kSecond), 20 * kSecond);
+    Note(span, "overload", "of everything");
+    for (const Role role : {Role::kSwitch, Role::kStream, Role::kPlanner}) {
+      for (const NodeId node : world_.Nodes(role)) {
+        for (Nanos start = span.start; start < span.end;) {
+          const Nanos end = std::min(start + dice_.Between(0, 2 * kSecond), span.end);
+          Between({start, end}, Pausing(node), Resuming(node));
+          start = end + dice_.Between(kMillisecond, kSecond / 4);
+        }
+      }
     }
   }
 

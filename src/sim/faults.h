@@ -12,7 +12,7 @@ namespace needlepoint::sim {
 enum class Severity : uint8_t {
   kNodes,     // Two stream nodes and one planner at a time, and elections in the store.
   kSwitches,  // Any switches, and a network that loses, repeats, reorders and delays.
-  kAnything,  // Any number of nodes, long outages of the store, and a restart of everything.
+  kAnything,  // Any number of nodes, outages of the store, overload, and a restart of everything.
 };
 
 struct Schedule {

@@ -10,7 +10,7 @@ constexpr Nanos kPrompt = 3 * kSecond;  // From the close to the commit, when a 
 struct Outcome {
   bool exact = false;
   Nanos delay = 0;
-  int64_t tuples = 0;
+  bool light = false;  // It took one node half a second's share at most.
 };
 using Outcomes = std::map<std::string, Outcome>;  // By query.
 
@@ -35,12 +35,17 @@ Outcomes RunThrough(const Workload& workload, Dice dice, Window window,
     Strike(world, *failure);
   }
   world.time().RunUntil(CloseOf(window + 2));
+  const Config& config = workload.cluster.config;
+  History& history = world.history();
   Outcomes outcomes;
-  for (const auto& [result, time, node] : world.history().commits) {
+  for (const auto& [result, time, node] : history.commits) {
     if (result.window != window) continue;
-    outcomes[result.query] = {nlohmann::json::parse(result.line)["status"] == "exact",
-                              time - CloseOf(window),
-                              world.history().tuples[{result.query, window}]};
+    const std::pair slot(result.query, window);
+    outcomes[result.query] = {
+        .exact = nlohmann::json::parse(result.line)["status"] == "exact",
+        .delay = time - CloseOf(window),
+        .light = !history.split_runs.contains(slot) &&
+                 history.tuples[slot] <= config.budget / config.stream_nodes / 2};
   }
   return outcomes;
 }
@@ -82,7 +87,7 @@ std::vector<Violation> CheckPeak(const Workload& workload, Dice dice, Counters& 
     }
     if (!before.exact) continue;
     const Outcome& after = failed.at(query);
-    const bool light = before.tuples <= config.budget / config.stream_nodes / 2;
+    const bool light = before.light;
     ++counters[fmt::format("peak: {} results {} by a failure", light ? "light" : "heavy",
                            !after.exact            ? "degraded"
                            : after.delay > kPrompt ? "delayed past 3 s"

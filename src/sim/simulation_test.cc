@@ -38,7 +38,9 @@ TEST_F(Simulation, EveryPromiseHolds) {
   for (const char* rare :
        {"spills fetched", "program swaps", "takeovers and returns", "failed compare-and-swaps",
         "unacknowledged writes", "requests retried", "watches resumed", "results: exact",
-        "results: throttled", "results: switch_missing", "fault: clock step"}) {
+        "results: throttled", "results: switch_missing", "fault: clock step", "fault: overload",
+        "parts: answered", "peak: exact results that the surge misses",
+        "peak: light results left exact and prompt by a failure"}) {
     EXPECT_GT(campaign.counters[rare], 0) << rare;
   }
 }

@@ -8,7 +8,8 @@ namespace {
 constexpr Window kMemoryWindows = 10;
 constexpr int64_t kFadePercent = 75;  // What is left of a peak after a window.
 constexpr int64_t kMarginPercent = 150;
-constexpr int64_t kColdFactor = 3;  // Without hints, a run costs more than the plan expects.
+constexpr int64_t kUsualRounds = 3;  // Each takes a tuple a switch, even if it finds nothing.
+constexpr int64_t kColdFactor = 3;   // Without hints, a run costs more than the plan expects.
 
 }  // namespace
 
@@ -77,9 +78,9 @@ const JobMaker::Memory* JobMaker::Recall(const planning::PlannedQuery& query) co
 
 int64_t JobMaker::Usual(const planning::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
-  const int64_t one_more_read = context_.switches();
-  if (memory == nullptr) return kColdFactor * query.expected_tuples + one_more_read;
-  return memory->tuples.value_or(0) * kMarginPercent / 100 + one_more_read;
+  const int64_t reports = kUsualRounds * context_.switches();
+  if (memory == nullptr) return kColdFactor * query.expected_tuples + reports;
+  return memory->tuples.value_or(0) * kMarginPercent / 100 + reports;
 }
 
 bool JobMaker::RanSince(const planning::PlannedQuery& query, Window window) const {

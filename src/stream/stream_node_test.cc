@@ -155,6 +155,79 @@ TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   EXPECT_GT(PeakIntake(0), 1'500);
 }
 
+TEST_F(StreamNodeTest, GluttonsLeaveALightQueryWhatItUsuallyNeeds) {
+  cluster_.config.budget = 2'000;
+  std::vector<planning::PlannedQuery> queries = {Query("unreserved", 0, 45)};
+  Publish(kFirst, queries);
+  for (int i = 0; i < 12; ++i) queries.push_back(Query(fmt::format("glutton_{}", i), 0, 100'000));
+  Publish(kFirst + 1, queries);
+  Launch(1, 10);
+  ExpectExact("unreserved", 8, kSecond);
+}
+
+TEST_F(StreamNodeTest, RoomIsKeptForTheQueriesOfANodeThatFallsSilent) {
+  cluster_.config.budget = 4'000;
+  planning::PlannedQuery orphan = Query("orphan", 0, 45);
+  orphan.reservation = orphan.expected_tuples = 500;
+  Publish(kFirst, {orphan, Query("glutton", 1, 100'000)});
+  Launch(2, 10);
+  time_.RunUntil(Close(kFirst + 2));
+  hosts_[0].process.reset();
+  ExpectExact("orphan", 8, 2 * kSecond);
+}
+
+TEST_F(StreamNodeTest, IdlePeersRunWhatIsTooMuchForOneShare) {
+  cluster_.config.budget = 8'000;
+  Publish(kFirst, {Divisible("wide", 0), Query("light", 1), Query("glutton", 2, 100'000)});
+  Launch(8, 4);
+  ExpectExact("wide", 6, 3 * kSecond);
+  ExpectExact("light", 6, 300 * kMillisecond);
+  for (uint32_t index = 0; index < 8; ++index) EXPECT_LE(PeakIntake(index), 1'000);
+}
+
+TEST_F(StreamNodeTest, APartIsRunAgainWhenItsPeerDiesOrItsOwner) {
+  cluster_.config.budget = 24'000;
+  Publish(kFirst, {Divisible("wide", 0)});
+  Launch(24, 4);
+  for (uint32_t index = 0; index < 24; ++index) {
+    time_.RunUntil(Close(kFirst + 2 * index) + 200 * kMillisecond + index % 4 * kOneWay * 4);
+    hosts_[index].process.reset();
+    time_.RunFor(kWindow);
+    Boot(index);
+  }
+  ExpectExact("wide", 48, 2 * kWindow);
+}
+
+TEST_F(StreamNodeTest, UnpacedPeersHelpAfterTheirOwnWorkAndReportTheTuples) {
+  cluster_.unpaced = true;
+  cluster_.config.budget = 8'000;
+  Publish(kFirst, {Divisible("wide", 0)});
+  Launch(8, 4);
+  for (uint32_t index = 0; index < 8; ++index) {
+    Post({messages::Role::kConductor}, index, messages::Proceed{kFirst}, 0);
+  }
+  time_.RunFor(10 * kSecond);
+  ASSERT_EQ(dones_.size(), 8);
+  EXPECT_TRUE(Results("wide").at(0).exact);
+  EXPECT_GE(reported_tuples_, 4 * 1'280);
+}
+
+TEST_F(StreamNodeTest, ABriskReplayCommitsEveryWindowInFewTransactions) {
+  cluster_.unpaced = true;
+  constexpr int kWindows = 200;
+  Publish(kFirst, {Query("a", 0, 0)});
+  Launch(1, 1);
+  const store::Revision plans = database_.revision();
+  for (Window window = kFirst; window < kFirst + kWindows; ++window) {
+    Post({messages::Role::kConductor}, 0, messages::Proceed{window, plans}, 0);
+    time_.RunFor(kOneWay + kMillisecond);
+    ASSERT_EQ(dones_.back().window, window);
+  }
+  time_.RunFor(kSecond);
+  EXPECT_EQ(Results("a").size(), kWindows);
+  EXPECT_LT(database_.revision() - plans, kWindows / 10);
+}
+
 TEST_F(StreamNodeTest, PingsThatPileUpDuringAPauseFitInTheShare) {
   cluster_.config.budget = 8'000;
   Publish(kFirst, {Query("a", 0, 100'000), Query("b", 1, 100'000), Query("c", 2, 100'000),

@@ -3,8 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <nlohmann/json.hpp>
 
+#include "dataflow/parts.h"
 #include "net/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
@@ -12,14 +14,18 @@
 
 namespace needlepoint::stream {
 
-// Needs `appetite` records from every switch, over three rounds or more.
+inline constexpr uint64_t kDivisible = 1;
+
+// Needs so many records from every switch, over three rounds or more. The number travels in its
+// only leaf's view, and the leaf's tap says whether it is kDivisible.
 class ScriptedRun : public dataflow::QueryRun {
  public:
-  ScriptedRun(size_t switches, int64_t appetite, std::function<void()> on_round)
+  ScriptedRun(const dataflow::RunSetup& setup, std::function<void()> on_round)
       : on_round_(std::move(on_round)),
-        round_size_((appetite + 2) / 3),
-        needed_(switches, appetite),
-        away_(switches) {}
+        leaf_(setup.layouts[0].query->leaves[0]),
+        round_size_((AppetiteOf(setup.slices) + 2) / 3),
+        needed_(setup.topology->switches.size(), AppetiteOf(setup.slices)),
+        away_(needed_.size()) {}
 
   int64_t Wanted(int64_t budget) override {
     int64_t wanted = 0;
@@ -47,23 +53,31 @@ class ScriptedRun : public dataflow::QueryRun {
   }
   void GiveUp(uint32_t index) override { away_[index] = true; }
   dataflow::Outcome Finish(std::optional<query::Reason> stopped, size_t /*max_rows*/) override {
-    dataflow::Outcome outcome;
+    dataflow::Outcome outcome{.usage = {.throttled = stopped == query::Reason::kThrottled}};
     if (std::ranges::max(needed_) > 0) {
       outcome.result.affected = {{.reason = stopped.value_or(query::Reason::kSwitchMissing)}};
     }
     return outcome;
   }
-  std::vector<pipeline::Slices> Split(int64_t /*budget*/, size_t /*helpers*/) override {
-    return {};
+  std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) override {
+    if (leaf_.tap != kDivisible || needed_[0] * std::ssize(needed_) <= budget) return {};
+    return dataflow::DivideRegions(pipeline::kSlices, helpers);
   }
   dataflow::PartOutcome FinishPart(std::optional<query::Reason> stopped,
                                    int64_t /*max_tuples*/) override {
-    return {.stopped = stopped};
+    return {.stopped = std::ranges::max(needed_) > 0 ? stopped : std::nullopt};
   }
-  void Adopt(pipeline::Slices /*slices*/, dataflow::PartOutcome /*part*/) override {}
+  void Adopt(pipeline::Slices slices, dataflow::PartOutcome part) override {
+    for (int64_t& needed : needed_) needed -= part.stopped ? 0 : AppetiteOf(slices);
+  }
 
  private:
+  int64_t AppetiteOf(pipeline::Slices slices) const {
+    return static_cast<int64_t>(leaf_.view * std::popcount(slices) / pipeline::kSlices);
+  }
+
   std::function<void()> on_round_;
+  dataflow::Leaf leaf_;
   int64_t round_size_;
   std::vector<int64_t> needed_;
   std::vector<bool> away_;
@@ -115,9 +129,15 @@ class Rig : public testing::Test {
 
   static Nanos Close(Window window) { return (window + 1) * kWindow; }
 
-  // A run's appetite travels in its only leaf's view.
   static planning::PlannedQuery Query(std::string name, uint32_t owner, uint64_t appetite = 3) {
     return {.name = std::move(name), .split = {.leaves = {{.view = appetite}}}, .owner = owner};
+  }
+
+  // It needs five seconds of a share of 1,000 tuples, at four switches.
+  static planning::PlannedQuery Divisible(std::string name, uint32_t owner) {
+    planning::PlannedQuery query = Query(std::move(name), owner, 1'280);
+    query.split.leaves[0].tap = kDivisible;
+    return query;
   }
 
   void Publish(Window from, std::vector<planning::PlannedQuery> queries) {
@@ -144,12 +164,11 @@ class Rig : public testing::Test {
     environment = std::make_unique<net::VirtualEnvironment>(
         time_, std::bind_front(&Rig::Route, this, index), time_.Now());
     store = std::make_unique<FallibleStore>(*environment, database_, host.store_down);
-    node = std::make_unique<StreamNode>(
-        cluster_, index, *environment, *store, [this, &host](const dataflow::RunSetup& setup) {
-          ++host.runs;
-          return std::make_unique<ScriptedRun>(switches_.size(),
-                                               setup.layouts[0].query->leaves[0].view, on_round_);
-        });
+    node = std::make_unique<StreamNode>(cluster_, index, *environment, *store,
+                                        [this, &host](const dataflow::RunSetup& setup) {
+                                          ++host.runs;
+                                          return std::make_unique<ScriptedRun>(setup, on_round_);
+                                        });
     node->Start();
   }
 
@@ -158,6 +177,8 @@ class Rig : public testing::Test {
       Post({messages::Role::kStream, from}, to.index, message, 1);
     } else if (const auto* done = std::get_if<messages::Done>(&message)) {
       dones_.push_back(*done);
+    } else if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
+      if (to.role == messages::Role::kConductor) reported_tuples_ += usage->tuples;
     } else if (const auto* pull = std::get_if<messages::Pull>(&message)) {
       const FakeSwitch& fake = switches_[to.index];
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
@@ -228,6 +249,7 @@ class Rig : public testing::Test {
   std::vector<FakeSwitch> switches_;
   std::vector<Host> hosts_;
   std::vector<messages::Done> dones_;
+  int64_t reported_tuples_ = 0;  // To the conductor, apart from those.
   std::function<void()> on_round_;
   int64_t largest_report_ = kNever;  // In tuples. Larger ones are dropped.
 };

@@ -10,7 +10,7 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-from local_cluster import PATIENCE_SECONDS, ClusterTestCase, command, eventually, needlepoint
+from local_cluster import ClusterTestCase, command, eventually, fetch, needlepoint
 
 DASHBOARD = Path(__file__).parent.parent / "docs" / "grafana-dashboard.json"
 CUSTOMERS = 200
@@ -42,12 +42,6 @@ start_second = 12
 seconds = 21
 spread = true
 """
-
-
-def fetch(address, path):
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(f"http://{address}{path}", timeout=PATIENCE_SECONDS) as response:
-        return response.read().decode()
 
 
 def json_lines(text):

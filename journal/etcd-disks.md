@@ -34,3 +34,11 @@ quorum, and the acknowledged query was gone.
 The first version lifted the space alarm only if etcd's `dbSizeInUse` showed room. Once the test filled
 the quota with live data, 6 runs in 8 stayed stuck after the data was deleted: that figure goes stale
 while the alarm blocks writes. The guard now defragments after any change, and goes by the file's size.
+
+## A store that is only slow
+
+`store_test.py` stops two members' processes for 10 s while the third guard waits to compare disks, and
+requires the same two processes to serve afterwards. Writing it showed a gap in the guard: a member that
+had been slow for over 4 s was stopped the first time that it said "no leader", which any election after
+the slow spell would cause. That was found by reading, not by a failure. The member now has to be without
+a leader for the whole 4 s.

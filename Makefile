@@ -44,7 +44,7 @@ fuzz: configure
 	cmake --build $(BUILD)-fuzz --target fuzzers
 	cd $(BUILD)-fuzz && for fuzzer in *_fuzz; do \
 	  mkdir -p corpus/$$fuzzer && \
-	  ./$$fuzzer -max_total_time=$(FUZZ_SECONDS) corpus/$$fuzzer ../queries || exit 1; \
+	  ./$$fuzzer -entropic=0 -max_total_time=$(FUZZ_SECONDS) corpus/$$fuzzer ../queries || exit 1; \
 	done
 
 lint: configure

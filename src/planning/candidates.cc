@@ -124,6 +124,7 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
             .small = network.IsSmall(training.busiest_switch_packets())};
   if (tap.role != Role::kLeader) return load;
   const auto threshold = static_cast<double>(tap.threshold);
+  const double packets_per_flow = PacketsPerSighting(tap.source.shape);
   double rank = 0;
   for (const Profile::HeavyKey& heavy : profile->heaviest) {
     if (heavy.value <= 0) break;
@@ -131,8 +132,8 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
     ++rank;
     if (heavy.value * kPinReach > threshold || chance > kChanceWorthAPin) load.heavy_keys = rank;
     load.rows += chance;
-    load.row_sightings +=
-        chance * Sightings(heavy.packets * std::max(1.0, threshold / heavy.value), network);
+    const double packets = heavy.packets * std::max(1.0, threshold / heavy.value);
+    load.row_sightings += chance * Sightings(packets / packets_per_flow, network);
   }
   if (load.rows < 1) load.rows = 0;
   return load;

@@ -14,6 +14,7 @@ using pipeline::TableKind;
 constexpr double kQuietTuplesPerSwitch = 0.15;
 constexpr double kLeastTuplesPerSwitch = 0.1;
 constexpr int64_t kFewestTuples = 32;
+constexpr double kPacketsPerSighting = 8;  // Where they come in flows.
 constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter at any switch.
 
 // Of a leader's volume, the parts that lie in entries over their cutoffs, counted in cutoffs. Flows
@@ -21,9 +22,10 @@ constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter
 constexpr double kListedLumpyShare = 0.12;
 constexpr double kListedSmoothShare = 0.03;
 constexpr double kListedPairShare = 0.005;
-constexpr double kListedChanceShare = 0.08;  // More, where a cutoff is about one pair.
+constexpr double kListedChanceShare = 0.08;  // More, where chance can break a cutoff.
+constexpr double kChanceCutoff = 8;
 constexpr double kLargeFlowPackets = 2'000;
-constexpr double kLightSwitchLoad = 0.55;  // Times the mean, at those that get a cutoff of 0.
+constexpr double kLightSwitchLoad = 0.35;  // Times the mean, at the first to get a cutoff of 0.
 // Training counts repeats of a pair as new, so that far fewer keys pass than it says.
 constexpr double kPassingDistinctShare = 0.15;
 // A glance at a count that follows rules out nearly every key.
@@ -55,14 +57,22 @@ double LeastTuples(const Tap& tap, const PlannedQuery& query, const Network& net
 double NoiseTuples(const Tap& leader, const Network& network) {
   const Load& load = leader.load;
   const double switches = network.Switches();
-  const double entries =
-      std::min(load.key_sightings, static_cast<double>(leader.need.cells) * switches);
+  const pipeline::Table& shape = leader.source.shape;
+  const bool distinct = shape.kind == TableKind::kDistinct;
+  // A key of an anonymous table seldom has two pairs at one switch.
+  const double keys = shape.anonymous
+                          ? load.volume
+                          : std::min(load.key_sightings, load.packets / PacketsPerSighting(shape));
+  const double entries = std::min(keys, static_cast<double>(leader.need.cells) * switches);
   if (!network.config.levers.local_bounds) return entries;
   const double cutoff = std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / switches;
-  const double share =
-      leader.source.shape.kind == TableKind::kDistinct || OnlyOpens(leader.source.shape)
-          ? kListedPairShare + kListedChanceShare * std::exp(-cutoff)
-          : std::lerp(kListedSmoothShare, kListedLumpyShare, std::exp(-cutoff / kLargeFlowPackets));
+  double share =
+      std::lerp(kListedSmoothShare, kListedLumpyShare, std::exp(-cutoff / kLargeFlowPackets));
+  if (distinct) {
+    share = kListedPairShare + kListedChanceShare * std::exp(-cutoff);
+  } else if (OnlyOpens(shape)) {
+    share = kListedSmoothShare + kListedChanceShare * std::exp(-cutoff / kChanceCutoff);
+  }
   const double cutoffs = load.volume * load.cell_share * switches /
                          std::max(static_cast<double>(leader.threshold), switches);
   const double unbounded = std::max(0.0, 1 - cutoff);  // Of the switches, those that list all.
@@ -101,6 +111,10 @@ double PacketsAtThreshold(const Tap& tap) {
   const auto threshold = static_cast<double>(tap.threshold);
   if (tap.source.shape.kind == TableKind::kDistinct || tap.load.volume <= 0) return threshold;
   return threshold * tap.load.packets / tap.load.volume;
+}
+
+double PacketsPerSighting(const pipeline::Table& shape) {
+  return OnlyOpens(shape) ? 1 : kPacketsPerSighting;
 }
 
 double Sightings(double packets, const Network& network) {

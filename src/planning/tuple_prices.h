@@ -11,7 +11,10 @@ inline constexpr double kSampledThreshold = 2'048;
 // A key at the threshold has about this many packets, or pairs.
 double PacketsAtThreshold(const Tap& tap);
 
-// How many switches see a key that has so many packets.
+// How many of a key's packets enter the network together.
+double PacketsPerSighting(const pipeline::Table& shape);
+
+// How many switches see a key that has so many packets, if each enters on its own.
 double Sightings(double packets, const Network& network);
 
 // Sets the query's reservation and expected tuples.

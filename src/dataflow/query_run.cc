@@ -16,6 +16,8 @@ namespace {
 
 using query::Reason;
 
+constexpr int64_t kRestingDivisor = 16;
+constexpr uint64_t kRestingWindows = 16;
 constexpr int kRoundsBeforeTrickle = 24;
 constexpr size_t kLeastHalvedRound = 32;  // Tuples a switch.
 
@@ -51,6 +53,10 @@ class Run : public QueryRun {
         given_up_(asked_.size()) {}
 
   int64_t Wanted(int64_t budget) override {
+    if (Rests()) {
+      const int64_t most = std::max(setup_.reservation, (budget + tuples_) / kRestingDivisor);
+      budget = std::clamp<int64_t>(most - tuples_, 0, std::max<int64_t>(budget, 0));
+    }
     const int64_t price = Price(budget);
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
     const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
@@ -114,7 +120,10 @@ class Run : public QueryRun {
 
   std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) override {
     helpers = std::min<size_t>(helpers, std::max<int64_t>(budget, 0) / kFewestPartTuples);
-    if (!readers_.IsDivisible() || IsPart() || lent_ != 0 || rounds_ == 0 || helpers < 2) return {};
+    if (!readers_.IsDivisible() || IsPart() || lent_ != 0 || rounds_ == 0 || helpers < 2 ||
+        Rests()) {
+      return {};
+    }
     const KeyedReader& leader = *readers_.leader();
     Price(budget);
     if (!(starved_ || triage_) || leader.IsFlooded()) return {};
@@ -162,6 +171,12 @@ class Run : public QueryRun {
   }
 
   // Of the next round, as far as the budget goes.
+  // A coarse query lives off the pool, so one that could not finish there seldom tries in full.
+  bool Rests() const {
+    return setup_.coarse && setup_.hints != nullptr && setup_.hints->throttled &&
+           (query_.leaves[0].tap + setup_.window) % kRestingWindows != 0;
+  }
+
   int64_t Price(int64_t budget) {
     if (std::exchange(priced_for_, budget) == budget) return price_;
     SetReach();
@@ -304,7 +319,8 @@ class Run : public QueryRun {
     if (proposals_.empty()) stopped = triage_ ? std::optional(Reason::kThrottled) : std::nullopt;
     outcome.usage = {.tuples = tuples_,
                      .rounds = rounds_,
-                     .exact = std::ranges::all_of(answer_->rows, &Row::IsExact)};
+                     .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
+                     .throttled = stopped == Reason::kThrottled};
     readers_.Conclude(*answer_, outcome);
     PartOutcome own{.seen = answer_->rows, .keyed = answer_->key.has_value(), .stopped = stopped};
     if (lent_ == 0 || (lent_ & readers_.leader()->slices()) != 0) own.missing = readers_.Missing();

@@ -26,7 +26,7 @@ struct LeafUsage {
   uint32_t crowded_cells = 0;  // Left in doubt by keys that could not be named.
   uint32_t keys_in_doubt = 0;  // Named, but not settled.
   uint32_t pins_wanted = 0;
-  std::vector<Prefix> crowded_prefixes;  // A few routes of regions with crowded cells.
+  std::vector<Prefix> crowded_prefixes;  // A few routes of regions with such cells or keys.
   std::vector<Prefix> close_hosts;       // A few keys whose sampled count is near the threshold.
 
   void AddDoubts(const LeafUsage& other);  // Those of another part of the same run.
@@ -64,6 +64,7 @@ struct RunSetup {
   std::vector<Layout> layouts;
   std::vector<bool> drained;  // By switch, or empty. What these do not report does not exist.
   bool coarse = false;        // Admitted at coarser refinement.
+  int64_t reservation = 0;    // Tuples. A coarse query that cannot finish may stop at these.
   std::shared_ptr<const Hints> hints;
   pipeline::Slices slices = pipeline::kAllSlices;  // Or one of the parts that Split gave.
 };

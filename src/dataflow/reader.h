@@ -68,6 +68,7 @@ class Hints {
  public:
   std::vector<ReaderHints> readers;
   bool exact = false;
+  bool throttled = false;
 };
 
 // Which rows to give.

@@ -19,7 +19,8 @@ std::unique_ptr<Job> JobMaker::Make(const Debt& debt, const messages::Delegate* 
                            .strategy = config.strategy,
                            .levers = config.levers,
                            .window = debt.window,
-                           .coarse = debt.query->coarse};
+                           .coarse = debt.query->coarse,
+                           .reservation = debt.query->reservation};
   for (int lag = 0; lag <= Lookback(*debt.query); ++lag) {
     std::optional<dataflow::Layout> layout = LayoutIn(debt.window - lag, debt);
     if (!layout) return nullptr;

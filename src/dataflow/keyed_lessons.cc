@@ -171,17 +171,20 @@ void KeyedReader::Report(LeafUsage& usage) {
   usage.pins_wanted = PinCandidates().size();
   usage.close_hosts = CloseHosts();
   std::vector<uint64_t> doubts(unsettled_.begin(), unsettled_.end());
-  std::ranges::sort(doubts);
+  std::ranges::sort(doubts, std::greater());
+  // Crowds come first, as only a few prefixes are listed.
   for (const uint64_t packed : doubts) {
     const Doubt doubt = Doubt::Unpack(packed);
-    if (doubt.about == Doubt::About::kKey && ledger_.keys()[doubt.index].estimate.unseen[0] > 0)
+    const CellRecord* cell = nullptr;
+    if (doubt.about == Doubt::About::kKey && ledger_.keys()[doubt.index].estimate.unseen[0] > 0) {
       ++usage.keys_in_doubt;
-    if (doubt.about != Doubt::About::kCrowd || crowds_[doubt.index].empty()) continue;
-    const std::vector<uint32_t>& cells = crowds_[doubt.index];
-    usage.crowded_cells += cells.size();
-    for (const Prefix& prefix : map_.PrefixesOf(ledger_.cells()[cells[0]].id.region)) {
-      usage.AddCrowded(prefix);
+      cell = ledger_.keys()[doubt.index].cell;
+    } else if (doubt.about == Doubt::About::kCrowd && !crowds_[doubt.index].empty()) {
+      usage.crowded_cells += crowds_[doubt.index].size();
+      cell = &ledger_.cells()[crowds_[doubt.index][0]];
     }
+    if (cell == nullptr) continue;
+    for (const Prefix& prefix : map_.PrefixesOf(cell->id.region)) usage.AddCrowded(prefix);
   }
 }
 

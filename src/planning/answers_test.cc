@@ -1,4 +1,5 @@
 // Plans run on real pipelines and query runs, against the reference evaluator.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "planning/test_cluster.h"
@@ -8,6 +9,11 @@
 
 namespace needlepoint::planning {
 namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::IsEmpty;
+using testing::Not;
 
 using Inexact = std::vector<std::vector<std::string>>;  // Query names, by window.
 
@@ -147,6 +153,79 @@ TEST(Answers, ExactnessRecoversWithinTenWindowsOfMissingOrWrongTraining) {
     EXPECT_FALSE(inexact.front().empty());
     EXPECT_EQ(Inexact(inexact.begin() + 10, inexact.end()), Inexact(2)) << "trained: " << trained;
   }
+}
+
+// The packets of a source that lie in [from, to).
+class Excerpt : public PacketSource {
+ public:
+  Excerpt(std::unique_ptr<PacketSource> source, Nanos from, Nanos to)
+      : source_(std::move(source)), from_(from), to_(to) {
+    source_->SkipTo(from);
+  }
+  void SkipTo(Nanos time) override { source_->SkipTo(std::max(time, from_)); }
+  absl::Status Read(Nanos until, PacketBatch& batch) override {
+    return source_->Read(std::min(until, to_), batch);
+  }
+
+ private:
+  std::unique_ptr<PacketSource> source_;
+  Nanos from_;
+  Nanos to_;
+};
+
+// `before` for so many windows, and then `after`.
+Traffic Spliced(const Traffic& before, int windows, const Traffic& after) {
+  const Nanos cut = (before.timeline.stretches[0].first + windows) * before.window_length;
+  Traffic spliced = before;
+  spliced.open = [=](uint32_t s) -> absl::StatusOr<Lanes> {
+    Lanes lanes;
+    for (auto& lane : Must(before.open(s))) {
+      lanes.push_back(std::make_unique<Excerpt>(std::move(lane), 0, cut));
+    }
+    for (auto& lane : Must(after.open(s))) {
+      lanes.push_back(std::make_unique<Excerpt>(std::move(lane), cut, kNever));
+    }
+    return lanes;
+  };
+  return spliced;
+}
+
+TEST(Answers, ExactnessRecoversWithinTenWindowsOfTrafficMovingAndNoOtherResultIsHarmed) {
+  constexpr int kMove = 4;
+  constexpr int kWindows = kMove + 13;
+  const std::string limits = "[switch]\nmirrors_per_second = 2_000";
+  const auto usual = SmallScenario(10'000, kWindows, limits);
+  // Six times the packets, between other addresses.
+  const Traffic traffic =
+      Spliced(usual->traffic(), kMove, SmallScenario(60'000, kWindows, limits, 2)->traffic());
+  const auto queries = CompileText(R"(query a = heavy_hitters_bytes(n = 300_000);
+                                      query b = many_source_ddos(n = 60);
+                                      query c = new_tcp_connections(n = 12);
+                                      query bystander = heavy_hitters_bytes(n = 9_000_000);)");
+  for (const bool replan : {true, false}) {
+    Config config = usual->config();
+    config.levers.replan = replan;
+    TestCluster cluster(config, traffic, usual->SampleTraining(100'000), queries);
+    const Inexact inexact = RunAndJudge(cluster, traffic, queries);
+
+    EXPECT_THAT(inexact[kMove], Contains("b"));
+    EXPECT_THAT(inexact, Each(Not(Contains("bystander"))));
+    for (const auto& names : std::span(inexact).subspan(kMove + 10))
+      EXPECT_EQ(names.empty(), replan);
+  }
+}
+
+TEST(Answers, AHostThatHoversAtASampledThresholdIsDecidedOnceItHasARegionOfItsOwn) {
+  // One host has about 500 sources. A node affords 256 samples as a rule, and all pairs of one.
+  const auto scenario = SmallScenario(60'000, 10,
+                                      "rank_offset = 1\n[stream]\nnodes = 1\nbudget = "
+                                      "1_000\n[switch]\nmirrors_per_second = 20_000");
+  const auto queries = CompileText("query a = many_source_ddos(n = 600);");
+  TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+                      queries);
+  const Inexact inexact = RunAndJudge(cluster, scenario->traffic(), queries);
+  EXPECT_THAT(Inexact(inexact.begin(), inexact.begin() + 4), Contains(Not(IsEmpty())));
+  EXPECT_THAT(Inexact(inexact.begin() + 5, inexact.end()), Each(IsEmpty()));
 }
 
 TEST(Answers, SteadyTrafficSettlesOnOnePlan) {

@@ -32,6 +32,11 @@ constexpr double kBusySwitchLoad = 2;  // Times the mean.
 constexpr int64_t kRegionReserve = 384;
 constexpr int64_t kSurgeReserve = 80'000;
 
+// A cache with this part of its want lets few repeats through, and the smallest this many times the
+// pairs.
+constexpr double kTightCacheShare = 0.25;
+constexpr double kMostLeak = 3;
+
 // Whole spills make a key exact before it is pinned. That matters most where rows come and go.
 constexpr double kWorthWithRows = 8;
 constexpr double kWorthToFollower = 0.25;
@@ -41,6 +46,7 @@ double SpareShare(uint8_t thrift) { return thrift >= kMostThrift ? 0 : std::exp2
 double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, double spare) {
   const double need = reader.share * static_cast<double>(tap.need.*part);
   const double want = reader.spare_share * static_cast<double>(tap.want.*part);
+
   // Modest wants are cut last, so that a few great ones cannot take everything from the rest.
   const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
   const double kept = std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack)));
@@ -90,12 +96,21 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
   return region;
 }
 
+// How many times a pair is spilled, given how far the cache was cut.
+double LeakOf(const Tap& tap, double spare) {
+  if (tap.want.cache_slots == 0 || OnlyOpens(tap.source.shape)) return 1;
+  const double kept =
+      Granted(tap, {}, &Room::cache_slots, spare) / static_cast<double>(tap.want.cache_slots);
+  return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
+}
+
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
                     const Network& network) {
   SpillClaim claim{
       .all_or_nothing = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce,
       .worth = kWorthToFollower};
   ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
+    const double leak = LeakOf(tap, SpareShare(thrift));
     const auto part = [](int64_t spills, double share) {
       return std::llround(share * static_cast<double>(spills));
     };
@@ -103,9 +118,10 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
         std::min(1.0, kBusySwitchLoad / network.Switches() / tap.load.busiest_share);
     claim.need =
         std::max<int64_t>(claim.need, part(tap.need.spills, reader.share) + tap.need.burst);
-    claim.usual = std::max<int64_t>(claim.usual, part(tap.want.spills, reader.share * away));
-    claim.peak =
-        std::max<int64_t>(claim.peak, part(tap.want.spills, reader.spare_share) + tap.want.burst);
+    claim.usual = std::max<int64_t>(claim.usual, part(tap.want.spills, leak * reader.share * away));
+    claim.peak = std::max<int64_t>(
+        claim.peak, part(tap.want.spills, leak * reader.spare_share) + tap.want.burst);
+    claim.measured |= tap.load.struggled;
     if (tap.sample_shift > 0 && tap.source.shape.keys.size() == 1 && !OnlyOpens(tap.source.shape)) {
       claim.reserve =
           std::max<int64_t>(claim.reserve, kRegionReserve + part(kSurgeReserve, reader.net_share));

@@ -21,7 +21,7 @@ auto Timed(std::string_view what, Work work) {
 }
 
 void PrintTables(const Plan& plan, const SwitchLimits& limits) {
-  fmt::print("views regions arrays   cells    pins   cache  spills    kbit  table\n");
+  fmt::print("views regions arrays   cells    pins   cache  spills    pool    kbit  table\n");
   for (uint32_t t = 0; t < plan.program.tables.size(); ++t) {
     const pipeline::Table& table = plan.program.tables[t];
     pipeline::Region sum{.cells = 0};
@@ -35,11 +35,11 @@ void PrintTables(const Plan& plan, const SwitchLimits& limits) {
     const auto reader = std::ranges::find_if(plan.queries, [&](const PlannedQuery& query) {
       return std::ranges::count(query.taps, view->tap, &Tap::id) > 0;
     });
-    fmt::print("{:5} {:7} {:6} {:7} {:7} {:7} {:7} {:7}  {}\n",
+    fmt::print("{:5} {:7} {:6} {:7} {:7} {:7} {:7} {:7} {:7}  {}\n",
                std::ranges::count(plan.program.views, t, &pipeline::View::table),
                table.regions.size(), pipeline::ArraysOf(table, limits).size(), sum.cells, sum.pins,
-               sum.cache_slots, sum.spill_quota, pipeline::PricesOf(table, limits).Of(sum) / 1000,
-               reader->name);
+               sum.cache_slots, sum.spill_quota, table.spill_pool,
+               pipeline::PricesOf(table, limits).Of(sum) / 1000, reader->name);
   }
 }
 

@@ -46,8 +46,16 @@ bool IsStruggling(const PlannedQuery& query, const History& history) {
   // A query that is crowded from its start was planned for other traffic. One that is throttled may
   // only lack the standing bounds that it is about to learn.
   const bool misplanned = IsNew(query, history) && !history.recent.back().usage.throttled;
+  // If more room did not settle its keys, there is one more remedy, and no time to lose.
+  const bool unrelieved = std::ranges::any_of(query.taps,
+                                              [](const Tap& tap) {
+                                                return tap.load.struggled && !tap.load.restless &&
+                                                       tap.source.shape.kind == TableKind::kReduce;
+                                              }) &&
+                          history.recent.back().window == query.revised_for;
   return Persists(query, history, misplanned ? 1 : kCrowdedWindows, crowded) ||
-         Persists(query, history, kInexactWindows, [](const dataflow::Usage&) { return true; });
+         Persists(query, history, unrelieved ? 1 : kInexactWindows,
+                  [](const dataflow::Usage&) { return true; });
 }
 
 const LeafUsage* LastMeasured(const PlannedQuery& query, const History& history, const Tap& tap) {
@@ -127,8 +135,9 @@ void Relieve(const LeafUsage& usage, bool grew, Tap& tap) {
   load.rows = std::max(load.rows, usage.pins_wanted / 2.0);
   load.struggled = true;
   load.restless |= usage.keys_in_doubt > 0 && !grew && tap.source.shape.kind == TableKind::kReduce;
-  if (usage.crowded_cells == 0) return;
-  if (!grew) load.crowding = std::min(kMostCrowding, load.crowding * kGrowth);
+  if (usage.crowded_cells == 0 && !load.restless) return;
+  if (usage.crowded_cells > 0 && !grew)
+    load.crowding = std::min(kMostCrowding, load.crowding * kGrowth);
   for (const Prefix& route : usage.crowded_prefixes) {
     if (std::ranges::count(tap.crowded, route) > 0) continue;
     if (tap.crowded.size() == kMaxCrowdedRoutes) tap.crowded.erase(tap.crowded.begin());

@@ -13,8 +13,9 @@ namespace {
 using pipeline::TableKind;
 using Taps = std::vector<const Tap*>;
 
-constexpr double kEvenShare = 0.15;  // Of a tap's room, spread without regard to training.
-constexpr double kMostSlack = 4;     // Times its room, for a tap whose traffic could be anywhere.
+constexpr double kEvenShare = 0.15;   // Of a tap's room, spread without regard to training.
+constexpr double kMostSlack = 4;      // Times its room, for a tap whose traffic could be anywhere.
+constexpr double kNeededSlack = 1.5;  // The same for its needs.
 constexpr double kConvincingPackets = 64;  // In the sample, for it to be trusted halfway.
 
 // A run is divided by regions, so none should hold more than this part of a surge's victims.
@@ -167,6 +168,17 @@ class Cutter {
     });
   }
 
+  // An atom has not many more packets than a narrower reader of it was last seen to have.
+  double MostShare(const Atom& atom, uint32_t tap) const {
+    double most = 1;
+    for (const Atom::Reader& other : atom.readers) {
+      const Load& load = taps_[other.tap]->load;
+      if (!load.IsLive() || totals_[other.tap].all >= totals_[tap].all) continue;
+      most = std::min(most, kMostSlack * load.packets / std::max(taps_[tap]->load.packets, 1.0));
+    }
+    return most;
+  }
+
   // Where traffic is unknown, each atom gets more than an even share, as it may all be in a few.
   void SetShares(uint32_t tap, const std::vector<size_t>& atoms) {
     if (atoms.size() <= 1) return;
@@ -182,11 +194,12 @@ class Cutter {
           std::lerp(weights_[atom].all / std::max(total.all, 1.0),
                     weights_[atom].matched / std::max(total.matched, 1.0), own_trust);
       Atom::Reader& reader = *std::ranges::find(atoms_[atom].readers, tap, &Atom::Reader::tap);
-      reader.share = std::lerp(unknown, std::lerp(seen, 1 / count, kEvenShare), trust);
+      reader.share = std::lerp(std::min(unknown, kNeededSlack / count),
+                               std::lerp(seen, 1 / count, kEvenShare), trust);
       reader.net_share = weights_[atom].nets / std::max(all_nets_, 1.0);
-      reader.spare_share = std::max(reader.share, taps_[tap]->load.struggled ? unknown : 0);
-      if (IsCrowded(atoms_[atom], *taps_[tap]))
-        reader.spare_share = std::max(reader.spare_share, 1 / crowded);
+      double guess = taps_[tap]->load.struggled ? unknown : (1 - trust) * unknown;
+      if (IsCrowded(atoms_[atom], *taps_[tap])) guess = std::max(guess, 1 / crowded);
+      reader.spare_share = std::max(reader.share, std::min(guess, MostShare(atoms_[atom], tap)));
     }
   }
 

@@ -325,7 +325,8 @@ void Size(PlannedQuery& query, const Network& network) {
 
 uint32_t PartsFor(const Tap& tap, const Network& network) {
   // One region pools its cells and spills, wherever the traffic falls.
-  if (tap.load.small || tap.isolated || network.IsBaseline() || !ScopedKey(tap.source)) return 1;
+  if (tap.load.small || network.IsBaseline() || !ScopedKey(tap.source)) return 1;
+  if (tap.isolated) return IsNetworkWide(tap.source) ? kFewestWideParts : 1;
   const bool spills = tap.source.shape.kind == TableKind::kDistinct;
   const auto parts = static_cast<uint32_t>(tap.need.cells / kCellsPerPart / (spills ? 4 : 1));
   return std::clamp(std::bit_floor(parts), IsNetworkWide(tap.source) ? kFewestWideParts : 1,

@@ -11,6 +11,11 @@ constexpr int64_t kWholeClaimsPercent = 40;
 
 constexpr int64_t kReserveDivisor = 6;  // Reserves take at most this part of what is not needed.
 
+// Claims that rest on measurements have margins, so a pool takes on this many times what it holds.
+constexpr int64_t kMostBookings = 3;
+
+constexpr int64_t kShelterDivisor = 10;  // Of the spare budget.
+
 constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
 
 // A pool has room for this many of its regions to be at their peak at one switch.
@@ -20,6 +25,9 @@ constexpr int64_t kPeaksAtOnce = 2;
 // pool. Beyond that, an attack on it would take what the others count on.
 constexpr int64_t kPeaksDrawn = 2;
 constexpr int64_t kPoolDivisor = 3;
+
+// Estimates can be far too low, so what nobody claims enlarges the pools, by up to this factor.
+constexpr double kMostEnlargement = 4;
 
 int64_t Usual(const SpillClaim& claim) { return std::max<int64_t>(0, claim.usual - claim.need); }
 int64_t Headroom(const SpillClaim& claim) {
@@ -45,7 +53,7 @@ struct Pool {
 class Divider {
  public:
   Divider(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget)
-      : claims_(claims), left_(std::min(budget, kLargestBudget)), pools_(claims.size()) {
+      : claims_(claims), left_(budget), pools_(claims.size()) {
     for (uint32_t table = 0; table < claims.size(); ++table) {
       for (uint32_t region = 0; region < claims[table].size(); ++region) {
         const SpillClaim& claim = claims[table][region];
@@ -79,36 +87,47 @@ class Divider {
       Grant(wants[i].second,
             std::min(wants[i].first, left_ / static_cast<int64_t>(wants.size() - i)));
     }
-    // Claims have margins, so what is left may well be enough for the next in line.
-    for (size_t i = 0; i < waiting_.size() && left_ > 0; ++i) Meet(waiting_[i]);
+    for (const Place& place : waiting_) {
+      const Pool& pool = pools_[place.first];
+      const int64_t booked = pool.usual + pool.headroom + PriceOf(place);
+      const bool fits = ClaimAt(place).measured && booked <= kMostBookings * pool.granted;
+      if (left_ > 0 || fits) Meet(place, left_);
+    }
     return std::move(pools_);
   }
 
  private:
   using Place = std::pair<uint32_t, uint32_t>;  // Table and region.
 
+  const SpillClaim& ClaimAt(Place place) const { return claims_[place.first][place.second]; }
+
   void Grant(size_t table, int64_t amount) {
     pools_[table].granted += amount;
     left_ -= amount;
   }
 
-  int64_t PriceOf(Place place) const {
-    return pools_[place.first].PriceOf(claims_[place.first][place.second]);
-  }
+  int64_t PriceOf(Place place) const { return pools_[place.first].PriceOf(ClaimAt(place)); }
 
-  void Meet(Place place) {
-    Grant(place.first, std::min(PriceOf(place), left_));
-    pools_[place.first].Add(place.second, claims_[place.first][place.second]);
+  void Meet(Place place, int64_t most) {
+    Grant(place.first, std::min(PriceOf(place), most));
+    pools_[place.first].Add(place.second, ClaimAt(place));
   }
 
   void MeetWholeClaims(int64_t keep) {
     std::vector<Place> unmet;
     for (const Place& place : waiting_) {
       if (PriceOf(place) <= left_ - keep) {
-        Meet(place);
+        Meet(place, left_);
       } else {
         unmet.push_back(place);
       }
+    }
+    // What is left of their part may well be enough for the next in line.
+    const auto next =
+        std::ranges::find_if(unmet, [&](Place place) { return ClaimAt(place).measured; });
+    if (next != unmet.end() && left_ > keep) {
+      Meet(*next, left_ - keep);
+      unmet.erase(next);
     }
     waiting_ = std::move(unmet);
   }
@@ -139,14 +158,49 @@ int64_t SetReserves(const std::vector<std::vector<SpillClaim>>& claims, int64_t 
   return given;
 }
 
+// A pool is first come, first served, so its great claims can leave nothing for a small one. Those
+// that are known to suffer get quotas of their own, the smallest first.
+void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+  std::vector<SpillClaim*> suffering;
+  int64_t left = budget;
+  for (auto& of_table : claims) {
+    for (SpillClaim& claim : of_table) {
+      left -= claim.need;
+      if (claim.measured) suffering.push_back(&claim);
+    }
+  }
+  left /= kShelterDivisor;
+  std::ranges::stable_sort(suffering, {}, &SpillClaim::peak);
+  for (SpillClaim* claim : suffering) {
+    const int64_t more = std::max<int64_t>(0, claim->peak - claim->need);
+    if (more > left) return;
+    left -= more;
+    claim->need += more;
+    claim->peak += more;
+  }
+}
+
 }  // namespace
 
-void DivideSpills(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
+void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   std::vector<pipeline::Table>& tables) {
-  const std::vector<Pool> pools =
-      Divider(claims, budget - SetReserves(claims, budget, tables)).Run();
+  budget = std::min(budget, kLargestBudget);
+  budget -= SetReserves(claims, budget, tables);
+  Shelter(claims, budget);
+  const std::vector<Pool> pools = Divider(claims, budget).Run();
+  int64_t room = budget;
+  int64_t granted = 1;
   for (size_t t = 0; t < tables.size(); ++t) {
-    const int64_t pool = pools[t].granted;
+    granted += pools[t].granted;
+    for (const SpillClaim& claim : claims[t]) room -= claim.need;
+  }
+  const double factor =
+      std::clamp(static_cast<double>(room) / static_cast<double>(granted), 1.0, kMostEnlargement);
+  const auto enlarged = [&](int64_t spills) {
+    return static_cast<int64_t>(factor * static_cast<double>(spills));
+  };
+  for (size_t t = 0; t < tables.size(); ++t) {
+    const int64_t pool = enlarged(pools[t].granted);
     tables[t].spill_pool = pool;
     for (size_t r = 0; r < claims[t].size(); ++r) {
       tables[t].regions[r].spill_quota = claims[t][r].need;
@@ -154,7 +208,7 @@ void DivideSpills(const std::vector<std::vector<SpillClaim>>& claims, int64_t bu
     }
     for (const uint32_t r : pools[t].regions) {
       tables[t].regions[r].pool_draw =
-          std::clamp(kPeaksDrawn * claims[t][r].peak, pool / kPoolDivisor, pool);
+          std::clamp(enlarged(kPeaksDrawn * claims[t][r].peak), pool / kPoolDivisor, pool);
     }
   }
 }

@@ -20,12 +20,13 @@ struct SpillClaim {
   bool all_or_nothing = false;  // Part of what it wants is of no use to it.
   double worth = 1;             // Of having all of it, against other such claims.
   int64_t reserve = 0;          // See Region::spill_reserve.
+  bool measured = false;        // It rests on live usage, with a margin.
 };
 
 // `claims` are by table, then region. Each gets its need; then those that can use any amount get
 // fair shares of the rest, and the others are met in full, cheapest for their worth first. All
 // quotas, pools and reserves add up to at most `budget`, unless the needs alone exceed it.
-void DivideSpills(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
+void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   std::vector<pipeline::Table>& tables);
 
 }  // namespace needlepoint::planning

@@ -28,9 +28,15 @@ TEST(DivideSpills, MeetsNeedsAndSharesTheRestFairly) {
 }
 
 TEST(DivideSpills, RegionsShareTheRoomForTheirPeaks) {
-  const auto tables = Divide({std::vector<SpillClaim>(20, {0, 100, 1'100})}, 1'000'000);
+  const auto tables = Divide({std::vector<SpillClaim>(20, {0, 100, 1'100})}, 4'000);
   EXPECT_THAT(tables, ElementsAre(Pool(20 * 100 + 2 * 1'000)));
   EXPECT_EQ(tables[0].regions[0].pool_draw, 2'200);
+}
+
+TEST(DivideSpills, WhatNobodyClaimsEnlargesThePoolsAFewTimes) {
+  EXPECT_THAT(Divide({{{0, 100, 100}}, {{0, 300, 300, true}}}, 802),
+              ElementsAre(Pool(200), Pool(600)));
+  EXPECT_THAT(Divide({{{0, 100, 100}}}, 1'000'000), ElementsAre(Pool(400)));
 }
 
 TEST(DivideSpills, FillsTheCheapestWholeClaimsAndGivesTheOthersNothing) {
@@ -39,6 +45,20 @@ TEST(DivideSpills, FillsTheCheapestWholeClaimsAndGivesTheOthersNothing) {
   EXPECT_THAT(tables, ElementsAre(Pool(150), Pool(850)));
   EXPECT_THAT(tables[0].regions,
               ElementsAre(Field(&Region::pool_draw, 0), Field(&Region::pool_draw, 150)));
+}
+
+TEST(DivideSpills, MeasuredClaimsShareAPoolThatIsSmallerThanTheirMargins) {
+  const SpillClaim measured{.usual = 500, .peak = 500, .all_or_nothing = true, .measured = true};
+  const auto tables = Divide({{measured, measured, measured}, {{0, 5'000, 5'000}}}, 1'000);
+  EXPECT_THAT(tables, ElementsAre(Pool(400), Pool(600)));
+  const auto draws = [](uint32_t spills) { return Field(&Region::pool_draw, spills); };
+  EXPECT_THAT(tables[0].regions, ElementsAre(draws(400), draws(400), draws(0)));
+}
+
+TEST(DivideSpills, ASmallMeasuredClaimGetsAQuotaThatOthersCannotDrain) {
+  const auto tables = Divide({{{.peak = 50, .measured = true}, {0, 5'000, 5'000}}}, 1'000);
+  EXPECT_EQ(tables[0].regions[0].spill_quota, 50);
+  EXPECT_THAT(tables, ElementsAre(Pool(950)));
 }
 
 TEST(DivideSpills, WorthOutweighsSize) {

@@ -29,6 +29,8 @@ struct Load {
   bool hot = false;  // Its table counts a large share of all packets.
   // The network is small or was never measured, so there may be room to hold every packet.
   bool small = true;
+
+  bool IsLive() const { return spills.has_value(); }
 };
 
 // In one switch, for the tap's whole scope.

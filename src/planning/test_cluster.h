@@ -94,6 +94,7 @@ class TestCluster {
                              .levers = config_.levers,
                              .window = window_,
                              .coarse = query.coarse,
+                             .reservation = query.reservation,
                              .hints = hints_[query.name]};
     for (Window window = window_; window >= window_ - kMaxLag; --window) {
       dataflow::Layout& layout = setup.layouts.emplace_back();
@@ -104,7 +105,9 @@ class TestCluster {
     }
     const auto snapshot_at = [&](uint32_t s, Window at) { return snapshots_.at(at)[s].get(); };
     const int64_t budget = CapacityOf(config_).node;
-    return dataflow::RunLocally(setup, snapshot_at, budget, budget).outcome;
+    return dataflow::RunLocally(setup, snapshot_at, budget, budget,
+                                std::numeric_limits<size_t>::max(), config_.stream_nodes - 1)
+        .outcome;
   }
 
   const Config config_;

@@ -219,9 +219,20 @@ bool Job::Adopt(pipeline::Slices slices, messages::Part part) {
   return true;
 }
 
+bool Job::Expects(uint32_t switch_index) const {
+  return questions_[switch_index].Open() && !contacts_.puller.Silent(switch_index);
+}
+
 bool Job::ExpectsAnswers() const {
   for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (questions_[index].Open() && !contacts_.puller.Silent(index)) return true;
+    if (Expects(index)) return true;
+  }
+  return false;
+}
+
+bool Job::ExpectsFirstAnswers() const {
+  for (uint32_t index = 0; index < questions_.size(); ++index) {
+    if (!heard_[index] && Expects(index)) return true;
   }
   return false;
 }

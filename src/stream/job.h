@@ -61,6 +61,8 @@ class Job {
   bool WantsNothing() const { return awaited_ == 0 && wanted_ == 0 && !parked_at_; }
   // A switch has yet to answer that is not known to be silent.
   bool ExpectsAnswers() const;
+  // One of those has told this run nothing yet, so the result would name it.
+  bool ExpectsFirstAnswers() const;
   bool AwaitsMostSwitches() const;
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
   bool CheckCutOff();
@@ -81,6 +83,7 @@ class Job {
 
   Nanos DeadlineFromNow() const;
   bool IsHeavy() const;
+  bool Expects(uint32_t switch_index) const;
   bool IsStraggler(const Question& question) const;
   bool LacksMostSwitches() const;
   int64_t InFlight() const;

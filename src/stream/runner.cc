@@ -106,6 +106,11 @@ bool Runner::IsOver(Job& job) {
   }
   // A round that has just gone out either comes back soon or shows that this node is cut off.
   if (job.AwaitsMostSwitches() && now < close + timing.last_resort) return false;
+  // A live switch is not blamed for a lost packet, or for an ask that is waiting for the budget.
+  if (now + timing.shortest_run > job.deadline() && !context_.cluster.unpaced &&
+      job.ExpectsFirstAnswers()) {
+    job.Extend(std::min(now + timing.shortest_run, close + timing.late_finish));
+  }
   if (now >= job.deadline()) return true;
   return job.WantsNothing() && !job.ExpectsAnswers() &&
          (context_.clock.Witnessed(close) || now >= close + timing.straggler_wait);

@@ -94,6 +94,13 @@ TEST_F(StreamNodeTest, ASlowSwitchIsAwaitedAndADeadOneOnlyOnce) {
   EXPECT_TRUE(results[4].exact);
 }
 
+TEST_F(StreamNodeTest, ALiveSwitchIsAwaitedPastTheUsualEnd) {
+  Publish(kFirst, {Query("a", 0, /*appetite=*/1)});
+  Launch(2, 5);
+  switches_[3].loses_asks_until = Close(kFirst) + 2'700 * kMillisecond;
+  ExpectExact("a", 2, 3'400 * kMillisecond);
+}
+
 TEST_F(StreamNodeTest, WrongOrDeadSwitchesStillLeaveResultsOnTime) {
   Publish(kFirst, {Query("a", 0)});
   Launch(2, 3);

@@ -117,6 +117,7 @@ class Rig : public testing::Test {
   };
   struct FakeSwitch {
     Nanos deaf_until = 0;
+    Nanos loses_asks_until = 0;  // It still answers probes.
     Nanos clock_error = 0;
   };
   struct Delivery {
@@ -182,6 +183,7 @@ class Rig : public testing::Test {
     } else if (const auto* pull = std::get_if<messages::Pull>(&message)) {
       const FakeSwitch& fake = switches_[to.index];
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
+      if (!pull->asks.empty() && time_.Now() < fake.loses_asks_until) return;
       const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
       if (wait > pull->expires - pull->sent) return;
       time_.After(std::max(wait, kOneWay), [=, this, pull = *pull] { Answer(to, from, pull); });

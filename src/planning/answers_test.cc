@@ -228,6 +228,19 @@ TEST(Answers, AHostThatHoversAtASampledThresholdIsDecidedOnceItHasARegionOfItsOw
   EXPECT_THAT(Inexact(inexact.begin() + 5, inexact.end()), Each(IsEmpty()));
 }
 
+TEST(Answers, ACoarseQueryThatCannotFinishSpendsLittle) {
+  const auto scenario = SmallScenario(20'000, 4, "[stream]\nnodes = 1\nbudget = 300");
+  const std::vector queries = {CompileBody("packets | reduce n = count() by ip.dst")};
+  TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+                      queries);
+  ASSERT_TRUE(cluster.latest_plan().queries.at(0).coarse);
+  const int64_t first = cluster.RunWindow()[0].outcome.usage.tuples;
+  const auto [query, outcome] = cluster.RunWindow()[0];
+  EXPECT_GT(first, query->reservation);
+  EXPECT_LE(outcome.usage.tuples, query->reservation);
+  EXPECT_FALSE(outcome.result.affected.empty());
+}
+
 TEST(Answers, SteadyTrafficSettlesOnOnePlan) {
   const auto scenario = SmallScenario(20'000, 16, "[switch]\nmirrors_per_second = 10_000");
   const auto queries = CompileText("query a = heavy_hitters_bytes(n = 3_000_000);");

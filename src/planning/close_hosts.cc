@@ -49,11 +49,13 @@ Tap ForCloseHost(const Tap& tap, bool dense, const Network& network) {
   Tap alone = tap;
   if (dense) alone.sample_shift = DenseShift(tap, network);
   alone.load.busiest_share = std::max(tap.load.busiest_share, kLeastHomeShare);
-  const double pairs = kMostThresholds * alone.load.busiest_share *
-                       std::ldexp(static_cast<double>(tap.threshold), -alone.sample_shift);
+  const double samples =
+      kMostThresholds * std::ldexp(static_cast<double>(tap.threshold), -alone.sample_shift);
+  const double pairs = alone.load.busiest_share * samples;
   alone.need = {.cache_slots = std::llround(pairs), .burst = tap.need.burst};
   alone.want = alone.need;
   alone.want.spills = std::llround(kSpillsPerPair * pairs);
+  alone.want.burst = std::llround(samples);  // An attack on it may enter at one switch.
   return alone;
 }
 

@@ -152,6 +152,22 @@ TEST_F(PlannerTest, AFullBudgetCoarsensThenRefusesAndTakesNothingFromRunningQuer
       << "the reserve is for this";
 }
 
+TEST_F(PlannerTest, WhatIsAdmittedWholeIsExpectedToFitWithANodeLostAndTheRestIsCoarse) {
+  config_.budget = 6'000;
+  std::vector<query::Query> queries;
+  for (int i = 0; i < 30; ++i) {
+    queries.push_back(CompileBody("packets | reduce n = count() by ip.dst | filter n > 20",
+                                  fmt::format("q{}", i)));
+  }
+  const std::vector<Verdict> verdicts = Start(queries);
+  EXPECT_EQ(std::ranges::count(verdicts, Kind::kRefused, &Verdict::kind), 0);
+  EXPECT_GT(std::ranges::count(verdicts, Kind::kAdmitted, &Verdict::kind), 0);
+  EXPECT_GT(std::ranges::count(verdicts, Kind::kCoarse, &Verdict::kind), 0);
+  int64_t expected = 0;
+  for (const PlannedQuery& query : plan_.queries) expected += query.expected_tuples;
+  EXPECT_LT(expected, 3 * config_.budget / config_.stream_nodes * (config_.stream_nodes - 1));
+}
+
 TEST_F(PlannerTest, FreedRoomMakesACoarseQueryWhole) {
   LimitBudgetTo(2.5);
   Start({EveryHost("a"), EveryHost("b")});

@@ -160,7 +160,7 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
 
 void Replanner::ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const {
   const Capacity capacity = CapacityOf(network_.config);
-  int64_t left = capacity.standing / 100 * kTupleGrowthPercent;
+  int64_t left = capacity.choice / 100 * kTupleGrowthPercent;
   for (const PlannedQuery& query : plan.queries) left -= ChargeOf(query);
   auto waiting = std::ssize(revisions);
   for (const auto& [index, revision] : revisions) {
@@ -176,6 +176,12 @@ bool Replanner::Refine(Plan& plan) const {
   const Chooser chooser(training_, network_);
   bool refined = false;
   int tries = kMaxRefinements;
+  // Reservations grow only so far, so what is free on paper may be in use.
+  const auto affordable = [&] {
+    int64_t expected = 0;
+    for (const PlannedQuery& query : plan.queries) expected += query.expected_tuples;
+    return expected <= CapacityOf(network_.config).choice && chooser.Fits(plan.queries).ok();
+  };
   for (PlannedQuery& query : plan.queries) {
     if (!query.coarse || tries-- <= 0) continue;
     const PlannedQuery coarse = query;
@@ -184,7 +190,7 @@ bool Replanner::Refine(Plan& plan) const {
     Size(query, network_);
     for (const PlannedQuery& form : CoarserForms(query, network_)) {
       query = form.coarseness < coarse.coarseness ? form : coarse;
-      if (query.coarseness == coarse.coarseness || chooser.Fits(plan.queries).ok()) break;
+      if (query.coarseness == coarse.coarseness || affordable()) break;
     }
     refined |= query.coarseness < coarse.coarseness;
   }

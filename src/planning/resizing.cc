@@ -39,6 +39,10 @@ bool IsNew(const PlannedQuery& query, const History& history) {
   return !query.live_tuples && std::ssize(history.recent) <= kCrowdedWindows;
 }
 
+bool MayTurnOutRestless(const Tap& tap) {
+  return tap.load.struggled && !tap.load.restless && tap.source.shape.kind == TableKind::kReduce;
+}
+
 bool IsStruggling(const PlannedQuery& query, const History& history) {
   const auto crowded = [](const dataflow::Usage& usage) {
     return usage.throttled || std::ranges::any_of(usage.leaves, &LeafUsage::crowded_cells);
@@ -47,12 +51,8 @@ bool IsStruggling(const PlannedQuery& query, const History& history) {
   // only lack the standing bounds that it is about to learn.
   const bool misplanned = IsNew(query, history) && !history.recent.back().usage.throttled;
   // If more room did not settle its keys, there is one more remedy, and no time to lose.
-  const bool unrelieved = std::ranges::any_of(query.taps,
-                                              [](const Tap& tap) {
-                                                return tap.load.struggled && !tap.load.restless &&
-                                                       tap.source.shape.kind == TableKind::kReduce;
-                                              }) &&
-                          history.recent.back().window == query.revised_for;
+  const bool unrelieved = history.recent.back().window == query.revised_for &&
+                          std::ranges::any_of(query.taps, MayTurnOutRestless);
   return Persists(query, history, misplanned ? 1 : kCrowdedWindows, crowded) ||
          Persists(query, history, unrelieved ? 1 : kInexactWindows,
                   [](const dataflow::Usage&) { return true; });
@@ -66,6 +66,19 @@ const LeafUsage* LastMeasured(const PlannedQuery& query, const History& history,
     }
   }
   return nullptr;
+}
+
+// Those that were close in both of the last two windows: an attack's first may be close by chance.
+std::vector<Prefix> HoveringHosts(const History& history, const Tap& tap) {
+  const auto close_in = [&](const Observation& seen) {
+    const auto leaf = std::ranges::find(seen.usage.leaves, tap.id, &LeafUsage::tap);
+    return leaf != seen.usage.leaves.end() ? leaf->close_hosts : std::vector<Prefix>();
+  };
+  if (history.recent.size() < 2) return {};
+  const std::vector<Prefix> before = close_in(*(history.recent.end() - 2));
+  std::vector<Prefix> hosts = close_in(history.recent.back());
+  std::erase_if(hosts, [&](const Prefix& host) { return std::ranges::count(before, host) == 0; });
+  return hosts;
 }
 
 // What a tap was really given. Other readers of its regions can have made them finer.
@@ -223,9 +236,7 @@ std::optional<Revision> Revise(const PlannedQuery& query, const History& history
   bool watches = false;
   for (Tap& tap : revised.taps) {
     tap.load.small &= !outgrown;
-    for (const LeafUsage& usage : history.recent.back().usage.leaves) {
-      if (usage.tap == tap.id) watches |= NoteCloseHosts(usage.close_hosts, network, tap);
-    }
+    watches |= NoteCloseHosts(HoveringHosts(history, tap), network, tap);
   }
   revised.live_tuples = MedianTuples(history);
   revised.revised_for = history.recent.back().window + kPlanDelayWindows;

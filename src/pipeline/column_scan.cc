@@ -14,46 +14,24 @@ HWY_BEFORE_NAMESPACE();
 namespace needlepoint::pipeline::HWY_NAMESPACE {
 namespace {
 
-constexpr uint32_t kHalf = kPacketWords / 2;
 constexpr uint32_t kVectorsPerMaskWord = 64 / kLanes;
 constexpr uint32_t kPrefetchAhead = 64;                       // Packets.
 constexpr int kMostBitsToListOneByOne = kLanes < 16 ? 8 : 4;  // Of a mask's word.
 constexpr size_t kMostRangesToScan = 64;  // With more, a binary search is quicker.
 
-// The `index`th vector of the halves of consecutive packets, laid end to end.
-template <uint32_t kFirstWord>
-HWY_INLINE Vector LoadHalves(const Packet* packets, uint32_t index) {
-#if HWY_TARGET != HWY_SCALAR
-  if constexpr (kLanes == kPacketWords) {
-    const Vector even = Load(packets[2 * index].words.data());
-    const Vector odd = Load(packets[2 * index + 1].words.data());
-    return kFirstWord == 0 ? hn::ConcatLowerLower(Tag(), odd, even)
-                           : hn::ConcatUpperUpper(Tag(), odd, even);
-  }
-#endif
-  return Load(&packets[index * kLanes / kHalf].words[kFirstWord + index * kLanes % kHalf]);
-}
-
-template <uint32_t kFirstWord>
-HWY_INLINE void TransposeHalves(const PacketBatch& batch, uint32_t i, Columns& columns) {
-  std::array<Vector, kHalf> rows;
-#pragma GCC unroll 8
-  for (uint32_t r = 0; r < kHalf; ++r) rows[r] = LoadHalves<kFirstWord>(&batch.packets[i], r);
-#if HWY_TARGET != HWY_SCALAR
-    // Each round deals even and odd words apart.
-#pragma GCC unroll 3
-  for (uint32_t round = 1; round < kHalf; round *= 2) {
-    const std::array<Vector, kHalf> before = rows;
+// Of the vector of packets from `first` on.
+HWY_INLINE void FillColumns(const PacketBatch& batch, uint32_t first, Columns& columns) {
+  std::array<uint32_t, kLanes> offsets;
+#pragma GCC unroll 16
+  for (uint32_t i = 0; i < kLanes; ++i) offsets[i] = i * sizeof(Packet);
 #pragma GCC unroll 4
-    for (uint32_t r = 0; r < kHalf / 2; ++r) {
-      rows[r] = hn::ConcatEven(Tag(), before[2 * r + 1], before[2 * r]);
-      rows[r + kHalf / 2] = hn::ConcatOdd(Tag(), before[2 * r + 1], before[2 * r]);
+  for (uint32_t word = 0; word < kPacketWords; word += kBlockWords) {
+    const auto* blocks = reinterpret_cast<const std::byte*>(&batch.packets[first].words[word]);
+    const Square rows = LoadWords(blocks, offsets.data());
+#pragma GCC unroll 4
+    for (uint32_t w = 0; w < kBlockWords; ++w) {
+      if (HasColumn(word + w)) Store(rows[w], &columns[word + w][first]);
     }
-  }
-#endif
-#pragma GCC unroll 8
-  for (uint32_t r = 0; r < kHalf; ++r) {
-    if (HasColumn(kFirstWord + r)) Store(rows[r], &columns[kFirstWord + r][i]);
   }
 }
 
@@ -152,8 +130,7 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Column
       for (uint32_t j = 0; j < kLanes; ++j)
         __builtin_prefetch(&batch.packets[i + kPrefetchAhead + j]);
     }
-    TransposeHalves<0>(batch, i, columns);
-    TransposeHalves<kHalf>(batch, i, columns);
+    FillColumns(batch, i, columns);
   }
   for (const WordTest& test : tests) {
     const Column& column = columns[test.word];

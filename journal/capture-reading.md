@@ -30,6 +30,23 @@ A sorted file holds nothing.
 | 64 | 25, 38 | 12, 20 |
 | 700 | 10, 9 | 6, 4 |
 
+## Why large payloads stay slow
+
+Twenty million records of 770 bytes are 15 GB a second, and each record's place follows from the length
+of the one before. Mapping the file was expected to skip the payloads. A small test on an idle machine
+walked such records without parsing them:
+
+| way | million records a second |
+|---|---|
+| `read` into 128 KB | 6.9; the index pass, which does the same, 8.4 to 9.9 |
+| `mmap`, 8 MB at a time | 3.8 to 4.0 |
+| the same, prefetching every line | 5.1 to 6.4 |
+| mapping and unmapping alone | 10.3 |
+
+The kernel's work for each page rules out the target either way, and a mapped file that is cut short
+kills the process. The reader stayed as it was, at 5.0 to 5.7. Lending its buffer to the batch would
+save one copy, and was not built.
+
 ## What tshark corrected
 
 The first parser differed from tshark in 5 of 464,254 values on the 22 public captures. Four were

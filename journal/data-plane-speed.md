@@ -3,7 +3,7 @@
 Every full-size run pushes 4×10⁹ packets a second of trace time through the emulator, so the goal was
 10 million packets a second on a core with the generator included, and seven times that on eight.
 
-All figures are from `switch_bench scenarios/kestrel-calm.toml`: 500 queries, 42 or 43 tables, 55
+The figures down to "A second machine" are from `switch_bench scenarios/kestrel-calm.toml`: 500 queries, 42 or 43 tables, 55
 million packets a window, on a 32-CPU AMD EPYC virtual machine with a load average of 27 to 56. The
 same binary ran up to 50% slower from one minute to the next. The generator did not change, so its
 time serves as a yardstick: "ratio" is pipeline time over generator time.
@@ -25,7 +25,7 @@ load, as in `out[n] = x; n += keep`. A small test showed that loop to be no slow
 addresses (0.7 against 0.9 ns), and a vector gather at 0.39 ns. The loops were bound by the number of
 instructions, which is what led to columns.
 
-What is left: the register update is 24% of all time, the generator 23%, and gathers most of the rest.
+What was left then: the register update was 24% of all time, the generator 23%, and gathers most of the rest.
 
 ## Several workers on one set of registers
 
@@ -40,9 +40,69 @@ registers and is sent its updates.
 | columns, compressed into a local buffer and then copied | 22%, and about 2% not listed | 13.1 to 13.6 million |
 
 Columns were expected to cost a quarter of what rows did. They did not, as each of eight shards needs
-its own pass over every column. The last design stayed because it is as fast as the first and leaves
+its own pass over every column. The last design stayed, for a time, because it was as fast as the first and left
 the kernels with one layout.
 
 Sharing costs about half as much CPU again for each packet, so the goal of 7× was missed. The best
 seen was 103 million packets a second on eight workers, with rows, against 23 on one: 4.5×. With the
 final design and no idle cores it was 69 against 20.
+
+## A second machine
+
+An idle 32-CPU EPYC of an older generation, with AVX2 only, ran 6.6 to 6.8 million packets a second.
+The guesses were its smaller cache, slow gathers, and a mitigation that makes loads wait for stores. A
+small test ruled out the last, and the profile showed none of them: over half of the pipeline's time
+was in compressing vectors. Highway 1.0 keeps that table in a local array, which GCC copies to the
+stack on each call. Forcing AVX2 on the first machine showed the same, so one run of the benchmark
+for each instruction set would have found it. A static table doubled the speed.
+
+From here on the figures are millions of packets a second on that machine. The same commit varied by
+up to 30% with the machine's neighbours.
+
+## Less work for each packet
+
+On the busy first machine, two builds were compared by running both at once on one core.
+
+| Step | CPU time |
+|---|---|
+| Small batches of updates wait for more | 5% less |
+| A vector of updates at once: slots loaded as 16-byte blocks and transposed. With it, a smaller filter of pins, hashes in 32-bit halves, and a shorter loop in the generator | 15% less |
+| Plain loads and blocks in place of gathers | 3% less |
+| Thinning in vectors; attacks written in runs | 11% less in a surge |
+| Turns of 50 ms, with four switches on a core | 15 to 20% less; noisy |
+| Huge pages for all of the heap | 5% less in one trial, perhaps only at start-up; not kept |
+
+Counting instructions promised that vectors would cut the register update to a third. It fell only
+from 21% of the profile to 15%, as the loop then waits for the slots' cache lines. Gathers were a
+wrong guess twice: first taken to be cheap, then to be the main cost. They were worth 3%.
+
+One thread went from 6.7 to 20.1 million.
+
+## Eight threads, again
+
+| Design | Commit | One thread | Eight |
+|---|---|---|---|
+| Hand each update to its cell's owner | d5e54ff | 11.9 to 13.7 | 48 to 52 |
+| Threads take turns at each table, under a lock | 8ef4f17 | 13.7 to 16.3 | 38 to 45 |
+| A copy of each busy table for each thread, merged at the seal | 9c1addb | 10.3 to 14.5 | 70 to 75 |
+| The same, after the steps above | 82cafb0 | 18.1 to 20.2 | 89 to 122 |
+| The same, and a thread that is done helps with the others' lanes | 68620b0 | 19.9 to 20.6 | 98 to 144; median 119 |
+
+Three more were ruled out on paper. Giving each thread some tables fails as three tables take nine
+tenths of the updates. Steering packets by key moves 64 bytes a packet between cores, and tables have
+different keys. Atomics cannot change a cell's several words together.
+
+Plain copies would not be one switch. Eight copies of a cell seat eight keys without a spill, and eight
+caches remember eight times the pairs. So caches and meters stay shared, and so do a reduce table's
+cells while their region can spill. The three busiest tables have no spills, so little takes the lock.
+
+One difference is left. On one window, 43.0 million of 113 million updates ended under a key's name
+with eight threads, against 39.8 million with one, and 17% fewer spills were wanted in vain. A flow
+keeps to one lane, so it meets fewer rivals in its copy. Totals are the same.
+
+The median is 5.9 times one thread, so the goal of 7 is still missed; the best window was 7.2. The
+merge is serial, and takes about 10 ms of a window's 400. Eight separate processes also ran anywhere
+from 13.6 to 19.6 million each, so much of the rest is the machine.
+
+The surge's hottest switch gets 143 million packets a second. Eight threads carried 98 to 103, and
+sixteen 146 to 164.

@@ -19,6 +19,15 @@ how the switch wins. That SQL was not written, so the table's note gives the thi
 The scenario has one switch. With one of Kestrel's 200, the network-wide thresholds would leave nearly
 every answer empty, and comparing answers would prove nothing.
 
+## DuckDB, one query at a time
+
+The selective queries all ran at the same speed, about 190 million packets a second, whatever they
+did. That is 12 GB a second: a parsed packet is 64 bytes, where DuckDB reads two to six. Prefetching at
+four distances changed it by less than the noise. Batches stored by column would win here, but every
+source writes packets one at a time, and a running switch never reads a batch from memory. So the table
+keeps that figure, and has a second column in which each batch is already in the cache. Four queries are
+under twice DuckDB's speed in the first, and the two DNS queries in both.
+
 ## Flink
 
 At parallelism 1, `keyBy` still serializes every tuple, so the job declares its source already

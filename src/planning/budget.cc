@@ -40,7 +40,7 @@ int64_t ChargeOf(const PlannedQuery& query) {
 }
 
 absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config,
-                         bool last_resort) {
+                         bool last_resort, int64_t promised) {
   const Capacity capacity = CapacityOf(config);
   std::map<std::string_view, const PlannedQuery*> largest;  // Two versions never run at once.
   for (const PlannedQuery& query : queries) {
@@ -57,8 +57,9 @@ absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config&
     all += ChargeOf(*query);
     if (!query->expires) standing += ChargeOf(*query);
   }
-  const int64_t excess = std::max(all - capacity.cluster,
-                                  standing - (last_resort ? capacity.standing : capacity.choice));
+  const int64_t limit =
+      std::min(last_resort ? capacity.standing : capacity.choice, capacity.standing - promised);
+  const int64_t excess = std::max(all - capacity.cluster, standing - limit);
   if (excess <= 0) return absl::OkStatus();
   const int64_t wanted = ChargeOf(queries.back());
   return OverLimit("it needs {} tuples a window, and {} are left of the stream budget", wanted,

@@ -24,7 +24,7 @@ int64_t ChargeOf(const PlannedQuery& query);
 // kResourceExhausted names the limit, and what would fit. `last_resort` is for a query that would
 // be refused otherwise.
 absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config,
-                         bool last_resort = false);
+                         bool last_resort = false, int64_t promised = 0);
 
 inline constexpr uint32_t kNoOwner = ~0U;
 

@@ -144,12 +144,22 @@ void Chooser::AddSolved(Progress& progress) const {
 }
 
 absl::Status Chooser::AddAll(std::span<const Wish> wishes, Progress& progress) const {
+  if (wishes.empty()) return absl::OkStatus();
   const size_t before = progress.running.size();
   for (const Wish& wish : wishes) {
     progress.running.push_back(progress.queries[wish.query][wish.candidate]);
   }
-  absl::Status status = CheckBudget(progress.running, network_.config,
-                                    !wishes.empty() && IsLastResort(progress.running.back()));
+  // Each query that still waits keeps its last resort, if the budget has room for all of those.
+  const PlannedQuery& least = progress.queries.front().back();
+  const int64_t each = IsLastResort(least) ? least.reservation : 0;
+  const bool room_for_all =
+      each * std::ssize(progress.queries) <= CapacityOf(network_.config).standing;
+  const int64_t waiting =
+      std::ranges::count_if(progress.choices, [](const Choice& one) { return !one.candidate; }) -
+      std::ssize(wishes);
+  absl::Status status =
+      CheckBudget(progress.running, network_.config, IsLastResort(progress.running.back()),
+                  room_for_all ? waiting * each : 0);
   if (status.ok()) {
     --progress.tries_left;
     status = CheckNeeds(progress.running, training_, network_);

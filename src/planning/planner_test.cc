@@ -155,7 +155,7 @@ TEST_F(PlannerTest, AFullBudgetCoarsensThenRefusesAndTakesNothingFromRunningQuer
 TEST_F(PlannerTest, WhatIsAdmittedWholeIsExpectedToFitWithANodeLostAndTheRestIsCoarse) {
   config_.budget = 6'000;
   std::vector<query::Query> queries;
-  for (int i = 0; i < 30; ++i) {
+  for (int i = 0; i < 100; ++i) {
     queries.push_back(CompileBody("packets | reduce n = count() by ip.dst | filter n > 20",
                                   fmt::format("q{}", i)));
   }

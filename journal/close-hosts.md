@@ -15,7 +15,8 @@ samples for the threshold, no bound that fails under 10⁻¹⁵ can decide it.
 | A higher rate for pinned keys | any, after two windows | Not built. The data plane samples before it looks up pins, so every packet of the table would pay for a lookup. |
 | A region of its own for a host that was seen to be close | under 8%, and none if a node can read every pair | Chosen. Regions already have their own rates, so switches need nothing new. |
 
-The region comes from live usage, four windows after the host has been seen at half the threshold twice running. Training
+The region comes from live usage, four windows after the host has been seen at 0.35 of the threshold twice running. We first
+used a half, but silent switches hide two fifths of a host, and one was undecided in the very next window. Training
 cannot pick these hosts: from a thin sample it can only guess a distinct count, and errs high.
 
 ## What is left

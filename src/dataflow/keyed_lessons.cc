@@ -27,9 +27,9 @@ constexpr uint64_t kLeastSteadyCount = 4;
 // The next window's k-th value may be lower than this one's.
 constexpr double kTopThresholdShare = 0.6;
 
-// Within these parts of the quiet bound, drift may soon take a key where its sample cannot decide
-// it.
-constexpr double kLeastCloseShare = 0.5;
+// A key that has shown these parts of the quiet bound may soon drift to where its sample cannot
+// decide it. Up to two fifths of it lie unseen at the silent switches.
+constexpr double kLeastCloseShare = 0.35;
 constexpr double kMostCloseShare = 1.25;
 constexpr size_t kMaxCloseHosts = 8;
 

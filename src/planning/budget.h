@@ -22,7 +22,7 @@ Capacity CapacityOf(const Config& config);
 int64_t ChargeOf(const PlannedQuery& query);
 
 // kResourceExhausted names the limit, and what would fit. `last_resort` is for a query that would
-// be refused otherwise.
+// be refused otherwise. `promised` tuples must stay free.
 absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config,
                          bool last_resort = false, int64_t promised = 0);
 

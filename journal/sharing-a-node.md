@@ -51,6 +51,10 @@ the failure, 7,132 of 7,133 light ones stayed exact and within 3 s. The one exce
 the checker had taken for light by its owner's tuples alone. Of 885 heavy ones, 138 were degraded and 42 took over 3 s.
 `tests/peak_test.py` also passes on release 0.1.0, so it guards the promise but does not show the gain.
 
+Those heavy runs had needed most of a node's window, and mostly fell 10 to 25% short. Giving every run of the
+successor until 4.6 s saved 3 of 14 in 300 seeds, and would deliver the hopeless ones that late too. It was
+not kept.
+
 ## Overload
 
 The demo cluster was pinned to one core beside 60 busy loops for 30 s. No result was delivered meanwhile. All

@@ -113,6 +113,7 @@ absl::Status RunStream(ClusterFile file, uint32_t index) {
   NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
   self->ConnectToAll(Role::kSwitch);  // Those that were not up then are due another try now.
   self->ConnectToAll(Role::kPlanner);
+  self->ConnectToAll(Role::kStream);  // A surge or a takeover leaves no time for a handshake.
   stream::StreamNode node(cluster, index, self->loop(), self->store());
   return Serve(*self, node);
 }

@@ -282,11 +282,19 @@ std::optional<query::Reason> Job::WhyStopped() const {
   return out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
 }
 
+// A run that is finished takes no more answers.
+std::optional<query::Reason> Job::Stop() {
+  const std::optional<query::Reason> stopped = WhyStopped();
+  for (Question& question : questions_) question.errand.reset();
+  return stopped;
+}
+
 void Job::Finish(std::function<void(Finished)> done) {
   worker_.Compute(
       IsHeavy(),
-      [debt = debt_, length = context_.timing.window, stopped = WhyStopped()](
-          dataflow::QueryRun& run) { return FinishRun(run, debt, length, stopped); },
+      [debt = debt_, length = context_.timing.window, stopped = Stop()](dataflow::QueryRun& run) {
+        return FinishRun(run, debt, length, stopped);
+      },
       [this, done = std::move(done)](Finished finished) {
         finished.usage.tuples = spent_;
         done(std::move(finished));
@@ -302,7 +310,7 @@ void Job::FinishPart(int64_t max_tuples, std::function<void(messages::Part)> don
   }
   worker_.Compute(
       IsHeavy(),
-      [part = std::move(part), max_tuples, stopped = WhyStopped()](dataflow::QueryRun& run) {
+      [part = std::move(part), max_tuples, stopped = Stop()](dataflow::QueryRun& run) {
         return messages::Part{.outcome = run.FinishPart(stopped, max_tuples),
                               .unheard = part.unheard};
       },

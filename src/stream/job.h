@@ -93,6 +93,7 @@ class Job {
   bool Adopt(pipeline::Slices slices, messages::Part part);
   void GiveUp(uint32_t switch_index);
   std::optional<query::Reason> WhyStopped() const;
+  std::optional<query::Reason> Stop();
 
   const Context& context_;
   const Contacts contacts_;

@@ -68,7 +68,7 @@ On the busy first machine, two builds were compared by running both at once on o
 | Small batches of updates wait for more | 5% less |
 | A vector of updates at once: slots loaded as 16-byte blocks and transposed. With it, a smaller filter of pins, hashes in 32-bit halves, and a shorter loop in the generator | 15% less |
 | Plain loads and blocks in place of gathers | 3% less |
-| Thinning in vectors; attacks written in runs | 11% less in a surge |
+| Thinning in vectors; attacks written in runs | 6 to 11% less in a surge |
 | Turns of 50 ms, with four switches on a core | 15 to 20% less; noisy |
 | Huge pages for all of the heap | 5% less in one trial, perhaps only at start-up; not kept |
 
@@ -88,8 +88,8 @@ One thread went from 6.7 to 20.1 million.
 | The same, after the steps above | 82cafb0 | 18.1 to 20.2 | 89 to 122 |
 | The same, and a thread that is done helps with the others' lanes | 68620b0 | 19.9 to 20.6 | 98 to 144; median 119 |
 
-Three more were ruled out on paper. Giving each thread some tables fails as three tables take nine
-tenths of the updates. Steering packets by key moves 64 bytes a packet between cores, and tables have
+Three more were ruled out on paper. Giving each thread some tables fails as three tables take six
+sevenths of the updates. Steering packets by key moves 64 bytes a packet between cores, and tables have
 different keys. Atomics cannot change a cell's several words together.
 
 Plain copies would not be one switch. Eight copies of a cell seat eight keys without a spill, and eight

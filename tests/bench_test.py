@@ -35,7 +35,8 @@ class BenchTest(unittest.TestCase):
         for table, run in zip(saved["tables"], saved["runs"], strict=True):
             rows = {row[0]: row[1:] for row in table["rows"]}
             self.assertEqual(rows["queries refused"], ["≤ 0", "0", "met"])
-            self.assertEqual(rows["results checked against the reference"][1], "100.0%")
+            compared = int(rows["results compared"][1].replace(",", ""))
+            self.assertEqual(compared, run["stats"]["results"])
             self.assertEqual(rows["window close to delivery, p99"][2], "no data")
             self.assertEqual(run["score"]["results"], run["stats"]["results"])
 

@@ -19,6 +19,12 @@ The region comes from live usage, four windows after the host has been seen at 0
 used a half, but silent switches hide two fifths of a host, and one was undecided in the very next window. Training
 cannot pick these hosts: from a thin sample it can only guess a distinct count, and errs high.
 
+## Measured
+
+We put three network-wide thresholds of 114,000 to 135,000 right at the level of one dominant host, on 200
+switches at 1% of the rate, for 24 windows. Without replanning, 54 of their 72 results were inexact. With it 27
+were, and 15 of the last 57 against 42. Each then cost about 36,000 tuples a window, not 6,000.
+
 ## What is left
 
 A node reads about 37,000 samples for one verdict, so above that threshold a band remains. A host that is

@@ -1,6 +1,7 @@
 #include "planning/resizing.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 #include <cmath>
 
 #include "planning/close_hosts.h"
@@ -59,9 +60,9 @@ bool IsStruggling(const PlannedQuery& query, const History& history) {
 }
 
 const LeafUsage* LastMeasured(const PlannedQuery& query, const History& history, const Tap& tap) {
-  for (auto seen = history.recent.rbegin(); seen != history.recent.rend(); ++seen) {
-    if (seen->window < query.revised_for) break;
-    for (const LeafUsage& leaf : seen->usage.leaves) {
+  for (const Observation& seen : boost::adaptors::reverse(history.recent)) {
+    if (seen.window < query.revised_for) break;
+    for (const LeafUsage& leaf : seen.usage.leaves) {
       if (leaf.tap == tap.id && leaf.measured) return &leaf;
     }
   }

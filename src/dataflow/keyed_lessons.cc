@@ -12,9 +12,6 @@ namespace {
 // cross.
 constexpr int64_t kPinDivisor = 8;
 
-// Where there are too few pins for all, a key that has a cell to itself is named without one.
-constexpr double kContestedWorth = 64;
-
 // A standing bound is this many times what the cell held, so that drift seldom breaks it.
 constexpr double kStandingMargin = 2;
 constexpr double kLeastStandingMargin = 1.25;
@@ -52,10 +49,9 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
     // A follower tracks only the keys that mattered; a reader with no threshold needs them all.
     const bool near =
         !quiet_ || (key.weight > 1 && std::cmp_greater(key.weight, QuietIn(key) / kPinDivisor));
-    if (!near) continue;
-    const double worth = triage_ && NeedsPin(key) ? kContestedWorth : 1;
-    candidates.emplace_back(worth * std::ldexp(static_cast<double>(key.weight), key.shift),
-                            key.key);
+    if (near && (!triage_ || NeedsPin(key))) {
+      candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), key.shift), key.key);
+    }
   }
   return candidates;
 }
@@ -170,10 +166,7 @@ void KeyedReader::Report(LeafUsage& usage) {
   usage.threshold = quiet_.value_or(0);
   usage.pins_wanted = PinCandidates().size();
   usage.close_hosts = CloseHosts();
-  std::vector<uint64_t> doubts(unsettled_.begin(), unsettled_.end());
-  std::ranges::sort(doubts, std::greater());
-  // Crowds come first, as only a few prefixes are listed.
-  for (const uint64_t packed : doubts) {
+  for (const auto& [packed, named] : unsettled_) {
     const Doubt doubt = Doubt::Unpack(packed);
     const CellRecord* cell = nullptr;
     if (doubt.about == Doubt::About::kKey && ledger_.keys()[doubt.index].estimate.unseen[0] > 0) {

@@ -63,7 +63,7 @@ class KeyedReader : public Reader {
   int64_t LeastOf(const Doubt& key) const;
   // Starts to track another reader's key. Its row is certain if the count here is at most `under`.
   void Follow(const KeyedReader& leader, const Doubt& key, int64_t under);
-  void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
+  void NoteUnsettled(const Doubt& doubt, bool named) { unsettled_[doubt.Pack()] |= named; }
 
  private:
   class RowMaker;
@@ -156,7 +156,9 @@ class KeyedReader : public Reader {
   bool surveys_ = false;
   bool triage_ = false;
   bool flooded_ = false;
-  absl::flat_hash_set<uint64_t> unsettled_;
+  // Doubts, and whether a row of theirs is certain. Crowds come first, as a report lists only a
+  // few.
+  std::map<uint64_t, bool, std::greater<>> unsettled_;
 };
 
 }  // namespace needlepoint::dataflow

@@ -161,6 +161,8 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   }
   const Doubt doubt = About(Doubt::About::kKey, key.index);
   const auto weight = static_cast<double>(key.weight);
+  // More of a follower's count could then only rule the key out.
+  if (triage_ && key.likely_under > 0 && weight > static_cast<double>(key.likely_under)) return {};
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
   if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
   if (HoldsEnough(key) || (triage_ && SkimHalvings(key) > 0))

@@ -240,7 +240,8 @@ void KeyedReader::Scan(RoundBuilder& round) {
   const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
   const auto wanted = [&](uint32_t s) -> int64_t {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
-    if (setup_.hints == nullptr) return spare + kGuessedEntries;
+    if (setup_.hints == nullptr)
+      return spare + (slices() == pipeline::kAllSlices ? kGuessedEntries : 0);
     return spare + setup_.hints->switches[s].entries * 2;
   };
   std::vector<uint32_t> due;

@@ -1,5 +1,5 @@
-// What a leader does when its entries are more than the run can pay for, as in a surge. An exact
-// result is then out of reach, so it names as many keys as it can, and asks nothing else.
+// What readers do when the leader's entries are more than the run can pay for, as in a surge. An
+// exact result is then out of reach, so they name as many keys as they can, and ask nothing else.
 #include <algorithm>
 
 #include "dataflow/keyed_reader.h"
@@ -37,15 +37,18 @@ void KeyedReader::SetTriage(bool triage) {
   for (size_t i = 0; triage && i < ledger_.cells().size(); ++i) {
     for (const auto& [s, at] : ledger_.cells()[i].at) listed += at.largest;
   }
-  flooded_ = named < listed / kFloodDivisor;
+  flooded_ = Leads() && named < listed / kFloodDivisor;
 }
 
 bool KeyedReader::HasHeavyKey(const CellRecord& cell) const {
   return std::ranges::any_of(cell.keys, [&](const KeyRecord* key) { return IsHeavy(*key); });
 }
 
-// Whether its cell is also that of a key of about its size, pinned or not.
+// There are too few pins for all. A key does without if it was named, and no key of about its size
+// has the same cell, pinned or not.
 bool KeyedReader::NeedsPin(const KeyRecord& key) const {
+  const auto doubt = unsettled_.find(About(Doubt::About::kKey, key.index).Pack());
+  if (doubt == unsettled_.end() || !doubt->second) return true;
   const auto is_rival = [&](const KeyRecord* other) {
     return other != &key && other->weight > key.weight / kRivalDivisor;
   };

@@ -206,7 +206,7 @@ class Run : public QueryRun {
 
   void SetTriage(bool triage) {
     if (std::exchange(triage_, triage) == triage) return;
-    readers_.leader()->SetTriage(triage);
+    readers_.SetTriage(triage);
     answer_.reset();
     proposals_.clear();
   }
@@ -279,6 +279,10 @@ class Run : public QueryRun {
       return cheapest == Remedy::kScan ? proposal.remedy != cheapest
                                        : proposal.remedy == Remedy::kWiden;
     });
+    // Silence names far more keys for its price than readings do, so those wait.
+    if (triage_ && cheapest == Remedy::kTighten) {
+      std::erase_if(proposals_, [](const Proposal& one) { return one.remedy == Remedy::kRead; });
+    }
     return true;
   }
 

@@ -134,6 +134,12 @@ void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
   reader_of_[leaf] = readers_.back().get();
 }
 
+void ReaderSet::SetTriage(bool triage) {
+  for (size_t i = 0; i < readers_.size(); ++i) {
+    if (KeyedReader* reader = Keyed(i)) reader->SetTriage(triage);
+  }
+}
+
 std::vector<Relation> ReaderSet::Leaves(Assume assume) {
   std::vector<Relation> leaves(query_.leaves.size());
   for (const query::Step& step : query_.steps) {
@@ -236,7 +242,7 @@ void ReaderSet::Conclude(const Relation& answer, Outcome& outcome) {
     if (row.IsExact()) continue;
     for (const uint64_t packed : row.doubts) {
       const Doubt doubt = Doubt::Unpack(packed);
-      if (KeyedReader* reader = Keyed(doubt.reader)) reader->NoteUnsettled(doubt);
+      if (KeyedReader* reader = Keyed(doubt.reader)) reader->NoteUnsettled(doubt, row.fewest > 0);
     }
   }
   AddFocus(outcome.focus);

@@ -24,6 +24,8 @@ class ReaderSet {
   KeyedReader* leader() const { return leader_; }
   bool IsDivisible() const { return divisible_; }  // By the leader's regions.
 
+  void SetTriage(bool triage);
+
   Proposal Propose(const Doubt& doubt) { return readers_[doubt.reader]->Propose(doubt); }
   void Widen(const Doubt& doubt) { Keyed(doubt.reader)->Widen(); }
 

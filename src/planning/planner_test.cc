@@ -104,6 +104,36 @@ TEST_F(PlannerTest, AChangeLeavesOtherViewsAndOwnersAlone) {
   EXPECT_EQ(wire::Encode(Find("a"), Find("b")), before);
 }
 
+TEST_F(PlannerTest, ASurgeOnOneQueryLeavesAnotherItsRoom) {
+  config_.limits.mirrors_per_second = 1'000;
+  config_.limits.register_bits_per_stage = 400'000;
+  Start({Syns("hit", "0.0.0.0/0", 20),
+         CompileBody("packets | reduce n = count() by ip.src | filter n > 300", "calm")});
+  const auto cells_of = [](const Plan& plan, uint64_t tap) {
+    const pipeline::View& view = *std::ranges::find(plan.program.views, tap, &pipeline::View::tap);
+    int64_t cells = 0;
+    for (const uint32_t region : view.regions)
+      cells += plan.program.tables[view.table].regions[region].cells;
+    return cells;
+  };
+  const uint64_t hit = Find("hit").taps[0].id;
+  const uint64_t calm = Find("calm").taps[0].id;
+  for (Window window = 10; window < 14; ++window) {
+    planner_->Observe("hit", 1, window,
+                      {.throttled = true,
+                       .leaves = {{.tap = hit,
+                                   .measured = true,
+                                   .packets = 120'000,
+                                   .cell_volume = 120'000,
+                                   .busiest_packets = 40'000,
+                                   .busiest_entries_used = 99'999,
+                                   .crowded_cells = 100}}});
+  }
+  const std::optional<Plan> next = planner_->Replan(plan_);
+  ASSERT_TRUE(next);
+  EXPECT_GE(cells_of(*next, calm), cells_of(plan_, calm) * 2 / 3);
+}
+
 TEST_F(PlannerTest, AViewThatIsCutAnewKeepsItsTapButNotItsId) {
   Start({Syns("outer", "10.0.0.0/8")});
   const dataflow::Leaf before = Find("outer").split.leaves[0];

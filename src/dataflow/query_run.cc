@@ -279,9 +279,9 @@ class Run : public QueryRun {
       return cheapest == Remedy::kScan ? proposal.remedy != cheapest
                                        : proposal.remedy == Remedy::kWiden;
     });
-    // Silence names far more keys for its price than readings do, so those wait.
+    // A follower's silence names far more keys for its price than its readings do, so those wait.
     if (triage_ && cheapest == Remedy::kTighten) {
-      std::erase_if(proposals_, [](const Proposal& one) { return one.remedy == Remedy::kRead; });
+      std::erase_if(proposals_, [&](const Proposal& one) { return one.remedy == Remedy::kRead && readers_.all()[one.doubt.reader].get() != readers_.leader(); });
     }
     return true;
   }

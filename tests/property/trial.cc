@@ -183,7 +183,9 @@ void Squeeze(pipeline::Program& program, Dice& dice) {
       cut(region.cache_slots, 1, 60);
       if (dice.Percent(25)) region.sample_shift = dice.Between(1, 2);
       if (dice.Percent(25)) region.thinning = dice.Pick({2, 4});
-      region.spill_reserve = region.cells % 2 * region.cells;
+      const uint32_t moved = region.cells % 2 * region.spill_quota / 2;
+ region.spill_quota -= moved;
+ region.spill_reserve += moved;
     }
   }
 }

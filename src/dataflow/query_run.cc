@@ -1,14 +1,12 @@
 #include "dataflow/query_run.h"
 
-#include <absl/container/node_hash_map.h>
-
 #include <algorithm>
 #include <functional>
-#include <map>
 
 #include "dataflow/operators.h"
 #include "dataflow/parts.h"
 #include "dataflow/reader_set.h"
+#include "dataflow/remedies.h"
 #include "dataflow/render.h"
 
 namespace needlepoint::dataflow {
@@ -32,15 +30,9 @@ constexpr int64_t kSplitGain = 2;
 constexpr size_t kFewestDoubtsToSplit = 8;
 constexpr int64_t kFewestPartTuples = 3;  // In its answer.
 
-constexpr size_t kMaxCrowdedPrefixes = 8;
-
-// When the budget is short, naming a key comes before clearing a cell, and both before exact
-// values. Reads go last among keys: they cost the most, and a fetch finishes what an earlier read
-// began.
-auto Precedence(const Proposal& proposal) {
-  return std::tuple(proposal.only_values, proposal.doubt.about, proposal.remedy == Remedy::kRead,
-                    -proposal.urgency);
-}
+// A part leaves room for what its scan calls for, and proving a distinct count calls for most.
+constexpr int64_t kScanDivisor = 2;
+constexpr int64_t kSampledScanDivisor = 8;
 
 class Run : public QueryRun {
  public:
@@ -170,13 +162,13 @@ class Run : public QueryRun {
     priced_for_.reset();
   }
 
-  // Of the next round, as far as the budget goes.
   // A coarse query lives off the pool, so one that could not finish there seldom tries in full.
   bool Rests() const {
     return setup_.coarse && setup_.hints != nullptr && setup_.hints->throttled &&
            (query_.leaves[0].tap + setup_.window) % kRestingWindows != 0;
   }
 
+  // Of the next round, as far as the budget goes.
   int64_t Price(int64_t budget) {
     if (std::exchange(priced_for_, budget) == budget) return price_;
     SetReach();
@@ -190,11 +182,11 @@ class Run : public QueryRun {
     return price_;
   }
 
-  // A part leaves room for what its scan calls for, and proving a distinct count calls for most.
   bool NeedsTriage(int64_t budget) const {
     const KeyedReader* leader = readers_.leader();
     if (leader == nullptr) return false;
-    return leader->ScanPrice() > (!IsPart() ? budget : budget / (leader->IsDistinct() ? 8 : 2));
+    const int64_t divisor = leader->IsDistinct() ? kSampledScanDivisor : kScanDivisor;
+    return leader->ScanPrice() > budget / (IsPart() ? divisor : 1);
   }
 
   void Rehearse(int64_t budget) {
@@ -235,55 +227,12 @@ class Run : public QueryRun {
   void Deliberate() {
     if (answer_) return;
     SetReach();
-    do {
+    std::optional<std::vector<Proposal>> chosen;
+    while (!chosen) {
       answer_ = Answer(Assume::kOnlyPresent);
-    } while (!ChooseRemedies());
-  }
-
-  // False if it changed a reader instead, so that the answer must be evaluated again.
-  bool ChooseRemedies() {
-    absl::node_hash_map<uint64_t, Proposal> offers;
-    std::map<uint64_t, Proposal> chosen;
-    bool changed = false;
-    for (const Row& row : answer_->rows) {
-      if (row.IsExact() || (triage_ && row.fewest > 0)) continue;
-      std::vector<const Proposal*> options;
-      Remedy first = Remedy::kNone;
-      for (const uint64_t packed : row.doubts) {
-        const auto [offer, is_new] = offers.try_emplace(packed);
-        if (is_new) offer->second = readers_.Propose(Doubt::Unpack(packed));
-        if (offer->second.remedy == Remedy::kWiden && readers_.HasCrowd(row)) continue;
-        options.push_back(&offer->second);
-        first = std::min(first, offer->second.remedy);
-      }
-      if (first > Remedy::kScan && readers_.ShareKeys(row)) changed = true;
-      for (const Proposal* option : options) {
-        if (option->remedy != first || first == Remedy::kNone) continue;
-        const auto [entry, is_new] = chosen.try_emplace(option->doubt.Pack(), *option);
-        entry->second.only_values = row.fewest > 0 && (is_new || entry->second.only_values);
-      }
+      chosen = ChooseRemedies(*answer_, readers_, triage_);
     }
-    if (changed) return false;
-
-    proposals_.clear();
-    for (const auto& [packed, proposal] : chosen) proposals_.push_back(proposal);
-    if (proposals_.empty()) return true;
-    std::ranges::stable_sort(proposals_, {}, Precedence);
-    const Remedy cheapest = std::ranges::min(proposals_, {}, &Proposal::remedy).remedy;
-    if (cheapest == Remedy::kWiden) {
-      readers_.Widen(proposals_[0].doubt);
-      return false;
-    }
-    // Until a scan is through, any other remedy would rest on cutoffs that are about to fall.
-    std::erase_if(proposals_, [&](const Proposal& proposal) {
-      return cheapest == Remedy::kScan ? proposal.remedy != cheapest
-                                       : proposal.remedy == Remedy::kWiden;
-    });
-    // A follower's silence names far more keys for its price than its readings do, so those wait.
-    if (triage_ && cheapest == Remedy::kTighten) {
-      std::erase_if(proposals_, [&](const Proposal& one) { return one.remedy == Remedy::kRead && readers_.all()[one.doubt.reader].get() != readers_.leader(); });
-    }
-    return true;
+    proposals_ = *std::move(chosen);
   }
 
   RoundBuilder Build(int64_t grant, bool rehearsal) {
@@ -378,35 +327,6 @@ class Run : public QueryRun {
 };
 
 }  // namespace
-
-void LeafUsage::AddDoubts(const LeafUsage& other) {
-  crowded_cells += other.crowded_cells;
-  keys_in_doubt += other.keys_in_doubt;
-  pins_wanted += other.pins_wanted;
-  for (const Prefix& prefix : other.crowded_prefixes) AddCrowded(prefix);
-  close_hosts.insert(close_hosts.end(), other.close_hosts.begin(), other.close_hosts.end());
-}
-
-void LeafUsage::AddCrowded(const Prefix& prefix) {
-  if (crowded_prefixes.size() < kMaxCrowdedPrefixes &&
-      std::ranges::count(crowded_prefixes, prefix) == 0) {
-    crowded_prefixes.push_back(prefix);
-  }
-}
-
-std::string FormatUsage(const Usage& usage) {
-  std::string text = fmt::format("{}{}, {} tuples, {} rounds", usage.exact ? "exact" : "inexact",
-                                 usage.throttled ? ", throttled" : "", usage.tuples, usage.rounds);
-  for (const LeafUsage& leaf : usage.leaves) {
-    text += fmt::format("; threshold {}, {} pins, {} cells and {} keys in doubt", leaf.threshold,
-                        leaf.pins_wanted, leaf.crowded_cells, leaf.keys_in_doubt);
-    if (!leaf.measured) continue;
-    text += fmt::format(", {} in cells, at most {} packets, {} spills and {} entries a switch",
-                        leaf.cell_volume, leaf.busiest_packets, leaf.busiest_spills_wanted,
-                        leaf.busiest_entries_used);
-  }
-  return text;
-}
 
 std::unique_ptr<QueryRun> QueryRun::Create(RunSetup setup) {
   return std::make_unique<Run>(std::move(setup));

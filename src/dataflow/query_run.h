@@ -7,42 +7,11 @@
 #include "config/config.h"
 #include "dataflow/relation.h"
 #include "dataflow/split_query.h"
+#include "dataflow/usage.h"
 #include "pipeline/readout.h"
 #include "query/result.h"
 
 namespace needlepoint::dataflow {
-
-// What the planner learns from a run.
-struct LeafUsage {
-  uint64_t tap = 0;
-  bool measured =
-      false;             // The next five come from summaries, which are not asked for every window.
-  uint64_t packets = 0;  // Unscaled, over all switches.
-  uint64_t cell_volume = 0;  // Of the threshold's measure, outside pins.
-  uint64_t busiest_packets = 0;
-  uint64_t busiest_spills_wanted = 0;
-  uint32_t busiest_entries_used = 0;
-  int64_t threshold = 0;       // The one in force; found at run time for `top`. 0 if none.
-  uint32_t crowded_cells = 0;  // Left in doubt by keys that could not be named.
-  uint32_t keys_in_doubt = 0;  // Named, but not settled.
-  uint32_t pins_wanted = 0;
-  std::vector<Prefix> crowded_prefixes;  // A few routes of regions with such cells or keys.
-  std::vector<Prefix> close_hosts;       // A few keys whose sampled count is near the threshold.
-
-  void AddDoubts(const LeafUsage& other);  // Those of another part of the same run.
-  void AddCrowded(const Prefix& prefix);
-};
-
-struct Usage {
-  int64_t tuples = 0;
-  int rounds = 0;
-  bool exact = false;  // Leaving missing switches aside.
-  bool throttled = false;
-  std::vector<LeafUsage> leaves;
-};
-
-// On one line, for logs.
-std::string FormatUsage(const Usage& usage);
 
 // A query as it was laid out in one window. The pointers share ownership of the plan.
 struct Layout {

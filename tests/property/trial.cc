@@ -184,8 +184,8 @@ void Squeeze(pipeline::Program& program, Dice& dice) {
       if (dice.Percent(25)) region.sample_shift = dice.Between(1, 2);
       if (dice.Percent(25)) region.thinning = dice.Pick({2, 4});
       const uint32_t moved = region.cells % 2 * region.spill_quota / 2;
- region.spill_quota -= moved;
- region.spill_reserve += moved;
+      region.spill_quota -= moved;
+      region.spill_reserve += moved;
     }
   }
 }

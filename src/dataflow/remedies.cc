@@ -1,0 +1,73 @@
+#include "dataflow/remedies.h"
+
+#include <absl/container/node_hash_map.h>
+
+#include <algorithm>
+#include <map>
+
+namespace needlepoint::dataflow {
+namespace {
+
+// When the budget is short, naming a key comes before clearing a cell, and both before exact
+// values. Reads go last among keys: they cost the most, and a fetch finishes what an earlier read
+// began.
+auto Precedence(const Proposal& proposal) {
+  return std::tuple(proposal.only_values, proposal.doubt.about, proposal.remedy == Remedy::kRead,
+                    -proposal.urgency);
+}
+
+// Each row's cheapest. Nothing if a reader began to follow a key.
+std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& readers,
+                                            bool triage) {
+  absl::node_hash_map<uint64_t, Proposal> offers;
+  std::map<uint64_t, Proposal> chosen;
+  bool changed = false;
+  for (const Row& row : answer.rows) {
+    if (row.IsExact() || (triage && row.fewest > 0)) continue;
+    std::vector<const Proposal*> options;
+    Remedy first = Remedy::kNone;
+    for (const uint64_t packed : row.doubts) {
+      const auto [offer, is_new] = offers.try_emplace(packed);
+      if (is_new) offer->second = readers.Propose(Doubt::Unpack(packed));
+      if (offer->second.remedy == Remedy::kWiden && readers.HasCrowd(row)) continue;
+      options.push_back(&offer->second);
+      first = std::min(first, offer->second.remedy);
+    }
+    if (first > Remedy::kScan && readers.ShareKeys(row)) changed = true;
+    for (const Proposal* option : options) {
+      if (option->remedy != first || first == Remedy::kNone) continue;
+      const auto [entry, is_new] = chosen.try_emplace(option->doubt.Pack(), *option);
+      entry->second.only_values = row.fewest > 0 && (is_new || entry->second.only_values);
+    }
+  }
+  if (changed) return std::nullopt;
+  std::vector<Proposal> proposals;
+  proposals.reserve(chosen.size());
+  for (const auto& [packed, proposal] : chosen) proposals.push_back(proposal);
+  return proposals;
+}
+
+}  // namespace
+
+std::optional<std::vector<Proposal>> ChooseRemedies(const Relation& answer, ReaderSet& readers,
+                                                    bool triage) {
+  std::optional<std::vector<Proposal>> proposals = Gather(answer, readers, triage);
+  if (!proposals || proposals->empty()) return proposals;
+  std::ranges::stable_sort(*proposals, {}, Precedence);
+  const Remedy cheapest = std::ranges::min(*proposals, {}, &Proposal::remedy).remedy;
+  if (cheapest == Remedy::kWiden) {
+    readers.Widen(proposals->front().doubt);
+    return std::nullopt;
+  }
+  std::erase_if(*proposals, [&](const Proposal& proposal) {
+    // Until a scan is through, any other remedy would rest on cutoffs that are about to fall.
+    if (cheapest == Remedy::kScan) return proposal.remedy != cheapest;
+    // A follower's silence names far more keys for its price than its readings do, so those wait.
+    const bool waits = triage && cheapest == Remedy::kTighten && proposal.remedy == Remedy::kRead &&
+                       readers.all()[proposal.doubt.reader].get() != readers.leader();
+    return waits || proposal.remedy == Remedy::kWiden;
+  });
+  return proposals;
+}
+
+}  // namespace needlepoint::dataflow

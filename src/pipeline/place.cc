@@ -237,8 +237,8 @@ absl::Status Place(Program& program, const SwitchLimits& limits) {
     }
     return absl::OkStatus();
   }
-  return OverLimit("{} tables do not fit in {} stages: {} is used up", program.tables.size(),
-                   limits.stages, obstacle);
+  return OverLimit("the program does not fit in stages = {}: {} is used up", limits.stages,
+                   obstacle);
 }
 
 }  // namespace needlepoint::pipeline

@@ -47,7 +47,7 @@ void Refinement::AddPins(std::span<const Pin> pins) {
     entry[0] = regions_[region].pins++;
     entry[1] = region;
     std::ranges::copy(key, entry + kEntryHeader);
-    filter_[FilterWord(tag)] |= FilterBits(tag);
+    filter_[tag >> kFilterWordShift & (filter_.size() - 1)] |= 1U << tag % 32 | 1U << tag / 32 % 32;
     added.push_back(entry);
   }
   for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();

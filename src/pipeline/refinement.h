@@ -35,15 +35,10 @@ class Refinement {
   const std::vector<RegionLayout>& regions() const { return regions_; }
   bool Zooms() const { return !blocks_.empty(); }
 
-  // Each pinned key's tag sets two bits of one word. Its size is a power of 2.
+  // Each pinned key's tag sets two bits of one word: its lowest five bits number one, the next five
+  // the other, and the rest the word. Its size is a power of 2.
   Words pin_filter() const { return filter_; }
   static constexpr int kFilterWordShift = 10;
-  static constexpr uint32_t FilterBits(uint32_t tag) {
-    return 1U << tag % 32 | 1U << tag / 32 % 32;
-  }
-  bool MayBePinned(uint32_t tag) const {
-    return (~filter_[FilterWord(tag)] & FilterBits(tag)) == 0;
-  }
 
   // The slot of a pinned key, or kNoSlot.
   template <size_t kExtent>
@@ -65,8 +60,6 @@ class Refinement {
 
  private:
   static constexpr size_t kEntryHeader = 2;  // The slot and the region come before the key.
-
-  size_t FilterWord(uint32_t tag) const { return tag >> kFilterWordShift & (filter_.size() - 1); }
 
   // Where the key's entry is, or would go.
   template <size_t kExtent>

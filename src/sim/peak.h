@@ -9,6 +9,6 @@ namespace needlepoint::sim {
 //   - A surge leaves exact the queries that it misses.
 //   - A stream node that dies or pauses in the surge, with a planner, costs that window neither
 //     exactness nor time, for the queries that are light enough to fit beside a successor's own.
-std::vector<Violation> CheckPeak(const Workload& workload, Dice dice, Counters& counters);
+std::vector<Violation> CheckPeak(Workload workload, Dice dice, Counters& counters);
 
 }  // namespace needlepoint::sim

@@ -145,6 +145,7 @@ Workload MakeWorkload(Dice dice) {
   }
   AddBystanders(dice, workload.first_queries);
   if (workload.tight) AddDivisibleQueries(dice, workload.first_queries);
+  workload.eager = workload.tight && dice.Percent(50);
   return workload;
 }
 

@@ -37,6 +37,7 @@ inline constexpr int kSurgeWindows = 2;
 struct Workload {
   net::Cluster cluster;
   bool tight = false;  // Registers and budget are so small that the surge overruns them.
+  bool eager = false;  // Runs are divided sooner than they need be.
   Window surge = 0;    // Its first.
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.

@@ -1,5 +1,6 @@
 #include "sim/world.h"
 
+#include "sim/eager_run.h"
 #include "store/keys.h"
 #include "store/plan_log.h"
 #include "stream/stream_node.h"
@@ -115,7 +116,9 @@ std::unique_ptr<net::Node> World::MakeNode(NodeId id, Process& process) const {
                                                   std::bind_front(traffic_.open, id.index));
   }
   if (id.role == Role::kStream) {
-    return std::make_unique<stream::StreamNode>(cluster, id.index, environment, *process.store);
+    return std::make_unique<stream::StreamNode>(
+        cluster, id.index, environment, *process.store,
+        workload_.eager ? EagerRun::Create : dataflow::QueryRun::Create);
   }
   return std::make_unique<planner::PlannerNode>(cluster, id.index, environment, *process.store,
                                                 MakePlanner());

@@ -67,8 +67,25 @@ void DebtBook::List(Window closed) {
       if (Stands(debt)) accounts_[query.name].debts.push_back(std::move(debt));
     }
     ++next_;
+    watched_.reset();
   }
   context_.wake();
+}
+
+const std::vector<const Account*>& DebtBook::Watched() const {
+  if (watched_) return *watched_;
+  const Timing& timing = context_.timing;
+  const auto matters = [&](const Debt& debt) {
+    return debt.rank <= kNearRank ||
+           all_read_ - timing.Close(debt.window) >= FarPatience(timing, debt.rank);
+  };
+  watched_.emplace();
+  for (const auto& [name, account] : accounts_) {
+    if (account.last_was_ours || std::ranges::any_of(account.debts, matters)) {
+      watched_->push_back(&account);
+    }
+  }
+  return *watched_;
 }
 
 Window DebtBook::OldestOpen() const {
@@ -130,6 +147,7 @@ void DebtBook::Move(const std::string& query, const store::Cursor& cursor, bool 
   while (!account.debts.empty() && account.debts.front().window <= cursor.last) {
     account.debts.pop_front();
   }
+  if (ours && !account.last_was_ours) watched_.reset();
   account.last_was_ours = ours;
   account.others_moved = ours ? 0 : context_.clock.Trace();
 }
@@ -152,19 +170,22 @@ void DebtBook::PollIfDue(Window closed) {
     return ReadAll(closed);
   }
 
-  std::vector<std::string> near;
+  std::vector<const planning::PlannedQuery*> near;
   bool due = false;
-  for (const auto& [name, account] : accounts_) {
-    const auto debt = std::ranges::find_if(account.debts,
+  for (const Account* account : Watched()) {
+    const auto debt = std::ranges::find_if(account->debts,
                                            [](const Debt& debt) { return debt.rank <= kNearRank; });
-    if (debt == account.debts.end()) continue;
-    near.push_back(name);
+    if (debt == account->debts.end()) continue;
+    near.push_back(debt->query);
     const Nanos overdue = timing.Close(debt->window) + timing.overdue;
     const Nanos seen = LastSeenOpen(*debt);
     due |= now >= (seen < overdue ? overdue : seen + timing.poll_interval);
   }
   if (!due) return;
-  near.size() > store::kMaxTxnOperations ? ReadAll(closed) : ReadNear(near);
+  if (near.size() > store::kMaxTxnOperations) return ReadAll(closed);
+  std::vector<std::string> names(near.size());
+  std::ranges::transform(near, names.begin(), &planning::PlannedQuery::name);
+  ReadNear(names);
 }
 
 void DebtBook::ReadAll(Window closed) {
@@ -199,6 +220,7 @@ void DebtBook::ReadAll(Window closed) {
       return entry.second.debts.empty() &&
              (cursor == cursors_.by_query.end() || cursor->second.last + 1 < settled_);
     });
+    watched_.reset();
   });
 }
 

@@ -4,8 +4,10 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "store/plan_follower.h"
 #include "store/result_log.h"
@@ -26,6 +28,11 @@ struct Debt {
   Succession succession;
   uint32_t rank = 0;  // This node's.
 };
+
+// A node beyond kNearRank leaves a debt alone until it has seen it open for this long.
+inline Nanos FarPatience(const Timing& timing, uint32_t rank) {
+  return timing.overdue + (rank - kNearRank) * timing.next_in_line;
+}
 
 struct Account {
   std::deque<Debt> debts;      // In window order, with none left out.
@@ -54,6 +61,8 @@ class DebtBook {
   bool Listed(Window window) const { return next_ > window; }
 
   const std::map<std::string, Account>& accounts() const { return accounts_; }
+  // Those in which this node may have something to do: as a rule a few in a hundred. In order.
+  const std::vector<const Account*>& Watched() const;
   const store::Cursors& cursors() const { return cursors_; }
   store::PlanFollower& plans() { return plans_; }
 
@@ -93,6 +102,7 @@ class DebtBook {
   store::PlanFollower plans_;
   store::Cursors cursors_;
   std::map<std::string, Account> accounts_;
+  mutable std::optional<std::vector<const Account*>> watched_;  // Unset when out of date.
 
   Window settled_ = 0;
   Window next_ = 0;       // The first window whose debts are not listed.

@@ -33,7 +33,7 @@ void Runner::Begin(Window closed, bool able) {
     return slot.ended || entry.first.first > closed || !book_.Stands(slot.job->debt());
   });
   looming_.clear();
-  for (const auto& [name, account] : book_.accounts()) BeginFor(account, closed, able);
+  for (const Account* account : book_.Watched()) BeginFor(*account, closed, able);
   parts_.Begin(closed);
 }
 

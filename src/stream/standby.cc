@@ -15,11 +15,10 @@ Standby::Standing Standby::StandingOf(const Account& account, const Debt& debt) 
   if (stuck_for >= timing.regardless + (debt.rank - 1) * timing.next_in_line) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
-  const bool overdue =
-      debt.rank <= kNearRank
-          ? std::max(seen_open, context_.clock.Trace() - timing.store_patience) >=
-                close + timing.overdue
-          : stuck_for >= timing.overdue + (debt.rank - kNearRank) * timing.next_in_line;
+  const bool overdue = debt.rank <= kNearRank
+                           ? std::max(seen_open, context_.clock.Trace() - timing.store_patience) >=
+                                 close + timing.overdue
+                           : stuck_for >= FarPatience(timing, debt.rank);
   return overdue || account.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 

@@ -197,10 +197,11 @@ void StreamNode::StepUnpaced() {
 // Of those that are not yet computed.
 Window StreamNode::OldestOwnDebt() const {
   Window oldest = kNever;
-  for (const auto& [name, account] : book_.accounts()) {
-    const auto own = std::ranges::find_if(
-        account.debts, [&](const Debt& debt) { return debt.rank == 0 && !committer_.Holds(debt); });
-    if (own != account.debts.end()) oldest = std::min(oldest, own->window);
+  for (const Account* account : book_.Watched()) {
+    const auto own = std::ranges::find_if(account->debts, [&](const Debt& debt) {
+      return debt.rank == 0 && !committer_.Holds(debt);
+    });
+    if (own != account->debts.end()) oldest = std::min(oldest, own->window);
   }
   return oldest;
 }

@@ -14,7 +14,17 @@ GROWTH = 10
 PACKETS_PER_SECOND = 20_000
 WINDOWS = 5
 QUERIES = 50
-ROUTES = ("", "v1/queries", "v1/timeline", "v1/switches", "v1/alerts", "metrics")
+ROUTES = (
+    "",
+    "v1/status",
+    "v1/queries",
+    "v1/queries/syn_flood",
+    "v1/queries/syn_flood/result",
+    "v1/timeline",
+    "v1/switches",
+    "v1/alerts",
+    "metrics",
+)
 Timings = Iterator[tuple[str, Finished]]
 
 
@@ -48,13 +58,13 @@ def cluster_commands(lab: Lab, scale: int, folder: Path) -> Timings:
         yield "query show", call("query", "show", "syn_flood")
         yield "query explain", call("query", "explain", "syn_flood")
         yield "query why", call("query", "why", "syn_flood", "198.51.100.7")
+        api = next(each["api"] for each in json.loads(status.output)["processes"] if "api" in each)
+        for route in ROUTES:
+            yield f"GET /{route}", execute(["curl", "-fsS", "--noproxy", "*", f"{api}/{route}"])
         yield "query add", call("query", "add", one)
         yield "query apply", call("query", "apply", queries, "--prune")
         yield "query rm", call("query", "rm", "syn_flood")
         yield "drain", call("drain", "switch-1")
-        api = next(each["api"] for each in json.loads(status.output)["processes"] if "api" in each)
-        for route in ROUTES:
-            yield f"GET /{route}", execute(["curl", "-fsS", "--noproxy", "*", f"{api}/{route}"])
         yield "down", call("down")
     finally:
         lab.call("down", "--dir", folder / "cluster", statuses=range(256))

@@ -40,15 +40,16 @@ Job::Job(const Context& context, Contacts contacts, Debt debt, Terms terms,
       deadline_(terms.part_deadline.value_or(DeadlineFromNow())) {}
 
 // The first target that leaves time for a fair run: prompt delivery, then the two-window promise.
-// A run that was taken over gets as long as the owner had, so that it can be as exact.
+// A run that was taken over at once gets as long as the owner had, so that it can be as exact.
 Nanos Job::DeadlineFromNow() const {
   const Timing& timing = context_.timing;
   const Nanos now = context_.clock.Trace();
   const Nanos prompt = timing.Close(debt_.window) + timing.finish;
   const Nanos promised = timing.Close(debt_.window) + timing.latest_finish;
-  if (prompt - now >= timing.fair_run) {
-    return debt_.rank == 0 ? prompt : std::max(prompt, now + timing.finish);
-  }
+  if (debt_.rank == 0 && prompt - now >= timing.fair_run) return prompt;
+  // What struck the owner may have struck a planner too.
+  const Nanos early = timing.Close(debt_.window) + timing.early_finish;
+  if (early - now >= timing.short_run) return std::clamp(now + timing.finish, prompt, early);
   const Nanos late = timing.Close(debt_.window) + timing.late_finish;
   if (late - now >= timing.fair_run) return std::min(late, now + timing.finish);
   if (promised - now >= timing.shortest_run) return std::min(promised, now + timing.finish);

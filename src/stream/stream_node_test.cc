@@ -49,6 +49,15 @@ TEST_F(StreamNodeTest, TakeoverSticksUntilTheOwnerWakes) {
   EXPECT_LE(hosts_[1].runs + hosts_[2].runs, 6);
 }
 
+TEST_F(StreamNodeTest, AHungryTakeoverLeavesAWatcherTimeToChangePlanners) {
+  Publish(kFirst, {Query("a", 0, /*appetite=*/10'000'000)});
+  Launch(3, 4);
+  time_.RunUntil(Close(kFirst) + 1'600 * kMillisecond);
+  hosts_[0].process.reset();
+  time_.RunUntil(Close(kFirst + 2));
+  EXPECT_LT(Results("a").at(0).delay, 3'900 * kMillisecond);
+}
+
 TEST_F(StreamNodeTest, AnOwnerCutOffLeavesResultsToItsSuccessor) {
   Publish(kFirst, {Query("a", 0), Query("b", 1)});
   Launch(4, 5);

@@ -17,6 +17,7 @@ struct Timing {
   // After a window's close, in proportion to the window.
   Nanos finish = OfWindow(2'500);           // Runs end.
   Nanos regardless = OfWindow(3'400);       // The first successor stops trusting a live owner.
+  Nanos early_finish = OfWindow(3'700);     // Leaves a watcher 2 s to leave a silent planner.
   Nanos takeover_finish = OfWindow(4'000);  // A part that is run again ends.
   Nanos next_in_line = OfWindow(900);       // And each further one, this much later.
   Nanos late_finish = OfWindow(4'600);      // Runs that began late end, ahead of the last resort.
@@ -25,6 +26,7 @@ struct Timing {
   Nanos very_last_resort =
       OfWindow(5'500);                 // In place of the last resort, if a peer can do better.
   Nanos fair_run = OfWindow(1'000);    // Has time for a resend.
+  Nanos short_run = OfWindow(600);     // Has time for all the rounds of most queries.
   Nanos shortest_run = OfWindow(400);  // Has time for a few rounds.
 
   // These depend on the network: they shrink with shorter windows, but do not grow.

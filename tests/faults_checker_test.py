@@ -4,7 +4,7 @@ import copy
 import json
 import unittest
 
-from faults import checker, queries, rules, truth
+from faults import alerts, checker, queries, rules, truth
 
 WINDOW_SECONDS = 3
 FIRST, LAST = 100, 139
@@ -83,6 +83,37 @@ class RulesTest(unittest.TestCase):
         self.assertIsNone(self.fault_of([], entry({"port": [None, 53]}), true=true))
         for beside in {"port": [54, 60]}, {"net": "10.0.1.0/25"}:
             self.assertIn("left out", self.fault_of([], entry(beside), true=true))
+
+
+class AlertsTest(unittest.TestCase):
+    """A key is in the rows of window 1, and absent from 2 and 3."""
+
+    def setUp(self):
+        empty = {"labels": {}, "keys": ["ip.dst"], "rows": [], "affected": []}
+        self.results = {1: empty | {"rows": ROWS[:1]}, 2: empty, 3: empty}
+
+    def faults_of(self, *events):
+        fields = {"id": "a", "key": {"ip.dst": "192.0.2.1"}}
+        reasons = {"start": {}, "end": {"reason": "cleared"}}
+        events = [fields | {"event": kind, "window": w} | reasons[kind] for kind, w in events]
+        return " ".join(alerts.find_faults(events, self.results))
+
+    def test_each_event_comes_once_and_in_order(self):
+        self.assertEqual(self.faults_of(("start", 1), ("end", 3)), "")
+        self.assertIn("follows no end", self.faults_of(("start", 1), ("start", 1)))
+        self.assertIn("follows no start", self.faults_of(("start", 1), ("end", 3), ("end", 3)))
+        self.assertIn("out of window order", self.faults_of(("end", 3), ("start", 1)))
+
+    def test_rows_and_starts_match(self):
+        self.assertIn("has no alert", self.faults_of())
+        self.assertIn("has no row", self.faults_of(("start", 2)))
+        self.results[1]["labels"] = {"alerts": "off"}
+        self.assertEqual(self.faults_of(), "")
+
+    def test_no_end_while_the_key_may_be_there(self):
+        self.assertIn("may be in the answer", self.faults_of(("start", 1), ("end", 2)))
+        self.results[2] = self.results[2] | {"affected": [missing("a")]}
+        self.assertIn("may be in the answer", self.faults_of(("start", 1), ("end", 3)))
 
 
 class CheckerTest(unittest.TestCase):
@@ -190,6 +221,17 @@ class CheckerTest(unittest.TestCase):
     def test_change_within_a_window(self):
         self.sent = close(REPLACED_AT - 1) + 1
         self.expect("off_boundary")
+
+    def test_change_that_lags_its_request(self):
+        self.answers[0]["from"] -= 2
+        self.sent -= 2 * WINDOW_SECONDS
+        self.expect("off_boundary")
+
+    def test_rows_without_alerts(self):
+        for result in self.results.values():
+            result |= {"labels": {}, "keys": TRUE["keys"]}
+        self.more_events.append({"event": "alerts", "events": []})
+        self.expect("wrong_alert")
 
     def test_lost_query(self):
         self.still_listed = self.listed

@@ -4,7 +4,7 @@ import json
 import math
 from collections import Counter, defaultdict
 
-from . import queries, rules, truth
+from . import alerts, queries, rules, truth
 from .assumptions import Assumptions
 from .churn import BURST_SIZE
 from .history import History
@@ -65,6 +65,7 @@ class _Checker:
         self._check_presence()
         self._check_times()
         self._check_content()
+        self._check_alerts()
         self._check_blame()
         self._check_steadiness()
         self._check_requests()
@@ -132,16 +133,31 @@ class _Checker:
         compared = Counter()
         for key, result in self._results.items():
             by_window = self._truth.get(names[self._history.owed(*key).text])
-            if by_window is None:
-                continue  # It was not in the sample.
+            if by_window is None:  # It was not in the sample.
+                if (result["status"] == "exact") == bool(result["affected"]):
+                    self._fail("wrong", f"{key}: its status disagrees with `affected`")
+                continue
             true = by_window[key[1]]
-            compared.update(results=1, true_rows=len(true["rows"]))
+            compared.update(results=1, true_rows=len(true["rows"]), given_rows=len(result["rows"]))
             if why := rules.find_fault(result, true):
                 self._fail("wrong", f"{key}: {why}")
         if not compared:
             self._fail("unchecked", "the truth has none of these queries")
         self._figures["compared"] = dict(compared)
         self._figures["statuses"] = dict(Counter(r.get("status") for r in self._results.values()))
+
+    def _check_alerts(self):
+        events, results = defaultdict(list), defaultdict(dict)
+        for stored in self._events["alerts"]:
+            for event in stored["events"]:
+                events[event["query"]].append(event)
+            for (name, window), result in self._results.items():
+                results[name][window] = result
+        for name in events.keys() | results.keys():
+            for why in alerts.find_faults(events[name], results[name]):
+                self._fail("wrong_alert", f"{name}: {why}")
+        kinds = Counter(event["event"] for own in events.values() for event in own)
+        self._figures["alert_events"] = dict(kinds) or "none recorded"
 
     def _check_blame(self):
         """A switch is named when it has failed, and nothing else is blamed on a fault."""
@@ -168,6 +184,7 @@ class _Checker:
             ):
                 self._fail("needlessly_degraded", f"{key} is degraded by {sorted(reasons)}")
         self._figures["results_by_reason"] = dict(seen)
+        self._figures["windows_near_switch_faults"] = sum(map(bool, excused.values()))
 
     def _check_steadiness(self):
         """Untouched queries lose exactness no more often in a burst or a failover than else."""

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from . import queries
+from .assumptions import LOOKBACK_WINDOWS
 
 
 @dataclass(frozen=True)
@@ -98,6 +99,8 @@ class History:
         boundary = request.answer["from"]
         if self.opening(boundary) < request.sent or verdict["first_window"] < boundary:
             self._fail("off_boundary", f"{verdict} reaches back before its request")
+        if verdict["first_window"] > boundary + LOOKBACK_WINDOWS:
+            self._fail("off_boundary", f"{verdict} starts after its request's boundary, {boundary}")
         versions.append(Version(verdict["first_window"], verdict["version"], text))
 
     def _compare_listing(self, listed):

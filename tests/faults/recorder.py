@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import churn, queries
-from .watchers import CommandWatcher, StreamWatcher
+from .watchers import CommandWatcher, StreamWatcher, stored_alerts
 
 SAMPLE_GAP_SECONDS = 1
 MAX_RESULTS_BEFORE_HOP = 300
@@ -76,6 +76,8 @@ class Recorder:
         if error_type is None:
             for thread in self._threads:
                 thread.join()
+            window = int(time.time() / self._window_seconds)
+            self._record.note("alerts", events=stored_alerts(self._deployment, window))
 
     def _settle(self):
         self._changer.join()

@@ -5,10 +5,12 @@ import itertools
 import json
 import subprocess
 import threading
+import time
 
 from .deployment import DIE_WITH_PARENT, NETWORK_ERRORS
 
 RECONNECT_GAP_SECONDS = 0.05
+QUIET_SECONDS = 5
 
 
 class Watcher:
@@ -72,6 +74,22 @@ class StreamWatcher(Watcher):
                     results_wanted -= 1
                 if results_wanted == 0 or stop.is_set():
                     return
+
+
+def stored_alerts(deployment, until_window):
+    """Every alert event until one of that window comes, or the stream falls quiet."""
+    alerts = []
+    with contextlib.closing(deployment.send(0, "/v1/events?from=oldest")) as connection:
+        latest = time.monotonic()
+        for event in _events(connection.getresponse()):
+            if event.get("event") == "alert":
+                alerts.append(json.loads(event["data"]))
+                latest = time.monotonic()
+                if alerts[-1]["window"] >= until_window:
+                    return alerts
+            elif time.monotonic() - latest > QUIET_SECONDS:
+                return alerts
+    raise ConnectionError("the stream of alert events ended")
 
 
 def _events(response):

@@ -34,6 +34,6 @@ At parallelism 1, `keyBy` still serializes every tuple, so the job declares its 
 partitioned. Flink gets the tuples that the switches send, computed by the reference; the two counts
 differ by 2% at most. Flink's SQL engine, which batches its window aggregates, was not tried.
 
-The stream side lost: 1.8 against 4.0 on mirrored packets, and 0.11 against 0.53 on each switch's
+At first the stream side lost: 1.8 against 4.0 on mirrored packets, and 0.11 against 0.53 on each switch's
 sums. A join of two such sums with its only threshold after the join did not finish. That row stays in
-the benchmark.
+the benchmark, and [stream-cpu.md](stream-cpu.md) tells what was done about it.

@@ -50,8 +50,40 @@ packets about a third is decoding 184-byte spills, and a fifth is the kernel.
   gain would have to come from replaying several windows at once.
 - Step 2 was pushed on test programs that had not been rebuilt, and broke the build of one for 7 minutes.
 
-## Last measurement
+## After those steps
 
 With 150 to 190 runnable threads, `bench/peers.py` did not finish in 500 s, so its four stream jobs were run
 by hand, twice. In million tuples a CPU-second: mirrored packets 3.0-3.3 summed and 3.2-3.4 joined; each
 switch's sums 0.25-0.31 summed and 0.21-0.26 joined. The stream node's peak memory was 327 MB.
+
+## Keeping less
+
+Tuning the records had given a factor of three and left the node behind Flink, so the next question
+was which records are needed at all. Counting them in the keyed sum showed 252,000 readings of 157,000
+keys a window, of which 11,000 had a rest. The other 96% said all that there was to say of their key at
+their switch, yet each made two records, and each key and cell 600 bytes more.
+
+| option | outcome |
+|---|---|
+| mimalloc under the same code | 0.21 to 0.27 million tuples a CPU-second. Not worth a dependency. |
+| Huge pages for the heap | 0.21 to 0.35 before the change below, and nothing after it. |
+| A second reader for whole views | Not built. Once a spill is lost it needs all of the ledger's reasoning again. |
+| A bitset of switches for each key | Not built. It is needed only while a switch's list is unfinished, and holding such a list back is simpler. |
+| Sums in flat arrays, and a record only where a bound is open | 0.21 to 1.4. Chosen. |
+
+The last rests on one fact: at a switch that has listed everything, having no record of a key already
+means that nothing of it is unseen. So no other rule of the ledger changed. It applies to lists of 256
+entries or more, since for shorter ones the records are cheap and steer later questions. The property
+tests seldom make such lists, so they were also run once with that limit at 1, and passed.
+
+Mirrored packets now travel as rows of bytes and are counted before they are unpacked, which took them
+from 2.0-2.3 to 7-9 million. A bound went from 64 bytes to 32, and a row holds its bounds in place.
+
+A wrong guess: the new prefetches seemed to do nothing. Most were not there, as GCC takes a function that
+only prefetches for one with no effect. With them back, the table's share of the profile fell from a
+third to a fifth, but the total moved less than the machine's noise.
+
+Five million a second is still missed for each switch's sums. No part takes more than a quarter of the time:
+the table, the records of the 12% of keys that share a cell, decoding, and the kernel. A join also
+evaluates every row twice, before and after the spills. Runs with cutoffs, which are the real job, gain
+little from any of this: their time is spread over probes, and the way to save it is still to ask fewer.

@@ -56,7 +56,7 @@ class KeyTable {
   void Prefetch(size_t row) const {
     PrefetchAt(KeyAt(row).data());
     PrefetchAt(SumsAt(row).data());
-    PrefetchAt(&records_[row]);
+    PrefetchAt(static_cast<const void*>(&records_[row]));
   }
 
  private:

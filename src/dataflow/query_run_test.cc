@@ -17,7 +17,7 @@ constexpr int64_t kAmple = 1'000'000;
 // Ten switches that count packets by destination in 64 cells, and spill nothing.
 class QueryRunTest : public testing::Test {
  protected:
-  void Install(const std::string& tail) {
+  void Install(const std::string& tail, uint32_t cells = 64) {
     auto query = std::make_shared<SplitQuery>(
         SplitAtReduces("packets | reduce n = count() by ip.dst |" + tail));
     query->leaves[0].view = 1;
@@ -28,7 +28,7 @@ class QueryRunTest : public testing::Test {
                           .tables = {{.match = {{}},
                                       .keys = {{Field::kIpDst}},
                                       .measures = {{}},
-                                      .regions = {{.cells = 64, .pins = 16}}}},
+                                      .regions = {{.cells = cells, .pins = 16}}}},
                           .views = {{.id = 1, .tap = 2, .regions = {0}, .pin_quota = 16}}});
     ASSERT_EQ(pipeline::Place(*program, {}), absl::OkStatus());
     layout_ = {program, query};
@@ -111,6 +111,17 @@ TEST_F(QueryRunTest, AVictimIsNamedAtOnceAndExactOncePinned) {
   const Outcome pinned = Answer();
   EXPECT_TRUE(pinned.result.affected.empty());
   EXPECT_EQ(pinned.result.rows, (std::vector<query::Row>{{Prefix::V4(kVictim), int64_t{2'000}}}));
+}
+
+// The first run lists the view in two rounds, and keeps records. The second knows its size.
+TEST_F(QueryRunTest, AViewListedAtOnceGivesTheSameResult) {
+  Install("map ip.dst, n", 16'384);
+  Count([](uint32_t s) { return s; });
+  const query::Result in_parts = Answer().result;
+  const Outcome at_once = Answer();
+  EXPECT_EQ(at_once.usage.rounds, 1);
+  EXPECT_GT(in_parts.rows.size(), 450);
+  EXPECT_EQ(query::FormatResult(at_once.result), query::FormatResult(in_parts));
 }
 
 TEST_F(QueryRunTest, AStandingBoundSilencesASteadyCell) {

@@ -24,21 +24,25 @@ constexpr uint32_t kHost = 7;
 struct Faults {
   uint64_t lost = 0;
   absl::Status error;
+  bool can_wait = false;
+  int reads = 0;
 };
 
 class FaultySource : public PacketSource {
  public:
-  FaultySource(std::unique_ptr<PacketSource> source, const Faults& faults)
+  FaultySource(std::unique_ptr<PacketSource> source, Faults& faults)
       : source_(std::move(source)), faults_(faults) {}
   void SkipTo(Nanos time) override { source_->SkipTo(time); }
   absl::Status Read(Nanos until, PacketBatch& batch) override {
+    ++faults_.reads;
     return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
   }
   uint64_t Lost() override { return faults_.lost; }
+  bool CanWait() const override { return faults_.can_wait; }
 
  private:
   std::unique_ptr<PacketSource> source_;
-  const Faults& faults_;
+  Faults& faults_;
 };
 
 class FlakyStore : public store::MemoryStore {
@@ -141,6 +145,15 @@ TEST_F(RunningSwitchTest, IsCompleteFromTheFirstWindow) {
   RunTo(3.01);
   EXPECT_EQ(States(-1, 2), "UCCC");
   EXPECT_GE(node_->packets(), 3 * kPacketsPerWindow);
+}
+
+TEST_F(RunningSwitchTest, ReadsLightTrafficLessOftenOnlyIfItCanWait) {
+  RunTo(1);
+  const int eager_reads = std::exchange(faults_.reads, 0);
+  faults_.can_wait = true;
+  RunTo(2.01);
+  EXPECT_LT(faults_.reads, eager_reads / 4);
+  EXPECT_EQ(States(0, 1), "CC");
 }
 
 TEST_F(RunningSwitchTest, HoldsAnEarlyPullUntilTheSeal) {

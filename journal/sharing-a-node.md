@@ -47,8 +47,9 @@ stop counting. A run that is taken over also gets a full 2.5 s. Its deadline use
 time, so it never saw a budget worth planning for.
 
 The simulator compares twin runs of a seed. In the first 2,000 seeds, of the results that were exact without
-the failure, 7,132 of 7,133 light ones stayed exact and within 3 s. The one exception was a divided run, which
-the checker had taken for light by its owner's tuples alone. Of 885 heavy ones, 138 were degraded and 42 took over 3 s.
+the failure, 7,132 of 7,133 light ones stayed exact and within 3 s. The one exception, seed 836, was most likely a divided run, as the
+checker goes by the owner's tuples alone; later code no longer repeats it. Divided runs were exempted from the check
+for a while because of it. That only hid the case, and was undone. Of 885 heavy ones, 138 were degraded and 42 took over 3 s.
 `tests/peak_test.py` also passes on release 0.1.0, so it guards the promise but does not show the gain.
 
 Those heavy runs had needed most of a node's window, and mostly fell 10 to 25% short. Giving every run of the

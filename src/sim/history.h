@@ -3,7 +3,7 @@
 
 #include <map>
 #include <optional>
-#include <set>
+
 #include <string>
 #include <vector>
 
@@ -41,7 +41,7 @@ struct History {
   std::vector<store::StoredResult> watched;                  // What a client of `watch` got.
   std::vector<std::vector<Intake>> intake;                   // By stream node.
   std::map<std::pair<std::string, Window>, int64_t> tuples;  // As runs reported them.
-  std::set<std::pair<std::string, Window>> split_runs;
+
   std::vector<Plan> plans;
   std::vector<Nanos> stream_crashes;
   Counters counters;

@@ -10,7 +10,7 @@ constexpr Nanos kPrompt = 3 * kSecond;  // From the close to the commit, when a 
 struct Outcome {
   bool exact = false;
   Nanos delay = 0;
-  bool light = false;  // It took one node half a second's share at most.
+  bool light = false;  // It took its owner half a second's share at most.
 };
 using Outcomes = std::map<std::string, Outcome>;  // By query.
 
@@ -44,8 +44,7 @@ Outcomes RunThrough(const Workload& workload, Dice dice, Window window,
     outcomes[result.query] = {
         .exact = nlohmann::json::parse(result.line)["status"] == "exact",
         .delay = time - CloseOf(window),
-        .light = !history.split_runs.contains(slot) &&
-                 history.tuples[slot] <= config.budget / config.stream_nodes / 2};
+        .light = history.tuples[slot] <= config.budget / config.stream_nodes / 2};
   }
   return outcomes;
 }

@@ -181,10 +181,7 @@ void World::Count(NodeId from, const messages::Message& message) {
       history_.tuples[{entry.query, usage->window}] = entry.usage.tuples;
     }
   }
-  if (const auto* request = std::get_if<messages::Delegate>(&message)) {
-    ++counters["parts: handed out"];
-    history_.split_runs.emplace(request->query, request->window);
-  }
+  if (std::holds_alternative<messages::Delegate>(message)) ++counters["parts: handed out"];
   if (const auto* part = std::get_if<messages::Part>(&message); part && part->outcome) {
     ++counters["parts: answered"];
   }

@@ -342,7 +342,9 @@ int64_t SurgeCells(const Tap& tap) {
   }
   const bool counts = shape.kind == TableKind::kReduce && shape.measures.size() == 1;
   // A follower's cells must hold little, to show that a victim has little.
-  if (tap.role != Role::kLeader) return tap.role == Role::kFollower && counts ? kSurgeKeys : 0;
+  if (tap.role == Role::kFollower && counts)
+    return (tap.load.hot ? kCellsPerVictim : 1) * kSurgeKeys;
+  if (tap.role != Role::kLeader) return 0;
   return counts && OnlyOpens(shape) ? kCellsPerVictim * kSurgeKeys : kSurgeKeys / 2;
 }
 

@@ -46,7 +46,7 @@ def cpu_by_role(roles: dict[int, str]) -> tuple[float, dict[str, float]]:
 def measure(scenario: Scenario, speed: float, folder: Path) -> int:
     file, stats_file = folder / "scenario.toml", folder / "stats.json"
     file.write_text(scenario.text())
-    command = [find_program(), "run", "--scenario", file, "--stats", stats_file]
+    command = [str(find_program()), "run", f"--scenario={file}", f"--stats={stats_file}"]
     roles: dict[int, str] = {}
     samples = []
     with subprocess.Popen([*command, f"--speed={speed}"], stdout=subprocess.PIPE) as run:

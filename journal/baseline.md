@@ -29,3 +29,23 @@ Alternately, three runs each, on an otherwise idle 32-CPU machine:
 The small run became a fifth slower. The training sample had been doubled, to 4 million packets, which
 is the likely cause; that was not confirmed. Five full-size windows did not finish within the 200 s
 allowed to each run, at either commit, so there is no full-size comparison.
+
+## Against 80be6fb
+
+Alternately, three runs each, on an idle 32-CPU machine with AVX2 only; unpaced, seed 104. The answers
+were not compared with the reference.
+
+| | `baseline` | 80be6fb |
+|---|---|---|
+| kestrel-storm at 200 million packets a second, five windows | 41.9, 41.7, 49.5 s | 20.1, 20.8, 23.5 s |
+| its CPU seconds | 1,008, 1,003, 1,170 | 433, 443, 526 |
+| its exact results, of 2,499 | 2,486, 2,484, 2,484 | 2,482, 2,479, 2,482 |
+| its tuples | 4.2 million | 3.4 million |
+| small-storm, twenty windows | 4.5, 4.5, 4.6 s | 6.4, 6.8, 6.9 s |
+| its CPU seconds | 48, 48, 49 | 37, 40, 43 |
+| its exact results, of 1,994 | 1,990, 1,991, 1,992 | 1,991 each time |
+| its tuples | 369,000 to 408,000 | 292,000 to 299,000 |
+
+The small run takes half as long again, though it uses less CPU. Its first window ends after 2.3 s, and
+each later one takes 0.2 s with most cores idle. The switches' long turns on a core are not the cause, as
+it takes 6.2 s without them. The cause was not found.

@@ -69,7 +69,7 @@ On the busy first machine, two builds were compared by running both at once on o
 | A vector of updates at once: slots loaded as 16-byte blocks and transposed. With it, a smaller filter of pins, hashes in 32-bit halves, and a shorter loop in the generator | 15% less |
 | Plain loads and blocks in place of gathers | 3% less |
 | Thinning in vectors; attacks written in runs | 6 to 11% less in a surge |
-| Turns of 50 ms, with four switches on a core | 15 to 20% less; noisy |
+| Turns of 50 ms, with four switches on a core | 15 to 20% less; noisy. In a whole run on the idle machine, only about 3% |
 | Huge pages for all of the heap | 5% less in one trial, perhaps only at start-up; not kept |
 
 Counting instructions promised that vectors would cut the register update to a third. It fell only

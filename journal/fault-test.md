@@ -103,3 +103,64 @@ exactness 23 times in 3,541 near stream faults, against 6 in 2,182 otherwise.
 
 The median load was 0.25 a core, against 5.4 in the failed run. So this shows that the fix broke nothing, not
 that it cures lateness on an overloaded machine.
+
+## A long path on one machine
+
+The kernel here has no netem, so `--round-trip` uses a tunnel that sends each packet back later with its
+addresses swapped. Cuts had been drops on arrival, by the connection's mark. Through the tunnel only the
+caller's end has that mark, so packets are now given a TTL of 1 as they leave, and dropped on arrival.
+
+These runs were of commit 9c0aed6, with 80 ms and 1% loss. The machine was overloaded, at 2.9 runnable
+processes a core at the median and 6 at most, partly by a rehearsal of mine that ran beside them.
+
+| run | outcome |
+|---|---|
+| `short`; `short --everywhere` | Both passed. |
+| `full --seed 1 --sample 20` | **Failed**: one of 24,879 results, in the surge, was degraded by `deadline`. None was wrong (5,512 compared), late or missing. There were no debug logs, so the cause is unknown. |
+| `full --seed 2 --everywhere` | **Failed**, and was stopped after 41 faults, so the checker never judged it. The steady watcher got results after 9 to 11 s when etcd's leader failed, and the hopping one fell 220 s behind. |
+
+The run of seed 1 also showed a fault that the checker excused, as it came just after an outage. A switch was named
+for two windows when etcd's leader paused. By the record's times, its plan load had gone to that member with
+the 6 s of patience left over from the outage, and held up the later plans. Reads now go round a member that
+a watch has lost. Sending every slow read twice was the other choice; it would double large loads on a slow path.
+
+`--everywhere` is not fixed. With members 80 ms apart an election takes seconds, and a client that reconnects after
+every 150 results seems to spend longer connecting than they take to come. So the promise of time now assumes that
+only the switches are far away. The overload blurs how much of that failure is distance.
+
+## On separate machines
+
+Nine virtual machines of one or two cores: three with a planner and an etcd member each, eight stream nodes
+two to a host (one pair beside a planner), two hosts of ten switches, and the recorder. The switches were 80 ms and 1% loss
+from the rest. A fault came about every 10 s for ten minutes: power loss of a host or of all three etcd hosts,
+a paused host, a host or site cut off both ways or one, or the leading planner or busiest stream node killed.
+So a fault here often takes two stream nodes, or a planner with them, which the local test does only in an outage.
+The second run had the same faults at the same times, but for three of the hosts drawn.
+
+Copying each fault's times from the tool that inflicts it would have meant 120 timestamps by hand. Beacons
+find them instead: in the first five minutes their starts agreed with the tool's within 0.1 s. A beacon that was
+started together with `host` came up as much as 1.3 s late, so it now starts first.
+
+| code | 27a455f, with the change of fe93fb1 | 942a342, with that of c0ef95a |
+|---|---|---|
+| results; compared with the reference | 26,155; 12,927 | 25,981; 7,502 |
+| wrong, missing, doubled, reordered, lost queries | 0 | 0 |
+| delivery outside outages: p50, p99, worst | 0.33, 2.88, 5.72 s | 0.37, 3.09, **6.24 s** |
+| `late` | 0 | **10** |
+| `needlessly_degraded` | **11** | 0 |
+| exactness lost: quiet; near a stream fault | 3 of 1,751; **37 of 4,835** | 13 of 1,645; 29 of 4,733 |
+| verdict | **failed** | **failed** |
+
+- **Healthy switches were named**, one to three in a result, all in the surge. A run that ends names every
+  switch that has told it nothing, so a first ask that was lost, or still waited for the budget, blamed the
+  switch. That is inferred from the code and a unit test, as this run had no debug logs. A run now waits until 4.6 s
+  for the first answer of a switch that is not silent, and the second run named none.
+- **`exactness_lost` failed, then passed, and neither says much.** Most quiet windows lie outside the surge, and its
+  first window, which degrades 7 to 10 queries, had a stream fault only in the first run. Within the surge the
+  rates were 0.7% quiet and 1.5% near a fault, then 4.7% and 1.1%. The check was left as it is. Nearly
+  all losses are `throttled` heavy queries with two of eight nodes down.
+- **The hopping watcher got ten results after 6.1 to 6.2 s.** A site with a planner and two stream nodes was cut off
+  1.55 s after a close. The takeovers were hungry, and ran until 4.5 s. The watcher had just moved to the lost
+  planner, and took 2 s to leave it. Takeovers now end by 3.7 s if that leaves them 0.6 s. A shorter silence
+  limit was the other choice, but it is the clients' own, and the test's watchers would have had to change.
+  Commits after 3.8 s are still possible, when a node fails late in a run, and can still be late this way.

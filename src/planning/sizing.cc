@@ -56,6 +56,7 @@ constexpr double kUnthinnedFollowers = 16;
 constexpr double kPairsPerPin = 32;  // At one switch. Pinned keys are not thinned.
 constexpr double kSpillMargin = 3;   // Over what was measured, as one large flow can double it.
 constexpr int64_t kFewestSpills = 32;
+constexpr double kMostSteadySpills = 4'096;
 constexpr int64_t kMirrorBurst = 1'024;
 constexpr uint32_t kBaselineSampling = 2'000;
 
@@ -186,6 +187,10 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   // Where most keys stay quiet, a lost spill only weakens a lower bound that is seldom asked for.
   const bool all_read = tap.role == Role::kWhole;
   tap.need.spills = Whole(all_read ? pairs : pairs / 16);
+  // A follower of a query with rows is read every window, and a surge can empty its table's pool.
+  if (tap.role == Role::kFollower && leader->load.rows > 0) {
+    tap.need.spills = std::max(tap.need.spills, Whole(std::min(2 * pairs, kMostSteadySpills)));
+  }
   tap.need.burst = kFewestSpills;
   // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
   // through.

@@ -165,7 +165,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   if (triage_ && key.likely_under > 0 && weight > static_cast<double>(key.likely_under)) return {};
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
   if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
-  if (HoldsEnough(key) || (triage_ && SkimHalvings(key) > 0))
+  if (HoldsEnough(key) || (triage_ && key.skim_shift == 0 && SkimHalvings(key) > 0))
     return {Remedy::kFetch, doubt, false, weight};
   if (HasUnread(key)) {
     const bool tighten = key.tightenings < kMaxTightenings &&

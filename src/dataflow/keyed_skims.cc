@@ -15,6 +15,8 @@ namespace {
 constexpr double kSkimMargin = 1.1;
 constexpr double kSkimDeviations = 3;
 
+constexpr int kDenserHalvings = 2;
+
 constexpr int64_t kRepeatDivisor = 2;
 
 }  // namespace
@@ -41,10 +43,11 @@ double KeyedReader::HeldInSample(const KeyRecord& key, uint32_t s, int extra) co
 // The most times that the sample can be halved and still be likely to prove the count.
 int KeyedReader::SkimHalvings(const KeyRecord& key) const {
   const int64_t bound = BoundToPass(key);
-  if (bound <= 0 || !ledger_.IsDistinct() || key.skim_shift > 0 ||
-      !setup_.run->levers.sampled_distinct) {
+  if (bound <= 0 || !ledger_.IsDistinct() || !setup_.run->levers.sampled_distinct) {
     return 0;
   }
+  // The last one was unlucky, or the query needs the count to be further over the bound.
+  if (key.skim_shift > 0) return std::max(0, key.skim_shift - key.shift - kDenserHalvings);
   const std::vector<uint32_t> holding = Holding(key);
   int best = 0;
   for (int extra = 1; key.shift + extra <= int{pipeline::kMaxSampleShift}; ++extra) {
@@ -79,7 +82,7 @@ bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
     const double held = HeldInSample(key, s, extra);
     price += 1 + limits.emplace_back(s, static_cast<uint32_t>(held + std::sqrt(held)) + 1).second;
   }
-  // Half a skim proves nothing, and it is tried only once. It waits for a round with room for it.
+  // Half a skim proves nothing, so it waits for a round with room for it.
   if (price > round.room()) {
     round.Forgo();
     return round.granted() > 0;

@@ -11,6 +11,8 @@ constexpr const char* kLeaderKey = "planners/leader";
 constexpr int kStillBeatsBeforeTakeover = 3;
 // The store's client may wait far longer, while this planner's watchers miss their deadline.
 constexpr Nanos kSilenceBeforeUnreachable = kSecond;
+// Losing one member can cost any planner a call. Its watchers are then better off staying.
+constexpr Nanos kSecondTry = 20 * kMillisecond;
 
 }  // namespace
 
@@ -21,14 +23,15 @@ void Leadership::Beat() {
                              .revision = still_beats_ >= kStillBeatsBeforeTakeover ? seen_ : 0};
   if (leading_) may_write = {store::Condition::Kind::kValueEquals, {kLeaderKey}, 0, name};
   store::Txn txn{{may_write}, {store::Put(kLeaderKey, name)}, {store::Get({kLeaderKey})}};
-  context_.environment.After(kSilenceBeforeUnreachable, [this, before = beats_ended_] {
-    if (beats_ended_ == before) store_reachable_ = false;
+  context_.environment.After(kSilenceBeforeUnreachable, [this, before = beats_answered_] {
+    if (beats_answered_ == before) store_reachable_ = false;
   });
   context_.store.Run(std::move(txn), [this, name](absl::StatusOr<store::TxnResult> result) {
-    ++beats_ended_;
-    context_.environment.After(kBeat, [this] { Beat(); });
-    store_reachable_ = result.ok();
+    context_.environment.After(!result.ok() && store_reachable_ ? kSecondTry : kBeat,
+                               [this] { Beat(); });
     if (!result.ok()) return;
+    ++beats_answered_;
+    store_reachable_ = true;
     const bool held = !result->succeeded && !result->entries[0].empty();
     const bool leading = result->succeeded || (held && result->entries[0][0].value == name);
     if (leading && !leading_) spdlog::info("planner {} leads", name);

@@ -24,7 +24,7 @@ class Leadership {
   bool store_reachable_ = false;
   store::Revision seen_ = 0;  // Of the key.
   int still_beats_ = 0;
-  uint64_t beats_ended_ = 0;
+  uint64_t beats_answered_ = 0;
 };
 
 }  // namespace needlepoint::planner

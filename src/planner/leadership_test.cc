@@ -21,5 +21,21 @@ TEST_F(LeadershipTest, ASilentStoreIsUnreachableBeforeItsCallFails) {
   EXPECT_TRUE(Node().leadership().StoreReachable());
 }
 
+TEST_F(LeadershipTest, OneLostCallDoesNotMakeTheStoreUnreachable) {
+  Start();
+  FaultyStore& store = planners_[0]->store;
+  store.patience = 750 * kMillisecond;
+  // Whichever moment the beat comes at, one of these outages takes its call.
+  for (int outage = 0; outage < 20; ++outage) {
+    store.cut_off = true;
+    time_.RunFor(200 * kMillisecond);
+    store.cut_off = false;
+    for (int step = 0; step < 29; ++step) {
+      time_.RunFor(100 * kMillisecond);
+      ASSERT_TRUE(Node().leadership().StoreReachable());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

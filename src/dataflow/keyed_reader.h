@@ -116,6 +116,7 @@ class KeyedReader : public Reader {
   std::vector<uint32_t> Holding(const KeyRecord& key) const;
   bool HoldsEnough(const KeyRecord& key) const;
   bool WorthFetching(const CellRecord& cell) const;
+  bool NeighboursMayClear(const KeyRecord& key) const;
   std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,
                                      const std::vector<uint32_t>& among) const;
   bool Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);

@@ -23,6 +23,8 @@ constexpr double kHopelessShare = 0.7;
 constexpr int64_t kFirstElementBatch = 256;
 constexpr size_t kMaxKnownElements = 512;
 
+constexpr int64_t kMostNeighbourSpills = 1'000;
+
 // A cell may have pinned keys besides its own entry.
 constexpr int64_t kEntriesPerCell = 2;
 
@@ -133,6 +135,17 @@ bool KeyedReader::WorthFetching(const CellRecord& cell) const {
   return left > 0 && lost <= std::max<int64_t>(QuietIn(cell), 0);
 }
 
+// Whether a few spills of the other keys in its cell could take the key's count under the bound.
+bool KeyedReader::NeighboursMayClear(const KeyRecord& key) const {
+  if (!quiet_ || ledger_.IsDistinct() || style_.measure != 0 || !Holding(key).empty()) return false;
+  int64_t left = 0;
+  for (const uint32_t s : askable_) {
+    const CellRecord::AtSwitch* at = key.cell->at.Find(s);
+    if (at != nullptr && !at->rest.empty() && at->unexplained[0] > 0) left += at->spills.Left();
+  }
+  return left > 0 && left <= kMostNeighbourSpills && Size(key.estimate.seen) <= QuietIn(key);
+}
+
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
   if (flooded_ || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
   if (!HasUnread(cell)) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
@@ -174,6 +187,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   }
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {};
+  if (NeighboursMayClear(key)) return {Remedy::kFetch, doubt, false, weight};
   return {Holding(key).empty() || IsBeyondProof(key) ? Remedy::kNone : Remedy::kFetch, doubt, false,
           weight};
 }
@@ -269,6 +283,7 @@ void KeyedReader::FetchCell(const CellRecord& cell, RoundBuilder& round) {
 }
 
 void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
+  if (NeighboursMayClear(key)) return FetchCell(*key.cell, round);
   if (Skim(key, round)) return;
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;

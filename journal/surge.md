@@ -66,6 +66,29 @@ A network-wide one is still out of reach. The 10⁻¹⁵ bound needs about 360 s
 threshold, which is 1.4 million tuples for 4,000 keys before any are wasted. At three times the threshold,
 24 parts named 991 of the 4,000 with 1.5 million tuples.
 
+## In the cluster
+
+Real processes on the same network at a fortieth of the rate, 12 windows with six of surge, at first named 67% of
+the rows at twice the threshold. Two things that one process had not shown:
+
+- **Replanning fed the surge.** Four windows in, a hundred queries' wants grew fiftyfold and took the others' spare
+  room, and `syn_flood` fell from 3,997 rows to 401. Growth that costs others room is now cut to double.
+- **A steady report split itself** in every calm window, as a round's price is only the most that it can cost. That
+  doubled its tuples, and its parts had no reservation. A split must now gain twice what is spent and left.
+
+The next run named 97.8%. Three more, with further changes, named 90.6, 93.7 and 95.8%; the first two of those
+were the same build. Which peers are busy varies from run to run, and a part that waits for budget loses a second.
+
+## At full size
+
+Seed 201 on commit 80be6fb named 71.8%, and the queries that the surge misses were 91.1% exact. We then made two
+changes, so the second run of that seed, at 87.2% and 99.4%, is not a fresh one.
+
+- The planner had less spare room than in our trials, and `syn_flood`'s follower got 1.6 million segments a cell,
+  against the 785,000 that a victim may have. It named 108 to 1,302 of 4,000. A busy follower now gets five times the
+  cells, and it names 1,500 to 3,600 in the first six windows. That is still the largest miss.
+- Customers' `carpet_bombing` reports lost their spills to flooded regions of the same table. Theirs are now reserved.
+
 ## Entries that cover all keys
 
 `superspreader` is keyed by source, and the sources are spoofed. A customer's gets millions of new pairs

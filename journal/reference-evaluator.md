@@ -68,5 +68,5 @@ generator is nearly half of that time.
 
 A full surge window fits in 14 GB, but is still dear: three readings of 21 billion packets. I guessed
 45 CPU minutes. On a machine at four to seven runnable processes a core, the first one had not ended
-after 190, which include the window before it. Virtual machines with 8 cores each gave one in about
-half an hour. So only a few of the surge's ten windows were compared.
+after 190, which include the window before it. Virtual machines with 8 cores each gave the first in about
+half an hour. So only five of the surge's ten windows were compared.

@@ -81,8 +81,8 @@ were the same build. Which peers are busy varies from run to run, and a part tha
 
 ## At full size
 
-Seed 201 on commit 80be6fb named 71.8%, and the queries that the surge misses were 91.1% exact. We then made two
-changes, so the second run of that seed, at 87.2% and 99.4%, is not a fresh one.
+Seed 201 on commit 80be6fb named 71.0%, and the queries that the surge misses were 91.1% exact. We then made two
+changes, so the second run of that seed, at 88.4% and 99.4%, is not a fresh one.
 
 - The planner had less spare room than in our trials, and `syn_flood`'s follower got 1.6 million segments a cell,
   against the 785,000 that a victim may have. It named 108 to 1,302 of 4,000. A busy follower now gets five times the

@@ -164,3 +164,60 @@ started together with `host` came up as much as 1.3 s late, so it now starts fir
   planner, and took 2 s to leave it. Takeovers now end by 3.7 s if that leaves them 0.6 s. A shorter silence
   limit was the other choice, but it is the clients' own, and the test's watchers would have had to change.
   Commits after 3.8 s are still possible, when a node fails late in a run, and can still be late this way.
+
+## An independent repeat
+
+The promises were listed from the manual before the checker was read. The record did not cover alerts, nor that a
+request's changes start together; both are now checked. It still does not cover refusals, coarser admissions, a
+switch with several threads, or the time by which a change starts. The manual gave two windows for that, and
+8, 8 and 89 of about 500 requests in the runs below took longer, up to 10.9 s; the manual was corrected.
+
+Since 9c0aed6 no limit, timing or seed of this test's checker, or of the simulator's five checkers, has been loosened.
+One new check was: e4b3a4c exempted divided runs from the simulator's failover check after one failed it, and
+ccf8f3d undid that. 80be6fb changed the property test's spill reserves, as the first form broke a switch's limit.
+
+The runs on separate machines were set up as above, and all three had the same 59 faults and client seed, 71. The
+faults fell at different points of a window. In the first, the beacons' list was compared with what was done, and
+excused nothing else. The runs on one machine were `full --seed 17 --sample 50`, alone on 8 cores, with 60 faults.
+
+| | separate machines | | | one machine | |
+|---|---|---|---|---|---|
+| commit | 37827b3 | 10b6f2f | 994003a | 10b6f2f | 994003a |
+| results, at each of three watchers | 25,593 | 25,632 | 25,666 | 24,220 | 24,676 |
+| compared with the reference | 12,598 | 3,999 | 11,888 | 11,355 | 11,778 |
+| their true rows that were named | 44% | 12% | 39% | 73% | 81% |
+| wrong, missing, doubled, reordered, off a boundary | 0 | 0 | 0 | 0 | 0 |
+| lost queries, repeated changes, unnamed switches | 0 | 0 | 0 | 0 | 0 |
+| alert events; wrong | 11,200; 0 | 12,271; 0 | 10,749; 0 | 11,491; 0 | 11,434; 0 |
+| peak tuples a second, of 5,000 | 4,869 | 4,866 | 4,874 | 4,867 | 4,883 |
+| windows; in outages | 216; 37 | 215; 45 | 216; 40 | 205; 34 | 206; 34 |
+| delivery outside outages: p99, worst | 3.35, **6.13 s** | 3.40, **6.12 s** | 3.17, 4.93 s | 2.55, 4.62 s | 2.54, 4.14 s |
+| `late` | **16** | **46** | 0 | 0 | 0 |
+| `needlessly_degraded` | **2** | **2** | **2** | 0 | 0 |
+| exactness lost: quiet | 7 of 2,166 | 5 of 2,094 | 6 of 2,071 | 5 of 2,648 | 3 of 2,701 |
+| near a stream fault | 28 of 3,756 | 25 of 3,356 | **33 of 3,614** | 16 of 3,342 | **19 of 3,305** |
+| verdict | **failed** | **failed** | **failed** | passed | **failed** |
+
+Each run's sample has other queries, so the shares of rows named do not compare. Parts of runs were handed
+out 23 to 53 times in each. No run on separate machines has passed yet.
+
+- **Late, on 37827b3.** A site with a planner and an etcd member was cut off 2.55 s after a close. The hopping watcher
+  moved to a healthy planner, got nothing, and then lost 2 s at the one cut off. That the healthy planner sent it
+  away after one lost call to the store is inferred from the times and the code. 994003a keeps watchers through that.
+- **Late, on 10b6f2f.** The host of two watchers' planner was cut off 2.49 s after a close. They left it 2 s later,
+  and the next planner took 1.5 s to send anything, probably because opening a stream reads the store. 994003a does
+  not change that, so its run does not show that this is cured.
+- **Healthy switches are named**, in four results over the three runs: one switch three times, and ten once. Each
+  time a change was acknowledged 0.4 to 1 s before its window while an etcd host was down. The switches
+  presumably loaded the plan too late, as a silent member is left only after 1.75 s. Promise 3 allows that, the
+  checker does not, and it is not fixed.
+- **Two runs ended as `deadline`** with no switch at fault: a heavy one on a node that had just restarted, and a
+  takeover that was stopped at 3.7 s.
+- **`exactness_lost`, twice on 994003a.** On separate machines nine of the 33 were in the surge's first window. Within
+  the surge the rates were 0.8% quiet and 1.5% near a fault; outside it, none of 1,337 against 8 of 1,903. On one
+  machine all 19 were in the surge, at 1.0% against 0.4%; the run that passed had 0.8% against 0.7%. Nearly all are
+  `throttled`. Most quiet windows lie outside the surge, so the check overstates the gap. But all five runs lean the same
+  way, so a failover probably does cost a few queries their exactness. The check was left as it is.
+- **The surge degrades queries that it misses**, which no check judges. On separate machines, away from switch faults and
+  outages, 2.5 to 4.1% of the results of the DNS, UDP and fragment queries were `throttled` in the surge, and
+  at most 0.4% outside it.

@@ -88,6 +88,8 @@ changes, so the second run of that seed, at 88.4% and 99.4%, is not a fresh one.
   against the 785,000 that a victim may have. It named 108 to 1,302 of 4,000. A busy follower now gets five times the
   cells, and it names 1,500 to 3,600 in the first six windows. That is still the largest miss.
 - Customers' `carpet_bombing` reports lost their spills to flooded regions of the same table. Theirs are now reserved.
+  Calm on this seed was 97.7% exact over non-empty answers at 80be6fb, with such a report as its worst query at 60%.
+  At 4e3dea2 it is 98.5%, but the worst query, now a sum of bytes, is at 55%.
 
 ## Entries that cover all keys
 

@@ -23,6 +23,7 @@ SUITES: dict[str, Callable[[Lab], Iterator[Table]]] = {
     "tofino": targets.tofino,
     "baselines": baselines.baselines,
     "sonata": baselines.sonata,
+    "older": baselines.older,
     "sampling": sampling.sampling,
     "levers": variants.levers,
     "shapes": variants.shapes,
@@ -47,6 +48,15 @@ def parse_arguments() -> tuple[list[str], Options]:
         metavar="N",
         help="tables with targets, and sampling, use them all; the others use the first",
     )
+    add(
+        "--scenarios",
+        nargs="+",
+        choices=targets.SCENARIOS,
+        default=targets.SCENARIOS,
+        metavar="NAME",
+        help=f"limits `targets` and `tofino` to some of {', '.join(targets.SCENARIOS)}",
+    )
+    add("--older", type=Path, metavar="PROGRAM", help="what the suite `older` compares with")
     add("--windows", type=int, metavar="N", help="replaces each scenario's")
     add("--packets-per-second", type=float, metavar="N", help="replaces each scenario's")
     add("--speed", type=float, default=0, help="0 is unpaced; only 1 times delivery")
@@ -69,6 +79,10 @@ def parse_arguments() -> tuple[list[str], Options]:
     given = parser.parse_args()
     if unknown := set(given.suites) - set(SUITES):
         parser.error(f"unknown suite {', '.join(unknown)}; there are {', '.join(SUITES)}")
+    if "older" in given.suites and not given.older:
+        parser.error("the suite `older` needs --older PROGRAM")
+    if given.older and not given.older.is_file():
+        parser.error(f"{given.older} is not there")
     full = given.size == "full"
     sample = FULL_SAMPLE_PERCENT if full else 100
     floor_windows = FLOOR_WINDOWS[given.size]
@@ -81,10 +95,12 @@ def parse_arguments() -> tuple[list[str], Options]:
         sample_percent=float(sample if given.sample is None else given.sample),
         floor_windows=floor_windows if given.floor_windows is None else given.floor_windows,
         timeout=given.timeout,
+        scenarios=list(given.scenarios),
         speed=float(given.speed),
         windows=given.windows,
         packets_per_second=given.packets_per_second,
         threads=given.threads,
+        older=given.older and given.older.resolve(),
     )
 
 

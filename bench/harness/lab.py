@@ -36,10 +36,19 @@ class Options:
     sample_percent: float
     floor_windows: int
     timeout: float
+    scenarios: list[str]  # Those that tables with targets are made for.
     speed: float = 0
     windows: int | None = None
     packets_per_second: float | None = None
     threads: int | None = None
+    older: Path | None = None  # Another build of the program, to compare with.
+
+
+@dataclass(frozen=True)
+class Job:
+    scenario: Scenario
+    program: Path
+    only: list[str] | None  # Runs just these queries, and none of the scenario's changes.
 
 
 @dataclass(frozen=True)
@@ -51,6 +60,7 @@ class Run:
     stats: dict[str, Any] = field(default_factory=dict)  # From `run --stats`.
     score: dict[str, Any] = field(default_factory=dict)  # From `check --json`.
     admitted: list[str] = field(default_factory=list)  # The queries that have results.
+    only: list[str] | None = None  # As in its job.
 
     @property
     def faults(self) -> int:
@@ -66,13 +76,14 @@ class Run:
 
 
 class Lab:
+    """Names in the cache do not depend on the machine, so several machines' can be merged."""
+
     def __init__(self, options: Options) -> None:
         self.options = options
         self.runs: list[Run] = []
         options.cache.mkdir(parents=True, exist_ok=True)
         sources = [path for name in TRUTH_SOURCES for path in (ROOT / name).glob("*.*")]
         self._truth_key = digest_files([*sources, *FOLDER.iterdir()])
-        self._run_key = digest(self._truth_key, digest_files([options.program]), options.speed)
 
     def scenario(self, name: str) -> Scenario:
         """As the options have it, on the first seed. `calm` is `kestrel-calm` or `small-calm`."""
@@ -98,12 +109,12 @@ class Lab:
         self.call("gen", "--scenario", self.file_of(scenario), "--queries-only", "--out", folder)
         return folder / "queries.npq"
 
-    def run(self, scenario: Scenario, only: list[str] | None = None) -> Run:
-        """With `only`, runs just those queries, and none of the scenario's changes."""
-        key = digest(self._run_key, self.options.sample_percent, scenario.text(), only)
+    def run(
+        self, scenario: Scenario, only: list[str] | None = None, program: Path | None = None
+    ) -> Run:
+        job = Job(scenario, program or self.options.program, only)
         try:
-            path = self._kept(f"run-{key}.json", lambda to: self._measure(scenario, only, to))
-            run = Run(scenario, **json.loads(path.read_text()))
+            run = self._score(job)
         except Failure as failure:
             print(f"  {failure}", file=sys.stderr)
             run = Run(scenario, str(failure))
@@ -113,13 +124,14 @@ class Lab:
     def run_seeds(self, scenario: Scenario) -> list[Run]:
         return [self.run(scenario | {"seed": seed}) for seed in self.options.seeds]
 
-    def floor(self, scenario: Scenario) -> float:
-        """In tuples a second, for all queries, in the first `floor_windows` windows."""
+    def floor(self, scenario: Scenario, only: list[str] | None = None) -> float:
+        """In tuples a second, in the first `floor_windows` windows."""
         windows = min(scenario["windows"], self.options.floor_windows)
         start = scenario.traffic_only() | {"windows": windows}
-        inputs = ["--scenario", self.file_of(start), "--floor", *self._threads()]
-        name = f"floor-{digest(self._truth_key, start.text())}.json"
-        path = self._kept(name, lambda to: self.call("reference", *inputs, "--out", to))
+        path = self._kept(
+            f"floor-{digest(self._truth_key, start.identity(), only)}.json",
+            lambda to: self._reference(*self._inputs(start, only), "--floor", "--out", to),
+        )
         return float(json.loads(path.read_text())["floor_tuples_per_second"])
 
     def _kept(self, name: str, write: Callable[[Path], object]) -> Path:
@@ -133,11 +145,15 @@ class Lab:
     def _threads(self) -> list[object]:
         return ["--threads", self.options.threads] if self.options.threads else []
 
+    def _reference(self, *arguments: object) -> None:
+        self.call("reference", *arguments, *self._threads())
+
     def _truth(self, scenario: Scenario) -> Path:
         traffic, percent = scenario.traffic_only(), self.options.sample_percent
-        inputs = ["--scenario", self.file_of(traffic), "--sample", percent, *self._threads()]
-        name = f"truth-{digest(self._truth_key, traffic.text(), float(percent))}.jsonl"
-        return self._kept(name, lambda to: self.call("reference", *inputs, "--out", to))
+        return self._kept(
+            f"truth-{digest(self._truth_key, traffic.identity(), percent)}.jsonl",
+            lambda to: self._reference(*self._inputs(traffic), "--sample", percent, "--out", to),
+        )
 
     def _check(self, *arguments: object) -> str:
         done = self.call("check", *arguments, *self._threads(), "--json", statuses=CHECK_STATUSES)
@@ -156,25 +172,42 @@ class Lab:
         path.write_text("\n".join(kept))
         return path
 
-    def _measure(self, scenario: Scenario, only: list[str] | None, to: Path) -> None:
-        file = self.file_of(scenario)
-        print(f"Running {file}", file=sys.stderr)
-        inputs: list[object] = ["--scenario", file]
-        if only is not None:
-            inputs += ["--queries", self._subset(scenario, only)]
-        results, stats = to.with_suffix(".jsonl"), to.with_suffix(".stats")
+    def _inputs(self, scenario: Scenario, only: list[str] | None = None) -> list[object]:
+        subset: list[object] = [] if only is None else ["--queries", self._subset(scenario, only)]
+        return ["--scenario", self.file_of(scenario), *subset]
+
+    def _execute(self, job: Job, results: Path, stats: Path) -> None:
+        print(f"Running {self.file_of(job.scenario)}", file=sys.stderr)
+        inputs = self._inputs(job.scenario, job.only)
         outputs = ["--out", results, "--stats", stats]
         pace = ["--speed", self.options.speed, *(["--threads", 1] if self.options.threads else [])]
-        self.call("run", *inputs, *outputs, *pace, statuses=(0, REFUSED_STATUS))
-        figures = json.loads(stats.read_text())
-        stats.unlink()
-        del figures["processes"]
+        command = [job.program, "run", *inputs, *outputs, *pace]
+        execute(command, self.options.timeout, statuses=(0, REFUSED_STATUS))
+
+    def _results(self, job: Job) -> Path:
+        """Kept before they are scored, which can take longer. The statistics lie beside them."""
+        program = digest_files([job.program])
+        key = digest(
+            self._truth_key, program, self.options.speed, job.scenario.identity(), job.only
+        )
+        return self._kept(
+            f"run-{key}.jsonl", lambda to: self._execute(job, to, to.with_suffix(".stats"))
+        )
+
+    def _score(self, job: Job) -> Run:
+        results = self._results(job)
+        stats = json.loads(results.with_suffix(".stats").read_text())
+        del stats["processes"]
+        scenario, inputs = job.scenario, self._inputs(job.scenario, job.only)
         # A paced run happens in the present, so its truth is of other windows.
         if self.options.speed:
-            scenario |= {"first_window": figures["first_window"]}
-            inputs += ["--first-window", figures["first_window"]]
+            scenario |= {"first_window": stats["first_window"]}
+            inputs += ["--first-window", stats["first_window"]]
         truth = self._truth(scenario)
-        score = json.loads(self._check(results, *inputs, "--truth", truth))
+        score = self._kept(
+            f"score-{digest(results.name, truth.name)}.json",
+            lambda to: to.write_text(self._check(results, *inputs, "--truth", truth)),
+        )
         with results.open() as lines:
             admitted = sorted({json.loads(line)["query"] for line in lines})
-        to.write_text(json.dumps({"stats": figures, "score": score, "admitted": admitted}))
+        return Run(job.scenario, "", stats, json.loads(score.read_text()), admitted, job.only)

@@ -60,6 +60,10 @@ class Scenario:
         kept = {k: v for k, v in self.changes.items() if not k.startswith(CLUSTER_KEYS)}
         return Scenario(self.name, kept)
 
+    def identity(self) -> tuple[object, ...]:
+        """Unlike `text`, it is the same wherever the project lies."""
+        return self.name, *sorted(self.changes.items())
+
     def text(self) -> str:
         values = {"base": str(self.base)} | dict(sorted(self.changes.items()))
         return "".join(

@@ -1,10 +1,11 @@
-"""The default planner against the textbook ones."""
+"""The default planner against the textbook ones, and against an older build."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 from harness.lab import Lab, Run
 from harness.scenario import Scenario
-from harness.table import ADMISSION, QUALITY, TUPLES, Table, against, run_table
+from harness.table import ADMISSION, QUALITY, TUPLES, Columns, Table, against, run_table, times
 
 DEFAULT = "needlepoint"
 BASELINES = ("all-stream", "filter-only", "no-refinement", "fixed-refinement", "sonata")
@@ -26,9 +27,9 @@ LIFTED_PACKETS_PER_SECOND = 50_000
 LIFTED_WINDOWS = 12
 
 
-def compare(title: str, note: str, runs: dict[str, Run]) -> Table:
+def compare(title: str, note: str, runs: dict[str, Run], *more: Columns) -> Table:
     relative = against(DEFAULT, runs[DEFAULT])
-    return run_table(title, note, runs, ADMISSION, TUPLES, relative, QUALITY)
+    return run_table(title, note, runs, ADMISSION, TUPLES, relative, *more, QUALITY)
 
 
 def all_strategies(lab: Lab, title: str, scenario: Scenario, remark: str) -> Table:
@@ -53,14 +54,37 @@ def baselines(lab: Lab) -> Iterator[Table]:
     yield all_strategies(lab, "20 switches, real limits", twenty, bound)
 
 
-def sonata(lab: Lab) -> Iterator[Table]:
-    storm = lab.scenario("storm") | NO_CHURN
-    scenarios = {"sonata": storm | {"strategy": "sonata"}, DEFAULT: storm}
-    runs = {name: lab.run(scenario) for name, scenario in scenarios.items()}
-    yield compare("Against sonata", f"{storm.describe()}, without query changes.", runs)
+def floor_columns(lab: Lab) -> Columns:
+    def multiple(run: Run) -> str:
+        return times(run.tuples_per_second, lab.floor(run.scenario, run.only))
 
-    common = sorted(set(runs["sonata"].admitted) & set(runs[DEFAULT].admitted))
-    if common:
-        runs = {name: lab.run(scenario, common) for name, scenario in scenarios.items()}
+    return {"against the floor": multiple} if lab.options.floor_windows else {}
+
+
+def against_rival(
+    lab: Lab, name: str, changes: dict[str, str], program: Path | None = None
+) -> Iterator[Table]:
+    storm = lab.scenario("storm") | NO_CHURN
+
+    def both(only: list[str] | None) -> dict[str, Run]:
+        return {name: lab.run(storm | changes, only, program), DEFAULT: lab.run(storm, only)}
+
+    runs = both(None)
+    note = f"{storm.describe()}, without query changes."
+    yield compare(f"Against {name}", note, runs, floor_columns(lab))
+
+    theirs, ours = (set(run.admitted) for run in runs.values())
+    if theirs != ours and (common := sorted(theirs & ours)):
         note = f"The same, run again with only the {len(common)} queries that both admitted."
-        yield compare("Against sonata, on the same queries", note, runs)
+        yield compare(
+            f"Against {name}, on the same queries", note, both(common), floor_columns(lab)
+        )
+
+
+def sonata(lab: Lab) -> Iterator[Table]:
+    yield from against_rival(lab, "sonata", {"strategy": "sonata"})
+
+
+def older(lab: Lab) -> Iterator[Table]:
+    if lab.options.older:
+        yield from against_rival(lab, "the older program", {}, lab.options.older)

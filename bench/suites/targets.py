@@ -10,6 +10,9 @@ from harness.table import NOTHING, Table, failures, percent, seconds, times, who
 # The mean load's target, as a share of the budget, which is 2,000,000 tuples a second at full size.
 MEAN_LOAD = {"calm": 0.15, "storm": 0.25, "kestrel-1000": 0.6}
 DELIVERY_SECONDS = {"calm": 1, "storm": 1.5, "surge": 3}
+SHAPES = ("calm", "storm", "surge")
+TOFINO_PROFILES = ("tofino2", "tofino1")
+SCENARIOS = SHAPES + TOFINO_PROFILES
 TOFINO_REGISTER_BITS = 6_291_456
 MAX_SHOWN_QUERIES = 3
 
@@ -122,8 +125,9 @@ def target_tables(lab: Lab, title: str, scenario: Scenario, shape: str) -> Itera
 
 
 def targets(lab: Lab) -> Iterator[Table]:
-    for shape in ("calm", "storm", "surge"):
-        yield from target_tables(lab, shape, lab.scenario(shape), shape)
+    for shape in SHAPES:
+        if shape in lab.options.scenarios:
+            yield from target_tables(lab, shape, lab.scenario(shape), shape)
 
 
 def thousand(lab: Lab) -> Iterator[Table]:
@@ -142,6 +146,7 @@ def tofino(lab: Lab) -> Iterator[Table]:
     key = "switch.register_bits_per_stage"
     # The small scenarios cut the registers, so the chips' are cut as much.
     bits = TOFINO_REGISTER_BITS * storm[key] // DEFAULTS[key]
-    for profile in ("tofino2", "tofino1"):
-        scenario = storm | {"switch.profile": profile, key: bits}
-        yield from target_tables(lab, f"storm on {profile}", scenario, "storm")
+    for profile in TOFINO_PROFILES:
+        if profile in lab.options.scenarios:
+            scenario = storm | {"switch.profile": profile, key: bits}
+            yield from target_tables(lab, f"storm on {profile}", scenario, "storm")

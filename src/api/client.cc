@@ -18,7 +18,8 @@ using Duration = std::chrono::nanoseconds;
 // A planner that is paused looks like one that is busy, so each round of them waits twice as long.
 constexpr Nanos kFirstPatience = 2 * kSecond;
 constexpr Nanos kPatiencePerMegabyte = 20 * kSecond;
-constexpr Nanos kStreamPatience = 4 * kHeartbeatInterval;
+constexpr Nanos kFirstStreamPatience = 4 * kHeartbeatInterval;
+constexpr Nanos kMaxStreamPatience = 4 * kFirstStreamPatience;
 constexpr Nanos kUnreachableTimeout = 3 * kSecond;
 constexpr Nanos kOutageNotice = 5 * kSecond;
 constexpr Nanos kPauseBetweenRounds = 100 * kMillisecond;
@@ -124,7 +125,8 @@ absl::Status Client::Watch(const std::string& log, const QueryString& query,
   std::optional<absl::Status> outcome;
   Clock::time_point heard = Clock::now();
   bool noticed = false;
-  for (;; MoveOn()) {
+  Nanos patience = kFirstStreamPatience;
+  for (size_t timeouts = 0;; MoveOn()) {
     net::HttpRequest request{.method = "GET", .target = Target({log}, query)};
     if (!last_id.empty()) request.headers.emplace_back("Last-Event-ID", last_id);
     SseParser parser;
@@ -142,11 +144,16 @@ absl::Status Client::Watch(const std::string& log, const QueryString& query,
         last_id = event.id;
       }
       heard = Clock::now();
+      timeouts = 0;
       if (std::exchange(noticed, false)) notify("connected again; nothing was lost");
       return true;
     };
-    absl::Status ended = Attempt(std::move(request), kStreamPatience, on_body).status();
+    absl::Status ended = Attempt(std::move(request), patience, on_body).status();
     if (outcome) return *outcome;
+    if (timeouts == 0) patience = kFirstStreamPatience;
+    if (absl::IsDeadlineExceeded(ended) && ++timeouts % planners_.size() == 0) {
+      patience = std::min(2 * patience, kMaxStreamPatience);
+    }
     if (!ended.ok() && !WorthRetrying(ended)) return ended;
     if (last_id.empty() && Since(heard) >= (reached_ ? endpoint_.timeout : kUnreachableTimeout)) {
       return NoPlanner(ended);

@@ -73,10 +73,14 @@ void OpenEventStream(planner::PlannerNode& node, planner::Feed& feed, const std:
                      const Call& call, const Respond& respond) {
   absl::StatusOr<Subscription::Options> options = ReadOptions(call);
   if (!options.ok()) return respond(Reply::Error(options.status()));
+  const bool resumes = options->position.has_value();
   Subscription::Open(
       feed, *std::move(options),
-      [&node, name, respond](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
+      [&node, name, respond, resumes](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
         if (!subscription.ok()) return respond(Reply::Error(subscription.status()));
+        if (resumes && !node.leadership().StoreReachable() && !(*subscription)->HasPageInMemory()) {
+          return respond(Reply::Error(absl::UnavailableError("this planner has lost the store")));
+        }
         respond({.content_type = "text/event-stream",
                  .stream = std::make_shared<EventStream>(node.leadership(), *subscription, name)});
       });

@@ -23,7 +23,7 @@ inline constexpr size_t kMaxMetricRowsPerQuery = 10;
 inline constexpr int kDeadlineWindows = 2;
 
 inline constexpr Nanos kIdleTimeout = 30 * kSecond;  // To send a request, or to take a reply.
-inline constexpr Nanos kHeartbeatInterval = 500 * kMillisecond;
+inline constexpr Nanos kHeartbeatInterval = 250 * kMillisecond;
 
 static_assert(kMaxBodyBytes >= 2 * query::kMaxSourceBytes, "JSON escapes take room");
 static_assert(kMaxBodyBytes < kMaxBytesInAllBodies && kMaxStreams < kMaxConnections);

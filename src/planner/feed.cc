@@ -19,18 +19,22 @@ void Feed::Start() { ReadMark(); }
 
 // The first read also gives the revision that the tail starts from.
 void Feed::ReadMark() {
-  store_.Run({.then = {log_.settled.Read()}}, [this](absl::StatusOr<store::TxnResult> read) {
-    if (read.ok()) {
-      const std::vector<store::Entry>& found = read->entries[0];
-      mark_ = {found.empty() ? 0 : found[0].modified, DecodeSettled(found)};
-      if (through_ == 0) {
-        start_ = through_ = read->revision;
-        Tail();
-      }
-    }
-    environment_.After(kBeat, [this] { ReadMark(); });
-    Wake();
-  });
+  store_.Run({.then = {log_.settled.Read(), store::kFloor.Read()}},
+             [this](absl::StatusOr<store::TxnResult> read) {
+               if (read.ok()) {
+                 const std::vector<store::Entry>& found = read->entries[0];
+                 mark_ = {found.empty() ? 0 : found[0].modified, DecodeSettled(found)};
+                 // A scan meets a damaged floor itself.
+                 floor_ = store::WindowMark::Decode(read->entries[1]).value_or(0);
+                 read_ = read->revision;
+                 if (through_ == 0) {
+                   start_ = through_ = read->revision;
+                   Tail();
+                 }
+               }
+               environment_.After(kBeat, [this] { ReadMark(); });
+               Wake();
+             });
 }
 
 void Feed::Tail() {

@@ -54,6 +54,8 @@ class Feed {
   store::Revision start_ = 0;
   store::Revision through_ = 0;
   Mark mark_;
+  Window floor_ = 0;          // As last read, which was
+  store::Revision read_ = 0;  // at this revision.
 
   std::vector<std::function<void()>> sleepers_;  // Woken by new records, and every beat.
   std::deque<std::pair<store::Txn, Callback<store::TxnResult>>> waiting_reads_;

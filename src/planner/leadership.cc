@@ -8,11 +8,11 @@ namespace needlepoint::planner {
 namespace {
 
 constexpr const char* kLeaderKey = "planners/leader";
-constexpr int kStillBeatsBeforeTakeover = 3;
+// Shorter than other work's, as it is also how a planner learns that it has lost the store.
+constexpr Nanos kLeaderBeat = kBeat / 2;
+constexpr int kStillBeatsBeforeTakeover = 6;
 // The store's client may wait far longer, while this planner's watchers miss their deadline.
 constexpr Nanos kSilenceBeforeUnreachable = kSecond;
-// Losing one member can cost any planner a call. Its watchers are then better off staying.
-constexpr Nanos kSecondTry = 20 * kMillisecond;
 
 }  // namespace
 
@@ -27,7 +27,8 @@ void Leadership::Beat() {
     if (beats_answered_ == before) store_reachable_ = false;
   });
   context_.store.Run(std::move(txn), [this, name](absl::StatusOr<store::TxnResult> result) {
-    context_.environment.After(!result.ok() && store_reachable_ ? kSecondTry : kBeat,
+    // Watchers are better off staying through one failed call.
+    context_.environment.After(!result.ok() && store_reachable_ ? kRetryDelay : kLeaderBeat,
                                [this] { Beat(); });
     if (!result.ok()) return;
     ++beats_answered_;

@@ -15,6 +15,14 @@ constexpr Nanos kMaxBackoff = 40 * kMillisecond;
 // Later changes queue up behind a scheduled one.
 constexpr Window kMaxScheduleWindows = 100;
 
+// How far off a plan's first window must be, in percent of a window. After the commit is sent there
+// must be time for the store to elect a leader, and then for a far switch to leave a lost member.
+constexpr int kLeadToCommitPercent = 40;
+constexpr int kLeadToWritePercent = 50;
+constexpr int kLeadToPlanPercent = 67;
+// A new layout may rewrite every table, and switches write entries at a limited rate.
+constexpr int kLeadToLayOutPercent = 100;
+
 }  // namespace
 
 void Scheduler::Submit(Request request, Callback<Answer> done) {
@@ -98,8 +106,7 @@ absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   const Job& job = batch_[0];
   const Window earliest = std::max(base.head.from, earliest_);
   if (!job.request.window) {
-    // A new layout may rewrite every table, and switches write entries at a limited rate.
-    const Nanos lead = job.layout ? context_.WindowLength() : context_.WindowLength() / 3;
+    const Nanos lead = Lead(job.layout ? kLeadToLayOutPercent : kLeadToPlanPercent);
     return std::max(earliest, calendar_.FirstOpen(lead + extra_lead_));
   }
   const Window wanted = std::max<Window>(*job.request.window, 0) - Lookback(job.request);
@@ -137,7 +144,7 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
     const bool has_plan = prepared->revision.plan.has_value();
     if (batch_[0].layout && !has_plan) return FailBatch(absl::AbortedError("overtaken"));
     prepared->began = began;
-    InTime(*prepared, context_.WindowLength() / 6) ? Commit(prepared) : Retry();
+    InTime(*prepared, Lead(kLeadToWritePercent)) ? Commit(prepared) : Retry();
   });
 }
 
@@ -169,7 +176,7 @@ void Scheduler::Commit(const std::shared_ptr<Prepared>& prepared) {
       [this, prepared](absl::StatusOr<store::TxnResult> result) {
         Committed(*prepared, std::move(result));
       },
-      [this, prepared] { return InTime(*prepared, context_.WindowLength() / 10); });
+      [this, prepared] { return InTime(*prepared, Lead(kLeadToCommitPercent)); });
 }
 
 void Scheduler::Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> result) {

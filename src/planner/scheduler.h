@@ -48,6 +48,7 @@ class Scheduler {
   void CheckClock(const SharedSnapshot& base);
   void Prepare(const SharedSnapshot& base);
   absl::StatusOr<Window> ChooseFrom(const Snapshot& base) const;
+  Nanos Lead(int percent) const { return context_.WindowLength() * percent / 100; }
   bool InTime(const Prepared& prepared, Nanos lead);
   void Commit(const std::shared_ptr<Prepared>& prepared);
   void Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> result);

@@ -51,7 +51,8 @@ class SchedulerTest : public PlannersTest {
 TEST_F(SchedulerTest, AChangeStartsAtTheNextBoundaryThatLeavesTimeToStage) {
   Start();
   EXPECT_EQ(Change(TestChange(TestSource("early"))).first_window, kFirst + 1);
-  time_.RunUntil((kFirst + 1) * kLength - 100 * kMillisecond);
+  // The store may need that long to elect a leader, and a far switch to leave a lost member.
+  time_.RunUntil((kFirst + 1) * kLength - 1'200 * kMillisecond);
   EXPECT_EQ(Change(TestChange(TestSource("late"))).first_window, kFirst + 2);
 }
 

@@ -35,6 +35,14 @@ absl::StatusOr<Position> StartOf(const Subscription::Options& options,
 }  // namespace
 
 void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Subscription>> done) {
+  // A reader that moves here has often lost its planner together with a member of the store, and
+  // has no time for an election. The floor may have risen since it was read, but a scan checks it.
+  if (const std::optional<Position>& at = options.position;
+      at && feed.through_ > 0 && at->through <= std::max(feed.through_, feed.read_) &&
+      at->Oldest() >= feed.floor_) {
+    return feed.environment_.After(0, [done, resumed = std::make_shared<Subscription>(
+                                                 feed, *at, options.queries)] { done(resumed); });
+  }
   feed.store_.Run({.then = {store::kFloor.Read(), feed.log_.settled.Read()}},
                   [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
                     if (!read.ok()) return done(read.status());
@@ -49,13 +57,15 @@ bool Subscription::InRecent() const {
   return feed_.through_ > 0 && at_.done >= feed_.start_ && at_.through <= at_.done + 1;
 }
 
+bool Subscription::HasPageInMemory() const { return InRecent() && at_.done < feed_.through_; }
+
 void Subscription::Next(Callback<Page> done) {
   if (!InRecent() && at_.done < at_.through) return ContinueScan(done);
   if (!InRecent() && feed_.through_ > 0) return BeginScan(done);
   auto resume = [weak = weak_from_this(), done = std::move(done)] {
     if (const auto self = weak.lock()) self->InRecent() ? self->FromRecent(done) : done(Page{});
   };
-  if (InRecent() && at_.done < feed_.through_) {
+  if (HasPageInMemory()) {
     feed_.environment_.After(0, std::move(resume));
   } else {
     feed_.sleepers_.push_back(std::move(resume));

@@ -35,6 +35,9 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   // `done` is dropped if the subscription is destroyed first.
   void Next(Callback<Page> done);
 
+  // Whether Next can go on without the store.
+  bool HasPageInMemory() const;
+
   // Past the last page.
   const Position& position() const { return at_; }
 

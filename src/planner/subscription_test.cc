@@ -93,6 +93,17 @@ TEST_P(ResumeTest, GivesEachResultOnceAndInOrderThroughCrashesAndCompaction) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ResumeTest, testing::Range(0, 8));
 
+TEST_F(SubscriptionTest, ResumesAtAnotherPlannerWhileTheStoreIsSilent) {
+  Start();
+  const Position position = Open({}).value()->position();
+  Play(kFirst, kFirst + 2);
+  planners_[1]->store.cut_off = true;
+  const Subscription::Page page = Next(*Open({position}, 1).value()).value();
+  ASSERT_EQ(page.size(), 2);
+  EXPECT_EQ(page[0].record->window, kFirst);
+  EXPECT_EQ(page[1].record->window, kFirst + 1);
+}
+
 TEST_F(SubscriptionTest, WhatIsPastTheRetentionIsAnErrorNotAGap) {
   cluster_.config.retention = 10 * kLength;
   Start();

@@ -25,6 +25,16 @@ void RemoteStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::T
   const Nanos there =
       in_limbo ? dice_.Between(0, dice_.Percent(50) ? kLongestLimbo : 0) : Latency();
   auto result = std::make_shared<absl::StatusOr<store::TxnResult>>();
+  // A client that suspects its member sends a copy, which may arrive first or long afterwards.
+  const bool repeated = site_.conditions.store_erratic > 0 && dice_.Percent(kErraticPercent);
+  if (repeated) {
+    site_.time.After(dice_.Percent(50) ? 0 : dice_.Between(0, kLongestLimbo),
+                     [site = site_, node = node_, txn] {
+                       site.writer = node;
+                       site.database.Apply(txn).IgnoreError();
+                       ++site.counters["repeated transactions"];
+                     });
+  }
   // It goes ahead even if its sender has died.
   site_.time.After(there, [site = site_, node = node_, txn = std::move(txn), result, in_limbo] {
     const store::Revision before = site.database.revision();
@@ -34,7 +44,8 @@ void RemoteStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::T
     if (result->ok() && !(*result)->succeeded) ++site.counters["failed compare-and-swaps"];
   });
   if (in_limbo) return Fail(std::move(done));
-  environment_.After(there + Latency(), [this, result, done = std::move(done)]() mutable {
+  environment_.After(there + Latency(), [this, result, repeated, done = std::move(done)]() mutable {
+    if (result->ok()) (*result)->repeated = repeated;
     Reachable() ? done(std::move(*result)) : Fail(std::move(done));
   });
 }

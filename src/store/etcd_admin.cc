@@ -32,14 +32,17 @@ EtcdAdmin::EtcdAdmin(net::EventLoop& loop, const EtcdOptions& options, const net
 
 absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json& body,
                                      Nanos patience) {
+  return Send(member, GatewayRequest(std::move(path), body), patience);
+}
+
+absl::StatusOr<json> EtcdAdmin::Send(size_t member, net::HttpRequest request, Nanos patience) {
   patience = std::max({patience, kSecond, kElectionsOfPatience * options_.election_timeout});
-  return GatewayAnswer(loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
-    client_.member(member).Send(GatewayRequest(std::move(path), body), patience, done);
-  }));
+  return GatewayAnswer(loop_.Await<absl::StatusOr<net::HttpResponse>>(
+      [&](auto done) { client_.member(member).Send(std::move(request), patience, done); }));
 }
 
 bool EtcdAdmin::HasQuorum(size_t member) {
-  if (!Call(member, "/v3/kv/range", {{"key", "AA=="}}).ok()) return false;
+  if (!Send(member, QuorumProbe()).ok()) return false;
   healthy_ = member;
   return true;
 }

@@ -42,6 +42,7 @@ class EtcdAdmin {
   void ClearSpaceAlarm();
 
  private:
+  absl::StatusOr<nlohmann::json> Send(size_t member, net::HttpRequest request, Nanos patience = 0);
   absl::StatusOr<nlohmann::json> Call(size_t member, std::string path,
                                       const nlohmann::json& body = nlohmann::json::object(),
                                       Nanos patience = 0);

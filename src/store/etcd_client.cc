@@ -10,11 +10,11 @@ namespace {
 
 using nlohmann::json;
 
-// A write that went to a leader that then died is never answered, so waiting long does not help.
 constexpr int kElectionsOfPatience = 3;
 constexpr Nanos kLeastPatience = 750 * kMillisecond;
 constexpr int kMaxPatienceFactor = 8;
 constexpr Nanos kRetryDelay = 20 * kMillisecond;
+constexpr Nanos kLeastUsualLatency = 50 * kMillisecond;  // Covers a busy host's scheduling.
 
 // etcd gives these before it proposes anything.
 constexpr std::array<std::string_view, 4> kRefusals = {
@@ -57,6 +57,8 @@ net::HttpRequest GatewayRequest(std::string path, const json& body) {
           .body = body.dump()};
 }
 
+net::HttpRequest QuorumProbe() { return GatewayRequest("/v3/kv/range", {{"key", "AA=="}}); }
+
 absl::StatusOr<json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response) {
   NP_RETURN_IF_ERROR(response.status());
   json body = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
@@ -75,9 +77,10 @@ EtcdClient::EtcdClient(net::EventLoop& loop, const EtcdEndpoints& endpoints)
     : loop_(loop),
       current_(loop.Random() % endpoints.members.size()),
       min_patience_(std::max(kLeastPatience, kElectionsOfPatience * endpoints.election_timeout)),
-      patience_(min_patience_) {
+      patience_(min_patience_),
+      usual_latency_(kLeastUsualLatency) {
   for (const net::Address& address : endpoints.members) {
-    members_.emplace_back(loop.io(), address, endpoints.tls);
+    members_.push_back({{loop.io(), address, endpoints.tls}});
   }
 }
 
@@ -85,72 +88,119 @@ void EtcdClient::Avoid(size_t index) {
   if (current_ == index) current_ = (index + 1) % members_.size();
 }
 
-void EtcdClient::Suspect(size_t index) {
-  Avoid(index);
-  if (current_ == index) return;  // It is the only one.
-  for (const std::shared_ptr<Pending>& call : in_flight_) {
-    if (call->effect == Effect::kRead && call->waiting_at == std::vector{index}) Attempt(call);
-  }
-}
-
-void EtcdClient::Call(std::string path, const json& body, Effect effect, Done done) {
+void EtcdClient::Call(std::string path, const json& body, Done done) {
   if (queue_.size() == kMaxQueuedCalls) {
     return loop_.AfterWall(0, [done = std::move(done)] {
       done(absl::UnavailableError("too many calls are waiting for the store"));
     });
   }
-  queue_.push_back(
-      std::make_shared<Pending>(Pending{GatewayRequest(std::move(path), body), effect,
-                                        std::move(done), net::SteadyNow() + 2 * patience_}));
+  queue_.push_back(std::make_shared<Pending>(Pending{
+      GatewayRequest(std::move(path), body), std::move(done), net::SteadyNow() + 2 * patience_}));
   StartQueued();
 }
 
 void EtcdClient::StartQueued() {
   while (in_flight_.size() < kMaxCallsInFlight && !queue_.empty()) {
-    const std::shared_ptr<Pending> call = std::move(queue_.front());
+    const SharedCall call = std::move(queue_.front());
     queue_.pop_front();
     in_flight_.push_back(call);
-    if (net::SteadyNow() < call->give_up) {
+    if (const Nanos now = net::SteadyNow(); now < call->give_up) {
       Attempt(call);
+      if (members_.size() > 1) ProbeWhileSlow(call, now);
     } else {
       loop_.AfterWall(0, [this, call] { Finish(call, absl::UnavailableError("etcd is busy")); });
     }
   }
 }
 
-void EtcdClient::Attempt(const std::shared_ptr<Pending>& call) {
+void EtcdClient::Attempt(const SharedCall& call) {
   const auto answered = [this, call, index = current_, patience = patience_,
                          sent = net::SteadyNow()](absl::StatusOr<net::HttpResponse> response) {
-    std::erase(call->waiting_at, index);
-    if (!call->done) return;
-    absl::StatusOr<json> outcome = GatewayAnswer(response);
-    if (!IsMemberFault(outcome.status())) {
-      patience_ = std::clamp(std::max(patience_ * 3 / 4, 3 * (net::SteadyNow() - sent)),
-                             min_patience_, kMaxPatienceFactor * min_patience_);
-      return Finish(call, std::move(outcome));
+    --call->waiting;
+    absl::StatusOr<json> body = GatewayAnswer(response);
+    if (!IsMemberFault(body.status())) {
+      NoteLatency(net::SteadyNow() - sent);
+      if (!body.ok()) return Finish(call, body.status());
+      Heard(index, *body);
+      Finish(call, Answer{*std::move(body), call->copies > 1});
+      if (index == current_) ResendStranded();
+      return;
     }
     Avoid(index);
-    if (absl::IsDeadlineExceeded(outcome.status())) {
+    if (absl::IsUnavailable(body.status())) --call->copies;
+    if (absl::IsDeadlineExceeded(body.status())) {
       patience_ = std::min(2 * patience, kMaxPatienceFactor * min_patience_);
     }
-    if (call->waiting_at.empty()) Retry(call, outcome.status());
+    if (call->waiting == 0) Retry(call, body.status());
   };
-  call->waiting_at.push_back(current_);
-  members_[current_].Send(call->request, patience_, answered);
+  ++call->copies;
+  ++call->waiting;
+  call->member = current_;
+  call->term = term_;
+  call->cancels.push_back(member(current_).Send(call->request, patience_, answered));
 }
 
-void EtcdClient::Retry(const std::shared_ptr<Pending>& call, const absl::Status& failure) {
-  const bool safe = call->effect == Effect::kRead || absl::IsUnavailable(failure);
-  if (!safe || net::SteadyNow() >= call->give_up) {
+void EtcdClient::Retry(const SharedCall& call, const absl::Status& failure) {
+  if (net::SteadyNow() >= call->give_up) {
     return Finish(call, absl::UnavailableError(failure.message()));
   }
   loop_.AfterWall(kRetryDelay, [this, call] { Attempt(call); });
 }
 
-void EtcdClient::Finish(const std::shared_ptr<Pending>& call, absl::StatusOr<json> outcome) {
+void EtcdClient::Finish(const SharedCall& call, absl::StatusOr<Answer> outcome) {
+  for (const net::HttpClient::Cancel& cancel : call->cancels) cancel();
   std::erase(in_flight_, call);
   StartQueued();
   std::exchange(call->done, nullptr)(std::move(outcome));
+}
+
+void EtcdClient::NoteLatency(Nanos latency) {
+  patience_ = std::clamp(std::max(patience_ * 3 / 4, 3 * latency), min_patience_,
+                         kMaxPatienceFactor * min_patience_);
+  // In small steps, so that one large or delayed call does not move it far.
+  const Nanos step = std::clamp(latency, usual_latency_ * 3 / 4, usual_latency_ * 5 / 4);
+  usual_latency_ = std::clamp(step, kLeastUsualLatency, min_patience_ / 3);
+}
+
+void EtcdClient::ProbeWhileSlow(const std::weak_ptr<Pending>& call, Nanos began) {
+  loop_.AfterWall(usual_latency_, [this, call, began] {
+    if (const SharedCall live = call.lock(); !live || !live->done) return;
+    if (net::SteadyNow() - std::max(began, members_[current_].heard) >= 2 * usual_latency_) {
+      for (size_t index = 0; index < members_.size(); ++index) Probe(index);
+    }
+    ProbeWhileSlow(call, began);
+  });
+}
+
+void EtcdClient::Probe(size_t index) {
+  if (std::exchange(members_[index].probing, true)) return;
+  const auto answered =
+      [this, index, sent = net::SteadyNow()](const absl::StatusOr<net::HttpResponse>& response) {
+        members_[index].probing = false;
+        const absl::StatusOr<json> body = GatewayAnswer(response);
+        if (!body.ok()) return;
+        Heard(index, *body);
+        if (index == current_) return ResendStranded();
+        // When the whole store has stalled, the member in use answers at about the same time.
+        loop_.AfterWall(usual_latency_, [this, index, sent] {
+          if (members_[current_].heard < sent) current_ = index;
+          ResendStranded();
+        });
+      };
+  member(index).Send(QuorumProbe(), min_patience_, answered);
+}
+
+void EtcdClient::Heard(size_t index, const json& answer) {
+  members_[index].heard = net::SteadyNow();
+  term_ = std::max(term_, NumberField(Child(answer, "header"), "raft_term"));
+}
+
+// A member never answers a write that it passed to a leader that was then lost.
+void EtcdClient::ResendStranded() {
+  for (const SharedCall& call : in_flight_) {
+    const bool stranded = call->member != current_ || (call->term > 0 && call->term < term_);
+    if (stranded && call->waiting > 0 && net::SteadyNow() < call->give_up) Attempt(call);
+  }
 }
 
 }  // namespace needlepoint::store

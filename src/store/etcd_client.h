@@ -24,53 +24,78 @@ const nlohmann::json& Child(const nlohmann::json& object, const char* key);  // 
 // A member that has no leader refuses this at once, instead of holding it.
 net::HttpRequest GatewayRequest(std::string path, const nlohmann::json& body);
 
+// The least of reads that a member answers only while it is part of a quorum.
+net::HttpRequest QuorumProbe();
+
 // As from an HttpClient, kUnavailable means that nothing was applied.
 absl::StatusOr<nlohmann::json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response);
 
+// Calls stay with one member. When it is slow to answer, every member is probed with a small read.
+// That tells a lost member or a new leader, after which the waiting calls are sent again, from a
+// store that is only busy, which copies would make busier.
+//
 // It must outlive the running of its loop.
 class EtcdClient {
  public:
   static constexpr size_t kMaxCallsInFlight = net::HttpClient::kMaxIdleConnections;
   static constexpr size_t kMaxQueuedCalls = 4'096;
 
-  // A write is tried again only when it is certain not to have been applied.
-  enum class Effect : uint8_t { kRead, kWrite };
-  using Done = std::function<void(absl::StatusOr<nlohmann::json>)>;
+  struct Answer {
+    nlohmann::json body;
+    bool repeated = false;  // Another copy of the call may have been applied, or may still be.
+  };
+  using Done = std::function<void(absl::StatusOr<Answer>)>;
 
   EtcdClient(net::EventLoop& loop, const EtcdEndpoints& endpoints);
 
-  void Call(std::string path, const nlohmann::json& body, Effect effect, Done done);
+  void Call(std::string path, const nlohmann::json& body, Done done);
 
-  // The member in use. Calls stay with it until it fails.
+  size_t size() const { return members_.size(); }
   size_t current() const { return current_; }
-  net::HttpClient& member(size_t index) { return members_[index]; }
+  net::HttpClient& member(size_t index) { return members_[index].http; }
 
-  // A watch has lost the member. Reads that wait there, perhaps with the long patience of an
-  // earlier slow spell, are also sent to the next one.
-  void Suspect(size_t index);
+  // Moves on to the next member, if calls go to this one.
+  void Avoid(size_t index);
 
  private:
-  struct Pending {
-    net::HttpRequest request;
-    Effect effect = Effect::kRead;
-    Done done;  // Null once it has been called.
-    Nanos give_up = 0;
-    std::vector<size_t> waiting_at;  // Members: one, or two for a read that was sent again.
+  struct Member {
+    net::HttpClient http;
+    Nanos heard = 0;  // Its latest answer.
+    bool probing = false;
   };
 
-  void Avoid(size_t index);
+  struct Pending {
+    net::HttpRequest request;
+    Done done;  // Null once it has been called.
+    Nanos give_up = 0;
+    std::vector<net::HttpClient::Cancel> cancels;
+    int copies = 0;     // Sent, and not refused.
+    int waiting = 0;    // Of those, the ones that may still be answered.
+    size_t member = 0;  // Where the latest went,
+    uint64_t term = 0;  // and under which leader.
+  };
+  using SharedCall = std::shared_ptr<Pending>;
+
   void StartQueued();
-  void Attempt(const std::shared_ptr<Pending>& call);
-  void Retry(const std::shared_ptr<Pending>& call, const absl::Status& failure);
-  void Finish(const std::shared_ptr<Pending>& call, absl::StatusOr<nlohmann::json> outcome);
+  void Attempt(const SharedCall& call);
+  void Retry(const SharedCall& call, const absl::Status& failure);
+  void Finish(const SharedCall& call, absl::StatusOr<Answer> outcome);
+  void NoteLatency(Nanos latency);
+
+  void ProbeWhileSlow(const std::weak_ptr<Pending>& call, Nanos began);
+  void Probe(size_t index);
+  void Heard(size_t index, const nlohmann::json& answer);
+  void ResendStranded();
 
   net::EventLoop& loop_;
-  std::vector<net::HttpClient> members_;
+  std::vector<Member> members_;
   size_t current_;
+  uint64_t term_ = 0;  // The latest of Raft's that an answer has shown.
   const Nanos min_patience_;
   Nanos patience_;  // Grows while the store is slow, so that load does not turn into failure.
-  std::vector<std::shared_ptr<Pending>> in_flight_;
-  std::deque<std::shared_ptr<Pending>> queue_;
+  Nanos usual_latency_;
+  std::vector<SharedCall> in_flight_;
+  std::deque<SharedCall> queue_;
 };
 
 }  // namespace needlepoint::store

@@ -1,69 +1,142 @@
+// Against members that answer only as they are told to.
 #include "store/etcd_client.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
 
 #include "base/must.h"
-#include "net/port_reservations.h"
+#include "store/etcd_store.h"
 
 namespace needlepoint::store {
 namespace {
 
-constexpr std::string_view kAnswer = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
+namespace http = boost::beast::http;
+using nlohmann::json;
 
-// Two members that answer only when told to, and a client that would wait for hours.
+struct FakeMember {
+  using Caller = std::shared_ptr<net::Socket>;
+
+  static void Write(const Caller& caller, const std::string& bytes) {
+    net::ErrorCode caller_has_left;
+    boost::asio::write(caller->tcp(), boost::asio::buffer(bytes), caller_has_left);
+  }
+
+  void Answer(const Caller& caller) {
+    const std::string body = json{{"header", {{"raft_term", term}}}}.dump();
+    Write(caller,
+          fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
+    Read(caller);
+  }
+
+  void Read(const Caller& caller) {
+    const auto in =
+        std::make_shared<std::pair<boost::beast::flat_buffer, http::request<http::string_body>>>();
+    http::async_read(*caller, in->first, in->second, [=, this](net::ErrorCode error, size_t) {
+      if (error) return;
+      if (in->second.target() == "/v3/watch") Write(caller, "HTTP/1.1 200 OK\r\n\r\n");
+      if (in->second.target() != QuorumProbe().target) return held.push_back(caller);
+      probes.push_back(caller);
+      if (!silent) Answer(caller);
+    });
+  }
+
+  std::shared_ptr<net::Listener> listener;
+  bool silent = false;  // To probes too.
+  int term = 1;
+  std::vector<Caller> probes;
+  std::vector<Caller> held;  // All other requests.
+};
+
+// The client would wait for hours, so nothing here is the work of a timeout.
 class EtcdClientTest : public testing::Test {
  protected:
   EtcdClientTest() {
-    EtcdEndpoints endpoints{.election_timeout = 3'600 * kSecond};
-    for (size_t i = 0; i < callers_.size(); ++i) {
-      endpoints.members.push_back({"127.0.0.1", Must(ports_.Reserve())});
-      listeners_.push_back(
-          Must(net::Listener::Open(loop_.io(), endpoints.members[i], nullptr,
-                                   [this, i](auto caller) { callers_[i].push_back(caller); })));
+    for (FakeMember& member : members_) {
+      member.listener = Must(net::Listener::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                                 [&member](auto caller) { member.Read(caller); }));
+      endpoints_.members.push_back({"127.0.0.1", member.listener->port()});
     }
-    client_.emplace(loop_, endpoints);
-    first_ = client_->current();
+    client_.emplace(loop_, endpoints_);
   }
 
-  void Call(EtcdClient::Effect effect, int& answers) {
-    client_->Call("/", {}, effect, [&answers](const auto& answer) { answers += answer.ok(); });
+  FakeMember& InUse() { return members_[client_->current()]; }
+  void Call() {
+    client_->Call("/", {}, [this](const auto& answer) { answers_.push_back(answer.value()); });
   }
-  void Answer(size_t member) {
-    for (const auto& caller : callers_[member]) {
-      boost::asio::write(caller->tcp(), boost::asio::buffer(kAnswer));
-    }
+  size_t Held() const {
+    return members_[0].held.size() + members_[1].held.size() + members_[2].held.size();
   }
   bool Eventually(const std::function<bool()>& condition) {
     return loop_.RunUntil(condition, 60 * kSecond).ok();
   }
 
   net::EventLoop loop_;
-  net::PortReservations ports_;
-  std::array<std::vector<std::shared_ptr<net::Socket>>, 2> callers_;
-  std::vector<std::shared_ptr<net::Listener>> listeners_;
+  std::array<FakeMember, 3> members_;
+  EtcdEndpoints endpoints_{.election_timeout = 3'600 * kSecond};
   std::optional<EtcdClient> client_;
-  size_t first_ = 0;
+  std::vector<EtcdClient::Answer> answers_;
 };
 
-TEST_F(EtcdClientTest, AReadButNoWriteGoesRoundASuspectMember) {
-  int reads = 0;
-  int writes = 0;
-  Call(EtcdClient::Effect::kRead, reads);
-  Call(EtcdClient::Effect::kWrite, writes);
-  ASSERT_TRUE(Eventually([&] { return callers_[first_].size() == 2; }));
+TEST_F(EtcdClientTest, CallsGoRoundASilentMember) {
+  FakeMember& lost = InUse();
+  lost.silent = true;
+  Call();
+  Call();
+  ASSERT_TRUE(Eventually([&] { return &InUse() != &lost && InUse().held.size() == 2; }));
+  for (const auto& caller : InUse().held) InUse().Answer(caller);
+  ASSERT_TRUE(Eventually([&] { return answers_.size() == 2; }));
+  EXPECT_TRUE(answers_[0].repeated);
+}
 
-  const size_t other = 1 - first_;
-  client_->Suspect(first_);
-  ASSERT_TRUE(Eventually([&] { return !callers_[other].empty(); }));
-  Answer(other);
-  ASSERT_TRUE(Eventually([&] { return reads == 1; }));
+TEST_F(EtcdClientTest, ACallIsSentAgainOnlyOnceThereIsANewLeader) {
+  FakeMember& busy = InUse();
+  for (FakeMember& member : members_) member.silent = &member != &busy;
+  Call();
+  ASSERT_TRUE(Eventually([&] { return busy.probes.size() == 3; }));
+  ASSERT_EQ(Held(), 1);
+  busy.Answer(busy.held[0]);
+  ASSERT_TRUE(Eventually([&] { return answers_.size() == 1; }));
+  EXPECT_FALSE(answers_[0].repeated);
 
-  Answer(first_);
-  ASSERT_TRUE(Eventually([&] { return writes == 1; }));
-  EXPECT_EQ(reads, 1);
-  EXPECT_EQ(callers_[other].size(), 1);
+  Call();
+  ++busy.term;
+  ASSERT_TRUE(Eventually([&] { return busy.held.size() == 3; }));
+  busy.Answer(busy.held[2]);
+  ASSERT_TRUE(Eventually([&] { return answers_.size() == 2; }));
+  EXPECT_TRUE(answers_[1].repeated);
+}
+
+TEST_F(EtcdClientTest, AWatchTakesEachPutFromTheFirstOfTwoMembersToGiveIt) {
+  EtcdStore store(loop_, endpoints_);
+  std::vector<Revision> seen;
+  std::function<void(Revision)> follow = [&](Revision after) {
+    store.Wait({"k"}, after, [&](const absl::StatusOr<Changes>& changes) {
+      for (const Entry& put : changes.value().puts) seen.push_back(put.modified);
+      follow(changes->through);
+    });
+  };
+  follow(1);
+  ASSERT_TRUE(Eventually([&] { return Held() >= 2; }));
+  std::vector<FakeMember::Caller> streams;
+  for (const FakeMember& member : members_) {
+    if (!member.held.empty()) streams.push_back(member.held.back());
+  }
+  ASSERT_EQ(streams.size(), 2);
+  const auto put = [&](size_t stream, Revision revision) {
+    const json event = {{"kv", {{"key", absl::Base64Escape("k")}, {"mod_revision", revision}}}};
+    FakeMember::Write(streams[stream],
+                      json{{"result", {{"events", json::array({event})}}}}.dump() + "\n");
+  };
+  put(0, 2);
+  ASSERT_TRUE(Eventually([&] { return !seen.empty(); }));
+  put(1, 2);
+  put(1, 3);
+  ASSERT_TRUE(Eventually([&] { return seen.size() >= 2; }));
+  EXPECT_EQ(seen, (std::vector<Revision>{2, 3}));
 }
 
 }  // namespace

@@ -10,9 +10,12 @@ namespace {
 using nlohmann::json;
 
 // After events, a member leaves out one progress notice.
-constexpr Nanos kWatchSilenceLimit = 7 * kWatchProgressPeriod / 2;
+constexpr Nanos kWatchSilenceLimit = 3 * kWatchProgressPeriod;
+constexpr Nanos kLongestWatchSilenceLimit = 8 * kWatchSilenceLimit;
 constexpr Nanos kWatchRetryDelay = 50 * kMillisecond;
+constexpr Nanos kWatchRetrySpread = 200 * kMillisecond;
 constexpr Nanos kWatchIdleLimit = 2 * kSecond;
+constexpr size_t kStreamsPerWatch = 2;
 constexpr size_t kMaxWatchBufferBytes = 8 << 20;
 
 constexpr char kCompacted[] = "etcdserver: mvcc: required revision has been compacted";
@@ -57,20 +60,21 @@ Revision RevisionOf(const json& response) {
   return static_cast<Revision>(NumberField(Child(response, "header"), "revision"));
 }
 
-Entry ToEntry(const json& pair) {
-  return {BytesField(pair, "key"), BytesField(pair, "value"),
-          static_cast<Revision>(NumberField(pair, "mod_revision"))};
+Revision ModifiedAt(const json& pair) {
+  return static_cast<Revision>(NumberField(pair, "mod_revision"));
 }
 
-bool OnlyReads(const std::vector<Operation>& operations) {
-  return std::ranges::all_of(operations,
-                             [](const Operation& op) { return op.kind == Operation::Kind::kGet; });
+Entry ToEntry(const json& pair) {
+  return {BytesField(pair, "key"), BytesField(pair, "value"), ModifiedAt(pair)};
 }
 
 }  // namespace
 
 // One etcd watch, which outlives a Wait and serves the next that carries on from it. A new watch
 // for each Wait would be slow: etcd catches up watches that start in the past only every 100 ms.
+//
+// A member that is lost looks like one with nothing to say, for seconds. So the watch has a
+// stream at each of two members, and takes each revision from the first that gives it.
 class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
  public:
   using Done = std::function<void(absl::StatusOr<Changes>)>;
@@ -78,8 +82,11 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
   Watch(net::EventLoop& loop, EtcdClient& client, KeyRange range, Revision after)
       : loop_(loop), client_(client), range_(std::move(range)), handed_over_(after) {
     held_.through = after;
+    for (size_t i = 0; i < std::min(kStreamsPerWatch, client.size()); ++i) {
+      streams_.push_back({.member = (client.current() + i) % client.size()});
+    }
   }
-  ~Watch() { CloseStream(); }
+  ~Watch() { CloseAll(); }
 
   bool CanServe(const KeyRange& range, Revision after) const {
     return !done_ && failure_.ok() && range.first == range_.first && range.end == range_.end &&
@@ -91,70 +98,102 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     std::erase_if(held_.puts, [&](const Entry& entry) { return entry.modified <= after; });
     held_.through = std::max(held_.through, after);
     done_ = std::move(done);
-    if (!cancel_) OpenStream();
+    for (Stream& stream : streams_) Open(stream);
     Later(held_.puts.empty() ? kWaitTimeout : 0, [this, turn = ++turn_] {
       if (turn == turn_) HandOver();
     });
   }
 
  private:
+  struct Stream {
+    size_t member = 0;
+    net::HttpClient::Cancel cancel;  // Null while it is closed.
+    std::string partial_line;
+    Nanos silence_limit = kWatchSilenceLimit;
+    bool heard = false;  // Progress, since it was opened.
+  };
+
   void Later(Nanos delay, std::function<void()> callback) {
     loop_.AfterWall(delay, [weak = weak_from_this(), callback = std::move(callback)] {
       if (const auto self = weak.lock()) callback();
     });
   }
 
-  void OpenStream() {
+  void Open(Stream& stream) {
+    if (stream.cancel || !failure_.ok()) return;
     json create = ToJson(range_);
     create.update({{"start_revision", std::to_string(held_.through + 1)},
                    {"progress_notify", true},
                    {"filters", {"NODELETE"}}});
-    member_ = client_.current();
-    partial_line_.clear();
-    cancel_ = client_.member(member_).Send(
-        GatewayRequest("/v3/watch", {{"create_request", create}}), kWatchSilenceLimit,
-        [this](const absl::StatusOr<net::HttpResponse>&) { Reopen(); },
-        [this](std::string_view bytes) { Receive(bytes); });
+    stream.partial_line.clear();
+    stream.heard = false;
+    stream.cancel =
+        client_.member(stream.member)
+            .Send(
+                GatewayRequest("/v3/watch", {{"create_request", create}}), stream.silence_limit,
+                [this, &stream](const auto& response) { Ended(stream, response.status()); },
+                [this, &stream](std::string_view bytes) { Receive(stream, bytes); });
   }
 
-  void CloseStream() {
-    if (const auto cancel = std::exchange(cancel_, nullptr)) cancel();
+  static void Close(Stream& stream) {
+    if (const auto cancel = std::exchange(stream.cancel, nullptr)) cancel();
+  }
+  void CloseAll() { std::ranges::for_each(streams_, Close); }
+
+  void Ended(Stream& stream, const absl::Status& why) {
+    // A member that connects but says nothing is overloaded, and handshakes would keep it so.
+    if (absl::IsDeadlineExceeded(why) && !stream.heard) {
+      stream.silence_limit = std::min(2 * stream.silence_limit, kLongestWatchSilenceLimit);
+    } else if (stream.heard) {
+      stream.silence_limit = kWatchSilenceLimit;
+    }
+    Move(stream);
   }
 
-  void Reopen() {
-    CloseStream();
-    client_.Suspect(member_);
-    Later(kWatchRetryDelay, [this] {
-      if (done_ && !cancel_) OpenStream();
-    });
+  // To a member that has no stream, if there is one.
+  void Move(Stream& stream) {
+    Close(stream);
+    client_.Avoid(stream.member);
+    for (size_t step = 1; step < client_.size(); ++step) {
+      const size_t member = (stream.member + step) % client_.size();
+      if (std::ranges::count(streams_, member, &Stream::member) > 0) continue;
+      stream.member = member;
+      break;
+    }
+    Later(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread),
+          [this, &stream] {
+            if (done_) Open(stream);
+          });
   }
 
-  void Receive(std::string_view bytes) {
+  void Receive(Stream& stream, std::string_view bytes) {
     const std::shared_ptr<Watch> alive = shared_from_this();
-    for (size_t end = 0; cancel_ && (end = bytes.find('\n')) != std::string_view::npos;) {
-      partial_line_ += bytes.substr(0, end);
+    for (size_t end = 0; stream.cancel && (end = bytes.find('\n')) != std::string_view::npos;) {
+      stream.partial_line += bytes.substr(0, end);
       bytes.remove_prefix(end + 1);
-      const json line = json::parse(std::exchange(partial_line_, {}), nullptr, false);
-      Note(Child(line, "result"));
+      const json line = json::parse(std::exchange(stream.partial_line, {}), nullptr, false);
+      Note(stream, Child(line, "result"));
     }
-    partial_line_ += bytes;
+    stream.partial_line += bytes;
     if (!held_.puts.empty() || !failure_.ok()) HandOver();
-    if (held_bytes_ > kMaxWatchBufferBytes) CloseStream();
+    if (held_bytes_ > kMaxWatchBufferBytes) CloseAll();
   }
 
-  void Note(const json& result) {
-    if (NumberField(result, "compact_revision") > 0) {
+  void Note(Stream& stream, const json& result) {
+    // A stream that lags may have lost only what the other has given.
+    if (static_cast<Revision>(NumberField(result, "compact_revision")) > held_.through + 1) {
       failure_ = absl::OutOfRangeError("that revision has been compacted away");
-      return CloseStream();
+      return CloseAll();
     }
-    if (!result.is_object() || result.contains("canceled")) return Reopen();
+    if (!result.is_object() || result.contains("canceled")) return Move(stream);
     if (result.contains("created")) return;
+    stream.heard = true;
     // The header's revision says how far the watch has come only in a progress notice.
     if (!result.contains("events")) held_.through = std::max(held_.through, RevisionOf(result));
     const Revision known = held_.through;
     for (const json& event : Child(result, "events")) {
+      if (ModifiedAt(Child(event, "kv")) <= known) continue;
       Entry entry = ToEntry(Child(event, "kv"));
-      if (entry.modified <= known) continue;
       held_.through = entry.modified;
       held_bytes_ += sizeof entry + entry.key.size() + entry.value.size();
       held_.puts.push_back(std::move(entry));
@@ -183,9 +222,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
   uint64_t turn_ = 0;
   Nanos last_used_ = 0;
 
-  size_t member_ = 0;
-  net::HttpClient::Cancel cancel_;  // Null while there is no stream.
-  std::string partial_line_;
+  std::vector<Stream> streams_;  // Never resized, as callbacks point into it.
 };
 
 EtcdStore::EtcdStore(net::EventLoop& loop, const EtcdEndpoints& endpoints)
@@ -198,7 +235,6 @@ EtcdStore::EtcdStore(net::EventLoop& loop, const EtcdEndpoints& endpoints)
 EtcdStore::~EtcdStore() = default;
 
 void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) {
-  const bool only_reads = OnlyReads(txn.then) && OnlyReads(txn.otherwise);
   json request = {{"compare", ToJson(txn.conditions)},
                   {"success", ToJson(txn.then)},
                   {"failure", ToJson(txn.otherwise)}};
@@ -206,11 +242,13 @@ void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done
   const bool padded = txn.then.empty() && txn.otherwise.empty();
   if (padded) request["success"].push_back(ToJson(Operation{.range = {"-"}}));
   client_.Call("/v3/kv/txn", request,
-               only_reads ? EtcdClient::Effect::kRead : EtcdClient::Effect::kWrite,
-               [padded, done = std::move(done)](absl::StatusOr<json> response) {
+               [padded, done = std::move(done)](absl::StatusOr<EtcdClient::Answer> response) {
                  if (!response.ok()) return done(response.status());
-                 TxnResult result{Child(*response, "succeeded") == true, RevisionOf(*response)};
-                 for (const json& answer : Child(*response, "responses")) {
+                 const json& body = response->body;
+                 TxnResult result{.succeeded = Child(body, "succeeded") == true,
+                                  .revision = RevisionOf(body),
+                                  .repeated = response->repeated};
+                 for (const json& answer : Child(body, "responses")) {
                    std::vector<Entry>& entries = result.entries.emplace_back();
                    for (const json& pair : Child(Child(answer, "response_range"), "kvs")) {
                      entries.push_back(ToEntry(pair));
@@ -233,8 +271,7 @@ void EtcdStore::Wait(KeyRange range, Revision after,
 
 void EtcdStore::Compact(Revision revision, std::function<void(absl::Status)> done) {
   client_.Call("/v3/kv/compaction", {{"revision", std::to_string(revision)}},
-               EtcdClient::Effect::kWrite,
-               [done = std::move(done)](const absl::StatusOr<json>& response) {
+               [done = std::move(done)](const absl::StatusOr<EtcdClient::Answer>& response) {
                  const bool already = response.status().message() == kCompacted;
                  done(already ? absl::OkStatus() : response.status());
                });

@@ -10,7 +10,7 @@ namespace needlepoint::store {
 
 // How often a member must be set to tell its watchers that it is alive. On a member that is not,
 // watches are merely reopened more often.
-inline constexpr Nanos kWatchProgressPeriod = 500 * kMillisecond;
+inline constexpr Nanos kWatchProgressPeriod = kSecond;
 
 // It must outlive the running of its loop.
 class EtcdStore : public Store {

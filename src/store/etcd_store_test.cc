@@ -5,10 +5,9 @@
 
 #include <csignal>
 
-#include "net/credentials.h"
-#include "net/port_reservations.h"
 #include "store/etcd_admin.h"
 #include "store/keys.h"
+#include "store/test_etcd.h"
 
 namespace needlepoint::store {
 namespace {
@@ -18,32 +17,11 @@ constexpr Nanos kPatience = 60 * kSecond;
 class EtcdStoreTest : public testing::Test {
  protected:
   void StartCluster(size_t size, int64_t quota_bytes = EtcdOptions().quota_bytes) {
-    ASSERT_TRUE(net::IssueCredentials(folder_.path(), {}).ok());
-    options_ = {.cluster_id = "test",
-                .credentials = folder_.path(),
-                .quota_bytes = quota_bytes,
-                .scratch = true};
-    EtcdEndpoints endpoints{.tls = *net::LoadTls(folder_.path(), net::TlsUse::kMutual)};
-    std::vector<size_t> everyone;
-    for (size_t i = 0; i < size; ++i) {
-      options_.members.push_back({FreeAddress(), FreeAddress()});
-      endpoints.members.push_back(options_.members[i].address);
-      everyone.push_back(i);
-    }
-    for (const size_t i : everyone) {
-      options_.self = i;
-      options_.folder = folder_.path() / EtcdOptions::MemberName(i);
-      ASSERT_TRUE(MakeFolder(options_.folder).ok());
-      absl::StatusOr<Process> member = StartEtcd(options_, EtcdStart::kAsIs, everyone);
-      ASSERT_TRUE(member.ok()) << member.status();
-      members_.push_back(*std::move(member));
-    }
-    store_.emplace(loop_, endpoints);
-    admin_.emplace(loop_, options_, endpoints.tls);
-    for (const size_t i : everyone) ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(i); }));
+    ASSERT_EQ(etcd_.Start(size, quota_bytes), absl::OkStatus());
+    store_.emplace(loop_, etcd_.endpoints);
+    admin_.emplace(loop_, etcd_.options, etcd_.endpoints.tls);
+    for (size_t i = 0; i < size; ++i) ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(i); }));
   }
-
-  net::Address FreeAddress() { return {"127.0.0.1", *ports_.Reserve()}; }
 
   bool Eventually(const std::function<bool()>& condition) {
     for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < kPatience;) {
@@ -86,10 +64,7 @@ class EtcdStoreTest : public testing::Test {
     return keys;
   }
 
-  TemporaryFolder folder_;
-  net::PortReservations ports_;
-  EtcdOptions options_;
-  std::vector<Process> members_;
+  TestEtcd etcd_;
   net::EventLoop loop_;
   std::optional<EtcdStore> store_;
   std::optional<EtcdAdmin> admin_;
@@ -165,19 +140,38 @@ TEST_F(EtcdStoreTest, TakesABurstOfTransactions) {
 TEST_F(EtcdStoreTest, CarriesOnWhileEachMemberInTurnIsPaused) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(3));
   Revision through = Create("b");
-  for (size_t paused = 0; paused < members_.size(); ++paused) {
-    members_[paused].Signal(SIGSTOP);
+  for (size_t paused = 0; paused < etcd_.members.size(); ++paused) {
+    etcd_.members[paused].Signal(SIGSTOP);
     const std::string key = "a/" + Padded(paused);
     Create(key);
     EXPECT_EQ(Follow(PrefixRange("a/"), through, 1), Keys{key});
-    members_[paused].Signal(SIGCONT);
+    etcd_.members[paused].Signal(SIGCONT);
+  }
+}
+
+TEST_F(EtcdStoreTest, OneCallOutlivesAPausedMemberOrLeaderWithNoTimeout) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  etcd_.endpoints.election_timeout = 3'600 * kSecond;
+  EtcdStore patient(loop_, etcd_.endpoints);
+  const auto write = [&] {
+    const auto answered = std::make_shared<bool>();
+    patient.Run({.then = {Put("a", "v")}}, [answered](auto result) { *answered = result.ok(); });
+    return loop_.RunUntil([&] { return *answered; }, kPatience).ok();
+  };
+  ASSERT_TRUE(write());
+  for (size_t paused = 0; paused < etcd_.members.size(); ++paused) {
+    etcd_.members[paused].Signal(SIGSTOP);
+    const bool written = write();
+    etcd_.members[paused].Signal(SIGCONT);
+    ASSERT_TRUE(written);
+    ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(paused); }));
   }
 }
 
 TEST_F(EtcdStoreTest, AcknowledgesNothingWithoutAQuorum) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(3));
-  members_.pop_back();
-  members_.pop_back();
+  etcd_.members.pop_back();
+  etcd_.members.pop_back();
   EXPECT_TRUE(absl::IsUnavailable(Run({.then = {Put("a", "v")}}).status()));
   EXPECT_TRUE(absl::IsUnavailable(Run({.conditions = {NoKeyIn({"a"})}}).status()));
 }
@@ -202,27 +196,27 @@ TEST_F(EtcdStoreTest, TheSpaceAlarmLiftsOnceThereIsRoom) {
 
 TEST_F(EtcdStoreTest, TheLogsEndIsReadFromDiskAcrossSegments) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(1));
-  EXPECT_FALSE(ReadLogEnd(folder_.path() / "absent").HasData());
+  EXPECT_FALSE(ReadLogEnd(etcd_.folder.path() / "absent").HasData());
   Create("first");
-  const LogEnd before = ReadLogEnd(options_.DataFolder());
+  const LogEnd before = ReadLogEnd(etcd_.options.DataFolder());
   EXPECT_TRUE(before.HasData());
   constexpr int kPuts = 70;  // A segment holds 64 MB.
   for (int i = 0; i < kPuts; ++i) Create(Padded(i), std::string(1'000'000, 'x'));
-  members_.clear();
-  const LogEnd after = ReadLogEnd(options_.DataFolder());
+  etcd_.members.clear();
+  const LogEnd after = ReadLogEnd(etcd_.options.DataFolder());
   EXPECT_EQ(after.term, before.term);
   EXPECT_GE(after.index, before.index + kPuts);
 
   // A torn last write does not count.
   std::filesystem::path last;
   for (const auto& file :
-       std::filesystem::directory_iterator(options_.DataFolder() / "member" / "wal")) {
+       std::filesystem::directory_iterator(etcd_.options.DataFolder() / "member" / "wal")) {
     if (file.path().extension() == ".wal") last = std::max(last, file.path());
   }
   std::string segment = *ReadFile(last, 1 << 30);
   segment[segment.rfind("xxxxxxxxxxxxxxxx")] = '\0';
   ASSERT_TRUE(ReplaceFile(last, segment).ok());
-  EXPECT_LT(ReadLogEnd(options_.DataFolder()), after);
+  EXPECT_LT(ReadLogEnd(etcd_.options.DataFolder()), after);
 }
 
 }  // namespace

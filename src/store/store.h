@@ -56,6 +56,7 @@ struct TxnResult {
   bool succeeded = false;
   Revision revision = 0;
   std::vector<std::vector<Entry>> entries;  // For each operation of the branch that ran.
+  bool repeated = false;  // Another run may have succeeded, even if this one did not.
 };
 
 struct Changes {
@@ -68,7 +69,8 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  // After an error, the transaction may have been applied, or may still be.
+  // After an error, the transaction may have been applied, or may still be. A slow one may be run
+  // again, even after its answer, so its conditions must stop any repeat that would do harm.
   virtual void Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) = 0;
 
   // Waits for puts in the range after a revision. kOutOfRange: that revision is compacted away.

@@ -120,7 +120,7 @@ void Committer::Conclude(const std::map<std::string, store::Cursor>& moves,
     if (committed) book_.NoteCommit(query, cursor);
     for (auto& [window, held] : queue.results) {
       if (window > cursor.last) break;
-      held.maybe_committed |= committed || !result.ok();
+      held.maybe_committed |= committed || !result.ok() || result->repeated;
       lost_a_race |= !book_.Stands(held.finished.debt);
     }
   }

@@ -28,17 +28,17 @@ bool NamesLoopback(const std::string& host) {
 
 }  // namespace
 
-absl::StatusOr<std::optional<Tokens>> Tokens::Load(const std::filesystem::path& credentials) {
-  if (credentials.empty()) return std::nullopt;
+absl::StatusOr<Tokens> Tokens::Load(const std::filesystem::path& folder) {
   Tokens tokens;
-  NP_ASSIGN_OR_RETURN(tokens.read, net::ReadToken(credentials / net::kReadTokenFile));
-  NP_ASSIGN_OR_RETURN(tokens.write, net::ReadToken(credentials / net::kWriteTokenFile));
+  NP_ASSIGN_OR_RETURN(tokens.read, net::ReadToken(folder / net::kReadTokenFile));
+  NP_ASSIGN_OR_RETURN(tokens.write, net::ReadToken(folder / net::kWriteTokenFile));
   if (tokens.read == tokens.write) return BadInput("the read and write tokens must differ");
   return tokens;
 }
 
 std::optional<Reply> Gate::Check(const Call& call, Access needed, Nanos now) {
-  if (!WithinRate(call.peer, now)) {
+  // Local users share an address, and the others must not use up the owner's rate.
+  if (!WithinRate(call.from_another_user ? "other users" : call.peer, now)) {
     return Reply::Error(
         429, absl::UnavailableError(
                  fmt::format("over {} requests a second from your address", kRequestsPerSecond)));
@@ -66,7 +66,7 @@ bool Gate::WithinRate(const std::string& peer, Nanos now) {
 absl::Status Gate::CheckSite(const Call& call, Access needed) const {
   const std::string host = call.Header("host");
   // Another name that resolves to this machine would make its pages same-origin.
-  if (!tokens_ && !NamesLoopback(host)) {
+  if (!has_tls_ && !NamesLoopback(host)) {
     return absl::PermissionDeniedError("the Host header must name a loopback address");
   }
   const std::string origin = call.Header("origin");
@@ -81,13 +81,15 @@ absl::Status Gate::CheckSite(const Call& call, Access needed) const {
 }
 
 absl::Status Gate::CheckToken(const Call& call, Access needed) const {
-  if (needed == Access::kWrite && call.from_another_user) {
-    return absl::PermissionDeniedError("only the user who runs this cluster may change it");
-  }
-  if (!tokens_ || needed == Access::kAnyone) return absl::OkStatus();
+  const bool from_owner = !has_tls_ && !call.from_another_user;
+  if (from_owner || needed == Access::kAnyone) return absl::OkStatus();
+  if (!tokens_)
+    return absl::PermissionDeniedError("only the user who runs this cluster may call it");
   const std::string header = call.Header("authorization");
   if (!absl::StartsWithIgnoreCase(header, kBearer)) {
-    return absl::UnauthenticatedError("send a token as `Authorization: Bearer TOKEN`");
+    return absl::UnauthenticatedError(
+        fmt::format("{}send a token as `Authorization: Bearer TOKEN`",
+                    has_tls_ ? "" : "this is another user's cluster: "));
   }
   const std::string token = header.substr(kBearer.size());
   if (SameSecret(token, tokens_->write)) return absl::OkStatus();

@@ -16,15 +16,16 @@ struct Tokens {
   std::string read;
   std::string write;
 
-  // None if the folder's name is empty.
-  static absl::StatusOr<std::optional<Tokens>> Load(const std::filesystem::path& credentials);
+  static absl::StatusOr<Tokens> Load(const std::filesystem::path& folder);
 };
 
-// Without tokens the server is on loopback, where the danger is a page from another site in the
-// operator's browser.
+// With TLS every caller needs a token. Without, the server is on loopback: its own user needs none,
+// and the danger is a page from another site in that user's browser.
 class Gate {
  public:
-  explicit Gate(std::optional<Tokens> tokens) : tokens_(std::move(tokens)) {}
+  // Without tokens, nobody who needs one gets in.
+  Gate(bool has_tls, std::optional<Tokens> tokens)
+      : has_tls_(has_tls), tokens_(std::move(tokens)) {}
 
   // A refusal, if the call gets one. `now` never steps back.
   std::optional<Reply> Check(const Call& call, Access needed, Nanos now);
@@ -34,6 +35,7 @@ class Gate {
   absl::Status CheckSite(const Call& call, Access needed) const;
   absl::Status CheckToken(const Call& call, Access needed) const;
 
+  const bool has_tls_;
   const std::optional<Tokens> tokens_;
   absl::flat_hash_map<std::string, Nanos> paid_until_;  // By peer.
 };

@@ -81,8 +81,7 @@ const std::vector<Routes::Route>& Routes::All() {
   return kRoutes;
 }
 
-Routes::Routes(planner::PlannerNode& node, std::optional<Tokens> tokens)
-    : node_(node), gate_(std::move(tokens)) {
+Routes::Routes(planner::PlannerNode& node, Gate gate) : node_(node), gate_(std::move(gate)) {
   node.results().Observe([this](const planner::SharedRecord& record) {
     results_.Note(*record, node_.context().WindowLength());
   });

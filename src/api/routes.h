@@ -21,7 +21,7 @@ class Routes {
   };
   static const std::vector<Route>& All();
 
-  Routes(planner::PlannerNode& node, std::optional<Tokens> tokens);
+  Routes(planner::PlannerNode& node, Gate gate);
 
   // See HttpServer::Handlers.
   std::optional<Reply> Screen(Call& call);

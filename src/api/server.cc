@@ -2,14 +2,22 @@
 
 #include <set>
 
+#include "net/credentials.h"
+
 namespace needlepoint::api {
 
 absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
                                                      planner::PlannerNode& node,
                                                      const net::Address& address,
-                                                     const std::filesystem::path& credentials) {
+                                                     const std::filesystem::path& credentials,
+                                                     const std::filesystem::path& local_tokens) {
   NP_ASSIGN_OR_RETURN(net::Tls tls, net::LoadTls(credentials, net::TlsUse::kApiServer));
-  NP_ASSIGN_OR_RETURN(std::optional<Tokens> tokens, Tokens::Load(credentials));
+  std::optional<Tokens> tokens;
+  if (tls ||
+      (!local_tokens.empty() && std::filesystem::exists(local_tokens / net::kReadTokenFile))) {
+    NP_ASSIGN_OR_RETURN(tokens, Tokens::Load(tls ? credentials : local_tokens));
+  }
+  Gate gate(tls != nullptr, std::move(tokens));
   auto server = std::make_unique<Server>();
   const std::vector<std::string>& urls = node.context().cluster.config.webhooks;
   for (const std::string& url : std::set(urls.begin(), urls.end())) {
@@ -23,7 +31,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
   NP_ASSIGN_OR_RETURN(server->http_,
                       HttpServer::Open(io, address, std::move(tls), std::move(handlers)));
   // Nothing may fail from here on, as the node keeps callbacks into these.
-  server->routes_ = std::make_unique<Routes>(node, std::move(tokens));
+  server->routes_ = std::make_unique<Routes>(node, std::move(gate));
   for (const auto& webhook : server->webhooks_) webhook->Start();
   return server;
 }

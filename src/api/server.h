@@ -14,12 +14,13 @@ namespace needlepoint::api {
 // before the node.
 class Server {
  public:
-  // With a folder of credentials it speaks TLS and demands tokens. Without, it refuses an address
-  // off loopback.
+  // With a folder of credentials it speaks TLS and demands their tokens. Without, it refuses an
+  // address off loopback, and demands of other local users the tokens in `local_tokens`, if any.
   static absl::StatusOr<std::unique_ptr<Server>> Open(net::asio::io_context& io,
                                                       planner::PlannerNode& node,
                                                       const net::Address& address,
-                                                      const std::filesystem::path& credentials);
+                                                      const std::filesystem::path& credentials,
+                                                      const std::filesystem::path& local_tokens);
 
   uint16_t port() const { return http_->port(); }
 

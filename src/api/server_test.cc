@@ -117,13 +117,13 @@ TEST_F(ServerTest, TokensHaveRoles) {
 TEST_F(ServerTest, NeitherEndWorksOffLoopbackWithoutCredentials) {
   Start();
   OnLoop([&] {
-    EXPECT_FALSE(Server::Open(loop_.io(), planners_[0]->node, {"0.0.0.0", 0}, "").ok());
+    EXPECT_FALSE(Server::Open(loop_.io(), planners_[0]->node, {"0.0.0.0", 0}, "", "").ok());
   });
   EXPECT_TRUE(absl::IsInvalidArgument(Client::Open({{{"planner.invalid", 1}}}).status()));
 }
 
 TEST(GateTest, LimitsEachAddressOnItsOwn) {
-  Gate gate(std::nullopt);
+  Gate gate(/*has_tls=*/false, std::nullopt);
   const auto allowed = [&](const std::string& peer, Nanos now) {
     int64_t count = 0;
     while (!gate.Check({.peer = peer, .headers = {{"host", "localhost"}}}, Access::kRead, now))
@@ -237,12 +237,32 @@ TEST(OpenApiTest, DescribesExactlyTheRoutes) {
   EXPECT_EQ(described, served);
 }
 
-TEST_F(ServerTest, AnotherUserMayReadButNotChange) {
+TEST_F(ServerTest, AnotherUserNeedsAToken) {
   if (!net::AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  const TemporaryFolder folder;
+  local_tokens_ = folder.path();
+  ASSERT_TRUE(net::IssueCredentials(local_tokens_, {}).ok());
+  const Tokens tokens = Tokens::Load(local_tokens_).value();
   Start();
+  EXPECT_TRUE(Connect()->Change(Adding("q")).ok());
   const net::AsAnotherUser stranger;
-  EXPECT_TRUE(Connect()->Get({"queries"}).ok());
-  EXPECT_TRUE(absl::IsPermissionDenied(Connect()->Change({.remove = {"q"}}).status()));
+  EXPECT_TRUE(absl::IsUnauthenticated(Connect()->Get({"queries"}).status()));
+  EXPECT_THAT(Http("GET /metrics"), Status(401));
+  EXPECT_THAT(Http("GET /v1/results"), Status(401));
+  EXPECT_THAT(Http("GET /"), Status(200));
+  EXPECT_TRUE(Connect(tokens.read)->Get({"queries"}).ok());
+  EXPECT_TRUE(absl::IsPermissionDenied(Connect(tokens.read)->Change({.remove = {"q"}}).status()));
+  EXPECT_TRUE(Connect(tokens.write)->Change({.remove = {"q"}}).ok());
+}
+
+TEST(GateTest, WithoutTokensOnlyTheOwnerGetsInAndKeepsItsRate) {
+  Gate gate(/*has_tls=*/false, std::nullopt);
+  Call call{.from_another_user = true, .headers = {{"host", "localhost"}}};
+  for (int64_t i = 0; i < kRequestBurst; ++i) {
+    ASSERT_EQ(gate.Check(call, Access::kRead, kSecond).value_or(Reply()).status, 403);
+  }
+  call.from_another_user = false;
+  EXPECT_FALSE(gate.Check(call, Access::kWrite, kSecond));
 }
 
 }  // namespace

@@ -24,7 +24,9 @@ class ServerTest : public testing::Test {
         : store(test.loop_, test.database_),
           node(test.cluster_, index, test.loop_, store, planner::TestPlanner(test.cluster_)) {
       node.Start();
-      server = Server::Open(test.loop_.io(), node, {"127.0.0.1", 0}, test.credentials_).value();
+      server = Server::Open(test.loop_.io(), node, {"127.0.0.1", 0}, test.credentials_,
+                            test.local_tokens_)
+                   .value();
     }
     store::MemoryStore store;
     planner::PlannerNode node;
@@ -87,6 +89,7 @@ class ServerTest : public testing::Test {
   const Window first_ = loop_.Now() / Config().window_length;
   net::Cluster cluster_ = planner::TestCluster(first_);
   std::filesystem::path credentials_;
+  std::filesystem::path local_tokens_;
   store::MemoryDatabase database_;
   std::vector<std::unique_ptr<Process>> planners_;
   std::vector<net::Address> addresses_;

@@ -31,7 +31,7 @@ void Become(const Command& command, char* const* arguments, pid_t parent) {
   }
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   if (!command.log.empty()) {
-    const int log = open(command.log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0666);
+    const int log = open(command.log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0640);
     if (log < 0) return;
     dup2(log, STDOUT_FILENO);
     dup2(log, STDERR_FILENO);

@@ -40,7 +40,8 @@ struct ClusterFile {
   std::optional<Nanos> start;  // The first window does not begin before this wall time.
 
   std::string credentials;  // A folder made by `needlepoint certs`; empty allows only loopback.
-  // For etcd alone, if there are no `credentials`. Without TLS, any web page could write to it.
+  // If there are no `credentials`: TLS for etcd, which any web page could otherwise write to, and
+  // API tokens for the machine's other users.
   std::string store_credentials;
   Nanos election_timeout = 250 * kMillisecond;
   int64_t store_quota_bytes = int64_t{8} << 30;

@@ -128,9 +128,9 @@ absl::Status RunPlanner(ClusterFile file, uint32_t index) {
   planner::PlannerNode node(
       cluster, index, self->loop(), self->store(), trained,
       std::min<size_t>(planner::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte));
-  NP_ASSIGN_OR_RETURN(
-      const auto server,
-      api::Server::Open(self->loop().io(), node, own.planners[index].api, own.credentials));
+  NP_ASSIGN_OR_RETURN(const auto server,
+                      api::Server::Open(self->loop().io(), node, own.planners[index].api,
+                                        own.credentials, own.store_credentials));
   const Window first = self->start().first_window;
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](messages::Vitals& vitals) { vitals.refusals = player.refusals(); };

@@ -44,6 +44,19 @@ std::optional<uid_t> OwnerOf(const tcp::endpoint& near, const tcp::endpoint& far
   return found && reply.body.idiag_inode != 0 ? std::optional(reply.body.idiag_uid) : std::nullopt;
 }
 
+bool PeerIsAnotherUser(Socket& socket, bool dialed) {
+  if (socket.secure() != nullptr) return false;
+  ErrorCode gone;
+  const tcp::endpoint ours = socket.tcp().local_endpoint(gone);
+  const tcp::endpoint theirs = socket.tcp().remote_endpoint(gone);
+  if (gone) return true;
+  std::optional<uid_t> owner = OwnerOf(theirs, ours);
+  if (!owner && dialed) owner = OwnerOf(theirs, {});  // The listener's.
+  if (owner) return *owner != geteuid() && *owner != 0;
+  // Either the peer has let go, or the kernel does not even know this end.
+  return OwnerOf(ours, theirs).has_value() || socket.tcp().remote_endpoint(gone) != theirs;
+}
+
 }  // namespace
 
 bool CanTellUsersApart() {
@@ -52,17 +65,8 @@ bool CanTellUsersApart() {
   return OwnerOf(own.local_endpoint(), {}) == geteuid();
 }
 
-bool IsFromAnotherUser(Socket& socket) {
-  if (socket.secure() != nullptr) return false;
-  ErrorCode gone;
-  const tcp::endpoint ours = socket.tcp().local_endpoint(gone);
-  const tcp::endpoint theirs = socket.tcp().remote_endpoint(gone);
-  if (gone) return true;
-  if (const std::optional<uid_t> owner = OwnerOf(theirs, ours)) {
-    return *owner != geteuid() && *owner != 0;
-  }
-  // Either the peer has let go, or the kernel does not even know this end.
-  return OwnerOf(ours, theirs).has_value() || socket.tcp().remote_endpoint(gone) != theirs;
-}
+bool IsFromAnotherUser(Socket& socket) { return PeerIsAnotherUser(socket, /*dialed=*/false); }
+
+bool IsToAnotherUser(Socket& socket) { return PeerIsAnotherUser(socket, /*dialed=*/true); }
 
 }  // namespace needlepoint::net

@@ -12,4 +12,7 @@ bool CanTellUsersApart();
 // CanTellUsersApart.
 bool IsFromAnotherUser(Socket& socket);
 
+// The same for a connection that this process dialed, which its server may not have accepted yet.
+bool IsToAnotherUser(Socket& socket);
+
 }  // namespace needlepoint::net

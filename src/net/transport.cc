@@ -112,6 +112,7 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket
   peer.dialing = false;
   const std::string waiting = std::exchange(peer.waiting, {});
   if (!socket.ok()) return spdlog::debug("{}", std::string(socket.status().message()));
+  if (IsToAnotherUser(**socket)) return;  // Anyone may take the port of a node that is down.
   peer.dialed = std::make_shared<Connection>(
       *std::move(socket),
       Connection::Handlers{

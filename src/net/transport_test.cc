@@ -134,6 +134,14 @@ TEST_F(TransportTest, RefusesAnotherUserWithoutCredentials) {
   EXPECT_FALSE(Reaches(*Start(kConductor), *target, kSwitch, kTriesOfStranger));
 }
 
+TEST_F(TransportTest, SendsNothingToAnotherUserOnAPeersPort) {
+  if (!AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  std::optional<AsAnotherUser> stranger(std::in_place);
+  const auto impostor = Start(kSwitch);
+  stranger.reset();
+  EXPECT_FALSE(Reaches(*Start(kConductor), *impostor, kSwitch, kTriesOfStranger));
+}
+
 TEST_F(TransportTest, AdmitsOnlyHoldersOfItsOwnCertificates) {
   const Tls ours = Credentials("ours");
   const Tls theirs = Credentials("theirs");

@@ -215,11 +215,15 @@ absl::Status Conductor::AwaitDelivered(const std::map<std::string, Window>& last
 }
 
 absl::Status Conductor::AwaitCommittedResults() {
-  absl::StatusOr<store::Cursors> cursors = absl::UnavailableError("not read yet");
-  for (const Nanos began = net::SteadyNow();
-       absl::IsUnavailable(cursors.status()) && net::SteadyNow() - began < kStallLimit;) {
-    cursors = loop_.Await<absl::StatusOr<store::Cursors>>(
+  const auto read = [this] {
+    return loop_.Await<absl::StatusOr<store::Cursors>>(
         [&](auto done) { store::ReadCursors(self_.store(), done); });
+  };
+  const Nanos began = net::SteadyNow();
+  absl::StatusOr<store::Cursors> cursors = read();
+  while (absl::IsUnavailable(cursors.status()) && net::SteadyNow() - began < kStallLimit) {
+    NP_RETURN_IF_ERROR(loop_.Sleep(kClockPoll));  // The error may be the loop's own, if it stopped.
+    cursors = read();
   }
   NP_RETURN_IF_ERROR(cursors.status());
   std::map<std::string, Window> committed;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <compare>
+#include <limits>
 #include <map>
 #include <string>
 #include <variant>
@@ -38,6 +39,9 @@ struct Pull {
   Nanos sent = 0;
   Nanos expires = 0;  // The grant lapses then, so no answer may leave later.
   std::vector<pipeline::Ask> asks;
+  // Of all the sections. Most asks get silence, so this may be far less than their limits add up
+  // to.
+  int64_t max_tuples = std::numeric_limits<int64_t>::max();
 };
 
 // One tuple, besides its sections.
@@ -48,6 +52,7 @@ struct Report {
   Nanos counting_since = 0;  // Without a gap.
   Window plan_from = 0;      // Of the plan that `window` ran under.
   std::vector<pipeline::Section> sections;
+  uint32_t asks_left = 0;  // The last ones, from the first whose section did not fit.
 };
 
 // Stream node to switch, after a commit.

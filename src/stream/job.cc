@@ -14,6 +14,11 @@ constexpr int64_t kHeavyFraction = 8;  // Of the share.
 constexpr int64_t kWorthwhileGrant = 8;
 constexpr int64_t kSmallestGrant = 2;
 
+// A round of up to so many tuples a switch is thin: it mostly leaves room for answers that do not
+// come. At most, it is so many times what is booked for it.
+constexpr int64_t kThinGrant = 16;
+constexpr int64_t kMostOverbooking = 32;
+
 struct Quote {
   std::vector<pipeline::Slices> parts;
   int64_t wanted = 0;
@@ -24,6 +29,10 @@ int64_t WorthwhileGrant(const Context& context) {
   const int64_t switches = context.switches();
   return std::clamp(context.budget.share() / 4, kSmallestGrant * switches,
                     kWorthwhileGrant * switches);
+}
+
+int64_t ThinGrant(const Context& context) {
+  return std::min(kThinGrant * context.switches(), context.budget.share() / 2);
 }
 
 }  // namespace
@@ -106,12 +115,18 @@ void Job::GiveUp(uint32_t switch_index) {
 }
 
 int64_t Job::InFlight() const {
-  int64_t tuples = 0;
+  double tuples = 0;
   for (size_t index = 0; awaited_ > 0 && index < questions_.size(); ++index) {
     const Question& question = questions_[index];
-    if (question.Open() && !question.given_up) tuples += question.errand->Cost();
+    if (question.Open() && !question.given_up) tuples += question.errand->Booked();
   }
-  return tuples;
+  return static_cast<int64_t>(tuples);
+}
+
+// What the node's budget has to set aside for a round.
+int64_t Job::Booking(int64_t wanted) const {
+  if (wanted > ThinGrant(context_) || terms_.part_deadline) return wanted;
+  return std::min(wanted, std::max({wanted / kMostOverbooking + 1, terms_.expected, spent_}));
 }
 
 Claim Job::ClaimAt(Window closed) const {
@@ -127,7 +142,7 @@ Claim Job::ClaimAt(Window closed) const {
   claim.in_flight = InFlight() + being_built_;
   claim.wants_more_soon = awaited_ > 0 || worker_.busy();
   if (claim.wants_more_soon) return claim;
-  claim.wanted = wanted_.value_or(0);
+  claim.wanted = Booking(wanted_.value_or(0));
   claim.least = std::min(claim.wanted, std::max(WorthwhileGrant(context_), least_useful_));
   return claim;
 }
@@ -143,8 +158,10 @@ void Job::Price(int64_t allowance, int64_t capacity) {
                          now < timing.Close(debt_.window) + timing.takeover_finish;
   const size_t helpers = may_split ? std::min(context_.nodes() - 1, kMaxParts) : 0;
   // A grant is a limit that answers seldom reach, so any allowance is good for a round.
+  const int64_t thin = Booking(ThinGrant(context_)) <= allowance ? ThinGrant(context_) : 0;
   const int64_t budget =
-      allowance == 0 ? 0 : std::min(capacity, std::max(allowance, WorthwhileGrant(context_)));
+      allowance == 0 ? 0
+                     : std::min(capacity, std::max({allowance, thin, WorthwhileGrant(context_)}));
   const auto work = [=](dataflow::QueryRun& run) {
     Quote quote;
     if (helpers > 1) quote.parts = run.Split(budget, helpers);
@@ -168,20 +185,22 @@ void Job::Price(int64_t allowance, int64_t capacity) {
   });
 }
 
-void Job::BeginRound(int64_t grant) {
-  if (delegation_) return delegation_->Collect(grant);
+void Job::BeginRound(int64_t booked) {
+  if (delegation_) return delegation_->Collect(booked);
   const int64_t wanted = wanted_.value_or(0);
+  const int64_t grant = booked < Booking(wanted) ? booked : wanted;
   throttled_ |= grant < wanted;
   if (grant == 0) return;
   wanted_.reset();
   context_.wake();
-  being_built_ = grant;
+  being_built_ = booked;
+  const double fill = static_cast<double>(booked) / static_cast<double>(grant);
   worker_.Compute(
       IsHeavy(), [grant](dataflow::QueryRun& run) { return run.Next(grant); },
-      [=, this](dataflow::Round round) { Ask(std::move(round), grant, wanted); });
+      [=, this](dataflow::Round round) { Ask(std::move(round), grant, wanted, fill); });
 }
 
-void Job::Ask(dataflow::Round round, int64_t grant, int64_t wanted) {
+void Job::Ask(dataflow::Round round, int64_t grant, int64_t wanted, double fill) {
   being_built_ = 0;
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
     if (round.asks[index].empty()) continue;
@@ -189,7 +208,8 @@ void Job::Ask(dataflow::Round round, int64_t grant, int64_t wanted) {
     auto errand =
         std::make_shared<Errand>(Errand{.asks = std::move(round.asks[index]),
                                         .window = debt_.window,
-                                        .on_answer = std::bind_front(&Job::Absorb, this, index)});
+                                        .on_answer = std::bind_front(&Job::Absorb, this, index),
+                                        .fill = fill});
     contacts_.puller.Add(index, errand);
     questions_[index] = {std::move(errand)};
   }

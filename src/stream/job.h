@@ -24,6 +24,7 @@ class Job {
   struct Terms {
     int64_t usual = 0;                   // See Claim.
     bool was_hungry = false;             // The query's last run here wanted more than it got.
+    int64_t expected = 0;                // Tuples, without a margin.
     std::optional<Nanos> part_deadline;  // If it is a part of a peer's run.
   };
 
@@ -53,8 +54,8 @@ class Job {
   // may still spend, and `capacity` what it could if it were alone.
   void Price(int64_t allowance, int64_t capacity);
 
-  // With a grant of 0 the round waits.
-  void BeginRound(int64_t grant);
+  // `booked` answers its claim. With 0 the round waits.
+  void BeginRound(int64_t booked);
 
   // It is computing, or peers have its parts, so it cannot be finished just now.
   bool Occupied() const { return worker_.busy() || delegation_; }
@@ -87,8 +88,9 @@ class Job {
   bool IsStraggler(const Question& question) const;
   bool LacksMostSwitches() const;
   int64_t InFlight() const;
+  int64_t Booking(int64_t wanted) const;
   void DropStragglers();
-  void Ask(dataflow::Round round, int64_t grant, int64_t wanted);
+  void Ask(dataflow::Round round, int64_t grant, int64_t wanted, double fill);
   void Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections);
   bool Adopt(pipeline::Slices slices, messages::Part part);
   void GiveUp(uint32_t switch_index);

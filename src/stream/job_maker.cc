@@ -9,7 +9,9 @@ constexpr Window kMemoryWindows = 10;
 constexpr int64_t kFadePercent = 75;  // What is left of a peak after a window.
 constexpr int64_t kMarginPercent = 150;
 constexpr int64_t kUsualRounds = 3;  // Each takes a tuple a switch, even if it finds nothing.
-constexpr int64_t kColdFactor = 3;   // Without hints, a run costs more than the plan expects.
+// Runs share those tuples, so with many switches each counts on no more than this of the share.
+constexpr int64_t kReportsFraction = 48;
+constexpr int64_t kColdFactor = 3;  // Without hints, a run costs more than the plan expects.
 
 }  // namespace
 
@@ -30,13 +32,14 @@ std::unique_ptr<Job> JobMaker::Make(const Debt& debt, const messages::Delegate* 
   for (const uint32_t index : debt.plan->drained) {
     if (index < context_.switches()) setup.drained[index] = true;
   }
-  Job::Terms terms{.usual = Usual(*debt.query)};
+  Job::Terms terms{.usual = Usual(*debt.query), .expected = debt.query->expected_tuples};
   if (part != nullptr) {
     setup.slices = part->slices;
     terms.part_deadline = part->deadline;
   } else if (const Memory* memory = Recall(*debt.query)) {
     setup.hints = memory->hints;
     terms.was_hungry = memory->hungry;
+    terms.expected = memory->tuples.value_or(terms.expected);
   }
   return std::make_unique<Job>(context_, contacts_, debt, terms, make_run_(std::move(setup)));
 }
@@ -79,7 +82,8 @@ const JobMaker::Memory* JobMaker::Recall(const planning::PlannedQuery& query) co
 
 int64_t JobMaker::Usual(const planning::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
-  const int64_t reports = kUsualRounds * context_.switches();
+  const int64_t reports =
+      std::min(kUsualRounds * context_.switches(), context_.budget.share() / kReportsFraction);
   if (memory == nullptr) return kColdFactor * query.expected_tuples + reports;
   return memory->tuples.value_or(0) * kMarginPercent / 100 + reports;
 }

@@ -1,6 +1,7 @@
 #include "stream/puller.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace needlepoint::stream {
 namespace {
@@ -10,6 +11,8 @@ constexpr int kRememberedLives = 4;
 // A report must fit in one message. The first does with ordinary packets, the second with any.
 constexpr int64_t kMaxPullTuples = 30'000;
 constexpr int64_t kSafePullTuples = 512;
+
+int64_t RoundUp(double tuples) { return static_cast<int64_t>(std::ceil(tuples)); }
 
 void CutDown(Errand& errand, int64_t most) {
   if (errand.Cost() <= most) return;
@@ -27,6 +30,12 @@ int64_t Errand::Cost() const {
   return cost;
 }
 
+// A summary always comes.
+double Errand::Booked() const {
+  const auto sure = static_cast<double>(std::ranges::count(asks, true, &pipeline::Ask::summary));
+  return std::lerp(sure, static_cast<double>(Cost()), fill);
+}
+
 // Ids start at random, so that answers to an earlier process are not mistaken for this one's.
 Puller::Puller(const Context& context)
     : context_(context),
@@ -41,6 +50,9 @@ void Puller::Add(uint32_t switch_index, const std::shared_ptr<Errand>& errand) {
 void Puller::Flush() {
   bool room = true;
   const uint32_t first = first_in_turn_;
+  // Half of what nobody has booked saves a second pull where answers are larger than expected.
+  const int64_t slack =
+      std::max<int64_t>(context_.budget.Available() - Backlog(), 0) / 2 / std::ssize(links_);
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
@@ -49,7 +61,7 @@ void Puller::Flush() {
       return !errand || errand->answered;
     });
     // A switch that found no room keeps its turn, or smaller pulls could pass it for ever.
-    if (room && !link.silent && !SendErrands(index)) {
+    if (room && !link.silent && !SendErrands(index, slack)) {
       room = false;
       first_in_turn_ = index;
     }
@@ -59,28 +71,33 @@ void Puller::Flush() {
   }
 }
 
-bool Puller::SendErrands(uint32_t switch_index) {
-  Sent sent{.switch_index = switch_index, .grant = 1};
+bool Puller::SendErrands(uint32_t switch_index, int64_t slack) {
+  Sent sent{.switch_index = switch_index};
   std::vector<pipeline::Ask> asks;
+  int64_t cost = 1;
+  double booked = 1;
+  const auto send = [&] {
+    sent.grant = std::min({std::exchange(cost, 1), RoundUp(std::exchange(booked, 1)) + slack,
+                           context_.budget.Available()});
+    Send(std::exchange(sent, {.switch_index = switch_index}), std::exchange(asks, {}));
+  };
   bool all = true;
   for (const auto& weak : links_[switch_index].errands) {
     const auto errand = weak.lock();
     if (errand->pull != 0) continue;
     const int64_t most = errand->first_sent ? kSafePullTuples : kMaxPullTuples;
-    if (!sent.parts.empty() && sent.grant + errand->Cost() > most) {
-      Send(std::exchange(sent, {.switch_index = switch_index, .grant = 1}),
-           std::exchange(asks, {}));
-    }
-    all = sent.grant + errand->Cost() <= context_.budget.Available();
+    if (!sent.parts.empty() && cost + errand->Cost() > most) send();
+    all = RoundUp(booked + errand->Booked()) <= context_.budget.Available();
     if (!all) break;
-    sent.grant += errand->Cost();
+    cost += errand->Cost();
+    booked += errand->Booked();
     sent.window = std::max(sent.window, errand->window);
     sent.parts.push_back({errand, static_cast<uint32_t>(errand->asks.size())});
     asks.insert(asks.end(), errand->asks.begin(), errand->asks.end());
     errand->pull = next_id_;
     if (!errand->first_sent) errand->first_sent = context_.clock.Awake();
   }
-  if (!sent.parts.empty()) Send(std::move(sent), std::move(asks));
+  if (!sent.parts.empty()) send();
   return all;
 }
 
@@ -96,7 +113,7 @@ bool Puller::NeedsProbe(const Link& link) const {
 // A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
 // Any other names no window, and so is answered whatever this node's clock says.
 void Puller::Probe(uint32_t switch_index) {
-  Sent probe{.switch_index = switch_index, .grant = 1};
+  Sent probe{.switch_index = switch_index};
   for (const auto& weak : links_[switch_index].errands) {
     probe.window = std::max(probe.window, weak.lock()->window);
   }
@@ -111,9 +128,9 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
   if (!link.unanswered_since) link.unanswered_since = sent.awake;
   const Nanos life = context_.PullLife();
   context_.budget.Grant(sent.grant);
-  context_.environment.Send(
-      {messages::Role::kSwitch, sent.switch_index},
-      messages::Pull{next_id_, sent.window, sent.clock, sent.clock + life, std::move(asks)});
+  context_.environment.Send({messages::Role::kSwitch, sent.switch_index},
+                            messages::Pull{next_id_, sent.window, sent.clock, sent.clock + life,
+                                           std::move(asks), sent.grant - 1});
   sent_.emplace(next_id_++, std::move(sent));
 }
 
@@ -153,10 +170,11 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
     link.unanswered_since.reset();
     link.silent = false;
   }
-  Deliver(sent, std::move(report.sections));
+  const uint64_t id = report.id;
+  Deliver(sent, std::move(report));
   for (const auto& weak : link.errands) {
     const auto errand = weak.lock();
-    if (errand && errand->pull < report.id && errand->window <= sent.window && sent.parts.empty()) {
+    if (errand && errand->pull < id && errand->window <= sent.window && sent.parts.empty()) {
       // The answer may have been too large to send.
       if (errand->pull != 0 && ++errand->losses > 1)
         CutDown(*errand,
@@ -167,19 +185,32 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   }
 }
 
-void Puller::Deliver(const Sent& sent, std::vector<pipeline::Section> sections) {
+void Puller::Deliver(const Sent& sent, messages::Report report) {
+  std::vector<pipeline::Section>& sections = report.sections;
   std::ranges::stable_sort(sections, {}, &pipeline::Section::ask);
+  int64_t asks_done = -int64_t{report.asks_left};
+  for (const Sent::Part& part : sent.parts) asks_done += part.asks;
   auto section = sections.begin();
-  uint32_t first_ask = 0;
+  uint32_t end_ask = 0;
   for (const Sent::Part& part : sent.parts) {
+    const uint32_t first_ask = std::exchange(end_ask, end_ask + part.asks);
     std::vector<pipeline::Section> own;
-    for (; section != sections.end() && section->ask < first_ask + part.asks; ++section) {
+    for (; section != sections.end() && section->ask < end_ask; ++section) {
       own.push_back(std::move(*section));
       own.back().ask -= first_ask;
     }
-    first_ask += part.asks;
     const auto errand = part.errand.lock();
-    if (errand && !std::exchange(errand->answered, true)) errand->on_answer(std::move(own));
+    if (!errand || errand->answered) continue;
+    if (end_ask <= asks_done) {
+      errand->answered = true;
+      errand->on_answer(std::move(own));
+    } else if (errand->pull == report.id) {
+      // The one that did not fit is booked in full, so that the next pull gets further.
+      errand->fill = first_ask <= asks_done ? 1 : std::min(2 * errand->fill, 1.0);
+      errand->pull = 0;
+      errand->first_sent.reset();
+      context_.wake();
+    }
   }
 }
 
@@ -187,10 +218,12 @@ int64_t Puller::Backlog() const {
   int64_t tuples = 0;
   for (const Link& link : links_) {
     if (link.silent) continue;
+    double booked = 0;
     for (const auto& weak : link.errands) {
       const auto errand = weak.lock();
-      if (errand && !errand->answered && errand->pull == 0) tuples += errand->Cost() + 1;
+      if (errand && !errand->answered && errand->pull == 0) booked += errand->Booked();
     }
+    if (booked > 0) tuples += RoundUp(booked) + 1;
   }
   return tuples;
 }

@@ -15,17 +15,22 @@ struct Errand {
   Window window = 0;
   // Runs once, with `ask` indexes into `asks`. Must not destroy any errand.
   std::function<void(std::vector<pipeline::Section>)> on_answer;
+  double fill = 1;  // The part of its cost that the answer is expected to come to.
 
   uint64_t pull = 0;                // The latest that carried it; 0 if it is waiting to be sent.
   std::optional<Nanos> first_sent;  // In awake time.
   int losses = 0;
   bool answered = false;
 
-  int64_t Cost() const;  // The most tuples that the sections can hold.
+  int64_t Cost() const;   // The most tuples that the sections can hold.
+  double Booked() const;  // What a pull sets aside for it.
 };
 
 // Asks are never repeated blindly, as that would double the load on a switch that is merely slow.
 // An overdue switch gets an empty pull, and asks are sent again once that overtakes them.
+//
+// A pull's grant may be less than its errands could cost. The switch then stops where the grant
+// ends, and the errands that it left go in a later pull.
 class Puller {
  public:
   explicit Puller(const Context& context);
@@ -65,17 +70,17 @@ class Puller {
     Window window = 0;
     Nanos clock = 0;
     Nanos awake = 0;
-    int64_t grant = 0;  // 0 once it has lapsed.
+    int64_t grant = 1;  // With the report itself. 0 once it has lapsed.
     std::vector<Part> parts;
   };
 
   bool Overdue(const Link& link) const;
   void ForgiveSilence();
-  bool SendErrands(uint32_t switch_index);
+  bool SendErrands(uint32_t switch_index, int64_t slack);
   bool NeedsProbe(const Link& link) const;
   void Probe(uint32_t switch_index);
   void Send(Sent sent, std::vector<pipeline::Ask> asks);
-  static void Deliver(const Sent& sent, std::vector<pipeline::Section> sections);
+  void Deliver(const Sent& sent, messages::Report report);
 
   const Context& context_;
   std::vector<Link> links_;

@@ -269,6 +269,34 @@ TEST_F(StreamNodeTest, AShareBelowTheNumberOfSwitchesStillMakesProgress) {
   EXPECT_LE(PeakIntake(0), 60);
 }
 
+TEST_F(StreamNodeTest, ManyQuietQueriesShareTheirPullsThoughTheirLimitsExceedTheShare) {
+  cluster_.config.budget = 3'100;
+  std::vector<planning::PlannedQuery> queries(30);
+  for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0, 21);
+  Publish(kFirst + 1, queries);
+  Launch(1, 100);
+  for (FakeSwitch& fake : switches_) fake.quiet = true;
+  switches_[7].quiet = false;  // Its answers overflow the pulls, and take further ones.
+  time_.RunUntil(Close(kFirst + 2) - kSecond / 10);
+  for (const planning::PlannedQuery& query : queries) {
+    ASSERT_EQ(Results(query.name).size(), 1);
+    EXPECT_TRUE(Results(query.name)[0].exact) << query.name;
+  }
+  EXPECT_LT(switches_[0].pulls, queries.size());
+  EXPECT_LE(PeakIntake(0), 3'100);
+}
+
+TEST_F(StreamNodeTest, OverbookedQueriesThatAllGetAnswersStayWithinTheShare) {
+  cluster_.config.budget = 3'100;
+  std::vector<planning::PlannedQuery> queries(10);
+  for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0, 21);
+  Publish(kFirst + 1, queries);
+  Launch(1, 20);
+  time_.RunUntil(Close(kFirst + 2) - kSecond / 10);
+  for (const planning::PlannedQuery& query : queries) EXPECT_TRUE(Results(query.name).at(0).exact);
+  EXPECT_LE(PeakIntake(0), 3'100);
+}
+
 TEST_F(StreamNodeTest, ANameThatMovesGoesAndComesBackKeepsItsOrder) {
   planning::PlannedQuery again = Query("a", 2);
   again.version = 2;

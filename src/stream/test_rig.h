@@ -46,9 +46,9 @@ class ScriptedRun : public dataflow::QueryRun {
     }
     return round;
   }
-  void Absorb(uint32_t index, const std::vector<pipeline::Ask>& /*asks*/,
+  void Absorb(uint32_t index, const std::vector<pipeline::Ask>& asks,
               const std::vector<pipeline::Section>& sections) override {
-    needed_[index] -= std::ssize(sections.at(0).entries);
+    needed_[index] -= sections.empty() ? asks.at(0).limit : std::ssize(sections[0].entries);
     away_[index] = false;
   }
   void GiveUp(uint32_t index) override { away_[index] = true; }
@@ -119,6 +119,9 @@ class Rig : public testing::Test {
     Nanos deaf_until = 0;
     Nanos loses_asks_until = 0;  // It still answers probes.
     Nanos clock_error = 0;
+    Nanos slowness = 0;
+    bool quiet = false;  // Silence is its answer to every ask, and is as good as records.
+    int pulls = 0;
   };
   struct Delivery {
     Window window = 0;
@@ -181,19 +184,25 @@ class Rig : public testing::Test {
     } else if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
       if (to.role == messages::Role::kConductor) reported_tuples_ += usage->tuples;
     } else if (const auto* pull = std::get_if<messages::Pull>(&message)) {
-      const FakeSwitch& fake = switches_[to.index];
+      FakeSwitch& fake = switches_[to.index];
+      ++fake.pulls;
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
       if (!pull->asks.empty() && time_.Now() < fake.loses_asks_until) return;
       const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
       if (wait > pull->expires - pull->sent) return;
-      time_.After(std::max(wait, kOneWay), [=, this, pull = *pull] { Answer(to, from, pull); });
+      time_.After(std::max(wait, kOneWay) + fake.slowness,
+                  [=, this, pull = *pull] { Answer(to, from, pull); });
     }
   }
 
   void Answer(messages::NodeId from, uint32_t to, const messages::Pull& pull) {
     messages::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
     int64_t tuples = 1;
-    for (uint32_t ask = 0; ask < pull.asks.size(); ++ask) {
+    for (uint32_t ask = 0; ask < pull.asks.size() && !switches_[from.index].quiet; ++ask) {
+      if (tuples + pull.asks[ask].limit > pull.max_tuples) {
+        report.asks_left = pull.asks.size() - ask;
+        break;
+      }
       report.sections.emplace_back(ask).entries.resize(pull.asks[ask].limit);
       tuples += report.sections.back().Tuples();
     }

@@ -68,6 +68,7 @@ void Archive::Reply(messages::NodeId to, const messages::Pull& pull) {
   } else {
     report.counting_since = environment_.Now();
   }
+  int64_t tuples = 0;
   for (uint32_t index = 0; index < pull.asks.size(); ++index) {
     const pipeline::Ask& ask = pull.asks[index];
     std::optional section = pipeline::Section{.state = pipeline::Section::State::kUnknown};
@@ -76,6 +77,11 @@ void Archive::Reply(messages::NodeId to, const messages::Pull& pull) {
       last_read_ = std::max(last_read_, ask.window);
     }
     if (!section) continue;
+    tuples += section->Tuples();
+    if (tuples > pull.max_tuples) {
+      report.asks_left = pull.asks.size() - index;
+      break;
+    }
     section->ask = index;
     report.sections.push_back(*std::move(section));
   }

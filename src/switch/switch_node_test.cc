@@ -147,6 +147,17 @@ TEST_F(RunningSwitchTest, IsCompleteFromTheFirstWindow) {
   EXPECT_GE(node_->packets(), 3 * kPacketsPerWindow);
 }
 
+TEST_F(RunningSwitchTest, StopsAtTheFirstSectionThatExceedsThePullsGrant) {
+  RunTo(1.01);
+  const pipeline::Ask loud{.window = kFirst, .limit = 5, .cutoff = 0};  // Lists one entry.
+  const pipeline::Ask quiet{.window = kFirst, .limit = 5, .cutoff = kPacketsPerWindow};
+  Tell(messages::Pull{1, kFirst, time_.Now(), kNever, {quiet, loud, quiet, loud, quiet}, 3});
+  const auto& report = std::get<messages::Report>(sent_.back());
+  ASSERT_EQ(report.sections.size(), 1);
+  EXPECT_EQ(report.sections[0].ask, 1);
+  EXPECT_EQ(report.asks_left, 2);
+}
+
 TEST_F(RunningSwitchTest, ReadsLightTrafficLessOftenOnlyIfItCanWait) {
   RunTo(1);
   const int eager_reads = std::exchange(faults_.reads, 0);

@@ -6,6 +6,7 @@ import random
 import signal
 import struct
 import subprocess
+import tomllib
 from unittest import mock
 
 from local_cluster import (
@@ -264,6 +265,16 @@ class DeploymentTest(ClusterTestCase):
         site = ["--out", self.dir / "cluster.toml", "--switch", "ams=localhost/eth1"]
         done = needlepoint("init", *site, *hosts, "--config", config)
         self.assertEqual((done.returncode, self.dir.exists()), (2, False), done.stderr)
+
+    def test_pack_gives_a_host_that_is_listed_thrice_most_switches(self):
+        file = self.dir / "cluster.toml"
+        hosts = [f"--{role}-hosts=c" for role in ("stream", "planner", "etcd")]
+        packing = ["--switch-hosts=big,big,big,small", "--pack", 1]
+        needlepoint("init", "--out", file, "--scenario", DEMO, *hosts, *packing).check_returncode()
+        switches = tomllib.loads(file.read_text())["cluster"]["nodes"]["switch"]
+        self.assertEqual({switch["threads"] for switch in switches}, {8})
+        on_big = [switch for switch in switches if switch["address"].startswith("big:")]
+        self.assertGreater(len(on_big), len(switches) / 2)
 
     def test_two_hosts_run_a_scenario_and_restart_a_dead_node(self):
         hosts = [f"127.0.{random.randrange(1, 255)}.{i}" for i in (1, 2)]

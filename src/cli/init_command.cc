@@ -1,9 +1,11 @@
+#include <cmath>
 #include <set>
 
 #include "base/time_format.h"
 #include "cli/local_cluster.h"
 #include "launch/layout.h"
 #include "launch/node_name.h"
+#include "launch/packing.h"
 #include "net/credentials.h"
 
 namespace needlepoint::cli {
@@ -18,6 +20,7 @@ struct Options {
   std::string out;
   launch::Hosts hosts;
   std::vector<std::string> live;  // NAME=HOST/INTERFACE
+  double packets_per_thread = 0;  // A second. Given only to pack switches by load.
   uint16_t base_port = 7'400;
   int64_t election_milliseconds = 250;
   std::string start;
@@ -41,6 +44,23 @@ absl::StatusOr<launch::ClusterFile> DescribeLiveCluster(Options& options) {
   }
   WarnOfUnknownSwitches(cluster);
   return cluster;
+}
+
+absl::Status PackSwitches(Options& options, launch::ClusterFile& cluster) {
+  NP_ASSIGN_OR_RETURN(const auto scenario, launch::LoadScenario(options.cluster.inputs));
+  if (!scenario) return BadInput("--pack needs a scenario, as only that tells the switches' loads");
+  std::vector<double> loads = launch::PeakLoads(*scenario);
+  for (size_t i = 0; i < loads.size(); ++i) {
+    loads[i] *= cluster.speed;
+    const double threads = std::ceil(loads[i] / options.packets_per_thread);
+    cluster.switches[i].threads =
+        static_cast<int64_t>(std::clamp<double>(threads, 1, kMaxDefaultThreads));
+  }
+  launch::Packing packing = launch::PackByLoad(loads, options.hosts.switches);
+  options.hosts.switches = std::move(packing.hosts);
+  fmt::print("At their peaks, the switches give a host up to {:.3g} million packets a second.\n",
+             packing.heaviest_share / 1e6);
+  return absl::OkStatus();
 }
 
 // Inputs under the cluster file's folder move with it.
@@ -69,6 +89,7 @@ absl::Status Init(Options options) {
         "remove or correct `{}` in [core_ports]: a misspelt switch would count its transit packets",
         name);
   }
+  if (options.packets_per_thread > 0) NP_RETURN_IF_ERROR(PackSwitches(options, cluster));
   cluster.start = ParseInstant(options.start);
   if (!cluster.start && !options.start.empty()) {
     return BadInput("--start must be a time such as 2030-01-31T12:00:00Z");
@@ -119,6 +140,12 @@ void AddInitCommand(CLI::App& program) {
   command.add_option("--switch", options->live, "A switch that reads a live interface")
       ->type_name("NAME=HOST/INTERFACE")
       ->excludes("--traces", "--scenario", "--speed");
+  command
+      .add_option("--pack", options->packets_per_thread,
+                  "Place a scenario's switches by load, with a thread for every N packets a second")
+      ->type_name("N")
+      ->check(CLI::PositiveNumber)
+      ->excludes("--threads");
   command.add_option("--base-port", options->base_port, "Each host's ports count up from this")
       ->type_name("PORT")
       ->capture_default_str();

@@ -14,7 +14,6 @@ namespace needlepoint::cli {
 namespace {
 
 constexpr double kMaxSpeed = 1e6;
-constexpr int64_t kMaxDefaultThreads = 8;
 constexpr int kMaxRestarts = 3;  // Of each node.
 
 absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recording& recording) {

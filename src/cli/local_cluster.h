@@ -7,6 +7,8 @@
 
 namespace needlepoint::cli {
 
+inline constexpr int64_t kMaxDefaultThreads = 8;  // Of a switch; a scenario has no more lanes.
+
 struct ClusterOptions {
   launch::InputOptions inputs;
   double speed = 0;

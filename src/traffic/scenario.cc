@@ -3,6 +3,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/time_format.h"
 #include "traffic/lane.h"
 #include "traffic/training_sample.h"
 #include "traffic/world.h"
@@ -18,6 +19,19 @@ class GeneratedScenario final : public Scenario {
   const Config& config() const override { return settings().config; }
 
   double PacketsPerWindow() const override { return settings().PacketsPerWindow(); }
+
+  std::vector<double> LoadsIn(Window window) const override {
+    const double seconds = ToSeconds(config().window_length);
+    std::vector<double> loads;
+    for (const Ingress::Switch& entry : world_->network.ingress.switches()) {
+      loads.push_back(entry.load * PacketsPerWindow() / seconds);
+    }
+    for (const auto& attack : world_->attacks.In(window - settings().first_window)) {
+      const double rate = static_cast<double>(attack->packets.per_window()) / seconds;
+      for (const uint32_t index : attack->switches) loads[index] += rate / attack->switches.size();
+    }
+    return loads;
+  }
 
   Traffic traffic() const override { return MakeTraffic(Windows()); }
 

@@ -54,6 +54,9 @@ class Scenario {
   // Of benign traffic, at all switches together.
   virtual double PacketsPerWindow() const = 0;
 
+  // The packets a second that each switch is expected to see in the window, attacks included.
+  virtual std::vector<double> LoadsIn(Window window) const = 0;
+
   // These keep the scenario alive. Training is the windows before the first, without attacks.
   virtual Traffic traffic() const = 0;
   virtual Traffic training() const = 0;

@@ -27,6 +27,39 @@ struct Totals {
   double seconds = 0;
 };
 
+// What a run's tuples were.
+struct Makeup {
+  int64_t sections = 0;
+  int64_t entries = 0;
+  int64_t keys = 0;
+  int64_t spills = 0;
+};
+
+// One run's access to a snapshot that other runs read at the same time.
+class SharedSnapshot : public pipeline::Snapshot {
+ public:
+  SharedSnapshot(Snapshot& snapshot, std::mutex& mutex, Makeup& makeup)
+      : snapshot_(snapshot), mutex_(mutex), makeup_(makeup) {}
+
+  std::optional<pipeline::Section> Answer(const pipeline::Ask& ask) override {
+    const auto lock = LockEagerly(mutex_);
+    std::optional<pipeline::Section> section = snapshot_.Answer(ask);
+    if (!section) return section;
+    ++makeup_.sections;
+    makeup_.entries += std::ssize(section->entries);
+    makeup_.keys += std::ssize(section->keys);
+    makeup_.spills += std::ssize(section->spills) + section->mirrored.count;
+    return section;
+  }
+  void MarkPartial() override { snapshot_.MarkPartial(); }
+  int64_t Bytes() const override { return snapshot_.Bytes(); }
+
+ private:
+  Snapshot& snapshot_;
+  std::mutex& mutex_;
+  Makeup& makeup_;
+};
+
 class Bench {
  public:
   Bench(const traffic::Scenario& scenario, planning::Plan plan, size_t threads, bool verbose)
@@ -36,7 +69,8 @@ class Bench {
         program_(plan_, &plan_->program),
         threads_(threads),
         verbose_(verbose),
-        hints_(plan_->queries.size()) {}
+        hints_(plan_->queries.size()),
+        mutexes_(traffic_.topology.switches.size()) {}
 
   absl::Status Run() {
     for (uint32_t s = 0; s < traffic_.topology.switches.size(); ++s) {
@@ -49,7 +83,7 @@ class Bench {
       snapshots_[window].resize(planes_.size());
       NP_RETURN_IF_ERROR(ParallelFor(planes_.size(), threads_,
                                      [&](size_t s, size_t) { return Count(s, window); }));
-      Answer(window);
+      NP_RETURN_IF_ERROR(Answer(window));
       snapshots_.erase(window - 1);
       focus_.erase(window);
     }
@@ -81,34 +115,53 @@ class Bench {
     return absl::OkStatus();
   }
 
-  dataflow::LocalOutcome RunQuery(size_t i, Window window) {
+  struct Answered {
+    dataflow::LocalOutcome local;
+    Makeup makeup;
+    double seconds = 0;
+  };
+
+  Answered RunQuery(size_t i, Window window) {
+    const auto start = std::chrono::steady_clock::now();
     const dataflow::Layout layout{program_, {plan_, &plan_->queries[i].split}};
     const int64_t share = config_.budget / config_.stream_nodes;
-    return dataflow::RunLocally(
+    Answered answered;
+    std::optional<SharedSnapshot> shared;
+    answered.local = dataflow::RunLocally(
         {.topology = &traffic_.topology,
          .strategy = config_.strategy,
          .levers = config_.levers,
          .window = window,
          .layouts = {layout, snapshots_.contains(window - 1) ? layout : dataflow::Layout{}},
          .hints = hints_[i]},
-        [&](uint32_t s, Window at) { return snapshots_.at(at)[s].get(); }, 2 * share, share,
-        std::numeric_limits<size_t>::max(), config_.stream_nodes - 1);
+        [&](uint32_t s, Window at) {
+          return &shared.emplace(*snapshots_.at(at)[s], mutexes_[s], answered.makeup);
+        },
+        2 * share, share, std::numeric_limits<size_t>::max(), config_.stream_nodes - 1);
+    answered.seconds =
+        std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+    return answered;
   }
 
-  void Answer(Window window) {
+  absl::Status Answer(Window window) {
+    std::vector<Answered> all(plan_->queries.size());
+    NP_RETURN_IF_ERROR(ParallelFor(all.size(), threads_, [&](size_t i, size_t) {
+      all[i] = RunQuery(i, window);
+      return absl::OkStatus();
+    }));
     int64_t tuples = 0;
     int64_t inexact = 0;
-    for (size_t i = 0; i < plan_->queries.size(); ++i) {
+    for (size_t i = 0; i < all.size(); ++i) {
       const planning::PlannedQuery& query = plan_->queries[i];
-      const auto start = std::chrono::steady_clock::now();
-      auto [outcome, rounds, parts, tuples_of_parts] = RunQuery(i, window);
+      auto& [outcome, rounds, parts, tuples_of_parts] = all[i].local;
       outcome.usage.tuples += tuples_of_parts;
       hints_[i] = outcome.hints;
       focus_[window + 2].insert(focus_[window + 2].end(), outcome.focus.begin(),
                                 outcome.focus.end());
       auto labels = query.labels;
-      Totals& totals = totals_[fmt::format("{} {} {}", labels["kind"], labels["role"],
-                                           labels.contains("customer") ? "customer" : "network")];
+      const std::string kind = fmt::format("{} {} {}", labels["kind"], labels["role"],
+                                           labels.contains("customer") ? "customer" : "network");
+      Totals& totals = totals_[kind];
       ++totals.results;
       totals.inexact += outcome.usage.exact ? 0 : 1;
       totals.nonempty += outcome.result.rows.empty() ? 0 : 1;
@@ -116,17 +169,20 @@ class Bench {
       totals.most_tuples = std::max(totals.most_tuples, outcome.usage.tuples);
       totals.rounds += rounds;
       totals.most_rounds = std::max(totals.most_rounds, rounds);
-      totals.seconds +=
-          std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+      totals.seconds += all[i].seconds;
       tuples += outcome.usage.tuples;
       inexact += outcome.usage.exact ? 0 : 1;
-      if (verbose_ && (!outcome.usage.exact || outcome.usage.tuples > 4 * query.expected_tuples)) {
-        fmt::print("  {}: {} rows, {}\n", query.name, outcome.result.rows.size(),
-                   FormatUsage(outcome.usage));
-      }
+      if (!verbose_) continue;
+      const auto& [sections, entries, keys, spills] = all[i].makeup;
+      fmt::print(
+          "  {} ({}): {} rows, {} expected, {} parts, {} sections, {} entries, {} keys, {} spills, "
+          "{}\n",
+          query.name, kind, outcome.result.rows.size(), query.expected_tuples, parts, sections,
+          entries, keys, spills, FormatUsage(outcome.usage));
     }
     fmt::print("window {}: {} tuples, {} inexact\n", window, tuples, inexact);
     std::fflush(stdout);
+    return absl::OkStatus();
   }
 
   const Config config_;
@@ -136,6 +192,7 @@ class Bench {
   const size_t threads_;
   const bool verbose_;
   std::vector<std::shared_ptr<const dataflow::Hints>> hints_;
+  std::vector<std::mutex> mutexes_;  // By switch.
   std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
   std::map<Window, std::vector<std::unique_ptr<pipeline::Snapshot>>> snapshots_;
   std::map<Window, std::vector<pipeline::Focus>> focus_;
@@ -170,7 +227,7 @@ int main(int argc, char** argv) {
   app.add_option("--windows", options.windows);
   app.add_option("--seed", options.seed);
   app.add_option("--threads", threads);
-  app.add_flag("--verbose", verbose, "Describe each result that is inexact or costly");
+  app.add_flag("--verbose", verbose, "Describe each result");
   CLI11_PARSE(app, argc, argv);
   const absl::Status status = needlepoint::Measure(file, options, threads, verbose);
   if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());

@@ -113,8 +113,10 @@ class KeyedReader : public Reader {
   bool HasUnread(const Record& record) const;
   template <typename Record>
   std::vector<uint32_t> Unread(const Record& record) const;
+  bool Holds(const KeyRecord::AtSwitch* at) const;
   std::vector<uint32_t> Holding(const KeyRecord& key) const;
   bool HoldsEnough(const KeyRecord& key) const;
+  bool Sweeps(const KeyRecord& key) const;
   bool WorthFetching(const CellRecord& cell) const;
   bool NeighboursMayClear(const KeyRecord& key) const;
   std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,
@@ -123,6 +125,7 @@ class KeyedReader : public Reader {
   void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
   void Glance(KeyRecord& key, RoundBuilder& round);
   void FetchCell(const CellRecord& cell, RoundBuilder& round);
+  void Sweep(const KeyRecord& key, RoundBuilder& round);
   void FetchKey(KeyRecord& key, RoundBuilder& round);
 
   // keyed_skims.cc

@@ -34,11 +34,21 @@ constexpr size_t kGlancedSwitches = 4;
 
 // The elements found there often prove a distinct count, so they are fetched before all are read.
 constexpr int kMaxHopefulFetches = 3;
+constexpr int64_t kHopefulBatches = 3;  // They hold many of the same elements.
+
+constexpr int64_t kSweptElements = 4;  // The room for a key's new ones at each switch.
+constexpr uint32_t kAllSpills = 1 << 30;
 
 // Where there are many tightenings, a switch gets room to answer one in this many. A follower's
 // cells were not sized to stay silent.
 constexpr int64_t kRareAnswers = 16;
 constexpr int64_t kFollowerAnswers = 4;
+
+std::vector<pipeline::Key> KnownElements(const KeyRecord& key) {
+  std::vector<pipeline::Key> known(key.elements.begin(), key.elements.end());
+  std::ranges::sort(known);
+  return known;
+}
 
 }  // namespace
 
@@ -97,16 +107,16 @@ std::vector<uint32_t> KeyedReader::Unread(const Record& record) const {
   return unread;
 }
 
-// Where there are spills of the key that would narrow its bounds, those with the most first.
+// Whether the switch has spills of the key that would narrow its bounds.
+bool KeyedReader::Holds(const KeyRecord::AtSwitch* at) const {
+  return at != nullptr && at->spills.count > Ledger::SpillsAccounted(*at) &&
+         (at->spills.whole || ledger_.IsDistinct());
+}
+
+// Those with the most first.
 std::vector<uint32_t> KeyedReader::Holding(const KeyRecord& key) const {
-  std::vector<uint32_t> holding;
-  for (const uint32_t s : askable_) {
-    const KeyRecord::AtSwitch* at = key.at.Find(s);
-    if (at != nullptr && at->spills.count > Ledger::SpillsAccounted(*at) &&
-        (at->spills.whole || ledger_.IsDistinct())) {
-      holding.push_back(s);
-    }
-  }
+  std::vector<uint32_t> holding = askable_;
+  std::erase_if(holding, [&](uint32_t s) { return !Holds(key.at.Find(s)); });
   std::ranges::stable_sort(holding, std::greater(),
                            [&](uint32_t s) { return key.at.Find(s)->spills.Left(); });
   return holding;
@@ -118,6 +128,12 @@ bool KeyedReader::HoldsEnough(const KeyRecord& key) const {
   if (lacking <= 0 || key.fetches >= kMaxHopefulFetches) return false;
   for (const uint32_t s : Holding(key)) lacking -= key.at.Find(s)->spills.Left();
   return lacking <= 0;
+}
+
+// What a follower's first fetch left it lacking are rare elements, which could be at any switch.
+bool KeyedReader::Sweeps(const KeyRecord& key) const {
+  return style_.enough > 0 && !triage_ && key.fetches > 0 &&
+         key.elements.size() <= kMaxKnownElements && (HasUnread(key) || !Holding(key).empty());
 }
 
 // Whether the cell would be cleared if all its spills were fetched.
@@ -178,7 +194,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   if (triage_ && key.likely_under > 0 && weight > static_cast<double>(key.likely_under)) return {};
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
   if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
-  if (HoldsEnough(key) || (triage_ && key.skim_shift == 0 && SkimHalvings(key) > 0))
+  if (Sweeps(key) || HoldsEnough(key) || (triage_ && key.skim_shift == 0 && SkimHalvings(key) > 0))
     return {Remedy::kFetch, doubt, false, weight};
   if (HasUnread(key)) {
     const bool tighten = key.tightenings < kMaxTightenings &&
@@ -282,9 +298,26 @@ void KeyedReader::FetchCell(const CellRecord& cell, RoundBuilder& round) {
   }
 }
 
+// Reads the key and fetches its new elements in one round. Most switches have none.
+void KeyedReader::Sweep(const KeyRecord& key, RoundBuilder& round) {
+  const std::vector<pipeline::Key> known = KnownElements(key);
+  for (const uint32_t s : askable_) {
+    const KeyRecord::AtSwitch* at = key.at.Find(s);
+    const bool unread = IsUnread(key, s);
+    if (!unread && !Holds(at)) continue;
+    pipeline::Ask* ask = round.Buy(s, blank_, (unread ? 1 : 0) + kSweptElements);
+    if (ask == nullptr) return;
+    if (round.rehearsal()) continue;
+    if (unread) ask->probes.push_back({key.key, 0});
+    ask->fetches.push_back(
+        {Fetch::Of::kKey, key.key, at != nullptr ? at->spills.fetched : 0, kAllSpills, known});
+  }
+}
+
 void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
   if (NeighboursMayClear(key)) return FetchCell(*key.cell, round);
   if (Skim(key, round)) return;
+  if (Sweeps(key)) return Sweep(key, round);
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;
   if (ledger_.IsDistinct() && (quiet_ || !style_.scans)) {
@@ -293,6 +326,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
     const int64_t wanted =
         held < proof ? (proof - held) * 9 / 8 + 16 : std::max(kFirstElementBatch, 2 * held);
     batch = wanted << std::min(key.fetches, 16);
+    if (style_.enough > 0 && !triage_) batch *= kHopefulBatches;
   }
   for (const uint32_t s : Holding(key)) {
     const Held& spills = key.at.Find(s)->spills;
@@ -303,8 +337,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
         Fetch{Fetch::Of::kKey, key.key, spills.fetched, static_cast<uint32_t>(limit)});
     // With repeats left out, only a fetch of all that is left shows how far it got.
     if (limit == spills.Left() && key.elements.size() <= kMaxKnownElements) {
-      fetch.known.assign(key.elements.begin(), key.elements.end());
-      std::ranges::sort(fetch.known);
+      fetch.known = KnownElements(key);
     }
     batch -= limit;
     if (batch <= 0) break;

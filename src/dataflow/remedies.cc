@@ -35,7 +35,9 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
     }
     if (first > Remedy::kScan && readers.ShareKeys(row)) changed = true;
     for (const Proposal* option : options) {
-      if (option->remedy != first || first == Remedy::kNone) continue;
+      // A row that is worth a reading is likely to be true, and will then need the fetch too.
+      const bool rides = !triage && first == Remedy::kRead && option->remedy == Remedy::kFetch;
+      if ((option->remedy != first && !rides) || first == Remedy::kNone) continue;
       const auto [entry, is_new] = chosen.try_emplace(option->doubt.Pack(), *option);
       entry->second.only_values = row.fewest > 0 && (is_new || entry->second.only_values);
     }

@@ -24,6 +24,7 @@ constexpr double kGreatWant = 4'096;  // Cells, pins or cache slots.
 constexpr int kSignificantBits = 3;
 constexpr double kPinPriority = 16;  // A pin does far more for exactness than a cell does.
 constexpr double kSurgePriority = 8;
+constexpr double kCloseCachePriority = 8;
 constexpr uint8_t kMostThriftForDenseSamples = 12;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
@@ -51,6 +52,13 @@ double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, 
   const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
   const double kept = std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack)));
   return std::lerp(need, std::max(need, want), kept);
+}
+
+// Each repeat that a cache lets through lifts an upper bound. A hot table has the most repeats, and
+// they matter near the threshold.
+double CacheSlots(const Tap& tap, const Atom::Reader& reader, double spare) {
+  const double priority = tap.load.hot && tap.load.rows > 0 ? kCloseCachePriority : 1;
+  return Granted(tap, reader, &Room::cache_slots, priority * spare);
 }
 
 // Rounds up coarsely, so that a small change of plan leaves most regions as they are.
@@ -84,8 +92,7 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
     const double surge_cells = std::min(1.0, kSurgePriority * spare) * reader.net_share *
                                static_cast<double>(SurgeCells(tap));
     region.cells = std::max(region.cells, Quantize(surge_cells));
-    region.cache_slots =
-        std::max(region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)));
+    region.cache_slots = std::max(region.cache_slots, Quantize(CacheSlots(tap, reader, spare)));
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {
@@ -99,16 +106,17 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
 // How many times a pair is spilled, given how far the cache was cut.
 double LeakOf(const Tap& tap, double spare) {
   if (tap.want.cache_slots == 0 || OnlyOpens(tap.source.shape)) return 1;
-  const double kept =
-      Granted(tap, {}, &Room::cache_slots, spare) / static_cast<double>(tap.want.cache_slots);
+  const double kept = CacheSlots(tap, {}, spare) / static_cast<double>(tap.want.cache_slots);
   return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
 }
 
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
                     const Network& network) {
-  SpillClaim claim{
-      .all_or_nothing = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce,
-      .worth = kWorthToFollower};
+  const bool reduces = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce;
+  SpillClaim claim{.all_or_nothing = reduces, .worth = kWorthToFollower};
+  // All readers of a count estimate the same collisions, and the narrowest knows them best.
+  double narrowest = 0;
+  for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
   ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
     const double leak = LeakOf(tap, SpareShare(thrift));
     const auto part = [](int64_t spills, double share) {
@@ -118,9 +126,10 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
         std::min(1.0, kBusySwitchLoad / network.Switches() / tap.load.busiest_share);
     claim.need =
         std::max<int64_t>(claim.need, part(tap.need.spills, reader.share) + tap.need.burst);
-    claim.usual = std::max<int64_t>(claim.usual, part(tap.want.spills, leak * reader.share * away));
-    claim.peak = std::max<int64_t>(
-        claim.peak, part(tap.want.spills, leak * reader.spare_share) + tap.want.burst);
+    const int64_t spills = reduces && reader.share < narrowest ? 0 : tap.want.spills;
+    claim.usual = std::max<int64_t>(claim.usual, part(spills, leak * reader.share * away));
+    claim.peak =
+        std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
     claim.measured |= tap.load.struggled;
     if (tap.sample_shift > 0 && tap.source.shape.keys.size() == 1 && !OnlyOpens(tap.source.shape)) {
       claim.reserve =

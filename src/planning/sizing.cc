@@ -55,6 +55,7 @@ constexpr double kFewestFollowerSpills = 256;
 constexpr double kUnthinnedFollowers = 16;
 constexpr double kPairsPerPin = 32;  // At one switch. Pinned keys are not thinned.
 constexpr double kSpillMargin = 3;   // Over what was measured, as one large flow can double it.
+constexpr double kSpillsPerKey = 1.5;
 constexpr int64_t kFewestSpills = 32;
 constexpr double kMostSteadySpills = 4'096;
 constexpr int64_t kMirrorBurst = 1'024;
@@ -223,9 +224,11 @@ void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
   // An attack soon takes its cell's seat, so what spills is the usual traffic of colliding keys.
   const double collided =
       tap.load.busiest_keys / static_cast<double>(std::max(tap.need.cells, kFewestCells));
-  tap.want.spills = Whole(1.5 * busiest * std::min(1.0, collided));
+  // Pins and seats take the heavy keys, and each of the others has few packets.
+  const double unseated = std::min(1.5 * busiest, kSpillsPerKey * tap.load.busiest_keys);
+  tap.want.spills = Whole(unseated * std::min(1.0, collided));
   if (tap.load.spills)
-    tap.want.spills = std::min(tap.want.spills, Whole(kSpillMargin * *tap.load.spills));
+    tap.want.spills = Whole(std::min(1.5 * busiest, kSpillMargin * *tap.load.spills));
   tap.want.burst = 2 * kFewestSpills;
 }
 

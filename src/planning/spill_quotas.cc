@@ -27,7 +27,7 @@ constexpr int64_t kPeaksDrawn = 2;
 constexpr int64_t kPoolDivisor = 3;
 
 // Estimates can be far too low, so what nobody claims enlarges the pools, by up to this factor.
-constexpr double kMostEnlargement = 4;
+constexpr double kMostEnlargement = 16;
 
 int64_t Usual(const SpillClaim& claim) { return std::max<int64_t>(0, claim.usual - claim.need); }
 int64_t Headroom(const SpillClaim& claim) {

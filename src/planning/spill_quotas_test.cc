@@ -36,7 +36,7 @@ TEST(DivideSpills, RegionsShareTheRoomForTheirPeaks) {
 TEST(DivideSpills, WhatNobodyClaimsEnlargesThePoolsAFewTimes) {
   EXPECT_THAT(Divide({{{0, 100, 100}}, {{0, 300, 300, true}}}, 802),
               ElementsAre(Pool(200), Pool(600)));
-  EXPECT_THAT(Divide({{{0, 100, 100}}}, 1'000'000), ElementsAre(Pool(400)));
+  EXPECT_THAT(Divide({{{0, 100, 100}}}, 1'000'000), ElementsAre(Pool(1'600)));
 }
 
 TEST(DivideSpills, FillsTheCheapestWholeClaimsAndGivesTheOthersNothing) {

@@ -122,7 +122,9 @@ class CheckerTest(unittest.TestCase):
     def setUp(self):
         texts = {name: text_of(name) for name in [*STEADY, "changed"]}
         texts[CANARY] = queries.CANARIES[CANARY]
-        self.listed = {name: {"version": 1, "text": text} for name, text in texts.items()}
+        self.listed = {
+            n: {"version": 1, "text": text, "coarse": False} for n, text in texts.items()
+        }
         self.still_listed = self.listed | {"changed": {"version": 2, "text": text_of("changed", 9)}}
         self.changes = {"changed": text_of("changed", 9)}
         self.verdict = {"name": "changed", "kind": "admitted", "version": 2, "why": ""}
@@ -146,6 +148,7 @@ class CheckerTest(unittest.TestCase):
         self.deliveries = {"one": list(self.results), "two": list(self.results)}
         self.delays = {}
         self.more_events = []
+        self.greedy = False
         self.tuples = 250
         self.memory = 1 << 20
 
@@ -160,6 +163,9 @@ class CheckerTest(unittest.TestCase):
             window_seconds=WINDOW_SECONDS,
             budget=1_000,
             first_window=FIRST,
+            traffic_window=FIRST,
+            surge={"start_window": 20, "windows": 10},
+            greedy=self.greedy,
             queries=self.listed,
         )
         yield event("request", self.sent, id="r", changes=self.changes)
@@ -226,6 +232,33 @@ class CheckerTest(unittest.TestCase):
         self.answers[0]["from"] -= 2
         self.sent -= 2 * WINDOW_SECONDS
         self.expect("off_boundary")
+
+    def test_change_that_starts_long_after_its_answer(self):
+        self.sent -= 7
+        self.expect()
+        self.sent -= 1
+        self.expect("slow_change")
+
+    def test_surge_that_degrades_a_query_it_misses(self):
+        self.degrade("changed", 125, entry({}, "throttled"))
+        self.expect()
+        self.results["changed", 125]["labels"] = {"kind": "dns_reflection"}
+        self.expect("starved")
+        self.expect(faults=[fault("cut", ["switch/a"], close(125), close(126))])
+
+    def test_whole_query_that_turns_coarse(self):
+        self.degrade("changed", 110, entry({}, "coarse"))
+        self.expect("starved")
+        self.verdict |= {"kind": "coarse", "why": "stream.budget"}
+        self.expect()
+
+    def test_greedy_clients_that_meet_no_limit(self):
+        self.greedy = True
+        self.expect("unchecked")
+
+    def test_refused_replacement_that_runs(self):
+        self.verdict |= {"kind": "refused", "why": "stream.budget"}
+        self.expect("off_boundary", "lost_query")
 
     def test_rows_without_alerts(self):
         for result in self.results.values():

@@ -6,6 +6,7 @@ import os
 import sys
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from . import checker, nemesis, network, truth, witness
 from .cluster import Cluster
@@ -16,7 +17,20 @@ from .record import Record, read_lines
 from .recorder import Recorder
 
 HERE = Path(__file__).resolve().parent
-FULL_ROUNDS = 2  # Ten minutes.
+
+
+class Form(NamedTuple):
+    rounds: int  # Of every fault, five minutes each. With none, the short plan.
+    burst_gap_seconds: int = 100
+    switch_threads: int = 1
+    greedy: bool = False
+
+
+FORMS = {
+    "short": Form(rounds=0, burst_gap_seconds=30),
+    "full": Form(rounds=2),
+    "crowded": Form(rounds=1, switch_threads=3, greedy=True),
+}
 
 
 def run(options):
@@ -28,18 +42,20 @@ def run(options):
         distance = Distance(options.round_trip / 1000, options.loss / 100, options.everywhere)
     if not own_network:
         print("Pauses stand in for cuts, which need root, nft and ip.", file=sys.stderr)
-    short = options.form == "short"
-    plan = nemesis.SHORT_PLAN if short else nemesis.full_plan(options.seed, FULL_ROUNDS)
+    form = FORMS[options.form]
+    plan = nemesis.full_plan(options.seed, form.rounds) or nemesis.SHORT_PLAN
     options.out.mkdir(parents=True, exist_ok=True)
     options.cluster = options.out / "cluster.toml"
     options.faults = options.out / "faults.jsonl"
     events = Record(options.out / "record.jsonl")
     scenario = HERE / f"{options.form}.toml"
-    with Cluster(options.program, scenario, options.out, own_network, distance) as cluster:
+    with Cluster(
+        options.program, scenario, form.switch_threads, options.out, own_network, distance
+    ) as cluster:
         cluster.start(cluster.nodes)
         cluster.await_ready()
-        burst_gap = 30 if short else 100
-        with Recorder(options.program, cluster.deployment, events, options.seed, burst_gap):
+        clients = options.seed, form.burst_gap_seconds, form.greedy
+        with Recorder(options.program, cluster.deployment, events, *clients):
             nemesis.Nemesis(cluster, events, options.faults, options.seed).run(plan)
         cluster.await_ready()
     return check(options)
@@ -94,7 +110,7 @@ def parse_options():
     checking = command(check, "check a record")
     answering = commands.add_parser("beacon", help="let a recorder see this host's faults")
     answering.set_defaults(action=beacon)
-    running.add_argument("form", choices=["short", "full"])
+    running.add_argument("form", choices=FORMS)
     path = running.add_argument_group("the path between the switches and the other nodes")
     path.add_argument("--round-trip", type=float, default=0, metavar="MS")
     path.add_argument("--loss", type=float, default=0, metavar="PERCENT", help="each way")

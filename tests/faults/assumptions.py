@@ -78,6 +78,9 @@ class Assumptions:
             for node in of_role(fault.nodes, role)
         }
 
+    def may_degrade(self, window):
+        return self.in_outage(window) or bool(self.disturbed("switch", window))
+
     def surely_unheard(self, window, arrived):
         """The switches that cannot have reported all of the window by the time `arrived`."""
         unheard = set()

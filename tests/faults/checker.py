@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 
 from . import alerts, queries, rules, truth
-from .assumptions import Assumptions
+from .assumptions import MARGIN_SECONDS, Assumptions
 from .churn import BURST_SIZE
 from .history import History
 from .record import Fault, of_role
@@ -19,6 +19,8 @@ MAX_MEMORY_BYTES = {
 }
 STEADY_WINDOWS = 3  # A query that was exact for so long is expected to stay so.
 MAX_CHANCE = 1e-6  # Losses of exactness that are less likely than this are no accident.
+LEAST_EXACT_BESIDE_SURGE = 0.95
+MAX_LEAD_WINDOWS = 2  # From a change's answer to its boundary, if the planner is quick.
 EXAMPLES_SHOWN = 8
 
 
@@ -68,7 +70,10 @@ class _Checker:
         self._check_alerts()
         self._check_blame()
         self._check_steadiness()
+        self._check_surge()
+        self._check_admission()
         self._check_requests()
+        self._check_leads()
         self._check_resources()
         return self._report
 
@@ -189,12 +194,11 @@ class _Checker:
     def _check_steadiness(self):
         """Untouched queries lose exactness no more often in a burst or a failover than else."""
         changes = Counter()
-        for request in self._history.requests.values():
-            if request.answer:
-                changes[request.answer["from"]] += len(request.changes)
+        for request in self._history.answered():
+            changes[request.answer["from"]] += len(request.changes)
         tallies = {cause: [] for cause in ("quiet", "burst", "stream_fault")}
         for window in self._history.windows:
-            if self._assumed.in_outage(window) or self._assumed.disturbed("switch", window):
+            if self._assumed.may_degrade(window):
                 continue
             causes = ["burst"] if changes[window] >= BURST_SIZE / 4 else []
             causes += ["stream_fault"] if self._assumed.disturbed("stream", window) else []
@@ -210,13 +214,57 @@ class _Checker:
             if _chance_of_at_least(sum(losses), len(losses), usual) < MAX_CHANCE:
                 self._fail("exactness_lost", f"{figure} in a {cause}, against {usual:.2%}")
 
+    def _check_surge(self):
+        """Whole queries that the surge misses stay exact, also where their answer has rows."""
+        first = self._begin["traffic_window"] + self._begin["surge"]["start_window"]
+        surge = range(first, first + self._begin["surge"]["windows"])
+        judged = {window for window in surge if not self._assumed.may_degrade(window)}
+        tallies = {"all": [], "not_empty": []}
+        for (name, window), result in self._results.items():
+            version = self._history.owed(name, window)
+            missed = result.get("labels", {}).get("kind") in queries.KINDS_MISSED_BY_SURGE
+            if window not in judged or version.coarse or not missed:
+                continue
+            tallies["all"].append(result["status"] == "exact")
+            by_window = self._truth.get(truth.name_of(version.text))
+            if by_window and by_window[window]["rows"]:
+                tallies["not_empty"].append(result["status"] == "exact")
+        for which, exact in tallies.items():
+            self._figures[f"exact_beside_surge_{which}"] = figure = f"{sum(exact)} of {len(exact)}"
+            if sum(exact) < LEAST_EXACT_BESIDE_SURGE * len(exact):
+                self._fail("starved", f"{figure} exact ({which}) in queries that the surge misses")
+
+    def _check_admission(self):
+        for key, result in self._results.items():
+            reasons = {entry.get("reason") for entry in result.get("affected", [])}
+            if "coarse" in reasons and not self._history.owed(*key).coarse:
+                self._fail("starved", f"{key} is coarse, though it was admitted whole")
+        answers = [request.answer for request in self._history.answered()]
+        kinds = Counter(verdict["kind"] for answer in answers for verdict in answer["verdicts"])
+        self._figures["verdicts"] = dict(kinds)
+        if self._begin["greedy"] and not (kinds["coarse"] and kinds["refused"]):
+            self._fail("unchecked", "the greedy clients did not meet both limits of admission")
+
+    def _check_leads(self):
+        """A slow planner aims twice its own delay further ahead, and later changes follow it."""
+        allowed = defaultdict(float)
+        leads = []
+        most = MAX_LEAD_WINDOWS * self._begin["window_seconds"] + MARGIN_SECONDS
+        for request in self._history.answered():
+            boundary = request.answer["from"]
+            latest = request.answered + most + 2 * (request.answered - request.sent)
+            allowed[boundary] = max(allowed[boundary], latest)
+            leads.append(self._history.opening(boundary) - request.answered)
+        for boundary, latest in allowed.items():
+            if (excess := self._history.opening(boundary) - latest) > 0:
+                self._fail("slow_change", f"the changes of {boundary} start {excess:.2f} s late")
+        self._figures["seconds_from_answer_to_change"] = _quantiles(leads)
+
     def _check_requests(self):
-        answered = [request for request in self._history.requests.values() if request.answer]
+        answered = self._history.answered()
         for request in answered:
             if self._assumed.without_quorum(request.sent, request.answered):
                 self._fail("acknowledged_without_quorum", str(request.answer))
-        kinds = Counter(v["kind"] for request in answered for v in request.answer["verdicts"])
-        self._figures["verdicts"] = dict(kinds)
         self._figures["requests_sent_again"] = sum(request.attempts > 1 for request in answered)
         self._figures["answer_seconds"] = _quantiles([r.answered - r.sent for r in answered])
 

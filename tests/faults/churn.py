@@ -14,6 +14,7 @@ CHANGE_GAP_SECONDS = 3
 BURST_SIZE = 100
 SPARE_NAMES = 60  # With the cluster's own, enough for a burst.
 THRESHOLD_FACTORS = (0.8, 1, 1.5)
+GREEDY_WEIGHT = 15  # About three in four of the texts that are drawn.
 REMOVAL_SHARE = 0.6  # Of the changes to a running query. It keeps about half the names in use.
 HANG_UP_SHARE = 0.15  # Requests whose first answer is thrown away unread.
 REPEAT_SHARE = 0.25  # Requests that are sent again after their answer.
@@ -56,7 +57,7 @@ def submit(deployment, record, changes, dice):
 class Churn:
     """Changes every other query, and some new ones. A name has one request open at most."""
 
-    def __init__(self, deployment, record, texts, seed):
+    def __init__(self, deployment, record, texts, seed, greedy):
         self._deployment = deployment
         self._record = record
         self._dice = random.Random(seed)
@@ -69,6 +70,8 @@ class Churn:
             for text in self._running.values()
             for factor in THRESHOLD_FACTORS
         ]
+        if greedy:
+            self._variants += queries.GREEDY * GREEDY_WEIGHT
 
     def run(self, stop, burst_gap_seconds):
         """Returns once `stop` is set and every request has ended."""

@@ -44,7 +44,7 @@ def _placement(distance):
 
 
 class Cluster:
-    def __init__(self, program, scenario, folder, network, distance):
+    def __init__(self, program, scenario, threads, folder, network, distance):
         self._program = program
         self._folder = folder
         self._processes = {}
@@ -52,6 +52,7 @@ class Cluster:
         self.network = network
         command = [program, "init", "--out", folder / "cluster.toml", "--scenario", scenario]
         command += [*_placement(distance), "--base-port", str(_free_base_port())]
+        command += ["--threads", str(threads)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         if distance:
             distance.open_tunnel()

@@ -11,10 +11,20 @@ NETWORK_ERRORS = (OSError, http.client.HTTPException)
 DIE_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL")  # So that a killed test leaves nothing.
 
 
+def _read_toml(file):
+    return tomllib.loads(file.read_text(encoding="utf-8-sig"))
+
+
+def _inherited(file, table):
+    scenario = _read_toml(file)
+    base = _inherited(file.parent / scenario["base"], table) if "base" in scenario else {}
+    return base | scenario.get(table, {})
+
+
 class Deployment:
     def __init__(self, cluster_file):
         self.file = Path(cluster_file).resolve()
-        self._cluster = tomllib.loads(self.file.read_text(encoding="utf-8-sig"))["cluster"]
+        self._cluster = _read_toml(self.file)["cluster"]
         if self._cluster.get("speed", 1) != 1 or self._cluster.get("timeline"):
             raise ValueError("the cluster must run on the wall clock, at speed 1")
         nodes = self._cluster["nodes"]
@@ -45,6 +55,11 @@ class Deployment:
         inputs = self._cluster["inputs"]
         seed = ["--seed", str(inputs["seed"])] if "seed" in inputs else []
         return ["--scenario", str(self.file.parent / inputs["scenario"]), *seed]
+
+    def surge(self):
+        """The scenario's `[surge]` table, with what it inherits."""
+        surge = {"start_window": 5, "windows": 0}
+        return surge | _inherited(self.file.parent / self._cluster["inputs"]["scenario"], "surge")
 
     def send(self, planner, path, body=None, headers=None, timeout=SILENCE_SECONDS):
         """Sends a request to a planner, counted round the list. The caller closes the result."""

@@ -12,6 +12,7 @@ class Version:
     first_window: int
     number: int
     text: str | None  # None from a removal on.
+    coarse: bool
 
 
 @dataclass
@@ -35,7 +36,8 @@ class History:
         self.windows = range(self.begin["first_window"], marks["end"]["last_window"] + 1)
         self.versions = defaultdict(list)
         for name, query in self.begin["queries"].items():
-            self.versions[name].append(Version(self.windows.start, query["version"], query["text"]))
+            first = Version(self.windows.start, query["version"], query["text"], query["coarse"])
+            self.versions[name].append(first)
         self.requests = {}
         for event in events:
             if event["event"] == "request":
@@ -54,6 +56,9 @@ class History:
         """The version that must answer for the window, or None."""
         begun = [v for v in self.versions.get(name, []) if v.first_window <= window]
         return begun[-1] if begun and begun[-1].text else None
+
+    def answered(self):
+        return [request for request in self.requests.values() if request.answer]
 
     def texts(self):
         return {v.text for versions in self.versions.values() for v in versions if v.text}
@@ -101,7 +106,9 @@ class History:
             self._fail("off_boundary", f"{verdict} reaches back before its request")
         if verdict["first_window"] > boundary + LOOKBACK_WINDOWS:
             self._fail("off_boundary", f"{verdict} starts after its request's boundary, {boundary}")
-        versions.append(Version(verdict["first_window"], verdict["version"], text))
+        versions.append(
+            Version(verdict["first_window"], verdict["version"], text, kind == "coarse")
+        )
 
     def _compare_listing(self, listed):
         found = {name: (q["version"], queries.definition(q["text"])) for name, q in listed.items()}

@@ -13,6 +13,24 @@ CANARIES = {
     }.items()
 }
 
+# These have no threshold, so they need room and tuples for all their keys. Each gives one row.
+GREEDY = [
+    f"query greedy {{ packets | filter tcp.dstport == 8080 and frame.len > {size}"
+    f" | reduce seen = count() by {keys} | filter seen % 2 == 0 | reduce evens = count() }}\n"
+    for size in range(40, 1_400, 200)
+    for keys in ("ip.src", "ip.dst", "ip.src, ip.dst", "ipv6.src, ipv6.dst")
+]
+
+# The stock queries whose filters pass no SYN to a web port, which is all that a surge sends.
+KINDS_MISSED_BY_SURGE = {
+    "dns_reflection",
+    "dns_tunnelling",
+    "fragment_flood",
+    "ssh_brute_force",
+    "telnet_payload_after_brute_force",
+    "udp_amplification",
+}
+
 
 def renamed(text, name):
     return re.sub(r"^query \w+", f"query {name}", text, count=1, flags=re.MULTILINE)

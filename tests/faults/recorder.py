@@ -21,12 +21,13 @@ REQUESTS_AT_ONCE = 16  # One at a time, listing takes over a minute on a long pa
 class Recorder:
     """Records while its `with` block runs. Nobody else may change queries meanwhile."""
 
-    def __init__(self, program, deployment, record, seed=1, burst_gap_seconds=120):
+    def __init__(self, program, deployment, record, seed=1, burst_gap_seconds=120, greedy=False):
         self._program = program
         self._deployment = deployment
         self._record = record
         self._seed = seed
         self._burst_gap_seconds = burst_gap_seconds
+        self._greedy = greedy
         self._stop_changing = threading.Event()
         self._stop_watching = threading.Event()
         self._threads = []
@@ -51,6 +52,8 @@ class Recorder:
             traffic_window=min(first_windows),
             first_window=first_window,
             queries=running,
+            surge=deployment.surge(),
+            greedy=self._greedy,
         )
         dice = random.Random(self._seed)
         stop = self._stop_watching
@@ -62,7 +65,7 @@ class Recorder:
         self._spawn(self._sample_load)
         churn.submit(deployment, record, queries.CANARIES, random.Random(self._seed))
         texts = {name: running[name]["text"] for name in running.keys() - queries.CANARIES.keys()}
-        changes = churn.Churn(deployment, record, texts, self._seed)
+        changes = churn.Churn(deployment, record, texts, self._seed, self._greedy)
         self._changer = self._spawn(changes.run, self._stop_changing, self._burst_gap_seconds)
         return self
 
@@ -101,7 +104,7 @@ class Recorder:
 
     def _show_query(self, name):
         shown = self._deployment.get(f"/v1/queries/{name}")
-        return {key: shown[key] for key in ("version", "first_window", "text")}
+        return {key: shown[key] for key in ("version", "first_window", "text", "coarse")}
 
     def _sample_usage(self, planner):
         while not self._stop_watching.wait(SAMPLE_GAP_SECONDS):

@@ -8,6 +8,7 @@ namespace needlepoint::planner {
 namespace {
 
 constexpr int64_t kPageRecords = 128;
+constexpr int64_t kPassRecords = 16 * kPageRecords;  // In memory, where each page sorts its pass.
 // etcd visits every key of a range, whatever the limit, so a scan reads few windows at a time and
 // lengthens its stride over empty stretches.
 constexpr Window kSpanGrowth = 16;
@@ -52,9 +53,9 @@ void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Su
                   });
 }
 
-// A pass over several revisions goes in key order, which only the store can continue.
 bool Subscription::InRecent() const {
-  return feed_.through_ > 0 && at_.done >= feed_.start_ && at_.through <= at_.done + 1;
+  return feed_.through_ > 0 && at_.done >= feed_.start_ &&
+         (at_.done == at_.through || at_.through <= feed_.through_);
 }
 
 bool Subscription::HasPageInMemory() const { return InRecent() && at_.done < feed_.through_; }
@@ -72,19 +73,31 @@ void Subscription::Next(Callback<Page> done) {
   }
 }
 
+// Like a scan, it goes in key order. So a reader that is behind first gets what is due first, and
+// a pass can go on at any planner, from memory or from the store.
 void Subscription::FromRecent(const Callback<Page>& done) {
-  Page page;
-  const Position before = at_;
-  auto next = std::ranges::upper_bound(feed_.recent_, at_.done, {}, &Record::revision);
-  for (; next != feed_.recent_.end() && std::ssize(page) < kPageRecords; ++next) {
-    const size_t had = before.LinesHad(**next);
-    if (had >= (*next)->lines.size() || !Wants((*next)->query)) continue;
-    at_.through = (*next)->revision;
-    at_.done = at_.through - 1;
-    Deliver(*next, had, page);
+  const std::deque<SharedRecord>& recent = feed_.recent_;
+  const auto after = [&](store::Revision revision) {
+    return std::ranges::upper_bound(recent, revision, {}, &Record::revision);
+  };
+  const auto first = after(at_.done);
+  if (at_.done == at_.through && first != recent.end()) {
+    const SharedRecord& last = first[std::min<int64_t>(kPassRecords, recent.end() - first) - 1];
+    at_ = {at_.low, at_.done, last->revision, at_.low};
   }
-  if (next == feed_.recent_.end() && feed_.through_ >= at_.through) {
-    at_.through = feed_.through_;
+  std::vector<SharedRecord> owed;
+  std::copy_if(first, after(at_.through), std::back_inserter(owed), [&](const auto& record) {
+    return Wants(record->query) && at_.LinesHad(*record) < record->lines.size();
+  });
+  const auto page_end = owed.begin() + std::min(kPageRecords, std::ssize(owed));
+  std::ranges::partial_sort(owed, page_end, {}, [](const SharedRecord& record) {
+    return std::tie(record->window, record->query);
+  });
+  Page page;
+  std::for_each(owed.begin(), page_end,
+                [&](const SharedRecord& record) { Deliver(record, at_.LinesHad(*record), page); });
+  if (page_end == owed.end()) {
+    if (after(at_.through) == recent.end()) at_.through = std::max(at_.through, feed_.through_);
     EndPass();
   }
   if (at_.done >= feed_.mark_.revision) at_.low = std::max(at_.low, feed_.mark_.settled);

@@ -104,6 +104,22 @@ TEST_F(SubscriptionTest, ResumesAtAnotherPlannerWhileTheStoreIsSilent) {
   EXPECT_EQ(page[1].record->window, kFirst + 1);
 }
 
+TEST_F(SubscriptionTest, AReaderThatIsBehindGetsTheOldestWindowFirst) {
+  Start();
+  const Position position = Open({}).value()->position();
+  PutResults(database_, {TestResult("prompt", kFirst + 1)});
+  PutResults(database_, {TestResult("taken_over", kFirst)});
+  time_.RunFor(kBeat);
+  const Subscription::Page page = Next(*Open({position}, 1).value()).value();
+  ASSERT_EQ(page.size(), 2);
+  EXPECT_EQ(page[0].record->query, "taken_over");
+
+  planners_[2]->store.cut_off = true;
+  const Subscription::Page rest = Next(*Open({page[0].after}, 2).value()).value();
+  ASSERT_EQ(rest.size(), 1);
+  EXPECT_EQ(rest[0].record->query, "prompt");
+}
+
 TEST_F(SubscriptionTest, WhatIsPastTheRetentionIsAnErrorNotAGap) {
   cluster_.config.retention = 10 * kLength;
   Start();

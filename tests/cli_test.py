@@ -128,6 +128,11 @@ class RunTest(ClusterTestCase):
         done = needlepoint("run", *self.capture("ams", [3000]), "--out", out, "--stats", out)
         self.assertEqual((done.returncode, out.read_text()), (2, "kept"), done.stderr)
 
+    def test_a_failed_write_ends_the_replay(self):
+        done = needlepoint("run", *self.capture("ams", [3000]), "--out", "/dev/full")
+        self.assertEqual(done.returncode, 1, done.stderr)
+        self.assertIn("cannot write the results", done.stderr)
+
     def test_a_disk_without_room_is_an_error_not_a_wait(self):
         small = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o size=8m none "$0" && exec "$@"']
         self.dir.mkdir()

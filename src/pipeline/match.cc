@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "pipeline/key.h"
 
@@ -48,6 +49,20 @@ PathSet PathsOf(const Test& test) {
 }
 
 bool IsTcpFlag(Field field) { return field >= Field::kTcpFlags && field <= Field::kTcpFlagsPush; }
+
+TcpFlagSet TcpFlagsPassing(const Test& test) {
+  const FieldInfo& info = Info(test.field);
+  const int shift = info.shift - Info(Field::kTcpFlags).shift;
+  const uint32_t mask = test.mask & ((1U << info.width) - 1);
+  // The pattern repeats above the mask. The planner asks thousands of times for each layout.
+  const uint32_t period = 1U << std::bit_width(mask << shift);
+  TcpFlagSet passing;
+  for (uint32_t flags = 0; flags < period; ++flags) {
+    passing[flags] = InRanges(test.ranges, (flags >> shift) & mask) != test.negated;
+  }
+  for (size_t filled = period; filled < passing.size(); filled *= 2) passing |= passing << filled;
+  return passing;
+}
 
 // No value passes both tests.
 bool Contradict(const Test& a, const Test& b) {
@@ -131,14 +146,7 @@ Reach::Reach(const Table& table) {
       reach.paths &= PathsOf(test);
       if (!IsTcpFlag(test.field)) continue;
       reach.needs_tcp_flags |= !test.negated;
-      const FieldInfo& info = Info(test.field);
-      const int shift = info.shift - Info(Field::kTcpFlags).shift;
-      const uint32_t mask = test.mask & ((1U << info.width) - 1);
-      for (uint32_t flags = 0; flags < reach.tcp_flags.size(); ++flags) {
-        if (InRanges(test.ranges, (flags >> shift) & mask) == test.negated) {
-          reach.tcp_flags[flags] = false;
-        }
-      }
+      reach.tcp_flags &= TcpFlagsPassing(test);
     }
     paths_ |= reach.paths;
   }

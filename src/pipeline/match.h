@@ -31,6 +31,8 @@ using PathSet = std::bitset<kParsePaths>;
 // The Presence bits that a packet on the path can have.
 uint32_t PresenceOn(int path);
 
+using TcpFlagSet = std::bitset<1 << Info(Field::kTcpFlags).width>;  // By value of `tcp.flags`.
+
 // A superset of the packets that a table counts.
 class Reach {
  public:
@@ -45,7 +47,7 @@ class Reach {
   struct RuleReach {
     const Rule* rule;
     PathSet paths;
-    std::bitset<1 << Info(Field::kTcpFlags).width> tcp_flags;  // Those that a TCP packet can have.
+    TcpFlagSet tcp_flags;  // Those that a TCP packet can have.
     bool needs_tcp_flags = false;
   };
   static bool Exclusive(const RuleReach& a, const RuleReach& b);

@@ -98,10 +98,11 @@ bool IsNetworkWide(const Source& source) {
 }
 
 bool OnlyOpens(const pipeline::Table& shape) {
-  const pipeline::Table ongoing{
+  static const pipeline::Table kOngoing{
       .match = {{{.field = Field::kTcpFlags, .mask = 0x10, .ranges = {{0x10, 0x10}}}},
                 {{.field = Field::kUdpSrcPort, .ranges = {{0, 0xffff}}}}}};
-  return pipeline::Reach(shape).Excludes(pipeline::Reach(ongoing));
+  static const pipeline::Reach kOngoingReach(kOngoing);
+  return pipeline::Reach(shape).Excludes(kOngoingReach);
 }
 
 std::vector<Field> CountedFields(const Table& shape) {

@@ -133,6 +133,13 @@ class RunTest(ClusterTestCase):
         self.assertEqual(done.returncode, 1, done.stderr)
         self.assertIn("cannot write the results", done.stderr)
 
+    def test_what_is_left_out_of_a_folder_gets_a_warning(self):
+        inputs = self.capture("ams", [3000])
+        (inputs[1] / "lon.tar").write_text("an archive")
+        done = needlepoint("reference", *inputs)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertRegex(done.stderr, "left out: .*lon.tar\\n")
+
     def test_a_disk_without_room_is_an_error_not_a_wait(self):
         small = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o size=8m none "$0" && exec "$@"']
         self.dir.mkdir()

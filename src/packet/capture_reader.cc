@@ -98,7 +98,11 @@ inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
 
 bool CaptureReader::ReadFileHeader() {
   std::string_view bytes = file_.Peek(4);
-  if (!IsCaptureStart(bytes)) return Fail("not a pcap or pcapng file, plain or gzip");
+  if (bytes.empty()) return Fail("the file is empty");
+  if (!IsCaptureStart(bytes)) {
+    return Fail(
+        "not a pcap or pcapng file, plain or gzip; `editcap FILE NEW` converts other formats");
+  }
   const auto section = std::make_shared<Section>();
   section_ = section;
   section->pcapng = Load32(bytes, 0) == kSectionBlock;

@@ -76,7 +76,7 @@ TEST_F(CaptureReaderTest, ReadsPcapngWithMixedLinksClocksAndByteOrders) {
 TEST_F(CaptureReaderTest, DamageNamesTheFileAndThePlace) {
   const std::string start = kBigSection + Block(1, "0001 0000 00000000");
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"", "0: not a pcap"},
+      {"", "0: the file is empty"},
       {"plain text", "0: not a pcap"},
       {kLittlePcap + "cut", "42: the file ends inside a record"},
       {kLittlePcap + Hex("00000000 00000000 ffffff7f 00000000"), "42: a packet of 2147483647"},

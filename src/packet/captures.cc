@@ -1,7 +1,10 @@
 #include "packet/captures.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/parallel.h"
 #include "packet/capture_source.h"
@@ -28,14 +31,28 @@ CaptureFile Named(const fs::path& path) {
   return {HasCaptureExtension(name) ? name.stem() : name, path};
 }
 
+bool IsHidden(const fs::path& path) { return path.filename().string().starts_with('.'); }
+
 // A file with a capture's name is listed whatever it holds, so that damage is not passed over.
 bool IsCapture(const fs::directory_entry& entry) {
   std::error_code ignored;
-  if (entry.path().filename().string().starts_with('.') || entry.is_directory(ignored))
-    return false;
+  if (IsHidden(entry) || entry.is_directory(ignored)) return false;
   const bool packed = std::ranges::count(kOtherCompressions, entry.path().extension()) > 0;
   return HasCaptureExtension(packed ? entry.path().stem() : UncompressedName(entry)) ||
          (entry.is_regular_file(ignored) && CaptureReader::StartsLikeCapture(entry));
+}
+
+// An archive, a subfolder or another format may hold packets that the user expects to be counted.
+void WarnOfOthers(const fs::path& folder, const std::vector<CaptureFile>& captures) {
+  std::set<fs::path> others;
+  std::error_code not_a_folder;
+  for (const fs::path& path : fs::directory_iterator(folder, not_a_folder)) {
+    if (!IsHidden(path)) others.insert(path);
+  }
+  for (const CaptureFile& capture : captures) others.erase(capture.path);
+  if (others.empty()) return;
+  spdlog::warn("not a pcap or pcapng file, so left out: {}{}", others.begin()->string(),
+               others.size() > 1 ? fmt::format(" and {} more", others.size() - 1) : "");
 }
 
 absl::StatusOr<Lanes> Replay(std::shared_ptr<const CaptureIndex> index, uint32_t switch_index,
@@ -50,6 +67,10 @@ absl::StatusOr<Lanes> Replay(std::shared_ptr<const CaptureIndex> index, uint32_t
 absl::StatusOr<std::vector<CaptureFile>> ListCaptures(const fs::path& path) {
   std::error_code error;
   if (fs::is_regular_file(path, error)) return std::vector{Named(path)};
+  if (fs::is_other(path, error)) {
+    return BadInput("{} is a pipe or a device, but a capture is read twice: save it to a file",
+                    path.string());
+  }
   std::vector<CaptureFile> files;
   for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
@@ -70,6 +91,7 @@ absl::StatusOr<std::vector<CaptureFile>> ListCaptures(const fs::path& path) {
 absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, Nanos window_length,
                                      const TopologyMaker& make_topology) {
   NP_ASSIGN_OR_RETURN(const std::vector<CaptureFile> files, ListCaptures(path));
+  WarnOfOthers(path, files);
   std::vector<std::shared_ptr<const CaptureIndex>> indexes(files.size());
   NP_RETURN_IF_ERROR(ParallelFor(files.size(), CoreCount(), [&](size_t i, size_t /*thread*/) {
     NP_ASSIGN_OR_RETURN(indexes[i], IndexCapture(files[i].path, window_length));

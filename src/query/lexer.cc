@@ -49,6 +49,9 @@ absl::Status BadAddress(const Span& span) {
   const size_t slash = text.find('/');
   const std::optional<Prefix> address = ParsePrefix(text.substr(0, slash));
   if (!address) {
+    if (text.find("..") != std::string::npos) {
+      return ErrorAt(span, "there are no ranges", "write `x >= 80 and x <= 90`");
+    }
     const bool fraction = std::ranges::count(text, '.') == 1 && text.find(':') == std::string::npos;
     return fraction ? ErrorAt(span, "numbers are whole", "scale both sides: `2 * a > 3 * b`")
                     : ErrorAt(span, "this is not an IP address",

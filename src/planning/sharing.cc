@@ -111,7 +111,7 @@ class Cutter {
   bool Overfills(const Weight& weight, const std::vector<uint32_t>& readers) const {
     return std::ranges::any_of(readers, [&](uint32_t tap) {
       const uint32_t parts = taps_[tap]->parts;
-      const bool by_nets = SurgeCells(*taps_[tap]) > 0 && weight.nets * kNetParts > all_nets_;
+      const bool by_nets = weight.nets * kNetParts > all_nets_ && SurgeCells(*taps_[tap]) > 0;
       return parts > 1 && (weight.all * parts > totals_[tap].all || by_nets);
     });
   }

@@ -18,6 +18,8 @@ constexpr double kFirstUnitsPerUnit = 2;  // Arrays that no packet touches toget
 constexpr double kUnledWorth = 0.7;
 constexpr double kCoarseWorth = 0.3;
 constexpr double kShrink = 0.75;
+// Past this, queries are left so near their bare needs that many results are inexact.
+constexpr uint8_t kFairThrift = 12;
 // Each try is a layout of all the queries. Past this many, a batch that does not fit is given up.
 constexpr int kMaxTriesPerPass = 150;
 
@@ -46,16 +48,20 @@ pipeline::Table AloneInTable(const Tap& tap) {
 
 }  // namespace
 
-absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, bool last_resort) const {
+uint8_t FairThrift(const Plan& plan) { return std::max(plan.thrift, kFairThrift); }
+
+absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, uint8_t thrift,
+                           bool last_resort) const {
   NP_RETURN_IF_ERROR(CheckBudget(queries, network_.config, last_resort));
-  return CheckNeeds(queries, training_, network_);
+  return CheckRoom(queries, thrift, training_, network_);
 }
 
-Choice Chooser::AddBest(const Candidates& candidates, std::vector<PlannedQuery>& running) const {
+Choice Chooser::AddBest(const Candidates& candidates, uint8_t thrift,
+                        std::vector<PlannedQuery>& running) const {
   Choice choice;
   for (size_t i = 0; i < candidates.size(); ++i) {
     running.push_back(candidates[i]);
-    const absl::Status status = Fits(running, IsLastResort(candidates[i]));
+    const absl::Status status = Fits(running, thrift, IsLastResort(candidates[i]));
     if (status.ok()) return {i, choice.why};
     if (i == 0) choice.why = std::string(status.message());
     running.pop_back();
@@ -162,7 +168,7 @@ absl::Status Chooser::AddAll(std::span<const Wish> wishes, Progress& progress) c
                   room_for_all ? waiting * each : 0);
   if (status.ok()) {
     --progress.tries_left;
-    status = CheckNeeds(progress.running, training_, network_);
+    status = CheckRoom(progress.running, kMostThrift, training_, network_);
   }
   if (!status.ok()) {
     progress.running.resize(before);

@@ -18,16 +18,21 @@ struct Choice {
   std::string why;                  // What stopped the first candidate, if something did.
 };
 
+// The most thrift that a newcomer may force on the plan's queries.
+uint8_t FairThrift(const Plan& plan);
+
 class Chooser {
  public:
   Chooser(const Training& training, const Network& network)
       : training_(training), network_(network) {}
 
-  // Whether all the queries' needs and reservations can be met.
-  absl::Status Fits(const std::vector<PlannedQuery>& queries, bool last_resort = false) const;
+  // Whether the budget has all the queries' reservations, and the switches their room at `thrift`.
+  absl::Status Fits(const std::vector<PlannedQuery>& queries, uint8_t thrift,
+                    bool last_resort = false) const;
 
   // Adds the first candidate that fits beside `running` to it.
-  Choice AddBest(const Candidates& candidates, std::vector<PlannedQuery>& running) const;
+  Choice AddBest(const Candidates& candidates, uint8_t thrift,
+                 std::vector<PlannedQuery>& running) const;
 
   // Adds a candidate of as many of the queries as it can to `running`, whole ones first.
   std::vector<Choice> AddMany(const std::vector<Candidates>& queries,

@@ -144,7 +144,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
 
 // Keeps within the rate of mirrors, and within the agent's memory for them.
 void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t thrift, const Network& network,
-                    bool needs_only, Program& program) {
+                    Program& program) {
   const Config& config = network.config;
   std::vector<std::vector<SpillClaim>> claims;
   for (const SharedTable& table : shared) {
@@ -153,7 +153,7 @@ void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t thrift, cons
   }
   const int64_t memory = config.limits.agent_memory_bytes / pipeline::kSnapshotsHeld -
                          UsableRegisterBits(config.limits) / pipeline::kBanks / 8;
-  int64_t budget = needs_only ? 0 : pipeline::SpillsPerWindow(config.limits, config.window_length);
+  int64_t budget = pipeline::SpillsPerWindow(config.limits, config.window_length);
   for (;; budget = budget / 4 * 3) {
     DivideSpills(claims, budget, program.tables);
     int64_t bytes = 0;
@@ -209,13 +209,13 @@ bool PlainlyTooLarge(const Program& program, const SwitchLimits& limits) {
 }
 
 absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t thrift,
-                                bool needed_spills_only, const Network& network) {
+                                const Network& network) {
   const Config& config = network.config;
   Program program = Build(shared, thrift, network);
   if (thrift < kMostThrift && PlainlyTooLarge(program, config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
-  SetSpillQuotas(shared, thrift, network, needed_spills_only, program);
+  SetSpillQuotas(shared, thrift, network, program);
   AddViews(shared, thrift, program);
   NP_RETURN_IF_ERROR(pipeline::Place(program, config.limits));
   NP_RETURN_IF_ERROR(pipeline::Check(program, config.limits, config.window_length));
@@ -237,23 +237,16 @@ void Adopt(Program program, uint8_t thrift, Plan& plan) {
 
 absl::Status LayOut(Plan& plan, const Training& training, const Network& network) {
   const std::vector<SharedTable> shared = Share(plan.queries, training, network);
-  std::optional<Program> barest;
-  for (uint8_t thrift = plan.thrift; thrift <= kMostThrift; ++thrift) {
-    if (auto program = Attempt(shared, thrift, false, network); program.ok()) {
-      Adopt(*std::move(program), thrift, plan);
-      return absl::OkStatus();
-    }
-    if (!barest) {
-      NP_ASSIGN_OR_RETURN(barest, Attempt(shared, kMostThrift, true, network));
-    }
+  for (uint8_t thrift = plan.thrift;; ++thrift) {
+    absl::StatusOr<Program> program = Attempt(shared, thrift, network);
+    if (program.ok()) Adopt(*std::move(program), thrift, plan);
+    if (program.ok() || thrift >= kMostThrift) return program.status();
   }
-  Adopt(*std::move(barest), kMostThrift, plan);
-  return absl::OkStatus();
 }
 
-absl::Status CheckNeeds(const std::vector<PlannedQuery>& queries, const Training& training,
-                        const Network& network) {
-  return Attempt(Share(queries, training, network), kMostThrift, true, network).status();
+absl::Status CheckRoom(const std::vector<PlannedQuery>& queries, uint8_t thrift,
+                       const Training& training, const Network& network) {
+  return Attempt(Share(queries, training, network), thrift, network).status();
 }
 
 int64_t UsableRegisterBits(const SwitchLimits& limits) {

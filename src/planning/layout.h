@@ -13,9 +13,9 @@ inline constexpr uint8_t kMostThrift = 16;
 // on. Views have no first pins yet. On failure names the limit, and leaves the plan as it was.
 absl::Status LayOut(Plan& plan, const Training& training, const Network& network);
 
-// Whether the switches can meet the queries' needs.
-absl::Status CheckNeeds(const std::vector<PlannedQuery>& queries, const Training& training,
-                        const Network& network);
+// Whether the switches can hold the queries at that thrift.
+absl::Status CheckRoom(const std::vector<PlannedQuery>& queries, uint8_t thrift,
+                       const Training& training, const Network& network);
 
 // Register bits that programs can really use, as arrays never fill every stage.
 int64_t UsableRegisterBits(const SwitchLimits& limits);

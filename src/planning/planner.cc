@@ -88,7 +88,8 @@ class TrainedPlanner : public Planner {
 
     for (const Candidates& one : candidates) running.push_back(one.front());
     std::vector<Choice> choices(queries.size(), {.candidate = 0});
-    if (network_.config.strategy == Strategy::kSonata || !chooser_.Fits(running).ok()) {
+    if (network_.config.strategy == Strategy::kSonata ||
+        !chooser_.Fits(running, kMostThrift).ok()) {
       ForEach(queries.size(), [&](size_t i) {
         candidates[i] = AllCandidates(queries[i], candidates[i].front(), training_, network_);
       });
@@ -164,7 +165,7 @@ class TrainedPlanner : public Planner {
     std::vector<PlannedQuery> queries = plan.queries;
     EndBefore(change.name, best.first_window, plan.from, queries);
     const Candidates candidates = AllCandidates(query, best, training_, network_);
-    const Choice choice = chooser_.AddBest(candidates, queries);
+    const Choice choice = chooser_.AddBest(candidates, FairThrift(plan), queries);
     if (choice.candidate) plan.queries = std::move(queries);
     return VerdictOn(candidates, choice);
   }

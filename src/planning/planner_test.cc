@@ -6,6 +6,7 @@
 #include "base/wire.h"
 #include "pipeline/limits.h"
 #include "planning/budget.h"
+#include "planning/layout.h"
 #include "planning/test_inputs.h"
 
 namespace needlepoint::planning {
@@ -196,6 +197,39 @@ TEST_F(PlannerTest, WhatIsAdmittedWholeIsExpectedToFitWithANodeLostAndTheRestIsC
   int64_t expected = 0;
   for (const PlannedQuery& query : plan_.queries) expected += query.expected_tuples;
   EXPECT_LT(expected, 3 * config_.budget / config_.stream_nodes * (config_.stream_nodes - 1));
+}
+
+TEST_F(PlannerTest, NewcomersThatFillTheSwitchesLeaveARunningQueryItsSpillsAndSpareCells) {
+  config_.limits.stages = 5;
+  config_.limits.register_bits_per_stage = 400'000;
+  Start({Syns("q", "0.0.0.0/0")});
+  Verdict last;
+  for (int i = 0; i < 200 && last.kind != Kind::kRefused; ++i) {
+    last = Add(CompileBody(
+                   fmt::format("packets | filter frame.len > {} | reduce n = count() by ip.src", i),
+                   fmt::format("greedy_{}", i)),
+               12);
+  }
+  EXPECT_EQ(last.kind, Kind::kRefused);
+  EXPECT_LT(plan_.thrift, kMostThrift);
+  const auto view =
+      std::ranges::find(plan_.program.views, Find("q").taps[0].id, &pipeline::View::tap);
+  EXPECT_GT(plan_.program.tables[view->table].spill_pool, 0);
+}
+
+TEST_F(PlannerTest, AReportOnBytesGetsSpillsBesideAWideAlertThatCannot) {
+  const auto bytes = [](const std::string& name, const std::string& scope) {
+    return CompileBody(
+        fmt::format(
+            "packets | filter ip.dst in {} | reduce b = sum(ip.len) by ip.dst | filter b > 100_000",
+            scope),
+        name);
+  };
+  config_.limits.mirrors_per_second = 300;
+  Start({bytes("wide", "0.0.0.0/0"), bytes("narrow", "10.0.0.0/24")});
+  const auto view =
+      std::ranges::find(plan_.program.views, Find("narrow").taps[0].id, &pipeline::View::tap);
+  EXPECT_GT(plan_.program.tables[view->table].regions[view->regions[0]].pool_draw, 0);
 }
 
 TEST_F(PlannerTest, FreedRoomMakesACoarseQueryWhole) {

@@ -150,10 +150,11 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
   size_t fitting = 0;
   size_t too_many = revisions.size() + 1;
   for (size_t count = revisions.size(); fitting + 1 < too_many; count = (fitting + too_many) / 2) {
-    (CheckNeeds(growing(count), training_, with_headroom_).ok() ? fitting : too_many) = count;
+    (CheckRoom(growing(count), kMostThrift, training_, with_headroom_).ok() ? fitting : too_many) =
+        count;
   }
   std::vector<PlannedQuery> queries = growing(fitting);
-  if (!CheckNeeds(queries, training_, network_).ok()) return false;
+  if (!CheckRoom(queries, kMostThrift, training_, network_).ok()) return false;
   plan.queries = std::move(queries);
   return true;
 }
@@ -180,7 +181,8 @@ bool Replanner::Refine(Plan& plan) const {
   const auto affordable = [&] {
     int64_t expected = 0;
     for (const PlannedQuery& query : plan.queries) expected += query.expected_tuples;
-    return expected <= CapacityOf(network_.config).choice && chooser.Fits(plan.queries).ok();
+    return expected <= CapacityOf(network_.config).choice &&
+           chooser.Fits(plan.queries, FairThrift(plan)).ok();
   };
   for (PlannedQuery& query : plan.queries) {
     if (!query.coarse || tries-- <= 0) continue;

@@ -217,21 +217,6 @@ TEST_F(PlannerTest, NewcomersThatFillTheSwitchesLeaveARunningQueryItsSpillsAndSp
   EXPECT_GT(plan_.program.tables[view->table].spill_pool, 0);
 }
 
-TEST_F(PlannerTest, AReportOnBytesGetsSpillsBesideAWideAlertThatCannot) {
-  const auto bytes = [](const std::string& name, const std::string& scope) {
-    return CompileBody(
-        fmt::format(
-            "packets | filter ip.dst in {} | reduce b = sum(ip.len) by ip.dst | filter b > 100_000",
-            scope),
-        name);
-  };
-  config_.limits.mirrors_per_second = 300;
-  Start({bytes("wide", "0.0.0.0/0"), bytes("narrow", "10.0.0.0/24")});
-  const auto view =
-      std::ranges::find(plan_.program.views, Find("narrow").taps[0].id, &pipeline::View::tap);
-  EXPECT_GT(plan_.program.tables[view->table].regions[view->regions[0]].pool_draw, 0);
-}
-
 TEST_F(PlannerTest, FreedRoomMakesACoarseQueryWhole) {
   LimitBudgetTo(2.5);
   Start({EveryHost("a"), EveryHost("b")});

@@ -196,7 +196,9 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
   // through.
   tap.want.spills = Whole((tap.role == Role::kFollower ? 3 : 1.25) * pairs);
-  tap.want.burst = Whole(attack) + 4 * kFewestSpills;
+  // An attack of another kind can crowd a leader's cells, and only their spills can clear them.
+  tap.want.burst =
+      Whole(tap.role == Role::kLeader ? 2 * kSampledThreshold : attack) + 4 * kFewestSpills;
   if (tap.source.shape.anonymous) {
     // A repeat enters where its pair did, and so breaks a low cutoff. The most repeated pairs come
     // early, so a small cache stops most of that.

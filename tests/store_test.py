@@ -93,6 +93,17 @@ class BadDiskTest(ClusterTestCase):
         self.succeed("up")
         self.assert_runs("precious")
 
+    def test_a_member_that_stayed_starts_with_the_better_of_the_other_disks(self):
+        self.back_up(1)
+        self.add_query("earlier")
+        self.acknowledge_on_members_0_and_1_only()
+        self.kill("etcd", 1)
+        self.restore(1)
+        self.succeed("up")
+        self.assertIn("rejoining as a learner", self.log(1))
+        self.assertNotIn("rejoining as a learner", self.log(2))
+        self.assert_runs("precious")
+
     def test_a_store_that_is_only_slow_is_not_stopped(self):
         slow = [process["pid"] for process in self.processes("etcd")[:2]]
         self.kill("etcd", 2)

@@ -159,7 +159,8 @@ class Guard {
         if (is_voter && !admin_.IsLeaderless()) last_led = net::SteadyNow();
         if (!LostQuorum(last_quorum, last_led) || !OthersAwaitComparison()) continue;
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
-        ++failed_attempts_;
+        // Losing a quorum is no failed start. Counting it would pass over the best partner.
+        if (!is_voter) ++failed_attempts_;
         return absl::OkStatus();
       }
     }

@@ -21,7 +21,12 @@ struct ReadingStyle {
   int64_t top = 0;  // Above 0: the quiet bound is whatever leaves this many keys over it.
   bool scans = false;
   bool local_bounds = false;  // Otherwise a scan lists every entry.
-  int64_t enough = 0;         // A distinct follower: the fewest elements that can give a key a row.
+};
+
+// What the query asks of a key's count in a follower; 0 where that is not known.
+struct Aim {
+  int64_t under = 0;   // Its row is certain if the count is at most this.
+  int64_t enough = 0;  // kDistinct: the fewest elements that can give it a row.
 };
 
 class KeyedReader : public Reader {
@@ -61,12 +66,14 @@ class KeyedReader : public Reader {
   pipeline::Slices slices() const { return blank_.slices; }
   // The least that the key's row can have, if it is to matter.
   int64_t LeastOf(const Doubt& key) const;
-  // Starts to track another reader's key. Its row is certain if the count here is at most `under`.
-  void Follow(const KeyedReader& leader, const Doubt& key, int64_t under);
+  // Starts to track another reader's key.
+  void Follow(const KeyedReader& leader, const Doubt& key, const Aim& aim);
   void NoteUnsettled(const Doubt& doubt, bool named) { unsettled_[doubt.Pack()] |= named; }
 
  private:
   class RowMaker;
+
+  static constexpr int64_t kMaxKnownElements = 512;  // That a fetch names, to leave them out.
 
   void Take(uint32_t switch_index, const pipeline::Ask& ask,
             const pipeline::Section& section) override {
@@ -115,6 +122,7 @@ class KeyedReader : public Reader {
   std::vector<uint32_t> Unread(const Record& record) const;
   bool Holds(const KeyRecord::AtSwitch* at) const;
   std::vector<uint32_t> Holding(const KeyRecord& key) const;
+  bool IsPartlyTightened(const KeyRecord& key) const;
   bool HoldsEnough(const KeyRecord& key) const;
   bool Sweeps(const KeyRecord& key) const;
   bool WorthFetching(const CellRecord& cell) const;
@@ -126,16 +134,26 @@ class KeyedReader : public Reader {
   void Glance(KeyRecord& key, RoundBuilder& round);
   void FetchCell(const CellRecord& cell, RoundBuilder& round);
   void Sweep(const KeyRecord& key, RoundBuilder& round);
-  void FetchKey(KeyRecord& key, RoundBuilder& round);
+  void FetchKey(KeyRecord& key, int skim_halvings, RoundBuilder& round);
 
   // keyed_skims.cc
   int64_t BoundToPass(const KeyRecord& key) const;
   double HeldInSample(const KeyRecord& key, uint32_t s, int extra) const;
-  int SkimHalvings(const KeyRecord& key) const;
+  int SkimHalvings(const KeyRecord& key, bool only_likely) const;
+  bool IsFarFromSkim(const KeyRecord& key) const;
   bool IsBeyondProof(const KeyRecord& key) const;
-  bool Skim(KeyRecord& key, RoundBuilder& round);
+  bool Skim(KeyRecord& key, int extra, RoundBuilder& round);
+
+  // keyed_gleaning.cc
+  static std::vector<pipeline::Key> KnownElements(const KeyRecord& key);
+  bool NeedsGleaning(const KeyRecord& key) const;
+  std::vector<uint32_t> Ungleaned(const KeyRecord& key) const;
+  void Glean(KeyRecord& key, RoundBuilder& round);
 
   // keyed_triage.cc
+  bool HasOnlySmallKeys() const;
+  bool HasPassingKey() const;
+  std::vector<uint32_t> HotSwitchesDue() const;
   bool HasHeavyKey(const CellRecord& cell) const;
   bool NeedsPin(const KeyRecord& key) const;
   static std::vector<uint32_t> StandingOut(std::vector<uint32_t> among,
@@ -156,6 +174,7 @@ class KeyedReader : public Reader {
   std::vector<std::vector<std::pair<const CellRecord*, ReaderHints::Standing>>> standing_;
   std::map<uint32_t, std::vector<uint32_t>> crowds_;  // Their cells, as of the last Rows.
   absl::flat_hash_map<uint32_t, Remedy> crowd_remedies_;
+  int64_t enough_ = 0;  // See Aim.
   bool seeks_top_ = false;
   bool surveys_ = false;
   bool triage_ = false;

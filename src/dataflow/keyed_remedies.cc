@@ -18,10 +18,8 @@ constexpr double kTighteningShare = 0.9;
 // A key that has shown this much of the quiet bound will not be cleared by silence.
 constexpr double kHopelessShare = 0.7;
 
-// Elements are fetched in growing batches, as a few often decide. Up to kMaxKnownElements that are
-// already held are named in the fetch, so that no switch sends them again.
+// Elements are fetched in growing batches, as a few often decide.
 constexpr int64_t kFirstElementBatch = 256;
-constexpr size_t kMaxKnownElements = 512;
 
 constexpr int64_t kMostNeighbourSpills = 1'000;
 
@@ -39,16 +37,9 @@ constexpr int64_t kHopefulBatches = 3;  // They hold many of the same elements.
 constexpr int64_t kSweptElements = 4;  // The room for a key's new ones at each switch.
 constexpr uint32_t kAllSpills = 1 << 30;
 
-// Where there are many tightenings, a switch gets room to answer one in this many. A follower's
-// cells were not sized to stay silent.
+// Where there are many tightenings, a switch gets room to answer one in this many. If that was too
+// little, it is asked again with room for all.
 constexpr int64_t kRareAnswers = 16;
-constexpr int64_t kFollowerAnswers = 4;
-
-std::vector<pipeline::Key> KnownElements(const KeyRecord& key) {
-  std::vector<pipeline::Key> known(key.elements.begin(), key.elements.end());
-  std::ranges::sort(known);
-  return known;
-}
 
 }  // namespace
 
@@ -57,12 +48,13 @@ int64_t KeyedReader::LeastOf(const Doubt& key) const {
   return std::max(static_cast<int64_t>(record.weight) << record.shift, quiet_.value_or(0) + 1);
 }
 
-void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, int64_t under) {
+void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const Aim& aim) {
   const KeyRecord& led = leader.ledger_.keys()[key.index];
   KeyRecord& record = ledger_.Track(led.key);
+  enough_ = aim.enough;
   if (switches() <= 2 * kGlancedSwitches) return;
-  record.likely_under = under > 0 ? SampledProvingAtMost(under, record.shift) : 0;
-  if (ledger_.IsDistinct() && style_.enough == 0) return;
+  record.likely_under = aim.under > 0 ? SampledProvingAtMost(aim.under, record.shift) : 0;
+  if (ledger_.IsDistinct() && enough_ == 0) return;
   std::vector<std::pair<uint64_t, uint32_t>> sightings;
   for (const auto& [s, at] : led.at) {
     if (!at.counted.empty()) sightings.emplace_back(at.counted[leader.style_.measure], s);
@@ -122,9 +114,16 @@ std::vector<uint32_t> KeyedReader::Holding(const KeyRecord& key) const {
   return holding;
 }
 
+// Whether some switches gave no bound, as their answers were cut off before they came to the key.
+bool KeyedReader::IsPartlyTightened(const KeyRecord& key) const {
+  return !style_.scans && key.tightenings > 0 && std::ranges::any_of(askable_, [&](uint32_t s) {
+    return key.CutoffAt(s) == pipeline::kUnbounded && IsUnread(key, s);
+  });
+}
+
 // Whether the switches that were read hold the elements that the key lacks, or seem to.
 bool KeyedReader::HoldsEnough(const KeyRecord& key) const {
-  int64_t lacking = style_.enough - std::ssize(key.elements);
+  int64_t lacking = enough_ - std::ssize(key.elements);
   if (lacking <= 0 || key.fetches >= kMaxHopefulFetches) return false;
   for (const uint32_t s : Holding(key)) lacking -= key.at.Find(s)->spills.Left();
   return lacking <= 0;
@@ -132,8 +131,8 @@ bool KeyedReader::HoldsEnough(const KeyRecord& key) const {
 
 // What a follower's first fetch left it lacking are rare elements, which could be at any switch.
 bool KeyedReader::Sweeps(const KeyRecord& key) const {
-  return style_.enough > 0 && !triage_ && key.fetches > 0 &&
-         key.elements.size() <= kMaxKnownElements && (HasUnread(key) || !Holding(key).empty());
+  return enough_ > 0 && !triage_ && key.fetches > 0 &&
+         std::ssize(key.elements) <= kMaxKnownElements && (HasUnread(key) || !Holding(key).empty());
 }
 
 // Whether the cell would be cleared if all its spills were fetched.
@@ -163,7 +162,7 @@ bool KeyedReader::NeighboursMayClear(const KeyRecord& key) const {
 }
 
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
-  if (flooded_ || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
+  if (flooded_ || (triage_ && (cell.shift > 0 || HasHeavyKey(cell)))) return Remedy::kNone;
   if (!HasUnread(cell)) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
   return allowance_ > 0 && cell.tightenings < kMaxTightenings ? Remedy::kTighten : Remedy::kRead;
 }
@@ -192,20 +191,31 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   const auto weight = static_cast<double>(key.weight);
   // More of a follower's count could then only rule the key out.
   if (triage_ && key.likely_under > 0 && weight > static_cast<double>(key.likely_under)) return {};
+  const auto offer = [&](Remedy remedy, int skim_halvings = 0) {
+    return Proposal{remedy,       doubt, false, weight, std::ssize(key.elements) < enough_,
+                    skim_halvings};
+  };
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
-  if (std::ranges::any_of(key.likely_at, askable)) return {Remedy::kTighten, doubt, false, weight};
-  if (Sweeps(key) || HoldsEnough(key) || (triage_ && key.skim_shift == 0 && SkimHalvings(key) > 0))
-    return {Remedy::kFetch, doubt, false, weight};
-  if (HasUnread(key)) {
-    const bool tighten = key.tightenings < kMaxTightenings &&
+  if (std::ranges::any_of(key.likely_at, askable)) return offer(Remedy::kTighten);
+  if (NeedsGleaning(key)) return offer(Ungleaned(key).empty() ? Remedy::kNone : Remedy::kFetch);
+  if (Sweeps(key)) return offer(Remedy::kFetch);
+  const bool unread = HasUnread(key);
+  const bool holds_enough = HoldsEnough(key);
+  // In triage, the switches that were read may hold enough for a first skim.
+  const bool may_skim = !unread || holds_enough || (triage_ && key.skim_shift == 0);
+  const int halvings = may_skim ? SkimHalvings(key, unread) : 0;
+  if (holds_enough || halvings > 0) return offer(Remedy::kFetch, halvings);
+  // A sampled key that no skim can name would take the tuples of ten that one can.
+  if (triage_ && Leads() && key.shift > 0 && (!unread || IsFarFromSkim(key))) return {};
+  if (unread) {
+    const bool tighten = (key.tightenings < kMaxTightenings || IsPartlyTightened(key)) &&
                          weight < kHopelessShare * static_cast<double>(BoundToProve(key));
-    return {tighten ? Remedy::kTighten : Remedy::kRead, doubt, false, weight};
+    return offer(tighten ? Remedy::kTighten : Remedy::kRead);
   }
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {};
-  if (NeighboursMayClear(key)) return {Remedy::kFetch, doubt, false, weight};
-  return {Holding(key).empty() || IsBeyondProof(key) ? Remedy::kNone : Remedy::kFetch, doubt, false,
-          weight};
+  if (NeighboursMayClear(key)) return offer(Remedy::kFetch);
+  return offer(Holding(key).empty() || IsBeyondProof(key) ? Remedy::kNone : Remedy::kFetch);
 }
 
 Proposal KeyedReader::Propose(const Doubt& doubt) {
@@ -253,10 +263,11 @@ bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
 
 void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
   std::vector<uint32_t> unread = Unread(key);
+  const bool resumes = tighten && IsPartlyTightened(key);
   if (tighten) {
     std::erase_if(unread, [&](uint32_t s) {
       const KeyRecord::AtSwitch* at = key.at.Find(s);
-      return at != nullptr && at->listed;
+      return (at != nullptr && at->listed) || (resumes && key.CutoffAt(s) != pipeline::kUnbounded);
     });
     if (unread.empty()) return Probe(key, false, round);
   } else if (triage_) {
@@ -273,15 +284,15 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
     }
     cutoffs = LowerCutoffs(slack, key.shift, unread);
   }
+  const bool gambles = tighten && !resumes;
   for (size_t i = 0; i < unread.size(); ++i) {
-    pipeline::Ask* ask =
-        tighten ? round.BuyChance(unread[i], blank_, Leads() ? kRareAnswers : kFollowerAnswers)
-                : round.Buy(unread[i], blank_, 1);
+    pipeline::Ask* ask = gambles ? round.BuyChance(unread[i], blank_, kRareAnswers)
+                                 : round.Buy(unread[i], blank_, 1);
     if (ask == nullptr) return;
     if (round.rehearsal()) continue;
     ask->probes.push_back({key.key, cutoffs[i]});
     // Also if the grant runs out partway, or the first switches would be asked the same for ever.
-    if (i == 0 && tighten) ++key.tightenings;
+    if (i == 0 && gambles) ++key.tightenings;
   }
 }
 
@@ -314,9 +325,10 @@ void KeyedReader::Sweep(const KeyRecord& key, RoundBuilder& round) {
   }
 }
 
-void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
+void KeyedReader::FetchKey(KeyRecord& key, int skim_halvings, RoundBuilder& round) {
+  if (NeedsGleaning(key)) return Glean(key, round);
   if (NeighboursMayClear(key)) return FetchCell(*key.cell, round);
-  if (Skim(key, round)) return;
+  if (skim_halvings > 0 && Skim(key, skim_halvings, round)) return;
   if (Sweeps(key)) return Sweep(key, round);
   const auto held = std::ssize(key.elements);
   int64_t batch = kHighest;
@@ -326,7 +338,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
     const int64_t wanted =
         held < proof ? (proof - held) * 9 / 8 + 16 : std::max(kFirstElementBatch, 2 * held);
     batch = wanted << std::min(key.fetches, 16);
-    if (style_.enough > 0 && !triage_) batch *= kHopefulBatches;
+    if (enough_ > 0 && !triage_) batch *= kHopefulBatches;
   }
   for (const uint32_t s : Holding(key)) {
     const Held& spills = key.at.Find(s)->spills;
@@ -336,9 +348,7 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
     Fetch& fetch = ask->fetches.emplace_back(
         Fetch{Fetch::Of::kKey, key.key, spills.fetched, static_cast<uint32_t>(limit)});
     // With repeats left out, only a fetch of all that is left shows how far it got.
-    if (limit == spills.Left() && key.elements.size() <= kMaxKnownElements) {
-      fetch.known = KnownElements(key);
-    }
+    if (limit == spills.Left()) fetch.known = KnownElements(key);
     batch -= limit;
     if (batch <= 0) break;
   }
@@ -347,11 +357,12 @@ void KeyedReader::FetchKey(KeyRecord& key, RoundBuilder& round) {
 
 void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
   const bool tighten = proposal.remedy == Remedy::kTighten;
-  if (proposal.remedy == Remedy::kScan) return Scan(round);
+  if (proposal.doubt.about == Doubt::About::kRemainder) return Scan(round);
   if (proposal.doubt.about == Doubt::About::kKey) {
     KeyRecord& key = ledger_.keys()[proposal.doubt.index];
     if (tighten && !key.likely_at.empty()) return Glance(key, round);
-    return proposal.remedy == Remedy::kFetch ? FetchKey(key, round) : Probe(key, tighten, round);
+    if (proposal.remedy == Remedy::kFetch) return FetchKey(key, proposal.skim_halvings, round);
+    return Probe(key, tighten, round);
   }
   for (const uint32_t index : crowds_[proposal.doubt.index]) {
     if (round.room() <= 0) return round.Forgo();

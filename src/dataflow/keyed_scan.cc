@@ -51,7 +51,8 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
   SetQuiet(knows_top ? hints->top_threshold : style.quiet);
   seeks_top_ = style.top > 0 && !knows_top;
-  surveys_ = hints == nullptr && allowance_ > 0 && switches() >= kFewestSwitchesToSurvey;
+  surveys_ =
+      hints == nullptr && (allowance_ > 0 || !style.scans) && switches() >= kFewestSwitchesToSurvey;
 
   for (uint32_t s = 0; s < switches() && hints != nullptr && allowance_ > 0; ++s) {
     // After a new layout two may name one cell, which would leave its cutoff unclear.
@@ -172,7 +173,10 @@ Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
   if (!style_.scans) return {Remedy::kWiden, doubt};
   if (flooded_) return {Remedy::kNone, doubt};
   if (std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); })) {
-    return {Remedy::kScan, doubt};
+    // Switches that see little of a surge have few names to add, so they wait for the known keys.
+    return {triage_ && Leads() && HotSwitchesDue().empty() && HasPassingKey() ? Remedy::kRead
+                                                                              : Remedy::kScan,
+            doubt};
   }
   // The bound is proved and still the remainder matters, so the query uses more than its threshold.
   return {RemainderIsQuiet() ? Remedy::kWiden : Remedy::kNone, doubt};
@@ -235,7 +239,7 @@ std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
 }
 
 void KeyedReader::Scan(RoundBuilder& round) {
-  if (surveys_) return Summarize(round);
+  if (surveys_ && allowance_ > 0) return Summarize(round);
   const std::vector<Ledger::Source>& sources = ledger_.sources();
   const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
   const auto wanted = [&](uint32_t s) -> int64_t {
@@ -254,8 +258,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
   const int64_t room = round.room();
   if (triage_) {
     // A few switches often see most of a surge, and a tuple from those shows the most.
-    const std::vector<uint32_t> hot =
-        StandingOut(due, [&](uint32_t s) { return sources[s].cutoff; });
+    const std::vector<uint32_t> hot = HotSwitchesDue();
     for (size_t i = 0; i < hot.size(); ++i) {
       const int64_t share = round.room() / static_cast<int64_t>(hot.size() - i) - 1;
       ScanSwitch(hot[i], std::clamp<int64_t>(share, 1, wanted(hot[i])), {}, round);

@@ -12,10 +12,8 @@ namespace {
 
 // A skim aims at more samples than would prove a count: a part more for repeats, and some standard
 // deviations for chance.
-constexpr double kSkimMargin = 1.1;
-constexpr double kSkimDeviations = 3;
-
-constexpr int kDenserHalvings = 2;
+constexpr double kSkimMargin = 1.05;
+constexpr double kSkimDeviations = 2;
 
 constexpr int64_t kRepeatDivisor = 2;
 
@@ -24,40 +22,55 @@ constexpr int64_t kRepeatDivisor = 2;
 // A count that would decide the key's row if it were proved to be over it; 0 or less if unknown.
 int64_t KeyedReader::BoundToPass(const KeyRecord& key) const {
   if (quiet_) return *quiet_;
-  if (key.likely_under <= 0) return style_.enough - 1;
+  if (key.likely_under <= 0) return enough_ - 1;
   return MostElements(key.likely_under + 1, key.shift) - 1;
 }
 
 // How many of the key's spills there are likely to be in a sample 2^extra times thinner.
 double KeyedReader::HeldInSample(const KeyRecord& key, uint32_t s, int extra) const {
   const Held& spills = key.at.Find(s)->spills;
-  uint64_t pairs = spills.count;
-  const bool has_reserve = map_.table().regions[key.cell->id.region].spill_reserve > 0;
-  if (has_reserve && !spills.whole && extra >= pipeline::kReserveShift) {
-    pairs =
-        std::min(pairs << pipeline::kReserveShift, std::max(pairs, ledger_.UnseenAt(key, s, 0)));
-  }
-  return std::ldexp(static_cast<double>(pairs), -extra);
+  if (spills.in_reserve == 0) return std::ldexp(spills.count, -extra);
+  const double times = std::ldexp(1, pipeline::kReserveShift - extra);  // The reserve's sample.
+  if (times <= 1) return spills.in_reserve * times;
+  const double others = spills.count - std::min(spills.count, spills.in_reserve);
+  return spills.in_reserve + others * (times - 1) / ((1 << pipeline::kReserveShift) - 1);
 }
 
-// The most times that the sample can be halved and still be likely to prove the count.
-int KeyedReader::SkimHalvings(const KeyRecord& key) const {
+// The most times that the sample can be halved and still be likely to prove the count. If none is
+// likely to, the one with the best chance.
+int KeyedReader::SkimHalvings(const KeyRecord& key, bool only_likely) const {
   const int64_t bound = BoundToPass(key);
-  if (bound <= 0 || !ledger_.IsDistinct() || !setup_.run->levers.sampled_distinct) {
-    return 0;
-  }
-  // The last one was unlucky, or the query needs the count to be further over the bound.
-  if (key.skim_shift > 0) return std::max(0, key.skim_shift - key.shift - kDenserHalvings);
+  if (bound <= 0 || !ledger_.IsDistinct() || !setup_.run->levers.sampled_distinct) return 0;
+  // After a skim that was unlucky, or too little for the query, only a denser one can help.
+  const int most =
+      (key.skim_shift > 0 ? key.skim_shift - 1 : pipeline::kMaxSampleShift) - key.shift;
   const std::vector<uint32_t> holding = Holding(key);
-  int best = 0;
-  for (int extra = 1; key.shift + extra <= int{pipeline::kMaxSampleShift}; ++extra) {
+  double best_surplus = 1;
+  int likely = 0;
+  int possible = 0;
+  for (int extra = 0; extra <= most; ++extra) {
     double held = 0;
     for (const uint32_t s : holding) held += HeldInSample(key, s, extra);
     const auto proof = static_cast<double>(SampledProvingMoreThan(bound, key.shift + extra));
-    if (held >= kSkimMargin * proof + kSkimDeviations * std::sqrt(proof)) best = extra;
-    if (best < extra && extra >= pipeline::kReserveShift) break;
+    if (held >= kSkimMargin * proof + kSkimDeviations * std::sqrt(proof)) likely = extra;
+    if (held > best_surplus * proof) {
+      best_surplus = held / proof;
+      possible = extra;
+    }
+    if (likely < extra && extra >= pipeline::kReserveShift) break;
   }
-  return best;
+  return likely > 0 || only_likely ? likely : possible;
+}
+
+// Whether the switches that were read hold under half of what a skim needs. In triage those are the
+// ones that see most.
+bool KeyedReader::IsFarFromSkim(const KeyRecord& key) const {
+  const std::vector<uint32_t> holding = Holding(key);
+  double held = 0;
+  for (const uint32_t s : holding) held += HeldInSample(key, s, pipeline::kReserveShift);
+  const int64_t proof =
+      SampledProvingMoreThan(BoundToPass(key), key.shift + pipeline::kReserveShift);
+  return !holding.empty() && 2 * held < static_cast<double>(proof);
 }
 
 // Whether the key is clearly over the bound, but too few of its elements are held to show it.
@@ -68,13 +81,11 @@ bool KeyedReader::IsBeyondProof(const KeyRecord& key) const {
   const int64_t most = Size(key.estimate.seen) + Size(key.estimate.unseen);
   // Fetching lowers the upper bound only by the repeats that it finds.
   return held < SampledProvingMoreThan(*quiet_, key.shift) &&
-         most - held / kRepeatDivisor > QuietIn(key) && SkimHalvings(key) == 0;
+         most - held / kRepeatDivisor > QuietIn(key);
 }
 
-// False if no thinner sample would do.
-bool KeyedReader::Skim(KeyRecord& key, RoundBuilder& round) {
-  const int extra = SkimHalvings(key);
-  if (extra == 0) return false;
+// False if the whole grant is too small for it.
+bool KeyedReader::Skim(KeyRecord& key, int extra, RoundBuilder& round) {
   const auto shift = static_cast<uint8_t>(key.shift + extra);
   std::vector<std::pair<uint32_t, uint32_t>> limits;
   int64_t price = 0;

@@ -27,17 +27,34 @@ int64_t KeyedReader::ScanPrice() const {
 
 void KeyedReader::SetTriage(bool triage) {
   triage_ = triage;
+  flooded_ = triage && Leads() && HasOnlySmallKeys();
+}
+
+bool KeyedReader::HasOnlySmallKeys() const {
   uint64_t named = 0;
   uint64_t listed = 0;
-  for (size_t i = 0; triage && i < ledger_.keys().size(); ++i) {
-    for (const auto& [s, at] : ledger_.keys()[i].at) {
+  for (const KeyRecord& key : ledger_.keys()) {
+    for (const auto& [s, at] : key.at) {
       if (!at.counted.empty()) named += at.counted[style_.measure];
     }
   }
-  for (size_t i = 0; triage && i < ledger_.cells().size(); ++i) {
-    for (const auto& [s, at] : ledger_.cells()[i].at) listed += at.largest;
+  for (const CellRecord& cell : ledger_.cells()) {
+    for (const auto& [s, at] : cell.at) listed += at.largest;
   }
-  flooded_ = Leads() && named < listed / kFloodDivisor;
+  return named < listed / kFloodDivisor;
+}
+
+// Of those that a scan has yet to ask, the ones that withhold far larger entries than the rest.
+std::vector<uint32_t> KeyedReader::HotSwitchesDue() const {
+  std::vector<uint32_t> due = askable_;
+  std::erase_if(due, [&](uint32_t s) { return !NeedsScan(s); });
+  return StandingOut(std::move(due), [&](uint32_t s) { return ledger_.sources()[s].cutoff; });
+}
+
+bool KeyedReader::HasPassingKey() const {
+  return std::ranges::any_of(ledger_.keys(), [&](const KeyRecord& key) {
+    return Sees(key.cell) && std::cmp_greater(key.weight, QuietIn(key));
+  });
 }
 
 bool KeyedReader::HasHeavyKey(const CellRecord& cell) const {

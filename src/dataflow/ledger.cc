@@ -225,7 +225,7 @@ void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_
 
   if (probed || reading.pinned) {
     at.probed = true;
-    at.spills = {reading.spills, at.spills.fetched, reading.whole};
+    at.spills = {reading.spills, at.spills.fetched, reading.whole, reading.spills_in_reserve};
   } else {
     in_cell.listed = true;
     in_cell.spills = {reading.spills, in_cell.spills.fetched, reading.whole};
@@ -253,7 +253,9 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
     CellRecord* cell = CellNamed(fetch.key);
     if (cell == nullptr || fetch.sample_shift > 0) continue;
     if (fetch.of == Fetch::Of::kKey) {
-      Advance(Track(fetch.key).at.Get(s).spills, fetch);
+      KeyRecord::AtSwitch& at = Track(fetch.key).at.Get(s);
+      at.sifted |= !fetch.known.empty() || at.spills_seen == 0;
+      Advance(at.spills, fetch);
     } else if (CellRecord::AtSwitch* at = cell->ReadAt(s)) {
       Advance(at->spills, fetch);
     }

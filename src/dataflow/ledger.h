@@ -31,6 +31,7 @@ struct Held {
   uint32_t count = 0;
   uint32_t fetched = 0;  // From the oldest on.
   bool whole = false;
+  uint32_t in_reserve = 0;  // A key's, in the thinner sample that a region's reserve takes.
   uint32_t Left() const { return count - std::min(count, fetched); }
 };
 
@@ -80,8 +81,8 @@ struct KeyRecord {
     uint32_t spills_seen = 0;
     bool listed = false;
     bool probed = false;
-
-    Held spills;  // Known once probed or pinned.
+    bool sifted = false;  // A fetch that left out repeats, or found nothing, is through.
+    Held spills;          // Known once probed or pinned.
   };
   pipeline::Key key;
   uint32_t index = 0;
@@ -96,7 +97,8 @@ struct KeyRecord {
   bool occurs = false;  // It certainly has a packet.
   int tightenings = 0;
   int fetches = 0;
-  int skim_shift = 0;        // Above 0 once elements of a thinner sample have been asked for.
+  bool gleaned = false;  // Its spills were asked for where it was not read, and so may be pinned.
+  int skim_shift = 0;    // Above 0 once elements of a thinner sample have been asked for.
   int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
   std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
 

@@ -66,7 +66,7 @@ void Ledger::Explain(const KeyRecord& key) {
     if (in_cell == nullptr) continue;
     if (!IsDistinct()) {
       if (!at.spilled.empty()) tally_.Remove(in_cell->unexplained, at.spilled);
-    } else if (!at.counted.empty() || in_cell->listed) {
+    } else if (!at.counted.empty() || (in_cell->listed && !key.gleaned)) {
       const uint64_t counted = at.counted.empty() ? 0 : at.counted[0];
       tally_.Remove(in_cell->unexplained,
                     {std::max<uint64_t>(SpillsAccounted(at), counted) - counted});

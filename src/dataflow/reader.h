@@ -46,6 +46,8 @@ struct Proposal {
   Doubt doubt;
   bool only_values = false;  // Every row that it serves is already certain to be there.
   double urgency = 0;        // Larger goes first when the budget is short.
+  bool decisive = false;     // No row that it serves can be certain while this doubt stands.
+  int skim_halvings = 0;     // kFetch: above 0 if a sample so much thinner will do.
 };
 
 // What a keyed reader leaves for the next window's.

@@ -79,11 +79,7 @@ ReaderSet::ReaderSet(const RunSetup& setup)
   for (uint32_t leaf = 0; leaf < query_.leaves.size(); ++leaf) {
     const bool follows = lead && local_bounds;
     if (lead && leaf == lead->leaf) continue;
-    ReadingStyle style{.scans = !follows};
-    if (follows && query_.leaves[leaf].kind == pipeline::TableKind::kDistinct) {
-      style.enough = QuietBound(query_, leaf, 0).value_or(-1) + 1;
-    }
-    Open(leaf, style, follows);
+    Open(leaf, {.scans = !follows}, follows);
   }
   if (lead && local_bounds) leader_ = dynamic_cast<KeyedReader*>(reader_of_[lead->leaf]);
   divisible_ = leader_ != nullptr && leader_->map().IsDivisible() &&
@@ -169,19 +165,25 @@ std::vector<uint32_t> ReaderSet::Missing() const {
   return {missing.begin(), missing.end()};
 }
 
-int64_t ReaderSet::BoundToFollow(const KeyedReader& follower, const KeyedReader& from,
-                                 const Doubt& key) {
-  if (&from != leader_) return 0;
-  const auto leaf_of = [&](const Reader& reader) {
-    return static_cast<uint32_t>(std::ranges::find(reader_of_, &reader) - reader_of_.begin());
-  };
+uint32_t ReaderSet::LeafOf(const Reader& reader) const {
+  return std::ranges::find(reader_of_, &reader) - reader_of_.begin();
+}
+
+// Each of these takes dozens of evaluations, so they are made only once a key is followed, and
+// kept.
+Aim ReaderSet::AimFor(const KeyedReader& follower, const KeyedReader& from, const Doubt& key) {
+  if (leader_ == nullptr) return {};
+  const uint32_t leaf = LeafOf(follower);
+  const auto [enough, is_first] = enough_.try_emplace(leaf);
+  if (is_first && follower.IsDistinct())
+    enough->second = QuietBound(query_, leaf, 0).value_or(-1) + 1;
+  if (&from != leader_) return {.enough = enough->second};
   // Rounded, so that a surge's keys share a few evaluations.
   const int64_t least = from.LeastOf(key);
   const int64_t step = std::max<int64_t>(1, std::bit_floor<uint64_t>(least) / kRoundingSteps);
-  const auto [bound, is_new] =
-      follower_bounds_.try_emplace({leaf_of(follower), least / step * step});
-  if (is_new) bound->second = FollowerBound(query_, leaf_of(from), least, leaf_of(follower));
-  return bound->second;
+  const auto [under, is_new] = follower_bounds_.try_emplace({leaf, least / step * step});
+  if (is_new) under->second = FollowerBound(query_, LeafOf(from), least, leaf);
+  return {under->second, enough->second};
 }
 
 bool ReaderSet::ShareKeys(const Row& row) {
@@ -196,7 +198,7 @@ bool ReaderSet::ShareKeys(const Row& row) {
       const KeyedReader& from = *Keyed(known.reader);
       if (from.map().table().keys != to->map().table().keys || to->Tracks(from.KeyOf(known)))
         continue;
-      to->Follow(from, known, BoundToFollow(*to, from, known));
+      to->Follow(from, known, AimFor(*to, from, known));
       shared = true;
     }
   }

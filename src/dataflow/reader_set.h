@@ -23,6 +23,7 @@ class ReaderSet {
   // Null if no reader has local bounds.
   KeyedReader* leader() const { return leader_; }
   bool IsDivisible() const { return divisible_; }  // By the leader's regions.
+  bool IsDivided() const { return divisible_ && leader_->slices() != pipeline::kAllSlices; }
 
   void SetTriage(bool triage);
 
@@ -47,7 +48,8 @@ class ReaderSet {
   KeyedReader* Keyed(size_t reader) const {
     return dynamic_cast<KeyedReader*>(readers_[reader].get());
   }
-  int64_t BoundToFollow(const KeyedReader& follower, const KeyedReader& from, const Doubt& key);
+  uint32_t LeafOf(const Reader& reader) const;
+  Aim AimFor(const KeyedReader& follower, const KeyedReader& from, const Doubt& key);
   void AddFocus(std::vector<pipeline::Focus>& all) const;
 
   const RunSetup& setup_;
@@ -59,6 +61,7 @@ class ReaderSet {
   KeyedReader* leader_ = nullptr;
   bool divisible_ = false;
   std::map<std::pair<uint32_t, int64_t>, int64_t> follower_bounds_;  // By leaf and leader's count.
+  std::map<uint32_t, int64_t> enough_;                               // By leaf; see Aim.
 };
 
 }  // namespace needlepoint::dataflow

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 namespace needlepoint::dataflow {
@@ -16,6 +17,15 @@ auto Precedence(const Proposal& proposal) {
                     -proposal.urgency);
 }
 
+// Where tuples are short, a row's other doubts wait for those that keep it from being named. In
+// triage they wait even if nothing can be done about those.
+void KeepDecisive(bool triage, std::vector<const Proposal*>& options) {
+  const auto blocks = [&](const Proposal* option) {
+    return option->decisive && (triage || option->remedy != Remedy::kNone);
+  };
+  if (std::ranges::any_of(options, blocks)) std::erase_if(options, std::not_fn(blocks));
+}
+
 // Each row's cheapest. Nothing if a reader began to follow a key.
 std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& readers,
                                             bool triage) {
@@ -25,14 +35,15 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
   for (const Row& row : answer.rows) {
     if (row.IsExact() || (triage && row.fewest > 0)) continue;
     std::vector<const Proposal*> options;
-    Remedy first = Remedy::kNone;
     for (const uint64_t packed : row.doubts) {
       const auto [offer, is_new] = offers.try_emplace(packed);
       if (is_new) offer->second = readers.Propose(Doubt::Unpack(packed));
       if (offer->second.remedy == Remedy::kWiden && readers.HasCrowd(row)) continue;
       options.push_back(&offer->second);
-      first = std::min(first, offer->second.remedy);
     }
+    if (triage || readers.IsDivided()) KeepDecisive(triage, options);
+    Remedy first = Remedy::kNone;
+    for (const Proposal* option : options) first = std::min(first, option->remedy);
     if (first > Remedy::kScan && readers.ShareKeys(row)) changed = true;
     for (const Proposal* option : options) {
       // A row that is worth a reading is likely to be true, and will then need the fetch too.

@@ -92,6 +92,7 @@ class Renderer {
     if (wide_.empty()) return;
     const Row all = Hull(unnamed_);
     const bool compare = unnamed_.size() <= kMaxComparedEntries;
+    const auto first = std::ssize(result_.affected);
     for (Row& wide : wide_) {
       const query::Reason reason = reason_of_(wide);
       if (!compare) WidenValues(wide, all);
@@ -99,6 +100,13 @@ class Renderer {
         if (MayCover(wide, *unnamed_[i])) WidenValues(wide, *unnamed_[i]);
       }
       AddEntry(wide, reason);
+
+      const auto last = result_.affected.end() - 1;
+      const auto repeats = [&](const query::Affected& entry) {
+        return entry.keys == last->keys && entry.bounds == last->bounds;
+      };
+      if (compare && std::any_of(result_.affected.begin() + first, last, repeats))
+        result_.affected.pop_back();
     }
   }
 

@@ -86,6 +86,7 @@ struct Delegate {
   pipeline::Slices slices = 0;
   Nanos from = 0;  // In trace time, like the next.
   Nanos deadline = 0;
+  bool has_others = false;  // The owner knows of other peers with room, should this one decline.
 };
 
 // Ends a part's run, and grants its answer.

@@ -135,6 +135,14 @@ class Answerer {
     return reading;
   }
 
+  uint32_t CountInReserve(const Place& place, Words serials) const {
+    const RegionLayout& region = layout_.regions[place.region];
+    if (region.spill_reserve == 0 || region.sample_shift == 0) return 0;
+    return std::ranges::count_if(serials, [&](uint32_t serial) {
+      return table_.IsInSample(serial, region.sample_shift + kReserveShift);
+    });
+  }
+
   std::vector<Listed> EntriesOverCutoffs() const {
     absl::flat_hash_map<uint32_t, uint64_t> cutoffs;  // By cell. The lowest makes silence safe.
     uint64_t lowest = ask_.cutoff;
@@ -177,8 +185,11 @@ class Answerer {
                               [](const Listed& one) { return std::pair(one.value, one.entry); });
     for (const auto& [value, entry, position] : std::span(listed).first(sent)) {
       const Key key = NameOf(entry, position);
-      section_.entries.push_back(Read(entry, PlaceIn(view_.regions[position], key), key));
-      section_.entries.back().spills = table_.SpillsOf({entry, entry + 1}).size();
+      const Place place = PlaceIn(view_.regions[position], key);
+      Reading& reading = section_.entries.emplace_back(Read(entry, place, key));
+      const Words spills = table_.SpillsOf({entry, entry + 1});
+      reading.spills = spills.size();
+      if (reading.pinned) reading.spills_in_reserve = CountInReserve(place, spills);
     }
     room_ -= sent;
     section_.more_entries = listed.size() - sent;
@@ -191,7 +202,9 @@ class Answerer {
     if (!entry) return std::nullopt;
     Reading reading = Read(*entry, place, key);
     if (reading.counted[0] == 0 && reading.rest[0] == 0) return std::nullopt;
-    reading.spills = table_.SpillsOf(*entry, key).size();
+    const Words spills = table_.SpillsOf(*entry, key);
+    reading.spills = spills.size();
+    reading.spills_in_reserve = CountInReserve(place, spills);
     if (reading.counted[0] == 0 && reading.whole && reading.spills == 0) return std::nullopt;
     return reading;
   }
@@ -249,10 +262,8 @@ class Answerer {
     absl::flat_hash_set<std::pair<Key, Key>> sent;
     uint32_t wanted = fetch.limit;
     for (size_t i = fetch.skip; i < serials.size() && wanted > 0; ++i) {
+      if (fetch.sample_shift > 0 && !table_.IsInSample(serials[i], fetch.sample_shift)) continue;
       Spill spill = table_.ReadSpill(serials[i]);
-      if (fetch.sample_shift > 0 &&
-          !IsSampled(HashPair(spill.key, spill.element, table_.sample_seed()), fetch.sample_shift))
-        continue;
       if (filters &&
           (known.contains(spill.element) || !sent.emplace(spill.key, spill.element).second)) {
         continue;

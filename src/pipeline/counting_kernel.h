@@ -146,6 +146,13 @@ class CountingKernel final : public Kernel {
     return repeats;
   }
 
+  // Pairs that keep evicting each other would drain the region's reserve. Needs the lock.
+  void MeterEviction(uint32_t& region) const {
+    if (!state_.SpillsOnlyNewcomers(region)) return;
+    --state_.shared.spill_credit[region];  // It still counts as wanted.
+    region |= kMuted;
+  }
+
   // Looks for the listed updates in the cache.
   void DropRepeats(Words cached, Updates& all) {
     const Cursor updates(all);
@@ -158,7 +165,11 @@ class CountingKernel final : public Kernel {
     const bool logs = state_.touched_sets.Admits(cached.size());
     for (const uint32_t i : cached) {
       if (logs) state_.touched_sets.Add(sets[i]);
-      kept.words[i / 64] ^= uint64_t{IsRepeat(updates + i, cache + sets[i] * set_words)} << i % 64;
+      uint32_t* const set = cache + sets[i] * set_words;
+      const bool was_full = set[1 + PairWords()] != 0;
+      const bool repeats = IsRepeat(updates + i, set);
+      kept.words[i / 64] ^= uint64_t{repeats} << i % 64;
+      if (layout_.thins && was_full && !repeats) MeterEviction(all.words[kUpdateRegion][i]);
     }
     lock.unlock();
     KeepUpdates(kept, UpdateWords(layout_), all);
@@ -171,7 +182,8 @@ class CountingKernel final : public Kernel {
     if constexpr (kDistinct) {
       Key pair;
       for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
-      if (!state_.PassMeter(region) && !state_.PassReserve(region, pair)) return;
+      if (!state_.PassMeter(region) && !state_.PassReserve(region, update[kUpdateSlot], pair))
+        return;
       out.push_back(update[kUpdateSlot]);
       out.insert(out.end(), pair.begin(), pair.end());
       return;

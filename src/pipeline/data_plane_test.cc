@@ -263,7 +263,22 @@ TEST_F(DataPlaneTest, TheReserveKeepsAThinnerSampleWholeOnceTheQuotaIsSpent) {
   const size_t whole = thin_sample({.spill_quota = 9'999, .sample_shift = 1});
   EXPECT_EQ(thin_sample({.spill_quota = 10, .sample_shift = 1, .spill_reserve = 999}), whole);
   EXPECT_FALSE(Probe(1).whole);
+  EXPECT_EQ(Probe(1).spills_in_reserve, whole);
   EXPECT_EQ(thin_sample({.sample_shift = 1, .spill_reserve = 50}), 50);
+}
+
+TEST_F(DataPlaneTest, PairsThatKeepEvictingEachOtherLeaveTheReserveToNewOnes) {
+  Install(DistinctBy(
+      {{Field::kIpDst}}, {{Field::kIpSrc}},
+      {.pins = 1, .spill_quota = 10, .cache_slots = 64, .thinning = 10, .spill_reserve = 1'000}));
+  plane_->Apply({0, {{1}}});
+  std::vector<Packet> packets;
+  for (uint32_t i = 0; i < 50'000; ++i) packets.push_back(TcpTo(1, i % 40));
+  for (uint32_t source = 100; source < 200; ++source) packets.push_back(TcpTo(1, source));
+  Run(packets);
+  const Section all = Answer({.limit = kAll, .summary = true, .fetches = {{.limit = kAll}}});
+  EXPECT_GT(all.spills_wanted, 2'000);
+  EXPECT_GE(all.spills.back().element[0], 100);
 }
 
 TEST_F(DataPlaneTest, ThinningSparesPinnedKeys) {

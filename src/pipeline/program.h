@@ -75,8 +75,9 @@ struct Region {
   uint32_t thinning = 1;
   // Once its quota is spent, it may spill this many more out of its table's pool.
   uint32_t pool_draw = 0;
-  // kDistinct: when both are spent, it may spill this many more, of a sample that is
-  // 2^kReserveShift times thinner. That still proves counts far over a threshold.
+  // kDistinct: when both are spent, it may spill this many more. If it samples, they are of a
+  // sample that is 2^kReserveShift times thinner, which still proves counts far over a threshold.
+  // If not, they are pinned keys' pairs that evicted none from the cache, so none is a repeat.
   uint32_t spill_reserve = 0;
   auto operator<=>(const Region&) const = default;
 };

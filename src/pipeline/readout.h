@@ -79,6 +79,8 @@ struct Reading {
   // its spills, and a kDistinct key's spills hold all its sampled elements.
   bool whole = false;
   uint8_t zoom_length = 0;  // The cell's, in a table with zoom levels.
+  // Of a pinned or probed key's spills, in a sampled region with a reserve: those in its sample.
+  uint32_t spills_in_reserve = 0;
 };
 
 struct Spill {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "pipeline/key.h"
+
 namespace needlepoint::pipeline {
 namespace {
 
@@ -85,6 +87,10 @@ Words SealedTable::SpillsOf(uint32_t entry, Words key) {
   if (is_new) std::ranges::stable_sort(sorted->second, less, key_of);
   return {std::ranges::lower_bound(sorted->second, key, less, key_of),
           std::ranges::upper_bound(sorted->second, key, less, key_of)};
+}
+
+bool SealedTable::IsInSample(uint32_t serial, int sample_shift) const {
+  return IsSampled(HashWords(Row(serial).subspan(1), contents_.sample_seed), sample_shift);
 }
 
 Spill SealedTable::ReadSpill(uint32_t serial) const {

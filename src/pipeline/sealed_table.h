@@ -38,7 +38,6 @@ class SealedTable {
               Contents contents, std::vector<uint32_t>& scratch);
 
   const TableLayout& layout() const { return layout_; }
-  uint64_t sample_seed() const { return contents_.sample_seed; }
   const Refinement& refinement() const { return *refinement_; }
 
   Entries EntriesOf(uint32_t region) const;
@@ -67,6 +66,7 @@ class SealedTable {
   Words SpillsOf(uint32_t entry, Words key);
   Words KeyOfSpill(uint32_t serial) const { return Row(serial).subspan(1, layout_.key_words); }
   Words TailOfSpill(uint32_t serial) const { return Row(serial).subspan(1 + layout_.key_words); }
+  bool IsInSample(uint32_t serial, int sample_shift) const;  // Of a kDistinct table.
   Spill ReadSpill(uint32_t serial) const;
   CarriedValues ReadMirrored(uint32_t serial, const Topology& names) const;
 

@@ -92,16 +92,24 @@ void TableState::ReleaseSpent(Words regions, Copy& copy) const {
   }
 }
 
-bool TableState::PassReserve(uint32_t region, Words pair) {
+bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
   std::atomic<int64_t>& room = reserve_room[region];
-  return room.load(std::memory_order_relaxed) > 0 &&
-         IsSampled(HashWords(pair, sample_seed),
-                   layout.regions[region].sample_shift + kReserveShift) &&
-         room.fetch_sub(1, std::memory_order_relaxed) > 0;
+  if (room.load(std::memory_order_relaxed) <= 0) return false;
+  const RegionLayout& slots = refinement->regions()[region];
+  const bool eligible = slots.sample_shift > 0 ? IsSampled(HashWords(pair, sample_seed),
+                                                           slots.sample_shift + kReserveShift)
+                                               : slot >= slots.FirstPin();
+  return eligible && room.fetch_sub(1, std::memory_order_relaxed) > 0;
+}
+
+bool TableState::SpillsOnlyNewcomers(uint32_t region) const {
+  const RegionLayout& limits = layout.regions[region];
+  if (limits.spill_reserve == 0 || limits.sample_shift > 0) return false;
+  const int64_t room = spill_room[region].load(std::memory_order_relaxed);
+  return room <= 0 || (room <= limits.pool_draw && pool_room.load(std::memory_order_relaxed) <= 0);
 }
 
 bool TableState::PassMeter(uint32_t region) {
-  if (spill_room[region].load(std::memory_order_relaxed) <= 0) return false;
   // A spent meter is only read, so that workers do not fight over its line.
   if (spill_room[region].load(std::memory_order_relaxed) <= 0) return false;
   const int64_t room = spill_room[region].fetch_sub(1, std::memory_order_relaxed);

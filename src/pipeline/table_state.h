@@ -133,7 +133,9 @@ struct TableState {
   // Takes one spill from the region's quota, or else from the pool.
   bool PassMeter(uint32_t region);
   // Takes one from its reserve, if the key-element pair is in the thinner sample.
-  bool PassReserve(uint32_t region, Words pair);
+  bool PassReserve(uint32_t region, uint32_t slot, Words pair);
+  // Whether only pairs that evict none from the cache can still be spilled.
+  bool SpillsOnlyNewcomers(uint32_t region) const;
 
   const TableLayout& layout;
   std::shared_ptr<const Refinement> refinement;

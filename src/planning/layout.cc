@@ -32,6 +32,11 @@ constexpr double kBusySwitchLoad = 2;  // Times the mean.
 // has a reserve for a few, and more by its share of the live networks.
 constexpr int64_t kRegionReserve = 384;
 constexpr int64_t kSurgeReserve = 80'000;
+constexpr int64_t kScopedReserves = 2;  // A narrow scope can get well over its share by chance.
+
+// A region that counts the hosts of a flooded network needs a spill for each.
+constexpr int64_t kNewcomerReserve = 64;
+constexpr int64_t kSlotsPerNewcomer = 4;
 
 // A cache with this part of its want lets few repeats through, and the smallest this many times the
 // pairs.
@@ -89,10 +94,13 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
   Region region{.sample_shift = pipeline::kMaxSampleShift, .thinning = ~0U};
   ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
     region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
-    const double surge_cells = std::min(1.0, kSurgePriority * spare) * reader.net_share *
-                               static_cast<double>(SurgeCells(tap));
-    region.cells = std::max(region.cells, Quantize(surge_cells));
-    region.cache_slots = std::max(region.cache_slots, Quantize(CacheSlots(tap, reader, spare)));
+    const auto for_surge = [&](int64_t amount) {
+      return Quantize(std::min(1.0, kSurgePriority * spare) * reader.net_share *
+                      static_cast<double>(amount));
+    };
+    region.cells = std::max(region.cells, for_surge(SurgeCells(tap)));
+    region.cache_slots = std::max({region.cache_slots, Quantize(CacheSlots(tap, reader, spare)),
+                                   for_surge(SurgeCacheSlots(tap))});
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {
@@ -108,6 +116,17 @@ double LeakOf(const Tap& tap, double spare) {
   if (tap.want.cache_slots == 0 || OnlyOpens(tap.source.shape)) return 1;
   const double kept = CacheSlots(tap, {}, spare) / static_cast<double>(tap.want.cache_slots);
   return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
+}
+
+int64_t ReserveFor(const Tap& tap, double net_share) {
+  const auto part = [&](int64_t spills) {
+    return std::llround(net_share * static_cast<double>(spills));
+  };
+  if (SurgeCacheSlots(tap) > 0)
+    return kNewcomerReserve + part(SurgeCacheSlots(tap) / kSlotsPerNewcomer);
+  if (tap.sample_shift == 0 || tap.source.shape.keys.size() != 1 || OnlyOpens(tap.source.shape))
+    return 0;
+  return kRegionReserve + part(kSurgeReserve * (IsNetworkWide(tap.source) ? 1 : kScopedReserves));
 }
 
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
@@ -131,10 +150,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
     claim.measured |= tap.load.struggled;
-    if (tap.sample_shift > 0 && tap.source.shape.keys.size() == 1 && !OnlyOpens(tap.source.shape)) {
-      claim.reserve =
-          std::max<int64_t>(claim.reserve, kRegionReserve + part(kSurgeReserve, reader.net_share));
-    }
+    claim.reserve = std::max(claim.reserve, ReserveFor(tap, reader.net_share));
     if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
     if (tap.load.struggled || tap.load.rows > 0) claim.worth = kWorthWithRows;
     if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;

@@ -45,6 +45,7 @@ constexpr int64_t kSurgeKeys =
 
 // Floods of opens are the usual attack on many hosts. Victims that share a cell split its seat.
 constexpr int64_t kCellsPerVictim = 5;
+constexpr int64_t kCacheSlotsPerVictim = 8;  // Two victims in one set shut all other pairs out.
 
 constexpr double kFewestSamples = 256;
 constexpr double kVerdictsPerNode = 10;  // In a window.
@@ -68,6 +69,10 @@ constexpr double kSmallSharesOfMirrors = 8;
 constexpr double kLargestAmount = 1 << 28;
 
 int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
+
+bool IsDestination(const std::vector<pipeline::Operand>& operands) {
+  return operands.size() == 1 && Info(operands[0].field).word == kDstWord;
+}
 
 double Thresholds(const Tap& tap) {
   return tap.load.volume * tap.load.cell_share /
@@ -343,10 +348,15 @@ uint32_t PartsFor(const Tap& tap, const Network& network) {
                     spills ? kMostSpillingParts : kMostParts);
 }
 
+int64_t SurgeCacheSlots(const Tap& tap) {
+  const pipeline::Table& shape = tap.source.shape;
+  const bool counts_hosts = IsDestination(shape.keys) && IsDestination(shape.elements);
+  return tap.thinning > 1 && counts_hosts ? kCacheSlotsPerVictim * kSurgeKeys : 0;
+}
+
 int64_t SurgeCells(const Tap& tap) {
   const pipeline::Table& shape = tap.source.shape;
-  const bool by_destination = shape.keys.size() == 1 && Info(shape.keys[0].field).word == kDstWord;
-  if (!by_destination || !IsNetworkWide(tap.source) || tap.load.small ||
+  if (!IsDestination(shape.keys) || !IsNetworkWide(tap.source) || tap.load.small ||
       !shape.zoom_levels.empty()) {
     return 0;
   }

@@ -37,4 +37,7 @@ const Tap* LeaderOf(const PlannedQuery& query);
 // may aim at any of them.
 int64_t SurgeCells(const Tap& tap);
 
+// The same for its cache, which must then hold every victim of a flood at once.
+int64_t SurgeCacheSlots(const Tap& tap);
+
 }  // namespace needlepoint::planning

@@ -9,7 +9,7 @@ namespace {
 // Kept for the all-or-nothing claims, if they can use it.
 constexpr int64_t kWholeClaimsPercent = 40;
 
-constexpr int64_t kReserveDivisor = 6;  // Reserves take at most this part of what is not needed.
+constexpr int64_t kReserveDivisor = 5;  // Reserves take at most this part of what is not needed.
 
 // Claims that rest on measurements have margins, so a pool takes on this many times what it holds.
 constexpr int64_t kMostBookings = 3;

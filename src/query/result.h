@@ -20,6 +20,7 @@ using Row = std::vector<Value>;  // In the order of the columns.
 struct Range {
   std::optional<int64_t> low;
   std::optional<int64_t> high;
+  bool operator==(const Range&) const = default;
 };
 
 enum class Reason : uint8_t {

@@ -8,8 +8,8 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr uint32_t kMaxCandidates = 2 * kMaxParts;
-constexpr int64_t kRoomSteps = 2;       // Room is compared in halves of a node's share.
-constexpr int64_t kWorthwhileGain = 2;  // Each part begins afresh, which has to pay.
+constexpr int64_t kLeastRoomDivisor = 2;  // A peer needs half a node's share.
+constexpr int64_t kWorthwhileGain = 2;    // Each part begins afresh, which has to pay.
 // Of the share: what the answers may take, and how much of that is kept free for them.
 constexpr int64_t kAnswersPercent = 90;
 constexpr int64_t kKeptFraction = 3;
@@ -48,11 +48,11 @@ void Delegation::Advance(const Adopt& adopt) {
   }
 }
 
-// None while answers are awaited. Those with most room come first, and the query's name breaks
-// ties, so that owners who ask at the same moment pick different peers.
+// None while answers are awaited. Those with most room come first. It is compared only in whole
+// shares, and the query's name breaks ties, so that owners who ask at once pick different peers.
 std::optional<std::vector<Delegation::Candidate>> Delegation::Scout() {
   const Timing& timing = context_.timing;
-  const int64_t step = std::max<int64_t>(context_.budget.share() / kRoomSteps, 1);
+  const int64_t share = std::max<int64_t>(context_.budget.share(), kLeastRoomDivisor);
   std::vector<Candidate> candidates;
   bool all_known = true;
   for (uint32_t i = 1; i <= std::min(context_.nodes(), kMaxCandidates); ++i) {
@@ -64,19 +64,19 @@ std::optional<std::vector<Delegation::Candidate>> Delegation::Scout() {
     if (pong == nullptr || !pong->load) continue;
     const Nanos left =
         deadline_ - timing.round_trip - std::max(context_.clock.Trace(), pong->trace);
-    const int64_t room =
-        (left / context_.budget.span() + 1) * context_.budget.share() - *pong->load;
-    if (left > 0 && room >= step) candidates.push_back({node, room});
+    const int64_t room = (left / context_.budget.span() + 1) * share - *pong->load;
+    if (left > 0 && room >= share / kLeastRoomDivisor) candidates.push_back({node, room});
   }
   const bool waited = context_.environment.Now() - scouting_since_ >= timing.round_trip;
   if (!all_known && (context_.cluster.unpaced || !waited)) return std::nullopt;
   std::ranges::stable_sort(candidates, std::greater(),
-                           [step](const Candidate& one) { return (one.room - 1) / step; });
+                           [share](const Candidate& one) { return (one.room - 1) / share; });
   return candidates;
 }
 
 void Delegation::Place(std::vector<Candidate> candidates) {
   const std::vector<pipeline::Slices> parts = std::exchange(unplaced_, {});
+  const bool has_others = answer_tuples_ == 0 && candidates.size() >= 2 * parts.size();
   candidates.resize(std::min(candidates.size(), parts.size()));
   int64_t room = 0;
   for (const Candidate& candidate : candidates) room += candidate.room;
@@ -95,7 +95,8 @@ void Delegation::Place(std::vector<Candidate> candidates) {
                                .window = debt_.window,
                                .plans = debt_.guard,
                                .from = context_.clock.Trace(),
-                               .deadline = deadline_};
+                               .deadline = deadline_,
+                               .has_others = has_others};
     for (size_t part = i; part < parts.size(); part += candidates.size()) {
       request.slices |= parts[part];
     }

@@ -8,12 +8,18 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int64_t kFreshFraction = 4;  // Of the share.
+constexpr int64_t kComfortableParts = 2;
 
 }  // namespace
 
 void PartRunner::Receive(uint32_t owner, messages::Delegate request) {
-  Part& part = parts_[owner];
-  if (part.request.id != request.id) part = {std::move(request), context_.clock.Awake()};
+  const auto held = parts_.find(owner);
+  if (held != parts_.end() && held->second.request.id == request.id) return;
+  if (held != parts_.end()) parts_.erase(held);
+  // Owners that ask at the same moment all see this node idle.
+  if (!request.has_others || Unfinished() < kComfortableParts) {
+    parts_[owner] = {std::move(request), context_.clock.Awake()};
+  }
   context_.wake();
 }
 

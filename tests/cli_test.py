@@ -241,7 +241,7 @@ class StandingClusterTest(ClusterTestCase):
     def test_a_typed_cluster_beats_one_in_the_environment(self):
         self.succeed("up", "--scenario", DEMO)
         api = self.processes("planner")[0]["api"]
-        with mock.patch.dict(os.environ, NEEDLEPOINT_API=api):
+        with mock.patch.dict(os.environ, NEEDLEPOINT_API=f"http://{api}/"):
             elsewhere = needlepoint("query", "rm", "syn_flood", "--dir", self.folder / "lab")
             self.assertIn("there is no cluster", elsewhere.stderr)
             self.assertIn("syn_flood", needlepoint("query", "ls").stdout)

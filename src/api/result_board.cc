@@ -9,15 +9,21 @@
 namespace needlepoint::api {
 namespace {
 
+// Ranks the rows in place: this runs on the planner's loop, and there may be 100,000.
 std::vector<ResultBoard::Row> LargestRows(const planner::ResultView& result) {
-  std::vector<ResultBoard::Row> rows;
-  for (const Json& row : result.rows()) rows.push_back({result.KeyOf(row), result.ValuesOf(row)});
-  const auto kept = rows.begin() + std::min<ptrdiff_t>(std::ssize(rows), kMaxMetricRowsPerQuery);
-  std::partial_sort(rows.begin(), kept, rows.end(), [](const auto& a, const auto& b) {
-    return a.values.empty() || b.values.empty() ? a.key < b.key
-                                                : a.values.front() > b.values.front();
+  if (result.rows().empty()) return {};
+  const Json values = result.ValuesOf(result.rows().front());
+  std::vector<const Json*> rows;
+  for (const Json& row : result.rows()) rows.push_back(&row);
+  const size_t kept = std::min<size_t>(rows.size(), kMaxMetricRowsPerQuery);
+  std::ranges::partial_sort(rows, rows.begin() + kept, [&](const Json* a, const Json* b) {
+    if (values.empty()) return *a < *b;
+    return a->value(values.begin().key(), Json()) > b->value(values.begin().key(), Json());
   });
-  return {rows.begin(), kept};
+  rows.resize(kept);
+  std::vector<ResultBoard::Row> largest;
+  for (const Json* row : rows) largest.push_back({result.KeyOf(*row), result.ValuesOf(*row)});
+  return largest;
 }
 
 }  // namespace

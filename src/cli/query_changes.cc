@@ -172,7 +172,10 @@ absl::Status RunQuery(const ChangeOptions& options) {
   return PrintLog(
       options.remote, "results",
       {{"query", name}, {"from", std::to_string(answer.verdicts.at(0).first_window)}},
-      [&](const std::string&) { return ++printed == request.windows; },
+      [&](const std::string&) {
+        gone_from.reset();  // A slow reader, such as a pager, does not make the next one overdue.
+        return ++printed == request.windows;
+      },
       [&] { return CheckStillOwed(*client, name, gone_from); });
 }
 

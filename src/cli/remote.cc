@@ -1,6 +1,7 @@
 #include "cli/remote.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <cstdlib>
 
@@ -15,6 +16,12 @@ constexpr double kMaxTimeoutSeconds = 3'600;
 std::string Variable(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
+}
+
+// Also as the URL that `up` prints. The credentials decide on TLS.
+absl::StatusOr<net::Address> ParseApiAddress(absl::string_view text) {
+  for (const char* scheme : {"http://", "https://"}) text = absl::StripPrefix(text, scheme);
+  return net::Address::Parse(std::string(absl::StripSuffix(text, "/")));
 }
 
 absl::StatusOr<api::Endpoint> FindEndpoint(Remote remote) {
@@ -33,8 +40,7 @@ absl::StatusOr<api::Endpoint> FindEndpoint(Remote remote) {
     if (local || endpoint.credentials.empty()) endpoint.credentials = cluster.credentials;
   }
   for (const auto address : absl::StrSplit(remote.addresses, ',', absl::SkipEmpty())) {
-    NP_ASSIGN_OR_RETURN(endpoint.addresses.emplace_back(),
-                        net::Address::Parse(std::string(address)));
+    NP_ASSIGN_OR_RETURN(endpoint.addresses.emplace_back(), ParseApiAddress(address));
   }
   if (!remote.credentials.empty()) endpoint.credentials = remote.credentials;
   return endpoint;

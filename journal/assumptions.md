@@ -38,7 +38,8 @@ quarter of it. A webhook's `Host` header no longer gains the default port.
 
 - Any user of a machine could change a local cluster's queries, or talk to its nodes as a switch. TLS and
   tokens on loopback would have put a login before the demo's web page, so the kernel is asked who owns
-  the other socket. Other users may still read, since a browser or Prometheus often runs as one.
+  the other socket. At first they could still read, since a browser or Prometheus often runs as one; see
+  [the third reading](#a-third-reading).
 - The cluster file was readable by all, with webhook URLs in it. With webhooks it is now private.
 - Left as they are: `--trust-disk`, `--start-alone`, `--purge`, `--prune` and `drain` must be asked for,
   and only `run` skips syncing.
@@ -91,8 +92,8 @@ preloaded library, and has no test.
 With under 192 MB free, `run` waited for ever, saying that the store refused connections. It now says why,
 and stops.
 
-Left as they are: other local users may read a local cluster's API; a capture that is cut short is refused,
-not half read; and a replay posts to its webhooks, now with a warning.
+Left as they are: a capture that is cut short is refused, not half read, and a
+replay posts to its webhooks, now with a warning.
 
 Nothing new was found in our side of etcd, pcapng or Prometheus (`promtool check metrics` is silent).
 
@@ -100,3 +101,23 @@ The systemd units ran in a Debian 12 container from the `.deb`, with a switch on
 counted, and killed nodes came back. The manual lacked the `chown`, and removing the package left the nodes
 running. Grafana is in neither Debian nor the conda-forge mirror at hand, so the dashboard has never been
 opened in it. Each of its 17 expressions gave data in a real Prometheus.
+
+## A third reading
+
+Other local users could read a local cluster's queries and results. TLS and tokens for all would have broken
+every documented `curl` and put a login before the demo; refusing other users outright would have shut out a
+packaged Prometheus, which has a user of its own. The folder of etcd's certificates already held two unused
+tokens, so those are now asked of other users alone. Three smaller doors were closed with it: logs were
+readable by all, all local users shared one request rate, and a node would talk to whoever held the port of a
+peer that was down. The commands still would: they do not ask who owns a dead planner's port.
+
+| we assumed | in fact | now |
+|---|---|---|
+| A retry loop ends when the event loop is stopped. | A failed write of the results has the same status code as a store that is away. `run --out /dev/full` spun in 2 of 3 tries, and one was still at it after 60 s. | The loop asks whether it was stopped. |
+| What is not a capture does not matter. | A `.tar.gz`, a `.cap.zst` or a subfolder was passed over in silence. | A warning. An error would refuse every folder with a README. |
+| A reader keeps up with `query run`. | Behind a slow one, old heartbeats made the next result seem overdue. | Each result starts the wait again. |
+| A result is small beside a window. | `query run -e packets` on the demo gives 20 MB lines, 5 to 6 s after the close, and cost each planner about 1.5 s of CPU. | The metrics no longer copy every row. The planner still parses the line on its event loop. |
+| A replay of small-storm was slower than at `baseline` because of a wait on the control path. | It waits for one planner, which lays the program out once or twice a window. Half of that went into trying all 4,096 TCP flag values for each rule, again for each prefix. | Only the values under the rule's mask are tried. |
+
+26 unusual queries on 22 public captures at once gave 40,508 results, all exact and right. Ctrl-C at six
+moments of `run`, `demo` and a first `up` left no process or temporary folder.

@@ -54,6 +54,7 @@ TEST_F(Simulation, CatchesSpillsThatFloodAStreamNode) {
   const Tamper switches_send_every_spill = [](const History&, Nanos, messages::Message& message) {
     auto* pull = std::get_if<messages::Pull>(&message);
     if (pull == nullptr) return;
+    pull->max_tuples = messages::Pull{}.max_tuples;
     for (pipeline::Ask& ask : pull->asks) {
       ask.limit = 1'000'000;
       ask.fetches.push_back({.limit = ask.limit});

@@ -46,6 +46,9 @@ json ToJson(const Operation& operation) {
   range.update({{"limit", std::to_string(operation.limit)}, {"keys_only", operation.keys_only}});
   // Any explicit order makes etcd read the whole range before it applies the limit.
   if (operation.descending) range["sort_order"] = "DESCEND";
+  if (operation.modified_after > 0) {
+    range["min_mod_revision"] = std::to_string(operation.modified_after + 1);
+  }
   return {{"request_range", range}};
 }
 

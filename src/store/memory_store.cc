@@ -108,6 +108,7 @@ std::vector<Entry> MemoryDatabase::Get(const Operation& operation) const {
   const auto selected = Select(operation.range);
   for (auto low = selected.begin(), high = selected.end(); low != high;) {
     const Entry& entry = (operation.descending ? --high : low++)->second;
+    if (entry.modified <= operation.modified_after) continue;
     found.push_back({entry.key, operation.keys_only ? "" : entry.value, entry.modified});
     if (std::ssize(found) == operation.limit) break;
   }

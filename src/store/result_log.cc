@@ -118,8 +118,10 @@ Operation CursorRead(const std::string& query) { return Get({CursorKey(query)});
 
 absl::StatusOr<Cursor> DecodeCursor(const Entry& entry) { return DecodeValue<Cursor>(entry); }
 
-std::vector<Operation> CursorReads() {
-  return {kFloor.Read(), Get(PrefixRange(kCursorPrefix)), kSettled.Read()};
+std::vector<Operation> CursorReads(Revision known) {
+  return {kFloor.Read(),
+          {.range = PrefixRange(kCursorPrefix), .modified_after = known},
+          kSettled.Read()};
 }
 
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {

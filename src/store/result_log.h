@@ -83,8 +83,9 @@ inline constexpr WindowMark kSettled{"settled"};
 
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry);
 
-// The reads that can start a transaction's branch, and what they found there.
-std::vector<Operation> CursorReads();
+// The reads that can start a transaction's branch, and what they found there. They leave out
+// the cursors that have not moved since revision `known`.
+std::vector<Operation> CursorReads(Revision known = 0);
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result);
 Operation CursorRead(const std::string& query);
 absl::StatusOr<Cursor> DecodeCursor(const Entry& entry);

@@ -62,6 +62,14 @@ TEST_F(ResultLog, OnlyOneOfTwoRivalsCommits) {
   EXPECT_TRUE(absl::IsNotFound(Lookup("q", 7).status()));
 }
 
+TEST_F(ResultLog, ALaterReadingLeavesOutTheCursorsThatHaveNotMoved) {
+  Append("still", 1, 2);
+  const Revision known = Read().revision;
+  Append("moved", 1, 1);
+  const Cursors later = *DecodeCursors(*database_.Apply({.then = CursorReads(known)}));
+  EXPECT_THAT(later.by_query, ElementsAre(testing::Key("moved")));
+}
+
 TEST_F(ResultLog, DeletionKeepsRunningCursorsAndFencesSleepers) {
   const Cursors asleep = Read();
   Append("ended", 1, 2);

@@ -44,6 +44,7 @@ struct Operation {
   int64_t limit = 0;  // kGet; 0 is none.
   bool keys_only = false;
   bool descending = false;
+  Revision modified_after = 0;  // kGet leaves out the other keys.
 };
 
 struct Txn {

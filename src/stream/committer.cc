@@ -101,7 +101,7 @@ void Committer::Send(Batch batch) {
   if (book_.settled() >= book_.cursors().settled + kSettledMarkStride) {
     batch.txn.then.push_back(store::kSettled.Put(book_.settled()));
   }
-  batch.txn.otherwise = store::CursorReads();
+  batch.txn.otherwise = store::CursorReads(book_.cursors().revision);
   ++in_flight_;
   book_.Run(std::move(batch.txn), [this, moves = std::move(batch.moves)](const auto& result) {
     --in_flight_;

@@ -122,6 +122,7 @@ bool DebtBook::Merge(const store::TxnResult& reading) {
   cursors_.floor = read->floor;
   cursors_.settled = read->settled;
   for (const auto& [query, cursor] : read->by_query) Move(query, cursor, false);
+  // If one of these is still stored, a commit fails on it, and the doubt has all of them read.
   std::erase_if(cursors_.by_query, [&](const auto& entry) {
     return entry.second.last < read->floor && !read->by_query.contains(entry.first);
   });
@@ -190,9 +191,10 @@ void DebtBook::PollIfDue(Window closed) {
 
 void DebtBook::ReadAll(Window closed) {
   reading_ = true;
-  doubted_ = false;
   verified_ = -1;
-  const store::Txn txn = {{plans_.Guard(closed)}, store::CursorReads(), store::CursorReads()};
+  const std::vector<store::Operation> reads =
+      store::CursorReads(std::exchange(doubted_, false) ? 0 : cursors_.revision);
+  const store::Txn txn = {{plans_.Guard(closed)}, reads, reads};
   Run(txn, [this, closed, asked = context_.clock.Trace(),
             guard = txn.conditions[0].revision](absl::StatusOr<store::TxnResult> result) {
     reading_ = false;

@@ -84,7 +84,7 @@ class DebtBook {
   bool StoreWorks() const { return store_works_; }
   Nanos LastStoreTrouble() const { return last_trouble_; }
 
-  // Takes in a reading of all the cursors; returns whether it was readable.
+  // Takes in a reading of all the cursors that have moved; returns whether it was readable.
   bool Merge(const store::TxnResult& reading);
   void NoteCommit(const std::string& query, const store::Cursor& cursor);
 

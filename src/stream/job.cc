@@ -89,13 +89,14 @@ void Job::Advance() {
 }
 
 void Job::DropStragglers() {
+  const Nanos awake = context_.clock.Awake();
   std::vector<uint32_t> stragglers;
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     const Question& question = questions_[index];
     if (!question.Open() || question.given_up) continue;
     if (contacts_.puller.Silent(index)) {
       GiveUp(index);
-    } else if (IsStraggler(question)) {
+    } else if (IsStraggler(question, awake)) {
       stragglers.push_back(index);
     } else {
       return;
@@ -274,15 +275,15 @@ bool Job::CheckCutOff() {
   return cut_off_;
 }
 
-bool Job::IsStraggler(const Question& question) const {
+bool Job::IsStraggler(const Question& question, Nanos awake) const {
   const std::optional<Nanos>& sent = question.errand->first_sent;
-  return !context_.cluster.unpaced && sent &&
-         context_.clock.Awake() - *sent >= context_.timing.straggler_wait;
+  return !context_.cluster.unpaced && sent && awake - *sent >= context_.timing.straggler_wait;
 }
 
 bool Job::LacksMostSwitches() const {
+  const Nanos awake = context_.clock.Awake();
   const auto lacking = std::ranges::count_if(questions_, [&](const Question& question) {
-    return question.Open() && (question.given_up || IsStraggler(question));
+    return question.Open() && (question.given_up || IsStraggler(question, awake));
   });
   if (lacking == 0) return false;
   return !contacts_.puller.ReachesMostSwitches() ||

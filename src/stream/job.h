@@ -85,7 +85,7 @@ class Job {
   Nanos DeadlineFromNow() const;
   bool IsHeavy() const;
   bool Expects(uint32_t switch_index) const;
-  bool IsStraggler(const Question& question) const;
+  bool IsStraggler(const Question& question, Nanos awake) const;
   bool LacksMostSwitches() const;
   int64_t InFlight() const;
   int64_t Booking(int64_t wanted) const;

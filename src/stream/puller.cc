@@ -11,6 +11,8 @@ constexpr int kRememberedLives = 4;
 // A report must fit in one message. The first does with ordinary packets, the second with any.
 constexpr int64_t kMaxPullTuples = 30'000;
 constexpr int64_t kSafePullTuples = 512;
+// In a probe interval. When all switches are slow, probing them all would only slow them more.
+constexpr int64_t kMostVainProbes = 32;
 
 int64_t RoundUp(double tuples) { return static_cast<int64_t>(std::ceil(tuples)); }
 
@@ -66,8 +68,25 @@ void Puller::Flush() {
       first_in_turn_ = index;
     }
   }
-  for (uint32_t index = 0; index < links_.size() && context_.budget.Available() > 0; ++index) {
-    if (NeedsProbe(links_[index])) Probe(index);
+  SendProbes();
+}
+
+void Puller::SendProbes() {
+  const Nanos awake = context_.clock.Awake();
+  const Nanos interval = context_.cluster.unpaced ? kSecond : context_.timing.probe_interval;
+  const uint32_t first = first_to_probe_;
+  for (uint32_t turn = 0; turn < links_.size(); ++turn) {
+    const uint32_t index = (first + turn) % links_.size();
+    const Link& link = links_[index];
+    if (link.last_sent && awake - *link.last_sent < interval) continue;
+    // Whether one switch is down or this node is cut off shows only by asking the others.
+    const bool untried = lapse_ && link.last_sent <= lapse_;
+    if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < kMostVainProbes)) continue;
+    if (context_.budget.Available() <= 0) return;
+    Probe(index);
+    if (untried) continue;
+    vain_probes_.Add(1, awake + interval);
+    first_to_probe_ = index + 1;
   }
 }
 
@@ -102,11 +121,7 @@ bool Puller::SendErrands(uint32_t switch_index, int64_t slack) {
 }
 
 bool Puller::NeedsProbe(const Link& link) const {
-  const Nanos interval = context_.cluster.unpaced ? kSecond : context_.timing.probe_interval;
-  if (link.last_sent && context_.clock.Awake() - *link.last_sent < interval) return false;
-  // Whether one switch is down or this node is cut off shows only by asking the others.
-  const bool untried = lapse_ && link.last_sent <= lapse_;
-  return link.unanswered_since || untried || context_.clock.InDoubt() ||
+  return link.unanswered_since || context_.clock.InDoubt() ||
          std::ranges::any_of(link.errands, [](const auto& e) { return e.lock()->pull != 0; });
 }
 
@@ -144,7 +159,7 @@ void Puller::Tick() {
   }
   if (context_.cluster.unpaced) return;
   for (Link& link : links_) {
-    if (Overdue(link)) lapse_ = std::max(lapse_, link.unanswered_since);
+    if (Overdue(link, awake)) lapse_ = std::max(lapse_, link.unanswered_since);
     link.silent =
         link.unanswered_since && awake - *link.unanswered_since > context_.timing.silent_after;
   }
@@ -166,7 +181,10 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
   if (sent.window > 0 || link.errands.empty()) {
-    if (Overdue(link) && !ReachesMostSwitches()) ForgiveSilence();
+    if (Overdue(link, context_.clock.Awake()) && !ReachesMostSwitches()) ForgiveSilence();
+    // The probe has ended a silence, and others may too.
+    if (sent.parts.empty() && link.unanswered_since.value_or(kNever) < sent.awake)
+      vain_probes_ = {};
     link.unanswered_since.reset();
     link.silent = false;
   }
@@ -228,9 +246,8 @@ int64_t Puller::Backlog() const {
   return tuples;
 }
 
-bool Puller::Overdue(const Link& link) const {
-  return link.unanswered_since &&
-         context_.clock.Awake() - *link.unanswered_since > context_.timing.straggler_wait;
+bool Puller::Overdue(const Link& link, Nanos awake) const {
+  return link.unanswered_since && awake - *link.unanswered_since > context_.timing.straggler_wait;
 }
 
 // When most switches were silent and one comes back, the fault was probably this node's.
@@ -242,8 +259,9 @@ void Puller::ForgiveSilence() {
 }
 
 bool Puller::ReachesMostSwitches() const {
+  const Nanos awake = context_.clock.Awake();
   const auto overdue =
-      std::ranges::count_if(links_, [&](const Link& link) { return Overdue(link); });
+      std::ranges::count_if(links_, [&](const Link& link) { return Overdue(link, awake); });
   return 2 * overdue <= std::ssize(links_);
 }
 

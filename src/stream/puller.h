@@ -74,9 +74,10 @@ class Puller {
     std::vector<Part> parts;
   };
 
-  bool Overdue(const Link& link) const;
+  bool Overdue(const Link& link, Nanos awake) const;
   void ForgiveSilence();
   bool SendErrands(uint32_t switch_index, int64_t slack);
+  void SendProbes();
   bool NeedsProbe(const Link& link) const;
   void Probe(uint32_t switch_index);
   void Send(Sent sent, std::vector<pipeline::Ask> asks);
@@ -88,6 +89,8 @@ class Puller {
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
   uint64_t next_id_;
   uint32_t first_in_turn_ = 0;
+  uint32_t first_to_probe_ = 0;
+  SlidingSum vain_probes_;  // Since one last ended a silence.
 };
 
 }  // namespace needlepoint::stream

@@ -297,6 +297,21 @@ TEST_F(StreamNodeTest, OverbookedQueriesThatAllGetAnswersStayWithinTheShare) {
   EXPECT_LE(PeakIntake(0), 3'100);
 }
 
+TEST_F(StreamNodeTest, FewSwitchesAreProbedWhenAllAreSlowButAllWhenAsksAreLost) {
+  Publish(kFirst + 1, {Query("a", 0, 1)});
+  Launch(1, 400);
+  time_.RunUntil(Close(kFirst + 1) - kSecond);
+  for (FakeSwitch& fake : switches_) fake = {.slowness = 450 * kMillisecond};
+  time_.RunUntil(Close(kFirst + 2) - kSecond);
+  EXPECT_LT(std::ranges::count_if(switches_, [](const auto& fake) { return fake.pulls > 1; }), 100);
+  for (FakeSwitch& fake : switches_) fake = {.loses_asks_until = Close(kFirst + 2)};
+  time_.RunUntil(Close(kFirst + 3) - kSecond);
+  const std::vector<Delivery> results = Results("a");
+  ASSERT_EQ(results.size(), 2);
+  EXPECT_TRUE(results[0].exact && results[1].exact);
+  EXPECT_LT(results[1].delay, 1'500 * kMillisecond);
+}
+
 TEST_F(StreamNodeTest, ANameThatMovesGoesAndComesBackKeepsItsOrder) {
   planning::PlannedQuery again = Query("a", 2);
   again.version = 2;

@@ -68,19 +68,26 @@ class Emulator final : public DataPlane {
     focus_.push_back(focus);
   }
 
-  void Begin(Window window) override {
+  void Prepare() override {
     // Before its first program runs, a switch has all the time that it needs to write entries.
     const bool running = layout_ != nullptr && !layout_->tables.empty();
-    int64_t writes = running ? PerWindow(limits_.entry_writes_per_second, window_length_) : kNever;
+    if (!writes_left_) {
+      writes_left_ = running ? PerWindow(limits_.entry_writes_per_second, window_length_) : kNever;
+    }
     if (staged_ != nullptr) {
-      writes -= usage_.fixed_entries;
-      Load(std::exchange(staged_, nullptr));
+      *writes_left_ -= usage_.fixed_entries;
+      prepared_ = std::exchange(staged_, nullptr);
+      taps_.Adopt(prepared_);
     }
     for (const Focus& focus : std::exchange(focus_, {})) taps_.Apply(focus);
-    const std::vector<std::shared_ptr<const Refinement>> refinements = taps_.Refine(writes);
-    for (size_t t = 0; t < states_.size(); ++t) {
-      states_[t].Begin(refinements[t], window);
-    }
+    *writes_left_ -= taps_.Refine(*writes_left_);
+  }
+
+  void Begin(Window window) override {
+    Prepare();
+    writes_left_.reset();
+    if (prepared_ != nullptr) Load(std::exchange(prepared_, nullptr));
+    for (size_t t = 0; t < states_.size(); ++t) states_[t].Begin(taps_.refinement(t), window);
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
     for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
     const int64_t spare_bytes = limits_.agent_memory_bytes / kSnapshotsHeld - usage_.snapshot_bytes;
@@ -122,7 +129,6 @@ class Emulator final : public DataPlane {
     for (Worker& worker : workers_) worker.kernels.clear();
     states_.clear();
     layout_ = std::move(layout);
-    taps_.Adopt(layout_);
     size_t bytes = 0;
     size_t update_words = 0;
     for (const TableLayout& table : layout_->tables) {
@@ -153,6 +159,8 @@ class Emulator final : public DataPlane {
   ProgramUsage usage_;  // Of the program that was installed last.
   std::deque<Focus> focus_;
   Taps taps_;
+  std::shared_ptr<const ProgramLayout> prepared_;  // The taps have it, but it does not run yet.
+  std::optional<int64_t> writes_left_;             // For the next Begin, once any are prepared.
 
   std::shared_ptr<const ProgramLayout> layout_;
   std::optional<RegisterMemory> memory_;

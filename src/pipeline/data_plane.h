@@ -40,6 +40,10 @@ class DataPlane {
   // Takes effect at the next Begin, as far as the rate of table writes allows.
   virtual void Apply(const Focus& focus) = 0;
 
+  // Does ahead what the next Begin would do for the program and the focus so far. The open window
+  // is not affected.
+  virtual void Prepare() = 0;
+
   virtual void Begin(Window window) = 0;
   virtual void Process(const PacketBatch& batch, int worker = 0) = 0;
   virtual std::unique_ptr<Snapshot> Seal() = 0;

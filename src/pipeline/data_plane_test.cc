@@ -349,6 +349,16 @@ TEST_F(DataPlaneTest, PinsWaitForTheRateOfTableWrites) {
   EXPECT_THAT(PinnedOf({1, 2, 3, 4}), UnorderedElementsAre(1, 2, 3, 4));
 }
 
+TEST_F(DataPlaneTest, PreparingAheadBuysNoMoreTableWrites) {
+  limits_.entry_writes_per_second = 1;
+  CountHosts({.pins = 9});
+  EXPECT_THAT(PinnedOf({1}), IsEmpty());
+  plane_->Apply({0, {{1}, {2}}});
+  plane_->Prepare();
+  plane_->Apply({0, {{3}, {4}}});
+  EXPECT_THAT(PinnedOf({1, 2, 3, 4}), UnorderedElementsAre(1, 2, 3));
+}
+
 TEST_F(DataPlaneTest, ZoomsWhileThereAreCellsForIt) {
   Program program = ProgramOf({CountBy({{Field::kIpDst}}, {.cells = 3 * 256})});
   program.tables[0].zoom_levels = {8, 16, 24};

@@ -89,7 +89,7 @@ void Taps::MarkStale(const Tap& tap) {
   for (const View* view : tap.views) refinements_[view->table] = nullptr;
 }
 
-void Taps::Write(int64_t writes) {
+int64_t Taps::Write(int64_t writes) {
   std::vector<Ranked<std::pair<Tap*, bool*>>> unwritten;
   for (auto& [id, tap] : taps_) {
     const auto collect = [&, &tap = tap](auto& wishes) {
@@ -109,6 +109,7 @@ void Taps::Write(int64_t writes) {
     MarkStale(*wish.what.first);
     *wish.what.second = true;
   }
+  return std::ssize(unwritten);
 }
 
 std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
@@ -134,12 +135,12 @@ std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
   return std::make_shared<Refinement>(layout, Unranked(pins), Unranked(zooms));
 }
 
-std::vector<std::shared_ptr<const Refinement>> Taps::Refine(int64_t writes) {
-  if (has_unwritten_) Write(writes);
+int64_t Taps::Refine(int64_t writes) {
+  const int64_t written = has_unwritten_ ? Write(writes) : 0;
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
     if (refinements_[table] == nullptr) refinements_[table] = Build(table);
   }
-  return refinements_;
+  return written;
 }
 
 }  // namespace needlepoint::pipeline

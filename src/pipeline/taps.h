@@ -19,8 +19,13 @@ class Taps {
   void Apply(const Focus& focus);
 
   // Writes up to `writes` new table entries, each tap's most wanted first. The rest wait.
-  // Returns each table's refinement.
-  std::vector<std::shared_ptr<const Refinement>> Refine(int64_t writes);
+  // Returns how many it wrote.
+  int64_t Refine(int64_t writes);
+
+  // As the last Refine left it.
+  const std::shared_ptr<const Refinement>& refinement(size_t table) const {
+    return refinements_[table];
+  }
 
  private:
   template <typename T>
@@ -38,7 +43,7 @@ class Taps {
 
   void Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Prefix>& zooms);
   void MarkStale(const Tap& tap);
-  void Write(int64_t writes);
+  int64_t Write(int64_t writes);
   std::shared_ptr<const Refinement> Build(uint32_t table) const;
 
   std::shared_ptr<const ProgramLayout> layout_;

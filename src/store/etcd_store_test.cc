@@ -79,9 +79,12 @@ TEST_F(EtcdStoreTest, ReadsRangesOfAnyBytes) {
   Create("a/2");
   Create("b");
   const KeyRange range = PrefixRange("a/");
-  const TxnResult read =
-      *Run({.then = {Get(range), GetLast(range), GetKeys(range, 1), Get({"c"})}});
-  ASSERT_EQ(read.entries.size(), 4);
+  const TxnResult read = *Run({.then = {Get(range),
+                                        GetLast(range),
+                                        GetKeys(range, 1),
+                                        Get({"c"}),
+                                        {.range = range, .modified_after = first}}});
+  ASSERT_EQ(read.entries.size(), 5);
   ASSERT_EQ(read.entries[0].size(), 2);
   EXPECT_EQ(read.entries[0][0].value, binary);
   EXPECT_EQ(read.entries[0][0].modified, first);
@@ -89,6 +92,8 @@ TEST_F(EtcdStoreTest, ReadsRangesOfAnyBytes) {
   ASSERT_EQ(read.entries[2].size(), 1);
   EXPECT_EQ(read.entries[2][0].value, "");
   EXPECT_TRUE(read.entries[3].empty());
+  ASSERT_EQ(read.entries[4].size(), 1);
+  EXPECT_EQ(read.entries[4][0].key, "a/2");
 }
 
 TEST_F(EtcdStoreTest, AConditionMustHoldForTheWholeRange) {

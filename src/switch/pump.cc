@@ -74,15 +74,17 @@ bool Pump::CanReopen() const { return shared_->reopen != nullptr; }
 
 int64_t Pump::packets() const { return shared_->packets; }
 
-void Pump::Begin(Opening opening, std::function<void(absl::Status)> done) {
+void Pump::Prepare(Change change, std::optional<Opening> opening,
+                   std::function<void(absl::Status)> done) {
   auto installed = std::make_shared<absl::Status>();
   environment_.Offload(
-      [shared = shared_, installed, opening = std::move(opening)] {
-        if (opening.reopen) shared->Reopen();
-        for (const auto& lane : shared->lanes) lane->SkipTo(opening.from);
-        if (opening.program) *installed = shared->plane->Install(opening.program);
-        for (const pipeline::Focus& focus : opening.focus) shared->plane->Apply(focus);
-        shared->plane->Begin(opening.window);
+      [shared = shared_, installed, change = std::move(change), opening] {
+        if (change.program) *installed = shared->plane->Install(change.program);
+        for (const pipeline::Focus& focus : change.focus) shared->plane->Apply(focus);
+        if (!opening) return shared->plane->Prepare();
+        if (opening->reopen) shared->Reopen();
+        for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
+        shared->plane->Begin(opening->window);
       },
       [installed, done = std::move(done)] { done(*installed); });
 }

@@ -17,12 +17,14 @@ using OpenLanes = std::function<absl::StatusOr<Lanes>()>;
 // One step at a time: call the next only after the last one's `done`.
 class Pump {
  public:
+  struct Change {
+    std::shared_ptr<const pipeline::Program> program;  // Null keeps the last one.
+    std::vector<pipeline::Focus> focus;
+  };
   struct Opening {
     Window window = 0;
     Nanos from = 0;  // Earlier packets are discarded.
     bool reopen = false;
-    std::shared_ptr<const pipeline::Program> program;  // Null keeps the running one.
-    std::vector<pipeline::Focus> focus;
   };
   struct Slice {
     absl::Status status;  // After an error, each slice has it until the lanes are reopened.
@@ -37,8 +39,10 @@ class Pump {
   bool CanReopen() const;
   int64_t packets() const;
 
-  // `done` is told why, if the program was refused; the running one then stays.
-  void Begin(Opening opening, std::function<void(absl::Status)> done);
+  // Makes the change for the next window, and then opens that if there is an `opening`. `done` is
+  // told why, if the program was refused; the last one then stays.
+  void Prepare(Change change, std::optional<Opening> opening,
+               std::function<void(absl::Status)> done);
   void Run(Nanos until, std::function<void(Slice)> done);
   void Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done);
 

@@ -17,6 +17,9 @@ constexpr int64_t kMostSlicesAtOnce = 10;
 // Waking up costs as much as a thousand packets, so light traffic that can wait is read less often.
 constexpr int64_t kPacketsWorthWaking = 20'000;
 constexpr int64_t kSlicesToAwaitPlan = 10;
+// The next window's tables take longer to build than a seal and its answers, so they are built in
+// this last part of a window, when nobody waits for the switch.
+constexpr int64_t kPreparingFraction = 10;
 constexpr Nanos kStoreRetryDelay = 10 * kMillisecond;
 constexpr Window kWindowsAheadToRewind = 3;
 constexpr size_t kMaxFocusMessages = 4'096;
@@ -146,8 +149,12 @@ void SwitchNode::StepOnClock() {
   }
   if (open_) {
     const Nanos end = StartOf(window_ + 1);
+    const Nanos prepare_at = end - length / kPreparingFraction;
+    if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
+      return Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
+    }
     const Nanos stride = std::clamp(open_->stride, slice, kMostSlicesAtOnce * slice);
-    const Nanos due = std::min(next_packet + stride, end);
+    const Nanos due = std::min(next_packet + stride, open_->next_prepared ? end : prepare_at);
     if (now < due) return StepAfter(std::min(due - now, stride));
     return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
   }
@@ -187,10 +194,10 @@ void SwitchNode::ConfirmPlans() {
              });
 }
 
-std::vector<pipeline::Focus> SwitchNode::TakeFocus() {
+std::vector<pipeline::Focus> SwitchNode::TakeFocus(Window window) {
   std::vector<pipeline::Focus> due;
   for (messages::Committed& committed : std::exchange(focus_, {})) {
-    if (committed.focus_from <= window_) {
+    if (committed.focus_from <= window) {
       std::ranges::move(committed.focus, std::back_inserter(due));
     } else {
       focus_.push_back(std::move(committed));
@@ -200,20 +207,26 @@ std::vector<pipeline::Focus> SwitchNode::TakeFocus() {
 }
 
 void SwitchNode::Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan) {
-  Pump::Opening opening{window_, from, std::exchange(must_reopen_, false), nullptr, TakeFocus()};
+  const Pump::Opening opening{window_, from, std::exchange(must_reopen_, false)};
   if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
-  const bool changes = std::exchange(offered_, plan) != plan && plan != nullptr;
-  if (changes) opening.program = {plan, &plan->program};
   plans_.ForgetBefore(window_);
   open_ = {from, packets()};
-  pump_.Begin(std::move(opening), [this, changes](const absl::Status& installed) {
+  Prepare(window_, plan, opening);
+}
+
+void SwitchNode::Prepare(Window window, const std::shared_ptr<const planning::Plan>& plan,
+                         std::optional<Pump::Opening> opening) {
+  Pump::Change change{.focus = TakeFocus(window)};
+  const bool changes = plan != nullptr && std::exchange(offered_, plan) != plan;
+  if (changes) change.program = {plan, &plan->program};
+  pump_.Prepare(std::move(change), opening, [=, this](const absl::Status& installed) {
     if (!installed.ok()) {
       spdlog::error("refusing the plan from window {}: {}", offered_->from,
                     std::string(installed.message()));
     } else if (changes) {
-      plan_from_ = offered_->from;
-      read_time_ = ReadTime(offered_->program, cluster_.config.limits);
+      installed_ = {offered_->from, ReadTime(offered_->program, cluster_.config.limits)};
     }
+    if (opening) running_ = installed_;
     Step();
   });
 }
@@ -238,26 +251,26 @@ void SwitchNode::Run(Nanos until) {
 }
 
 void SwitchNode::Seal(Window next) {
-  pump_.Seal(
-      [this, next, swapped = environment_.Now()](std::unique_ptr<pipeline::Snapshot> sealed) {
-        const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
-        if (!whole) sealed->MarkPartial();
-        const Nanos now = environment_.Now();
-        if (!cluster_.unpaced) {
-          spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
-                        packets() - open_->packets_before, whole ? "" : " (partial)",
-                        (now - StartOf(window_ + 1)) / kMillisecond);
-        }
-        const Nanos still_reading =
-            cluster_.unpaced ? 0 : std::min(read_time_, swapped + read_time_ - now);
-        archive_.Add(window_, {std::move(sealed), plan_from_, counting_since_}, still_reading);
-        open_.reset();
-        MoveTo(next);
-        if (cluster_.unpaced && window_ > allowed_) {
-          environment_.Send(conductor_, messages::Done{allowed_, packets()});
-        }
-        Step();
-      });
+  pump_.Seal([this, next,
+              swapped = environment_.Now()](std::unique_ptr<pipeline::Snapshot> sealed) {
+    const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
+    if (!whole) sealed->MarkPartial();
+    const Nanos now = environment_.Now();
+    if (!cluster_.unpaced) {
+      spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
+                    packets() - open_->packets_before, whole ? "" : " (partial)",
+                    (now - StartOf(window_ + 1)) / kMillisecond);
+    }
+    const Nanos still_reading =
+        cluster_.unpaced ? 0 : running_.read_time - std::max<Nanos>(now - swapped, 0);
+    archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, still_reading);
+    open_.reset();
+    MoveTo(next);
+    if (cluster_.unpaced && window_ > allowed_) {
+      environment_.Send(conductor_, messages::Done{allowed_, packets()});
+    }
+    Step();
+  });
 }
 
 }  // namespace needlepoint::switches

@@ -36,6 +36,12 @@ class SwitchNode : public net::Node {
     Nanos read_until = 0;
     int64_t packets_before = 0;
     Nanos stride = 0;  // How long to let packets gather, if that is more than a slice.
+    bool next_prepared = false;
+  };
+
+  struct Installed {
+    Window plan_from = 0;
+    Nanos read_time = 0;
   };
 
   // Each of these ends by calling Step, at once or later.
@@ -45,6 +51,8 @@ class SwitchNode : public net::Node {
   void StepAfter(Nanos delay);
   void ConfirmPlans();
   void Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan);
+  void Prepare(Window window, const std::shared_ptr<const planning::Plan>& plan,
+               std::optional<Pump::Opening> opening);
   void Run(Nanos until);
   void Seal(Window next);
 
@@ -52,7 +60,7 @@ class SwitchNode : public net::Node {
   bool ShouldRewind(Nanos now) const;
   void MoveTo(Window window);
   void MarkGap(Window through);
-  std::vector<pipeline::Focus> TakeFocus();
+  std::vector<pipeline::Focus> TakeFocus(Window window);
 
   Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
   Window WindowAt(Nanos time) const;
@@ -74,8 +82,8 @@ class SwitchNode : public net::Node {
   absl::Status status_;
 
   std::shared_ptr<const planning::Plan> offered_;  // To the data plane, which may have refused it.
-  Window plan_from_ = 0;
-  Nanos read_time_ = 0;
+  Installed installed_;                            // The last that it took.
+  Installed running_;
   std::deque<messages::Committed> focus_;
 
   // Under a conductor.

@@ -196,6 +196,17 @@ TEST_F(RunningSwitchTest, ChangesProgramOnlyAtItsBoundary) {
   EXPECT_EQ(Read(2, 9).packets, kPacketsPerWindow);
 }
 
+TEST_F(RunningSwitchTest, APlanThatIsReplacedAfterItWasPreparedNeverRuns) {
+  Publish(2, /*view=*/7);
+  RunTo(1.95);
+  Publish(2, /*view=*/8);
+  RunTo(3.01);
+  EXPECT_EQ(Read(1).packets, kPacketsPerWindow);
+  EXPECT_EQ(std::get<messages::Report>(sent_.at(0)).plan_from, kFirst);
+  EXPECT_EQ(Read(2, 7).state, State::kUnknown);
+  EXPECT_EQ(Read(2, 8).packets, kPacketsPerWindow);
+}
+
 TEST_F(RunningSwitchTest, KeepsCountingWhileTheStoreIsAway) {
   RunTo(0.5);
   store_.reachable = false;

@@ -120,18 +120,20 @@ class KeyedReader : public Reader {
   bool HasUnread(const Record& record) const;
   template <typename Record>
   std::vector<uint32_t> Unread(const Record& record) const;
-  bool Holds(const KeyRecord::AtSwitch* at) const;
-  std::vector<uint32_t> Holding(const KeyRecord& key) const;
   bool IsPartlyTightened(const KeyRecord& key) const;
-  bool HoldsEnough(const KeyRecord& key) const;
-  bool Sweeps(const KeyRecord& key) const;
-  bool WorthFetching(const CellRecord& cell) const;
-  bool NeighboursMayClear(const KeyRecord& key) const;
   std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,
                                      const std::vector<uint32_t>& among) const;
   bool Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);
   void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
   void Glance(KeyRecord& key, RoundBuilder& round);
+
+  // keyed_fetches.cc
+  bool Holds(const KeyRecord::AtSwitch* at) const;
+  std::vector<uint32_t> Holding(const KeyRecord& key) const;
+  bool HoldsEnough(const KeyRecord& key) const;
+  bool Sweeps(const KeyRecord& key) const;
+  bool WorthFetching(const CellRecord& cell) const;
+  bool NeighboursMayClear(const KeyRecord& key) const;
   void FetchCell(const CellRecord& cell, RoundBuilder& round);
   void Sweep(const KeyRecord& key, RoundBuilder& round);
   void FetchKey(KeyRecord& key, int skim_halvings, RoundBuilder& round);

@@ -52,6 +52,7 @@ int KeyedReader::SkimHalvings(const KeyRecord& key, bool only_likely) const {
     double held = 0;
     for (const uint32_t s : holding) held += HeldInSample(key, s, extra);
     const auto proof = static_cast<double>(SampledProvingMoreThan(bound, key.shift + extra));
+    if (extra > 0 && proof > static_cast<double>(bound)) continue;  // Dearer than no sample.
     if (held >= kSkimMargin * proof + kSkimDeviations * std::sqrt(proof)) likely = extra;
     if (held > best_surplus * proof) {
       best_surplus = held / proof;

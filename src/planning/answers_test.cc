@@ -19,7 +19,7 @@ using Inexact = std::vector<std::vector<std::string>>;  // Query names, by windo
 
 // Runs every window, and expects each result to keep its promise.
 Inexact RunAndJudge(TestCluster& cluster, const Traffic& traffic,
-                    const std::vector<query::Query>& queries) {
+                    const std::vector<query::Query>& queries, int most_rounds = INT_MAX) {
   std::map<std::pair<std::string, Window>, query::Result> truths;
   for (query::Result& truth : Must(reference::EvaluateAll(traffic, queries))) {
     truths[{truth.query, truth.window}] = std::move(truth);
@@ -29,6 +29,7 @@ Inexact RunAndJudge(TestCluster& cluster, const Traffic& traffic,
     for (const auto& [query, outcome] : cluster.RunWindow()) {
       const query::Result& truth = truths.at({query->name, outcome.result.window});
       EXPECT_EQ(reference::FindFault(outcome.result, truth), std::nullopt) << query->text;
+      EXPECT_LE(outcome.usage.rounds, most_rounds) << query->text;
       if (!outcome.result.affected.empty()) names.push_back(query->name);
     }
   }
@@ -117,6 +118,32 @@ TEST(Answers, EveryKindOfStepSurvivesTheSplit) {
     queries.push_back(CompileBody(body, fmt::format("q{}", queries.size())));
   }
   ExpectExact(queries, 500, false);
+}
+
+TEST(Answers, AJoinedDistinctCountIsDecidedInAFewRoundsThoughEverySwitchRepeatsItsElements) {
+  const auto scenario = Must(traffic::Scenario::Parse(R"(
+    windows = 2
+    training_windows = 1
+    [network]
+    switches = 24
+    sites = 4
+    packets_per_second = 200_000
+    destinations = 3_000
+    sources = 50_000
+    customers = 4)",
+                                                      "test.toml"));
+  std::vector<query::Query> queries;
+  for (const int hosts : {3, 10, 30, 45}) {
+    queries.push_back(CompileBody(fmt::format(R"(
+        let busy = packets | reduce n = count() by net = prefix(ip.dst, 8) | filter n > 5_000;
+        let spread = packets | distinct ip.dst
+          | reduce hosts = count() by net = prefix(ip.dst, 8) | filter hosts > {};
+        busy | join spread on net | map net, n)",
+                                              hosts),
+                                  fmt::format("over_{}", hosts)));
+  }
+  TestCluster cluster({}, scenario->traffic(), scenario->SampleTraining(100'000), queries);
+  EXPECT_EQ(RunAndJudge(cluster, scenario->traffic(), queries, 5), Inexact(2));
 }
 
 TEST(Answers, EveryBaselineKeepsThePromise) {

@@ -1,6 +1,7 @@
 #include "net/transport.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/wire_layout.h"
 #include "net/local_peer.h"
@@ -112,7 +113,9 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket
   peer.dialing = false;
   const std::string waiting = std::exchange(peer.waiting, {});
   if (!socket.ok()) return spdlog::debug("{}", std::string(socket.status().message()));
-  if (IsToAnotherUser(**socket)) return;  // Anyone may take the port of a node that is down.
+  // Anyone may take the port of a node that is down. But root may look at any user's cluster.
+  const bool inspects = geteuid() == 0 && options_.self.role == messages::Role::kConductor;
+  if (!inspects && IsToAnotherUser(**socket)) return;
   peer.dialed = std::make_shared<Connection>(
       *std::move(socket),
       Connection::Handlers{

@@ -139,7 +139,8 @@ TEST_F(TransportTest, SendsNothingToAnotherUserOnAPeersPort) {
   std::optional<AsAnotherUser> stranger(std::in_place);
   const auto impostor = Start(kSwitch);
   stranger.reset();
-  EXPECT_FALSE(Reaches(*Start(kConductor), *impostor, kSwitch, kTriesOfStranger));
+  EXPECT_FALSE(Reaches(*Start(kStream), *impostor, kSwitch, kTriesOfStranger));
+  EXPECT_TRUE(Reaches(*Start(kConductor), *impostor, kSwitch));  // Root's `status`.
 }
 
 TEST_F(TransportTest, AdmitsOnlyHoldersOfItsOwnCertificates) {

@@ -26,12 +26,10 @@ struct Pump::Shared {
   void Work(int worker) {
     if (unpaced) AskForTurnsOf(kUnpacedTurn);
     PacketBatch& batch = batches[worker];
-    int64_t count = 0;
     while (sharer && !stopped && sharer->Read(worker, batch)) {
       plane->Process(batch, worker);
-      count += batch.size;
+      packets += batch.size;  // At once, as a slow replay is told from a stuck one by this.
     }
-    packets += count;
   }
 
   Slice EndSlice() {

@@ -21,6 +21,8 @@ class NodeClock {
   // The node has been computing since `began`: that casts no doubt on its clock.
   void NoteWork(Nanos began);
 
+  bool unpaced() const { return unpaced_; }
+
   // Decides which windows have closed. Unpaced, it moves only by SkipTo.
   Nanos Trace() const { return unpaced_ ? skipped_to_ : environment_.Now(); }
   void SkipTo(Nanos time) { skipped_to_ = std::max(skipped_to_, time); }

@@ -12,7 +12,7 @@ constexpr size_t kWindowsBetweenCommits = 16;
 constexpr int kWindowsBetweenReads = 16;
 static_assert(2 * (kWindowsBetweenCommits + kWindowsBetweenReads) < kMaxOpenWindows);
 
-TupleBudget MakeBudget(const net::Cluster& cluster, const NodeClock& clock, const Timing& timing) {
+TupleBudget MakeBudget(const net::Cluster& cluster, NodeClock& clock, const Timing& timing) {
   const int64_t nodes = cluster.config.stream_nodes;
   const int64_t share = cluster.config.budget / nodes;
   return {clock, timing, share,

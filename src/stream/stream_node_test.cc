@@ -259,6 +259,27 @@ TEST_F(StreamNodeTest, PingsThatPileUpDuringAPauseFitInTheShare) {
   EXPECT_LE(PeakIntake(0), 2'000);
 }
 
+TEST_F(StreamNodeTest, PingsWhileAReplaysClockStandsStillFitInTheShare) {
+  cluster_.unpaced = true;
+  cluster_.config.budget = 2'000'000;
+  constexpr uint32_t kNodes = 64;
+  Publish(kFirst, {Query("glutton", 0, 100'000)});
+  Launch(kNodes, 1'000);
+  // The clock waits for one slow switch, with the second's share all but spent.
+  switches_[0].deaf_until = time_.Now() + 20 * kSecond;
+  Post({messages::Role::kConductor}, 0, messages::Proceed{kFirst}, 0);
+  for (int round = 0; round < 100; ++round) {
+    time_.RunFor(Timing(kWindow).ping_interval);
+    for (uint32_t peer = 1; peer < kNodes; ++peer) {
+      Post({messages::Role::kStream, peer}, 0, messages::Ping{time_.Now()}, 1);
+    }
+  }
+  time_.RunFor(20 * kSecond);
+  ASSERT_EQ(dones_.size(), 1);
+  EXPECT_GT(dones_[0].usage.peak_tuples_per_second, 30'000);
+  EXPECT_LE(dones_[0].usage.peak_tuples_per_second, 31'250);
+}
+
 TEST_F(StreamNodeTest, AShareBelowTheNumberOfSwitchesStillMakesProgress) {
   cluster_.config.budget = 60;
   Publish(kFirst + 1, {Query("a", 0, 1)});

@@ -35,12 +35,8 @@ std::optional<Nanos> SlidingSum::NextEnd() const {
   return parts_.empty() ? std::nullopt : std::optional(parts_.front().until);
 }
 
-TupleBudget::TupleBudget(const NodeClock& clock, const Timing& timing, int64_t share,
-                         int64_t headroom)
-    : clock_(clock),
-      share_(share - headroom),
-
-      span_(kSecond + 2 * timing.tick) {}
+TupleBudget::TupleBudget(NodeClock& clock, const Timing& timing, int64_t share, int64_t headroom)
+    : clock_(clock), limit_(share), share_(share - headroom), span_(kSecond + 2 * timing.tick) {}
 
 int64_t TupleBudget::Available() { return share_ - outstanding_ - recent_.At(clock_.Metered()); }
 
@@ -50,7 +46,17 @@ int64_t TupleBudget::Capacity(Nanos duration) {
   return std::max<int64_t>((duration / span_ + 1) * share_ - in_the_way, 0);
 }
 
+// The headroom covers a second of pings. But a replay's clock stands still while nodes compute, and
+// they ping by the wall clock, so any number can fall in one instant. There a message that does not
+// fit is taken in later, at the cost of the runs' time.
+void TupleBudget::AwaitRoom(int64_t tuples) {
+  while (last_second_.At(clock_.Metered()) + tuples > limit_ && last_second_.NextEnd()) {
+    clock_.SkipTo(*last_second_.NextEnd());
+  }
+}
+
 void TupleBudget::Receive(int64_t tuples, size_t bytes) {
+  if (clock_.unpaced()) AwaitRoom(tuples);
   const Nanos whole_millisecond = (clock_.Metered() / kMillisecond + 1) * kMillisecond;
   recent_.Add(tuples, whole_millisecond + span_);
 

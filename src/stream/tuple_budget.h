@@ -32,7 +32,7 @@ class SlidingSum {
 class TupleBudget {
  public:
   // `headroom` is kept free for the next second's messages that nobody granted.
-  TupleBudget(const NodeClock& clock, const Timing& timing, int64_t share, int64_t headroom);
+  TupleBudget(NodeClock& clock, const Timing& timing, int64_t share, int64_t headroom);
 
   int64_t share() const { return share_; }  // Less the headroom.
   Nanos span() const { return span_; }
@@ -53,9 +53,11 @@ class TupleBudget {
   messages::UsageReport TakeUsage();
 
  private:
-  const NodeClock& clock_;
-  const int64_t share_;
+  void AwaitRoom(int64_t tuples);
 
+  NodeClock& clock_;
+  const int64_t limit_;  // The share, with the headroom.
+  const int64_t share_;
   const Nanos span_;
   int64_t outstanding_ = 0;
   SlidingSum recent_;

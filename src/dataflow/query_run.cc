@@ -58,6 +58,8 @@ class Run : public QueryRun {
     return rounds_ < kRoundsBeforeTrickle ? price : 0;
   }
 
+  bool FallsShort() const override { return starved_ || triage_; }
+
   Round Next(int64_t grant) override {
     Prepare();
     Round round = Build(grant, false).Finish();

@@ -74,6 +74,9 @@ class QueryRun {
   // the run may still spend: it does not begin what it cannot finish within that.
   virtual int64_t Wanted(int64_t budget) = 0;
 
+  // Whether the budget that Wanted was last given is too little for the run to end exact.
+  virtual bool FallsShort() const = 0;
+
   // The round that Wanted just priced, cut down to `grant` if need be, most useful parts first. A
   // grant of under two tuples a switch may buy no asks.
   virtual Round Next(int64_t grant) = 0;

@@ -18,6 +18,7 @@ class EagerRun : public dataflow::QueryRun {
   }
 
   int64_t Wanted(int64_t budget) override { return run_->Wanted(budget); }
+  bool FallsShort() const override { return run_->FallsShort(); }
   dataflow::Round Next(int64_t grant) override { return run_->Next(grant); }
   void Absorb(uint32_t switch_index, const std::vector<pipeline::Ask>& asks,
               const std::vector<pipeline::Section>& sections) override {

@@ -23,6 +23,7 @@ struct Quote {
   std::vector<pipeline::Slices> parts;
   int64_t wanted = 0;
   bool needs_more = false;
+  bool falls_short = false;
 };
 
 int64_t WorthwhileGrant(const Context& context) {
@@ -46,7 +47,8 @@ Job::Job(const Context& context, Contacts contacts, Debt debt, Terms terms,
       worker_(context, std::move(run)),
       questions_(context.switches()),
       heard_(context.switches()),
-      deadline_(terms.part_deadline.value_or(DeadlineFromNow())) {}
+      deadline_(terms.part_deadline.value_or(DeadlineFromNow())),
+      hopeless_(terms.was_throttled || debt_.query->coarse) {}
 
 // The first target that leaves time for a fair run: prompt delivery, then the two-window promise.
 // A run that was taken over at once gets as long as the owner had, so that it can be as exact.
@@ -67,6 +69,20 @@ Nanos Job::DeadlineFromNow() const {
 
 void Job::MakeUpForPause() {
   if (!std::exchange(made_up_, true)) Extend(DeadlineFromNow());
+}
+
+Nanos Job::LastChance() const {
+  const Timing& timing = context_.timing;
+  if (Hope() == 0) return deadline_;
+  // A replay runs one window at a time, so more would be taken from the next.
+  const Nanos after_close = context_.cluster.unpaced ? timing.window : timing.early_finish;
+  return std::max(deadline_, timing.Close(debt_.window) + after_close);
+}
+
+int64_t Job::Hope() const {
+  if (hopeless_ || was_split_ || terms_.part_deadline) return 0;
+  const int64_t most = std::max({context_.budget.share(), debt_.query->reservation, terms_.usual});
+  return std::max<int64_t>(most + most / 2 - spent_, 0);
 }
 
 bool Job::IsHeavy() const {
@@ -133,9 +149,12 @@ int64_t Job::Booking(int64_t wanted) const {
 Claim Job::ClaimAt(Window closed) const {
   if (delegation_) return delegation_->ClaimAfter(spent_);
   Claim claim{.spent = spent_, .for_peer = terms_.part_deadline.has_value()};
-  // A reservation is for each window in its turn, and for a takeover just after it. A backlog lives
-  // off the pool.
-  if (!claim.for_peer && debt_.window + (debt_.rank > 0 ? 1 : 0) >= closed) {
+  // A reservation is for each window in its turn, and for a takeover or overtime just after it. A
+  // backlog lives off the pool.
+  const bool in_turn = debt_.window + (debt_.rank > 0 || Hope() > 0 ? 1 : 0) >= closed;
+  claim.hopeless = Hope() == 0 || !in_turn;
+  claim.overdue = debt_.window < closed;
+  if (!claim.for_peer && in_turn) {
     claim.reserved = debt_.query->reservation;
     claim.usual = terms_.usual;
   }
@@ -160,18 +179,23 @@ void Job::Price(int64_t allowance, int64_t capacity) {
   const size_t helpers = may_split ? std::min(context_.nodes() - 1, kMaxParts) : 0;
   // A grant is a limit that answers seldom reach, so any allowance is good for a round.
   const int64_t thin = Booking(ThinGrant(context_)) <= allowance ? ThinGrant(context_) : 0;
-  const int64_t budget =
-      allowance == 0 ? 0
-                     : std::min(capacity, std::max({allowance, thin, WorthwhileGrant(context_)}));
+  const int64_t fair = std::min(capacity, std::max({allowance, thin, WorthwhileGrant(context_)}));
+  const int64_t budget = allowance == 0 ? 0 : std::max(fair, Hope());
   const auto work = [=](dataflow::QueryRun& run) {
     Quote quote;
     if (helpers > 1) quote.parts = run.Split(budget, helpers);
     if (!quote.parts.empty()) return quote;
     quote.wanted = run.Wanted(budget);
+    quote.falls_short = budget > 0 && run.FallsShort();
     quote.needs_more = quote.wanted == 0 && budget < capacity && run.Wanted(capacity) > 0;
     return quote;
   };
   worker_.Compute(IsHeavy(), work, [this, allowance](Quote quote) {
+    if (quote.falls_short && Hope() > 0) {
+      hopeless_ = true;
+      wanted_.reset();
+      return context_.wake();
+    }
     parked_at_ = quote.needs_more ? std::optional(allowance) : std::nullopt;
     wanted_ = quote.wanted;
     if (quote.needs_more || !quote.parts.empty()) {
@@ -259,11 +283,10 @@ bool Job::ExpectsFirstAnswers() const {
   return false;
 }
 
+bool Job::AwaitsAnswers() const { return std::ranges::any_of(questions_, &Question::Underway); }
+
 bool Job::AwaitsMostSwitches() const {
-  const auto asked = std::ranges::count_if(questions_, [](const Question& question) {
-    return question.Open() && question.errand->first_sent;
-  });
-  return 2 * asked > std::ssize(questions_);
+  return 2 * std::ranges::count_if(questions_, &Question::Underway) > std::ssize(questions_);
 }
 
 bool Job::CheckCutOff() {
@@ -292,11 +315,13 @@ bool Job::LacksMostSwitches() const {
 
 std::optional<Nanos> Job::NextEvent() const {
   if (worker_.busy()) return std::nullopt;
-  return delegation_ ? delegation_->NextEvent() : deadline_;
+  return delegation_ ? delegation_->NextEvent() : LastChance();
 }
 
+bool Job::LacksOnlyTime() const { return !throttled_ && (ExpectsAnswers() || !WantsNothing()); }
+
 std::optional<query::Reason> Job::WhyStopped() const {
-  if (WantsNothing()) return std::nullopt;
+  if (WantsNothing() && !(throttled_ && ExpectsAnswers())) return std::nullopt;
   const bool unsent = std::ranges::any_of(questions_, [](const Question& question) {
     return question.Open() && !question.given_up && !question.errand->first_sent;
   });

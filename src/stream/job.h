@@ -24,6 +24,7 @@ class Job {
   struct Terms {
     int64_t usual = 0;                   // See Claim.
     bool was_hungry = false;             // The query's last run here wanted more than it got.
+    bool was_throttled = false;          // And was degraded for that.
     int64_t expected = 0;                // Tuples, without a margin.
     std::optional<Nanos> part_deadline;  // If it is a part of a peer's run.
   };
@@ -40,6 +41,12 @@ class Job {
   void Extend(Nanos deadline) { deadline_ = std::max(deadline_, deadline); }
   // Gives the run, once, the time that it would get if it began now.
   void MakeUpForPause();
+
+  // The deadline, or later for a run that only lacks time to be exact.
+  Nanos LastChance() const;
+
+  // The tuples that it may still spend ahead of the runs that cannot be exact; 0 if it is one.
+  int64_t Hope() const;
 
   // It is likely to take all the budget that it can get.
   bool IsHungry() const;
@@ -64,6 +71,9 @@ class Job {
   bool ExpectsAnswers() const;
   // One of those has told this run nothing yet, so the result would name it.
   bool ExpectsFirstAnswers() const;
+  // It is not done, and has never waited for the budget.
+  bool LacksOnlyTime() const;
+  bool AwaitsAnswers() const;  // To asks that were sent.
   bool AwaitsMostSwitches() const;
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
   bool CheckCutOff();
@@ -80,6 +90,7 @@ class Job {
     std::shared_ptr<Errand> errand;  // The latest.
     bool given_up = false;
     bool Open() const { return errand && !errand->answered; }
+    bool Underway() const { return Open() && errand->first_sent; }
   };
 
   Nanos DeadlineFromNow() const;
@@ -112,6 +123,7 @@ class Job {
   bool made_up_ = false;
   bool cut_off_ = false;
 
+  bool hopeless_;           // It was throttled last time, or has been found to need more than Hope.
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
   int64_t spent_ = 0;
   int64_t being_built_ = 0;           // The grant of a round that is not yet sent.

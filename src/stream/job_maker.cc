@@ -6,7 +6,10 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr Window kMemoryWindows = 10;
-constexpr int64_t kFadePercent = 75;  // What is left of a peak after a window.
+constexpr Window kFormWindows = 2;
+constexpr size_t kMaxFormsInPong = 16;
+constexpr int64_t kCostlyFraction = 16;  // Of the share.
+constexpr int64_t kFadePercent = 75;     // What is left of a peak after a window.
 constexpr int64_t kMarginPercent = 150;
 constexpr int64_t kUsualRounds = 3;  // Each takes a tuple a switch, even if it finds nothing.
 // Runs share those tuples, so with many switches each counts on no more than this of the share.
@@ -38,8 +41,11 @@ std::unique_ptr<Job> JobMaker::Make(const Debt& debt, const messages::Delegate* 
     terms.part_deadline = part->deadline;
   } else if (const Memory* memory = Recall(*debt.query)) {
     setup.hints = memory->hints;
-    terms.was_hungry = memory->hungry;
-    terms.expected = memory->tuples.value_or(terms.expected);
+    terms.was_hungry = memory->form.hungry;
+    // A form that was only heard of is not corrected once the query is light again.
+    terms.was_throttled =
+        memory->form.throttled && memory->form.window + kFormWindows >= debt.window;
+    terms.expected = memory->form.tuples.value_or(terms.expected);
   }
   return std::make_unique<Job>(context_, contacts_, debt, terms, make_run_(std::move(setup)));
 }
@@ -62,22 +68,59 @@ std::optional<dataflow::Layout> JobMaker::LayoutIn(Window window, const Debt& de
 
 void JobMaker::Remember(const Job& job, const Finished& finished) {
   const Debt& debt = job.debt();
+  const auto known = memories_.find(debt.query->name);
+  if (known != memories_.end() && debt.window < known->second.form.window) return;
+  Memory& memory = MemoryOf(debt.query->name, debt.query->version);
+  messages::Form& form = memory.form;
+  memory.ran = form.window = debt.window;
+  memory.hints = finished.hints;
+  form.throttled = finished.usage.throttled;
+  form.hungry = form.throttled || job.was_split();
+  if (!form.hungry) {
+    form.tuples = std::max(job.spent(), form.tuples.value_or(0) * kFadePercent / 100);
+  }
+}
+
+std::vector<messages::Form> JobMaker::CostliestForms() const {
+  const auto cost = [](const messages::Form& form) {
+    return std::pair(form.hungry, form.tuples.value_or(0));
+  };
+  const std::pair least(false, context_.budget.share() / kCostlyFraction);
+  std::vector<messages::Form> forms;
+  for (const auto& [name, memory] : memories_) {
+    if (memory.ran == memory.form.window && cost(memory.form) >= least) {
+      forms.push_back(memory.form);
+    }
+  }
+  std::ranges::stable_sort(forms, std::greater(), cost);
+  forms.resize(std::min(forms.size(), kMaxFormsInPong));
+  return forms;
+}
+
+void JobMaker::Hear(std::span<const messages::Form> forms) {
+  for (const messages::Form& form : forms.first(std::min(forms.size(), kMaxFormsInPong))) {
+    const auto known = memories_.find(form.query);
+    const bool news = known == memories_.end() || known->second.form.window < form.window;
+    if (news && book_.accounts().contains(form.query))
+      MemoryOf(form.query, form.version).form = form;
+  }
+}
+
+JobMaker::Memory& JobMaker::MemoryOf(const std::string& query, int64_t version) {
   std::erase_if(memories_, [&](const auto& entry) {
-    return entry.second.window + kMemoryWindows < book_.settled();
+    return entry.second.form.window + kMemoryWindows < book_.settled();
   });
-  Memory& memory = memories_[debt.query->name];
-  if (debt.window < memory.window) return;
-  std::optional<int64_t> tuples;
-  if (memory.version == debt.query->version) tuples = memory.tuples;
-  const bool hungry = finished.usage.throttled || job.was_split();
-  if (!hungry) tuples = std::max(job.spent(), tuples.value_or(0) * kFadePercent / 100);
-  memory = {debt.query->version, debt.window, finished.hints, hungry, tuples};
+  Memory& memory = memories_[query];
+  if (memory.form.query.empty() || memory.form.version != version) {
+    memory = {.form = {query, version}};
+  }
+  return memory;
 }
 
 const JobMaker::Memory* JobMaker::Recall(const planning::PlannedQuery& query) const {
   const auto found = memories_.find(query.name);
-  return found != memories_.end() && found->second.version == query.version ? &found->second
-                                                                            : nullptr;
+  const bool known = found != memories_.end() && found->second.form.version == query.version;
+  return known ? &found->second : nullptr;
 }
 
 int64_t JobMaker::Usual(const planning::PlannedQuery& query) const {
@@ -85,12 +128,12 @@ int64_t JobMaker::Usual(const planning::PlannedQuery& query) const {
   const int64_t reports =
       std::min(kUsualRounds * context_.switches(), context_.budget.share() / kReportsFraction);
   if (memory == nullptr) return kColdFactor * query.expected_tuples + reports;
-  return memory->tuples.value_or(0) * kMarginPercent / 100 + reports;
+  return memory->form.tuples.value_or(0) * kMarginPercent / 100 + reports;
 }
 
 bool JobMaker::RanSince(const planning::PlannedQuery& query, Window window) const {
   const Memory* memory = Recall(query);
-  return memory != nullptr && memory->window >= window;
+  return memory != nullptr && memory->ran >= window;
 }
 
 }  // namespace needlepoint::stream

@@ -47,10 +47,18 @@ int64_t Rationer::CapacityFor(size_t index) const {
   return CapacityUntil(std::min(jobs_[index]->deadline(), horizon_));
 }
 
+int64_t Rationer::AllowanceOf(size_t index) const {
+  const Job& job = *jobs_[index];
+  const int64_t fair = allowances_.Of(index, CapacityFor(index));
+  if (job.Hope() == 0) return fair;
+  const int64_t ahead = allowances_.AheadOfTheHopeless(index, CapacityUntil(job.LastChance()));
+  return std::max(fair, std::min(ahead, job.Hope()));
+}
+
 void Rationer::Price() const {
   for (size_t i = 0; i < jobs_.size(); ++i) {
     if (claims_[i].wants_more_soon) continue;
-    jobs_[i]->Price(allowances_.Of(i, CapacityFor(i)), CapacityUntil(jobs_[i]->deadline()));
+    jobs_[i]->Price(AllowanceOf(i), CapacityUntil(jobs_[i]->LastChance()));
   }
 }
 
@@ -64,7 +72,7 @@ void Rationer::Grant(int64_t unsent, int64_t upcoming) const {
     unsent += jobs_[i]->being_built();
     if (claim.wanted == 0) continue;
     // The allowance may have shrunk while the round waited.
-    claim.wanted = std::clamp(allowances_.Of(i, CapacityFor(i)), claim.least, claim.wanted);
+    claim.wanted = std::clamp(AllowanceOf(i), claim.least, claim.wanted);
     if (!first || claim.spent < claims[*first].spent) first = i;
   }
   if (!first) return;

@@ -27,6 +27,7 @@ class Rationer {
  private:
   int64_t CapacityUntil(Nanos deadline) const;
   int64_t CapacityFor(size_t index) const;
+  int64_t AllowanceOf(size_t index) const;
   Nanos Horizon() const;
 
   const Context& context_;

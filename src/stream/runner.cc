@@ -107,11 +107,14 @@ bool Runner::IsOver(Job& job) {
   // A round that has just gone out either comes back soon or shows that this node is cut off.
   if (job.AwaitsMostSwitches() && now < close + timing.last_resort) return false;
   // A live switch is not blamed for a lost packet, or for an ask that is waiting for the budget.
+  // Nor is a run cut short for a late start.
   if (now + timing.shortest_run > job.deadline() && !context_.cluster.unpaced &&
-      job.ExpectsFirstAnswers()) {
+      (job.ExpectsFirstAnswers() || job.LacksOnlyTime())) {
     job.Extend(std::min(now + timing.shortest_run, close + timing.late_finish));
   }
-  if (now >= job.deadline()) return true;
+  // A replay's clock may skip while answers are on their way.
+  if (context_.cluster.unpaced && job.AwaitsAnswers()) return false;
+  if (now >= job.LastChance()) return true;
   return job.WantsNothing() && !job.ExpectsAnswers() &&
          (context_.clock.Witnessed(close) || now >= close + timing.straggler_wait);
 }

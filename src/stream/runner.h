@@ -26,6 +26,7 @@ class Runner {
   void AbandonAll();
 
   PartRunner& parts() { return parts_; }
+  JobMaker& maker() { return maker_; }
 
   // The tuples of the share that are taken, or are about to be. None if there are none to spare.
   std::optional<int64_t> Load() const;

@@ -13,11 +13,22 @@ constexpr int64_t kOutgrownFactor = 4;
 // A claim has one turn for what it is assured of, and one at the pool. The lesser goes first.
 struct Turn {
   bool for_peer = false;
+  bool hopeless = false;
   int64_t size = 0;
   size_t claim = 0;
   bool from_pool = false;
   auto operator<=>(const Turn&) const = default;
 };
+
+// Hopeless runs take turns. Those that can be exact keep their order, so that each is finished
+// before the next takes much: equal shares would leave them all short.
+int64_t SizeOnThePool(const Claim& claim, int64_t assured_size, int64_t light) {
+  if (claim.hopeless) {
+    return std::max(light + kOutgrownFactor * claim.spent + claim.wanted, assured_size);
+  }
+  const bool assured = assured_size > claim.spent;
+  return std::max(light + (claim.overdue ? 0 : claim.usual), assured ? assured_size : 0);
+}
 
 }  // namespace
 
@@ -38,10 +49,16 @@ Allowances::Allowances(std::span<const Claim> claims, int64_t capacity)
     const int64_t step = std::clamp<int64_t>((capacity - all_assured_) / sharers--, 0, beyond[i]);
     assured_[i] += step;
     if (!claims[i].parked) all_assured_ += step;
+    if (!claims[i].parked && claims[i].hopeless) at_risk_ += step;
     if (!OnThePool(i)) continue;
     Crowd& crowd = claims[i].for_peer ? for_peers_ : own_;
     crowd = {crowd.runs + 1, crowd.spent + claims[i].spent};
   }
+}
+
+int64_t Allowances::AheadOfTheHopeless(size_t index, int64_t capacity) const {
+  const int64_t own = assured_[index];
+  return std::min(capacity, own + std::max<int64_t>(capacity - all_assured_ + at_risk_, 0));
 }
 
 int64_t Allowances::Of(size_t index, int64_t capacity) const {
@@ -63,9 +80,11 @@ std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& a
     const Claim& claim = claims[i];
     if (claim.wanted == 0 && !claim.wants_more_soon) continue;
     const int64_t assured = allowances.Assured(i);
-    if (assured > 0) turns.push_back({claim.for_peer, claim.spent + assured, i, false});
-    const int64_t size = supply.light + kOutgrownFactor * claim.spent + claim.wanted;
-    turns.push_back({claim.for_peer, std::max(size, claim.spent + assured), i, true});
+    const int64_t size = claim.spent + assured;
+    if (assured > 0)
+      turns.push_back({claim.for_peer, claim.hopeless && size > supply.light, size, i, false});
+    turns.push_back(
+        {claim.for_peer, claim.hopeless, SizeOnThePool(claim, size, supply.light), i, true});
   }
   std::ranges::sort(turns);
 
@@ -77,10 +96,12 @@ std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& a
     const Claim& claim = claims[i];
     const int64_t assured = allowances.Assured(i);
     left += kept[i];
-    const int64_t most =
-        turn.from_pool ? left - supply.upcoming : std::min(left, std::max(assured, claim.least));
+    const bool yields = claim.hopeless || claim.for_peer;
+    const int64_t most = turn.from_pool ? left - (yields ? supply.upcoming : 0)
+                                        : std::min(left, std::max(assured, claim.least));
     if (most >= claim.least) grants[i] = std::clamp(most, grants[i], claim.wanted);
-    const int64_t next_rounds = assured > 0 ? assured : claim.spent;
+    const int64_t unforeseen = yields ? claim.spent : std::min(claim.spent, supply.light);
+    const int64_t next_rounds = assured > 0 && yields ? assured : std::max(assured, unforeseen);
     kept[i] = std::max({grants[i], claim.least, next_rounds - claim.in_flight});
     left -= kept[i];
   }

@@ -13,7 +13,9 @@ struct Claim {
   int64_t reserved = 0;  // By the plan.
   int64_t usual = 0;     // Enough for a run like the query's recent ones.
   bool for_peer = false;
-  bool parked = false;  // Its allowance buys nothing, so it is left to the others.
+  bool hopeless = false;  // It will be degraded whatever it gets, so it goes after the others.
+  bool overdue = false;   // The next window has closed.
+  bool parked = false;    // Its allowance buys nothing, so it is left to the others.
 
   // Just now.
   int64_t wanted = 0;  // For a round; 0 if it is not ready for one.
@@ -33,6 +35,9 @@ class Allowances {
   int64_t Assured(size_t index) const { return assured_[index]; }
   int64_t all_assured() const { return all_assured_; }
 
+  // All that the claim could spend if the hopeless had only their reservations.
+  int64_t AheadOfTheHopeless(size_t index, int64_t capacity) const;
+
   // All that the claim may still spend, if the node can take in `capacity` before its deadline.
   int64_t Of(size_t index, int64_t capacity) const;
 
@@ -47,7 +52,8 @@ class Allowances {
   std::span<const Claim> claims_;
   std::vector<int64_t> assured_;
   int64_t all_assured_ = 0;
-  Crowd own_;  // On the pool, like the next.
+  int64_t at_risk_ = 0;  // Of that: what the hopeless have beyond their reservations.
+  Crowd own_;            // On the pool, like the next.
   Crowd for_peers_;
 };
 

@@ -39,7 +39,7 @@ TEST(Allowances, WorkForPeersAndParkedRunsTakeNothingFromTheOthers) {
 }
 
 TEST(ShareOut, AHeavyRunGetsWhatLighterOnesLeave) {
-  const Claim heavy{.spent = 500, .wanted = 900, .least = 10};
+  const Claim heavy{.spent = 500, .hopeless = true, .wanted = 900, .least = 10};
   const Claim ready{.usual = 300, .wanted = 100, .least = 10};
   const Claim waiting{.spent = 50, .usual = 250, .in_flight = 40, .wants_more_soon = true};
   EXPECT_THAT(Grants({heavy, ready, waiting}, {.available = 1'000}), ElementsAre(540, 100, 0));
@@ -47,7 +47,7 @@ TEST(ShareOut, AHeavyRunGetsWhatLighterOnesLeave) {
 
 TEST(ShareOut, OnlyThePoolYieldsToTheNextWindow) {
   const Supply supply{.available = 1'000, .upcoming = 400};
-  EXPECT_THAT(Grants({{.wanted = 900, .least = 10}}, supply), ElementsAre(600));
+  EXPECT_THAT(Grants({{.hopeless = true, .wanted = 900, .least = 10}}, supply), ElementsAre(600));
   EXPECT_THAT(Grants({{.reserved = 900, .wanted = 900, .least = 10}}, supply), ElementsAre(900));
 }
 

@@ -32,8 +32,10 @@ class ScriptedRun : public dataflow::QueryRun {
     for (size_t i = 0; i < needed_.size(); ++i) {
       if (needed_[i] > 0 && !away_[i]) wanted += 1 + std::min(needed_[i], round_size_);
     }
+    falls_short_ = wanted > budget;
     return std::min(wanted, budget);
   }
+  bool FallsShort() const override { return falls_short_; }
   dataflow::Round Next(int64_t grant) override {
     if (on_round_) on_round_();
     dataflow::Round round;
@@ -81,6 +83,7 @@ class ScriptedRun : public dataflow::QueryRun {
   int64_t round_size_;
   std::vector<int64_t> needed_;
   std::vector<bool> away_;
+  bool falls_short_ = false;
 };
 
 // Refuses everything while `down` is set.

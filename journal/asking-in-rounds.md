@@ -34,3 +34,16 @@ again from the switches' older snapshot, and only for the keys in doubt.
   pool was busy, a report took 20 to 30 rounds instead of 4. Such probes are now priced at a third.
 - A key's bound was summed over all switches that knew of its cell, which is quadratic in a crowded
   cell. It now starts from the cell's running total.
+
+## Sweeps
+
+The slowest 1% of results were the `carpet_bombing` reports, at 10 rounds on average and up to 16. Each row needs 65
+hosts of a /24, and every switch holds the same popular ones. Fetches that doubled in size crept through the switches,
+and found a few new hosts each time.
+
+- A fetch now rides with the leader's reading, and one that meets repeats is followed by a *sweep*: every switch is
+  read and asked for the elements that are not yet known, with room for four.
+- Those repeats also made a thinner sample look plentiful, so the run skimmed, failed and skimmed again. A skim is now
+  used only if its proof takes fewer elements than the count itself.
+- Sweeping for a leading distinct count too took 11,900 tuples against 8,400, to save one round of eight: when many
+  elements are lacking, all switches send the same first four. It was taken out.

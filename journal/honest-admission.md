@@ -36,3 +36,18 @@ Cutoffs must add up to the threshold. A customer's `superspreader` has a thresho
 report on SYNs or bytes a few packets a switch. On 1,000 switches most of those switches must list nearly all
 that they saw, and each row of a busy host costs 1,000 tuples. 400 reports of about 10 rows need millions of
 tuples before anything is ruled out.
+
+With the budget made four times larger for planning, so that nearly all were whole, the first window at the full rate took
+19 million tuples, of which customers' `superspreader` took 4.4 million. Two ideas were priced and not built. Letting
+queries that differ only in threshold read one transcript would save most of the network-wide queries' 4 million. Listing an
+entry with a chance in proportion to its count would make a scan's cost independent of the number of switches, and about
+halve the reports' entries. Together they still leave the total well over the budget.
+
+## Room that a newcomer must leave
+
+An independent fault test added greedy queries until some were refused. Untouched queries fell from 100% exact to 85 to
+88%, and stayed there. Admission had checked only bare needs, and a bare layout has no meters, so it fits with the last
+stage full of registers. The plan then fell back to that layout, and every spill pool vanished at once.
+
+Meters now always count, and a later query fits only at a thrift of 12, or the present one if that is higher. The price is
+on `tofino1`: 481 of 500 queries are whole, against 490, but they have 750,000 spills against 114,000.

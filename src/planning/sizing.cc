@@ -57,6 +57,7 @@ constexpr double kUnthinnedFollowers = 16;
 constexpr double kPairsPerPin = 32;  // At one switch. Pinned keys are not thinned.
 constexpr double kSpillMargin = 3;   // Over what was measured, as one large flow can double it.
 constexpr double kSpillsPerKey = 1.5;
+constexpr double kLargeFlowSpills = 2'048;
 constexpr int64_t kFewestSpills = 32;
 constexpr double kMostSteadySpills = 4'096;
 constexpr int64_t kMirrorBurst = 1'024;
@@ -237,6 +238,10 @@ void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
   if (tap.load.spills)
     tap.want.spills = Whole(std::min(1.5 * busiest, kSpillMargin * *tap.load.spills));
   tap.want.burst = 2 * kFewestSpills;
+  // One large flow can make a row, and all of it spills if a larger one has its seat.
+  if (tap.load.rows > 0 && !OnlyOpens(tap.source.shape)) {
+    tap.want.burst += Whole(std::min(PacketsAtThreshold(tap), kLargeFlowSpills));
+  }
 }
 
 void ApplyFloors(Tap& tap, const Network& network) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -114,29 +115,28 @@ void EtcdClient::StartQueued() {
 }
 
 void EtcdClient::Attempt(const SharedCall& call) {
-  const auto answered = [this, call, index = current_, patience = patience_,
+  const Route route{current_, term_};
+  const auto answered = [this, call, route, patience = patience_,
                          sent = net::SteadyNow()](absl::StatusOr<net::HttpResponse> response) {
-    --call->waiting;
+    std::erase(call->waiting, route);
     absl::StatusOr<json> body = GatewayAnswer(response);
     if (!IsMemberFault(body.status())) {
       NoteLatency(net::SteadyNow() - sent);
       if (!body.ok()) return Finish(call, body.status());
-      Heard(index, *body);
+      Heard(route.member, *body);
       Finish(call, Answer{*std::move(body), call->copies > 1});
-      if (index == current_) ResendStranded();
+      if (route.member == current_) ResendStranded();
       return;
     }
-    Avoid(index);
+    Avoid(route.member);
     if (absl::IsUnavailable(body.status())) --call->copies;
     if (absl::IsDeadlineExceeded(body.status())) {
       patience_ = std::min(2 * patience, kMaxPatienceFactor * min_patience_);
     }
-    if (call->waiting == 0) Retry(call, body.status());
+    if (call->waiting.empty()) Retry(call, body.status());
   };
   ++call->copies;
-  ++call->waiting;
-  call->member = current_;
-  call->term = term_;
+  call->waiting.push_back(route);
   call->cancels.push_back(member(current_).Send(call->request, patience_, answered));
 }
 
@@ -197,9 +197,14 @@ void EtcdClient::Heard(size_t index, const json& answer) {
 
 // A member never answers a write that it passed to a leader that was then lost.
 void EtcdClient::ResendStranded() {
+  const auto promising = [this](const Route& route) {
+    return route.member == current_ && (route.term == 0 || route.term == term_);
+  };
   for (const SharedCall& call : in_flight_) {
-    const bool stranded = call->member != current_ || (call->term > 0 && call->term < term_);
-    if (stranded && call->waiting > 0 && net::SteadyNow() < call->give_up) Attempt(call);
+    const bool stranded = !call->waiting.empty() && std::ranges::none_of(call->waiting, promising);
+    if (!stranded || net::SteadyNow() >= call->give_up) continue;
+    spdlog::debug("sending a call again, to etcd member {} in term {}", current_, term_);
+    Attempt(call);
   }
 }
 

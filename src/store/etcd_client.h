@@ -64,15 +64,20 @@ class EtcdClient {
     bool probing = false;
   };
 
+  // Where one copy of a call went.
+  struct Route {
+    size_t member = 0;
+    uint64_t term = 0;  // The leader's; 0 if none was known.
+    bool operator==(const Route&) const = default;
+  };
+
   struct Pending {
     net::HttpRequest request;
     Done done;  // Null once it has been called.
     Nanos give_up = 0;
     std::vector<net::HttpClient::Cancel> cancels;
-    int copies = 0;     // Sent, and not refused.
-    int waiting = 0;    // Of those, the ones that may still be answered.
-    size_t member = 0;  // Where the latest went,
-    uint64_t term = 0;  // and under which leader.
+    int copies = 0;              // Sent, and not refused.
+    std::vector<Route> waiting;  // Of those, the ones that may still be answered.
   };
   using SharedCall = std::shared_ptr<Pending>;
 

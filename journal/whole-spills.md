@@ -28,7 +28,7 @@ Pins and seats take the heavy keys, which carry most packets. What spills is the
 | 1.5 spills for each key | Chosen. |
 
 That alone changed nothing for the query. Its regions are shared with a network-wide leaf, whose even share of 4 million
-spills outbid its own estimate. A region now takes the estimate of its narrowest reader. Then 93 of the 96 reports led by a
+spills outbid its own estimate. A region now takes the estimate of its narrowest reader. Then 84 of the 87 reports led by a
 count or a sum had spills.
 
 The estimate is too low where a few keys have many packets each, so what nobody claims now enlarges pools sixteenfold

@@ -45,7 +45,8 @@ absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recor
 }  // namespace
 
 void AddSpeedOption(CLI::App& command, ClusterOptions& options) {
-  command.add_option("--speed", options.speed, "Trace seconds per wall second; 0 is unpaced")
+  const std::string unpaced = options.speed == 0 ? "; 0 is unpaced" : "";
+  command.add_option("--speed", options.speed, "Trace seconds per wall second" + unpaced)
       ->type_name("X")
       ->capture_default_str();
 }

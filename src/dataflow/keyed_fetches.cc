@@ -115,6 +115,7 @@ void KeyedReader::Sweep(const KeyRecord& key, RoundBuilder& round) {
 }
 
 void KeyedReader::FetchKey(KeyRecord& key, int skim_halvings, RoundBuilder& round) {
+  if (trawl_.IsFull()) return trawl_.Deepen(key, round);
   if (NeedsGleaning(key)) return Glean(key, round);
   if (NeighboursMayClear(key)) return FetchCell(*key.cell, round);
   if (skim_halvings > 0 && Skim(key, skim_halvings, round)) return;

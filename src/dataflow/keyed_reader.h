@@ -12,6 +12,7 @@
 
 #include "dataflow/ledger.h"
 #include "dataflow/reader.h"
+#include "dataflow/trawl.h"
 
 namespace needlepoint::dataflow {
 
@@ -94,6 +95,7 @@ class KeyedReader : public Reader {
   }
 
   // keyed_scan.cc
+  uint64_t VolumeAt(uint32_t s) const { return summaries_[s].value_or(Summary{}).cell_volume; }
   void Weigh(const std::function<uint64_t(uint32_t)>& volume_at);
   void SetQuiet(std::optional<int64_t> quiet);
   std::optional<int64_t> Negligible() const;
@@ -142,7 +144,6 @@ class KeyedReader : public Reader {
   int64_t BoundToPass(const KeyRecord& key) const;
   double HeldInSample(const KeyRecord& key, uint32_t s, int extra) const;
   int SkimHalvings(const KeyRecord& key, bool only_likely) const;
-  bool IsFarFromSkim(const KeyRecord& key) const;
   bool IsBeyondProof(const KeyRecord& key) const;
   bool Skim(KeyRecord& key, int extra, RoundBuilder& round);
 
@@ -154,6 +155,7 @@ class KeyedReader : public Reader {
 
   // keyed_triage.cc
   bool HasOnlySmallKeys() const;
+  bool CanTrawl() const;
   bool HasPassingKey() const;
   std::vector<uint32_t> HotSwitchesDue() const;
   bool HasHeavyKey(const CellRecord& cell) const;
@@ -168,6 +170,7 @@ class KeyedReader : public Reader {
 
   ReadingStyle style_;
   Ledger ledger_;
+  Trawl trawl_{ledger_, blank_, askable_};
   std::optional<int64_t> quiet_;
   std::map<int, int64_t> quiet_by_shift_;
   uint64_t allowance_ = 0;         // The quiet bound in the units of cutoffs.

@@ -93,7 +93,7 @@ bool KeyedReader::IsPartlyTightened(const KeyRecord& key) const {
 }
 
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
-  if (flooded_ || (triage_ && (cell.shift > 0 || HasHeavyKey(cell)))) return Remedy::kNone;
+  if (flooded_ || trawl_.IsFull() || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
   if (!HasUnread(cell)) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
   return allowance_ > 0 && cell.tightenings < kMaxTightenings ? Remedy::kTighten : Remedy::kRead;
 }
@@ -119,7 +119,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
       return crowd;
   }
   const Doubt doubt = About(Doubt::About::kKey, key.index);
-  const auto weight = static_cast<double>(key.weight);
+  const auto weight = static_cast<double>(trawl_.IsFull() ? key.elements.size() : key.weight);
   // More of a follower's count could then only rule the key out.
   if (triage_ && key.likely_under > 0 && weight > static_cast<double>(key.likely_under)) return {};
   const auto offer = [&](Remedy remedy, int skim_halvings = 0) {
@@ -128,6 +128,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   };
   const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
   if (std::ranges::any_of(key.likely_at, askable)) return offer(Remedy::kTighten);
+  if (trawl_.IsFull()) return offer(trawl_.IsWorthDeepening(key) ? Remedy::kFetch : Remedy::kNone);
   if (NeedsGleaning(key)) return offer(Ungleaned(key).empty() ? Remedy::kNone : Remedy::kFetch);
   if (Sweeps(key)) return offer(Remedy::kFetch);
   const bool unread = HasUnread(key);
@@ -136,8 +137,6 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   const bool may_skim = !unread || holds_enough || (triage_ && key.skim_shift == 0);
   const int halvings = may_skim ? SkimHalvings(key, unread) : 0;
   if (holds_enough || halvings > 0) return offer(Remedy::kFetch, halvings);
-  // A sampled key that no skim can name would take the tuples of ten that one can.
-  if (triage_ && Leads() && key.shift > 0 && (!unread || IsFarFromSkim(key))) return {};
   if (unread) {
     const bool tighten = (key.tightenings < kMaxTightenings || IsPartlyTightened(key)) &&
                          weight < kHopelessShare * static_cast<double>(BoundToProve(key));

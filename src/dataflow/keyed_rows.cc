@@ -102,7 +102,7 @@ class KeyedReader::RowMaker {
     tally_.Add(most, key.estimate.unseen);
     const int64_t quiet = reader_.QuietIn(key);
     if (reader_.Size(most) <= quiet) return true;
-    if (std::cmp_greater(key.weight, quiet / kBystanderDivisor)) return false;
+    if (std::cmp_greater(key.weight, quiet / kBystanderDivisor) || key.skim_shift > 0) return false;
     const CellRecord* crowded = reader_.IsCrowded(*key.cell) ? key.cell : nullptr;
     for (const CellRecord* parent : key.cell->parents) {
       if (crowded == nullptr && reader_.IsCrowded(*parent)) crowded = parent;

@@ -35,6 +35,11 @@ constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
 constexpr int64_t kGuessedEntries = 18;  // At each switch, where there was no last window.
 
+// Entries for one of so many switches, out of what is left of the grant.
+int64_t EvenShare(const RoundBuilder& round, size_t switches, int64_t wanted) {
+  return std::clamp<int64_t>(round.room() / static_cast<int64_t>(switches) - 1, 1, wanted);
+}
+
 }  // namespace
 
 KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
@@ -149,10 +154,11 @@ std::optional<int64_t> KeyedReader::Negligible() const {
 
 void KeyedReader::Refresh() {
   ledger_.Settle(absent_, Negligible());
+  trawl_.SortCatch();
   const auto surveyed = [&](uint32_t s) { return summaries_[s].has_value(); };
   if (surveys_ && std::ranges::any_of(askable_, surveyed)) {
     surveys_ = false;
-    Weigh([&](uint32_t s) { return summaries_[s].value_or(Summary{}).cell_volume; });
+    Weigh(std::bind_front(&KeyedReader::VolumeAt, this));
     SetQuiet(quiet_);
   }
   const auto scanned = [&](uint32_t s) { return ledger_.sources()[s].scanned; };
@@ -171,7 +177,8 @@ void KeyedReader::Widen() {
 
 Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
   if (!style_.scans) return {Remedy::kWiden, doubt};
-  if (flooded_) return {Remedy::kNone, doubt};
+  if (flooded_ || trawl_.IsFull()) return {Remedy::kNone, doubt};
+  if (CanTrawl()) return {Remedy::kScan, doubt};
   if (std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); })) {
     // Switches that see little of a surge have few names to add, so they wait for the known keys.
     return {triage_ && Leads() && HotSwitchesDue().empty() && HasPassingKey() ? Remedy::kRead
@@ -239,6 +246,7 @@ std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
 }
 
 void KeyedReader::Scan(RoundBuilder& round) {
+  if (CanTrawl()) return trawl_.Cast(*quiet_, std::bind_front(&KeyedReader::VolumeAt, this), round);
   if (surveys_ && allowance_ > 0) return Summarize(round);
   const std::vector<Ledger::Source>& sources = ledger_.sources();
   const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
@@ -260,8 +268,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
     // A few switches often see most of a surge, and a tuple from those shows the most.
     const std::vector<uint32_t> hot = HotSwitchesDue();
     for (size_t i = 0; i < hot.size(); ++i) {
-      const int64_t share = round.room() / static_cast<int64_t>(hot.size() - i) - 1;
-      ScanSwitch(hot[i], std::clamp<int64_t>(share, 1, wanted(hot[i])), {}, round);
+      ScanSwitch(hot[i], EvenShare(round, hot.size() - i, wanted(hot[i])), {}, round);
     }
     if (!hot.empty()) return;
   } else if (total <= room) {
@@ -284,8 +291,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
     if (sources[s].scanned && round.room() - outside(s, named) > room / 2) {
       ScanSwitch(s, outside(s, named), named, round);
     } else {
-      const int64_t share = round.room() / static_cast<int64_t>(due.size() - i) - 1;
-      ScanSwitch(s, std::clamp<int64_t>(share, 1, outside(s, heavy)), heavy, round);
+      ScanSwitch(s, EvenShare(round, due.size() - i, outside(s, heavy)), heavy, round);
     }
   }
 }

@@ -63,17 +63,6 @@ int KeyedReader::SkimHalvings(const KeyRecord& key, bool only_likely) const {
   return likely > 0 || only_likely ? likely : possible;
 }
 
-// Whether the switches that were read hold under half of what a skim needs. In triage those are the
-// ones that see most.
-bool KeyedReader::IsFarFromSkim(const KeyRecord& key) const {
-  const std::vector<uint32_t> holding = Holding(key);
-  double held = 0;
-  for (const uint32_t s : holding) held += HeldInSample(key, s, pipeline::kReserveShift);
-  const int64_t proof =
-      SampledProvingMoreThan(BoundToPass(key), key.shift + pipeline::kReserveShift);
-  return !holding.empty() && 2 * held < static_cast<double>(proof);
-}
-
 // Whether the key is clearly over the bound, but too few of its elements are held to show it.
 bool KeyedReader::IsBeyondProof(const KeyRecord& key) const {
   if (!quiet_ || !ledger_.IsDistinct()) return false;

@@ -27,7 +27,7 @@ int64_t KeyedReader::ScanPrice() const {
 
 void KeyedReader::SetTriage(bool triage) {
   triage_ = triage;
-  flooded_ = triage && Leads() && HasOnlySmallKeys();
+  flooded_ = triage && Leads() && !trawl_.Suits(*quiet_) && HasOnlySmallKeys();
 }
 
 bool KeyedReader::HasOnlySmallKeys() const {
@@ -42,6 +42,11 @@ bool KeyedReader::HasOnlySmallKeys() const {
     for (const auto& [s, at] : cell.at) listed += at.largest;
   }
   return named < listed / kFloodDivisor;
+}
+
+bool KeyedReader::CanTrawl() const {
+  return triage_ && quiet_ && !trawl_.IsCast() && trawl_.Suits(*quiet_) &&
+         std::ranges::any_of(askable_, [&](uint32_t s) { return summaries_[s].has_value(); });
 }
 
 // Of those that a scan has yet to ask, the ones that withhold far larger entries than the rest.

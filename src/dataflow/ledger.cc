@@ -219,6 +219,7 @@ void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_
   CellRecord::AtSwitch& in_cell = cell->at.Get(s);
   KeyRecord::AtSwitch& at = key.at.Get(s);
   at.counted = tally_.Read(reading.counted);
+  at.pinned |= reading.pinned;
   const Counts rest = tally_.Read(reading.rest);
   (reading.pinned ? at.pin_overflow : in_cell.rest) = rest;
   cell->read = true;
@@ -241,6 +242,7 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
     if (key.cell == nullptr || !sources_[s].serials.insert(spill.serial).second) continue;
     KeyRecord::AtSwitch& at = key.at.Get(s);
     ++at.spills_seen;
+    at.pinned |= spill.pinned;
     if (IsDistinct()) {
       key.elements.insert(spill.element);
     } else {

@@ -81,6 +81,7 @@ struct KeyRecord {
     uint32_t spills_seen = 0;
     bool listed = false;
     bool probed = false;
+    bool pinned = false;  // A spill can tell before it is read.
     bool sifted = false;  // A fetch that left out repeats, or found nothing, is through.
     Held spills;          // Known once probed or pinned.
   };
@@ -97,8 +98,7 @@ struct KeyRecord {
   bool occurs = false;  // It certainly has a packet.
   int tightenings = 0;
   int fetches = 0;
-  bool gleaned = false;  // Its spills were asked for where it was not read, and so may be pinned.
-  int skim_shift = 0;    // Above 0 once elements of a thinner sample have been asked for.
+  int skim_shift = 0;        // Above 0 once elements of a thinner sample have been asked for.
   int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
   std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
 

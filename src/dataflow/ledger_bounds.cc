@@ -61,12 +61,12 @@ Counts Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index) const {
 // Takes the key's spills out of the rest of its cells.
 void Ledger::Explain(const KeyRecord& key) {
   for (const auto& [s, at] : key.at) {
-    if (SpillsAccounted(at) == 0 || !at.pin_overflow.empty()) continue;
+    if (SpillsAccounted(at) == 0 || at.pinned) continue;
     CellRecord::AtSwitch* in_cell = key.cell->ReadAt(s);
     if (in_cell == nullptr) continue;
     if (!IsDistinct()) {
       if (!at.spilled.empty()) tally_.Remove(in_cell->unexplained, at.spilled);
-    } else if (!at.counted.empty() || (in_cell->listed && !key.gleaned)) {
+    } else if (!at.counted.empty() || in_cell->listed) {
       const uint64_t counted = at.counted.empty() ? 0 : at.counted[0];
       tally_.Remove(in_cell->unexplained,
                     {std::max<uint64_t>(SpillsAccounted(at), counted) - counted});

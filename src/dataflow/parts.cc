@@ -71,11 +71,21 @@ bool IsDivisibleBy(const SplitQuery& query, uint32_t leaf) {
   return true;
 }
 
-std::vector<pipeline::Slices> DivideRegions(size_t regions, size_t parts) {
-  const size_t slices = std::min<size_t>(regions, pipeline::kSlices);
-  std::vector<pipeline::Slices> sets(std::min(parts, slices));
-  for (size_t i = 0; i < slices && !sets.empty(); ++i) {
-    sets[i % sets.size()] |= pipeline::SliceOf(i);
+std::vector<pipeline::Slices> DivideRegions(const std::vector<int64_t>& weights, size_t parts) {
+  std::vector<std::pair<int64_t, pipeline::Slices>> slices(
+      std::min(weights.size(), pipeline::kSlices));
+  for (size_t i = 0; i < weights.size(); ++i) {
+    auto& [weight, slice] = slices[i % pipeline::kSlices];
+    weight += weights[i];
+    slice = pipeline::SliceOf(i);
+  }
+  std::ranges::sort(slices, std::greater());
+  std::vector<pipeline::Slices> sets(std::min(parts, slices.size()));
+  std::vector<int64_t> loads(sets.size());
+  for (size_t i = 0; i < slices.size() && !sets.empty(); ++i) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += slices[i].first;
+    sets[lightest - loads.begin()] |= slices[i].second;
   }
   return sets;
 }

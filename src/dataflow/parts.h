@@ -13,9 +13,9 @@ namespace needlepoint::dataflow {
 // Whether each row of the leaf goes through the steps by itself, and keeps its keys.
 bool IsDivisibleBy(const SplitQuery& query, uint32_t leaf);
 
-// At most `parts` sets that share out a view's regions. Neighbours go to different parts, as an
-// attack tends to hit neighbours.
-std::vector<pipeline::Slices> DivideRegions(size_t regions, size_t parts);
+// At most `parts` sets of about equal weight that share out a view's regions. Equal neighbours go
+// to different parts, as an attack tends to hit neighbours.
+std::vector<pipeline::Slices> DivideRegions(const std::vector<int64_t>& weights, size_t parts);
 
 // Cuts the part down to `max_tuples`: pins go first, and then rows are merged into one.
 void Abridge(PartOutcome& part, int64_t max_tuples);

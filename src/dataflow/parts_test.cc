@@ -100,5 +100,9 @@ TEST_F(SurgeTest, PartsNameAMissingSwitch) {
   EXPECT_EQ(result.affected[0].switches, std::vector<std::string>{"s7"});
 }
 
+TEST(DivideRegions, EvensOutTheirWeights) {
+  EXPECT_EQ(DivideRegions({1, 9, 3, 5}, 2), (std::vector<pipeline::Slices>{0b0010, 0b1101}));
+}
+
 }  // namespace
 }  // namespace needlepoint::dataflow

@@ -24,15 +24,24 @@ constexpr int64_t kBulkTuples = 20'000;
 
 // A run that splits knows only its next round's price, and later rounds may cost more.
 constexpr int64_t kPartMargin = 3;
+constexpr int64_t kPartMarginForSamples = 8;
 constexpr int64_t kMostParts = 12;
-constexpr int64_t kMostPartsForSamples = 24;  // Naming a key takes hundreds of them.
+constexpr int64_t kMostPartsForSamples = 40;  // Naming a key takes hundreds of them.
 constexpr int64_t kSplitGain = 2;
 constexpr size_t kFewestDoubtsToSplit = 8;
 constexpr int64_t kFewestPartTuples = 3;  // In its answer.
 
 // A part leaves room for what its scan calls for, and proving a distinct count calls for most.
 constexpr int64_t kScanDivisor = 2;
-constexpr int64_t kSampledScanDivisor = 8;
+constexpr int64_t kSampledScanDivisor = 32;
+
+// A region's reserve of spills is sized for its share of a surge's victims.
+std::vector<int64_t> SurgeShares(const ViewMap& map) {
+  std::vector<int64_t> shares;
+  for (const uint32_t region : map.view().regions)
+    shares.push_back(1 + map.table().regions[region].spill_reserve);
+  return shares;
+}
 
 class Run : public QueryRun {
  public:
@@ -128,9 +137,10 @@ class Run : public QueryRun {
     const bool pays =
         price > kSplitGain * (budget + tuples_) && proposals_.size() >= kFewestDoubtsToSplit;
     if (!triage_ && !pays) return {};
+    const int64_t margin = leader.IsDistinct() ? kPartMarginForSamples : kPartMargin;
     const std::vector<pipeline::Slices> parts = DivideRegions(
-        leader.map().view().regions.size(),
-        std::min<size_t>(std::clamp<int64_t>(kPartMargin * price / budget, 2, most), helpers));
+        SurgeShares(leader.map()),
+        std::min<size_t>(std::clamp<int64_t>(margin * price / budget, 2, most), helpers));
     for (const pipeline::Slices part : parts) lent_ |= part;
     return parts;
   }

@@ -30,7 +30,7 @@ bool MakesSense(const Ask& ask, const View& view, const TableLayout& layout) {
            name->cell < layout.regions[view.regions[name->position]].cells;
   };
   const auto can_fetch = [&](const Fetch& fetch) {
-    if (fetch.sample_shift > kMaxSampleShift) return false;
+    if (std::max(fetch.sample_shift, fetch.except_shift) > kMaxSampleShift) return false;
     if (fetch.of == Fetch::Of::kCell) return names_cell(fetch.key);
     return fetch.of == Fetch::Of::kView || (fetch.of == Fetch::Of::kKey && is_key(fetch.key));
   };
@@ -76,6 +76,14 @@ class Answerer {
     uint32_t entry;
     uint32_t position;  // Of its region, in the view's.
   };
+
+  std::vector<uint32_t> AskedRegions() const {
+    std::vector<uint32_t> regions;
+    for (size_t position = 0; position < view_.regions.size(); ++position) {
+      if ((ask_.slices & SliceOf(position)) != 0) regions.push_back(view_.regions[position]);
+    }
+    return regions;
+  }
 
   // Takes a cell's name too.
   Place PlaceIn(uint32_t region, const Key& key) const {
@@ -240,7 +248,7 @@ class Answerer {
     std::vector<uint32_t> serials;
     const auto add = [&](Words more) { serials.insert(serials.end(), more.begin(), more.end()); };
     if (fetch.of == Fetch::Of::kView) {
-      for (const uint32_t region : view_.regions) add(table_.SpillsOf(table_.EntriesOf(region)));
+      for (const uint32_t region : AskedRegions()) add(table_.SpillsOf(table_.EntriesOf(region)));
       return serials;
     }
     const bool of_key = fetch.of == Fetch::Of::kKey;
@@ -263,6 +271,7 @@ class Answerer {
     uint32_t wanted = fetch.limit;
     for (size_t i = fetch.skip; i < serials.size() && wanted > 0; ++i) {
       if (fetch.sample_shift > 0 && !table_.IsInSample(serials[i], fetch.sample_shift)) continue;
+      if (fetch.except_shift > 0 && table_.IsInSample(serials[i], fetch.except_shift)) continue;
       Spill spill = table_.ReadSpill(serials[i]);
       if (filters &&
           (known.contains(spill.element) || !sent.emplace(spill.key, spill.element).second)) {
@@ -289,7 +298,7 @@ class Answerer {
 
   void Summarize() {
     section_.spills_whole = true;
-    for (const uint32_t region : view_.regions) {
+    for (const uint32_t region : AskedRegions()) {
       const RegionLayout& slots = table_.refinement().regions()[region];
       const SealedTable::Entries entries = table_.EntriesOf(region);
       for (uint32_t entry = entries.first; entry < entries.end; ++entry) {

@@ -71,6 +71,7 @@ TableLayout::TableLayout(const Table& table, const Classifier& classifier, const
     sets += regions.back().sets;
     spills |= regions.back().MostSpills() > 0;
     thins |= region.thinning > 1;
+    thinnest_shift = std::max<uint32_t>(thinnest_shift, region.sample_shift);
   }
   const auto route_to = [&](uint32_t region) {
     return region == kNoRegion ? region : region | regions[region].sample_shift << kRegionBits;

@@ -79,6 +79,7 @@ struct TableLayout {
   uint32_t pins = 0;
   uint32_t slots = 0;
   uint32_t sets = 0;
+  uint32_t thinnest_shift = 0;
   bool thins = false;
   bool spills = false;
   const uint32_t voting_measure;

@@ -43,6 +43,7 @@ struct Fetch {
   // Elements not to send. If there are any, nor is an element sent twice.
   std::vector<Key> known;
   uint8_t sample_shift = 0;  // kDistinct: only the pairs in this thinner sample.
+  uint8_t except_shift = 0;  // Above 0: and not those in this still thinner one.
 };
 
 struct Ask {
@@ -55,7 +56,8 @@ struct Ask {
   // Lists the entries whose total is over their cell's cutoff, largest first.
   uint64_t cutoff =
       kUnbounded;  // For cells not named below. kUnbounded lists none, saturated or not.
-  Slices slices = kAllSlices;  // Other regions list nothing.
+  Slices slices =
+      kAllSlices;  // Other regions are left out of lists, summaries and the view's spills.
   std::vector<Cutoff> cell_cutoffs;
   std::vector<Key> except;  // Entries, by Reading::key, that the reader has.
 
@@ -88,6 +90,7 @@ struct Spill {
   Key key;
   Counts counts;  // kReduce
   Key element;    // kDistinct
+  bool pinned = false;
 };
 
 // The answer to one Ask. It is left out if it would be kComplete and hold no record, with nothing

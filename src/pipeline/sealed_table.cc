@@ -96,7 +96,9 @@ bool SealedTable::IsInSample(uint32_t serial, int sample_shift) const {
 Spill SealedTable::ReadSpill(uint32_t serial) const {
   const Words key = KeyOfSpill(serial);
   const Words tail = TailOfSpill(serial);
-  Spill spill{serial, Key(key.begin(), key.end())};
+  Spill spill{.serial = serial,
+              .key = Key(key.begin(), key.end()),
+              .pinned = !refinement_->KeyOfPin(Row(serial)[0]).empty()};
   if (layout_.table.kind == TableKind::kDistinct) {
     spill.element.assign(tail.begin(), tail.end());
   } else {

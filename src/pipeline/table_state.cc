@@ -94,11 +94,14 @@ void TableState::ReleaseSpent(Words regions, Copy& copy) const {
 
 bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
   std::atomic<int64_t>& room = reserve_room[region];
-  if (room.load(std::memory_order_relaxed) <= 0) return false;
+  const int64_t left = room.load(std::memory_order_relaxed);
+  if (left <= 0) return false;
   const RegionLayout& slots = refinement->regions()[region];
-  const bool eligible = slots.sample_shift > 0 ? IsSampled(HashWords(pair, sample_seed),
-                                                           slots.sample_shift + kReserveShift)
-                                               : slot >= slots.FirstPin();
+  const uint32_t shift =
+      2 * left > slots.spill_reserve ? slots.sample_shift : layout.thinnest_shift;
+  const bool eligible = slots.sample_shift > 0
+                            ? IsSampled(HashWords(pair, sample_seed), shift + kReserveShift)
+                            : slot >= slots.FirstPin();
   return eligible && room.fetch_sub(1, std::memory_order_relaxed) > 0;
 }
 

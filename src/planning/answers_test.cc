@@ -255,6 +255,48 @@ TEST(Answers, AHostThatHoversAtASampledThresholdIsDecidedOnceItHasARegionOfItsOw
   EXPECT_THAT(Inexact(inexact.begin() + 5, inexact.end()), Each(IsEmpty()));
 }
 
+// The rows named in the last window of a surge on 96 hosts in 12 networks, and the true ones.
+std::pair<size_t, size_t> RowsInSurge(const std::string& query, int windows) {
+  const auto scenario = SmallScenario(300'000, windows, R"(
+    [surge]
+    start_window = 0
+    windows = 9
+    prefixes = 12
+    sites = 1
+    [stream]
+    nodes = 8
+    budget = 24_000
+    [switch]
+    mirrors_per_second = 20_000)");
+  const auto queries = CompileText(query);
+  TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+                      queries);
+  std::pair<size_t, size_t> rows;
+  for (const query::Result& truth : Must(reference::EvaluateAll(scenario->traffic(), queries))) {
+    const query::Result result = cluster.RunWindow().at(0).outcome.result;
+    EXPECT_EQ(reference::FindFault(result, truth), std::nullopt);
+    rows = {result.rows.size(), truth.rows.size()};
+  }
+  return rows;
+}
+
+TEST(Answers, ASurgesVictimsAreNamedFromASampleOfTheirSources) {
+  const auto [named, all] = RowsInSurge("query a = many_source_ddos(n = 2_400);", 1);
+  EXPECT_GE(all, 96);
+  EXPECT_GE(named, 96);
+}
+
+TEST(Answers, FloodedNetworksAreNamedByTheirOtherHostsOncePinned) {
+  const auto [named, all] = RowsInSurge(R"(query a {
+    let flooded = packets | reduce pkts = count() by net = prefix(ip.dst, 24) | filter pkts > 40_000;
+    let spread = packets | distinct ip.dst
+      | reduce hosts = count() by net = prefix(ip.dst, 24) | filter hosts > 32;
+    flooded | join spread on net | map net })",
+                                        3);
+  EXPECT_GT(all, 4);
+  EXPECT_EQ(named, all);
+}
+
 TEST(Answers, ACoarseQueryThatCannotFinishSpendsLittle) {
   const auto scenario = SmallScenario(20'000, 4, "[stream]\nnodes = 1\nbudget = 300");
   const std::vector queries = {CompileBody("packets | reduce n = count() by ip.dst")};

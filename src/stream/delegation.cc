@@ -7,7 +7,7 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr uint32_t kMaxCandidates = 2 * kMaxParts;
+constexpr uint32_t kMaxCandidates = 64;
 constexpr int64_t kLeastRoomDivisor = 2;  // A peer needs half a node's share.
 constexpr int64_t kWorthwhileGain = 2;    // Each part begins afresh, which has to pay.
 // Of the share: what the answers may take, and how much of that is kept free for them.

@@ -11,7 +11,7 @@
 
 namespace needlepoint::stream {
 
-inline constexpr uint32_t kMaxParts = 24;
+inline constexpr uint32_t kMaxParts = 40;
 
 // Finds the peers with most room, watches them, replaces one that fails, and collects the answers.
 // Peers commit nothing, so whatever becomes of a part only changes how wide the bounds are.

@@ -63,7 +63,7 @@ class ScriptedRun : public dataflow::QueryRun {
   }
   std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) override {
     if (leaf_.tap != kDivisible || needed_[0] * std::ssize(needed_) <= budget) return {};
-    return dataflow::DivideRegions(pipeline::kSlices, helpers);
+    return dataflow::DivideRegions(std::vector<int64_t>(pipeline::kSlices, 1), helpers);
   }
   dataflow::PartOutcome FinishPart(std::optional<query::Reason> stopped,
                                    int64_t /*max_tuples*/) override {

@@ -14,6 +14,9 @@ using pipeline::Fetch;
 // The quiet bound has up to twice this many samples in the first, or fewer if the grant is small.
 constexpr double kFirstSamples = 16;
 constexpr double kFewestFirstSamples = 2;
+// And in the last, which proves a count of about twice the bound. A denser one would seldom be
+// held.
+constexpr double kLastSamples = 128;
 
 constexpr double kVolumeMargin = 1.5;  // A volume leaves out pinned keys.
 constexpr int64_t kSpareSpills = 8;    // At each switch.
@@ -77,9 +80,8 @@ void Trawl::SortCatch() {
 
 bool Trawl::IsFull() const { return caught_ >= kFullCatch; }
 
-// Of a sample that is denser than the reserve's, little more is held.
 bool Trawl::IsWorthDeepening(const KeyRecord& key) const {
-  const int densest = ThinnestShift() + pipeline::kReserveShift;
+  const int densest = std::max(ThinnestShift(), ShiftLeaving(kLastSamples, quiet_));
   if (key.skim_shift <= densest) return false;
   const auto held = static_cast<double>(key.elements.size());
   const double hoped =

@@ -290,7 +290,7 @@ TEST(Answers, FloodedNetworksAreNamedByTheirOtherHostsOncePinned) {
   const auto [named, all] = RowsInSurge(R"(query a {
     let flooded = packets | reduce pkts = count() by net = prefix(ip.dst, 24) | filter pkts > 40_000;
     let spread = packets | distinct ip.dst
-      | reduce hosts = count() by net = prefix(ip.dst, 24) | filter hosts > 32;
+      | reduce hosts = count() by net = prefix(ip.dst, 24) | filter hosts > 16;
     flooded | join spread on net | map net })",
                                         3);
   EXPECT_GT(all, 4);

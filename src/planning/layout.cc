@@ -38,6 +38,8 @@ constexpr int64_t kScopedReserves = 2;  // A narrow scope can get well over its 
 constexpr int64_t kNewcomerReserve = 64;
 constexpr int64_t kSlotsPerNewcomer = 4;
 
+constexpr int64_t kMostSteadySpills = 4'096;
+
 // A cache with this part of its want lets few repeats through, and the smallest this many times the
 // pairs.
 constexpr double kTightCacheShare = 0.25;
@@ -62,7 +64,8 @@ double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, 
 // Each repeat that a cache lets through lifts an upper bound. A hot table has the most repeats, and
 // they matter near the threshold.
 double CacheSlots(const Tap& tap, const Atom::Reader& reader, double spare) {
-  const double priority = tap.load.hot && tap.load.rows > 0 ? kCloseCachePriority : 1;
+  const double priority =
+      tap.role == Role::kLeader && tap.load.hot && tap.load.rows > 0 ? kCloseCachePriority : 1;
   return Granted(tap, reader, &Room::cache_slots, priority * spare);
 }
 
@@ -150,6 +153,11 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
     claim.measured |= tap.load.struggled;
+    // A follower of a query with rows is read every window, and a surge can empty its table's pool.
+    if (tap.role == Role::kFollower && !reduces && tap.load.rows > 0) {
+      claim.steady = std::max<int64_t>(
+          claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
+    }
     claim.reserve = std::max(claim.reserve, ReserveFor(tap, reader.net_share));
     if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
     if (tap.load.struggled || tap.load.rows > 0) claim.worth = kWorthWithRows;

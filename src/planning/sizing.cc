@@ -59,7 +59,6 @@ constexpr double kSpillMargin = 3;   // Over what was measured, as one large flo
 constexpr double kSpillsPerKey = 1.5;
 constexpr double kLargeFlowSpills = 2'048;
 constexpr int64_t kFewestSpills = 32;
-constexpr double kMostSteadySpills = 4'096;
 constexpr int64_t kMirrorBurst = 1'024;
 constexpr uint32_t kBaselineSampling = 2'000;
 
@@ -194,10 +193,7 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   // Where most keys stay quiet, a lost spill only weakens a lower bound that is seldom asked for.
   const bool all_read = tap.role == Role::kWhole;
   tap.need.spills = Whole(all_read ? pairs : pairs / 16);
-  // A follower of a query with rows is read every window, and a surge can empty its table's pool.
-  if (tap.role == Role::kFollower && leader->load.rows > 0) {
-    tap.need.spills = std::max(tap.need.spills, Whole(std::min(2 * pairs, kMostSteadySpills)));
-  }
+  if (tap.role == Role::kFollower) tap.load.rows = leader->load.rows;
   tap.need.burst = kFewestSpills;
   // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
   // through.

@@ -14,7 +14,7 @@ constexpr int64_t kReserveDivisor = 5;  // Reserves take at most this part of wh
 // Claims that rest on measurements have margins, so a pool takes on this many times what it holds.
 constexpr int64_t kMostBookings = 3;
 
-constexpr int64_t kShelterDivisor = 10;  // Of the spare budget.
+constexpr int64_t kShelterDivisor = 6;  // Of the spare budget.
 
 constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
 
@@ -159,24 +159,27 @@ int64_t SetReserves(const std::vector<std::vector<SpillClaim>>& claims, int64_t 
 }
 
 // A pool is first come, first served, so its great claims can leave nothing for a small one. Those
-// that are known to suffer get quotas of their own, the smallest first.
+// that are known to suffer, or would at once, get quotas of their own, the smallest first.
 void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+  const auto wanted = [](const SpillClaim* claim) {
+    return claim->measured ? claim->peak : claim->steady;
+  };
   std::vector<SpillClaim*> suffering;
   int64_t left = budget;
   for (auto& of_table : claims) {
     for (SpillClaim& claim : of_table) {
       left -= claim.need;
-      if (claim.measured) suffering.push_back(&claim);
+      if (wanted(&claim) > claim.need) suffering.push_back(&claim);
     }
   }
   left /= kShelterDivisor;
-  std::ranges::stable_sort(suffering, {}, &SpillClaim::peak);
+  std::ranges::stable_sort(suffering, {}, wanted);
   for (SpillClaim* claim : suffering) {
-    const int64_t more = std::max<int64_t>(0, claim->peak - claim->need);
+    const int64_t more = wanted(claim) - claim->need;
     if (more > left) return;
     left -= more;
     claim->need += more;
-    claim->peak += more;
+    if (claim->measured) claim->peak += more;
   }
 }
 

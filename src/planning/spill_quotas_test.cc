@@ -61,6 +61,12 @@ TEST(DivideSpills, ASmallMeasuredClaimGetsAQuotaThatOthersCannotDrain) {
   EXPECT_THAT(tables, ElementsAre(Pool(950)));
 }
 
+TEST(DivideSpills, SoDoesASteadyOneAsFarAsThereIsRoom) {
+  const auto tables = Divide({{{.peak = 900, .steady = 900}, {.peak = 90, .steady = 60}}}, 1'000);
+  EXPECT_THAT(tables[0].regions,
+              ElementsAre(Field(&Region::spill_quota, 0), Field(&Region::spill_quota, 60)));
+}
+
 TEST(DivideSpills, WorthOutweighsSize) {
   EXPECT_THAT(Divide({{{0, 600, 600, true, 1}}, {{0, 900, 900, true, 8}}}, 1'000),
               ElementsAre(Pool(100), Pool(900)));

@@ -257,7 +257,17 @@ TEST(Answers, AHostThatHoversAtASampledThresholdIsDecidedOnceItHasARegionOfItsOw
 
 // The rows named in the last window of a surge on 96 hosts in 12 networks, and the true ones.
 std::pair<size_t, size_t> RowsInSurge(const std::string& query, int windows) {
-  const auto scenario = SmallScenario(300'000, windows, R"(
+  const auto scenario = Must(traffic::Scenario::Parse(fmt::format(R"(
+    windows = {}
+    training_windows = 1
+    [network]
+    switches = 40
+    sites = 10
+    packets_per_second = 300_000
+    destinations = 20_000
+    sources = 50_000
+    customers = 4
+    nested_customers = 1
     [surge]
     start_window = 0
     windows = 9
@@ -265,9 +275,11 @@ std::pair<size_t, size_t> RowsInSurge(const std::string& query, int windows) {
     sites = 1
     [stream]
     nodes = 8
-    budget = 24_000
+    budget = 48_000
     [switch]
-    mirrors_per_second = 20_000)");
+    mirrors_per_second = 20_000)",
+                                                                  windows),
+                                                      "surge.toml"));
   const auto queries = CompileText(query);
   TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
                       queries);

@@ -45,6 +45,7 @@ constexpr int64_t kSurgeKeys =
 
 // Floods of opens are the usual attack on many hosts. Victims that share a cell split its seat.
 constexpr int64_t kCellsPerVictim = 5;
+constexpr int64_t kLightCellsPerVictim = 2;  // For a follower with little traffic.
 constexpr int64_t kCacheSlotsPerVictim = 8;  // Two victims in one set shut all other pairs out.
 
 constexpr double kFewestSamples = 256;
@@ -364,7 +365,7 @@ int64_t SurgeCells(const Tap& tap) {
   const bool counts = shape.kind == TableKind::kReduce && shape.measures.size() == 1;
   // A follower's cells must hold little, to show that a victim has little.
   if (tap.role == Role::kFollower && counts)
-    return (tap.load.hot ? kCellsPerVictim : 1) * kSurgeKeys;
+    return (tap.load.hot ? kCellsPerVictim : kLightCellsPerVictim) * kSurgeKeys;
   if (tap.role != Role::kLeader) return 0;
   return counts && OnlyOpens(shape) ? kCellsPerVictim * kSurgeKeys : kSurgeKeys / 2;
 }

@@ -261,7 +261,7 @@ std::pair<size_t, size_t> RowsInSurge(const std::string& query, int windows) {
     windows = {}
     training_windows = 1
     [network]
-    switches = 40
+    switches = 200
     sites = 10
     packets_per_second = 300_000
     destinations = 20_000
@@ -274,8 +274,8 @@ std::pair<size_t, size_t> RowsInSurge(const std::string& query, int windows) {
     prefixes = 12
     sites = 1
     [stream]
-    nodes = 8
-    budget = 48_000
+    nodes = 16
+    budget = 96_000
     [switch]
     mirrors_per_second = 20_000)",
                                                                   windows),

@@ -56,8 +56,8 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
   SetQuiet(knows_top ? hints->top_threshold : style.quiet);
   seeks_top_ = style.top > 0 && !knows_top;
-  surveys_ =
-      hints == nullptr && (allowance_ > 0 || !style.scans) && switches() >= kFewestSwitchesToSurvey;
+  surveys_ = hints == nullptr && setup.summarize && (allowance_ > 0 || !style.scans) &&
+             switches() >= kFewestSwitchesToSurvey;
 
   for (uint32_t s = 0; s < switches() && hints != nullptr && allowance_ > 0; ++s) {
     // After a new layout two may name one cell, which would leave its cutoff unclear.

@@ -34,6 +34,8 @@ struct RunSetup {
   std::vector<bool> drained;  // By switch, or empty. What these do not report does not exist.
   bool coarse = false;        // Admitted at coarser refinement.
   int64_t reservation = 0;    // Tuples. A coarse query that cannot finish may stop at these.
+  // The node cannot afford a summary from every switch for all its queries at once.
+  bool sparing = false;
   std::shared_ptr<const Hints> hints;
   pipeline::Slices slices = pipeline::kAllSlices;  // Or one of the parts that Split gave.
 };

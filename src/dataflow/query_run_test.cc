@@ -64,6 +64,7 @@ class QueryRunTest : public testing::Test {
                            .window = window_,
                            .layouts = {layout_},
                            .drained = drained_,
+                           .sparing = sparing_,
                            .hints = hints_},
                           [&](uint32_t s, Window) { return snapshots_[s].get(); }, budget, budget)
                           .outcome;
@@ -83,8 +84,23 @@ class QueryRunTest : public testing::Test {
   std::vector<std::unique_ptr<pipeline::Snapshot>> snapshots_;
   std::shared_ptr<const Hints> hints_;
   std::vector<bool> drained_;
+  bool sparing_ = false;
   Window window_ = 0;
 };
+
+TEST_F(QueryRunTest, ASparingRunTakesSummariesOnlyInItsTurn) {
+  Install("filter n > 1000");
+  sparing_ = true;
+  int summarized = 0;
+  for (int i = 0; i < 8; ++i) {
+    Count([](uint32_t) { return 0; });
+    hints_.reset();
+    const Usage usage = Answer().usage;
+    EXPECT_TRUE(usage.exact);
+    summarized += usage.leaves.at(0).measured ? 1 : 0;
+  }
+  EXPECT_EQ(summarized, 1);
+}
 
 TEST_F(QueryRunTest, QuietTrafficIsProvedEmptyAlmostForFree) {
   Install("filter n > 1_000");

@@ -110,14 +110,17 @@ void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
   const auto index = static_cast<uint16_t>(readers_.size());
   const bool hinted =
       hints != nullptr && index < hints->readers.size() && !hints->readers[index].switches.empty();
-  const ReaderSetup reader{.run = &setup_,
-                           .program = layout.program.get(),
-                           .view = &*view,
-                           .index = index,
-                           .window = setup_.window - lag,
-                           .summarize = !hinted || !hints->exact ||
-                                        (view->tap + setup_.window) % kSummaryPeriodWindows == 0,
-                           .hints = hinted ? &hints->readers[index] : nullptr};
+  // Where summaries can throttle a node, being throttled must not call for more of them.
+  const bool wants_summary =
+      hinted ? !hints->exact && !(setup_.sparing && hints->throttled) : !setup_.sparing;
+  const ReaderSetup reader{
+      .run = &setup_,
+      .program = layout.program.get(),
+      .view = &*view,
+      .index = index,
+      .window = setup_.window - lag,
+      .summarize = wants_summary || (view->tap + setup_.window) % kSummaryPeriodWindows == 0,
+      .hints = hinted ? &hints->readers[index] : nullptr};
   const pipeline::Table& table = layout.program->tables[view->table];
   if (table.kind == pipeline::TableKind::kMirror) {
     readers_.push_back(std::make_unique<MirrorReader>(reader, follows));

@@ -20,12 +20,15 @@ constexpr int64_t kColdFactor = 3;  // Without hints, a run costs more than the 
 
 std::unique_ptr<Job> JobMaker::Make(const Debt& debt, const messages::Delegate* part) {
   const Config& config = context_.cluster.config;
-  dataflow::RunSetup setup{.topology = &context_.cluster.topology,
-                           .strategy = config.strategy,
-                           .levers = config.levers,
-                           .window = debt.window,
-                           .coarse = debt.query->coarse,
-                           .reservation = debt.query->reservation};
+  const int64_t own_queries = std::ssize(debt.plan->queries) / context_.nodes();
+  dataflow::RunSetup setup{
+      .topology = &context_.cluster.topology,
+      .strategy = config.strategy,
+      .levers = config.levers,
+      .window = debt.window,
+      .coarse = debt.query->coarse,
+      .reservation = debt.query->reservation,
+      .sparing = own_queries * context_.switches() > context_.budget.share() / 2};
   for (int lag = 0; lag <= Lookback(*debt.query); ++lag) {
     std::optional<dataflow::Layout> layout = LayoutIn(debt.window - lag, debt);
     if (!layout) return nullptr;

@@ -14,7 +14,7 @@ constexpr int64_t kReserveDivisor = 5;  // Reserves take at most this part of wh
 // Claims that rest on measurements have margins, so a pool takes on this many times what it holds.
 constexpr int64_t kMostBookings = 3;
 
-constexpr int64_t kShelterDivisor = 6;  // Of the spare budget.
+constexpr int64_t kShelterDivisor = 10;  // Of the spare budget, for each kind of claim.
 
 constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
 
@@ -159,27 +159,25 @@ int64_t SetReserves(const std::vector<std::vector<SpillClaim>>& claims, int64_t 
 }
 
 // A pool is first come, first served, so its great claims can leave nothing for a small one. Those
-// that are known to suffer, or would at once, get quotas of their own, the smallest first.
-void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
-  const auto wanted = [](const SpillClaim* claim) {
-    return claim->measured ? claim->peak : claim->steady;
-  };
-  std::vector<SpillClaim*> suffering;
+// that want a quota of their own get it, the smallest first.
+void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
+             int64_t (*wanted)(const SpillClaim&)) {
+  std::vector<SpillClaim*> exposed;
   int64_t left = budget;
   for (auto& of_table : claims) {
     for (SpillClaim& claim : of_table) {
       left -= claim.need;
-      if (wanted(&claim) > claim.need) suffering.push_back(&claim);
+      if (wanted(claim) > claim.need) exposed.push_back(&claim);
     }
   }
   left /= kShelterDivisor;
-  std::ranges::stable_sort(suffering, {}, wanted);
-  for (SpillClaim* claim : suffering) {
-    const int64_t more = wanted(claim) - claim->need;
+  std::ranges::stable_sort(exposed, {}, [&](const SpillClaim* claim) { return wanted(*claim); });
+  for (SpillClaim* claim : exposed) {
+    const int64_t more = wanted(*claim) - claim->need;
     if (more > left) return;
     left -= more;
     claim->need += more;
-    if (claim->measured) claim->peak += more;
+    claim->peak += more;
   }
 }
 
@@ -189,7 +187,8 @@ void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   std::vector<pipeline::Table>& tables) {
   budget = std::min(budget, kLargestBudget);
   budget -= SetReserves(claims, budget, tables);
-  Shelter(claims, budget);
+  Shelter(claims, budget, [](const SpillClaim& claim) { return claim.measured ? claim.peak : 0; });
+  Shelter(claims, budget, [](const SpillClaim& claim) { return claim.steady; });
   const std::vector<Pool> pools = Divider(claims, budget).Run();
   int64_t room = budget;
   int64_t granted = 1;

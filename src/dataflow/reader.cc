@@ -30,7 +30,7 @@ void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
     lost_[switch_index] = true;
     return;
   }
-  if (ask.summary && section != nullptr) {
+  if (ask.summary) {
     summaries_[switch_index] = {answer.packets, answer.cell_volume, answer.spills_wanted,
                                 answer.entries_used, answer.spills_held};
   }

@@ -51,7 +51,7 @@ struct Ask {
   Window window = 0;
   uint32_t limit = 0;  // Records in all: entries first, then keys, then spills.
   uint8_t measure = 0;
-  bool summary = false;  // Send a section even if it holds no record.
+  bool summary = false;  // Send a section even with no record, if any packet reached the view.
 
   // Lists the entries whose total is over their cell's cutoff, largest first.
   uint64_t cutoff =
@@ -94,7 +94,8 @@ struct Spill {
 };
 
 // The answer to one Ask. It is left out if it would be kComplete and hold no record, with nothing
-// cut off and no summary asked for: silence then means that everything is within its cutoff.
+// cut off and no summary but of an empty view: silence then means that everything is within its
+// cutoff.
 struct Section {
   enum class State : uint8_t {
     kComplete,

@@ -96,7 +96,9 @@ double ExpectedTuples(const PlannedQuery& query, const Network& network) {
     const TableKind kind = tap.source.shape.kind;
     const bool glanced = bounded && tap.role == Role::kFollower && kind == TableKind::kReduce;
     rows += LeastTuples(tap, query, network) * (glanced ? kFollowedCountShare : 1);
-    quiet += kind == TableKind::kMirror ? 1 : kQuietTuplesPerSwitch;
+    quiet += kQuietTuplesPerSwitch;
+    // Each switch that has a mirrored packet says how many.
+    if (kind == TableKind::kMirror) quiet += std::min(1.0, tap.load.packets / network.Switches());
   }
   if (!bounded) return rows + (network.IsBaseline() ? 0 : quiet * network.Switches());
   if (leader->source.shape.kind == TableKind::kDistinct) rows *= kPassingDistinctShare;

@@ -32,7 +32,7 @@ int64_t Errand::Cost() const {
   return cost;
 }
 
-// A summary always comes.
+// A summary mostly comes.
 double Errand::Booked() const {
   const auto sure = static_cast<double>(std::ranges::count(asks, true, &pipeline::Ask::summary));
   return std::lerp(sure, static_cast<double>(Cost()), fill);

@@ -38,6 +38,7 @@ struct FakeMember {
     http::async_read(*caller, in->first, in->second, [=, this](net::ErrorCode error, size_t) {
       if (error) return;
       if (in->second.target() == "/v3/watch") Write(caller, "HTTP/1.1 200 OK\r\n\r\n");
+      if (in->second.target() == "/v3/kv/txn" && answers_calls) return Answer(answered = caller);
       if (in->second.target() != QuorumProbe().target) return held.push_back(caller);
       probes.push_back(caller);
       if (!silent) Answer(caller);
@@ -46,12 +47,14 @@ struct FakeMember {
 
   std::shared_ptr<net::Listener> listener;
   bool silent = false;  // To probes too.
+  bool answers_calls = false;
+  Caller answered;  // The latest of those.
   int term = 1;
   std::vector<Caller> probes;
   std::vector<Caller> held;  // All other requests.
 };
 
-// The client would wait for hours, so nothing here is the work of a timeout.
+// The client would wait for hours, so nothing that it does is the work of a timeout.
 class EtcdClientTest : public testing::Test {
  protected:
   EtcdClientTest() {
@@ -137,6 +140,26 @@ TEST_F(EtcdClientTest, AWatchTakesEachPutFromTheFirstOfTwoMembersToGiveIt) {
   put(1, 3);
   ASSERT_TRUE(Eventually([&] { return seen.size() >= 2; }));
   EXPECT_EQ(seen, (std::vector<Revision>{2, 3}));
+}
+
+TEST_F(EtcdClientTest, AWatchReconnectsWhereTheFirstCallAfterAnOutageIsAnswered) {
+  EtcdStore store(loop_, {{endpoints_.members[0]}});
+  FakeMember& member = members_[0];
+  std::function<void()> follow = [&] { store.Wait({"k"}, 1, [&](auto) { follow(); }); };
+  follow();
+  std::optional<absl::Status> outcome;
+  const auto run = [&] {
+    outcome.reset();
+    store.Run({}, [&](const auto& result) { outcome = result.status(); });
+  };
+  run();
+  ASSERT_TRUE(Eventually([&] { return outcome.has_value(); }));
+  ASSERT_TRUE(absl::IsUnavailable(*outcome));
+
+  member.answers_calls = true;
+  run();
+  ASSERT_TRUE(Eventually([&] { return outcome.has_value(); }));
+  EXPECT_TRUE(Eventually([&] { return member.held.back() == member.answered; }));
 }
 
 }  // namespace

@@ -107,6 +107,15 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     });
   }
 
+  // Restarts a stream at a member that has just answered, rather than wait out TCP's back-off.
+  void Reconnect(size_t member) {
+    const auto there = std::ranges::find(streams_, member, &Stream::member);
+    Stream& stream = there == streams_.end() ? streams_.front() : *there;
+    Close(stream);
+    stream.member = member;
+    if (done_) Open(stream);
+  }
+
  private:
   struct Stream {
     size_t member = 0;
@@ -245,7 +254,8 @@ void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done
   const bool padded = txn.then.empty() && txn.otherwise.empty();
   if (padded) request["success"].push_back(ToJson(Operation{.range = {"-"}}));
   client_.Call("/v3/kv/txn", request,
-               [padded, done = std::move(done)](absl::StatusOr<EtcdClient::Answer> response) {
+               [this, padded, done = std::move(done)](absl::StatusOr<EtcdClient::Answer> response) {
+                 NoteOutcome(response.status());
                  if (!response.ok()) return done(response.status());
                  const json& body = response->body;
                  TxnResult result{.succeeded = Child(body, "succeeded") == true,
@@ -260,6 +270,12 @@ void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done
                  if (padded) result.entries.clear();
                  done(std::move(result));
                });
+}
+
+// A planner takes watchers again once a call succeeds, so its feeds must not lag behind that.
+void EtcdStore::NoteOutcome(const absl::Status& status) {
+  if (!std::exchange(cut_off_, absl::IsUnavailable(status)) || cut_off_) return;
+  for (const std::shared_ptr<Watch>& watch : watches_) watch->Reconnect(client_.current());
 }
 
 void EtcdStore::Wait(KeyRange range, Revision after,

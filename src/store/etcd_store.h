@@ -28,9 +28,12 @@ class EtcdStore : public Store {
  private:
   class Watch;
 
+  void NoteOutcome(const absl::Status& status);
+
   net::EventLoop& loop_;
   EtcdClient client_;
   std::list<std::shared_ptr<Watch>> watches_;
+  bool cut_off_ = false;  // The latest transaction got no answer.
 };
 
 }  // namespace needlepoint::store

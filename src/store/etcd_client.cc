@@ -118,6 +118,7 @@ void EtcdClient::Attempt(const SharedCall& call) {
   const Route route{current_, term_};
   const auto answered = [this, call, route, patience = patience_,
                          sent = net::SteadyNow()](absl::StatusOr<net::HttpResponse> response) {
+    if (!call->done) return;  // Cancelling this copy would have cost its connection.
     std::erase(call->waiting, route);
     absl::StatusOr<json> body = GatewayAnswer(response);
     if (!IsMemberFault(body.status())) {
@@ -137,7 +138,7 @@ void EtcdClient::Attempt(const SharedCall& call) {
   };
   ++call->copies;
   call->waiting.push_back(route);
-  call->cancels.push_back(member(current_).Send(call->request, patience_, answered));
+  member(current_).Send(call->request, patience_, answered);
 }
 
 void EtcdClient::Retry(const SharedCall& call, const absl::Status& failure) {
@@ -148,7 +149,6 @@ void EtcdClient::Retry(const SharedCall& call, const absl::Status& failure) {
 }
 
 void EtcdClient::Finish(const SharedCall& call, absl::StatusOr<Answer> outcome) {
-  for (const net::HttpClient::Cancel& cancel : call->cancels) cancel();
   std::erase(in_flight_, call);
   StartQueued();
   std::exchange(call->done, nullptr)(std::move(outcome));

@@ -75,7 +75,6 @@ class EtcdClient {
     net::HttpRequest request;
     Done done;  // Null once it has been called.
     Nanos give_up = 0;
-    std::vector<net::HttpClient::Cancel> cancels;
     int copies = 0;              // Sent, and not refused.
     std::vector<Route> waiting;  // Of those, the ones that may still be answered.
   };

@@ -22,6 +22,12 @@ constexpr uint8_t kHarmlessThrift = 3;
 constexpr int64_t kTemperedGrowth = 2;
 constexpr int64_t kModestAmount = 128;
 
+// In a surge, this many queries' traffic grows so many times at once, though most queries' does
+// not. If it goes on for longer, it is the new normal.
+constexpr int64_t kFewestSurgeQueries = 8;
+constexpr double kSurgeGrowth = 4;
+constexpr Window kLongestSurgeWindows = 16;
+
 Network WithHeadroom(Network network) {
   int64_t& bits = network.config.limits.register_bits_per_stage;
   bits = bits / 100 * kRegisterGrowthPercent;
@@ -53,12 +59,36 @@ void Temper(const PlannedQuery& before, PlannedQuery& revised) {
   }
 }
 
-int64_t NeededSlots(const PlannedQuery& query) {
+int64_t Slots(const PlannedQuery& query, Room Tap::*room) {
   int64_t slots = 0;
   for (const Tap& tap : query.taps) {
-    for (const auto part : kRoomParts) slots += tap.need.*part;
+    for (const auto part : kRoomParts) slots += tap.*room.*part;
   }
   return slots;
+}
+
+bool HasSwollen(const PlannedQuery& before, const PlannedQuery& revised) {
+  return !std::ranges::equal(before.taps, revised.taps, [](const Tap& was, const Tap& is) {
+    return was.load.small || is.load.volume <= kSurgeGrowth * was.load.volume;
+  });
+}
+
+Window LastWindowOf(const std::vector<History>& histories) {
+  Window last = kNeverRevised;
+  for (const History& history : histories) {
+    if (!history.recent.empty()) last = std::max(last, history.recent.back().window);
+  }
+  return last;
+}
+
+// The largest count up to `most` that fits, if all below it do.
+size_t MostThatFit(size_t most, const auto& fits) {
+  size_t fitting = 0;
+  size_t too_many = most + 1;
+  for (size_t count = most; fitting + 1 < too_many; count = (fitting + too_many) / 2) {
+    (fits(count) ? fitting : too_many) = count;
+  }
+  return fitting;
 }
 
 uint64_t RosterOf(const Plan& plan) {
@@ -78,13 +108,48 @@ Replanner::Replanner(const Training& training, const Network& network)
 std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<History>& histories) {
   std::vector<Revised> revisions = FindRevisions(current, histories);
   const bool new_roster = last_roster_.exchange(RosterOf(current)) != RosterOf(current);
+  const bool surges = NoteSurge(current, revisions, LastWindowOf(histories));
   if (revisions.empty() && !new_roster) return std::nullopt;
 
   std::optional<Plan> plan = WithRevisions(current, revisions);
   if (!plan || plan->thrift <= std::max(current.thrift, kHarmlessThrift)) return plan;
   // The room would come from queries that are doing well, as when a surge hits a hundred others.
   for (auto& [index, revision] : revisions) Temper(current.queries[index], revision.query);
+  if (surges) KeepHarmless(current, revisions);
   return WithRevisions(current, revisions);
+}
+
+// Returns whether one is under way.
+bool Replanner::NoteSurge(const Plan& plan, const std::vector<Revised>& revisions, Window now) {
+  if (surge_end_ != kNever && now < surge_end_) return true;
+  const auto swollen = std::ranges::count_if(revisions, [&](const Revised& one) {
+    return HasSwollen(plan.queries[one.index], one.revision.query);
+  });
+  if (swollen < kFewestSurgeQueries || 2 * swollen > std::ssize(plan.queries)) {
+    surge_end_ = kNever;
+  } else if (surge_end_ == kNever) {
+    surge_end_ = now + kLongestSurgeWindows;
+  }
+  return surge_end_ != kNever && now < surge_end_;
+}
+
+void Replanner::SortByGrowth(Room Tap::*room, const Plan& plan, std::vector<Revised>& revisions) {
+  std::ranges::stable_sort(revisions, {}, [&](const Revised& one) {
+    return Slots(one.revision.query, room) - Slots(plan.queries[one.index], room);
+  });
+}
+
+// No room would make a surge's queries exact, and what they took would come out of the cells that
+// name its victims. So only the smallest revisions are made, as far as room is free.
+void Replanner::KeepHarmless(const Plan& plan, std::vector<Revised>& revisions) const {
+  SortByGrowth(&Tap::want, plan, revisions);
+  const size_t harmless = MostThatFit(revisions.size(), [&](size_t count) {
+    std::vector<PlannedQuery> queries = plan.queries;
+    for (const auto& [index, revision] : std::span(revisions).first(count))
+      queries[index] = revision.query;
+    return CheckRoom(queries, std::max(plan.thrift, kHarmlessThrift), training_, network_).ok();
+  });
+  revisions.resize(harmless);
 }
 
 std::optional<Plan> Replanner::WithRevisions(const Plan& current,
@@ -111,11 +176,10 @@ std::optional<Plan> Replanner::WithRevisions(const Plan& current,
 std::vector<Replanner::Revised> Replanner::FindRevisions(
     const Plan& plan, const std::vector<History>& histories) const {
   bool small = true;
-  Window now = kNeverRevised;
+  const Window now = LastWindowOf(histories);
   Window last_revision = kNeverRevised;
   for (size_t i = 0; i < histories.size(); ++i) {
     small &= network_.IsSmall(BusiestPackets(histories[i]));
-    if (!histories[i].recent.empty()) now = std::max(now, histories[i].recent.back().window);
     last_revision = std::max(last_revision, plan.queries[i].revised_for);
   }
   std::vector<Revised> revisions;
@@ -133,9 +197,7 @@ std::vector<Replanner::Revised> Replanner::FindRevisions(
 // Every revised query gets its new wants and gives up what it no longer needs. Needs then grow,
 // the smallest first, as far as they fit.
 bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
-  std::ranges::stable_sort(revisions, {}, [&](const Revised& one) {
-    return NeededSlots(one.revision.query) - NeededSlots(plan.queries[one.index]);
-  });
+  SortByGrowth(&Tap::need, plan, revisions);
   const auto growing = [&](size_t count) {
     std::vector<PlannedQuery> queries = plan.queries;
     for (size_t i = 0; i < revisions.size(); ++i) {
@@ -147,13 +209,9 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
     }
     return queries;
   };
-  size_t fitting = 0;
-  size_t too_many = revisions.size() + 1;
-  for (size_t count = revisions.size(); fitting + 1 < too_many; count = (fitting + too_many) / 2) {
-    (CheckRoom(growing(count), kMostThrift, training_, with_headroom_).ok() ? fitting : too_many) =
-        count;
-  }
-  std::vector<PlannedQuery> queries = growing(fitting);
+  std::vector<PlannedQuery> queries = growing(MostThatFit(revisions.size(), [&](size_t count) {
+    return CheckRoom(growing(count), kMostThrift, training_, with_headroom_).ok();
+  }));
   if (!CheckRoom(queries, kMostThrift, training_, network_).ok()) return false;
   plan.queries = std::move(queries);
   return true;

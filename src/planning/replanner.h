@@ -24,6 +24,9 @@ class Replanner {
   };
 
   std::vector<Revised> FindRevisions(const Plan& plan, const std::vector<History>& histories) const;
+  bool NoteSurge(const Plan& plan, const std::vector<Revised>& revisions, Window now);
+  static void SortByGrowth(Room Tap::*room, const Plan& plan, std::vector<Revised>& revisions);
+  void KeepHarmless(const Plan& plan, std::vector<Revised>& revisions) const;
   std::optional<Plan> WithRevisions(const Plan& current,
                                     const std::vector<Revised>& revisions) const;
   bool ApplyRooms(std::vector<Revised> revisions, Plan& plan) const;
@@ -33,7 +36,8 @@ class Replanner {
   const Training& training_;
   const Network& network_;
   const Network with_headroom_;
-  std::atomic<uint64_t> last_roster_ = 0;  // A hash of the queries that room was last sought for.
+  std::atomic<uint64_t> last_roster_ = 0;   // A hash of the queries that room was last sought for.
+  std::atomic<Window> surge_end_ = kNever;  // When the last is no longer taken for one.
 };
 
 }  // namespace needlepoint::planning

@@ -138,7 +138,8 @@ ReaderHints KeyedReader::Lessons() const {
     ReaderHints::AtSwitch& at = hints.switches[s];
     if (setup_.hints != nullptr) at.volume = setup_.hints->switches[s].volume;
     if (const std::optional<Summary>& summary = summaries_[s]) at.volume = summary->cell_volume;
-    at.entries = ledger_.sources()[s].entries_scanned;
+    // A flooded scan fills whatever room it gets, so the next would get ever more.
+    at.entries = flooded_ ? 0 : ledger_.sources()[s].entries_scanned;
   }
   if (style_.top > 0)
     hints.top_threshold =

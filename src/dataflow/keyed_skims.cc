@@ -77,23 +77,27 @@ bool KeyedReader::IsBeyondProof(const KeyRecord& key) const {
 // False if the whole grant is too small for it.
 bool KeyedReader::Skim(KeyRecord& key, int extra, RoundBuilder& round) {
   const auto shift = static_cast<uint8_t>(key.shift + extra);
-  std::vector<std::pair<uint32_t, uint32_t>> limits;
-  int64_t price = 0;
+  std::vector<std::pair<uint32_t, double>> holdings;
+  double price = 0;
   for (const uint32_t s : Holding(key)) {
-    const double held = HeldInSample(key, s, extra);
-    price += 1 + limits.emplace_back(s, static_cast<uint32_t>(held + std::sqrt(held)) + 1).second;
+    price += 1 + holdings.emplace_back(s, HeldInSample(key, s, extra)).second;
   }
   // Half a skim proves nothing, so it waits for a round with room for it.
-  if (price > round.room()) {
+  if (price > static_cast<double>(round.room())) {
     round.Forgo();
     return round.granted() > 0;
   }
-  for (const auto& [s, limit] : limits) {
-    round.Buy(s, blank_, limit)
-        ->fetches.push_back({.of = pipeline::Fetch::Of::kKey,
-                             .key = key.key,
-                             .limit = limit,
-                             .sample_shift = shift});
+  for (const auto& [s, held] : holdings) {
+    // The skims at one switch share their margin for chance.
+    const auto expected = static_cast<int64_t>(std::ceil(held));
+    const auto margin = static_cast<int64_t>(kSkimDeviations * std::sqrt(held)) + 1;
+    pipeline::Ask* ask = round.Buy(s, blank_, expected);
+    if (ask == nullptr) break;
+    if (ask->fetches.empty()) round.Buy(s, blank_, margin);
+    ask->fetches.push_back({.of = pipeline::Fetch::Of::kKey,
+                            .key = key.key,
+                            .limit = static_cast<uint32_t>(expected + margin),
+                            .sample_shift = shift});
   }
   if (!round.rehearsal()) key.skim_shift = shift;
   return true;

@@ -59,6 +59,7 @@ struct Measure {
 constexpr bool Adds(const Measure& measure) { return measure.fold <= query::Fold::kSum; }
 
 inline constexpr int kReserveShift = 4;
+inline constexpr int kThinnestReserveDivisor = 3;
 
 struct Region {
   uint32_t cells = 1;
@@ -77,9 +78,9 @@ struct Region {
   uint32_t pool_draw = 0;
   // kDistinct: when both are spent, it may spill this many more. If it samples, they are of a
   // sample that is 2^kReserveShift times thinner, which still proves counts far over a threshold.
-  // Half are kept for one that much thinner than the table's thinnest, which a wider view may need.
-  // If it does not sample, they are pinned keys' pairs that evicted none from the cache, so none is
-  // a repeat.
+  // A third are kept for one that much thinner than the table's thinnest, which a wider view may
+  // need. If it does not sample, they are pinned keys' pairs that evicted none from the cache, so
+  // none is a repeat.
   uint32_t spill_reserve = 0;
   auto operator<=>(const Region&) const = default;
 };

@@ -97,8 +97,9 @@ bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
   const int64_t left = room.load(std::memory_order_relaxed);
   if (left <= 0) return false;
   const RegionLayout& slots = refinement->regions()[region];
-  const uint32_t shift =
-      2 * left > slots.spill_reserve ? slots.sample_shift : layout.thinnest_shift;
+  const uint32_t shift = kThinnestReserveDivisor * left > slots.spill_reserve
+                             ? slots.sample_shift
+                             : layout.thinnest_shift;
   const bool eligible = slots.sample_shift > 0
                             ? IsSampled(HashWords(pair, sample_seed), shift + kReserveShift)
                             : slot >= slots.FirstPin();

@@ -28,11 +28,11 @@ constexpr double kCloseCachePriority = 8;
 constexpr uint8_t kMostThriftForDenseSamples = 12;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
-// A surge's victim needs some 30 spills at each switch that sees much of it. Each sampled region
+// A surge's victim needs some 20 spills at each switch that sees much of it. Each sampled region
 // has a reserve for a few, and more by its share of the live networks.
-constexpr int64_t kRegionReserve = 384;
+constexpr int64_t kRegionReserve = 256;
 constexpr int64_t kSurgeReserve = 80'000;
-constexpr int64_t kScopedReserves = 2;  // A narrow scope can get well over its share by chance.
+constexpr int64_t kScopedReserves = 3;  // A narrow scope can get well over its share by chance.
 
 // A region that counts the hosts of a flooded network needs a spill for each.
 constexpr int64_t kNewcomerReserve = 64;

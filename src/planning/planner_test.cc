@@ -51,6 +51,17 @@ class PlannerTest : public testing::Test {
     NP_CHECK(query != plan_.queries.end());
     return *query;
   }
+  void Flood(const std::string& name, Window window) {
+    planner_->Observe(name, 1, window,
+                      {.throttled = true,
+                       .leaves = {{.tap = Find(name).taps[0].id,
+                                   .measured = true,
+                                   .packets = 120'000,
+                                   .cell_volume = 120'000,
+                                   .busiest_packets = 40'000,
+                                   .busiest_entries_used = 99'999,
+                                   .crowded_cells = 100}}});
+  }
   // Room for about `count` of EveryHost on one node.
   void LimitBudgetTo(double count) {
     Start({EveryHost("probe")});
@@ -117,22 +128,27 @@ TEST_F(PlannerTest, ASurgeOnOneQueryLeavesAnotherItsRoom) {
       cells += plan.program.tables[view.table].regions[region].cells;
     return cells;
   };
-  const uint64_t hit = Find("hit").taps[0].id;
   const uint64_t calm = Find("calm").taps[0].id;
-  for (Window window = 10; window < 14; ++window) {
-    planner_->Observe("hit", 1, window,
-                      {.throttled = true,
-                       .leaves = {{.tap = hit,
-                                   .measured = true,
-                                   .packets = 120'000,
-                                   .cell_volume = 120'000,
-                                   .busiest_packets = 40'000,
-                                   .busiest_entries_used = 99'999,
-                                   .crowded_cells = 100}}});
-  }
+  for (Window window = 10; window < 14; ++window) Flood("hit", window);
   const std::optional<Plan> next = planner_->Replan(plan_);
   ASSERT_TRUE(next);
   EXPECT_GE(cells_of(*next, calm), cells_of(plan_, calm) * 2 / 3);
+}
+
+TEST_F(PlannerTest, ASurgeOnManyQueriesTakesOthersRoomOnlyOnceItHasLasted) {
+  config_.limits.mirrors_per_second = 1'000;
+  config_.limits.register_bits_per_stage = 100'000;
+  std::vector<query::Query> queries;
+  for (int i = 0; i < 20; ++i)
+    queries.push_back(Syns(fmt::format("q{}", i), fmt::format("{}.0.0.0/8", 10 + i), 20));
+  Start(queries);
+  const uint8_t allowed = std::max<uint8_t>(plan_.thrift, 3);
+  for (Window window = 10; window < 50; ++window) {
+    for (int i = 0; i < 9; ++i) Flood(queries[i].name, window);
+    plan_ = planner_->Replan(plan_).value_or(plan_);
+    ASSERT_TRUE(window > 25 || plan_.thrift <= allowed) << window;
+  }
+  EXPECT_GT(plan_.thrift, allowed);
 }
 
 TEST_F(PlannerTest, AViewThatIsCutAnewKeepsItsTapButNotItsId) {

@@ -32,6 +32,10 @@ int64_t WorthwhileGrant(const Context& context) {
                     kWorthwhileGrant * switches);
 }
 
+int64_t HeavyFrom(const Context& context) {
+  return std::min(kHeavyTuples, context.budget.share() / kHeavyFraction);
+}
+
 int64_t ThinGrant(const Context& context) {
   return std::min(kThinGrant * context.switches(), context.budget.share() / 2);
 }
@@ -85,9 +89,7 @@ int64_t Job::Hope() const {
   return std::max<int64_t>(most + most / 2 - spent_, 0);
 }
 
-bool Job::IsHeavy() const {
-  return spent_ >= std::min(kHeavyTuples, context_.budget.share() / kHeavyFraction);
-}
+bool Job::IsHeavy() const { return spent_ >= HeavyFrom(context_); }
 
 bool Job::IsHungry() const {
   const int64_t assured = std::max(terms_.usual, debt_.query->reservation);
@@ -164,6 +166,8 @@ Claim Job::ClaimAt(Window closed) const {
   if (claim.wants_more_soon) return claim;
   claim.wanted = Booking(wanted_.value_or(0));
   claim.least = std::min(claim.wanted, std::max(WorthwhileGrant(context_), least_useful_));
+  // Going in turns would cost such a node a report from every switch for each turn.
+  claim.slight = terms_.sparing && !claim.for_peer && spent_ + claim.wanted <= HeavyFrom(context_);
   return claim;
 }
 

@@ -26,6 +26,7 @@ class Job {
     bool was_hungry = false;             // The query's last run here wanted more than it got.
     bool was_throttled = false;          // And was degraded for that.
     int64_t expected = 0;                // Tuples, without a margin.
+    bool sparing = false;                // See RunSetup.
     std::optional<Nanos> part_deadline;  // If it is a part of a peer's run.
   };
 

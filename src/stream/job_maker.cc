@@ -38,7 +38,9 @@ std::unique_ptr<Job> JobMaker::Make(const Debt& debt, const messages::Delegate* 
   for (const uint32_t index : debt.plan->drained) {
     if (index < context_.switches()) setup.drained[index] = true;
   }
-  Job::Terms terms{.usual = Usual(*debt.query), .expected = debt.query->expected_tuples};
+  Job::Terms terms{.usual = Usual(*debt.query),
+                   .expected = debt.query->expected_tuples,
+                   .sparing = setup.sparing};
   if (part != nullptr) {
     setup.slices = part->slices;
     terms.part_deadline = part->deadline;

@@ -91,6 +91,11 @@ std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& a
   std::vector<int64_t> grants(claims.size());
   std::vector<int64_t> kept(claims.size());  // The grant, and room for the next rounds.
   int64_t left = supply.available;
+  for (size_t i = 0; i < claims.size(); ++i) {
+    if (!claims[i].slight || claims[i].wanted > left) continue;
+    kept[i] = grants[i] = claims[i].wanted;
+    left -= kept[i];
+  }
   for (const Turn& turn : turns) {
     const size_t i = turn.claim;
     const Claim& claim = claims[i];

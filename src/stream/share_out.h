@@ -22,6 +22,7 @@ struct Claim {
   int64_t least = 0;   // A smaller grant is not worth a round; at most `wanted`.
   int64_t in_flight = 0;
   bool wants_more_soon = false;
+  bool slight = false;  // The round is too small to wait for other runs' later rounds.
 };
 
 // Reservations are set aside first, then what runs usually need. The rest is a pool, which brings

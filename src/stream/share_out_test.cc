@@ -86,5 +86,14 @@ TEST(Succession, RanksEveryNodeOnceAndSpreadsANodesQueries) {
   EXPECT_GE(first_successors.size(), 6);
 }
 
+TEST(ShareOut, ASlightRoundDoesNotWaitForAnotherRunsLaterRounds) {
+  std::vector<Claim> claims = {{.usual = 900, .wanted = 100, .least = 100},
+                               {.usual = 950, .wanted = 200, .least = 200}};
+  const auto grants = [&] { return ShareOut(claims, Allowances(claims, 3'000), {1'000}); };
+  EXPECT_THAT(grants(), ElementsAre(100, 0));
+  claims[1].slight = true;
+  EXPECT_THAT(grants(), ElementsAre(100, 200));
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

@@ -66,15 +66,6 @@ struct Committed {
 struct Ping {
   Nanos sent = 0;
 };
-// What a query's latest run came to. It only affects whose rounds go first.
-struct Form {
-  std::string query;
-  int64_t version = 0;
-  Window window = 0;
-  bool hungry = false;            // It wanted more than it got, or had to be divided.
-  bool throttled = false;         // And was degraded for that.
-  std::optional<int64_t> tuples;  // A fading peak, of the runs that were not hungry.
-};
 struct Pong {
   Nanos sent = 0;     // The ping's.
   Nanos clock = 0;    // The answering node's.
@@ -84,7 +75,8 @@ struct Pong {
   std::optional<int64_t> load;
   uint64_t part = 0;                // The one that it holds for the asking node; 0 if none.
   std::optional<Nanos> part_ready;  // Since when that is over, in trace time.
-  std::vector<Form> forms;          // Of its costliest queries, for whoever takes them over.
+  // A Bloom filter of the queries that were just throttled there, which a successor serves last.
+  uint64_t throttled = 0;
 };
 
 // Asks a peer to run a part of a query's keys, in place of any that it runs for the sender.

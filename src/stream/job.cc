@@ -63,23 +63,25 @@ Nanos Job::DeadlineFromNow() const {
   const Nanos promised = timing.Close(debt_.window) + timing.latest_finish;
   if (debt_.rank == 0 && prompt - now >= timing.fair_run) return prompt;
   // What struck the owner may have struck a planner too.
+  const Nanos safe = timing.Close(debt_.window) + timing.safe_finish;
+  if (safe - now >= timing.fair_run) return std::clamp(now + timing.finish, prompt, safe);
   const Nanos early = timing.Close(debt_.window) + timing.early_finish;
-  if (early - now >= timing.short_run) return std::clamp(now + timing.finish, prompt, early);
+  if (early - now >= timing.short_run) return early;
   const Nanos late = timing.Close(debt_.window) + timing.late_finish;
   if (late - now >= timing.fair_run) return std::min(late, now + timing.finish);
-  if (promised - now >= timing.shortest_run) return std::min(promised, now + timing.finish);
+  if (promised - now >= timing.shortest_run) return std::min(promised, now + timing.fair_run);
   return now + timing.finish;
 }
 
 void Job::MakeUpForPause() {
+  NoteFailure();
   if (!std::exchange(made_up_, true)) Extend(DeadlineFromNow());
 }
 
 Nanos Job::LastChance() const {
   const Timing& timing = context_.timing;
   if (Hope() == 0) return deadline_;
-  // A replay runs one window at a time, so more would be taken from the next.
-  const Nanos after_close = context_.cluster.unpaced ? timing.window : timing.early_finish;
+  const Nanos after_close = near_failure_ ? timing.safe_finish : timing.overtime;
   return std::max(deadline_, timing.Close(debt_.window) + after_close);
 }
 
@@ -200,6 +202,7 @@ void Job::Price(int64_t allowance, int64_t capacity) {
       wanted_.reset();
       return context_.wake();
     }
+    falls_short_ = quote.falls_short;
     parked_at_ = quote.needs_more ? std::optional(allowance) : std::nullopt;
     wanted_ = quote.wanted;
     if (quote.needs_more || !quote.parts.empty()) {
@@ -322,10 +325,12 @@ std::optional<Nanos> Job::NextEvent() const {
   return delegation_ ? delegation_->NextEvent() : LastChance();
 }
 
-bool Job::LacksOnlyTime() const { return !throttled_ && (ExpectsAnswers() || !WantsNothing()); }
+bool Job::LacksOnlyTime() const {
+  return WantsNothing() ? !falls_short_ && ExpectsAnswers() : !throttled_;
+}
 
 std::optional<query::Reason> Job::WhyStopped() const {
-  if (WantsNothing() && !(throttled_ && ExpectsAnswers())) return std::nullopt;
+  if (WantsNothing()) return std::nullopt;
   const bool unsent = std::ranges::any_of(questions_, [](const Question& question) {
     return question.Open() && !question.given_up && !question.errand->first_sent;
   });

@@ -43,6 +43,9 @@ class Job {
   // Gives the run, once, the time that it would get if it began now.
   void MakeUpForPause();
 
+  // This node has a failed one's work, or has just failed itself. Exactness then goes before speed.
+  void NoteFailure() { near_failure_ = true; }
+
   // The deadline, or later for a run that only lacks time to be exact.
   Nanos LastChance() const;
 
@@ -72,7 +75,7 @@ class Job {
   bool ExpectsAnswers() const;
   // One of those has told this run nothing yet, so the result would name it.
   bool ExpectsFirstAnswers() const;
-  // It is not done, and has never waited for the budget.
+  // It has never waited for the budget, or waits for nothing but a straggler.
   bool LacksOnlyTime() const;
   bool AwaitsAnswers() const;  // To asks that were sent.
   bool AwaitsMostSwitches() const;
@@ -123,9 +126,11 @@ class Job {
   Nanos deadline_;
   bool made_up_ = false;
   bool cut_off_ = false;
+  bool near_failure_ = false;
 
   bool hopeless_;           // It was throttled last time, or has been found to need more than Hope.
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
+  bool falls_short_ = false;  // When it was last priced.
   int64_t spent_ = 0;
   int64_t being_built_ = 0;           // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;          // A grant below this has bought nothing.

@@ -6,15 +6,21 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr Window kMemoryWindows = 10;
-constexpr Window kFormWindows = 2;
-constexpr size_t kMaxFormsInPong = 16;
-constexpr int64_t kCostlyFraction = 16;  // Of the share.
-constexpr int64_t kFadePercent = 75;     // What is left of a peak after a window.
+constexpr int64_t kFadePercent = 75;  // What is left of a peak after a window.
 constexpr int64_t kMarginPercent = 150;
 constexpr int64_t kUsualRounds = 3;  // Each takes a tuple a switch, even if it finds nothing.
 // Runs share those tuples, so with many switches each counts on no more than this of the share.
 constexpr int64_t kReportsFraction = 48;
 constexpr int64_t kColdFactor = 3;  // Without hints, a run costs more than the plan expects.
+
+constexpr int kFormerWindows = 2;  // Older runs tell little about the next.
+
+// In Pong::throttled.
+uint64_t BitsOf(const std::string& query) {
+  const uint64_t hash = HashBytes(query);
+  const auto bit = [hash](int shift) { return uint64_t{1} << (hash >> shift) % 64; };
+  return bit(0) | bit(6) | bit(12);
+}
 
 }  // namespace
 
@@ -39,6 +45,7 @@ std::unique_ptr<Job> JobMaker::Make(const Debt& debt, const messages::Delegate* 
     if (index < context_.switches()) setup.drained[index] = true;
   }
   Job::Terms terms{.usual = Usual(*debt.query),
+                   .was_throttled = WasThrottled(debt),
                    .expected = debt.query->expected_tuples,
                    .sparing = setup.sparing};
   if (part != nullptr) {
@@ -46,11 +53,8 @@ std::unique_ptr<Job> JobMaker::Make(const Debt& debt, const messages::Delegate* 
     terms.part_deadline = part->deadline;
   } else if (const Memory* memory = Recall(*debt.query)) {
     setup.hints = memory->hints;
-    terms.was_hungry = memory->form.hungry;
-    // A form that was only heard of is not corrected once the query is light again.
-    terms.was_throttled =
-        memory->form.throttled && memory->form.window + kFormWindows >= debt.window;
-    terms.expected = memory->form.tuples.value_or(terms.expected);
+    terms.was_hungry = memory->hungry;
+    terms.expected = memory->tuples.value_or(terms.expected);
   }
   return std::make_unique<Job>(context_, contacts_, debt, terms, make_run_(std::move(setup)));
 }
@@ -73,59 +77,41 @@ std::optional<dataflow::Layout> JobMaker::LayoutIn(Window window, const Debt& de
 
 void JobMaker::Remember(const Job& job, const Finished& finished) {
   const Debt& debt = job.debt();
-  const auto known = memories_.find(debt.query->name);
-  if (known != memories_.end() && debt.window < known->second.form.window) return;
-  Memory& memory = MemoryOf(debt.query->name, debt.query->version);
-  messages::Form& form = memory.form;
-  memory.ran = form.window = debt.window;
-  memory.hints = finished.hints;
-  form.throttled = finished.usage.throttled;
-  form.hungry = form.throttled || job.was_split();
-  if (!form.hungry) {
-    form.tuples = std::max(job.spent(), form.tuples.value_or(0) * kFadePercent / 100);
-  }
-}
-
-std::vector<messages::Form> JobMaker::CostliestForms() const {
-  const auto cost = [](const messages::Form& form) {
-    return std::pair(form.hungry, form.tuples.value_or(0));
-  };
-  const std::pair least(false, context_.budget.share() / kCostlyFraction);
-  std::vector<messages::Form> forms;
-  for (const auto& [name, memory] : memories_) {
-    if (memory.ran == memory.form.window && cost(memory.form) >= least) {
-      forms.push_back(memory.form);
-    }
-  }
-  std::ranges::stable_sort(forms, std::greater(), cost);
-  forms.resize(std::min(forms.size(), kMaxFormsInPong));
-  return forms;
-}
-
-void JobMaker::Hear(std::span<const messages::Form> forms) {
-  for (const messages::Form& form : forms.first(std::min(forms.size(), kMaxFormsInPong))) {
-    const auto known = memories_.find(form.query);
-    const bool news = known == memories_.end() || known->second.form.window < form.window;
-    if (news && book_.accounts().contains(form.query))
-      MemoryOf(form.query, form.version).form = form;
-  }
-}
-
-JobMaker::Memory& JobMaker::MemoryOf(const std::string& query, int64_t version) {
   std::erase_if(memories_, [&](const auto& entry) {
-    return entry.second.form.window + kMemoryWindows < book_.settled();
+    return entry.second.window + kMemoryWindows < book_.settled();
   });
-  Memory& memory = memories_[query];
-  if (memory.form.query.empty() || memory.form.version != version) {
-    memory = {.form = {query, version}};
+  Memory& memory = memories_[debt.query->name];
+  if (debt.window < memory.window) return;
+  std::optional<int64_t> tuples;
+  if (memory.version == debt.query->version) tuples = memory.tuples;
+  const bool hungry = finished.usage.throttled || job.was_split();
+  if (!hungry) tuples = std::max(job.spent(), tuples.value_or(0) * kFadePercent / 100);
+  memory = {debt.query->version,      debt.window, finished.hints, hungry,
+            finished.usage.throttled, tuples};
+}
+
+uint64_t JobMaker::ThrottledSince(Window window) const {
+  uint64_t filter = 0;
+  for (const auto& [query, memory] : memories_) {
+    if (memory.throttled && memory.window >= window) filter |= BitsOf(query);
   }
-  return memory;
+  return filter;
+}
+
+// A successor pings the owner of a slow query in every window, so it has heard before a failure.
+bool JobMaker::WasThrottled(const Debt& debt) const {
+  const Memory* memory = Recall(*debt.query);
+  if (memory != nullptr && memory->window + kFormerWindows >= debt.window) return memory->throttled;
+  const Nanos since = context_.environment.Now() - kFormerWindows * context_.timing.window;
+  const messages::Pong* pong = contacts_.peers.PongSince(debt.succession.NodeAt(0), since);
+  const uint64_t bits = BitsOf(debt.query->name);
+  return pong != nullptr && (pong->throttled & bits) == bits;
 }
 
 const JobMaker::Memory* JobMaker::Recall(const planning::PlannedQuery& query) const {
   const auto found = memories_.find(query.name);
-  const bool known = found != memories_.end() && found->second.form.version == query.version;
-  return known ? &found->second : nullptr;
+  return found != memories_.end() && found->second.version == query.version ? &found->second
+                                                                            : nullptr;
 }
 
 int64_t JobMaker::Usual(const planning::PlannedQuery& query) const {
@@ -133,12 +119,12 @@ int64_t JobMaker::Usual(const planning::PlannedQuery& query) const {
   const int64_t reports =
       std::min(kUsualRounds * context_.switches(), context_.budget.share() / kReportsFraction);
   if (memory == nullptr) return kColdFactor * query.expected_tuples + reports;
-  return memory->form.tuples.value_or(0) * kMarginPercent / 100 + reports;
+  return memory->tuples.value_or(0) * kMarginPercent / 100 + reports;
 }
 
 bool JobMaker::RanSince(const planning::PlannedQuery& query, Window window) const {
   const Memory* memory = Recall(query);
-  return memory != nullptr && memory->ran >= window;
+  return memory != nullptr && memory->window >= window;
 }
 
 }  // namespace needlepoint::stream

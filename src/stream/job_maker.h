@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 
 #include "stream/job.h"
@@ -21,23 +20,25 @@ class JobMaker {
 
   void Remember(const Job& job, const Finished& finished);
 
-  // A successor pings the owner of a slow query in every window, and so hears of its form.
-  std::vector<messages::Form> CostliestForms() const;
-  void Hear(std::span<const messages::Form> forms);
-
   // The tuples that are enough for a run like the query's recent ones.
   int64_t Usual(const planning::PlannedQuery& query) const;
+
+  // For Pong::throttled.
+  uint64_t ThrottledSince(Window window) const;
 
   bool RanSince(const planning::PlannedQuery& query, Window window) const;
 
  private:
   struct Memory {
-    messages::Form form;
-    std::optional<Window> ran;  // The latest window that was run here, and left the hints.
+    int64_t version = 0;
+    Window window = 0;
     std::shared_ptr<const dataflow::Hints> hints;
+    bool hungry = false;
+    bool throttled = false;
+    std::optional<int64_t> tuples;  // A fading peak, of the runs that had all that they wanted.
   };
 
-  Memory& MemoryOf(const std::string& query, int64_t version);
+  bool WasThrottled(const Debt& debt) const;
   const Memory* Recall(const planning::PlannedQuery& query) const;
   std::optional<dataflow::Layout> LayoutIn(Window window, const Debt& debt);
 

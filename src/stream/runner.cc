@@ -35,6 +35,15 @@ void Runner::Begin(Window closed, bool able) {
   looming_.clear();
   for (const Account* account : book_.Watched()) BeginFor(*account, closed, able);
   parts_.Begin(closed);
+  if (IsNearFailure()) std::ranges::for_each(OwnJobs(), &Job::NoteFailure);
+}
+
+// A takeover's tuples are still in the way in the next window, and so are a restart's.
+bool Runner::IsNearFailure() {
+  const auto taken_over = [](const Job* job) { return job->debt().rank > 0; };
+  const Nanos awake = context_.clock.Awake();
+  if (std::ranges::any_of(OwnJobs(), taken_over)) last_failure_ = awake;
+  return !context_.cluster.unpaced && awake - last_failure_ < 2 * context_.timing.window;
 }
 
 void Runner::BeginFor(const Account& account, Window closed, bool able) {
@@ -159,6 +168,11 @@ std::optional<int64_t> Runner::Load() const {
   const int64_t last_second = budget.share() - budget.outstanding() - budget.Available();
   return last_second + Rationer(context_, OwnJobs(), looming_, closed_).Assured() +
          parts_.Unfinished() * budget.share();
+}
+
+void Runner::Describe(uint32_t peer, messages::Pong& pong) const {
+  parts_.Describe(peer, pong);
+  pong.throttled = maker_.ThrottledSince(closed_ - 1);
 }
 
 void Runner::MakeUpForPause() {

@@ -26,7 +26,7 @@ class Runner {
   void AbandonAll();
 
   PartRunner& parts() { return parts_; }
-  JobMaker& maker() { return maker_; }
+  void Describe(uint32_t peer, messages::Pong& pong) const;
 
   // The tuples of the share that are taken, or are about to be. None if there are none to spare.
   std::optional<int64_t> Load() const;
@@ -46,6 +46,7 @@ class Runner {
   std::vector<Job*> OwnJobs() const;
   std::vector<Job*> AllJobs() const;
   bool AnyHungry() const;
+  bool IsNearFailure();
   bool IsOver(Job& job);
   void End(Slot& slot);
   int64_t Upcoming(Window closed);
@@ -60,6 +61,7 @@ class Runner {
   std::map<std::pair<Window, std::string>, Slot> slots_;
   std::vector<Claim> looming_;
   Window closed_ = 0;
+  Nanos last_failure_ = 0;  // In awake time: the latest takeover, or this node's start.
 };
 
 }  // namespace needlepoint::stream

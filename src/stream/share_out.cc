@@ -2,32 +2,66 @@
 
 #include <algorithm>
 #include <compare>
+#include <limits>
 #include <numeric>
 
 namespace needlepoint::stream {
 namespace {
 
-// A run on the pool has outgrown what was expected of it, so it counts as this many times its size.
+// A hopeless run on the pool counts as this many times its size.
 constexpr int64_t kOutgrownFactor = 4;
 
-// A claim has one turn for what it is assured of, and one at the pool. The lesser goes first.
+constexpr int64_t kNoLimit = std::numeric_limits<int64_t>::max();
+
+enum class Tier : uint8_t {
+  kOverdue,   // A last few rounds, before the next window's runs, which have time.
+  kAssured,   // Of the hopeless, only the light.
+  kOutgrown,  // May be exact, with more than was expected.
+  kHopeless,
+  kForPeer,
+};
+
+// The lesser goes first.
 struct Turn {
-  bool for_peer = false;
-  bool hopeless = false;
+  Tier tier = Tier::kAssured;
   int64_t size = 0;
   size_t claim = 0;
-  bool from_pool = false;
+  int64_t most = 0;  // Of a grant.
   auto operator<=>(const Turn&) const = default;
 };
 
-// Hopeless runs take turns. Those that can be exact keep their order, so that each is finished
-// before the next takes much: equal shares would leave them all short.
-int64_t SizeOnThePool(const Claim& claim, int64_t assured_size, int64_t light) {
-  if (claim.hopeless) {
-    return std::max(light + kOutgrownFactor * claim.spent + claim.wanted, assured_size);
+void AddTurns(size_t i, const Claim& claim, int64_t assured, int64_t light,
+              std::vector<Turn>& turns) {
+  const int64_t size = claim.spent + assured;
+  if (claim.hopeless || claim.for_peer) {
+    const Tier tier = claim.for_peer ? Tier::kForPeer : Tier::kHopeless;
+    const bool is_light = !claim.for_peer && size <= light;
+    if (assured > 0) turns.push_back({is_light ? Tier::kAssured : tier, size, i, assured});
+    turns.push_back(
+        {tier, std::max(light + kOutgrownFactor * claim.spent + claim.wanted, size), i, kNoLimit});
+    return;
   }
-  const bool assured = assured_size > claim.spent;
-  return std::max(light + (claim.overdue ? 0 : claim.usual), assured ? assured_size : 0);
+  if (claim.overdue) turns.push_back({Tier::kOverdue, size, i, light});
+  if (assured > 0) turns.push_back({Tier::kAssured, size, i, assured});
+  // A round's price is far more than a light run takes, and cut down it would need many rounds.
+  if (claim.spent < light) turns.push_back({Tier::kAssured, light + claim.spent, i, light});
+  // These keep their order, so that one is finished at a time: equal shares leave all short.
+  turns.push_back({Tier::kOutgrown, claim.usual, i, kNoLimit});
+}
+
+// A grant, and room for the next rounds. Room that is kept may go unused, so only a light run's
+// worth is kept from those that can be exact.
+struct Kept {
+  int64_t from_all = 0;
+  int64_t from_hopeless = 0;
+};
+
+Kept RoomFor(const Claim& claim, int64_t grant, int64_t assured, int64_t light) {
+  int64_t next_rounds = std::max(assured, std::min(claim.spent, light));
+  if (claim.hopeless || claim.for_peer) next_rounds = assured > 0 ? assured : claim.spent;
+  const int64_t now = std::max(grant, claim.least);
+  return {std::max(now, std::min(next_rounds, light) - claim.in_flight),
+          std::max(now, next_rounds - claim.in_flight)};
 }
 
 }  // namespace
@@ -77,38 +111,34 @@ std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& a
                               const Supply& supply) {
   std::vector<Turn> turns;
   for (size_t i = 0; i < claims.size(); ++i) {
-    const Claim& claim = claims[i];
-    if (claim.wanted == 0 && !claim.wants_more_soon) continue;
-    const int64_t assured = allowances.Assured(i);
-    const int64_t size = claim.spent + assured;
-    if (assured > 0)
-      turns.push_back({claim.for_peer, claim.hopeless && size > supply.light, size, i, false});
-    turns.push_back(
-        {claim.for_peer, claim.hopeless, SizeOnThePool(claim, size, supply.light), i, true});
+    if (claims[i].wanted == 0 && !claims[i].wants_more_soon) continue;
+    AddTurns(i, claims[i], allowances.Assured(i), supply.light, turns);
   }
   std::ranges::sort(turns);
 
   std::vector<int64_t> grants(claims.size());
-  std::vector<int64_t> kept(claims.size());  // The grant, and room for the next rounds.
-  int64_t left = supply.available;
+  std::vector<Kept> kept(claims.size());
+  Kept all;
+  const auto keep = [&](size_t i, Kept room) {
+    all.from_all += room.from_all - kept[i].from_all;
+    all.from_hopeless += room.from_hopeless - kept[i].from_hopeless;
+    kept[i] = room;
+  };
   for (size_t i = 0; i < claims.size(); ++i) {
-    if (!claims[i].slight || claims[i].wanted > left) continue;
-    kept[i] = grants[i] = claims[i].wanted;
-    left -= kept[i];
+    if (!claims[i].slight || claims[i].wanted > supply.available - all.from_all) continue;
+    grants[i] = claims[i].wanted;
+    keep(i, {grants[i], grants[i]});
   }
   for (const Turn& turn : turns) {
     const size_t i = turn.claim;
     const Claim& claim = claims[i];
-    const int64_t assured = allowances.Assured(i);
-    left += kept[i];
-    const bool yields = claim.hopeless || claim.for_peer;
-    const int64_t most = turn.from_pool ? left - (yields ? supply.upcoming : 0)
-                                        : std::min(left, std::max(assured, claim.least));
+    keep(i, {});
+    const bool yields = turn.tier >= Tier::kHopeless;
+    int64_t left = supply.available - (yields ? all.from_hopeless : all.from_all);
+    if (yields && turn.most == kNoLimit) left -= supply.upcoming;
+    const int64_t most = std::min(left, std::max(turn.most, claim.least));
     if (most >= claim.least) grants[i] = std::clamp(most, grants[i], claim.wanted);
-    const int64_t unforeseen = yields ? claim.spent : std::min(claim.spent, supply.light);
-    const int64_t next_rounds = assured > 0 && yields ? assured : std::max(assured, unforeseen);
-    kept[i] = std::max({grants[i], claim.least, next_rounds - claim.in_flight});
-    left -= kept[i];
+    keep(i, RoomFor(claim, grants[i], allowances.Assured(i), supply.light));
   }
   return grants;
 }

@@ -89,7 +89,9 @@ TEST(Succession, RanksEveryNodeOnceAndSpreadsANodesQueries) {
 TEST(ShareOut, ASlightRoundDoesNotWaitForAnotherRunsLaterRounds) {
   std::vector<Claim> claims = {{.usual = 900, .wanted = 100, .least = 100},
                                {.usual = 950, .wanted = 200, .least = 200}};
-  const auto grants = [&] { return ShareOut(claims, Allowances(claims, 3'000), {1'000}); };
+  const auto grants = [&] {
+    return ShareOut(claims, Allowances(claims, 3'000), {.available = 1'000, .light = 1'000});
+  };
   EXPECT_THAT(grants(), ElementsAre(100, 0));
   claims[1].slight = true;
   EXPECT_THAT(grants(), ElementsAre(100, 200));

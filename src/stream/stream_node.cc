@@ -97,7 +97,6 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, messages::Message message, size_
     AnswerPings();
   } else if (const auto* pong = std::get_if<messages::Pong>(&message)) {
     peers_.Receive(peer, *pong);
-    runner_.maker().Hear(pong->forms);
   } else if (auto* request = std::get_if<messages::Delegate>(&message)) {
     runner_.parts().Receive(peer, std::move(*request));
   } else if (const auto* collect = std::get_if<messages::Collect>(&message)) {
@@ -112,8 +111,7 @@ void StreamNode::AnswerPings() {
   const std::optional<int64_t> load = can_help ? runner_.Load() : std::nullopt;
   for (const auto& [peer, ping] : std::exchange(pings_, {})) {
     messages::Pong pong{ping.sent, context_.environment.Now(), Able(), clock_.Trace(), load};
-    runner_.parts().Describe(peer, pong);
-    if (!cluster_.unpaced) pong.forms = runner_.maker().CostliestForms();
+    runner_.Describe(peer, pong);
     context_.environment.Send({messages::Role::kStream, peer}, pong);
   }
 }

@@ -16,8 +16,10 @@ struct Timing {
 
   // After a window's close, in proportion to the window.
   Nanos finish = OfWindow(2'500);           // Runs end.
+  Nanos overtime = OfWindow(2'850);         // Those that can still be exact do.
+  Nanos safe_finish = OfWindow(3'300);      // Leaves a watcher time to leave a silent planner.
   Nanos regardless = OfWindow(3'400);       // The first successor stops trusting a live owner.
-  Nanos early_finish = OfWindow(3'700);     // Leaves a watcher 2 s to leave a silent planner.
+  Nanos early_finish = OfWindow(3'700);     // So does this, unless that planner fails just then.
   Nanos takeover_finish = OfWindow(4'000);  // A part that is run again ends.
   Nanos next_in_line = OfWindow(900);       // And each further one, this much later.
   Nanos late_finish = OfWindow(4'600);      // Runs that began late end, ahead of the last resort.

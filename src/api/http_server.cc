@@ -215,7 +215,13 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     heartbeat_.cancel();
     ExpireIn(kIdleTimeout);
     asio::async_write(*socket_, asio::buffer(sending_),
-                      Then(last ? &Connection::Close : &Connection::Flushed));
+                      Then(last ? &Connection::EndStream : &Connection::Flushed));
+  }
+
+  // A planner that cannot hear its client can send it no more data, but a reset still gets there.
+  void EndStream() {
+    if (socket_->CheckPath() == net::Socket::Path::kLost) socket_->Abort();
+    Close();
   }
 
   void Flushed() {

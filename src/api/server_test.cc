@@ -1,4 +1,7 @@
+#include <boost/asio/read_until.hpp>
+
 #include "api/limits.h"
+#include "api/sse_parser.h"
 #include "api/test_server.h"
 #include "api/web_files.h"
 #include "base/file.h"
@@ -154,6 +157,19 @@ TEST_F(ServerTest, AClientThatNeverReadsHoldsUpNobody) {
                             return next < first_ + kWindows;
                           })
                   .ok());
+}
+
+TEST_F(ServerTest, APlannerThatLosesTheStoreSendsWatchersAwayAndTakesNoneBack) {
+  Start();
+  net::asio::ip::tcp::socket socket = Send("GET /v1/results HTTP/1.1\r\nHost: localhost\r\n\r\n");
+  std::string text;
+  net::asio::read_until(socket, net::asio::dynamic_buffer(text), "id: ");
+  Commit({TestResult("q", first_)});
+  OnLoop([&] { planners_[0]->store.cut_off = true; });
+  net::ErrorCode closed;
+  net::asio::read(socket, net::asio::dynamic_buffer(text), closed);
+  const std::string id = SseParser().Feed(text.substr(text.rfind("id: "))).at(0).id;
+  EXPECT_THAT(Http("GET /v1/results?after=" + id), HasSubstr("lost the store"));
 }
 
 TEST_F(ServerTest, SaysWhyAndWhatIsPastTheRetention) {

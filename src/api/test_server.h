@@ -12,7 +12,7 @@
 #include "api/client.h"
 #include "api/server.h"
 #include "net/event_loop.h"
-#include "planner/test_support.h"
+#include "planner/test_planners.h"
 
 namespace needlepoint::api {
 
@@ -28,7 +28,7 @@ class ServerTest : public testing::Test {
                             test.local_tokens_)
                    .value();
     }
-    store::MemoryStore store;
+    planner::FaultyStore store;
     planner::PlannerNode node;
     std::unique_ptr<Server> server;
   };

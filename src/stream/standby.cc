@@ -12,11 +12,10 @@ Standby::Standing Standby::StandingOf(const Account& account, const Debt& debt) 
   // After an outage of the store every result is late, and the owners need time to catch up.
   const Nanos stuck_since = std::max({close, book_.LastStoreTrouble(), account.others_moved});
   const Nanos stuck_for = seen_open - stuck_since;
-  // Where the near nodes are alive and all stuck, overload is likely, and each further run adds to
-  // it.
+  // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
   const int64_t reluctance = debt.rank > kNearRank ? debt.rank - kNearRank : 1;
-  if (stuck_for >= timing.regardless + (debt.rank - 1) * reluctance * timing.next_in_line)
-    return Standing::kDue;
+  const Nanos turn = timing.regardless + (debt.rank - 1) * reluctance * timing.next_in_line;
+  if (stuck_for >= turn) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
   const bool overdue = debt.rank <= kNearRank

@@ -331,9 +331,9 @@ Section AnswerAsk(const Ask& ask, const View& view, SealedTable& table, const To
 }
 
 bool GoesWithoutSaying(const Section& section, const Ask& ask) {
-  return section.state == Section::State::kComplete && section.Tuples() == 1 && section.entries_used == 0 &&
-         section.more_entries == 0 && section.probes_done == ask.probes.size() &&
-         section.fetches_done == ask.fetches.size();
+  return section.state == Section::State::kComplete && section.Tuples() == 1 &&
+         section.entries_used == 0 && section.more_entries == 0 &&
+         section.probes_done == ask.probes.size() && section.fetches_done == ask.fetches.size();
 }
 
 }  // namespace needlepoint::pipeline

@@ -233,8 +233,13 @@ void ExpectSpills(const Table& table, const Reading& reading, const Section& sec
 
 void ExpectSummary(const Table& table, const View& view, const std::map<Key, KeyTruth>& truth,
                    Snapshot& snapshot) {
-  const Section all = snapshot.Answer(
-      {.view = view.id, .limit = kAll, .summary = true, .cutoff = 0, .fetches = {{.limit = kAll}}}).value_or(Section{.spills_whole = true});
+  const Section all = snapshot
+                          .Answer({.view = view.id,
+                                   .limit = kAll,
+                                   .summary = true,
+                                   .cutoff = 0,
+                                   .fetches = {{.limit = kAll}}})
+                          .value_or(Section{.spills_whole = true});
   EXPECT_EQ(all.entries.size(), all.entries_used);
   EXPECT_EQ(all.spills.size() + all.mirrored.count, all.spills_held);
   bool saturated = false;

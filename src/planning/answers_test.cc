@@ -146,6 +146,14 @@ TEST(Answers, AJoinedDistinctCountIsDecidedInAFewRoundsThoughEverySwitchRepeatsI
   EXPECT_EQ(RunAndJudge(cluster, scenario->traffic(), queries, 5), Inexact(2));
 }
 
+TEST(Answers, ACountOfAFewBusyKeysIsExactAtOnceWithHardlyAnySpills) {
+  const auto scenario = SmallScenario(20'000, 1, "[switch]\nmirrors_per_second = 100");
+  const std::vector queries = {CompileBody("packets | reduce n = count() by p = tcp.srcport & 15")};
+  TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+                      queries);
+  EXPECT_EQ(RunAndJudge(cluster, scenario->traffic(), queries), Inexact(1));
+}
+
 TEST(Answers, EveryBaselineKeepsThePromise) {
   const auto scenario = SmallScenario(1'000, 3);
   const auto queries = CompileText(R"(query a = syn_flood(n = 2);

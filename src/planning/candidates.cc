@@ -268,15 +268,17 @@ std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& networ
 
 void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,
           const Training& training, const Network& network) {
-  if (tap.role == Role::kWhole || view.pin_quota == 0) return;
-  const Tap& leader = *LeaderOf(query);
+  if (view.pin_quota == 0) return;
+  // Every key of a whole leaf matters, and two busy ones in a cell would overrun its spills.
+  const bool whole = tap.role == Role::kWhole;
+  const Tap& leader = whole ? tap : *LeaderOf(query);
   if (!tap.source.shape.zoom_levels.empty()) {
     view.first_zooms = FindZooms(leader, training, network).prefixes;
     view.first_zooms.resize(std::min<size_t>(view.first_zooms.size(), view.pin_quota));
     return;
   }
-  const size_t count =
-      std::min<size_t>({static_cast<size_t>(leader.load.heavy_keys), max_pins, view.pin_quota});
+  const size_t count = std::min<size_t>(
+      {whole ? max_pins : static_cast<size_t>(leader.load.heavy_keys), max_pins, view.pin_quota});
   const std::shared_ptr<const Profile> profile = training.ProfileOf(leader.source, leader.measure);
   for (size_t i = 0; i < std::min(count, profile->heaviest.size()); ++i) {
     view.first_pins.push_back(profile->heaviest[i].key);

@@ -263,8 +263,11 @@ absl::Status LayOut(Plan& plan, const Training& training, const Network& network
   const std::vector<SharedTable> shared = Share(plan.queries, training, network);
   for (uint8_t thrift = plan.thrift;; ++thrift) {
     absl::StatusOr<Program> program = Attempt(shared, thrift, network);
-    if (program.ok()) Adopt(*std::move(program), thrift, plan);
-    if (program.ok() || thrift >= kMostThrift) return program.status();
+    if (program.ok()) {
+      Adopt(*std::move(program), thrift, plan);
+      return absl::OkStatus();
+    }
+    if (thrift >= kMostThrift) return program.status();
   }
 }
 

@@ -229,8 +229,10 @@ void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
   // An attack soon takes its cell's seat, so what spills is the usual traffic of colliding keys.
   const double collided =
       tap.load.busiest_keys / static_cast<double>(std::max(tap.need.cells, kFewestCells));
-  // Pins and seats take the heavy keys, and each of the others has few packets.
-  const double unseated = std::min(1.5 * busiest, kSpillsPerKey * tap.load.busiest_keys);
+  // Under a threshold, pins and seats take the heavy keys, and each of the others has few packets.
+  const double most =
+      tap.role == Role::kWhole ? kLargestAmount : kSpillsPerKey * tap.load.busiest_keys;
+  const double unseated = std::min(1.5 * busiest, most);
   tap.want.spills = Whole(unseated * std::min(1.0, collided));
   if (tap.load.spills)
     tap.want.spills = Whole(std::min(1.5 * busiest, kSpillMargin * *tap.load.spills));

@@ -61,7 +61,8 @@ Work PumpAll(Lanes& lanes, Nanos until, pipeline::DataPlane& plane, int workers)
 void AskEveryView(const pipeline::Program& program, pipeline::Snapshot& snapshot) {
   for (const pipeline::View& view : program.views) {
     const pipeline::Section listed =
-        snapshot.Answer({.view = view.id, .limit = 10, .summary = true, .cutoff = 100}).value_or(pipeline::Section{});
+        snapshot.Answer({.view = view.id, .limit = 10, .summary = true, .cutoff = 100})
+            .value_or(pipeline::Section{});
     pipeline::Ask ask{.view = view.id, .limit = 10};
     for (const pipeline::Reading& entry : listed.entries) ask.probes.push_back({entry.key, 0});
     snapshot.Answer(ask);

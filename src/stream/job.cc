@@ -203,6 +203,7 @@ void Job::Price(int64_t allowance, int64_t capacity) {
       return context_.wake();
     }
     falls_short_ = quote.falls_short;
+    throttled_ |= falls_short_;
     parked_at_ = quote.needs_more ? std::optional(allowance) : std::nullopt;
     wanted_ = quote.wanted;
     if (quote.needs_more || !quote.parts.empty()) {
@@ -290,10 +291,17 @@ bool Job::ExpectsFirstAnswers() const {
   return false;
 }
 
-bool Job::AwaitsAnswers() const { return std::ranges::any_of(questions_, &Question::Underway); }
+bool Job::AwaitsAnswers() const {
+  return std::ranges::any_of(questions_, [](const Question& question) {
+    return question.Open() && question.errand->pull != 0;
+  });
+}
 
 bool Job::AwaitsMostSwitches() const {
-  return 2 * std::ranges::count_if(questions_, &Question::Underway) > std::ssize(questions_);
+  const auto asked = std::ranges::count_if(questions_, [](const Question& question) {
+    return question.Open() && question.errand->first_sent;
+  });
+  return 2 * asked > std::ssize(questions_);
 }
 
 bool Job::CheckCutOff() {
@@ -322,7 +330,10 @@ bool Job::LacksMostSwitches() const {
 
 std::optional<Nanos> Job::NextEvent() const {
   if (worker_.busy()) return std::nullopt;
-  return delegation_ ? delegation_->NextEvent() : LastChance();
+  if (delegation_) return delegation_->NextEvent();
+  // Past its end, it is still there only if a question needs the budget to be asked again.
+  const Nanos now = context_.clock.Trace();
+  return LastChance() > now ? LastChance() : now + context_.budget.span();
 }
 
 bool Job::LacksOnlyTime() const {

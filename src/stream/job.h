@@ -77,7 +77,7 @@ class Job {
   bool ExpectsFirstAnswers() const;
   // It has never waited for the budget, or waits for nothing but a straggler.
   bool LacksOnlyTime() const;
-  bool AwaitsAnswers() const;  // To asks that were sent.
+  bool AwaitsAnswers() const;  // To asks that are under way.
   bool AwaitsMostSwitches() const;
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
   bool CheckCutOff();
@@ -94,7 +94,6 @@ class Job {
     std::shared_ptr<Errand> errand;  // The latest.
     bool given_up = false;
     bool Open() const { return errand && !errand->answered; }
-    bool Underway() const { return Open() && errand->first_sent; }
   };
 
   Nanos DeadlineFromNow() const;

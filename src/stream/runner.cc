@@ -110,8 +110,8 @@ bool Runner::IsOver(Job& job) {
     if (!no_help && now >= job.deadline()) {
       job.Extend(std::min(now + timing.ping_interval, close + last_resort));
     }
-    const bool hopeless = no_help && job.WantsNothing() && !job.ExpectsAnswers();
-    return now >= job.deadline() || (hopeless && now >= close + timing.finish);
+    const bool in_vain = no_help && job.WantsNothing() && !job.ExpectsAnswers();
+    return now >= job.deadline() || (in_vain && now >= close + timing.finish);
   }
   // A round that has just gone out either comes back soon or shows that this node is cut off.
   if (job.AwaitsMostSwitches() && now < close + timing.last_resort) return false;

@@ -13,7 +13,7 @@ struct Claim {
   int64_t reserved = 0;  // By the plan.
   int64_t usual = 0;     // Enough for a run like the query's recent ones.
   bool for_peer = false;
-  bool hopeless = false;  // It will be degraded whatever it gets, so it goes after the others.
+  bool hopeless = false;  // It will most likely be degraded, so it goes after the others.
   bool overdue = false;   // The next window has closed.
   bool parked = false;    // Its allowance buys nothing, so it is left to the others.
 
@@ -61,11 +61,11 @@ class Allowances {
 struct Supply {
   int64_t available = 0;
   int64_t upcoming = 0;  // Kept from the pool, for runs that have yet to begin.
-  int64_t light = 0;     // A run that is assured of no more than this never waits for the pool's.
+  int64_t light = 0;     // A run that takes no more than this never waits for the pool's.
 };
 
 // A grant for each claim: 0, or between its `least` and `wanted`. Lighter runs go first, and room
-// is left for their next rounds, so a heavy run gets only the remainder.
+// is left for their next rounds, so a hopeless run gets only the remainder.
 std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& allowances,
                               const Supply& supply);
 

@@ -51,6 +51,20 @@ TEST(ShareOut, OnlyThePoolYieldsToTheNextWindow) {
   EXPECT_THAT(Grants({{.reserved = 900, .wanted = 900, .least = 10}}, supply), ElementsAre(900));
 }
 
+TEST(ShareOut, RunsThatOutgrowTheirNeedsComeAfterTheUsualAndBeforeTheHopeless) {
+  const Claim hopeless{.spent = 300, .hopeless = true, .wanted = 500, .least = 10};
+  const Claim outgrown{.spent = 900, .usual = 50, .wanted = 500, .least = 10};
+  const Claim usual{.usual = 600, .wanted = 600, .least = 10};
+  EXPECT_THAT(Grants({hopeless, outgrown, usual}, {.available = 1'000, .light = 200}),
+              ElementsAre(0, 400, 600));
+}
+
+TEST(ShareOut, ARunInOvertimeGoesBeforeTheNextWindows) {
+  const Claim next{.usual = 100, .wanted = 100, .least = 100};
+  const Claim overdue{.spent = 900, .overdue = true, .wanted = 100, .least = 100};
+  EXPECT_THAT(Grants({next, overdue}, {.available = 150, .light = 200}), ElementsAre(0, 100));
+}
+
 TEST(ShareOut, NeverGivesMoreThanIsAvailableOrWanted) {
   Dice dice(1);
   for (int trial = 0; trial < 2'000; ++trial) {
@@ -60,6 +74,8 @@ TEST(ShareOut, NeverGivesMoreThanIsAvailableOrWanted) {
                .reserved = dice.Percent(50) ? dice.Below(400) : 0,
                .usual = dice.Below(400),
                .for_peer = dice.Percent(20),
+               .hopeless = dice.Percent(50),
+               .overdue = dice.Percent(20),
                .wanted = 1 + dice.Below(500)};
       claim.least = 1 + dice.Below(claim.wanted);
     }

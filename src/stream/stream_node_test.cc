@@ -55,7 +55,7 @@ TEST_F(StreamNodeTest, AHungryTakeoverLeavesAWatcherTimeToChangePlanners) {
   time_.RunUntil(Close(kFirst) + 1'600 * kMillisecond);
   hosts_[0].process.reset();
   time_.RunUntil(Close(kFirst + 2));
-  EXPECT_LT(Results("a").at(0).delay, 3'900 * kMillisecond);
+  EXPECT_LT(Results("a").at(0).delay, 3'500 * kMillisecond);
 }
 
 TEST_F(StreamNodeTest, AnOwnerCutOffLeavesResultsToItsSuccessor) {
@@ -190,6 +190,28 @@ TEST_F(StreamNodeTest, RoomIsKeptForTheQueriesOfANodeThatFallsSilent) {
   time_.RunUntil(Close(kFirst + 2));
   hosts_[0].process.reset();
   ExpectExact("orphan", 8, 2 * kSecond);
+}
+
+TEST_F(StreamNodeTest, AQueryWhoseNeedsJumpGoesBeforeGluttons) {
+  cluster_.config.budget = 2'000;
+  std::vector<planning::PlannedQuery> queries = {Query("steady", 0)};
+  for (int i = 0; i < 6; ++i) queries.push_back(Query(fmt::format("glutton_{}", i), 0, 100'000));
+  Publish(kFirst, queries);
+  queries[0] = Query("steady", 0, 150);
+  Publish(kFirst + 3, queries);
+  Launch(1, 10);
+  ExpectExact("steady", 8, 3 * kSecond);
+}
+
+TEST_F(StreamNodeTest, ARunThatLacksOnlyTimeGetsIt) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(2, 5);
+  // The first round is answered, and one switch then loses the next until the usual end has passed.
+  time_.RunUntil(Close(kFirst) + 2 * kOneWay);
+  switches_[3].loses_asks_until = Close(kFirst) + 3 * kSecond;
+  time_.RunUntil(Close(kFirst + 2));
+  EXPECT_TRUE(Results("a").at(0).exact);
+  EXPECT_GT(Results("a").at(0).delay, 3 * kSecond);
 }
 
 TEST_F(StreamNodeTest, IdlePeersRunWhatIsTooMuchForOneShare) {

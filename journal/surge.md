@@ -62,7 +62,7 @@ The surge spent a distinct table's meter early in each window, so most customers
 and `suddenly_popular` runs fetched 30,000 to 60,000 tuples and named nothing. With a reserve for a sample
 eight times thinner, the ones at twice their threshold name nearly all their victims, for about half that.
 
-A network-wide one is still out of reach. The 10⁻¹⁵ bound needs about 360 samples for a key at twice its
+A network-wide one was out of reach until [trawls](#trawls). The 10⁻¹⁵ bound needs about 360 samples for a key at twice its
 threshold, which is 1.4 million tuples for 4,000 keys before any are wasted. At three times the threshold,
 24 parts named 991 of the 4,000 with 1.5 million tuples.
 
@@ -86,16 +86,65 @@ changes, so the second run of that seed, at 88.4% and 99.4%, is not a fresh one.
 
 - The planner had less spare room than in our trials, and `syn_flood`'s follower got 1.6 million segments a cell,
   against the 785,000 that a victim may have. It named 108 to 1,302 of 4,000. A busy follower now gets five times the
-  cells, and it names 1,500 to 3,600 in the first six windows. That is still the largest miss.
+  cells, and it names 1,500 to 3,600 in the first six windows. That was still the largest miss.
 - Customers' `carpet_bombing` reports lost their spills to flooded regions of the same table. Theirs are now reserved.
   Calm on this seed was 97.7% exact over non-empty answers at 80be6fb, with such a report as its worst query at 60%.
   At 4e3dea2 it is 98.5%, but the worst query, now a sum of bytes, is at 55%.
+
+## The last tenth
+
+We blamed `syn_flood`'s follower for most of the 11.6%, and planned more cells or pins for it. The full-size
+results said otherwise. In the first nine windows nearly every unnamed victim had no upper bound at all: its
+part had run out. Half the nodes had taken in under 35,000 tuples of a possible 90,000.
+
+Trials were again at a fortieth of the rate. There `syn_flood` named all 4,000, as the planner had more spare
+room, so we cut the registers by 40 to 50% to get plans like the full-size ones.
+
+| cause | change |
+|---|---|
+| Owners scout at the same moment, and all chose the same idle peers: five parts on some, none on others. | Room is compared more coarsely, and a peer declines a third part. |
+| A follower's probes booked 24,000 tuples to use 340. Where a switch's answers were cut off twice, the key was read at all 200. | They book for one answer in 16, and resume only at the switches that were cut off. |
+| A skim guessed that the reserve held a whole sample. When it did not, the retry cost four times as much. | A reading says how many spills lie in the reserve's sample. |
+| Doubling each plan was still enough to starve the follower: from the fifth window it fell from 6,900 cells in use to 2,300, and from 3,998 rows to 2,274. | In a surge, queries grow only into free room. It then named 3,991 or more in seven windows of eight, and 3,353 in the other. |
+
+### Trawls
+
+About one seed in three should draw a network-wide `many_source_ddos` that the surge passes twice over. Listing and
+reading a key cost 220 tuples before its proof began, and the reserve held only half of what a hot switch saw.
+
+Spills carry their keys, so neither step is needed. With a reserve 16 times thinner in place of 8, and up to 40 parts,
+one process named 3,895 of 4,000 at 3.2 times the threshold for 920,000 tuples, and 3,371 at 2.2 times for 1.5
+million. The thinner reserve has a price: once the meter is spent, it proves nothing under 1.7 to 2 times the threshold.
+
+A customer's low threshold makes its region sample densely, and that would spend its reserve in the first moments
+of a window. So the last third is kept for the table's thinnest sample.
+
+The small surge cannot gain from this. Its 800 victims need at least 160,000 tuples, and a window has 120,000.
+
+### Gleaning
+
+`carpet_bombing` must find 65 hosts in a /24 where eight get nearly all the packets. Pinning the /24 did not help:
+4,000 victims evicted each other from a cache of a few hundred slots, and their repeats took every spill.
+
+| option, with 500,000 destinations and about 170 true rows | named in the third window |
+|---|---|
+| a cache sized by live /24s, and a reserve for pairs that evict none | 32 |
+| the same, with fetches that leave out known elements sooner | 86 |
+| the same cache and reserve, and no readings: 1, 8, 64 and then all switches are asked for new elements | 164 |
+
+The 170 is the full-size truth for that seed. We did not evaluate the trial's own.
 
 ## Entries that cover all keys
 
 `superspreader` is keyed by source, and the sources are spoofed. A customer's gets millions of new pairs
 against a threshold of a few hundred, so every cell is over it, and no prefix of sources can be cleared.
-Splitting `{}` into two halves would meet the target and tell users nothing, so we did not.
+Each result had the same entry twice, and now has it once. That halves the count and tells users no more.
 
-One design could help from the third window: skip the pairs whose destination is a known victim, and add
-the number of victims to each upper bound, as `port_scan` does with common ports. It was not built.
+| option | why not |
+|---|---|
+| Split `{}` into two halves. | It would meet the target and tell users nothing. |
+| Leave out each source's first pair at a switch. | That takes a filter of all sources seen: 1.3 million at a hot switch for one customer, and 15 customers were hit. |
+| Skip destinations that repeat within the window, and add their number to each bound. | Pairs count until their victim is learned, and one victim lost to a collision adds about 230 to every cell. It also needs two more units for each table. |
+| Skip known victims from the third window, as `port_scan` skips common ports. | Sound, and the most promising. Every answer must then say what its switch skipped, and the first two windows still cover all keys. |
+
+None of these was built.

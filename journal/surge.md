@@ -95,7 +95,7 @@ changes, so the second run of that seed, at 88.4% and 99.4%, is not a fresh one.
 
 We blamed `syn_flood`'s follower for most of the 11.6%, and planned more cells or pins for it. The full-size
 results said otherwise. In the first nine windows nearly every unnamed victim had no upper bound at all: its
-part had run out. Half the nodes had taken in under 35,000 tuples of a possible 90,000.
+part had run out. A third of the nodes had taken in under 30,000 tuples of a possible 90,000.
 
 Trials were again at a fortieth of the rate. There `syn_flood` named all 4,000, as the planner had more spare
 room, so we cut the registers by 40 to 50% to get plans like the full-size ones.
@@ -114,7 +114,8 @@ reading a key cost 220 tuples before its proof began, and the reserve held only 
 
 Spills carry their keys, so neither step is needed. With a reserve 16 times thinner in place of 8, and up to 40 parts,
 one process named 3,895 of 4,000 at 3.2 times the threshold for 920,000 tuples, and 3,371 at 2.2 times for 1.5
-million. The thinner reserve has a price: once the meter is spent, it proves nothing under 1.7 to 2 times the threshold.
+million. Real processes, which share their peers with other queries, named 3,748 and 2,470, where they had named
+344 and 27. The thinner reserve has a price: once the meter is spent, it proves nothing under 1.7 to 2 times the threshold.
 
 A customer's low threshold makes its region sample densely, and that would spend its reserve in the first moments
 of a window. So the last third is kept for the table's thinnest sample.
@@ -124,7 +125,7 @@ The small surge cannot gain from this. Its 800 victims need at least 160,000 tup
 ### Gleaning
 
 `carpet_bombing` must find 65 hosts in a /24 where eight get nearly all the packets. Pinning the /24 did not help:
-4,000 victims evicted each other from a cache of a few hundred slots, and their repeats took every spill.
+4,000 victims evicted each other from a small cache, and their repeats took every spill.
 
 | option, with 500,000 destinations and about 170 true rows | named in the third window |
 |---|---|

@@ -54,7 +54,6 @@ void KeyedReader::Glean(KeyRecord& key, RoundBuilder& round) {
       .of = pipeline::Fetch::Of::kKey, .key = key.key, .limit = static_cast<uint32_t>(lacking)};
   if (!round.rehearsal()) {
     fetch.known = KnownElements(key);
-
     ++key.fetches;
   }
   for (const uint32_t s : next) {

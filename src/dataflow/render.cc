@@ -100,7 +100,7 @@ class Renderer {
         if (MayCover(wide, *unnamed_[i])) WidenValues(wide, *unnamed_[i]);
       }
       AddEntry(wide, reason);
-
+      // A crowd and the remainder can cover the same keys.
       const auto last = result_.affected.end() - 1;
       const auto repeats = [&](const query::Affected& entry) {
         return entry.keys == last->keys && entry.bounds == last->bounds;

@@ -54,10 +54,10 @@ struct Ask {
   bool summary = false;  // Send a section even with no record, if any packet reached the view.
 
   // Lists the entries whose total is over their cell's cutoff, largest first.
-  uint64_t cutoff =
-      kUnbounded;  // For cells not named below. kUnbounded lists none, saturated or not.
-  Slices slices =
-      kAllSlices;  // Other regions are left out of lists, summaries and the view's spills.
+  // This one is for cells not named below. kUnbounded lists none, saturated or not.
+  uint64_t cutoff = kUnbounded;
+  // Other regions are left out of lists, summaries and the view's spills.
+  Slices slices = kAllSlices;
   std::vector<Cutoff> cell_cutoffs;
   std::vector<Key> except;  // Entries, by Reading::key, that the reader has.
 

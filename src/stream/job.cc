@@ -19,6 +19,9 @@ constexpr int64_t kSmallestGrant = 2;
 constexpr int64_t kThinGrant = 16;
 constexpr int64_t kMostOverbooking = 32;
 
+// A first round's price is a guess, with room for much that never comes.
+constexpr int64_t kGuessMargin = 4;
+
 struct Quote {
   std::vector<pipeline::Slices> parts;
   int64_t wanted = 0;
@@ -89,6 +92,11 @@ int64_t Job::Hope() const {
   if (hopeless_ || was_split_ || terms_.part_deadline) return 0;
   const int64_t most = std::max({context_.budget.share(), debt_.query->reservation, terms_.usual});
   return std::max<int64_t>(most + most / 2 - spent_, 0);
+}
+
+bool Job::ProvedGreedy() const {
+  const bool lost_hope = Hope() == 0 && !terms_.was_throttled;
+  return lost_hope || was_split_ || spent_ > context_.budget.share() / 2;
 }
 
 bool Job::IsHeavy() const { return spent_ >= HeavyFrom(context_); }
@@ -186,7 +194,8 @@ void Job::Price(int64_t allowance, int64_t capacity) {
   // A grant is a limit that answers seldom reach, so any allowance is good for a round.
   const int64_t thin = Booking(ThinGrant(context_)) <= allowance ? ThinGrant(context_) : 0;
   const int64_t fair = std::min(capacity, std::max({allowance, thin, WorthwhileGrant(context_)}));
-  const int64_t budget = allowance == 0 ? 0 : std::max(fair, Hope());
+  const int64_t hope = Hope() * (spent_ == 0 && !terms_.was_hungry ? kGuessMargin : 1);
+  const int64_t budget = allowance == 0 ? 0 : std::max(fair, hope);
   const auto work = [=](dataflow::QueryRun& run) {
     Quote quote;
     if (helpers > 1) quote.parts = run.Split(budget, helpers);

@@ -24,7 +24,7 @@ class Job {
   struct Terms {
     int64_t usual = 0;                   // See Claim.
     bool was_hungry = false;             // The query's last run here wanted more than it got.
-    bool was_throttled = false;          // And was degraded for that.
+    bool was_throttled = false;          // And was degraded for that: see ProvedGreedy.
     int64_t expected = 0;                // Tuples, without a margin.
     bool sparing = false;                // See RunSetup.
     std::optional<Nanos> part_deadline;  // If it is a part of a peer's run.
@@ -51,6 +51,9 @@ class Job {
 
   // The tuples that it may still spend ahead of the runs that cannot be exact; 0 if it is one.
   int64_t Hope() const;
+
+  // If it was throttled: by its own needs, as far as this run showed, and not just by the others.
+  bool ProvedGreedy() const;
 
   // It is likely to take all the budget that it can get.
   bool IsHungry() const;

@@ -86,8 +86,9 @@ void JobMaker::Remember(const Job& job, const Finished& finished) {
   if (memory.version == debt.query->version) tuples = memory.tuples;
   const bool hungry = finished.usage.throttled || job.was_split();
   if (!hungry) tuples = std::max(job.spent(), tuples.value_or(0) * kFadePercent / 100);
-  memory = {debt.query->version,      debt.window, finished.hints, hungry,
-            finished.usage.throttled, tuples};
+  // One that only went last must not go last again for that, or it might never recover.
+  const bool throttled = finished.usage.throttled && job.ProvedGreedy();
+  memory = {debt.query->version, debt.window, finished.hints, hungry, throttled, tuples};
 }
 
 uint64_t JobMaker::ThrottledSince(Window window) const {

@@ -203,6 +203,20 @@ TEST_F(StreamNodeTest, AQueryWhoseNeedsJumpGoesBeforeGluttons) {
   ExpectExact("steady", 8, 3 * kSecond);
 }
 
+TEST_F(StreamNodeTest, AQueryThatTurnsLightAgainRecoversAmongHeavyOnes) {
+  cluster_.config.budget = 2'000;
+  std::vector<planning::PlannedQuery> queries = {Query("spike", 0, 100'000)};
+  for (int i = 0; i < 2; ++i) queries.push_back(Query(fmt::format("heavy_{}", i), 0, 210));
+  Publish(kFirst, queries);
+  queries[0] = Query("spike", 0, 75);
+  Publish(kFirst + 2, queries);
+  Launch(1, 10);
+  time_.RunUntil(Close(kFirst + 8));
+  const std::vector<Delivery> results = Results("spike");
+  EXPECT_FALSE(results.at(1).exact);
+  for (int i = 3; i < 8; ++i) EXPECT_TRUE(results.at(i).exact) << i;
+}
+
 TEST_F(StreamNodeTest, ARunThatLacksOnlyTimeGetsIt) {
   Publish(kFirst, {Query("a", 0)});
   Launch(2, 5);

@@ -1,0 +1,47 @@
+# Staying exact through a failover
+
+**Problem.** In the fault test on separate machines, about 1% of steadily exact results were `throttled` near a
+stream node's failure. The guess was that successors paid more for lack of hints. The logs said otherwise: one query
+took 771 tuples at a successor and 721 at its owner. Most losses were light queries, which had waited behind
+flooded ones and ran out of time after 8 to 16 rounds. So hints are still not copied.
+
+To compare designs we ran the simulator's world on small-surge's traffic: seeds 1 to 3, 42 windows with 30 of surge,
+a round trip of up to 110 ms, and two of eight nodes killed or paused about every 12 s. A *loss* is a `throttled` result
+after three exact ones, of about 10,300, leaving out the surge's first window. Other parts of the product changed between
+the rows, so only the last three compare. Counts this small move by about five with any change.
+
+| design | losses | rows given |
+|---|---|---|
+| One level for all that want more (before) | 33 | 167,000 |
+| Every run goes first until it is seen to need too much, and may run until 3.7 s | 27 | 143,000 |
+| Only queries that were not throttled last time; one is finished at a time | 18 | 153,000 |
+| Later code, with the priority turned off | 29 | 155,000 |
+| The same with it, and with usual needs before runs that outgrow theirs | 8 | 160,000 |
+| That, and a waiting run is also begun at a less busy peer | 7 | 146,000 |
+
+- **Equal shares were the mistake.** A node with four runs of 3,000 tuples and room for three finished none.
+- **Room that is kept is often wasted.** A trace showed a third of the share idle, kept for one heavy run's later rounds.
+  Only a light run's worth is now kept from runs that can be exact.
+- **Second runs at peers** were tried twice, and dropped. About 400 of them saved one result, as in a surge no node is idle.
+- **A higher limit** for going first, 2.5 seconds of the share in place of 1.5, saved nothing.
+- **Overtime until 3.7 s** made a result late in the fault test, when a watcher's planner fell silent just then. It now
+  ends at 2.85 s, and at 3.3 s near a failure. Takeovers end by 3.3 s too.
+- **Pongs first listed** each costly query's recent tuples. Those are records, and would count against the budget, so a pong
+  has one word that names the throttled queries.
+- **Putting every throttled query last kept it throttled**, for 3 to 8 windows in the fault test. Only one that proved greedy
+  now goes last. The table is from before that change and the next.
+- **A first round's price misjudged light runs** in 2 of 1,500 seeds of the simulator, as it has room for 1,200 entries and
+  the shares there are smaller. It is now allowed four times as much.
+- **Seed 1656 still fails.** A divided run of 1,800 tuples counts as light, by its owner's 348, and needs two peers when
+  only one is free. The check was left as it is.
+
+What is left is heavy queries, of half a second's share and more, when several meet on one node. In the simulator,
+whose surge lasts two windows and whose shares are tiny, nothing was gained: failovers degraded 103 of 771 heavy results,
+against 280 of 2,252 before.
+
+## A replay over its share
+
+With 1,000 switches and 64 nodes, an unpaced replay put 31,520 tuples in a second on a node whose share is 31,250.
+Reading the code, only pings and pongs can do that: they repeat by the wall clock, while the budget's clock stands still
+for as long as nodes compute. A test that pings a waiting node gave 32,877. The run itself was not repeated.
+Not counting repeats would have hidden real messages, so one that does not fit now moves the clock on.

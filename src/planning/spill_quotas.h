@@ -21,8 +21,7 @@ struct SpillClaim {
   double worth = 1;             // Of having all of it, against other such claims.
   int64_t reserve = 0;          // See Region::spill_reserve.
   bool measured = false;        // It rests on live usage, with a margin.
-  int64_t steady =
-      0;  // What it cannot do without in any window, though admission does not count it.
+  int64_t steady = 0;           // Wanted in every window, though admission does not count it.
 };
 
 // `claims` are by table, then region. Each gets its need; then those that can use any amount get

@@ -47,3 +47,10 @@ and found a few new hosts each time.
   used only if its proof takes fewer elements than the count itself.
 - Sweeping for a leading distinct count too took 11,900 tuples against 8,400, to save one round of eight: when many
   elements are lacking, all switches send the same first four. It was taken out.
+
+## The largest entry left out
+
+In the fault test a report on bytes was often throttled, though it needed only 760 tuples. Its cutoffs were smaller than a
+packet, so the scan listed everything. The run could not know that, and priced a round of 1,900 to tighten 300 keys, which
+found ten tuples. A busy node cut that round into five to ten. A list now comes with the size of the largest entry that it
+left out, which replaces the cutoff, and that run takes two or three rounds where it took three or four.

@@ -172,13 +172,14 @@ void Ledger::AbsorbCutoffs(uint32_t s, const pipeline::Ask& ask, const pipeline:
   }
   if (ask.cutoff == kUnbounded) return;
   all_stale_ = true;
-  source.cutoff = std::min(source.cutoff, proved(ask.cutoff));
+  const uint64_t shown = proved(std::min(ask.cutoff, section.largest_unlisted));
+  source.cutoff = std::min(source.cutoff, shown);
   source.more_entries = section.more_entries;
   source.scanned = true;
   source.entries_scanned += section.entries.size();
   for (CellRecord* cell : source.cells) {
     uint64_t& own = cell->cutoffs.Get(s);
-    if (!named.contains(cell)) own = std::min(own, proved(ask.cutoff));
+    if (!named.contains(cell)) own = std::min(own, shown);
   }
 }
 

@@ -94,6 +94,13 @@ TEST_F(LedgerTest, OnlyNegligibleKeysGoWithoutARecordWhileASwitchWithholds) {
   EXPECT_EQ(EstimateOf(0), (std::pair<uint64_t, uint64_t>(10, 5)));
 }
 
+TEST_F(LedgerTest, ASwitchWithholdsNoMoreThanTheLargestEntryThatItLeftOut) {
+  ledger_.Absorb(0, {.cutoff = 9}, {.entries = Listing(0, 1).entries, .largest_unlisted = 0});
+  ledger_.Absorb(1, {.cutoff = 9}, {.entries = Listing(1, 2).entries, .largest_unlisted = 4});
+  EXPECT_EQ(EstimateOf(1), Exactly(10));
+  EXPECT_EQ(EstimateOf(0), std::pair(uint64_t{10}, uint64_t{4}));
+}
+
 TEST_F(LedgerTest, RepeatedAndLateAnswersCountOnce) {
   const pipeline::Ask probe{.probes = {{{1}, 0}, {{2}, 0}}};
   const Reading one{{1}, {10}, {0}};

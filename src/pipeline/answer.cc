@@ -151,7 +151,8 @@ class Answerer {
     });
   }
 
-  std::vector<Listed> EntriesOverCutoffs() const {
+  // Also notes the largest of the others.
+  std::vector<Listed> EntriesOverCutoffs() {
     absl::flat_hash_map<uint32_t, uint64_t> cutoffs;  // By cell. The lowest makes silence safe.
     uint64_t lowest = ask_.cutoff;
     for (const auto& [key, value] : ask_.cell_cutoffs) {
@@ -164,6 +165,10 @@ class Answerer {
     const absl::flat_hash_set<Key> except(ask_.except.begin(), ask_.except.end());
     const uint64_t ceiling = layout_.Ceiling(ask_.measure);
     std::vector<Listed> listed;
+    section_.largest_unlisted = 0;
+    const auto pass_over = [&](uint64_t value) {
+      section_.largest_unlisted = std::max({section_.largest_unlisted, value, uint64_t{1}});
+    };
     for (uint32_t position = 0; position < view_.regions.size(); ++position) {
       if ((ask_.slices & SliceOf(position)) == 0) continue;
       const uint32_t region = view_.regions[position];
@@ -172,14 +177,20 @@ class Answerer {
       for (uint32_t entry = first; entry < end; ++entry) {
         const uint64_t total = table_.Total(entry, ask_.measure);
         const uint64_t value = total == ceiling ? kUnbounded : Unsampled(total, slots.sample_shift);
-        if (!IsOver(value, lowest)) continue;
+        if (!IsOver(value, lowest)) {
+ pass_over(value);
+ continue;
+}
         const Key key = NameOf(entry, position);
         uint32_t cell = table_.SlotOf(entry);
         if (!cutoffs.empty() && cell >= slots.FirstPin()) cell = PlaceIn(region, key).cell.slot;
         const auto own = cutoffs.find(cell);
         const uint64_t cutoff = own == cutoffs.end() ? ask_.cutoff : own->second;
-        if (cutoff == kUnbounded || !IsOver(value, cutoff)) continue;
-        if (!except.contains(key)) listed.push_back({value, entry, position});
+        if (cutoff == kUnbounded || !IsOver(value, cutoff)) {
+          if (own == cutoffs.end()) pass_over(value);
+        } else if (!except.contains(key)) {
+          listed.push_back({value, entry, position});
+        }
       }
     }
     return listed;

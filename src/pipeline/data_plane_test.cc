@@ -181,6 +181,9 @@ TEST_F(DataPlaneTest, ListsEntriesOverTheirCutoffsLargestFirst) {
   EXPECT_THAT(Hosts(cut.entries), ElementsAre(4));
   EXPECT_EQ(cut.more_entries, 2);
   EXPECT_EQ(cut.withheld, 30);
+  EXPECT_EQ(Answer({.limit = 9, .cutoff = 29}).largest_unlisted, 20);
+  EXPECT_EQ(Answer({.limit = 9, .cutoff = 9}).largest_unlisted, 0);
+  EXPECT_EQ(Answer({.limit = 9, .cutoff = 35, .cell_cutoffs = {{{1}, 5}}}).largest_unlisted, 30);
 }
 
 TEST_F(DataPlaneTest, IsSilentOnlyIfAllIsWithinItsCutoff) {

@@ -108,6 +108,9 @@ struct Section {
   std::vector<Reading> entries;
   uint32_t more_entries = 0;  // Over their cutoff, but cut off by the limit.
   uint64_t withheld = 0;      // The largest of those, in unsampled units; may be kUnbounded.
+  // A cutoff that would have listed the same, in the cells that have none of their own. Where a
+  // packet is larger than the cutoff, it is often 0, and nothing is left to ask.
+  uint64_t largest_unlisted = kUnbounded;
   std::vector<Reading> keys;
   uint32_t probes_done = 0;  // Those after were cut off.
   std::vector<Spill> spills;

@@ -54,6 +54,10 @@ watchers still wait 2 s. Three smaller gaps turned up on the way:
   unacknowledged data. With a reset they leave in 1.18 to 1.59 s (five cuts each).
 - After a cut a planner took watchers again before its own feed had reconnected. This was found by reading.
 
+The lead first left out changes that name their window, such as a scenario's. At full size, after both kills of the leading
+planner, one query named all 200 switches for a window. The new leader had caught up on changes just before that
+boundary, so the plan presumably came too late. Such changes now keep the lead too. That run was not repeated.
+
 ## Still failing
 
 `full --seed 2 --everywhere --round-trip 80 --loss 1` was run twice on three cores of an overloaded machine, and neither

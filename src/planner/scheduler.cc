@@ -112,7 +112,8 @@ absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   const Window wanted = std::max<Window>(*job.request.window, 0) - Lookback(job.request);
   // A conductor holds the switches back until it has the answer.
   if (context_.cluster.unpaced) return std::max(earliest, wanted);
-  const Window open = std::max(earliest, calendar_.FirstOpen(0));
+  const Nanos lead = IsOpening(wanted) ? 0 : Lead(kLeadToWritePercent) + extra_lead_;
+  const Window open = std::max(earliest, calendar_.FirstOpen(lead));
   if (wanted - open > kMaxScheduleWindows) {
     return BadInput("a change can be scheduled at most {} windows ahead", kMaxScheduleWindows);
   }
@@ -126,8 +127,7 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
   for (const Job& job : batch_) requests.push_back(job.request);
   const auto work = [planner = context_.planner, topology = context_.cluster.topology, base,
                      requests = std::move(requests), layout = batch_[0].layout, from = *from,
-                     opening = *from <= context_.cluster.timeline.AtOrAfter(0),
-                     id = context_.environment.Random()] {
+                     opening = IsOpening(*from), id = context_.environment.Random()] {
     auto prepared = std::make_shared<Prepared>();
     Revision& revision = prepared->revision;
     revision = layout ? Rebase(*planner, topology, *base, *layout, from)
@@ -151,7 +151,8 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
 // Whether switches will have `lead` to load the plan. If not, the next attempt aims further ahead.
 bool Scheduler::InTime(const Prepared& prepared, Nanos lead) {
   const std::optional<planning::Plan>& plan = prepared.revision.plan;
-  if (!plan || batch_[0].request.window || plan->from >= calendar_.FirstOpen(lead)) return true;
+  if (!plan || plan->from >= calendar_.FirstOpen(lead)) return true;
+  if (batch_[0].request.window && (context_.cluster.unpaced || IsOpening(plan->from))) return true;
   extra_lead_ = std::clamp<Nanos>(2 * (context_.environment.Now() - prepared.began), 0,
                                   kMaxScheduleWindows * context_.WindowLength());
   return false;

@@ -49,6 +49,8 @@ class Scheduler {
   void Prepare(const SharedSnapshot& base);
   absl::StatusOr<Window> ChooseFrom(const Snapshot& base) const;
   Nanos Lead(int percent) const { return context_.WindowLength() * percent / 100; }
+  // A cluster starts too soon after its first plan for a change to that window to have any lead.
+  bool IsOpening(Window from) const { return from <= context_.cluster.timeline.AtOrAfter(0); }
   bool InTime(const Prepared& prepared, Nanos lead);
   void Commit(const std::shared_ptr<Prepared>& prepared);
   void Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> result);

@@ -56,6 +56,17 @@ TEST_F(SchedulerTest, AChangeStartsAtTheNextBoundaryThatLeavesTimeToStage) {
   EXPECT_EQ(Change(TestChange(TestSource("late"))).first_window, kFirst + 2);
 }
 
+TEST_F(SchedulerTest, AScheduledChangeThatWouldReachSwitchesLateStartsAWindowLater) {
+  Start();
+  const auto schedule = [&](const std::string& name) {
+    return Submit({.changes = {TestChange(TestSource(name))}, .window = kFirst + 2}).value().from;
+  };
+  time_.RunUntil((kFirst + 2) * kLength - 2 * kSecond);
+  EXPECT_EQ(schedule("early"), kFirst + 2);
+  time_.RunUntil((kFirst + 2) * kLength - 300 * kMillisecond);
+  EXPECT_EQ(schedule("late"), kFirst + 3);
+}
+
 TEST_F(SchedulerTest, VersionsRiseAcrossReplacementRemovalAndRestart) {
   Start();
   EXPECT_EQ(Change(TestChange(TestSource("q"))).version, 1);

@@ -29,11 +29,12 @@ the rows, so only the last three compare. Counts this small move by about five w
 - **Pongs first listed** each costly query's recent tuples. Those are records, and would count against the budget, so a pong
   has one word that names the throttled queries.
 - **Putting every throttled query last kept it throttled**, for 3 to 8 windows in the fault test. Only one that proved greedy
-  now goes last. The table is from before that change and the next.
+  now goes last. The table is from before that change and the next two. On seed 1 alone, the first two raised exact results from
+  3,817 to 3,854 of 4,300, but also losses from 4 to 12, and 7% fewer rows were given.
 - **A first round's price misjudged light runs** in 2 of 1,500 seeds of the simulator, as it has room for 1,200 entries and
   the shares there are smaller. It is now allowed four times as much.
-- **Seed 1656 still fails.** A divided run of 1,800 tuples counts as light, by its owner's 348, and needs two peers when
-  only one is free. The check was left as it is.
+- **A run was divided only among two peers or more.** In seed 1656 a failure left one, and the result was degraded. One
+  is now enough while a peer does not answer.
 
 What is left is heavy queries, of half a second's share and more, when several meet on one node. In the simulator,
 whose surge lasts two windows and whose shares are tiny, nothing was gained: failovers degraded 103 of 771 heavy results,

@@ -61,13 +61,14 @@ std::optional<std::vector<Delegation::Candidate>> Delegation::Scout() {
     const bool silent = peers_.Check(node) == Peers::Health::kSilent && !context_.cluster.unpaced;
     const messages::Pong* pong = peers_.PongSince(node, scouting_since_ - timing.ping_interval);
     all_known &= pong != nullptr || silent;
+    peer_failed_ |= pong == nullptr && !context_.cluster.unpaced && (silent || peers_.Slow(node));
     if (pong == nullptr || !pong->load) continue;
     const Nanos left =
         deadline_ - timing.round_trip - std::max(context_.clock.Trace(), pong->trace);
     const int64_t room = (left / context_.budget.span() + 1) * share - *pong->load;
     if (left > 0 && room >= share / kLeastRoomDivisor) candidates.push_back({node, room});
   }
-  const bool waited = context_.environment.Now() - scouting_since_ >= timing.round_trip;
+  const bool waited = context_.environment.Now() - scouting_since_ > timing.round_trip;
   if (!all_known && (context_.cluster.unpaced || !waited)) return std::nullopt;
   std::ranges::stable_sort(candidates, std::greater(),
                            [share](const Candidate& one) { return (one.room - 1) / share; });
@@ -81,7 +82,9 @@ void Delegation::Place(std::vector<Candidate> candidates) {
   int64_t room = 0;
   for (const Candidate& candidate : candidates) room += candidate.room;
   if (answer_tuples_ == 0) {
-    if (candidates.size() < 2 || room < kWorthwhileGain * allowance_) return;
+    // One peer only moves the work, which pays where a failure has left no more.
+    const size_t fewest = peer_failed_ ? 1 : 2;
+    if (candidates.size() < fewest || room < kWorthwhileGain * allowance_) return;
     answer_tuples_ =
         std::max(context_.budget.share() * kAnswersPercent / 100 / std::ssize(candidates),
                  kKeptFraction * kLeastAnswerTuples);

@@ -62,6 +62,7 @@ class Delegation {
   std::vector<pipeline::Slices> unplaced_;
   Nanos scouting_since_;       // By this node's clock.
   int64_t answer_tuples_ = 0;  // For each part; 0 until some are placed.
+  bool peer_failed_ = false;
   std::vector<std::shared_ptr<Engagement>> engagements_;
 };
 

@@ -121,8 +121,11 @@ bool Runner::IsOver(Job& job) {
       (job.ExpectsFirstAnswers() || job.LacksOnlyTime())) {
     job.Extend(std::min(now + timing.shortest_run, close + timing.late_finish));
   }
-  // A replay's clock may skip while answers are on their way.
-  if (context_.cluster.unpaced && job.AwaitsAnswers()) return false;
+  // The same in a replay, whose clock may also skip while answers are on their way.
+  if (context_.cluster.unpaced &&
+      (job.AwaitsAnswers() || (job.ExpectsFirstAnswers() && now < close + timing.late_finish))) {
+    return false;
+  }
   if (now >= job.LastChance()) return true;
   return job.WantsNothing() && !job.ExpectsAnswers() &&
          (context_.clock.Witnessed(close) || now >= close + timing.straggler_wait);

@@ -30,4 +30,4 @@ surge's hot switches a host of its own. To cut a site off, its five switches wer
 ## What only the full size showed
 
 Two windows after each of three kills of the leading planner, one or two results named all 200 switches as missing.
-[The new leader published a scenario's change too late](lost-members.md) for the switches to load it.
+Presumably [the new leader published a scenario's change too late](lost-members.md) for the switches to load it.

@@ -56,6 +56,7 @@ def stat(name: str, key: str, at_most: float | None) -> Figure:
 def exactness(shape: str) -> Iterator[Figure]:
     yield share("exact share", "exact", {"calm": 0.98, "storm": 0.95}.get(shape))
     yield share("exact share of the worst query", "worst_query_exact", {"calm": 0.85}.get(shape))
+    yield share("the same, empty answers included", "worst_query_over_all")
     named = "attack rows named, at twice the threshold or more"
     exact = "attack rows exact, from the third window"
     if shape != "calm":

@@ -82,9 +82,14 @@ void Delegation::Place(std::vector<Candidate> candidates) {
   int64_t room = 0;
   for (const Candidate& candidate : candidates) room += candidate.room;
   if (answer_tuples_ == 0) {
-    // One peer only moves the work, which pays where a failure has left no more.
+    // One peer only moves the work, which pays where a failure has left no more. It needs longer.
     const size_t fewest = peer_failed_ ? 1 : 2;
     if (candidates.size() < fewest || room < kWorthwhileGain * allowance_) return;
+    if (candidates.size() == 1) {
+      const Timing& timing = context_.timing;
+      deadline_ =
+          std::max(deadline_, timing.Close(debt_.window) + timing.safe_finish - timing.round_trip);
+    }
     answer_tuples_ =
         std::max(context_.budget.share() * kAnswersPercent / 100 / std::ssize(candidates),
                  kKeptFraction * kLeastAnswerTuples);

@@ -46,6 +46,26 @@ pipeline::Table AloneInTable(const Tap& tap) {
   return table;
 }
 
+double RegisterBitsOf(const PlannedQuery& candidate, const Config& config) {
+  double bits = 0;
+  for (const Tap& tap : candidate.taps) {
+    for (const pipeline::Array& array : pipeline::ArraysOf(AloneInTable(tap), config.limits)) {
+      bits += static_cast<double>(array.Bits());
+    }
+  }
+  return bits;
+}
+
+// Its part of the budget and its part of the registers, as either may run out first.
+double CostOf(const PlannedQuery& candidate, const Network& network) {
+  const Config& config = network.config;
+  const double tuples = static_cast<double>(ChargeOf(candidate)) /
+                        static_cast<double>(std::max<int64_t>(CapacityOf(config).cluster, 1));
+  if (network.IsBaseline()) return tuples;
+  return tuples +
+         RegisterBitsOf(candidate, config) / static_cast<double>(UsableRegisterBits(config.limits));
+}
+
 }  // namespace
 
 uint8_t FairThrift(const Plan& plan) { return std::max(plan.thrift, kFairThrift); }
@@ -83,8 +103,10 @@ std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
       }
     }
     if (wishes.empty()) return std::move(progress.choices);
-    std::ranges::stable_sort(
-        wishes, {}, [&](const Wish& wish) { return ChargeOf(queries[wish.query][candidate]); });
+    std::vector<double> costs(queries.size());
+    for (const Wish& wish : wishes)
+      costs[wish.query] = CostOf(queries[wish.query][candidate], network_);
+    std::ranges::stable_sort(wishes, {}, [&](const Wish& wish) { return costs[wish.query]; });
     progress.tries_left = kMaxTriesPerPass;
     AddWhatFits(wishes, progress);
   }
@@ -99,15 +121,13 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
   const auto price = [&](const PlannedQuery& candidate) {
     Option option{.worth = WorthOf(candidate, capacity)};
     option.uses[kTuples] = static_cast<double>(ChargeOf(candidate));
+    option.uses[kRegisterBits] = RegisterBitsOf(candidate, config);
     if (candidate.reservation > capacity.node) option.worth = -1;
     for (const Tap& tap : candidate.taps) {
       const auto arrays = pipeline::ArraysOf(AloneInTable(tap), config.limits);
       const auto [table, added] = tables.try_emplace(SharingKey(tap, network_), tables.size());
       if (added) problem.table_units.push_back(static_cast<double>(arrays.size()));
       option.tables.push_back(table->second);
-      for (const pipeline::Array& array : arrays) {
-        option.uses[kRegisterBits] += static_cast<double>(array.Bits());
-      }
       option.uses[kSpills] += static_cast<double>(tap.need.spills + tap.parts * tap.need.burst);
     }
     return option;

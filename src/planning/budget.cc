@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/wire.h"
+
 namespace needlepoint::planning {
 namespace {
 
@@ -20,6 +22,12 @@ std::vector<int64_t> WorkOfNodes(const std::vector<PlannedQuery>& queries, const
     if (query.owner < work.size()) work[query.owner] += query.expected_tuples;
   }
   return work;
+}
+
+uint64_t PacketsReadBy(const PlannedQuery& query) {
+  uint64_t hash = 0;
+  for (const Tap& tap : query.taps) hash = Mix(hash, wire::Fingerprint(tap.source));
+  return hash;
 }
 
 }  // namespace
@@ -69,19 +77,30 @@ absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config&
 void AssignOwners(std::vector<PlannedQuery>& queries, const Config& config) {
   std::vector<int64_t> work = WorkOfNodes(queries, config);
   std::map<std::string_view, uint32_t> owners;
+  // Queries that read the same packets are hit by the same attack, so they are kept apart.
+  std::map<uint64_t, std::vector<int>> twins;  // By node.
+  const auto twins_of = [&](const PlannedQuery& query) -> std::vector<int>& {
+    return twins.try_emplace(PacketsReadBy(query), work.size()).first->second;
+  };
   std::vector<PlannedQuery*> waiting;
   for (PlannedQuery& query : queries) {
     if (query.owner < work.size()) {
       owners[query.name] = query.owner;
+      ++twins_of(query)[query.owner];
     } else {
       waiting.push_back(&query);
     }
   }
   std::ranges::stable_sort(waiting, std::greater(), &PlannedQuery::expected_tuples);
   for (PlannedQuery* query : waiting) {
-    const auto idlest = std::ranges::min_element(work) - work.begin();
-    query->owner = owners.try_emplace(query->name, idlest).first->second;
+    std::vector<int>& alike = twins_of(*query);
+    uint32_t best = 0;
+    for (uint32_t node = 1; node < work.size(); ++node) {
+      if (std::pair(alike[node], work[node]) < std::pair(alike[best], work[best])) best = node;
+    }
+    query->owner = owners.try_emplace(query->name, best).first->second;
     work[query->owner] += query->expected_tuples;
+    ++alike[query->owner];
   }
 }
 

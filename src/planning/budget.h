@@ -28,7 +28,8 @@ absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config&
 
 inline constexpr uint32_t kNoOwner = ~0U;
 
-// Gives each query without an owner the node with least work. A new version stays with the old.
+// Gives each query without an owner the node with least work, of those with fewest that read the
+// same packets. A new version stays with the old.
 void AssignOwners(std::vector<PlannedQuery>& queries, const Config& config);
 
 // Moves a few queries off nodes with far more than their share. Returns whether any moved.

@@ -233,6 +233,15 @@ TEST_F(PlannerTest, NewcomersThatFillTheSwitchesLeaveARunningQueryItsSpillsAndSp
   EXPECT_GT(plan_.program.tables[view->table].spill_pool, 0);
 }
 
+TEST_F(PlannerTest, QueriesThatReadTheSamePacketsGetDifferentOwners) {
+  config_.stream_nodes = 3;
+  Start({EveryHost("heavy"), Syns("a", "10.0.0.0/8", 100)});
+  Add(Syns("b", "10.0.0.0/8", 200), 12);
+  Add(Syns("c", "10.0.0.0/8", 300), 12);
+  EXPECT_THAT((std::array{Find("a").owner, Find("b").owner, Find("c").owner}),
+              testing::UnorderedElementsAre(0, 1, 2));
+}
+
 TEST_F(PlannerTest, FreedRoomMakesACoarseQueryWhole) {
   LimitBudgetTo(2.5);
   Start({EveryHost("a"), EveryHost("b")});

@@ -42,7 +42,10 @@ void AddTurns(size_t i, const Claim& claim, int64_t assured, int64_t light,
     return;
   }
   if (claim.overdue) turns.push_back({Tier::kOverdue, size, i, light});
-  if (assured > 0) turns.push_back({Tier::kAssured, size, i, assured});
+  // Among equals, the nearest to its end goes first.
+  const int64_t to_go = std::max(assured, claim.usual - claim.spent);
+  if (assured > 0)
+    turns.push_back({Tier::kAssured, size <= light ? size : std::max(light, to_go), i, assured});
   // A round's price is far more than a light run takes, and cut down it would need many rounds.
   if (claim.spent < light) turns.push_back({Tier::kAssured, light + claim.spent, i, light});
   // These keep their order, so that one is finished at a time: equal shares leave all short.
@@ -77,10 +80,10 @@ Allowances::Allowances(std::span<const Claim> claims, int64_t capacity)
   }
   std::vector<size_t> order(claims.size());
   std::iota(order.begin(), order.end(), 0);
+  // Each is met in full, as a part of it would leave the run inexact.
   std::ranges::stable_sort(order, {}, [&](size_t i) { return beyond[i]; });
-  auto sharers = std::ssize(order);
   for (const size_t i : order) {
-    const int64_t step = std::clamp<int64_t>((capacity - all_assured_) / sharers--, 0, beyond[i]);
+    const int64_t step = std::clamp<int64_t>(capacity - all_assured_, 0, beyond[i]);
     assured_[i] += step;
     if (!claims[i].parked) all_assured_ += step;
     if (!claims[i].parked && claims[i].hopeless) at_risk_ += step;

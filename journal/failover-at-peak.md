@@ -46,3 +46,11 @@ With 1,000 switches and 64 nodes, an unpaced replay put 31,520 tuples in a secon
 Reading the code, only pings and pongs can do that: they repeat by the wall clock, while the budget's clock stands still
 for as long as nodes compute. A test that pings a waiting node gave 32,877. The run itself was not repeated.
 Not counting repeats would have hidden real messages, so one that does not fit now moves the clock on.
+
+## Twins on one node
+
+The short fault test failed once on ca4c2d6, with 55 of 63 results exact beside the surge. Five copies of an attacked
+query needed 1,040 tuples each on a node that has 6,000 a window and had taken over others. Their usual needs were cut
+evenly, so four stopped at 620 to 900. Usual needs are now met one at a time, and the planner keeps queries that read the
+same packets apart. The test then passed 7 times of 7, but it also passed 6 of 6 without the change, so that shows only that
+nothing broke. Reading such twins once for all would be the real cure, and is not built.

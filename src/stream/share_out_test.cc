@@ -33,6 +33,11 @@ TEST(Allowances, ReservationsComeBeforeUsualNeedsAndBothBeforeThePool) {
               ElementsAre(700, 100, 200, 0));
 }
 
+TEST(Allowances, UsualNeedsThatDoNotAllFitAreMetOneAtATime) {
+  EXPECT_THAT(AllowancesOf({{.usual = 400}, {.usual = 400}, {.usual = 400}}, 900),
+              ElementsAre(400, 400, 100));
+}
+
 TEST(Allowances, WorkForPeersAndParkedRunsTakeNothingFromTheOthers) {
   EXPECT_THAT(AllowancesOf({{}, {.for_peer = true}, {.parked = true}}, 1'000),
               ElementsAre(1'000, 500, 500));

@@ -178,9 +178,9 @@ class Answerer {
         const uint64_t total = table_.Total(entry, ask_.measure);
         const uint64_t value = total == ceiling ? kUnbounded : Unsampled(total, slots.sample_shift);
         if (!IsOver(value, lowest)) {
- pass_over(value);
- continue;
-}
+          pass_over(value);
+          continue;
+        }
         const Key key = NameOf(entry, position);
         uint32_t cell = table_.SlotOf(entry);
         if (!cutoffs.empty() && cell >= slots.FirstPin()) cell = PlaceIn(region, key).cell.slot;

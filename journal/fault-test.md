@@ -221,3 +221,71 @@ out 23 to 53 times in each. No run on separate machines has passed yet.
 - **The surge degrades queries that it misses**, which no check judges. On separate machines, away from switch faults and
   outages, 2.5 to 4.1% of the results of the DNS, UDP and fragment queries were `throttled` in the surge, and
   at most 0.4% outside it.
+
+## The checked commit: 0a07339
+
+The promises were listed from the manual again before the checker was read. Three things that the record showed were
+not judged, and now are: when a change starts (`slow_change`), what a surge costs the queries that it misses, and a whole
+query that turns coarse (both `starved`). The limit of 95% is the benchmark's target, and was set before any run.
+Refusals, coarser admissions and threads need another workload, so they got the form `crowded`. Its first draft met
+no refusal, and its greedy queries were made more varied. No limit, timing or workload of `short` or `full` changed.
+
+The diffs to the simulator and the tests since 716f06f loosen no check. A planted bug now also lifts a new limit on a
+pull, without which it could no longer flood a node.
+
+Every run is listed. Those on separate machines had client seed 71 and the kinds and times of the earlier 59 faults,
+but some other hosts. The first lacked its four kills of single processes, through a mistake in a script, and the second
+had no faults for a minute, and so six fewer. One machine is `full --sample 50`, alone on 8 cores.
+
+| where | commit | seed | results; compared | delivery: p99, worst | exactness lost: quiet; stream fault | exact beside the surge | verdict |
+|---|---|---|---|---|---|---|---|
+| separate | 401ef43 | 71 | 25,806; 0 | 2.94, 5.36 s | 7 of 2,534; 30 of 3,091 | 95.5% | **`exactness_lost`, `needlessly_degraded`** |
+| | 12aa2dd | 71 | 25,595; 9,139 | 2.85, 5.38 s | 3 of 3,057; 22 of 3,185 | 99.6% | **`exactness_lost`** |
+| | 7dd8146 | 71 | 25,920; 0 | 3.28, 5.31 s | 1 of 2,168; 24 of 3,373 | 96.8% | **`exactness_lost`** |
+| | ca4c2d6 | 71 | 25,603; 8,642 | 3.27, 5.38 s | 2 of 1,927; 25 of 3,669 | 99.2% | **`exactness_lost`** |
+| | d2d580e | 71 | 25,771; 12,249 | 3.26, 5.17 s | 4 of 2,128; 14 of 3,609 | 99.4% | passed |
+| | **0a07339** | 71 | 25,746; 12,226 | 3.24, 5.03 s | 4 of 2,120; 18 of 3,308 | 99.6% | passed |
+| one machine | 401ef43 | 17 | 24,622; 11,757 | 2.53, 4.61 s | 4 of 2,581; 16 of 3,644 | 99.3% | passed |
+| | 12aa2dd | 17 | 24,559; 11,673 | 2.58, 4.63 s | 2 of 2,446; 11 of 3,604 | 99.8% | passed |
+| | 33ae118 | 17 | 24,668; 11,805 | 2.59, 4.54 s | 3 of 2,579; 7 of 3,466 | 99.4% | passed |
+| | ca4c2d6 | 17 | 25,081; 11,763 | 2.60, 4.37 s | 4 of 2,824; 7 of 3,433 | 99.6% | passed |
+| | ca4c2d6 | 29 | 24,691; 11,893 | 2.80, 5.35 s | 12 of 2,058; 10 of 3,888 | 99.6% | passed |
+| | d2d580e | 17 | 24,877; 12,115 | 2.68, 4.79 s | 1 of 2,725; 13 of 3,384 | 99.7% | passed |
+| | d2d580e | 43 | 24,510; 11,540 | 2.63, 4.75 s | 14 of 2,384; 6 of 3,600 | 99.5% | passed |
+| | **0a07339** | 17 | 25,295; 12,131 | 2.62, 4.53 s | 0 of 2,719; 11 of 3,482 | 99.9% | **`exactness_lost`** |
+| | **0a07339** | 59 | 24,998; 11,901 | 2.68, 4.61 s | 2 of 2,689; 18 of 3,081 | 99.8% | **`exactness_lost`** |
+| `crowded` | 716f06f, draft | 1 | 12,649; 3,754 | 2.82, 4.54 s | 17 of 1,227; 21 of 1,422 | 93.9% | **`starved`, `unchecked`** |
+| | 716f06f | 1 | 12,712; 3,927 | 2.56, 5.15 s | 26 of 1,175; 20 of 1,481 | 92.1% | **`starved`** |
+| | 12aa2dd | 1 | 12,647; 3,838 | 2.89, 6.18 s | 18 of 1,319; 5 of 1,538 | 100% | **`late`, `needlessly_degraded`** |
+| | 7dd8146 | 1 | 12,573; 4,026 | 2.76, 3.75 s | 9 of 1,398; 4 of 1,594 | 100% | passed |
+| | ca4c2d6 | 1 | 12,934; all | 3.31, 4.77 s | 9 of 1,455; 11 of 1,504 | 99.3% | passed |
+| | d2d580e | 1 | 12,534; all | 2.88, 5.27 s | 18 of 1,332; 2 of 1,631 | 99.7% | passed |
+| | **0a07339** | 1 | 12,860; all | 3.31, 4.62 s | 11 of 1,345; 6 of 1,602 | 99.7% | passed |
+
+Delivery is outside outages, which take 16 to 21% of the windows. Separate machines were run on no other seed, and
+their fixes were made on this one.
+
+No compared result was wrong, and no run had a missing, doubled or reordered result, a lost query or a node over its share.
+
+- **Coarse queries starved whole ones**, on 716f06f in both `crowded` runs. Untouched queries were all exact until the greedy
+  ones came, and 85 to 88% even after the surge. Admission had let them take the spill pools.
+- **Overtime made a result late**, on 12aa2dd in `crowded`. A run went on until 3.70 s, its watcher's planner went deaf at that
+  moment, and the watcher left it at 6.11 s. Overtime now ends by 3.3 s. In the same run a canary was degraded in
+  its first two windows, as a new estimate left it too few spills.
+- **`deadline` with no switch at fault**, twice on 401ef43: a takeover, and a heavy run on a node that had just restarted.
+- **Throttling stuck**, on 7dd8146: a query that was throttled once stayed so for up to eight windows. That passed, at 96.8%.
+- **`short` failed as `starved`** on 401ef43, on ca4c2d6 and in one of six runs on d2d580e, and passed on 12aa2dd. In the two
+  that were examined, four copies of one attacked query were throttled, the second time on a node with takeovers.
+  The manual allows that loss, the target does not, and the check was left as it is. 0a07339 gives such twins different
+  owners, and passed eight of eight.
+- **`exactness_lost` is not cured: 0a07339 failed it on one machine, with both seeds.** On every commit a stream fault costs 0.2 to
+  1% of steady results their exactness, nearly all in the surge, and mostly as `throttled`. Whether that fails turns on a handful of
+  losses in quiet windows: seed 17 lost 11 and passed, then 13 and passed, then 11 and failed. So neither the passes
+  nor the failures show a change between the last commits. The check also measures the surge. Its first window degrades
+  eight or nine SYN queries; beside a fault that counts against the run (seed 59, and always on separate machines), and
+  in a quiet window it would make the check lenient. With seed 17, only 565 of the quiet results lay in the surge, against 2,053
+  near faults. Leaving out the first window would have passed most failed runs, so it is no replacement as strict, and
+  none was made.
+- **The simulator** failed 3 of seeds 0 to 9,999 on ca4c2d6: two light runs degraded by a failover, and a canary that the planner
+  had mirrored. The system was fixed for each. All 10,000 pass on d2d580e and on 0a07339, where a failover at the peak
+  degraded 661 of 5,100 heavy results and none of 36,476 light ones.

@@ -169,6 +169,7 @@ Claim Job::ClaimAt(Window closed) const {
   if (!claim.for_peer && in_turn) {
     claim.reserved = debt_.query->reservation;
     claim.usual = terms_.usual;
+    if (near_failure_) FavourLightRuns(LightRun(context_.budget.share()), claim);
   }
   claim.parked = parked_at_.has_value();
   claim.in_flight = InFlight() + being_built_;

@@ -5,8 +5,6 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr int64_t kLightFraction = 4;  // Of the share.
-
 std::vector<Claim> ClaimsOf(const std::vector<Job*>& jobs, std::span<const Claim> looming,
                             Window closed) {
   std::vector<Claim> claims;
@@ -78,7 +76,7 @@ void Rationer::Grant(int64_t unsent, int64_t upcoming) const {
   if (!first) return;
   std::vector<int64_t> grants =
       ShareOut(claims, allowances_,
-               {context_.budget.Available() - unsent - switches, upcoming, share / kLightFraction});
+               {context_.budget.Available() - unsent - switches, upcoming, LightRun(share)});
   // A round that would never fit at once goes out switch by switch, in its turn.
   const bool stuck = unsent == 0 && std::ranges::count(grants, 0) == std::ssize(grants);
   if (stuck && claims[*first].least + switches > share / 2 && !jobs_[*first]->Occupied()) {

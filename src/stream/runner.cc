@@ -160,7 +160,9 @@ int64_t Runner::Upcoming(Window closed) {
     tuples +=
         std::min(std::max(query.reservation, maker_.Usual(query)), share / kUpcomingRunFraction);
   }
-  return std::min(tuples * (reach / timing.window), share / kUpcomingFraction);
+  // Kept waiting for longer, those runs would miss one of their three seconds of the share.
+  const bool long_wait = reach - timing.window > timing.short_run;
+  return std::min(tuples * (reach / timing.window), long_wait ? share : share / kUpcomingFraction);
 }
 
 bool Runner::AnyHungry() const { return std::ranges::any_of(OwnJobs(), &Job::IsHungry); }

@@ -110,6 +110,12 @@ int64_t Allowances::Of(size_t index, int64_t capacity) const {
   return std::min(capacity, own + std::clamp<int64_t>(level - base, 0, pool));
 }
 
+void FavourLightRuns(int64_t light, Claim& claim) {
+  claim.usual = std::max(claim.usual, claim.reserved);
+  const int64_t firm = std::min(claim.usual, light);
+  claim.reserved = claim.hopeless ? std::min(claim.reserved, firm) : std::max(claim.reserved, firm);
+}
+
 std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& allowances,
                               const Supply& supply) {
   std::vector<Turn> turns;
@@ -138,7 +144,7 @@ std::vector<int64_t> ShareOut(std::span<const Claim> claims, const Allowances& a
     keep(i, {});
     const bool yields = turn.tier >= Tier::kHopeless;
     int64_t left = supply.available - (yields ? all.from_hopeless : all.from_all);
-    if (yields && turn.most == kNoLimit) left -= supply.upcoming;
+    if (yields) left -= supply.upcoming;
     const int64_t most = std::min(left, std::max(turn.most, claim.least));
     if (most >= claim.least) grants[i] = std::clamp(most, grants[i], claim.wanted);
     keep(i, RoomFor(claim, grants[i], allowances.Assured(i), supply.light));

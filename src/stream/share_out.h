@@ -58,9 +58,16 @@ class Allowances {
   Crowd for_peers_;
 };
 
+// The most tuples that a light run takes, on a node with this share.
+constexpr int64_t LightRun(int64_t share) { return share / 4; }
+
+// With a failed node's work, reservations can add up to more than a node can take. What light runs
+// usually need is then as firm as any, and what a hopeless one has beyond that is not.
+void FavourLightRuns(int64_t light, Claim& claim);
+
 struct Supply {
   int64_t available = 0;
-  int64_t upcoming = 0;  // Kept from the pool, for runs that have yet to begin.
+  int64_t upcoming = 0;  // Kept from the hopeless, for runs that have yet to begin.
   int64_t light = 0;     // A run that takes no more than this never waits for the pool's.
 };
 

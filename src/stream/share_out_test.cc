@@ -38,6 +38,15 @@ TEST(Allowances, UsualNeedsThatDoNotAllFitAreMetOneAtATime) {
               ElementsAre(400, 400, 100));
 }
 
+TEST(Allowances, OnAnOvercommittedNodeLightRunsComeBeforeLargeReservations) {
+  std::vector<Claim> claims = {{.spent = 50, .reserved = 50, .usual = 150},
+                               {.reserved = 600},
+                               {.reserved = 900, .hopeless = true}};
+  EXPECT_THAT(AllowancesOf(claims, 1'000), ElementsAre(0, 600, 900));
+  for (Claim& claim : claims) FavourLightRuns(200, claim);
+  EXPECT_THAT(AllowancesOf(claims, 1'000), ElementsAre(100, 600, 300));
+}
+
 TEST(Allowances, WorkForPeersAndParkedRunsTakeNothingFromTheOthers) {
   EXPECT_THAT(AllowancesOf({{}, {.for_peer = true}, {.parked = true}}, 1'000),
               ElementsAre(1'000, 500, 500));
@@ -50,9 +59,11 @@ TEST(ShareOut, AHeavyRunGetsWhatLighterOnesLeave) {
   EXPECT_THAT(Grants({heavy, ready, waiting}, {.available = 1'000}), ElementsAre(540, 100, 0));
 }
 
-TEST(ShareOut, OnlyThePoolYieldsToTheNextWindow) {
+TEST(ShareOut, OnlyTheHopelessYieldToTheNextWindow) {
   const Supply supply{.available = 1'000, .upcoming = 400};
   EXPECT_THAT(Grants({{.hopeless = true, .wanted = 900, .least = 10}}, supply), ElementsAre(600));
+  EXPECT_THAT(Grants({{.reserved = 900, .hopeless = true, .wanted = 900, .least = 10}}, supply),
+              ElementsAre(600));
   EXPECT_THAT(Grants({{.reserved = 900, .wanted = 900, .least = 10}}, supply), ElementsAre(900));
 }
 

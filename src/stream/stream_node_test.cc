@@ -192,6 +192,19 @@ TEST_F(StreamNodeTest, RoomIsKeptForTheQueriesOfANodeThatFallsSilent) {
   ExpectExact("orphan", 8, 2 * kSecond);
 }
 
+TEST_F(StreamNodeTest, LargeReservationsThatAreTakenOverLeaveALightQueryExact) {
+  cluster_.config.budget = 4'000;
+  std::vector queries = {Query("light", 0, 30), Query("own", 1, 100'000),
+                         Query("orphan", 0, 100'000)};
+  queries[0].reservation = queries[0].expected_tuples = 150;
+  queries[1].reservation = queries[2].reservation = 4'000;
+  Publish(kFirst, queries);
+  Launch(2, 10);
+  time_.RunUntil(Close(kFirst + 2));
+  hosts_[0].process.reset();
+  ExpectExact("light", 8, kWindow);
+}
+
 TEST_F(StreamNodeTest, AQueryWhoseNeedsJumpGoesBeforeGluttons) {
   cluster_.config.budget = 2'000;
   std::vector<planning::PlannedQuery> queries = {Query("steady", 0)};

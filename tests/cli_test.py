@@ -151,6 +151,12 @@ class RunTest(ClusterTestCase):
             self.assertEqual(done.returncode, 1)
             self.assertIn(b"MB free", done.stderr)
 
+    def test_too_few_open_files_is_an_error_not_a_wait(self):
+        words = ["prlimit", "--nofile=64", *command("run", "--scenario", DEMO)]
+        done = subprocess.run(words, capture_output=True, check=False, timeout=PATIENCE_SECONDS)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn(b"open files", done.stderr)
+
     def test_gen_spares_files_that_it_did_not_write(self):
         gen = ["gen", "--scenario", DEMO, "--windows", 1, "--out", self.folder]
         for name in ("queries.npq", "config.toml"):

@@ -130,11 +130,12 @@ absl::StatusOr<fs::path> FindProgram(const std::string& name) {
       fmt::format("{} is neither beside {} nor on PATH", name, ThisProgram().string()));
 }
 
-void RaiseOpenFileLimit() {
+uint64_t RaiseOpenFileLimit() {
   rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  NP_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_max;
 }
 
 void AskForTurnsOf(Nanos length) {

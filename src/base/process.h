@@ -61,8 +61,8 @@ std::filesystem::path ThisProgram();
 // Beside this program, or else on PATH.
 absl::StatusOr<std::filesystem::path> FindProgram(const std::string& name);
 
-// To the hard limit.
-void RaiseOpenFileLimit();
+// To the hard limit, which it returns.
+uint64_t RaiseOpenFileLimit();
 
 // Asks that this thread, while it waits in line for a core, get turns of this length and
 // correspondingly fewer. Linux before 6.12 ignores that.

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "base/process.h"
 #include "base/time_format.h"
 #include "config/toml_values.h"
 
@@ -17,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr int64_t kMaxThreadsPerSwitch = 256;
 constexpr Nanos kMinElectionTimeout = 10 * kMillisecond;
 constexpr Nanos kMaxElectionTimeout = 50 * kSecond;  // etcd's own limit.
+constexpr uint64_t kStoreOwnFiles = 192;             // etcd keeps 150 from its clients.
+constexpr uint64_t kStoreConnectionsPerNode = 3;
 
 // Values that are text in the file, and something else in a ClusterFile.
 struct Path {
@@ -290,6 +293,15 @@ store::EtcdOptions ClusterFile::EtcdOptionsOf(size_t member, fs::path folder) co
           .election_timeout = election_timeout,
           .quota_bytes = store_quota_bytes,
           .scratch = scratch};
+}
+
+absl::Status ClusterFile::RaiseOpenFileLimitForStore() const {
+  const uint64_t nodes = switches.size() + config.stream_nodes + config.planner_nodes;
+  const uint64_t needed = kStoreOwnFiles + kStoreConnectionsPerNode * nodes;
+  const uint64_t limit = RaiseOpenFileLimit();
+  if (limit >= needed) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "this cluster needs {} open files, and the limit is {}: raise `ulimit -Hn`", needed, limit));
 }
 
 absl::StatusOr<ClusterFile> ReadClusterFile(const fs::path& path) {

@@ -57,6 +57,9 @@ struct ClusterFile {
   std::vector<net::Address> ApiAddresses() const;
   std::vector<net::Address> StoreAddresses() const;
   store::EtcdOptions EtcdOptionsOf(size_t member, std::filesystem::path folder) const;
+
+  // An error if that leaves an etcd member too few for all the nodes.
+  absl::Status RaiseOpenFileLimitForStore() const;
   const std::string& StoreCredentials() const {
     return credentials.empty() ? store_credentials : credentials;
   }

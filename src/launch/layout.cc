@@ -87,7 +87,7 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
 
 absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,
                                 net::PortReservations& ports) {
-  RaiseOpenFileLimit();
+  NP_RETURN_IF_ERROR(cluster.RaiseOpenFileLimitForStore());
   const std::vector<std::string> here = {kLoopback};
   NP_RETURN_IF_ERROR(PlaceNodes(cluster, {here, here, here, here},
                                 [&](const std::string&) { return ports.Reserve(); }));

@@ -149,7 +149,7 @@ absl::Status RunPlanner(ClusterFile file, uint32_t index) {
 
 absl::Status RunEtcd(const ClusterFile& cluster, uint32_t index, const std::filesystem::path& dir,
                      store::Override override) {
-  RaiseOpenFileLimit();
+  NP_RETURN_IF_ERROR(cluster.RaiseOpenFileLimitForStore());
   net::EventLoop loop;
   return store::GuardEtcd(loop, cluster.EtcdOptionsOf(index, EtcdFolder(dir, index)), override);
 }

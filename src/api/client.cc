@@ -68,7 +68,7 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Open(Endpoint endpoint) {
       return BadInput("{} is not on loopback, so it needs a folder of credentials with {}",
                       address.ToString(), net::kAuthorityFile);
     }
-    client->planners_.emplace_back(client->io_, address, tls);
+    client->planners_.emplace_back(client->io_, address, tls, endpoint.owner);
   }
   client->endpoint_ = std::move(endpoint);
   return client;

@@ -15,10 +15,7 @@ struct Endpoint {
   std::filesystem::path credentials;  // A folder with the authority's certificate; empty is no TLS.
   std::string token;                  // If empty, the strongest in the folder.
   Nanos timeout = 60 * kSecond;       // For one call, with its retries.
-
-  static Endpoint Of(std::vector<net::Address> addresses, std::filesystem::path credentials) {
-    return {std::move(addresses), std::move(credentials)};
-  }
+  std::optional<uid_t> owner;         // Of a local cluster: anyone can take a dead planner's port.
 };
 
 using QueryString = std::vector<std::pair<std::string, std::string>>;

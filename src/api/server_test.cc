@@ -271,6 +271,24 @@ TEST_F(ServerTest, AnotherUserNeedsAToken) {
   EXPECT_TRUE(Connect(tokens.write)->Change({.remove = {"q"}}).ok());
 }
 
+TEST_F(ServerTest, TheClientTellsAnotherUserAtAPlannersPortNothing) {
+  if (!net::AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  Start();
+  using net::asio::ip::tcp;
+  tcp::acceptor squatter = [&] {
+    const net::AsAnotherUser stranger;
+    return tcp::acceptor(client_io_, {net::asio::ip::address_v4::loopback(), 0});
+  }();
+  addresses_.insert(addresses_.begin(), {"127.0.0.1", squatter.local_endpoint().port()});
+  const auto client = Client::Open({.addresses = addresses_, .owner = geteuid()}).value();
+  EXPECT_TRUE(client->Change(Adding("q")).ok());
+  tcp::socket lured = squatter.accept();
+  std::string heard;
+  net::ErrorCode end;
+  net::asio::read(lured, net::asio::dynamic_buffer(heard), end);
+  EXPECT_EQ(heard, "");
+}
+
 TEST(GateTest, WithoutTokensOnlyTheOwnerGetsInAndKeepsItsRate) {
   Gate gate(/*has_tls=*/false, std::nullopt);
   Call call{.from_another_user = true, .headers = {{"host", "localhost"}}};

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
 
@@ -38,6 +39,9 @@ absl::StatusOr<api::Endpoint> FindEndpoint(Remote remote) {
     endpoint.addresses = cluster.ApiAddresses();
     const bool local = remote.file.empty();
     if (local || endpoint.credentials.empty()) endpoint.credentials = cluster.credentials;
+    if (struct stat file{}; local && stat(choice.Path().c_str(), &file) == 0) {
+      endpoint.owner = file.st_uid;
+    }
   }
   for (const auto address : absl::StrSplit(remote.addresses, ',', absl::SkipEmpty())) {
     NP_ASSIGN_OR_RETURN(endpoint.addresses.emplace_back(), ParseApiAddress(address));

@@ -6,6 +6,8 @@
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include "net/local_peer.h"
+
 namespace needlepoint::net {
 
 namespace http = boost::beast::http;
@@ -14,6 +16,7 @@ struct HttpClient::Pool {
   asio::io_context& io;
   Address address;
   Tls tls;
+  std::optional<uid_t> owner;
   std::vector<std::shared_ptr<Socket>> idle;
 
   // One that the server has closed would make a request's fate uncertain for no reason.
@@ -52,7 +55,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     Dial(pool_->io, pool_->address, pool_->tls, patience_.count(),
          [self = shared_from_this()](absl::StatusOr<std::shared_ptr<Socket>> socket) {
            if (!self->done_) return;
-           socket.ok() ? self->Write(*std::move(socket)) : self->Fail(socket.status());
+           socket.ok() ? self->Admit(*std::move(socket)) : self->Fail(socket.status());
          });
   }
 
@@ -81,6 +84,13 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     pool_->idle.clear();  // They take the same path.
     Fail(socket_ ? absl::StatusCode::kDeadlineExceeded : absl::StatusCode::kUnavailable,
          "no answer in time");
+  }
+
+  void Admit(std::shared_ptr<Socket> socket) {
+    if (pool_->owner && IsToAnotherUser(*socket, *pool_->owner)) {
+      return Fail(absl::StatusCode::kUnavailable, "another user holds this port");
+    }
+    Write(std::move(socket));
   }
 
   void Write(std::shared_ptr<Socket> socket) {
@@ -138,8 +148,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   std::optional<http::response_parser<http::string_body>> parser_;
 };
 
-HttpClient::HttpClient(asio::io_context& io, Address address, Tls tls)
-    : pool_(std::make_shared<Pool>(Pool{io, std::move(address), std::move(tls)})) {}
+HttpClient::HttpClient(asio::io_context& io, Address address, Tls tls, std::optional<uid_t> owner)
+    : pool_(std::make_shared<Pool>(Pool{io, std::move(address), std::move(tls), owner})) {}
 
 const Address& HttpClient::address() const { return pool_->address; }
 

@@ -31,7 +31,8 @@ class HttpClient {
   // Ends a request early; no callback runs afterwards.
   using Cancel = std::function<void()>;
 
-  HttpClient(asio::io_context& io, Address address, Tls tls);
+  // With an `owner`, a plain server on loopback must be that user's or root's.
+  HttpClient(asio::io_context& io, Address address, Tls tls, std::optional<uid_t> owner = {});
 
   // Gives up with kDeadlineExceeded once the server has been silent for `patience`.
   // If there is an `on_body`, a 200 response's body goes to it as it arrives, and not to `done`.

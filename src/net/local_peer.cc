@@ -44,7 +44,7 @@ std::optional<uid_t> OwnerOf(const tcp::endpoint& near, const tcp::endpoint& far
   return found && reply.body.idiag_inode != 0 ? std::optional(reply.body.idiag_uid) : std::nullopt;
 }
 
-bool PeerIsAnotherUser(Socket& socket, bool dialed) {
+bool PeerIsAnotherUser(Socket& socket, uid_t user, bool dialed) {
   if (socket.secure() != nullptr) return false;
   ErrorCode gone;
   const tcp::endpoint ours = socket.tcp().local_endpoint(gone);
@@ -52,7 +52,7 @@ bool PeerIsAnotherUser(Socket& socket, bool dialed) {
   if (gone) return true;
   std::optional<uid_t> owner = OwnerOf(theirs, ours);
   if (!owner && dialed) owner = OwnerOf(theirs, {});  // The listener's.
-  if (owner) return *owner != geteuid() && *owner != 0;
+  if (owner) return *owner != user && *owner != 0;
   // Either the peer has let go, or the kernel does not even know this end.
   return OwnerOf(ours, theirs).has_value() || socket.tcp().remote_endpoint(gone) != theirs;
 }
@@ -65,8 +65,12 @@ bool CanTellUsersApart() {
   return OwnerOf(own.local_endpoint(), {}) == geteuid();
 }
 
-bool IsFromAnotherUser(Socket& socket) { return PeerIsAnotherUser(socket, /*dialed=*/false); }
+bool IsFromAnotherUser(Socket& socket) {
+  return PeerIsAnotherUser(socket, geteuid(), /*dialed=*/false);
+}
 
-bool IsToAnotherUser(Socket& socket) { return PeerIsAnotherUser(socket, /*dialed=*/true); }
+bool IsToAnotherUser(Socket& socket, uid_t owner) {
+  return PeerIsAnotherUser(socket, owner, /*dialed=*/true);
+}
 
 }  // namespace needlepoint::net

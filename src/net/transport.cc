@@ -115,7 +115,7 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket
   if (!socket.ok()) return spdlog::debug("{}", std::string(socket.status().message()));
   // Anyone may take the port of a node that is down. But root may look at any user's cluster.
   const bool inspects = geteuid() == 0 && options_.self.role == messages::Role::kConductor;
-  if (!inspects && IsToAnotherUser(**socket)) return;
+  if (!inspects && IsToAnotherUser(**socket, geteuid())) return;
   peer.dialed = std::make_shared<Connection>(
       *std::move(socket),
       Connection::Handlers{

@@ -54,3 +54,29 @@ query needed 1,040 tuples each on a node that has 6,000 a window and had taken o
 evenly, so four stopped at 620 to 900. Usual needs are now met one at a time, and the planner keeps queries that read the
 same packets apart. The test then passed 7 times of 7, but it also passed 6 of 6 without the change, so that shows only that
 nothing broke. Reading such twins once for all would be the real cure, and is not built.
+
+## Twin runs, with and without faults
+
+The fault test kept failing as `exactness_lost`, so we ran each seed of the simulated small surge with and without
+faults: seeds 1 to 6, 44 windows with 38 of surge, and one or two of eight nodes killed or paused every 13 s.
+
+We had taken every loss near a fault for the fault's. That was wrong. Without any fault a run lost 21 steady results in the
+surge's first window, and 10.7 later; with faults, 21 and 10.2. Heavy queries at the edge of a node's share come and go, and
+the overtime after a failure saves about as many as the failure costs. But the twins also showed losses that were the
+failure's alone, some of them runs of 48 to 400 tuples. Traces of each grant gave two causes.
+
+- **Reservations added up to more than the successor could take.** A light run that had passed its own then had an allowance
+  of nothing, and waited for its last round while a hopeless run spent 4,000 tuples.
+- **A hopeless takeover spent its reservation just before the next close,** and so took that window's first second.
+
+| in twelve faulty runs | exact, of 52,800 | lost near a fault, and exact in the twin | of those `throttled`, and light in the two windows before |
+|---|---|---|---|
+| before | 47,973 | 44 | 13 |
+| hopeless runs yield to the next window, and keep only a light run's worth of their reservation | 47,988 | 42 | 12 |
+| the first of those, and near a failure light runs' usual needs are as firm as reservations | 48,015 | 35 | 3 |
+
+The second row was dropped also because it took from reservations when nothing had failed. The last three needed
+840 to 2,525 tuples in that window without the fault. Counts move by about five with any change, since plans then differ.
+
+Moving the heaviest queries first when nodes are rebalanced, with each counted at half a node at most, gained nothing: 20,051 exact
+results in five faulty runs against 20,054. Choosing successors by load was not built.

@@ -1,7 +1,5 @@
 #include "reference/cells.h"
 
-#include <bit>
-
 #include "packet/bytes.h"
 
 namespace needlepoint::reference {
@@ -21,6 +19,24 @@ uint64_t Take(size_t count, std::string_view& bytes) {
   return value;
 }
 
+constexpr size_t kByteBits = 8;
+
+struct SetBits {
+  std::array<uint16_t, kByteBits> places;
+  uint16_t count;
+};
+
+// By the value of a byte.
+constexpr auto kSetBits = [] {
+  std::array<SetBits, 1 << kByteBits> table = {};
+  for (size_t byte = 0; byte < table.size(); ++byte) {
+    for (size_t bit = 0; bit < kByteBits; ++bit) {
+      if ((byte >> bit & 1) != 0) table[byte].places[table[byte].count++] = bit;
+    }
+  }
+  return table;
+}();
+
 }  // namespace
 
 Mask Mask::First(size_t rows) {
@@ -33,8 +49,15 @@ Mask Mask::First(size_t rows) {
 void Selection::SelectMarked(const Mask& mask) {
   size_t size = 0;
   for (size_t part = 0; part < mask.parts.size(); ++part) {
-    for (uint64_t marks = mask.parts[part]; marks != 0; marks &= marks - 1) {
-      rows_[size++] = part * Mask::kPartRows + std::countr_zero(marks);
+    if (mask.parts[part] == 0) continue;
+#pragma GCC unroll 8
+    for (size_t shift = 0; shift < Mask::kPartRows; shift += kByteBits) {
+      const SetBits& set = kSetBits[mask.parts[part] >> shift & UINT8_MAX];
+      // All eight are written, and the next byte's overwrite those that are too many.
+      std::array<uint16_t, kByteBits> rows = set.places;
+      for (uint16_t& row : rows) row += part * Mask::kPartRows + shift;
+      std::memcpy(&rows_[size], &rows, sizeof rows);
+      size += set.count;
     }
   }
   size_ = size;

@@ -227,7 +227,8 @@ class Evaluator {
         if (groups->StartNextPass()) continue;
         NP_RETURN_IF_ERROR(Conclude(std::move(pass.targets)));
       } else if (node->inputs.size() == 2) {
-        dynamic_cast<RowList&>(*node->table).Append(node->inputs[1]->sieve()->settled());
+        const Sieve& sieve = *node->inputs[1]->sieve();
+        dynamic_cast<RowList&>(*node->table).Append(sieve.SettledOver(node->threshold));
       }
       node->inputs.clear();
     }

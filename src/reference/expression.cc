@@ -91,6 +91,9 @@ std::string_view LastLabels(std::string_view name, int64_t labels) {
   return name;
 }
 
+// The first `bits` bits are set.
+Prefix MaskOf(int64_t bits) { return Prefix::V6(~0ULL, ~0ULL).Truncated(static_cast<int>(bits)); }
+
 ExpressionPtr Unary(const Expr& expr, const ExpressionPtr& arg) {
   const auto literal = [&](size_t i) { return std::get<int64_t>(expr.literals[i]); };
   if (expr.op == Op::kNegate) {
@@ -111,8 +114,15 @@ ExpressionPtr Unary(const Expr& expr, const ExpressionPtr& arg) {
     };
     return Compute(expr.type, suffix, arg);
   }
-  const auto cut = [v4 = literal(0), v6 = literal(1)](const Cells& a, size_t row, Cells& out) {
-    out.prefixes[row] = a.prefixes[row].Truncated(static_cast<int>(a.prefixes[row].v6 ? v6 : v4));
+  const auto cut = [masks = std::array{MaskOf(literal(0)), MaskOf(literal(1))}](
+                       const Cells& a, size_t row, Cells& out) {
+    const Prefix& whole = a.prefixes[row];
+    const Prefix& mask = masks[whole.v6 ? 1 : 0];
+    Prefix& part = out.prefixes[row];
+    part.v6 = whole.v6;
+    part.high = whole.high & mask.high;
+    part.low = whole.low & mask.low;
+    part.length = std::min(whole.length, mask.length);
   };
   return Compute(expr.type, cut, arg);
 }
@@ -228,7 +238,7 @@ class InPrefixes : public Condition {
   InPrefixes(ExpressionPtr arg, const std::vector<Value>& members) : arg_(std::move(arg)) {
     for (const Value& member : members) {
       const auto& prefix = std::get<Prefix>(member);
-      members_.push_back({prefix, Prefix::V6(~0ULL, ~0ULL).Truncated(prefix.length)});
+      members_.push_back({prefix, MaskOf(prefix.length)});
     }
   }
   void Narrow(const Selection& rows, Selection& passed) override {

@@ -94,15 +94,20 @@ NodePtr Graph::ResolveSieve(const query::Query& query, const Thresholded& thresh
                             Window window) {
   const query::Step& grouping = query.steps[thresholded.grouping];
   const NodePtr packets = Resolve(query, grouping.inputs[0], window);
+  // The cells of a `reduce` do not depend on its aggregates' names.
+  const query::Step& content = thresholded.CountsDistinct() ? grouping : *packets->step;
   const NodePtr cells = Intern("cells" + wire::Encode(thresholded.keys, thresholded.weight),
-                               grouping, packets->window, {packets}, [&](Node& node) {
+                               content, packets->window, {packets}, [&](Node& node) {
                                  node.table = std::make_unique<KeyCells>(grouping, thresholded);
                                });
-  const std::string role = "sieve" + wire::Encode(thresholded.threshold, thresholded.only_tests);
-  return Intern(role, grouping, packets->window, {packets, cells}, [&](Node& node) {
+  // Queries that differ only in their thresholds share the sieve, and so the groups behind it.
+  const char* role = thresholded.only_tests.empty() ? "sieve" : "settling sieve";
+  NodePtr sieve = Intern(role, grouping, packets->window, {packets, cells}, [&](Node& node) {
     node.table =
         std::make_unique<Sieve>(query, thresholded, dynamic_cast<KeyCells&>(*cells->table));
   });
+  sieve->sieve()->AlsoServe(thresholded);
+  return sieve;
 }
 
 NodePtr Graph::Gate(const query::Step& grouping, const NodePtr& packets, const NodePtr& sieve,
@@ -126,6 +131,7 @@ NodePtr Graph::ResolveSieved(const query::Query& query, const query::Step& filte
   const NodePtr passed = Intern("step", filter, groups->window, {groups});
   return Intern("rows", filter, passed->window, {passed, sieve}, [&](Node& node) {
     node.table = std::make_unique<RowList>(filter.columns, nullptr);
+    node.threshold = thresholded.threshold;
   });
 }
 

@@ -30,6 +30,8 @@ struct Node {
   std::vector<query::Item> gate_keys;
   bool gates_right_side = false;
 
+  int64_t threshold = 0;  // For a RowList that adds settled rows: they must be over this.
+
   bool IsGate() const { return !gate_keys.empty(); }
   std::span<const Screen> GateScreens() const {
     const std::span<const Screen> all = inputs[1]->sieve()->screens();

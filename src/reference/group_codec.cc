@@ -24,7 +24,13 @@ std::optional<Field> CopiedField(const query::Query& query, uint32_t index,
   return item == step.items.end() ? std::nullopt : CopiedField(query, step.inputs[0], item->expr);
 }
 
-Form FormOf(Type type, std::optional<Field> field) {
+// For a key of the rows of step `index`.
+Form FormOf(const query::Query& query, uint32_t index, const query::Expr& key) {
+  if (key.op == query::Op::kPrefix && FormOf(query, index, key.args[0]) == Form::kIpv4) {
+    return Form::kIpv4Prefix;
+  }
+  const Type type = key.type;
+  const std::optional<Field> field = CopiedField(query, index, key);
   if (type == Type::kText) return Form::kText;
   if (type == Type::kNumber) {
     return field && Info(*field).storage == Storage::kBits ? Form::kHeaderNumber : Form::kNumber;
@@ -35,7 +41,8 @@ Form FormOf(Type type, std::optional<Field> field) {
 }
 
 size_t WordsOf(Form form) {
-  return form == Form::kPrefix ? 5 : form == Form::kIpv6 ? 4 : form == Form::kNumber ? 2 : 1;
+  if (form == Form::kNumber || form == Form::kIpv4Prefix) return 2;
+  return form == Form::kPrefix ? 5 : form == Form::kIpv6 ? 4 : 1;
 }
 
 void StoreBits(const Prefix& prefix, uint32_t* words) {
@@ -57,7 +64,7 @@ GroupCodec::GroupCodec(const query::Query& query, uint32_t index,
     for (size_t i = 0; i < step_.items.size(); ++i) {
       const query::Item& item = step_.items[i];
       if (leads != (leading.empty() || std::ranges::count(leading, item.name) > 0)) continue;
-      places_[i] = {FormOf(item.expr.type, CopiedField(query, step_.inputs[0], item.expr)), words};
+      places_[i] = {FormOf(query, step_.inputs[0], item.expr), words};
       words += WordsOf(places_[i].form);
     }
     if (leads) leading_words_ = words;
@@ -101,6 +108,10 @@ void GroupCodec::PackColumn(const Cells& cells, const Selection& rows, Place pla
       return each([=](size_t row, uint32_t* out) { StoreWords(numbers[row], out); });
     case Form::kIpv4:
       return each([=](size_t row, uint32_t* out) { *out = prefixes[row].high >> 32; });
+    case Form::kIpv4Prefix:
+      return each([=](size_t row, uint32_t* out) {
+        StoreWords(prefixes[row].high | prefixes[row].length, out);
+      });
     case Form::kIpv6:
       return each([=](size_t row, uint32_t* out) { StoreBits(prefixes[row], out); });
     case Form::kPrefix:
@@ -142,6 +153,11 @@ void GroupCodec::UnpackColumn(GroupTable::Groups groups, Place place, Cells& cel
       return each(cells.numbers, [](const uint32_t* in) { return LoadWords<int64_t>(in); });
     case Form::kIpv4:
       return each(cells.prefixes, [](const uint32_t* in) { return Prefix::V4(*in); });
+    case Form::kIpv4Prefix:
+      return each(cells.prefixes, [](const uint32_t* in) {
+        const auto bits = LoadWords<uint64_t>(in);
+        return Prefix::V4(bits >> 32).Truncated(static_cast<uint8_t>(bits));
+      });
     case Form::kIpv6:
       return each(cells.prefixes, [](const uint32_t* in) { return LoadBits(in, true, 128); });
     case Form::kPrefix:

@@ -16,7 +16,7 @@ namespace needlepoint::reference {
 class GroupCodec {
  public:
   // How a key column is stored.
-  enum class Form : uint8_t { kHeaderNumber, kNumber, kIpv4, kIpv6, kPrefix, kText };
+  enum class Form : uint8_t { kHeaderNumber, kNumber, kIpv4, kIpv4Prefix, kIpv6, kPrefix, kText };
 
   // For step `index` of a query that outlives it. The keys that `leading` names come first in each
   // group; if it is empty, all of them lead.

@@ -75,8 +75,9 @@ std::optional<HeaderCondition> Combine(Kind kind, const auto& parts, const auto&
 
 Mask Test(const HeaderCondition& condition, WordColumns& words) {
   if (condition.kind == Kind::kRange) {
-    Mask passed = InRange(words[condition.word], condition.bits, condition.low, condition.high);
-    return passed &= InRange(words[kPresentWord], condition.present, 1, UINT32_MAX);
+    Mask passed = words.Having(condition.present);
+    if (condition.bits == 0 && condition.low == 0) return passed;
+    return passed &= InRange(words[condition.word], condition.bits, condition.low, condition.high);
   }
   Mask all = ~Mask();
   Mask any;

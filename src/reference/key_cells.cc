@@ -24,8 +24,13 @@ class KeyCells::Writer : public Consumer {
     const int64_t* weights = weight_->Read(rows).numbers.data();
     const Hashes keys = keys_.Hash(rows);
     weights_.resize(kCells);
-    uint64_t* cells = weights_.data();
-    for (const size_t row : rows) cells[keys[row] % kCells] += weights[row];
+    uint32_t* cells = weights_.data();
+    for (const size_t row : rows) {
+      const size_t cell = keys[row] % kCells;
+      const uint64_t sum = cells[cell] + weights[row];
+      cells[cell] = sum;
+      if (sum > UINT32_MAX) Carry(cell, sum - cells[cell]);
+    }
     if (table_.grouping_.kind != query::StepKind::kDistinct) return;
     const Hashes whole = whole_rows_.Hash(rows);
     for (const size_t row : rows) {
@@ -43,11 +48,17 @@ class KeyCells::Writer : public Consumer {
   }
 
  private:
+  void Carry(size_t cell, uint64_t weight) {
+    const std::lock_guard lock(table_.mutex_);
+    table_.weights_.resize(kCells);
+    table_.weights_[cell] += weight;
+  }
+
   KeyCells& table_;
   RowHasher keys_;
   RowHasher whole_rows_;
   const ExpressionPtr weight_;
-  std::vector<uint64_t> weights_;
+  std::vector<uint32_t> weights_;  // Narrow, to take less of the cache.
   Sample sample_;
 };
 

@@ -14,11 +14,14 @@ namespace {
 constexpr int kMinBranchIpv4Bits = 8;
 constexpr int kMinBranchIpv6Bits = 24;
 
+constexpr size_t kPrefetchPackets = 4;
+
 // Where the 16 bits of a block end. Few IPv6 addresses differ in their first 16.
 int BlockEnd(bool v6) { return 16 << int{v6}; }
 
 uint32_t BlockOf(bool v6, uint32_t first_word) {
-  return v6 ? 1U << 16 | (first_word & 0xffff) : first_word >> 16;
+  const uint32_t if_v6 = -uint32_t{v6};  // Without a branch, so that its loop is vectorised.
+  return (if_v6 & (1U << 16 | (first_word & 0xffff))) | (~if_v6 & first_word >> 16);
 }
 
 // Those that a packet must be sent to if it is to meet the condition. Empty if they are not few.
@@ -50,6 +53,11 @@ class PacketScan::Branch {
     batch_.switch_index = from.switch_index;
     batch_.site_index = from.site_index;
     batch_.Add(from.times[row], from.packets[row], from.Payload(row));
+    // Branches are too many to stay in the cache.
+    const size_t ahead = (batch_.size + kPrefetchPackets) % PacketBatch::kCapacity;
+    __builtin_prefetch(&batch_.packets[ahead]);
+    __builtin_prefetch(&batch_.times[ahead]);
+    __builtin_prefetch(&batch_.payloads[ahead]);
   }
 
   void Flush() {
@@ -120,16 +128,21 @@ class PacketScan::FieldColumn : public Expression {
 // What a RowHasher would make of an address field, shared by all of them.
 class PacketScan::AddressHashes : public Expression {
  public:
-  AddressHashes(const PacketScan& scan, Word word) : scan_(scan), word_(word) {}
+  AddressHashes(PacketScan& scan, const FieldInfo& field)
+      : scan_(scan), word_(field.word), is_ipv4_(field.present == kHasIpv4) {}
 
   const Cells& Read(const Selection& rows) override {
     if (loaded_batch_ == scan_.batches_) return cells_;
     if (2 * rows.size() < scan_.batch_->size) {
       Load(rows);
+      return cells_;
+    }
+    if (is_ipv4_) {
+      LoadFirstWords();
     } else {
       Load(std::views::iota(size_t{0}, size_t{scan_.batch_->size}));
-      loaded_batch_ = scan_.batches_;
     }
+    loaded_batch_ = scan_.batches_;
     return cells_;
   }
 
@@ -144,19 +157,26 @@ class PacketScan::AddressHashes : public Expression {
     }
   }
 
-  const PacketScan& scan_;
-  const Word word_;
+  void LoadFirstWords() {
+    const WordColumn& words = scan_.words_[word_];
+    int64_t* hashes = cells_.numbers.data();
+#pragma GCC unroll 4
+    for (size_t row = 0; row < kChunkRows; ++row)
+      hashes[row] = HashAddress(uint64_t{words[row]} << 32, 0);
+  }
+
+  PacketScan& scan_;
+  const uint8_t word_;
+  const bool is_ipv4_;
   Cells cells_{Type::kNumber};
   uint64_t loaded_batch_ = 0;
 };
 
 PacketScan::PacketScan(const Topology& topology) : topology_(topology) {
-  const auto sources = std::make_shared<AddressHashes>(*this, kSrcWord);
-  const auto destinations = std::make_shared<AddressHashes>(*this, kDstWord);
   for (size_t i = 0; i < kFields.size(); ++i) {
     if (kFields[i].storage == Storage::kAddress) {
       columns_[HashColumnName(kFields[i].name)] =
-          kFields[i].word == kSrcWord ? sources : destinations;
+          std::make_shared<AddressHashes>(*this, kFields[i]);
     }
     columns_.emplace(kFields[i].name, std::make_shared<FieldColumn>(*this, static_cast<Field>(i)));
   }
@@ -186,7 +206,9 @@ void PacketScan::FeedBranches(const Mask& rows) {
   for (size_t row = 0; row < kChunkRows; ++row) {
     lists[row] = BlockOf((presence[row] & kHasIpv6) != 0, destinations[row]);
   }
-  for (uint32_t& each : lists) each = list_by_block_[each];
+  const uint32_t* list_by_block = list_by_block_.data();
+#pragma GCC unroll 8
+  for (uint32_t& each : lists) each = list_by_block[each];
   Mask wanted = InRange(lists, UINT32_MAX, 1, UINT32_MAX);
   wanted &= rows;
   Selection selection;

@@ -1,6 +1,8 @@
 #include "reference/rounds.h"
 
 #include <atomic>
+#include <mutex>
+#include <utility>
 
 #include "reference/groups.h"
 
@@ -22,7 +24,10 @@ class FineRound : public Round {
 
   void End() override {
     for (size_t cell = 0; cell < screen_.cells(); ++cell) {
-      if (counts_.get()[cell] > state_.thresholded.threshold) screen_.Open(cell);
+      uint64_t count = counts_.get()[cell];
+      for (const auto& own : own_counts_)
+        count += reinterpret_cast<const uint8_t*>(own.get())[cell];
+      if (std::cmp_greater(count, state_.thresholded.threshold)) screen_.Open(cell);
     }
     state_.screens.push_back(std::move(screen_));
   }
@@ -31,31 +36,45 @@ class FineRound : public Round {
   class Writer : public Consumer {
    public:
     Writer(FineRound& round, const Scope& input)
-        : round_(round), keys_(round.state_.thresholded.keys, input) {}
+        : round_(round),
+          keys_(round.state_.thresholded.keys, input),
+          own_counts_(round.NewOwnCounts()) {}
 
     void Push(const Selection& rows) override {
       Selection left = rows;
       const Hashes keys = keys_.Hash(left);
       Sift(round_.state_.screens, keys, left);
-      const auto cell = [&](size_t row) {
-        return round_.counts_.get() + round_.screen_.CellOf(keys[row]);
-      };
-      for (const size_t row : left) __builtin_prefetch(cell(row));
+      const Screen& screen = round_.screen_;
+      for (const size_t row : left) __builtin_prefetch(own_counts_ + screen.CellOf(keys[row]));
       for (const size_t row : left) {
-        // A cell stops once it is over, so that it cannot wrap around.
-        const std::atomic_ref count(*cell(row));
-        if (count.load(std::memory_order_relaxed) <= round_.state_.thresholded.threshold) ++count;
+        const size_t cell = screen.CellOf(keys[row]);
+        if (++own_counts_[cell] == 0) round_.Add(cell, UINT8_MAX + 1);
       }
     }
 
    private:
     FineRound& round_;
     RowHasher keys_;
+    uint8_t* const own_counts_;  // Only what overflows touches the cells that threads share.
   };
+
+  uint8_t* NewOwnCounts() {
+    const std::lock_guard lock(mutex_);
+    own_counts_.push_back(AllocateZeros(screen_.cells() / sizeof(uint32_t) + 1));
+    return reinterpret_cast<uint8_t*>(own_counts_.back().get());
+  }
+
+  // A cell stops once it is over, so that it cannot wrap around.
+  void Add(size_t cell, uint32_t packets) {
+    const std::atomic_ref count(counts_.get()[cell]);
+    if (count.load(std::memory_order_relaxed) <= state_.thresholded.threshold) count += packets;
+  }
 
   SieveState& state_;
   Screen screen_;
   const std::shared_ptr<uint32_t[]> counts_;
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<uint32_t[]>> own_counts_;  // For each writer, a byte a cell.
 };
 
 // Ends in a `reduce` of the grouping step's input, by the sieve's keys, to two bounds.

@@ -16,7 +16,7 @@ inline constexpr int64_t kMaxFineThreshold = 1 << 30;  // Leaves room above it i
 // What the rounds so far have found.
 struct SieveState {
   const query::Query& query;
-  const Thresholded thresholded;
+  Thresholded thresholded;  // With the lowest threshold, and all the tests, of those it serves.
   std::vector<Screen> screens;
   std::vector<query::Row> settled;
 

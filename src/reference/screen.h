@@ -1,6 +1,7 @@
 // Sets of keys that err only by holding too many, and the operator that applies them.
 #pragma once
 
+#include <bit>
 #include <memory>
 #include <span>
 #include <vector>
@@ -12,8 +13,11 @@ namespace needlepoint::reference {
 
 using Hashes = const uint64_t*;  // By row number.
 
+// One wide multiplication, as every packet pays for it. A poor hash could only open more cells.
 inline int64_t HashAddress(uint64_t high, uint64_t low) {
-  return static_cast<int64_t>(Mix(high + low * kMixMultiplier));
+  const __uint128_t product =
+      __uint128_t{high + std::rotl(low * kMixMultiplier, 32)} * kMixMultiplier;
+  return static_cast<int64_t>(product ^ product >> 64);
 }
 
 // A scope may offer an address column's hashes ready made, under this name.

@@ -4,14 +4,33 @@
 #include <bit>
 #include <utility>
 
+#include "base/status.h"
+
 namespace needlepoint::reference {
 namespace {
 
 constexpr size_t kBytesPerDistinctRow = 20;   // Two or three words, in a table that is half full.
-constexpr size_t kFineCellsPerThreshold = 4;  // So that a cell seldom opens by chance.
+constexpr size_t kFineCellsPerThreshold = 2;  // So that a cell seldom opens by chance.
 constexpr size_t kBitmapBytesPerRow = 1;      // Then a lower bound is about 6% short.
 
 }  // namespace
+
+void Sieve::AlsoServe(const Thresholded& other) {
+  NP_CHECK(screens().empty());
+  Thresholded& own = state_.thresholded;
+  own.threshold = std::min(own.threshold, other.threshold);
+  for (const int64_t test : other.only_tests) {
+    if (std::ranges::count(own.only_tests, test) == 0) own.only_tests.push_back(test);
+  }
+}
+
+std::vector<query::Row> Sieve::SettledOver(int64_t threshold) const {
+  std::vector<query::Row> rows;
+  std::ranges::copy_if(state_.settled, std::back_inserter(rows), [&](const query::Row& row) {
+    return std::get<int64_t>(row.back()) > threshold;
+  });
+  return rows;
+}
 
 void Sieve::EndRound() {
   if (round_ != nullptr) return std::exchange(round_, nullptr)->End();

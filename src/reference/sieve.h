@@ -12,13 +12,17 @@ namespace needlepoint::reference {
 
 // Filled in up to three rounds, each a reading of the grouping step's input that adds a screen.
 // Once the last has ended, a key that does not pass every screen is either at most at the
-// threshold, or in settled().
+// lowest threshold, or settled.
 class Sieve : public Table {
  public:
   // The first round is the reading that fills `cells`, which must last until the last has ended.
   // The query must outlive the sieve.
   Sieve(const query::Query& query, Thresholded thresholded, const KeyCells& cells)
       : state_{query, std::move(thresholded)}, cells_(cells) {}
+
+  // Makes it hold for another threshold on the same cells, before the first round has ended. Either
+  // both have `only_tests`, or neither.
+  void AlsoServe(const Thresholded& other);
 
   std::unique_ptr<Consumer> NewWriter(const Scope& input) override {
     return round_ != nullptr ? round_->NewWriter(input) : nullptr;
@@ -35,9 +39,9 @@ class Sieve : public Table {
 
   std::span<const Screen> screens() const { return state_.screens; }
 
-  // Rows of the `reduce` that pass the threshold. Each has a lower bound for its count, on which
-  // every test in the query comes out as it does on the true count.
-  const std::vector<query::Row>& settled() const { return state_.settled; }
+  // Rows of the `reduce` that pass one of its thresholds. Each has a lower bound for its count, on
+  // which every test in the queries comes out as it does on the true count.
+  std::vector<query::Row> SettledOver(int64_t threshold) const;
 
  private:
   // Whether keys are so many that most cells say little about any of them.

@@ -42,6 +42,14 @@ Mask InRange(const WordColumn& words, uint32_t bits, uint32_t low, uint32_t high
   return HWY_DYNAMIC_DISPATCH(InRange)(words, bits, low, high);
 }
 
+Mask WordColumns::Having(uint32_t present) {
+  for (const auto& [bits, mask] : having_) {
+    if (bits == present) return mask;
+  }
+  return having_.emplace_back(present, InRange((*this)[kPresentWord], present, 1, UINT32_MAX))
+      .second;
+}
+
 const WordColumn& WordColumns::operator[](uint8_t word) {
   WordColumn& column = columns_[word];
   if (!std::exchange(loaded_[word], true)) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <utility>
+#include <vector>
 
 #include "reference/cells.h"
 
@@ -18,14 +20,19 @@ class WordColumns {
   void Reset(const PacketBatch& batch) {
     batch_ = &batch;
     loaded_ = {};
+    having_.clear();
   }
 
   // That word of each packet. Past the batch's size, the words mean nothing.
   const WordColumn& operator[](uint8_t word);
 
+  // The packets that have any of these bits of presence.
+  Mask Having(uint32_t present);
+
  private:
   const PacketBatch* batch_ = nullptr;
   std::array<bool, kPacketWords> loaded_ = {};
+  std::vector<std::pair<uint32_t, Mask>> having_;
   alignas(64) std::array<WordColumn, kPacketWords> columns_ = {};
 };
 

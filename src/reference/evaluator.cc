@@ -47,6 +47,8 @@ class Wiring {
     std::unique_ptr<Operator> made;
     if (node.IsGate()) {
       made = MakeGate(node.gate_keys, node.GateScreens(), input.scope());
+    } else if (node.renames) {
+      made = MakeRenaming(node.inputs[0]->step->columns, step.columns, input.scope());
     } else if (step.kind == query::StepKind::kFilter) {
       made = MakeFilter(step, input.scope());
     } else if (step.kind == query::StepKind::kMap) {

@@ -39,6 +39,12 @@ std::vector<std::string> KeysFromDistinct(const query::Query& query, const query
   return names;
 }
 
+std::vector<std::string> ColumnNames(const query::Step& step) {
+  std::vector<std::string> names;
+  std::ranges::transform(step.columns, std::back_inserter(names), &query::Column::name);
+  return names;
+}
+
 }  // namespace
 
 NodePtr Graph::AddOutput(const query::Query& query, Window window) {
@@ -84,20 +90,22 @@ NodePtr Graph::ResolveGroups(const query::Query& query, uint32_t index, Window w
   const std::vector<std::string> keys = KeysFromDistinct(query, step);
   NodePtr input = keys.empty() ? gate : ResolveGroups(query, step.inputs[0], window, gate, keys);
   if (input == nullptr) input = Resolve(query, step.inputs[0], window);
-  return Intern(wire::Encode(leading), step, input->window, {input}, [&](Node& node) {
+  NodePtr groups = Intern(wire::Encode(leading), step, input->window, {input}, [&](Node& node) {
     node.codec = std::make_unique<GroupCodec>(query, index, leading, node.id);
     if (keys.empty()) node.table = std::make_unique<Groups>(*node.codec);
   });
+  const std::vector<std::string> names = ColumnNames(step);
+  if (names == ColumnNames(*groups->step)) return groups;
+  return Intern("names" + wire::Encode(names), step, groups->window, {groups},
+                [](Node& node) { node.renames = true; });
 }
 
 NodePtr Graph::ResolveSieve(const query::Query& query, const Thresholded& thresholded,
                             Window window) {
   const query::Step& grouping = query.steps[thresholded.grouping];
   const NodePtr packets = Resolve(query, grouping.inputs[0], window);
-  // The cells of a `reduce` do not depend on its aggregates' names.
-  const query::Step& content = thresholded.CountsDistinct() ? grouping : *packets->step;
   const NodePtr cells = Intern("cells" + wire::Encode(thresholded.keys, thresholded.weight),
-                               content, packets->window, {packets}, [&](Node& node) {
+                               grouping, packets->window, {packets}, [&](Node& node) {
                                  node.table = std::make_unique<KeyCells>(grouping, thresholded);
                                });
   // Queries that differ only in their thresholds share the sieve, and so the groups behind it.
@@ -160,8 +168,10 @@ NodePtr Graph::ResolveJoin(const query::Query& query, const query::Step& join, W
 
 NodePtr Graph::Intern(std::string_view role, const query::Step& step, Window window,
                       std::vector<NodePtr> inputs, const std::function<void(Node&)>& equip) {
+  std::vector<query::Aggregate> aggregates = step.aggregates;
+  for (query::Aggregate& each : aggregates) each.name.clear();
   std::string content = wire::Encode(std::string(role), window, step.kind, step.condition,
-                                     step.items, step.aggregates, step.on, step.limit);
+                                     step.items, aggregates, step.on, step.limit);
   for (const NodePtr& input : inputs) content += fmt::format(" {}", input->id);
   std::weak_ptr<Node>& known = nodes_[content];
   if (NodePtr node = known.lock()) return node;

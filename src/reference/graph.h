@@ -30,6 +30,9 @@ struct Node {
   std::vector<query::Item> gate_keys;
   bool gates_right_side = false;
 
+  // Its input is the same `reduce`, from a query that has other names for the aggregates.
+  bool renames = false;
+
   int64_t threshold = 0;  // For a RowList that adds settled rows: they must be over this.
 
   bool IsGate() const { return !gate_keys.empty(); }
@@ -78,7 +81,7 @@ class Graph {
                const std::vector<query::Item>& keys, bool right_side);
   NodePtr Collect(const query::Step& step, const NodePtr& rows);
 
-  // `equip` is called if the node is new.
+  // `equip` is called if the node is new. The names of aggregates do not make it so.
   NodePtr Intern(std::string_view role, const query::Step& step, Window window,
                  std::vector<NodePtr> inputs, const std::function<void(Node&)>& equip = nullptr);
 

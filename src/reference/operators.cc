@@ -45,6 +45,14 @@ class Map : public Operator {
   std::vector<std::shared_ptr<Output>> outputs_;
 };
 
+class Renaming : public Operator {
+ public:
+  Renaming(const std::vector<query::Column>& from, const std::vector<query::Column>& to,
+           const Scope& input) {
+    for (size_t i = 0; i < to.size(); ++i) columns_[to[i].name] = input.at(from[i].name);
+  }
+};
+
 class Join : public Operator {
  public:
   Join(const query::Step& step, const Scope& input, const JoinIndex& right)
@@ -138,6 +146,11 @@ std::unique_ptr<Operator> MakeMap(const query::Step& step, const Scope& input) {
 std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,
                                    const JoinIndex& right) {
   return std::make_unique<Join>(step, input, right);
+}
+
+std::unique_ptr<Operator> MakeRenaming(const std::vector<query::Column>& from,
+                                       const std::vector<query::Column>& to, const Scope& input) {
+  return std::make_unique<Renaming>(from, to, input);
 }
 
 std::unique_ptr<Operator> MakeReduceByPart(const query::Step& step, const Scope& input,

@@ -36,6 +36,10 @@ std::unique_ptr<Operator> MakeMap(const query::Step& step, const Scope& input);
 std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,
                                    const JoinIndex& right);
 
+// Gives each column of `from` the name at the same place in `to`.
+std::unique_ptr<Operator> MakeRenaming(const std::vector<query::Column>& from,
+                                       const std::vector<query::Column>& to, const Scope& input);
+
 // A `reduce` whose input has all the rows of a key between one flush and the next.
 std::unique_ptr<Operator> MakeReduceByPart(const query::Step& step, const Scope& input,
                                            GroupCodec& codec);

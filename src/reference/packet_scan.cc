@@ -20,8 +20,7 @@ constexpr size_t kPrefetchPackets = 4;
 int BlockEnd(bool v6) { return 16 << int{v6}; }
 
 uint32_t BlockOf(bool v6, uint32_t first_word) {
-  const uint32_t if_v6 = -uint32_t{v6};  // Without a branch, so that its loop is vectorised.
-  return (if_v6 & (1U << 16 | (first_word & 0xffff))) | (~if_v6 & first_word >> 16);
+  return v6 ? 1U << 16 | (first_word & 0xffff) : first_word >> 16;
 }
 
 // Those that a packet must be sent to if it is to meet the condition. Empty if they are not few.
@@ -200,18 +199,20 @@ void PacketScan::Feed(const PacketBatch& batch) {
 }
 
 void PacketScan::FeedBranches(const Mask& rows) {
-  const WordColumn& presence = words_[kPresentWord];
   const WordColumn& destinations = words_[kDstWord];
-  WordColumn lists;
-  for (size_t row = 0; row < kChunkRows; ++row) {
-    lists[row] = BlockOf((presence[row] & kHasIpv6) != 0, destinations[row]);
-  }
   const uint32_t* list_by_block = list_by_block_.data();
+  WordColumn lists;
+  // Most packets are IPv4, so it is quickest to take all for that and then correct the rest.
 #pragma GCC unroll 8
-  for (uint32_t& each : lists) each = list_by_block[each];
+  for (size_t row = 0; row < kChunkRows; ++row) {
+    lists[row] = list_by_block[BlockOf(/*v6=*/false, destinations[row])];
+  }
+  Selection selection;
+  selection.SelectMarked(words_.Having(kHasIpv6));
+  for (const size_t row : selection)
+    lists[row] = list_by_block[BlockOf(/*v6=*/true, destinations[row])];
   Mask wanted = InRange(lists, UINT32_MAX, 1, UINT32_MAX);
   wanted &= rows;
-  Selection selection;
   selection.SelectMarked(wanted);
   for (const size_t row : selection) {
     for (Branch* branch : lists_[lists[row]]) branch->Add(*batch_, row);

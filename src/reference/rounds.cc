@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kUnsettledCells = 1 << 22;
 constexpr size_t kMaxSettlingBytes = 1 << 30;  // Of bounds. Past it, the round settles nothing.
+constexpr size_t kPrefetchRows = 48;
 constexpr const char* kFirstSight = "first sight";  // No query can have a column of this name.
 
 class FineRound : public Round {
@@ -144,8 +145,14 @@ class SettlingRound : public Round {
       const auto word = [&](size_t row) {
         return round_.seen_.get() + Spread(whole[row] >> 32, round_.words_);
       };
-      for (const size_t row : left) __builtin_prefetch(word(row));
+      // Nearly every word misses the cache, and is not worth keeping there.
+      const uint16_t* ahead = left.begin();
+      const auto prefetch = [&] {
+        if (ahead != left.end()) __builtin_prefetch(word(*ahead++), /*write*/ 1, /*locality*/ 0);
+      };
+      for (size_t i = 0; i < kPrefetchRows; ++i) prefetch();
       for (const size_t row : left) {
+        prefetch();
         const uint32_t bit = 1U << (whole[row] % 32);
         const std::atomic_ref seen(*word(row));
         const bool first =

@@ -55,25 +55,38 @@ class SieveTest : public testing::Test {
     }
   }
 
-  // The last byte of each row's first address. The plain form must agree.
-  std::vector<uint32_t> Hosts(const std::string& body, size_t group_bytes = DefaultGroupBytes()) {
+  // For each query, the last byte of each row's first address. They are evaluated together, and
+  // the plain form of each by itself must agree.
+  std::vector<std::vector<uint32_t>> HostsOfEach(const std::vector<std::string>& bodies,
+                                                 size_t group_bytes) {
     Traffic traffic = MemoryTraffic({{{"a"}}, {"site"}}, kSecond, packets_);
-    const query::Query query = CompileBody(body);
-    const std::vector<query::Row> plain = Must(EvaluateAll(traffic, {query}))[0].rows;
+    std::vector<Assignment> assignments;
+    std::vector<std::vector<query::Row>> plain;
+    for (const std::string& body : bodies) {
+      assignments.push_back({CompileBody(body)});
+      plain.push_back(Must(EvaluateAll(traffic, {assignments.back().query}))[0].rows);
+    }
     readings_ = 0;
     traffic.open = [this, open = traffic.open](uint32_t index) {
       ++readings_;
       return open(index);
     };
+    std::vector<std::vector<uint32_t>> hosts;
     const auto compare = [&](const query::Result& result) {
-      EXPECT_EQ(result.rows, plain);
+      EXPECT_EQ(result.rows, plain[hosts.size()]);
+      hosts.emplace_back();
+      for (const query::Row& row : result.rows) {
+        hosts.back().push_back(std::get<Prefix>(row[0]).high >> 32 & 0xff);
+      }
       return absl::OkStatus();
     };
     EXPECT_TRUE(
-        Evaluate(traffic, {{query}}, {.group_bytes = group_bytes, .sieve = true}, compare).ok());
-    std::vector<uint32_t> hosts;
-    for (const query::Row& row : plain) hosts.push_back(std::get<Prefix>(row[0]).high >> 32 & 0xff);
+        Evaluate(traffic, assignments, {.group_bytes = group_bytes, .sieve = true}, compare).ok());
     return hosts;
+  }
+
+  std::vector<uint32_t> Hosts(const std::string& body, size_t group_bytes = DefaultGroupBytes()) {
+    return HostsOfEach({body}, group_bytes).at(0);
   }
 
   std::vector<MemoryPacket> packets_;
@@ -128,6 +141,47 @@ TEST_F(SieveTest, AFloodOfKeysTakesFinerCellsInsteadOfMoreReadings) {
             kLittleMemory),
       ElementsAre(9));
   EXPECT_EQ(readings_, 3);
+}
+
+TEST_F(SieveTest, FineCellsCountPastAByte) {
+  Flood(1, 300'000);
+  for (uint32_t host = 0; host < 2 * 256 + 1; ++host) {
+    packets_.push_back({0, 0, MakeTcp({Prefix::V4(9), Prefix::V4(host)}, 2)});
+  }
+  const std::string targets = "packets | distinct ip.src, ip.dst | reduce n = count() by ip.src";
+  EXPECT_THAT(
+      HostsOfEach({targets + " | filter n > 5", targets + " | filter n > 512"}, kLittleMemory),
+      ElementsAre(ElementsAre(9), ElementsAre(9)));
+}
+
+TEST_F(SieveTest, QueriesThatShareASieveKeepTheirOwnThresholds) {
+  Flood(1, 30'000);
+  Flood(2, 45'000);
+  Flood(3, 50'001);
+  Flood(4, 70'000);
+  EXPECT_THAT(
+      HostsOfEach({kSources + " | filter n > 50000 | map ip.dst",
+                   kSources + " | filter n > 20000 | map ip.dst", kSources + " | filter n > 60000"},
+                  kLittleMemory),
+      ElementsAre(ElementsAre(3, 4), ElementsAre(1, 2, 3, 4), ElementsAre(4)));
+}
+
+TEST_F(SieveTest, QueriesThatShareGroupsKeepTheirOwnNames) {
+  Flood(1, 10);
+  Flood(2, 3);
+  EXPECT_THAT(
+      HostsOfEach({"packets | reduce a = count(), b = sum(ip.len) by ip.dst | filter a > 5",
+                   "packets | reduce b = count(), a = sum(ip.len) by ip.dst | filter a > 5",
+                   "packets | reduce b = count(), a = sum(ip.len) by ip.dst | filter b > 5"},
+                  kLittleMemory),
+      ElementsAre(ElementsAre(1), ElementsAre(1, 2), ElementsAre(1)));
+}
+
+TEST_F(SieveTest, ACellHoldsMoreThan32Bits) {
+  Flood(1, 70'000);
+  for (MemoryPacket& each : packets_) each.packet.SetBits(Field::kIpLen, UINT16_MAX);
+  EXPECT_THAT(Hosts("packets | reduce b = sum(ip.len) by ip.dst | filter b > 4_500_000_000"),
+              ElementsAre(1));
 }
 
 }  // namespace

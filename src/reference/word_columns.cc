@@ -17,6 +17,7 @@ Mask InRange(const WordColumn& words, uint32_t bits, uint32_t low, uint32_t high
   Mask passed;
   for (size_t part = 0; part < passed.parts.size(); ++part) {
     uint64_t marks = 0;
+#pragma GCC unroll 16
     for (size_t i = 0; i < Mask::kPartRows; i += hn::Lanes(tag)) {
       const auto values =
           hn::And(hn::LoadU(tag, &words[part * Mask::kPartRows + i]), hn::Set(tag, bits));

@@ -7,7 +7,6 @@ namespace needlepoint::reference {
 namespace {
 
 constexpr size_t kCells = 1 << 15;  // Each thread has its own, which stay in its cache.
-constexpr uint64_t kRowsPerSampledRow = 1 << 14;
 
 }  // namespace
 
@@ -79,6 +78,14 @@ uint64_t KeyCells::TotalWeight() const { return std::reduce(weights_.begin(), we
 size_t KeyCells::DistinctRows(std::span<const Screen> screens) const {
   const auto passes = [&](const auto& row) { return PassesAll(screens, row.second); };
   return kRowsPerSampledRow * std::ranges::count_if(sample_, passes);
+}
+
+KeyCells::SampleSizes KeyCells::SampledRows(std::span<const Screen> screens) const {
+  SampleSizes sizes;
+  for (const auto& [row_hash, key_hash] : sample_) {
+    if (PassesAll(screens, key_hash)) ++sizes[key_hash];
+  }
+  return sizes;
 }
 
 }  // namespace needlepoint::reference

@@ -14,6 +14,10 @@ namespace needlepoint::reference {
 
 class KeyCells : public Table {
  public:
+  using SampleSizes = absl::flat_hash_map<uint64_t, size_t>;  // By the key's hash.
+
+  static constexpr uint64_t kRowsPerSampledRow = 1 << 12;
+
   // Any threshold on the same keys and weight may use it.
   KeyCells(const query::Step& grouping, const Thresholded& thresholded)
       : grouping_(grouping), keys_(thresholded.keys), weight_(thresholded.weight) {}
@@ -26,6 +30,8 @@ class KeyCells : public Table {
 
   // An estimate of the rows of a `distinct` whose keys pass the screens. 0 for a `reduce`.
   size_t DistinctRows(std::span<const Screen> screens) const;
+  // How many of those rows were sampled, for each key that has any.
+  SampleSizes SampledRows(std::span<const Screen> screens) const;
 
  private:
   class Writer;

@@ -95,8 +95,9 @@ query::Query BoundsQuery(const SieveState& state) {
 
 class SettlingRound : public Round {
  public:
-  SettlingRound(SieveState& state, size_t bytes)
+  SettlingRound(SieveState& state, TrialShares shares, size_t bytes)
       : state_(state),
+        shares_(std::move(shares)),
         query_(BoundsQuery(state)),
         codec_(query_, query_.steps.size() - 1, {}, /*seed=*/0),
         bounds_(codec_),
@@ -139,19 +140,31 @@ class SettlingRound : public Round {
     void Push(const Selection& rows) override {
       if (round_.GaveUp()) return;
       Selection left = rows;
-      Sift(round_.state_.screens, keys_.Hash(left), left);
+      const Hashes keys = keys_.Hash(left);
+      Sift(round_.state_.screens, keys, left);
       values_.ReadComplete(left);
       const Hashes whole = whole_rows_.Hash(left);
+      for (const size_t row : left) first_sight_->cells.SetNumber(row, 0);
+      Selection tried;
+      tried.SelectIf(left, [&](size_t row) { return round_.shares_.Tries(keys[row], whole[row]); });
+      MarkFirstSights(tried, whole);
+      bounds_->Push(left);
+    }
+
+    void Flush() override { bounds_->Flush(); }
+
+   private:
+    void MarkFirstSights(const Selection& rows, Hashes whole) {
       const auto word = [&](size_t row) {
         return round_.seen_.get() + Spread(whole[row] >> 32, round_.words_);
       };
       // Nearly every word misses the cache, and is not worth keeping there.
-      const uint16_t* ahead = left.begin();
+      const uint16_t* ahead = rows.begin();
       const auto prefetch = [&] {
-        if (ahead != left.end()) __builtin_prefetch(word(*ahead++), /*write*/ 1, /*locality*/ 0);
+        if (ahead != rows.end()) __builtin_prefetch(word(*ahead++), /*write*/ 1, /*locality*/ 0);
       };
       for (size_t i = 0; i < kPrefetchRows; ++i) prefetch();
-      for (const size_t row : left) {
+      for (const size_t row : rows) {
         prefetch();
         const uint32_t bit = 1U << (whole[row] % 32);
         const std::atomic_ref seen(*word(row));
@@ -159,12 +172,8 @@ class SettlingRound : public Round {
             (seen.load(std::memory_order_relaxed) & bit) == 0 && (seen.fetch_or(bit) & bit) == 0;
         first_sight_->cells.SetNumber(row, first ? 1 : 0);
       }
-      bounds_->Push(left);
     }
 
-    void Flush() override { bounds_->Flush(); }
-
-   private:
     SettlingRound& round_;
     RowHasher keys_;
     RowHasher whole_rows_;
@@ -221,6 +230,7 @@ class SettlingRound : public Round {
   bool GaveUp() const { return bounds_.bytes() > kMaxSettlingBytes; }
 
   SieveState& state_;
+  const TrialShares shares_;
   const query::Query query_;
   GroupCodec codec_;
   Groups bounds_;
@@ -234,8 +244,8 @@ std::unique_ptr<Round> MakeFineRound(SieveState& state, size_t cells) {
   return std::make_unique<FineRound>(state, cells);
 }
 
-std::unique_ptr<Round> MakeSettlingRound(SieveState& state, size_t bytes) {
-  return std::make_unique<SettlingRound>(state, bytes);
+std::unique_ptr<Round> MakeSettlingRound(SieveState& state, TrialShares shares, size_t bytes) {
+  return std::make_unique<SettlingRound>(state, std::move(shares), bytes);
 }
 
 }  // namespace needlepoint::reference

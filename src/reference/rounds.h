@@ -8,6 +8,7 @@
 
 #include "reference/screen.h"
 #include "reference/thresholds.h"
+#include "reference/trial_shares.h"
 
 namespace needlepoint::reference {
 
@@ -34,8 +35,8 @@ class Round : public Table {
 std::unique_ptr<Round> MakeFineRound(SieveState& state, size_t cells);
 
 // Bounds each remaining key's distinct count from both sides: by its packets, and by those of them
-// that were the first to set their row's bit in a bitmap of `bytes`. A key is settled if no test of
-// the query lies between its bounds.
-std::unique_ptr<Round> MakeSettlingRound(SieveState& state, size_t bytes);
+// that were tried and were the first to set their row's bit in a bitmap of `bytes`. A key is
+// settled if no test of the queries lies between its bounds.
+std::unique_ptr<Round> MakeSettlingRound(SieveState& state, TrialShares shares, size_t bytes);
 
 }  // namespace needlepoint::reference

@@ -56,8 +56,9 @@ bool Sieve::StartRound(size_t bytes) {
     round_ = MakeFineRound(state_, std::min(std::bit_ceil(wanted), std::bit_floor(most)));
   } else if (!thresholded.only_tests.empty()) {
     has_settled_ = true;
-    round_ = MakeSettlingRound(
-        state_, std::min(cells_.DistinctRows(screens()) * kBitmapBytesPerRow, bytes));
+    TrialShares shares(cells_.SampledRows(screens()), thresholded.only_tests);
+    const size_t wanted = (shares.rows() + KeyCells::kRowsPerSampledRow) * kBitmapBytesPerRow;
+    round_ = MakeSettlingRound(state_, std::move(shares), std::min(wanted, bytes));
   }
   return round_ != nullptr;
 }

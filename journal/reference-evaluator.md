@@ -70,3 +70,44 @@ A full surge window fits in 14 GB, but is still dear: three readings of 21 billi
 45 CPU minutes. On a machine at four to seven runnable processes a core, the first one had not ended
 after 190, which include the window before it. Virtual machines with 8 cores each gave the first in about
 half an hour. So only five of the surge's ten windows were compared.
+
+## Cheaper truths
+
+The aim was a third of the CPU time. It was not reached. These are user CPU seconds at 1/20 of the rate
+and memory, with `--sample 5 --shard 4/10`: two windows, and the one before them. The two programs ran
+side by side on a busy machine, and gave the same bytes.
+
+| scenario | before | after |
+|---|---|---|
+| `kestrel-surge` | 723 | 428 |
+| `kestrel-storm` | 120 | 93 |
+| `kestrel-1000` | 291 | 116 |
+| `kestrel-calm` | 32 | 31 |
+
+The steps were timed on one surge window and the one before it, while the machine was quieter.
+
+| step | CPU seconds |
+|---|---|
+| Before | 313 |
+| One sieve for all thresholds on the same cells; fine cells in a byte for each thread; prefixes cut by a mask and packed in two words | 234 |
+| One multiplication for an address's hash; row lists from a table; 32-bit coarse cells; half as many fine cells | 213 |
+| Branches found without a test of the IP version; the bitmap's misses overlapped with its updates | 194 |
+| `-O3` | 185 |
+
+Two later steps were not timed by themselves. A `reduce` is shared whatever its aggregates are called.
+And the bitmap tries only enough of a key's rows to pass its tests: at full size, bounds had taken 601 of
+a window's 3,450 CPU seconds, more than the scaled form showed. I had expected a few percent of the rows
+to be enough, but network-wide thresholds are 0.9 to 3 million, and a victim has 2.35 million sources.
+
+Tried and taken out:
+
+- **Transposing four words of four packets at a time** took 4.7% of the time, where plain loads of the
+  words in use took 3.5%.
+- **Sparser tables for a thread's first groups** changed nothing. I had blamed mispredicted probes.
+- **`-O3` for the whole folder** made GCC 12 warn falsely inside `fmt`.
+
+Guessing the open cells from the window before was again left unbuilt. By the times of the readings it
+would save about a quarter of a window in which every guess holds. But one new attack or query forces the
+second reading, and a surge would also have to guess its fine cells and bounds.
+
+The generator is now over a quarter of a surge window, and no other function takes more than a tenth.

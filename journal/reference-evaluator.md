@@ -98,6 +98,9 @@ Two later steps were not timed by themselves. A `reduce` is shared whatever its 
 And the bitmap tries only enough of a key's rows to pass its tests: at full size, bounds had taken 601 of
 a window's 3,450 CPU seconds, more than the scaled form showed. I had expected a few percent of the rows
 to be enough, but network-wide thresholds are 0.9 to 3 million, and a victim has 2.35 million sources.
+Side by side at 1/20, the two steps together saved 5%. A full surge window with the one before it took
+4,837 CPU seconds and 10.6 GB without them, and 5,249 and 9.1 GB with them, for the same bytes. Those two
+times do not compare: other work on the machine moved one program's time by up to half.
 
 Tried and taken out:
 

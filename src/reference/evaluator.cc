@@ -47,6 +47,8 @@ class Wiring {
     std::unique_ptr<Operator> made;
     if (node.IsGate()) {
       made = MakeGate(node.gate_keys, node.GateScreens(), input.scope());
+    } else if (node.renames) {
+      made = MakeRenaming(node.inputs[0]->step->columns, step.columns, input.scope());
     } else if (step.kind == query::StepKind::kFilter) {
       made = MakeFilter(step, input.scope());
     } else if (step.kind == query::StepKind::kMap) {
@@ -227,7 +229,8 @@ class Evaluator {
         if (groups->StartNextPass()) continue;
         NP_RETURN_IF_ERROR(Conclude(std::move(pass.targets)));
       } else if (node->inputs.size() == 2) {
-        dynamic_cast<RowList&>(*node->table).Append(node->inputs[1]->sieve()->settled());
+        const Sieve& sieve = *node->inputs[1]->sieve();
+        dynamic_cast<RowList&>(*node->table).Append(sieve.SettledOver(node->threshold));
       }
       node->inputs.clear();
     }

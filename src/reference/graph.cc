@@ -39,6 +39,12 @@ std::vector<std::string> KeysFromDistinct(const query::Query& query, const query
   return names;
 }
 
+std::vector<std::string> ColumnNames(const query::Step& step) {
+  std::vector<std::string> names;
+  std::ranges::transform(step.columns, std::back_inserter(names), &query::Column::name);
+  return names;
+}
+
 }  // namespace
 
 NodePtr Graph::AddOutput(const query::Query& query, Window window) {
@@ -84,10 +90,14 @@ NodePtr Graph::ResolveGroups(const query::Query& query, uint32_t index, Window w
   const std::vector<std::string> keys = KeysFromDistinct(query, step);
   NodePtr input = keys.empty() ? gate : ResolveGroups(query, step.inputs[0], window, gate, keys);
   if (input == nullptr) input = Resolve(query, step.inputs[0], window);
-  return Intern(wire::Encode(leading), step, input->window, {input}, [&](Node& node) {
+  NodePtr groups = Intern(wire::Encode(leading), step, input->window, {input}, [&](Node& node) {
     node.codec = std::make_unique<GroupCodec>(query, index, leading, node.id);
     if (keys.empty()) node.table = std::make_unique<Groups>(*node.codec);
   });
+  const std::vector<std::string> names = ColumnNames(step);
+  if (names == ColumnNames(*groups->step)) return groups;
+  return Intern("names" + wire::Encode(names), step, groups->window, {groups},
+                [](Node& node) { node.renames = true; });
 }
 
 NodePtr Graph::ResolveSieve(const query::Query& query, const Thresholded& thresholded,
@@ -98,11 +108,14 @@ NodePtr Graph::ResolveSieve(const query::Query& query, const Thresholded& thresh
                                grouping, packets->window, {packets}, [&](Node& node) {
                                  node.table = std::make_unique<KeyCells>(grouping, thresholded);
                                });
-  const std::string role = "sieve" + wire::Encode(thresholded.threshold, thresholded.only_tests);
-  return Intern(role, grouping, packets->window, {packets, cells}, [&](Node& node) {
+  // Queries that differ only in their thresholds share the sieve, and so the groups behind it.
+  const char* role = thresholded.only_tests.empty() ? "sieve" : "settling sieve";
+  NodePtr sieve = Intern(role, grouping, packets->window, {packets, cells}, [&](Node& node) {
     node.table =
         std::make_unique<Sieve>(query, thresholded, dynamic_cast<KeyCells&>(*cells->table));
   });
+  sieve->sieve()->AlsoServe(thresholded);
+  return sieve;
 }
 
 NodePtr Graph::Gate(const query::Step& grouping, const NodePtr& packets, const NodePtr& sieve,
@@ -126,6 +139,7 @@ NodePtr Graph::ResolveSieved(const query::Query& query, const query::Step& filte
   const NodePtr passed = Intern("step", filter, groups->window, {groups});
   return Intern("rows", filter, passed->window, {passed, sieve}, [&](Node& node) {
     node.table = std::make_unique<RowList>(filter.columns, nullptr);
+    node.threshold = thresholded.threshold;
   });
 }
 
@@ -154,8 +168,10 @@ NodePtr Graph::ResolveJoin(const query::Query& query, const query::Step& join, W
 
 NodePtr Graph::Intern(std::string_view role, const query::Step& step, Window window,
                       std::vector<NodePtr> inputs, const std::function<void(Node&)>& equip) {
+  std::vector<query::Aggregate> aggregates = step.aggregates;
+  for (query::Aggregate& each : aggregates) each.name.clear();
   std::string content = wire::Encode(std::string(role), window, step.kind, step.condition,
-                                     step.items, step.aggregates, step.on, step.limit);
+                                     step.items, aggregates, step.on, step.limit);
   for (const NodePtr& input : inputs) content += fmt::format(" {}", input->id);
   std::weak_ptr<Node>& known = nodes_[content];
   if (NodePtr node = known.lock()) return node;

@@ -7,7 +7,6 @@ namespace needlepoint::reference {
 namespace {
 
 constexpr size_t kCells = 1 << 15;  // Each thread has its own, which stay in its cache.
-constexpr uint64_t kRowsPerSampledRow = 1 << 14;
 
 }  // namespace
 
@@ -24,8 +23,13 @@ class KeyCells::Writer : public Consumer {
     const int64_t* weights = weight_->Read(rows).numbers.data();
     const Hashes keys = keys_.Hash(rows);
     weights_.resize(kCells);
-    uint64_t* cells = weights_.data();
-    for (const size_t row : rows) cells[keys[row] % kCells] += weights[row];
+    uint32_t* cells = weights_.data();
+    for (const size_t row : rows) {
+      const size_t cell = keys[row] % kCells;
+      const uint64_t sum = cells[cell] + weights[row];
+      cells[cell] = sum;
+      if (sum > UINT32_MAX) Carry(cell, sum - cells[cell]);
+    }
     if (table_.grouping_.kind != query::StepKind::kDistinct) return;
     const Hashes whole = whole_rows_.Hash(rows);
     for (const size_t row : rows) {
@@ -43,11 +47,17 @@ class KeyCells::Writer : public Consumer {
   }
 
  private:
+  void Carry(size_t cell, uint64_t weight) {
+    const std::lock_guard lock(table_.mutex_);
+    table_.weights_.resize(kCells);
+    table_.weights_[cell] += weight;
+  }
+
   KeyCells& table_;
   RowHasher keys_;
   RowHasher whole_rows_;
   const ExpressionPtr weight_;
-  std::vector<uint64_t> weights_;
+  std::vector<uint32_t> weights_;  // Narrow, to take less of the cache.
   Sample sample_;
 };
 
@@ -68,6 +78,14 @@ uint64_t KeyCells::TotalWeight() const { return std::reduce(weights_.begin(), we
 size_t KeyCells::DistinctRows(std::span<const Screen> screens) const {
   const auto passes = [&](const auto& row) { return PassesAll(screens, row.second); };
   return kRowsPerSampledRow * std::ranges::count_if(sample_, passes);
+}
+
+KeyCells::SampleSizes KeyCells::SampledRows(std::span<const Screen> screens) const {
+  SampleSizes sizes;
+  for (const auto& [row_hash, key_hash] : sample_) {
+    if (PassesAll(screens, key_hash)) ++sizes[key_hash];
+  }
+  return sizes;
 }
 
 }  // namespace needlepoint::reference

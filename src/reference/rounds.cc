@@ -1,6 +1,8 @@
 #include "reference/rounds.h"
 
 #include <atomic>
+#include <mutex>
+#include <utility>
 
 #include "reference/groups.h"
 
@@ -9,6 +11,7 @@ namespace {
 
 constexpr size_t kUnsettledCells = 1 << 22;
 constexpr size_t kMaxSettlingBytes = 1 << 30;  // Of bounds. Past it, the round settles nothing.
+constexpr size_t kPrefetchRows = 48;
 constexpr const char* kFirstSight = "first sight";  // No query can have a column of this name.
 
 class FineRound : public Round {
@@ -22,7 +25,10 @@ class FineRound : public Round {
 
   void End() override {
     for (size_t cell = 0; cell < screen_.cells(); ++cell) {
-      if (counts_.get()[cell] > state_.thresholded.threshold) screen_.Open(cell);
+      uint64_t count = counts_.get()[cell];
+      for (const auto& own : own_counts_)
+        count += reinterpret_cast<const uint8_t*>(own.get())[cell];
+      if (std::cmp_greater(count, state_.thresholded.threshold)) screen_.Open(cell);
     }
     state_.screens.push_back(std::move(screen_));
   }
@@ -31,31 +37,45 @@ class FineRound : public Round {
   class Writer : public Consumer {
    public:
     Writer(FineRound& round, const Scope& input)
-        : round_(round), keys_(round.state_.thresholded.keys, input) {}
+        : round_(round),
+          keys_(round.state_.thresholded.keys, input),
+          own_counts_(round.NewOwnCounts()) {}
 
     void Push(const Selection& rows) override {
       Selection left = rows;
       const Hashes keys = keys_.Hash(left);
       Sift(round_.state_.screens, keys, left);
-      const auto cell = [&](size_t row) {
-        return round_.counts_.get() + round_.screen_.CellOf(keys[row]);
-      };
-      for (const size_t row : left) __builtin_prefetch(cell(row));
+      const Screen& screen = round_.screen_;
+      for (const size_t row : left) __builtin_prefetch(own_counts_ + screen.CellOf(keys[row]));
       for (const size_t row : left) {
-        // A cell stops once it is over, so that it cannot wrap around.
-        const std::atomic_ref count(*cell(row));
-        if (count.load(std::memory_order_relaxed) <= round_.state_.thresholded.threshold) ++count;
+        const size_t cell = screen.CellOf(keys[row]);
+        if (++own_counts_[cell] == 0) round_.Add(cell, UINT8_MAX + 1);
       }
     }
 
    private:
     FineRound& round_;
     RowHasher keys_;
+    uint8_t* const own_counts_;  // Only what overflows touches the cells that threads share.
   };
+
+  uint8_t* NewOwnCounts() {
+    const std::lock_guard lock(mutex_);
+    own_counts_.push_back(AllocateZeros(screen_.cells() / sizeof(uint32_t) + 1));
+    return reinterpret_cast<uint8_t*>(own_counts_.back().get());
+  }
+
+  // A cell stops once it is over, so that it cannot wrap around.
+  void Add(size_t cell, uint32_t packets) {
+    const std::atomic_ref count(counts_.get()[cell]);
+    if (count.load(std::memory_order_relaxed) <= state_.thresholded.threshold) count += packets;
+  }
 
   SieveState& state_;
   Screen screen_;
   const std::shared_ptr<uint32_t[]> counts_;
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<uint32_t[]>> own_counts_;  // For each writer, a byte a cell.
 };
 
 // Ends in a `reduce` of the grouping step's input, by the sieve's keys, to two bounds.
@@ -75,8 +95,9 @@ query::Query BoundsQuery(const SieveState& state) {
 
 class SettlingRound : public Round {
  public:
-  SettlingRound(SieveState& state, size_t bytes)
+  SettlingRound(SieveState& state, TrialShares shares, size_t bytes)
       : state_(state),
+        shares_(std::move(shares)),
         query_(BoundsQuery(state)),
         codec_(query_, query_.steps.size() - 1, {}, /*seed=*/0),
         bounds_(codec_),
@@ -119,26 +140,40 @@ class SettlingRound : public Round {
     void Push(const Selection& rows) override {
       if (round_.GaveUp()) return;
       Selection left = rows;
-      Sift(round_.state_.screens, keys_.Hash(left), left);
+      const Hashes keys = keys_.Hash(left);
+      Sift(round_.state_.screens, keys, left);
       values_.ReadComplete(left);
       const Hashes whole = whole_rows_.Hash(left);
-      const auto word = [&](size_t row) {
-        return round_.seen_.get() + Spread(whole[row] >> 32, round_.words_);
-      };
-      for (const size_t row : left) __builtin_prefetch(word(row));
-      for (const size_t row : left) {
-        const uint32_t bit = 1U << (whole[row] % 32);
-        const std::atomic_ref seen(*word(row));
-        const bool first =
-            (seen.load(std::memory_order_relaxed) & bit) == 0 && (seen.fetch_or(bit) & bit) == 0;
-        first_sight_->cells.SetNumber(row, first ? 1 : 0);
-      }
+      for (const size_t row : left) first_sight_->cells.SetNumber(row, 0);
+      Selection tried;
+      tried.SelectIf(left, [&](size_t row) { return round_.shares_.Tries(keys[row], whole[row]); });
+      MarkFirstSights(tried, whole);
       bounds_->Push(left);
     }
 
     void Flush() override { bounds_->Flush(); }
 
    private:
+    void MarkFirstSights(const Selection& rows, Hashes whole) {
+      const auto word = [&](size_t row) {
+        return round_.seen_.get() + Spread(whole[row] >> 32, round_.words_);
+      };
+      // Nearly every word misses the cache, and is not worth keeping there.
+      const uint16_t* ahead = rows.begin();
+      const auto prefetch = [&] {
+        if (ahead != rows.end()) __builtin_prefetch(word(*ahead++), /*write*/ 1, /*locality*/ 0);
+      };
+      for (size_t i = 0; i < kPrefetchRows; ++i) prefetch();
+      for (const size_t row : rows) {
+        prefetch();
+        const uint32_t bit = 1U << (whole[row] % 32);
+        const std::atomic_ref seen(*word(row));
+        const bool first =
+            (seen.load(std::memory_order_relaxed) & bit) == 0 && (seen.fetch_or(bit) & bit) == 0;
+        first_sight_->cells.SetNumber(row, first ? 1 : 0);
+      }
+    }
+
     SettlingRound& round_;
     RowHasher keys_;
     RowHasher whole_rows_;
@@ -195,6 +230,7 @@ class SettlingRound : public Round {
   bool GaveUp() const { return bounds_.bytes() > kMaxSettlingBytes; }
 
   SieveState& state_;
+  const TrialShares shares_;
   const query::Query query_;
   GroupCodec codec_;
   Groups bounds_;
@@ -208,8 +244,8 @@ std::unique_ptr<Round> MakeFineRound(SieveState& state, size_t cells) {
   return std::make_unique<FineRound>(state, cells);
 }
 
-std::unique_ptr<Round> MakeSettlingRound(SieveState& state, size_t bytes) {
-  return std::make_unique<SettlingRound>(state, bytes);
+std::unique_ptr<Round> MakeSettlingRound(SieveState& state, TrialShares shares, size_t bytes) {
+  return std::make_unique<SettlingRound>(state, std::move(shares), bytes);
 }
 
 }  // namespace needlepoint::reference

@@ -17,6 +17,7 @@ Mask InRange(const WordColumn& words, uint32_t bits, uint32_t low, uint32_t high
   Mask passed;
   for (size_t part = 0; part < passed.parts.size(); ++part) {
     uint64_t marks = 0;
+#pragma GCC unroll 16
     for (size_t i = 0; i < Mask::kPartRows; i += hn::Lanes(tag)) {
       const auto values =
           hn::And(hn::LoadU(tag, &words[part * Mask::kPartRows + i]), hn::Set(tag, bits));
@@ -40,6 +41,14 @@ HWY_EXPORT(InRange);
 
 Mask InRange(const WordColumn& words, uint32_t bits, uint32_t low, uint32_t high) {
   return HWY_DYNAMIC_DISPATCH(InRange)(words, bits, low, high);
+}
+
+Mask WordColumns::Having(uint32_t present) {
+  for (const auto& [bits, mask] : having_) {
+    if (bits == present) return mask;
+  }
+  return having_.emplace_back(present, InRange((*this)[kPresentWord], present, 1, UINT32_MAX))
+      .second;
 }
 
 const WordColumn& WordColumns::operator[](uint8_t word) {

@@ -9,6 +9,7 @@ from faults import alerts, checker, queries, rules, truth
 WINDOW_SECONDS = 3
 FIRST, LAST = 100, 139
 REPLACED_AT = 105
+ONSET = 120  # The surge's first window.
 NODES = ["switch/a", "switch/b", *(f"stream/{i}" for i in range(4)), "planner/0"]
 NODES += [f"etcd/{i}" for i in range(3)]
 CANARY = "canary_total"
@@ -145,6 +146,7 @@ class CheckerTest(unittest.TestCase):
             for window in range(FIRST, LAST + 1)
             for name in texts
         }
+        self.control = copy.deepcopy(self.results)
         self.deliveries = {"one": list(self.results), "two": list(self.results)}
         self.delays = {}
         self.more_events = []
@@ -164,7 +166,7 @@ class CheckerTest(unittest.TestCase):
             budget=1_000,
             first_window=FIRST,
             traffic_window=FIRST,
-            surge={"start_window": 20, "windows": 10},
+            surge={"start_window": ONSET - FIRST, "windows": 10},
             greedy=self.greedy,
             queries=self.listed,
         )
@@ -186,7 +188,7 @@ class CheckerTest(unittest.TestCase):
     def expect(self, *kinds, faults=()):
         texts = [text_of("any"), text_of("any", 9), queries.CANARIES[CANARY]]
         true = {truth.name_of(t): dict.fromkeys(range(FIRST, LAST + 1), TRUE) for t in texts}
-        report = checker.check(list(self.events()), faults, true)
+        report = checker.check(list(self.events()), faults, true, self.control.values())
         self.assertEqual(set(report.failures), set(kinds), report)
 
     def test_sound_record(self):
@@ -317,6 +319,45 @@ class CheckerTest(unittest.TestCase):
             self.degrade(name, 110, entry({}, "refining"))
         self.expect("exactness_lost", faults=faults)
 
+    def strain(self, names, window):
+        """The surge degrades these with no fault too."""
+        for name in names:
+            self.degrade(name, window, entry({}, "throttled"))
+            self.control[name, window]["status"] = "degraded"
+
+    def test_surge_is_not_blamed_on_a_fault_beside_it(self):
+        faults = [fault("kill", ["stream/0"], close(ONSET - 1), close(ONSET))]
+        self.strain(STEADY[:4], ONSET)
+        self.expect(faults=faults)
+        self.control = {}
+        self.expect("exactness_lost", faults=faults)
+
+    def test_stream_fault_that_adds_to_the_surges_first_window(self):
+        faults = [fault("kill", ["stream/0"], close(ONSET - 1), close(ONSET))]
+        self.strain(STEADY[:4], ONSET)
+        for name in STEADY[4:]:
+            self.degrade(name, ONSET, entry({}, "throttled"))
+        self.expect("exactness_lost", faults=faults)
+
+    def test_quiet_onset_excuses_no_later_fault(self):
+        self.strain(STEADY[:4], ONSET)
+        for name in STEADY[4:]:
+            self.degrade(name, 135, entry({}, "throttled"))
+        self.expect("exactness_lost", faults=[fault("kill", ["stream/0"], close(134), close(135))])
+
+    def test_strained_and_plain_losses_add_up(self):
+        faults = [fault("kill", ["stream/0"], close(125), close(126))]
+        self.strain(STEADY[:4], ONSET)
+        self.degrade(STEADY[0], 126, entry({}, "throttled"))
+        self.expect(faults=faults)
+        for name in STEADY[:5]:
+            self.degrade(name, 126, entry({}, "throttled"))
+        self.expect("exactness_lost", faults=faults)
+
+    def test_control_that_would_excuse_most_queries(self):
+        self.strain(STEADY[:5], ONSET)
+        self.expect("unchecked")
+
     def test_burst_that_costs_exactness(self):
         for name in STEADY:
             self.degrade(name, REPLACED_AT, entry({}, "refining"))
@@ -345,4 +386,4 @@ class CheckerTest(unittest.TestCase):
 
     def test_unfinished_record_is_refused(self):
         with self.assertRaisesRegex(ValueError, "unfinished"):
-            checker.check(list(self.events())[:-1], [], {})
+            checker.check(list(self.events())[:-1], [], {}, [])

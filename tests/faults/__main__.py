@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import checker, nemesis, network, truth, witness
+from . import checker, nemesis, network, steadiness, truth, witness
 from .cluster import Cluster
 from .deployment import Deployment
 from .distance import Distance
@@ -81,14 +81,20 @@ def record(options):
 def check(options):
     events = read_lines(options.out / "record.jsonl")
     faults = read_lines(options.faults) if options.faults else []
+    history, deployment = History(events), Deployment(options.cluster)
+    traffic = deployment.traffic_options()
     kept = options.out / f"truth-{options.sample}.jsonl"
+    control = options.out / "control.jsonl"
+    partial = options.out / "partial.jsonl"
+    if not control.exists():
+        threads = ["--threads", str(deployment.switch_threads)]
+        steadiness.run_control(options.program, traffic + threads, history.begin, partial)
+        partial.rename(control)
     if not kept.exists():
-        traffic = Deployment(options.cluster).traffic_options()
-        traffic += ["--threads", str(options.threads)]
-        partial = kept.with_suffix(".partial")
-        truth.evaluate(options.program, traffic, History(events), partial, options.sample)
+        threads = ["--threads", str(options.threads)]
+        truth.evaluate(options.program, traffic + threads, history, partial, options.sample)
         partial.rename(kept)
-    report = checker.check(events, faults, truth.read(kept))
+    report = checker.check(events, faults, truth.read(kept), read_lines(control))
     print(report)
     return 1 if report.failures else 0
 

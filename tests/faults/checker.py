@@ -4,7 +4,7 @@ import json
 import math
 from collections import Counter, defaultdict
 
-from . import alerts, queries, rules, truth
+from . import alerts, queries, rules, steadiness, truth
 from .assumptions import MARGIN_SECONDS, Assumptions
 from .churn import BURST_SIZE
 from .history import History
@@ -17,8 +17,6 @@ MAX_MEMORY_BYTES = {
     "planner": 2048 * MIB,
     "etcd": 2048 * MIB,
 }
-STEADY_WINDOWS = 3  # A query that was exact for so long is expected to stay so.
-MAX_CHANCE = 1e-6  # Losses of exactness that are less likely than this are no accident.
 LEAST_EXACT_BESIDE_SURGE = 0.95
 MAX_LEAD_WINDOWS = 2  # From a change's answer to its boundary, if the planner is quick.
 EXAMPLES_SHOWN = 8
@@ -40,17 +38,18 @@ class Report:
         return "\n".join(lines if self.failures else [*lines, "Every promise held."])
 
 
-def check(events, fault_lines, true_results):
-    return _Checker(events, fault_lines, true_results).run()
+def check(events, fault_lines, true_results, control_lines):
+    return _Checker(events, fault_lines, true_results, control_lines).run()
 
 
 class _Checker:
-    def __init__(self, events, fault_lines, true_results):
+    def __init__(self, events, fault_lines, true_results, control_lines):
         self._report = Report()
         self._fail = self._report.fail
         self._figures = self._report.figures
         self._history = History(events, self._fail)
         self._truth = true_results
+        self._control = {(line["query"], line["window"]): line for line in control_lines}
         self._begin = self._history.begin
         self._events = defaultdict(list)
         for event in events:
@@ -196,28 +195,18 @@ class _Checker:
         changes = Counter()
         for request in self._history.answered():
             changes[request.answer["from"]] += len(request.changes)
-        tallies = {cause: [] for cause in ("quiet", "burst", "stream_fault")}
+        causes = {}
         for window in self._history.windows:
-            if self._assumed.may_degrade(window):
-                continue
-            causes = ["burst"] if changes[window] >= BURST_SIZE / 4 else []
-            causes += ["stream_fault"] if self._assumed.disturbed("stream", window) else []
-            for name in self._history.untouched():
-                span = range(window - STEADY_WINDOWS, window + 1)
-                *before, now = (self._results.get((name, w), {}).get("status") for w in span)
-                if now and set(before) == {"exact"}:
-                    for cause in causes or ["quiet"]:
-                        tallies[cause].append(now != "exact")
-        usual = (sum(tallies["quiet"]) + 1) / (len(tallies["quiet"]) + 2)
-        for cause, losses in tallies.items():
-            self._figures[f"exactness_lost_{cause}"] = figure = f"{sum(losses)} of {len(losses)}"
-            if _chance_of_at_least(sum(losses), len(losses), usual) < MAX_CHANCE:
-                self._fail("exactness_lost", f"{figure} in a {cause}, against {usual:.2%}")
+            if not self._assumed.may_degrade(window):
+                causes[window] = ["burst"] if changes[window] >= BURST_SIZE / 4 else []
+                if self._assumed.disturbed("stream", window):
+                    causes[window].append("stream_fault")
+        names, surge = self._history.untouched(), steadiness.surge_windows(self._begin)
+        steadiness.check(self._report, self._results, self._control, names, causes, surge)
 
     def _check_surge(self):
         """Whole queries that the surge misses stay exact, also where their answer has rows."""
-        first = self._begin["traffic_window"] + self._begin["surge"]["start_window"]
-        surge = range(first, first + self._begin["surge"]["windows"])
+        surge = steadiness.surge_windows(self._begin)
         judged = {window for window in surge if not self._assumed.may_degrade(window)}
         tallies = {"all": [], "not_empty": []}
         for (name, window), result in self._results.items():
@@ -296,13 +285,3 @@ def _quantiles(values):
     ordered = sorted(values) or [math.nan]
     shares = {"p50": 0.5, "p99": 0.99, "max": 1}
     return {n: round(ordered[int(share * (len(ordered) - 1))], 2) for n, share in shares.items()}
-
-
-def _chance_of_at_least(hits, tries, chance):
-    """The binomial distribution's upper tail."""
-
-    def exactly(k):
-        ways = math.lgamma(tries + 1) - math.lgamma(k + 1) - math.lgamma(tries - k + 1)
-        return math.exp(ways + k * math.log(chance) + (tries - k) * math.log1p(-chance))
-
-    return sum(map(exactly, range(hits, tries + 1)))

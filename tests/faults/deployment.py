@@ -50,8 +50,12 @@ class Deployment:
     def hosts(self):
         return {node: ours[0].rpartition(":")[0] for node, ours in self.addresses.items()}
 
+    @property
+    def switch_threads(self):
+        return max(node.get("threads", 1) for node in self._cluster["nodes"]["switch"])
+
     def traffic_options(self):
-        """The options that make `reference` generate this cluster's packets."""
+        """The options that make `reference` or `run` generate this cluster's packets."""
         inputs = self._cluster["inputs"]
         seed = ["--seed", str(inputs["seed"])] if "seed" in inputs else []
         return ["--scenario", str(self.file.parent / inputs["scenario"]), *seed]

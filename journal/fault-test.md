@@ -289,3 +289,48 @@ No compared result was wrong, and no run had a missing, doubled or reordered res
 - **The simulator** failed 3 of seeds 0 to 9,999 on ca4c2d6: two light runs degraded by a failover, and a canary that the planner
   had mirrored. The system was fixed for each. All 10,000 pass on d2d580e and on 0a07339, where a failover at the peak
   degraded 661 of 5,100 heavy results and none of 36,476 light ones.
+
+## A control for `exactness_lost`
+
+**The old check was wrong.** Two `full` records of 1c24bd6 were made on real processes, side by side on 8 cores, with no fault.
+Each was judged against the fault lists that seeds 1 to 200 would give. Those were drawn as the test draws them, with
+assumed times for restarts.
+
+| client seed | losses: surge's first window; rest of it; outside | lists that fail the old check | the new one |
+|---|---|---|---|
+| 59 | 9; 12; 1 | 118, those of 59 and 71 among them | 0 |
+| 17 | 9; 15; 1 | 8, none of 17, 59 and 71 | 1 |
+
+The first record failed even with an empty list, as a burst met the surge's first window; that also explains its 118. A
+replay with no changes loses eight of those nine results too. In the second, the eight failures had a listed fault or
+a burst at that window. The old check erred the other way as well: if that window was quiet, its losses hid later ones.
+
+Four earlier records, made at once beside a replay, overloaded their cores and were not judged. Four fault-free `short`
+records failed neither check.
+
+This does not clear the failures of 0a07339, whose records are gone. With seed 59's list, the fault-free records lose 16 and 14
+results near faults, against 18. With seed 17's they lose 4 and 7, against 11, and pass the old check.
+
+[The new check](../tests/faults/promises.md#what-a-fault-costs) compares like with like. A paced control would double the
+test's time, and an unpaced one adds 3 s to `short`. Losses were planted at random in the two records, under the lists of
+seeds 1 to 50 that passed both checks. Each cell gives the catches of the old check, and then of the new.
+
+| planted | lists | 4 losses | 8 | 12 | 16 |
+|---|---|---|---|---|---|
+| near stream faults, outside the surge | 68 | 2; 7 | 7; 37 | 22; 63 | 38; 68 |
+| in the surge | 68 | 2; 6 | 7; 39 | 21; 63 | 37; 68 |
+| in the surge, strained queries only | 68 | 1; 4 | 7; 40 | 23; 63 | 36; 67 |
+| in its first window (seed 17's record, old failures included) | 19 | 4; 19 | 6; 19 | 9; 19 | 16; 19 |
+| in bursts | 68 | 8; 68 | 61; 68 | 68; 68 | 68; 68 |
+
+**Where it is weaker.** With 4 or 8 losses planted near stream faults, the old check alone caught 10 of 408 cases; with 12 or more,
+none. One to three extra losses in the surge's first window fail only if the total does, where the old check often failed
+with none. A result that the control loses in that window cannot count against a fault.
+
+The limits were chosen on these records, so one false alarm in 400 is optimistic; there is no fault-free record of `crowded` or of
+separate machines. They were fixed before any new `full` run with faults. One `short` run with faults, which passed, came before the cap of 2%.
+That cap was added because one replay had 25 strained losses and another 11, and the first halved what the check caught.
+
+The manual's promises were listed again. The record could show these, and no check judges them: that a change starts at least two
+thirds of a window after its request; that an alert which should end or be updated is; a result's `labels`, `keys`, `suspects`
+and `drained`; that `refining` keys are counted two windows later; and that exactness returns within ten windows.

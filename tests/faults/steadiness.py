@@ -13,6 +13,7 @@ STEADY_WINDOWS = 3  # A query that was exact for so long is expected to stay so.
 MAX_CHANCE = 1e-6  # Losses that are less likely than this are no accident.
 MAX_CHANCE_OF_TOTAL = 0.01  # Of both kinds together. Fault-free records rarely fall below it.
 MAX_EXTRA_LOSSES_AT_ONSET = 3  # In the surge's first window, beyond the control's.
+MAX_CONTROL_RATE = 0.02  # As in fault-free records. A replay on busy cores loses more.
 MAX_STRAINED_SHARE = 0.5  # A control that degrades more queries would excuse too much.
 EXIT_REFUSED = 3
 
@@ -68,9 +69,11 @@ def check(report, results, control, names, causes, surge):
 
 
 def _judge(report, tallies):
+    quiet, control = tallies["quiet", "strained"], tallies["control", "strained"]
+    credited = min(sum(control), MAX_CONTROL_RATE * len(control))
     usual = {
         "plain": _rate(tallies["quiet", "plain"]),
-        "strained": _rate(tallies["quiet", "strained"] + tallies["control", "strained"]),
+        "strained": (sum(quiet) + credited + 1) / (len(quiet) + len(control) + 2),
     }
     pooled = _rate(tallies["quiet", "all"])
     for cause in CAUSES:

@@ -24,7 +24,10 @@ bool Doubled(const std::string& before, const Json& now) {
 }
 
 bool InDoubt(const ResultView& result, const std::string& key) {
-  return key == kOverflowKey ? !result.exact() : result.Covering(Json::parse(key)) != nullptr;
+  if (key == kOverflowKey) return !result.exact();
+  // A key from an earlier version, with other columns, can be in none of this one's rows.
+  const Json columns = Json::parse(key);
+  return result.KeyOf(columns) == columns && result.Covering(columns) != nullptr;
 }
 
 // One query's step over one window.

@@ -54,6 +54,15 @@ TEST_F(AlertRulesTest, ACoveredKeyNeverEndsItsAlert) {
   EXPECT_THAT(Play("P.?????.?.."), ElementsAre("start 0", "end 10"));
 }
 
+TEST_F(AlertRulesTest, AnAlertEndsUnderADegradedVersionWithOtherKeys) {
+  ASSERT_THAT(Play("P"), ElementsAre("start 0"));
+  const ResultView other =
+      ResultView::Parse(R"({"keys": ["ip.src"], "rows": [], "affected": [{"keys": {}}]})").value();
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, other, alerts_), IsEmpty());
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 2, other, alerts_),
+              ElementsAre(testing::HasSubstr("cleared")));
+}
+
 TEST_F(AlertRulesTest, TheStartHoldHidesAPulse) {
   config_.alert_start_hold = 9 * kSecond;
   EXPECT_THAT(Play("PP..P?P"), ElementsAre("start 6"));

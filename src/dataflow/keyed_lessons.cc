@@ -56,6 +56,11 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
   return candidates;
 }
 
+bool KeyedReader::IsPinned(uint32_t key) const {
+  return std::ranges::any_of(ledger_.keys()[key].at,
+                             [](const auto& entry) { return entry.second.pinned; });
+}
+
 pipeline::Focus KeyedReader::Focus() const {
   pipeline::Focus focus{.tap = map_.view().tap,
                         .pins = Largest(PinCandidates(), map_.view().pin_quota)};

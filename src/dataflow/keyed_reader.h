@@ -71,6 +71,8 @@ class KeyedReader : public Reader {
   void Follow(const KeyedReader& leader, const Doubt& key, const Aim& aim);
   void NoteUnsettled(const Doubt& doubt, bool named) { unsettled_[doubt.Pack()] |= named; }
 
+  bool IsPinned(uint32_t key) const;  // At any switch, as far as is known.
+
  private:
   class RowMaker;
 

@@ -288,6 +288,7 @@ class Run : public QueryRun {
                      .throttled = stopped == Reason::kThrottled};
     readers_.Conclude(*answer_, outcome);
     PartOutcome own{.seen = answer_->rows, .keyed = answer_->key.has_value(), .stopped = stopped};
+    readers_.MarkFullPins(own.seen);
     if (lent_ == 0 || (lent_ & readers_.leader()->slices()) != 0) own.missing = readers_.Missing();
     if (!own.missing.empty()) {
       Relation bounded = Answer(Assume::kNothing);

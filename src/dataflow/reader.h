@@ -16,6 +16,7 @@ struct Doubt {
     kKey,
     kCrowd,      // The keys with no name yet, in the crowded cells that share a row.
     kRemainder,  // Whatever no switch has mentioned.
+    kFullPin,    // A key that stayed in doubt though it was pinned. Only in a finished run's rows.
   };
   uint16_t reader = 0;
   About about = About::kRemainder;

@@ -216,6 +216,18 @@ bool ReaderSet::HasCrowd(const Row& row) const {
   });
 }
 
+void ReaderSet::MarkFullPins(std::vector<Row>& rows) const {
+  for (Row& row : rows) {
+    for (uint64_t& packed : row.doubts) {
+      Doubt doubt = Doubt::Unpack(packed);
+      const KeyedReader* reader = Keyed(doubt.reader);
+      if (doubt.about != Doubt::About::kKey || !reader || !reader->IsPinned(doubt.index)) continue;
+      doubt.about = Doubt::About::kFullPin;
+      packed = doubt.Pack();
+    }
+  }
+}
+
 bool ReaderSet::HasOverflow(const Row& row) {
   return std::ranges::any_of(row.doubts, [](uint64_t packed) {
     return Doubt::Unpack(packed).about != Doubt::About::kKey;

@@ -37,7 +37,10 @@ class ReaderSet {
   // Whether the row stems from a leader's crowded cell, which no other reader can clear up.
   bool HasCrowd(const Row& row) const;
 
-  // Whether the row stems from packets that no switch could name.
+  // Turns the doubts about pinned keys into kFullPin, which also a part's owner can read.
+  void MarkFullPins(std::vector<Row>& rows) const;
+
+  // Whether the row stems from packets that no switch could name, or that a pin had no room for.
   static bool HasOverflow(const Row& row);
 
   // Fills in the outcome's focus, hints and usage of leaves.

@@ -317,6 +317,25 @@ TEST(Answers, FloodedNetworksAreNamedByTheirOtherHostsOncePinned) {
   EXPECT_EQ(named, all);
 }
 
+TEST(Answers, APinnedKeyWhoseSpillsAreLostOverflowsAndIsNoLongerRefining) {
+  const auto scenario = SmallScenario(20'000, 3);
+  Config config;
+  config.limits.mirrors_per_second = 300;
+  config.levers.replan = false;
+  TestCluster cluster(config, scenario->traffic(), SmallScenario(100, 1)->SampleTraining(100'000),
+                      CompileText(R"(query a { packets | distinct ip.proto, ip.src
+                        | reduce n = count() by ip.proto | filter n > 100 })"));
+  const auto reasons = [&] {
+    std::set<query::Reason> all;
+    const query::Result result = cluster.RunWindow().at(0).outcome.result;
+    for (const query::Affected& entry : result.affected) all.insert(entry.reason);
+    return all;
+  };
+  EXPECT_THAT(reasons(), testing::Contains(query::Reason::kRefining));
+  reasons();
+  EXPECT_THAT(reasons(), testing::ElementsAre(query::Reason::kOverflow));
+}
+
 TEST(Answers, ACoarseQueryThatCannotFinishSpendsLittle) {
   const auto scenario = SmallScenario(20'000, 4, "[stream]\nnodes = 1\nbudget = 300");
   const std::vector queries = {CompileBody("packets | reduce n = count() by ip.dst")};

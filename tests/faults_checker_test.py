@@ -4,7 +4,7 @@ import copy
 import json
 import unittest
 
-from faults import alerts, checker, queries, rules, truth
+from faults import alerts, checker, queries, rules, steadiness, truth
 
 WINDOW_SECONDS = 3
 FIRST, LAST = 100, 139
@@ -15,7 +15,8 @@ NODES += [f"etcd/{i}" for i in range(3)]
 CANARY = "canary_total"
 STEADY = [f"steady_{i}" for i in range(8)]
 ROWS = [{"ip.dst": "192.0.2.1", "syns": 50}, {"ip.dst": "198.51.100.7", "syns": 70}]
-TRUE = {"start": "then", "keys": ["ip.dst"], "rows": ROWS}
+FORM = {"start": "then", "labels": {}, "keys": ["ip.dst"]}
+TRUE = FORM | {"rows": ROWS}
 
 
 def text_of(name, threshold=10):
@@ -41,7 +42,7 @@ def missing(switch):
 class RulesTest(unittest.TestCase):
     def fault_of(self, rows, *affected, true=TRUE, **fields):
         status = "degraded" if affected else "exact"
-        result = {"start": "then", "status": status, "rows": rows, "affected": list(affected)}
+        result = true | {"status": status, "rows": rows, "affected": list(affected)}
         return rules.find_fault(result | fields, true)
 
     def test_exact_rows_are_the_true_bag(self):
@@ -54,6 +55,8 @@ class RulesTest(unittest.TestCase):
         self.assertIn("0 affected", self.fault_of(ROWS, status="degraded"))
         self.assertIn("1 affected", self.fault_of(ROWS, entry({}), status="exact"))
         self.assertIn("starts at", self.fault_of(ROWS, start="later"))
+        self.assertIn("has the labels", self.fault_of(ROWS, labels={"team": "noc"}))
+        self.assertIn("has the keys", self.fault_of(ROWS, keys=[]))
         self.assertIn("malformed", self.fault_of(ROWS, entry({}, "tired")))
         self.assertIn("malformed", self.fault_of(ROWS, entry({}, "switch_missing")))
         self.assertIn("malformed", self.fault_of(ROWS, entry({"syns": 50})))
@@ -94,8 +97,8 @@ class AlertsTest(unittest.TestCase):
         self.results = {1: empty | {"rows": ROWS[:1]}, 2: empty, 3: empty}
 
     def faults_of(self, *events):
-        fields = {"id": "a", "key": {"ip.dst": "192.0.2.1"}}
-        reasons = {"start": {}, "end": {"reason": "cleared"}}
+        fields = {"id": "a", "key": {"ip.dst": "192.0.2.1"}, "values": {"syns": 50}}
+        reasons = {"start": {}, "update": {}, "end": {"reason": "cleared"}}
         events = [fields | {"event": kind, "window": w} | reasons[kind] for kind, w in events]
         return " ".join(alerts.find_faults(events, self.results))
 
@@ -110,6 +113,22 @@ class AlertsTest(unittest.TestCase):
         self.assertIn("has no row", self.faults_of(("start", 2)))
         self.results[1]["labels"] = {"alerts": "off"}
         self.assertEqual(self.faults_of(), "")
+
+    def test_an_absent_key_must_end(self):
+        self.assertIn("lacks its end in 3", self.faults_of(("start", 1)))
+        self.results[2] = self.results[2] | {"affected": [missing("a")]}
+        self.assertEqual(self.faults_of(("start", 1)), "")
+
+    def test_a_doubled_value_must_update(self):
+        self.results[2] = self.results[1] | {"rows": [ROWS[0] | {"syns": 99}]}
+        self.results[3] = self.results[1] | {"rows": [ROWS[0] | {"syns": 100}]}
+        self.assertRegex(self.faults_of(("start", 1)), "^[^}]*} lacks its update in 3$")
+        self.assertEqual(self.faults_of(("start", 1), ("update", 3)), "")
+
+    def test_a_long_alert_must_update(self):
+        self.results = dict.fromkeys(range(1, 103), self.results[1])
+        self.assertIn("lacks its update in 102", self.faults_of(("start", 1)))
+        self.assertEqual(self.faults_of(("start", 1), ("update", 101)), "")
 
     def test_no_end_while_the_key_may_be_there(self):
         self.assertIn("may be in the answer", self.faults_of(("start", 1), ("end", 2)))
@@ -138,7 +157,7 @@ class CheckerTest(unittest.TestCase):
                 "query": name,
                 "version": 2 if name == "changed" and window >= REPLACED_AT else 1,
                 "window": window,
-                "start": "then",
+                **FORM,
                 "status": "exact",
                 "rows": ROWS,
                 "affected": [],
@@ -151,6 +170,7 @@ class CheckerTest(unittest.TestCase):
         self.delays = {}
         self.more_events = []
         self.greedy = False
+        self.true_of_changed = dict(TRUE)
         self.tuples = 250
         self.memory = 1 << 20
 
@@ -186,8 +206,10 @@ class CheckerTest(unittest.TestCase):
         self.results[name, window] |= {"status": "degraded", "affected": [affected]}
 
     def expect(self, *kinds, faults=()):
-        texts = [text_of("any"), text_of("any", 9), queries.CANARIES[CANARY]]
-        true = {truth.name_of(t): dict.fromkeys(range(FIRST, LAST + 1), TRUE) for t in texts}
+        answers = dict.fromkeys([text_of("any"), queries.CANARIES[CANARY]], TRUE)
+        answers[text_of("any", 9)] = self.true_of_changed
+        windows = range(FIRST, LAST + 1)
+        true = {truth.name_of(t): dict.fromkeys(windows, answer) for t, answer in answers.items()}
         report = checker.check(list(self.events()), faults, true, self.control.values())
         self.assertEqual(set(report.failures), set(kinds), report)
 
@@ -230,6 +252,14 @@ class CheckerTest(unittest.TestCase):
         self.sent = close(REPLACED_AT - 1) + 1
         self.expect("off_boundary")
 
+    def test_change_at_short_notice(self):
+        self.sent = close(REPLACED_AT - 1) - 1.7
+        self.expect("off_boundary")
+
+    def test_switch_that_nobody_drained(self):
+        self.results["changed", 110]["drained"] = ["a"]
+        self.expect("wrong")
+
     def test_change_that_lags_its_request(self):
         self.answers[0]["from"] -= 2
         self.sent -= 2 * WINDOW_SECONDS
@@ -244,9 +274,20 @@ class CheckerTest(unittest.TestCase):
     def test_surge_that_degrades_a_query_it_misses(self):
         self.degrade("changed", 125, entry({}, "throttled"))
         self.expect()
-        self.results["changed", 125]["labels"] = {"kind": "dns_reflection"}
+        labelled = {"labels": {"kind": "dns_reflection"}}
+        for result in self.results.values():
+            result |= labelled if result["version"] == 2 else {}
+        self.true_of_changed |= labelled
         self.expect("starved")
         self.expect(faults=[fault("cut", ["switch/a"], close(125), close(126))])
+
+    def test_key_that_stays_refining(self):
+        for window in 110, 111:
+            self.degrade("changed", window, entry({"ip.dst": "192.0.2.1"}, "refining"))
+        self.degrade("changed", 112, entry({"ip.dst": "192.0.2.2"}, "refining"))
+        self.expect()
+        self.degrade("changed", 112, entry({"ip.dst": "192.0.2.1"}, "refining"))
+        self.expect("slow_refinement")
 
     def test_whole_query_that_turns_coarse(self):
         self.degrade("changed", 110, entry({}, "coarse"))
@@ -263,8 +304,6 @@ class CheckerTest(unittest.TestCase):
         self.expect("off_boundary", "lost_query")
 
     def test_rows_without_alerts(self):
-        for result in self.results.values():
-            result |= {"labels": {}, "keys": TRUE["keys"]}
         self.more_events.append({"event": "alerts", "events": []})
         self.expect("wrong_alert")
 
@@ -353,6 +392,20 @@ class CheckerTest(unittest.TestCase):
         for name in STEADY[:5]:
             self.degrade(name, 126, entry({}, "throttled"))
         self.expect("exactness_lost", faults=faults)
+
+    def test_strained_losses_that_come_only_with_faults(self):
+        """The control excuses these, but this record's own quiet windows do not."""
+        names = [f"q{i}" for i in range(50)]
+        exact = {(name, w): {"status": "exact"} for name in names for w in range(-3, 200)}
+        degraded = {"status": "degraded"}
+        surge = range(50, 150)
+        causes = {w: ["stream_fault"] if 60 <= w < 140 else [] for w in range(200)}
+        control = exact | {(name, w): degraded for name in names[:12] for w in (50, 99)}
+        for count, failures in (4, set()), (12, {"exactness_lost"}):
+            results = exact | {(name, 70): degraded for name in names[:count]}
+            report = checker.Report()
+            steadiness.check(report, results, control, names, causes, surge)
+            self.assertEqual(set(report.failures), failures, report)
 
     def test_control_that_would_excuse_most_queries(self):
         self.strain(STEADY[:5], ONSET)

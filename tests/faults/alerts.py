@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from .rules import Cover
 
 END_HOLD_WINDOWS = 2  # The default. By default there is no start hold.
+UPDATE_GAP_WINDOWS = 100  # Five minutes.
 
 
 class _Rows:
@@ -15,7 +16,8 @@ class _Rows:
         self.raises_alerts = result["labels"].get("alerts") != "off"
         self._columns = result["keys"]
         self._affected = result["affected"]
-        self.keys = {frozenset((c, row[c]) for c in self._columns) for row in result["rows"]}
+        self.by_key = {frozenset((c, r[c]) for c in self._columns): r for r in result["rows"]}
+        self.keys = self.by_key.keys()
 
     @functools.cached_property
     def _cover(self):
@@ -35,7 +37,7 @@ def find_faults(events, results):
         by_window[event["window"]].append(event)
     if events != [event for window in sorted(by_window) for event in by_window[window]]:
         yield "its events are out of window order"
-    firing = {}  # Ids, by key. Rows past the limit share the key None.
+    firing = {}  # The latest events, by key. Rows past the limit share the key None.
     for window in sorted(by_window.keys() | rows.keys()):
         for (_, kind), count in Counter((e["id"], e["event"]) for e in by_window[window]).items():
             if count > 1:
@@ -46,6 +48,22 @@ def find_faults(events, results):
         if window in rows and rows[window].raises_alerts and None not in firing:
             for key in rows[window].keys - firing.keys():
                 yield f"{dict(key)} is in the rows of {window}, and has no alert"
+        for key, event in firing.items():
+            if key is not None and window in rows and (kind := _overdue(event, window, rows)):
+                yield f"{dict(key)} lacks its {kind} in {window}"
+
+
+def _overdue(latest, window, rows):
+    """The kind of event that should have followed `latest` by this window, if any."""
+    held = range(window - END_HOLD_WINDOWS + 1, window + 1)
+    if all(w in rows and not rows[w].may_hold(latest["key"]) for w in held):
+        return "end"
+    row = rows[window].by_key.get(_key_of(latest))
+    if row is None or latest["window"] == window:
+        return None
+    values = [(old, row.get(column)) for column, old in latest["values"].items()]
+    doubled = any(type(old) is type(new) is int and 0 < 2 * old <= new for old, new in values)
+    return "update" if doubled or window - latest["window"] > UPDATE_GAP_WINDOWS else None
 
 
 def _advance(firing, event):
@@ -53,10 +71,10 @@ def _advance(firing, event):
     if event["event"] == "start":
         if key in firing:
             return "follows no end"
-        firing[key] = event["id"]
-    elif firing.get(key) != event["id"]:
+    elif key not in firing or firing[key]["id"] != event["id"]:
         return "follows no start"
-    elif event["event"] == "end":
+    firing[key] = event
+    if event["event"] == "end":
         del firing[key]
     return None
 

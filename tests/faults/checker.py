@@ -19,6 +19,8 @@ MAX_MEMORY_BYTES = {
 }
 LEAST_EXACT_BESIDE_SURGE = 0.95
 MAX_LEAD_WINDOWS = 2  # From a change's answer to its boundary, if the planner is quick.
+LEAST_LEAD_WINDOWS = 2 / 3  # From a change's request to its boundary.
+REFINING_WINDOWS = 2  # Until the switches count a `refining` key on its own.
 EXAMPLES_SHOWN = 8
 
 
@@ -70,6 +72,7 @@ class _Checker:
         self._check_blame()
         self._check_steadiness()
         self._check_surge()
+        self._check_refinement()
         self._check_admission()
         self._check_requests()
         self._check_leads()
@@ -175,6 +178,8 @@ class _Checker:
             reasons = {entry.get("reason") for entry in entries}
             named = {f"switch/{s}" for entry in entries for s in entry.get("switches", [])}
             seen.update(reasons)
+            if result.get("drained"):
+                self._fail("wrong", f"{key} leaves out {result['drained']}, which nobody drained")
             if name in queries.CANARIES:
                 arrived = min(times.get(key, math.inf) for times in self._arrivals.values())
                 if unnamed := self._assumed.surely_unheard(window, arrived) - named:
@@ -223,6 +228,21 @@ class _Checker:
             if sum(exact) < LEAST_EXACT_BESIDE_SURGE * len(exact):
                 self._fail("starved", f"{figure} exact ({which}) in queries that the surge misses")
 
+    def _check_refinement(self):
+        """No key stays `refining` for longer than it takes the switches to count it."""
+        ages = {}  # Of each result's `refining` keys, in windows.
+        for (name, window), result in sorted(self._results.items()):
+            if self._assumed.may_degrade(window):
+                continue
+            before = ages.get((name, result["version"], window - 1), {})
+            refining = [entry for entry in result["affected"] if entry["reason"] == "refining"]
+            keys = [json.dumps(entry["keys"], sort_keys=True) for entry in refining]
+            now = ages[name, result["version"], window] = {k: before.get(k, 0) + 1 for k in keys}
+            if stuck := [key for key, age in now.items() if age > REFINING_WINDOWS]:
+                self._fail("slow_refinement", f"{name, window} is still refining {stuck}")
+        oldest = Counter(max(now.values()) for now in ages.values() if now)
+        self._figures["results_by_windows_refining"] = dict(sorted(oldest.items()))
+
     def _check_admission(self):
         for key, result in self._results.items():
             reasons = {entry.get("reason") for entry in result.get("affected", [])}
@@ -239,8 +259,11 @@ class _Checker:
         allowed = defaultdict(float)
         leads = []
         most = MAX_LEAD_WINDOWS * self._begin["window_seconds"] + MARGIN_SECONDS
+        least = LEAST_LEAD_WINDOWS * self._begin["window_seconds"] - MARGIN_SECONDS
         for request in self._history.answered():
             boundary = request.answer["from"]
+            if (notice := self._history.opening(boundary) - request.sent) < least:
+                self._fail("off_boundary", f"{boundary} begins {notice:.2f} s after its request")
             latest = request.answered + most + 2 * (request.answered - request.sent)
             allowed[boundary] = max(allowed[boundary], latest)
             leads.append(self._history.opening(boundary) - request.answered)

@@ -98,6 +98,9 @@ def _find_fault_in_form(result, truth):
         return f"{result['status']} with {len(result['affected'])} affected entries"
     if result["start"] != truth["start"]:
         return f"starts at {result['start']}, not {truth['start']}"
+    for field in "labels", "keys":
+        if result[field] != truth[field]:
+            return f"has the {field} {result[field]}, not {truth[field]}"
     for entry in result["affected"]:
         named = entry["reason"] != "switch_missing" or entry["switches"]
         if entry["reason"] not in REASONS or not named or entry["keys"].keys() - set(truth["keys"]):

@@ -76,6 +76,7 @@ def _judge(report, tallies):
         "strained": (sum(quiet) + credited + 1) / (len(quiet) + len(control) + 2),
     }
     pooled = _rate(tallies["quiet", "all"])
+    overall = _rate(tallies["quiet", "plain"] + quiet)
     for cause in CAUSES:
         everything, plain, onset = (tallies[cause, kind] for kind in ("all", "plain", "onset"))
         chance = _chance_of_at_least(sum(everything), len(everything), pooled)
@@ -88,6 +89,8 @@ def _judge(report, tallies):
         expected = sum(rate * len(tallies[cause, kind]) for kind, rate in usual.items())
         if lost and _chance_of_at_least(lost, tries, expected / tries) < MAX_CHANCE_OF_TOTAL:
             report.fail("exactness_lost", f"{lost} in a {cause}, where {expected:.1f} are usual")
+        if _chance_of_at_least(lost, tries, overall) < MAX_CHANCE:
+            report.fail("exactness_lost", f"{lost} of {tries} in a {cause}, against {overall:.2%}")
         if sum(onset) > MAX_EXTRA_LOSSES_AT_ONSET:
             why = f"{sum(onset)} beyond the control's, in a {cause} as the surge began"
             report.fail("exactness_lost", why)

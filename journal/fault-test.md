@@ -222,7 +222,7 @@ out 23 to 53 times in each. No run on separate machines has passed yet.
   outages, 2.5 to 4.1% of the results of the DNS, UDP and fragment queries were `throttled` in the surge, and
   at most 0.4% outside it.
 
-## The checked commit: 0a07339
+## The runs up to 0a07339
 
 The promises were listed from the manual again before the checker was read. Three things that the record showed were
 not judged, and now are: when a change starts (`slow_change`), what a surge costs the queries that it misses, and a whole
@@ -334,3 +334,60 @@ That cap was added because one replay had 25 strained losses and another 11, and
 The manual's promises were listed again. The record could show these, and no check judges them: that a change starts at least two
 thirds of a window after its request; that an alert which should end or be updated is; a result's `labels`, `keys`, `suspects`
 and `drained`; that `refining` keys are counted two windows later; and that exactness returns within ten windows.
+
+## The checked commit: 839cabd
+
+4dfd70f was checked first. It failed two new checks, and 839cabd has the fixes. **839cabd passed four runs of five, and
+failed `crowded` as `exactness_lost`.**
+
+### A review of the control
+
+The review, by a model that wrote neither the product nor the test, was finished before any verdict was read.
+
+The old check was indeed wrong. Judged again with no faults listed, the fault-free record of seed 59 fails it at p = 10⁻¹⁰, and all 126 false alarms
+have a fault or a burst at the surge's first window. But that justifies leaving out only the control's losses in that window.
+The replacement also dropped the overall comparison, and would probably have passed 0a07339's seed 17, which the
+evidence does not clear. That comparison is back beside the new ones, with its old limit and without those losses.
+It adds no false alarm in the 400 lists. The planted cases that only the old check catches fall from 10 to 5 of 408.
+
+Three weaknesses remain. The control is the product too, so what the surge costs with no fault is left to `starved` and the benchmarks.
+A loss in the first window is excused even if its reason is worse than the control's, as happens with no fault too. And a low
+rate of plain losses can offset a high rate of strained ones.
+
+The promises were listed again. Now judged too: an alert's overdue `end` or `update`, a result's `labels`, `keys` and `drained`,
+a change's least notice, and `refining` keys (`slow_refinement`). No promise covers `suspects`, and the record cannot show whether
+there is room for exactness to return within ten windows.
+
+### The runs
+
+Every run is listed, and none was repeated on one commit. Both commits had the same seeds, and on separate machines the same
+59 faults, with client seed 71. The beacons listed those faults and no others. Each run on one machine had its own 8 cores.
+
+| commit | run | results; compared | delivery: p99, worst | exactness lost: quiet; burst; stream fault | the old check: p, verdict | verdict |
+|---|---|---|---|---|---|---|
+| 4dfd70f | separate | 25,724; 4,107 | 3.33, 5.41 s | 5 of 2,255; 1 of 269; 26 of 4,532 | 3×10⁻⁴, passes | **`wrong_alert`, `slow_refinement`** |
+| | seed 17 | 24,425; 11,828 | 2.65, 4.10 s | 4 of 2,627; 0 of 281; 8 of 3,652 | 0.4, passes | **`wrong_alert`, `slow_refinement`** |
+| | seed 59 | 25,194; 11,979 | 2.66, 5.22 s | 3 of 2,834; 0 of 237; 15 of 3,141 | 6×10⁻⁵, passes | passed |
+| | `crowded` | 12,500; all | 2.86, 4.11 s | 15 of 1,356; 0 of 89; 5 of 1,636 | 1, passes | **`wrong_alert`** |
+| | `short` | 1,554; all | 2.52, 4.21 s | 0 of 29; 2 of 16; 0 of 116 | 0.09, passes | passed |
+| **839cabd** | separate | 25,392; 11,621 | 3.32, 5.45 s | 4 of 2,263; 0 of 323; 26 of 4,500 | 2×10⁻⁵, passes | passed |
+| | seed 17 | 24,703; 11,571 | 2.73, 3.82 s | 3 of 2,665; 1 of 280; 6 of 3,410 | 0.3, passes | passed |
+| | seed 59 | 24,843; 11,523 | 2.64, 4.82 s | 1 of 2,881; 2 of 229; 14 of 3,155 | 9×10⁻⁸, **fails** | passed |
+| | `crowded` | 12,327; all | 2.79, 4.63 s | 10 of 1,356; 1 of 90; 8 of 1,546 | 0.5, passes | **`exactness_lost`** |
+| | `short` | 1,629; all | 2.52, 4.14 s | 0 of 29; 2 of 16; 0 of 116 | 0.09, passes | passed |
+
+The losses are as the old check counts them, with nothing left out. No compared result was wrong, and no run had a missing, doubled,
+reordered or late result, a lost query or a node over its share.
+
+- **Alerts did not end**, on 4dfd70f. Once a query was replaced by one with other key columns, the old alerts stayed for as long
+  as the new results were degraded: up to 35 windows too long. A fault-free record showed it too. It is fixed.
+- **Keys stayed `refining`** for up to five windows, on 4dfd70f, and past two in both fault-free records. A pinned key that is still in doubt now
+  gives `overflow`. That corrects the reason, and makes no result exact sooner. The manual also gained
+  [exceptions](../docs/results.md#pins). The check had already failed, so it was left without them, and no run of 839cabd needed them.
+- **`crowded` failed on 839cabd**, with 8 losses near stream faults where 2.8 were usual (p = 0.008). All were `throttled`, and lay in six
+  windows. Three came at 3.3 s with a stream node down or cut off, and were exact again in the next window. The manual allows that for a
+  heavy query, but the record does not show which were heavy. There is no fault-free record of `crowded`, so a false alarm is
+  not ruled out either. It is not fixed.
+- **Seed 59 would fail the old check** on 839cabd. Eight of its 14 losses are in the surge's first window, and the control has them too.
+- **The passes do not show that a failover is free.** On separate machines, strained results were lost 13 times in 220 near a
+  fault, against 11 in 592 in quiet windows and the control. Few plain losses kept the total within its limit.

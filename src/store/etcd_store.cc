@@ -113,6 +113,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     Stream& stream = there == streams_.end() ? streams_.front() : *there;
     Close(stream);
     stream.member = member;
+    stream.resting = false;
     if (done_) Open(stream);
   }
 
@@ -122,7 +123,8 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     net::HttpClient::Cancel cancel;  // Null while it is closed.
     std::string partial_line;
     Nanos silence_limit = kWatchSilenceLimit;
-    bool heard = false;  // Progress, since it was opened.
+    bool heard = false;    // Progress, since it was opened.
+    bool resting = false;  // Between tries in an outage.
   };
 
   void Later(Nanos delay, std::function<void()> callback) {
@@ -132,7 +134,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
   }
 
   void Open(Stream& stream) {
-    if (stream.cancel || !failure_.ok()) return;
+    if (stream.cancel || stream.resting || !failure_.ok()) return;
     json create = ToJson(range_);
     create.update({{"start_revision", std::to_string(held_.through + 1)},
                    {"progress_notify", true},
@@ -172,8 +174,11 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       stream.member = member;
       break;
     }
-    Later(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread),
+    const Nanos pause = client_.NoteFailure();
+    stream.resting = pause > 0;
+    Later(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread) + pause,
           [this, &stream] {
+            stream.resting = false;
             if (done_) Open(stream);
           });
   }
@@ -200,6 +205,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     if (!result.is_object() || result.contains("canceled")) return Move(stream);
     if (result.contains("created")) return;
     stream.heard = true;
+    client_.NoteAnswer();
     // The header's revision says how far the watch has come only in a progress notice.
     if (!result.contains("events")) held_.through = std::max(held_.through, RevisionOf(result));
     const Revision known = held_.through;

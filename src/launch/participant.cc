@@ -55,8 +55,7 @@ Participant::Participant(ClusterFile cluster, NodeId self, size_t pool_threads, 
       loop_(pool_threads),
       transport_(loop_, {cluster_.id, self, nodes_, std::move(node_tls)},
                  std::bind_front(&Participant::Receive, this)),
-      store_(loop_,
-             {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout, std::ssize(nodes_)}),
+      store_(loop_, {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout}),
       store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
       vitals_{.incarnation = loop_.Random(), .pid = getpid()} {}
 

@@ -14,7 +14,6 @@ using nlohmann::json;
 constexpr int kElectionsOfPatience = 3;
 constexpr Nanos kLeastPatience = 750 * kMillisecond;
 constexpr int kMaxPatienceFactor = 8;
-constexpr int kPatiencesBeforeOutage = 3;
 constexpr Nanos kRetryDelay = 20 * kMillisecond;
 constexpr Nanos kLeastUsualLatency = 50 * kMillisecond;  // Covers a busy host's scheduling.
 
@@ -80,8 +79,7 @@ EtcdClient::EtcdClient(net::EventLoop& loop, const EtcdEndpoints& endpoints)
       current_(loop.Random() % endpoints.members.size()),
       min_patience_(std::max(kLeastPatience, kElectionsOfPatience * endpoints.election_timeout)),
       patience_(min_patience_),
-      usual_latency_(kLeastUsualLatency),
-      outage_(endpoints.nodes, kPatiencesBeforeOutage * min_patience_) {
+      usual_latency_(kLeastUsualLatency) {
   for (const net::Address& address : endpoints.members) {
     members_.push_back({{loop.io(), address, endpoints.tls}});
   }
@@ -144,15 +142,10 @@ void EtcdClient::Attempt(const SharedCall& call) {
 }
 
 void EtcdClient::Retry(const SharedCall& call, const absl::Status& failure) {
-  const Nanos pause = NoteFailure();
-  if (net::SteadyNow() + pause < call->give_up) {
-    return loop_.AfterWall(kRetryDelay + pause, [this, call] { Attempt(call); });
+  if (net::SteadyNow() >= call->give_up) {
+    return Finish(call, absl::UnavailableError(failure.message()));
   }
-  // The caller may try again at once, so it hears only after the pause.
-  const auto fail = [this, call, failure] {
-    Finish(call, absl::UnavailableError(failure.message()));
-  };
-  pause == 0 ? fail() : loop_.AfterWall(pause, fail);
+  loop_.AfterWall(kRetryDelay, [this, call] { Attempt(call); });
 }
 
 void EtcdClient::Finish(const SharedCall& call, absl::StatusOr<Answer> outcome) {
@@ -172,9 +165,7 @@ void EtcdClient::NoteLatency(Nanos latency) {
 void EtcdClient::ProbeWhileSlow(const std::weak_ptr<Pending>& call, Nanos began) {
   loop_.AfterWall(usual_latency_, [this, call, began] {
     if (const SharedCall live = call.lock(); !live || !live->done) return;
-    const Nanos now = net::SteadyNow();
-    if (!outage_.IsOn(now) &&
-        now - std::max(began, members_[current_].heard) >= 2 * usual_latency_) {
+    if (net::SteadyNow() - std::max(began, members_[current_].heard) >= 2 * usual_latency_) {
       for (size_t index = 0; index < members_.size(); ++index) Probe(index);
     }
     ProbeWhileSlow(call, began);
@@ -201,7 +192,6 @@ void EtcdClient::Probe(size_t index) {
 
 void EtcdClient::Heard(size_t index, const json& answer) {
   members_[index].heard = net::SteadyNow();
-  NoteAnswer();
   term_ = std::max(term_, NumberField(Child(answer, "header"), "raft_term"));
 }
 

@@ -7,7 +7,6 @@
 
 #include "net/event_loop.h"
 #include "net/http_client.h"
-#include "store/outage.h"
 
 namespace needlepoint::store {
 
@@ -15,7 +14,6 @@ struct EtcdEndpoints {
   std::vector<net::Address> members;
   net::Tls tls;
   Nanos election_timeout = 250 * kMillisecond;
-  int64_t nodes = 1;  // That use the store.
 };
 
 // The gateway writes bytes in base64 and 64-bit numbers as text, and leaves out zeros.
@@ -59,10 +57,6 @@ class EtcdClient {
   // Moves on to the next member, if calls go to this one.
   void Avoid(size_t index);
 
-  // For requests that go straight to a member. See Outage.
-  void NoteAnswer() { outage_.NoteAnswer(); }
-  Nanos NoteFailure() { return outage_.NoteFailure(net::SteadyNow(), loop_.Random()); }
-
  private:
   struct Member {
     net::HttpClient http;
@@ -104,7 +98,6 @@ class EtcdClient {
   const Nanos min_patience_;
   Nanos patience_;  // Grows while the store is slow, so that load does not turn into failure.
   Nanos usual_latency_;
-  Outage outage_;
   std::vector<SharedCall> in_flight_;
   std::deque<SharedCall> queue_;
 };

@@ -113,7 +113,6 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     Stream& stream = there == streams_.end() ? streams_.front() : *there;
     Close(stream);
     stream.member = member;
-    stream.resting = false;
     if (done_) Open(stream);
   }
 
@@ -123,8 +122,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     net::HttpClient::Cancel cancel;  // Null while it is closed.
     std::string partial_line;
     Nanos silence_limit = kWatchSilenceLimit;
-    bool heard = false;    // Progress, since it was opened.
-    bool resting = false;  // Between tries in an outage.
+    bool heard = false;  // Progress, since it was opened.
   };
 
   void Later(Nanos delay, std::function<void()> callback) {
@@ -134,7 +132,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
   }
 
   void Open(Stream& stream) {
-    if (stream.cancel || stream.resting || !failure_.ok()) return;
+    if (stream.cancel || !failure_.ok()) return;
     json create = ToJson(range_);
     create.update({{"start_revision", std::to_string(held_.through + 1)},
                    {"progress_notify", true},
@@ -174,11 +172,8 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       stream.member = member;
       break;
     }
-    const Nanos pause = client_.NoteFailure();
-    stream.resting = pause > 0;
-    Later(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread) + pause,
+    Later(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread),
           [this, &stream] {
-            stream.resting = false;
             if (done_) Open(stream);
           });
   }
@@ -205,7 +200,6 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     if (!result.is_object() || result.contains("canceled")) return Move(stream);
     if (result.contains("created")) return;
     stream.heard = true;
-    client_.NoteAnswer();
     // The header's revision says how far the watch has come only in a progress notice.
     if (!result.contains("events")) held_.through = std::max(held_.through, RevisionOf(result));
     const Revision known = held_.through;

@@ -31,3 +31,30 @@ surge's hot switches a host of its own. To cut a site off, its five switches wer
 
 Two windows after each of three kills of the leading planner, one or two results named all 200 switches as missing.
 Presumably [the new leader published a scenario's change too late](lost-members.md) for the switches to load it.
+
+## A repeat on too few cores
+
+Commit 839cabd was run on 398 cores in place of 700, with 40 hosts for the switches, on seed 401. We had guessed over 20 million
+packets a second for a core of these newer CPUs. They did 13 to 21 million, and 16 on average, so the hosts were 78% busy.
+
+| run | outcome |
+|---|---|
+| The storm, packed as if hosts were equal | Three switches on the slowest hosts fell behind at once. It was stopped after 17 windows. |
+| The storm with the same seven faults, packed by each host's measured speed | 1.198 of 1.2 trillion packets in 100 windows. None was late, and none of 874 compared was wrong. But four hosts skipped packets, and 86 windows named a switch, of which 7 were the site's cut. Results waited for them: 2.07 s at the median, 2.33 at p99 and 3.40 at worst. The other 14 windows were 99.4% exact. |
+| The surge at 30% | From its third window up to 21 switches fell behind, as hot switches now shared hosts. None was late; p99 was 3.59 s. |
+| `kestrel-1000` at 1% | **It did not start.** |
+
+So three quarters of a host's CPU, which the manual then allowed, can be too much. No result named all 200 switches after a kill of the leading planner.
+
+In the surge, a removal that the scenario had scheduled came five windows late, after the leading planner was killed. `check` allows four,
+and so counted five results as not due. With `--change-delay 6` it finds none wrong among 1,799.
+
+### 1,000 nodes swamp a store that is starting
+
+All hosts were started in the same second. For three minutes etcd, with four cores a member, never kept a leader. A node whose call
+is refused tries again after 20 ms, and probes all three members with new TLS connections, which is the likely load. It was not profiled.
+One machine shows the same, with 1,000 switches waiting and one core for each member.
+
+Commit 134811b spreads those tries over 5 ms for each node, once an outage outlasts an election. In its one trial, on that busy
+machine, etcd had a leader after 13 s and lost it 3 s later, probably as the switches opened their watches. It was taken back, since
+it also delays recovery and was not shown to work. This is not fixed.

@@ -80,3 +80,6 @@ The second row was dropped also because it took from reservations when nothing h
 
 Moving the heaviest queries first when nodes are rebalanced, with each counted at half a node at most, gained nothing: 20,051 exact
 results in five faulty runs against 20,054. Choosing successors by load was not built.
+
+After `crowded` failed on 839cabd, runs near a failure were allowed to go on until 4.6 s. In eight faulty runs that lost 33 results
+against 28, and delivered one after 7.4 s. It was dropped.

@@ -49,3 +49,8 @@ were not compared with the reference.
 The small run takes half as long again, though it uses less CPU. Its first window ends after 2.3 s, and
 each later one takes 0.2 s with most cores idle. The switches' long turns on a core are not the cause, as
 it takes 6.2 s without them. The cause was not found.
+
+## Against 839cabd
+
+The full-size figures are in [performance](../docs/performance.md#against-other-plans). An earlier set, of 4dfd70f on five windows, gave
+408 to 489 s against 127 to 159 s. On small-storm, seed 402, that commit took 4.4 to 4.6 s against 4.7 to 4.9, so the small run is no longer slower.

@@ -391,3 +391,6 @@ reordered or late result, a lost query or a node over its share.
 - **Seed 59 would fail the old check** on 839cabd. Eight of its 14 losses are in the surge's first window, and the control has them too.
 - **The passes do not show that a failover is free.** On separate machines, strained results were lost 13 times in 220 near a
   fault, against 11 in 592 in quiet windows and the control. Few plain losses kept the total within its limit.
+
+`short` was also run twice on 839cabd's code as `faults_test.py`. Beside three hundred runnable processes it failed as `late`, `starved` and
+`exactness_lost`. On four cores of its own it passed.

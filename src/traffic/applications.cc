@@ -77,14 +77,15 @@ std::vector<FlowSize> FitFlowSizes() {
 
 bool IsBrief(const Application& application) { return application.pattern >= Pattern::kNtpQuery; }
 
+constexpr Application kRequests = {Pattern::kTcpRequest, 0, kTcpRequestShare};
+
 // A flow of one packet opens or closes its connection as often as makes up the share of SYNs.
 double SingleOpenChance() {
-  const Application requests = {Pattern::kTcpRequest, 0, kTcpRequestShare};
   double syns = kSynShare * kMeanFlowPackets;  // For each flow.
   for (const FlowSize& size : FlowSizes()) {
-    if (size.packets > 1) syns -= size.share * FlowShare(requests, size.packets) * kOpenChance;
+    if (size.packets > 1) syns -= size.share * FlowShare(kRequests, size.packets) * kOpenChance;
   }
-  const double chance = syns / (kSinglePacketShare * FlowShare(requests, 1));
+  const double chance = syns / (kSinglePacketShare * FlowShare(kRequests, 1));
   NP_CHECK(chance >= 0 && chance <= 0.5);
   return chance;
 }
@@ -197,6 +198,18 @@ FlowWriter::FlowWriter() : applications_(Applications()), single_open_chance_(Si
     packet.SetBits(Field::kIpTtl, 0);
     std::memcpy(&shapes_[i], &packet.words[kPortsWord], sizeof(Shape));
   }
+}
+
+void FlowWriter::MakeProbe(double share, uint64_t bits, FlowState& single) const {
+  static const double single_requests = kSinglePacketShare * FlowShare(kRequests, 1);
+  const double chance =
+      share * kSynShare * kMeanFlowPackets / (single_requests * single_open_chance_);
+  const auto pattern = static_cast<Pattern>(single.patterns[FlowState::kLast] / 2);
+  if (pattern != Pattern::kOpen || ToUnit(bits) >= chance) return;
+  Packet packet;
+  packet.words[kPortsWord] = single.ports;
+  packet.SetBits(Field::kTcpDstPort, 1 + static_cast<uint32_t>(bits) % UINT16_MAX);
+  single.ports = packet.words[kPortsWord];
 }
 
 void FlowWriter::Finish(const FlowState& flow, uint32_t k, uint32_t place, PacketBatch& batch) {

@@ -84,6 +84,9 @@ class FlowWriter {
   FlowState Start(const Application& application, const Prefix& source, const Prefix& destination,
                   uint32_t packets, uint64_t bits) const;
 
+  // Turns so many flows of one SYN into probes of a random port that they are `share` of all SYNs.
+  void MakeProbe(double share, uint64_t bits, FlowState& single) const;
+
   // Writes packet `k` of the flow's `packets` into a place of the batch.
   void Write(const FlowState& flow, uint32_t k, uint32_t packets, uint32_t place,
              PacketBatch& batch) const {

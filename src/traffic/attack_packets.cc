@@ -28,11 +28,13 @@ int HostBits(const Prefix& prefix) { return std::min(32, (prefix.v6 ? 64 : 32) -
 
 }  // namespace
 
-AttackPackets::AttackPackets(Kind kind, double value, std::vector<Prefix> victims, uint64_t key)
+AttackPackets::AttackPackets(Kind kind, double value, std::vector<Prefix> victims, uint64_t key,
+                             std::span<const double> weights)
     : kind_(kind),
       value_(static_cast<uint64_t>(std::max(1.0, std::ceil(value)))),
       victims_(std::move(victims)),
       key_(key) {
+  if (!weights.empty()) choice_.emplace(weights);
   for (const Prefix& victim : victims_) {
     victim_addresses_ += victim.IsAddress() ? 1 : uint64_t{1} << HostBits(victim);
   }
@@ -73,7 +75,7 @@ uint64_t AttackPackets::CountPackets() const {
 }
 
 const Prefix& AttackPackets::VictimOf(uint64_t hash) const {
-  return victims_[Spread(hash >> 32, victims_.size())];
+  return victims_[choice_ ? choice_->Draw(hash) : Spread(hash >> 32, victims_.size())];
 }
 
 // Spread over the whole address space, and different for each number below 2^32.

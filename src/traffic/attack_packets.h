@@ -7,6 +7,7 @@
 
 #include "traffic/headers.h"
 #include "traffic/kinds.h"
+#include "traffic/random.h"
 #include "traffic/stream.h"
 
 namespace needlepoint::traffic {
@@ -15,8 +16,9 @@ class AttackPackets {
  public:
   // `value` is what the query's leading count or sum is to reach in a window. The victims are
   // addresses, except for a superspreader (the prefixes that it sweeps) and carpet bombing (a net).
-  // Only a SYN flood may have several addresses.
-  AttackPackets(Kind kind, double value, std::vector<Prefix> victims, uint64_t key);
+  // Only a SYN flood may have several addresses, which share it by `weights`, or else evenly.
+  AttackPackets(Kind kind, double value, std::vector<Prefix> victims, uint64_t key,
+                std::span<const double> weights = {});
 
   uint64_t per_window() const { return per_window_; }
 
@@ -39,6 +41,7 @@ class AttackPackets {
   Kind kind_;
   uint64_t value_;
   std::vector<Prefix> victims_;
+  std::optional<WeightedChoice> choice_;  // Of a victim.
   uint64_t key_;
   uint64_t victim_addresses_ = 0;  // Of IPv6 prefixes, only the first address of each /64.
   uint64_t per_window_;

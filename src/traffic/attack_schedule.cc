@@ -88,43 +88,68 @@ AttackSchedule::AttackSchedule(const Network& network, const Roster& roster)
   if (network.settings.surge.windows > 0) AddSurge();
 }
 
-// Two floods of the same victims: one at the chosen sites, and one at all the others.
+// With replacements it is two series of waves, each with half of the nets, that change in turn.
 void AttackSchedule::AddSurge() {
   const Settings& settings = network_.settings;
-  const Destinations& destinations = network_.destinations;
+  const SurgeSettings& surge = settings.surge;
   Random random(Key(settings.seed, Topic::kSurge));
-  std::vector<uint32_t> nets = destinations.NetsIn({});
+  std::vector<uint32_t> nets = network_.destinations.NetsIn({});
   random.Shuffle(nets);
-  nets.resize(std::min<size_t>(nets.size(), settings.surge.prefixes));
+  const size_t at_once = std::min<size_t>(nets.size(), surge.prefixes);
+  std::set<uint32_t> sites;
+  while (sites.size() < std::min<size_t>(surge.sites, network_.topology.sites.size())) {
+    sites.insert(random.Below(network_.topology.sites.size()));
+  }
+
+  const Nanos length = settings.config.window_length;
+  const Nanos start = surge.start_window * length + ToNanos(surge.delay_seconds);
+  const Nanos end = start + surge.windows * length;
+  if (surge.replace_seconds == 0) {
+    return AddSurgeWave(std::span(nets).first(at_once), 1, {start, end}, sites, random);
+  }
+  const Nanos period = ToNanos(surge.replace_seconds);
+  const size_t half = at_once / 2;
+  for (Nanos from = start - period; from < end; from += period) {
+    AddSurgeWave(std::span(nets).first(half), 0.5,
+                 {std::max(from, start), std::min(from + 2 * period, end)}, sites, random);
+    std::ranges::rotate(nets, nets.begin() + half);
+  }
+}
+
+// Two floods of the same victims: one at the chosen sites, and one at all the others.
+void AttackSchedule::AddSurgeWave(std::span<const uint32_t> nets, double share,
+                                  const Timing& timing, const std::set<uint32_t>& sites,
+                                  Random& random) {
+  const Settings& settings = network_.settings;
   std::vector<Prefix> victims;
   for (const uint32_t net : nets) {
     for (uint32_t host = 0; host < settings.surge.hosts; ++host) {
-      victims.push_back(destinations.Address({net, host}));
+      victims.push_back(network_.destinations.Address({net, host}));
     }
   }
   std::ranges::sort(victims);
+  std::vector<double> weights(settings.surge.rate_spread > 1 ? victims.size() : 0);
+  for (double& weight : weights) weight = random.LogUniform(1, settings.surge.rate_spread);
+  const double shares =
+      weights.empty() ? victims.size() : std::reduce(weights.begin(), weights.end());
 
-  std::set<uint32_t> sites;
-  while (sites.size() < std::min<size_t>(settings.surge.sites, network_.topology.sites.size())) {
-    sites.insert(random.Below(network_.topology.sites.size()));
-  }
   std::vector<uint32_t> inside;
   std::vector<uint32_t> outside;
   for (const uint32_t i : AllSwitches(network_)) {
     (sites.contains(network_.topology.switches[i].site) ? inside : outside).push_back(i);
   }
 
-  const Nanos length = settings.config.window_length;
-  const double syns = (settings.surge.factor - 1) * kSynShare * settings.PacketsPerWindow();
+  const double syns = share * (settings.surge.factor - 1) * kSynShare * settings.PacketsPerWindow();
   const Attack summary = {.kind = "surge",
                           .multiple = settings.surge.factor,
-                          .start = settings.surge.start_window * length,
-                          .end = (settings.surge.start_window + settings.surge.windows) * length,
+                          .start = timing.start,
+                          .end = timing.end,
                           .victims = victims,
-                          .packets_per_victim = syns / victims.size()};
-  const auto add = [&](const Attack& attack, double share, const std::vector<uint32_t>& switches) {
+                          .packets_per_victim = syns / shares};
+  const auto add = [&](const Attack& attack, double part, const std::vector<uint32_t>& switches) {
     fixed_.push_back(std::make_shared<PlannedAttack>(PlannedAttack{
-        attack, AttackPackets(Kind::kSynFlood, share * syns, victims, random.Bits()), switches}));
+        attack, AttackPackets(Kind::kSynFlood, part * syns, victims, random.Bits(), weights),
+        switches}));
   };
   add(summary, outside.empty() ? 1 : kSurgeSiteShare, inside);
   if (!outside.empty())

@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "traffic/attack_packets.h"
@@ -45,6 +47,8 @@ class AttackSchedule {
                      const std::optional<Prefix>& victim, Random& random) const;
   std::optional<Destinations::Host> DrawVictim(const DrawnQuery& query, Random& random) const;
   void AddSurge();
+  void AddSurgeWave(std::span<const uint32_t> nets, double share, const Timing& timing,
+                    const std::set<uint32_t>& sites, Random& random);
 
   const Network& network_;
   const Roster& roster_;

@@ -144,5 +144,67 @@ TEST(Attacks, SurgeRaisesSynsFiftyTimes) {
   EXPECT_NEAR((by_site[0] + by_site[1] + by_site[2] + by_site[3]) / syns, 2.0 / 3 * 49 / 50, 0.005);
 }
 
+TEST(Attacks, HostileSurgeStartsLateIsUnevenAndMoves) {
+  const auto scenario = ParseScenario(R"(
+    base = "small-hostile.toml"
+    network.packets_per_second = 400_000
+    attacks.per_minute = 0
+    surge.prefixes = 40)");
+  const Traffic traffic = scenario->traffic();
+  const Window start = FirstWindow(traffic) + 5;
+  const auto victims_at = [&](Nanos time) {
+    std::set<Prefix> victims;
+    for (const Attack& wave : scenario->AttacksIn(WindowOf(time, 3 * kSecond))) {
+      if (wave.start <= time && time < wave.end)
+        victims.insert(wave.victims.begin(), wave.victims.end());
+    }
+    return victims;
+  };
+  const Nanos onset = start * 3 * kSecond + 1'300 * kMillisecond;
+  EXPECT_TRUE(victims_at(onset - 1).empty());
+  EXPECT_TRUE(victims_at(onset + 30 * kSecond).empty());
+  for (Nanos time = onset + 6 * kSecond; time < onset + 30 * kSecond; time += 6 * kSecond) {
+    std::set<Prefix> victims = victims_at(time - 1);
+    EXPECT_EQ(victims.size(), 160);
+    victims.merge(victims_at(time));
+    EXPECT_EQ(victims.size(), 240);
+  }
+
+  const auto count_syns = [&](Window window) {
+    std::map<Prefix, double> syns;
+    ForEachPacket(traffic, window, [&](const PacketBatch& batch, uint32_t i) {
+      if (IsSyn(batch.packets[i])) ++syns[batch.packets[i].Address(Field::kNetDst)];
+    });
+    return syns;
+  };
+  for (const auto& [window, part] : {std::pair(start, 1.7 / 3), {start + 2, 1}}) {
+    double syns = 0;
+    for (const auto& [victim, count] : count_syns(window)) syns += count;
+    EXPECT_NEAR(syns / (0.016 * 1'200'000), 1 + 49 * part, 0.1);
+  }
+  std::map<Prefix, double> syns = count_syns(start + 1);
+  std::vector<double> rates;
+  for (const Prefix& victim : victims_at(onset)) rates.push_back(syns[victim]);
+  std::ranges::sort(rates);
+  EXPECT_NEAR(rates.back() / rates.front(), 30, 5);
+  EXPECT_NEAR(rates[80] / rates.front(), std::sqrt(30), 1.5);
+}
+
+TEST(Attacks, ProbesGoToRandomPortsInTrainingToo) {
+  const Traffic training =
+      ParseScenario("network = {packets_per_second = 1e7, probe_share = 0.03}")->training();
+  std::map<uint32_t, int> by_port;
+  double syns = 0;
+  ForEachPacket(training, FirstWindow(training), [&](const PacketBatch& batch, uint32_t i) {
+    if (!IsSyn(batch.packets[i])) return;
+    ++syns;
+    ++by_port[batch.packets[i].Bits(Field::kTcpDstPort)];
+  });
+  EXPECT_NEAR(syns / 3e7, 0.016, 0.0005);
+  double probes = 0;
+  for (const auto& [port, count] : by_port) probes += count < 20 ? count : 0;  // Not a service.
+  EXPECT_NEAR(probes / syns, 0.03, 0.001);
+}
+
 }  // namespace
 }  // namespace needlepoint::traffic

@@ -191,7 +191,11 @@ double BenignModel::Largest(Kind kind, const Scope& scope) const {
   const double top = tops[tops.size() / 2];
   if (measure == Measure::kHostConnections) return unique * top;
   if (measure == Measure::kHostSources) return sources.Distinct(unique * top);
-  if (measure == Measure::kPairPorts) return DistinctPorts(NearTop(top * sources.Share(0)));
+  if (measure == Measure::kPairPorts) {
+    const double connections = NearTop(top * sources.Share(0));
+    return DistinctPorts(connections) +
+           NearTop(connections * network_.settings.network.probe_share);
+  }
   return top;
 }
 

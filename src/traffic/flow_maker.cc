@@ -95,6 +95,12 @@ void FlowMaker::Make(const FlowSeries& series, std::span<const uint64_t> numbers
         writer.Start(application, network_.sources[draft.destination.v6].Address(draft.source),
                      draft.destination, series.packets, draft.random.Bits());
   }
+
+  if (const double share = network_.settings.network.probe_share;
+      share > 0 && series.packets == 1) {
+    for (size_t i = 0; i < numbers.size(); ++i)
+      writer.MakeProbe(share, drafts[i].random.Bits(), flows[i]);
+  }
 }
 
 }  // namespace needlepoint::traffic

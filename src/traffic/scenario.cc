@@ -45,8 +45,9 @@ class GeneratedScenario final : public Scenario {
   }
 
   query::SourceFile Queries() const override {
-    return {path_ + " (queries)",
-            world_->roster.Source(world_->roster.Initial()) + settings().queries.text};
+    const QuerySettings& more = settings().queries;
+    return {path_ + " (queries)", world_->roster.Source(world_->roster.Initial()) + more.text +
+                                      (more.file_text.empty() ? "" : "\n") + more.file_text};
   }
 
   std::vector<QueryChange> ChangesAt(Window window) const override {

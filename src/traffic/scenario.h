@@ -29,7 +29,7 @@ struct Attack {
   std::vector<Prefix> sources;  // Empty if spoofed or many.
   std::vector<Prefix> victims;
   bool abrupt = false;            // Its first window has the packets of a whole one.
-  double packets_per_victim = 0;  // Of the surge, in a window.
+  double packets_per_victim = 0;  // Of the surge: the fewest, in a whole window.
 };
 
 struct ScenarioOptions {

@@ -67,12 +67,20 @@ TEST(Scenario, ShippedFilesLoad) {
   int files = 0;
   for (const auto& file :
        std::filesystem::directory_iterator(NEEDLEPOINT_SOURCE_DIR "/scenarios")) {
+    if (file.path().extension() != ".toml") continue;
     const auto scenario = Scenario::Load(file);
     ASSERT_TRUE(scenario.ok()) << scenario.status();
     EXPECT_GT(CountWindows((*scenario)->traffic().timeline), 0);
     ++files;
   }
-  EXPECT_GE(files, 9);
+  EXPECT_GE(files, 14);
+}
+
+TEST(Scenario, OpsIsTheStormWithTheOperatorsQueries) {
+  const auto queries = [](std::string_view name) {
+    return Must(query::Compile({Must(Scenario::Load(ShippedPath(name)))->Queries()}));
+  };
+  EXPECT_EQ(queries("small-ops").size(), queries("small-storm").size() + 14);
 }
 
 // Stored reference answers hold only while a scenario and a seed give the same packets.
@@ -197,6 +205,8 @@ TEST(Scenario, RefusesBadSettings) {
       {"[network", "test.toml:1:"},
       {"[switch]\nstages = 0", "`stages`"},
       {"base = 'missing.toml'", "missing.toml"},
+      {"queries.file = 'missing.npq'", "missing.npq"},
+      {"surge.replace_seconds = 1", "`replace_seconds`"},
       {"[[query]]\nkind = 'syn_flod'", "did you mean `syn_flood`?"},
       {"[[query]]\nkind = 'syn_flood'\nname = 'a b'", "`name`"},
       {"[[query]]\nkind = 'syn_flood'\n[[query]]\nkind = 'syn_flood'", "a second query"},

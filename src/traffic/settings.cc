@@ -23,6 +23,7 @@ constexpr int64_t kMaxCustomers = 1'000;
 constexpr int64_t kMaxWindows = 100'000;  // Before or in a surge, or in training.
 constexpr double kMaxSeconds = 1e7;
 constexpr double kMaxMultiple = 1'000;
+constexpr double kMaxProbeShare = 0.2;  // Only about a quarter of all SYNs are single packets.
 
 using Whole = Ranged<int64_t>;
 using Real = Ranged<double>;
@@ -59,7 +60,7 @@ absl::Status ReadTable(const toml::node& node, std::string_view name, const Entr
   return ReadKnown(*table, entries);
 }
 
-std::vector<std::pair<std::string, Entries>> Tables(Settings& settings) {
+std::vector<std::pair<std::string, Entries>> Tables(Settings& settings, std::string& query_file) {
   NetworkSettings& n = settings.network;
   QuerySettings& q = settings.queries;
   AttackSettings& a = settings.attacks;
@@ -76,14 +77,16 @@ std::vector<std::pair<std::string, Entries>> Tables(Settings& settings) {
         {"drift", Real{&n.drift, 0, 1}},
         {"customers", Whole{&n.customers, 0, kMaxCustomers}},
         {"nested_customers", Whole{&n.nested_customers, 0, kMaxCustomers / 10}},
-        {"interleaved_flows", Whole{&n.interleaved_flows, 1, 10'000'000}}}},
+        {"interleaved_flows", Whole{&n.interleaved_flows, 1, 10'000'000}},
+        {"probe_share", Real{&n.probe_share, 0, kMaxProbeShare}}}},
       {"queries",
        {{"count", Whole{&q.count, 0, kMaxQueries}},
         {"network_wide", Whole{&q.network_wide, 0, kMaxQueries}},
         {"report_share", Real{&q.report_share, 0, 0.5}},
         {"threshold_scale", Real{&q.threshold_scale, 1e-6, 1e3}},
         {"changes_per_minute", Real{&q.changes_per_minute, 0, 10'000}},
-        {"text", &q.text}}},
+        {"text", &q.text},
+        {"file", &query_file}}},
       {"attacks",
        {{"per_minute", Real{&a.per_minute, 0, 1'000}},
         {"seconds", Real{&a.seconds, 0.01, kMaxSeconds}},
@@ -95,7 +98,10 @@ std::vector<std::pair<std::string, Entries>> Tables(Settings& settings) {
         {"factor", Real{&s.factor, 1, kMaxMultiple}},
         {"prefixes", Whole{&s.prefixes, 1, 10'000}},
         {"hosts", Whole{&s.hosts, 1, 256}},
-        {"sites", Whole{&s.sites, 1, 10'000}}}},
+        {"sites", Whole{&s.sites, 1, 10'000}},
+        {"delay_seconds", Real{&s.delay_seconds, 0, kMaxSeconds}},
+        {"rate_spread", Real{&s.rate_spread, 1, kMaxMultiple}},
+        {"replace_seconds", Real{&s.replace_seconds, 0, kMaxSeconds}}}},
   };
 }
 
@@ -175,12 +181,25 @@ absl::Status ReadList(const toml::table& root, std::string_view name,
   return absl::OkStatus();
 }
 
+std::filesystem::path Beside(const std::string& path, const std::string& name) {
+  return std::filesystem::path(path).parent_path() / name;
+}
+
+// `key` is where the file at `path` gives the name.
+absl::StatusOr<std::string> ReadBeside(const std::string& path, const std::string& name,
+                                       const toml::node& key) {
+  absl::StatusOr<std::string> text = ReadFile(Beside(path, name), kMaxConfigBytes);
+  if (!text.ok()) return ErrorAt(key.source(), std::string(text.status().message()));
+  return text;
+}
+
 absl::Status Apply(std::string_view text, const std::string& path, int depth, Settings& settings) {
   const Entries top = {{"seed", Whole{&settings.seed, 0, kMaxInteger}},
                        {"windows", Whole{&settings.windows, 1, 1'000'000'000}},
                        {"first_window", Whole{&settings.first_window, 1, kMaxInteger}},
                        {"training_windows", Whole{&settings.training_windows, 0, kMaxWindows}}};
-  const auto tables = Tables(settings);
+  std::string query_file;
+  const auto tables = Tables(settings, query_file);
   std::vector<std::string> own = Keys(top);
   own.insert(own.end(), {"base", "query", "attack"});
   for (const auto& table : tables) own.push_back(table.first);
@@ -194,16 +213,18 @@ absl::Status Apply(std::string_view text, const std::string& path, int depth, Se
     if (depth == kMaxBaseDepth) {
       return ErrorAt(node->source(), fmt::format("bases nest more than {} deep", kMaxBaseDepth));
     }
-    const std::filesystem::path file = std::filesystem::path(path).parent_path() / name;
-    const absl::StatusOr<std::string> base = ReadFile(file, kMaxConfigBytes);
-    if (!base.ok()) return ErrorAt(node->source(), std::string(base.status().message()));
-    NP_RETURN_IF_ERROR(Apply(*base, file, depth + 1, settings));
+    NP_ASSIGN_OR_RETURN(const std::string base, ReadBeside(path, name, *node));
+    NP_RETURN_IF_ERROR(Apply(base, Beside(path, name), depth + 1, settings));
   }
   NP_ASSIGN_OR_RETURN(settings.config, ParseConfig(text, path, settings.config, own));
   NP_RETURN_IF_ERROR(ReadKnown(root, top));
   for (const auto& [name, entries] : tables) {
     if (const toml::node* node = root.get(name))
       NP_RETURN_IF_ERROR(ReadTable(*node, name, entries));
+  }
+  if (!query_file.empty()) {
+    NP_ASSIGN_OR_RETURN(settings.queries.file_text,
+                        ReadBeside(path, query_file, *root.at_path("queries.file").node()));
   }
   NP_RETURN_IF_ERROR(ReadList(root, "query", ReadQuery, settings));
   return ReadList(root, "attack", ReadAttack, settings);
@@ -232,6 +253,15 @@ std::string FindConflict(const Settings& settings) {
       kMaxAttacksAtOnce) {
     return fmt::format("more than {} attacks would overlap: lower `per_minute` or `seconds`",
                        kMaxAttacksAtOnce);
+  }
+  if (const SurgeSettings& surge = settings.surge;
+      surge.replace_seconds > 0 &&
+      (surge.prefixes < 2 || surge.replace_seconds < settings.WindowSeconds() ||
+       surge.windows * settings.WindowSeconds() > kMaxSurgeReplacements * surge.replace_seconds)) {
+    return fmt::format(
+        "`replace_seconds` needs two `prefixes` or more, and must be at least a window "
+        "and 1/{} of the surge",
+        kMaxSurgeReplacements);
   }
   return "";
 }

@@ -16,6 +16,8 @@ inline constexpr Nanos kLatestTime = 4'000'000'000 * kSecond;    // Captures can
 // Listed ones, and again drawn ones. Each takes a place in every batch.
 inline constexpr int kMaxAttacksAtOnce = 100;
 
+inline constexpr int kMaxSurgeReplacements = 100;
+
 struct NetworkSettings {
   int64_t switches = 4;
   int64_t sites = 2;
@@ -28,6 +30,7 @@ struct NetworkSettings {
   int64_t customers = 10;
   int64_t nested_customers = 0;
   int64_t interleaved_flows = 100'000;
+  double probe_share = 0;  // Of SYNs: single packets to random ports.
 };
 
 struct QuerySettings {
@@ -37,6 +40,7 @@ struct QuerySettings {
   double threshold_scale = 1;
   double changes_per_minute = 0;
   std::string text;
+  std::string file_text;  // What the key `file` names.
 };
 
 struct AttackSettings {
@@ -53,6 +57,9 @@ struct SurgeSettings {
   int64_t prefixes = 500;
   int64_t hosts = 8;
   int64_t sites = 4;
+  double delay_seconds = 0;    // From the start of `start_window`.
+  double rate_spread = 1;      // The highest rate that a victim may get, over the lowest.
+  double replace_seconds = 0;  // How often half of the nets are replaced; 0 is never.
 };
 
 // The destinations that a query watches.

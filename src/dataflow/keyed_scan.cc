@@ -52,7 +52,7 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   // With no key columns, "any other key" would be this one again.
   if (map_.table().keys.empty()) ledger_.Track({});
   const ReaderHints* hints = setup.hints;
-  if (hints != nullptr) Weigh([&](uint32_t s) { return hints->switches[s].volume; });
+  if (hints != nullptr) Weigh([&](uint32_t s) { return hints->At(s).volume; });
   const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
   SetQuiet(knows_top ? hints->top_threshold : style.quiet);
   seeks_top_ = style.top > 0 && !knows_top;
@@ -62,7 +62,7 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   for (uint32_t s = 0; s < switches() && hints != nullptr && allowance_ > 0; ++s) {
     // After a new layout two may name one cell, which would leave its cutoff unclear.
     absl::flat_hash_set<const CellRecord*> cells;
-    for (const ReaderHints::Standing& standing : hints->switches[s].standing) {
+    for (const ReaderHints::Standing& standing : hints->At(s).standing) {
       const CellRecord* cell = ledger_.CellNamed(standing.cell);
       if (cell != nullptr && standing.cutoff > cutoffs_[s] && cells.insert(cell).second) {
         standing_[s].emplace_back(cell, standing);
@@ -254,7 +254,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
     if (setup_.hints == nullptr)
       return spare + (slices() == pipeline::kAllSlices ? kGuessedEntries : 0);
-    return spare + setup_.hints->switches[s].entries * 2;
+    return spare + setup_.hints->At(s).entries * 2;
   };
   std::vector<uint32_t> due;
   int64_t total = 0;

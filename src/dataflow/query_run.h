@@ -17,6 +17,7 @@ namespace needlepoint::dataflow {
 struct Layout {
   std::shared_ptr<const pipeline::Program> program;
   std::shared_ptr<const SplitQuery> query;
+  std::vector<bool> outsiders;  // By switch, or empty: those that were not members in that window.
 };
 
 // What one run leaves for the next run of the same version. It only saves tuples: a run with an
@@ -31,7 +32,7 @@ struct RunSetup {
   // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline, and
   // had no packets.
   std::vector<Layout> layouts;
-  std::vector<bool> drained;  // By switch, or empty. What these do not report does not exist.
+  std::vector<bool> drained;  // By switch, or empty. These are not asked, and not counted.
   bool coarse = false;        // Admitted at coarser refinement.
   int64_t reservation = 0;    // Tuples. A coarse query that cannot finish may stop at these.
   // The node cannot afford a summary from every switch for all its queries at once.

@@ -178,6 +178,33 @@ TEST_F(QueryRunTest, AMissingSwitchIsNamedUnlessItIsDrained) {
   EXPECT_EQ(drained.drained, std::vector<std::string>{"s3"});
 }
 
+TEST_F(QueryRunTest, ADrainedSwitchIsNotCountedWhateverItSaw) {
+  Install("filter n > 1_000");
+  drained_.resize(kSwitches);
+  drained_[3] = true;
+  for (const bool partial : {false, true}) {
+    Count([](uint32_t) { return 200; });
+    if (partial) snapshots_[3]->MarkPartial();
+    const query::Result result = Answer().result;
+    EXPECT_TRUE(result.affected.empty());
+    EXPECT_EQ(result.rows,
+              (std::vector<query::Row>{{Prefix::V4(kVictim), int64_t{200} * (kSwitches - 1)}}));
+    EXPECT_EQ(result.drained, std::vector<std::string>{"s3"});
+  }
+}
+
+TEST_F(QueryRunTest, ASwitchThatIsNoMemberIsNeitherCountedNorNamed) {
+  Install("filter n > 1_000");
+  Count([](uint32_t) { return 200; });
+  layout_.outsiders = {false, true, true};
+  snapshots_[1].reset();
+  const query::Result result = Answer().result;
+  EXPECT_TRUE(result.affected.empty());
+  EXPECT_TRUE(result.drained.empty());
+  EXPECT_EQ(result.rows,
+            (std::vector<query::Row>{{Prefix::V4(kVictim), int64_t{200} * (kSwitches - 2)}}));
+}
+
 TEST_F(QueryRunTest, AShortBudgetIsKeptAndAdmitted) {
   Install("filter n > 3");
   Count([](uint32_t) { return 0; });

@@ -37,12 +37,17 @@ void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
   Take(switch_index, ask, answer);
 }
 
+bool Reader::IsLeftOut(uint32_t s) const {
+  const auto lists = [s](const std::vector<bool>& some) { return s < some.size() && some[s]; };
+  const RunSetup& run = *setup_.run;
+  return lists(run.drained) || lists(run.layouts[run.window - setup_.window].outsiders);
+}
+
 void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable) {
   askable_.clear();
   for (uint32_t s = 0; s < switches(); ++s) {
-    // Whatever part of the window a drained switch saw is all the traffic that it has.
-    absent_[s] = silent[s] || states_[s] == State::kUnknown ||
-                 (states_[s] == State::kPartial && !IsDrained(s));
+    absent_[s] =
+        silent[s] || states_[s] == State::kUnknown || states_[s] == State::kPartial || IsLeftOut(s);
     if (!absent_[s] && !unreachable[s] && !lost_[s]) askable_.push_back(s);
   }
 }
@@ -50,7 +55,7 @@ void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& 
 std::vector<uint32_t> Reader::Missing() const {
   std::vector<uint32_t> missing;
   for (uint32_t s = 0; s < switches(); ++s) {
-    if (absent_[s] && !IsDrained(s)) missing.push_back(s);
+    if (absent_[s] && !IsLeftOut(s)) missing.push_back(s);
   }
   return missing;
 }

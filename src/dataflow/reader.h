@@ -65,6 +65,12 @@ struct ReaderHints {
   };
   std::vector<AtSwitch> switches;
   int64_t top_threshold = 0;
+
+  // Blank for a switch that has joined since.
+  const AtSwitch& At(uint32_t s) const {
+    static const AtSwitch kBlank;
+    return s < switches.size() ? switches[s] : kBlank;
+  }
 };
 
 class Hints {
@@ -140,9 +146,8 @@ class Reader {
   std::vector<std::optional<Summary>> summaries_;
 
  private:
-  bool IsDrained(uint32_t s) const {
-    return s < setup_.run->drained.size() && setup_.run->drained[s];
-  }
+  // Whether it is drained, or was no member in this window.
+  bool IsLeftOut(uint32_t s) const;
 
   std::vector<std::optional<pipeline::Section::State>> states_;
   std::vector<bool> lost_;  // The switch no longer has the snapshot that it first answered from.

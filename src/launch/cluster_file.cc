@@ -263,6 +263,13 @@ Topology ClusterFile::MakeTopology() const {
   return needlepoint::MakeTopology(config, names);
 }
 
+planning::Members ClusterFile::MakeMembers() const {
+  planning::Members members{MakeTopology()};
+  for (const SwitchEntry& node : switches) members.switches.push_back({node.address.ToString()});
+  for (const net::Address& address : streams) members.streams.push_back({address.ToString()});
+  return members;
+}
+
 std::vector<net::Address> ClusterFile::ApiAddresses() const {
   std::vector<net::Address> addresses;
   for (const PlannerEntry& node : planners) addresses.push_back(node.api);

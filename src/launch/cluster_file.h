@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "launch/inputs.h"
 #include "net/address.h"
+#include "planning/members.h"
 #include "store/etcd_server.h"
 
 namespace needlepoint::launch {
@@ -54,6 +55,7 @@ struct ClusterFile {
 
   absl::Status Validate() const;
   Topology MakeTopology() const;
+  planning::Members MakeMembers() const;
   std::vector<net::Address> ApiAddresses() const;
   std::vector<net::Address> StoreAddresses() const;
   store::EtcdOptions EtcdOptionsOf(size_t member, std::filesystem::path folder) const;

@@ -47,14 +47,14 @@ std::vector<std::string> Notes(const planning::Decision& decision, planning::Ver
 // Succeeds also if another process has started the cluster meanwhile.
 absl::Status Commit(Participant& self, planning::Decision decision) {
   net::EventLoop& loop = self.loop();
-  const Topology topology = self.cluster().MakeTopology();
+  decision.plan.members = self.cluster().MakeMembers();
   while (true) {
     StartRecord start = ChooseStart(self.cluster(), net::WallNow());
     start.refusals = Notes(decision, planning::Verdict::Kind::kRefused);
     start.coarse = Notes(decision, planning::Verdict::Kind::kCoarse);
     MoveTo(decision.plan, start.first_window);
     store::Publication publication = store::PreparePlan(
-        decision.plan, store::MakeCatalog(decision.plan, topology), nullptr, loop.Random());
+        decision.plan, store::MakeCatalog(decision.plan), nullptr, loop.Random());
     publication.commit.then.push_back(PutStart(start));
     const auto published = loop.Await<absl::StatusOr<store::TxnResult>>(
         [&](auto done) { store::Publish(self.store(), std::move(publication), done); });

@@ -109,7 +109,7 @@ absl::StatusOr<net::Cluster> Participant::AwaitCluster() {
   NP_ASSIGN_OR_RETURN(start_, AwaitStart(loop_, store_));
   loop_.SetClock(start_.ClockOf(cluster_));
   return net::Cluster{cluster_.config, cluster_.MakeTopology(), start_.TimelineOf(cluster_),
-                      cluster_.speed == 0};
+                      cluster_.speed == 0, cluster_.MakeMembers()};
 }
 
 }  // namespace needlepoint::launch

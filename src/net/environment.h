@@ -5,6 +5,7 @@
 
 #include "config/config.h"
 #include "messages/messages.h"
+#include "planning/members.h"
 
 namespace needlepoint::net {
 
@@ -15,6 +16,8 @@ struct Cluster {
   Timeline timeline;
   // Under a conductor (messages::Proceed), Now is the wall clock and says nothing about windows.
   bool unpaced = false;
+  // Those of the cluster file, for plans from before plans named their members.
+  std::optional<planning::Members> listed;
 };
 
 // Callbacks run one at a time on the role's thread, never from inside the call that set them up,

@@ -40,8 +40,10 @@ absl::StatusOr<Plan> PlanAll(planning::Planner& planner, const std::vector<Catal
 }
 
 // The part of `all` that the catalog lists, with its versions and windows.
-Plan Select(const Plan& all, const Catalog& catalog, const Topology& topology) {
-  Plan plan{.program = all.program, .thrift = all.thrift};
+Plan Select(const Plan& all, const Catalog& catalog) {
+  Plan plan = all;
+  plan.queries.clear();
+  plan.members = catalog.members.value_or(all.members);
   for (const Catalog::Query& listed : catalog.queries) {
     PlannedQuery& query = plan.queries.emplace_back(
         *std::ranges::find(all.queries, listed.text, &PlannedQuery::text));
@@ -54,7 +56,7 @@ Plan Select(const Plan& all, const Catalog& catalog, const Topology& topology) {
     query.expires = listed.last_window != kNever && std::ranges::none_of(catalog.queries, replaces);
   }
   for (const std::string& name : catalog.drained) {
-    if (const auto index = FindSwitch(topology, name)) plan.drained.push_back(*index);
+    if (const auto index = FindSwitch(plan.members.topology, name)) plan.drained.push_back(*index);
   }
   return plan;
 }
@@ -83,6 +85,7 @@ void Rebuilder::ReadCatalogs() {
   store::LoadCatalog(context_.store, heads_[catalogs_.size()],
                      [this](absl::StatusOr<Catalog> catalog) {
                        if (!catalog.ok()) return Stop(catalog.status(), kBeat);
+                       if (!catalog->members) catalog->members = context_.cluster.listed;
                        catalogs_.push_back(*std::move(catalog));
                        ReadCatalogs();
                      });
@@ -90,13 +93,13 @@ void Rebuilder::ReadCatalogs() {
 
 void Rebuilder::Compile() {
   using Publications = absl::StatusOr<std::vector<store::Publication>>;
-  const auto work = [planner = context_.planner, topology = context_.cluster.topology,
-                     heads = heads_, catalogs = catalogs_, secret = context_.environment.Random(),
+  const auto work = [planner = context_.planner, heads = heads_, catalogs = catalogs_,
+                     secret = context_.environment.Random(),
                      id = context_.environment.Random()]() -> Publications {
     NP_ASSIGN_OR_RETURN(const Plan all, PlanAll(*planner, catalogs, secret));
     std::vector<store::Publication> publications;
     for (size_t i = 0; i < heads.size(); ++i) {
-      const Plan plan = planner->Admit(Select(all, catalogs[i], topology), {}, heads[i].from).plan;
+      const Plan plan = planner->Admit(Select(all, catalogs[i]), {}, heads[i].from).plan;
       publications.push_back(store::PrepareRewrite(plan, catalogs[i], heads[i], id));
     }
     return publications;

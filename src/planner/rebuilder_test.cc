@@ -43,8 +43,8 @@ class RebuilderTest : public PlannersTest {
         store::LoadPlan(store_, environment_, head, store::PlanParts::kWithCatalog, done);
       });
       if (!stored.ok()) continue;
-      catalogs[head.from] = store::FormatCatalog(
-          store::MakeCatalog(*stored->plan, cluster_.topology, stored->catalog.last_versions));
+      catalogs[head.from] =
+          store::FormatCatalog(store::MakeCatalog(*stored->plan, stored->catalog.last_versions));
     }
     return catalogs;
   }

@@ -58,12 +58,16 @@ planning::Decision Decide(planning::Planner& planner, const Plan& plan,
   return decision;
 }
 
-std::vector<uint32_t> Drained(const Plan& plan, const std::vector<Request>& requests,
-                              const Topology& topology) {
+std::vector<uint32_t> Drained(const Plan& plan, const std::vector<Request>& requests) {
+  const Topology& topology = plan.members.topology;
   std::set<uint32_t> drained(plan.drained.begin(), plan.drained.end());
   for (const Request& request : requests) {
-    for (const std::string& name : request.drain) drained.insert(*FindSwitch(topology, name));
-    for (const std::string& name : request.undrain) drained.erase(*FindSwitch(topology, name));
+    for (const std::string& name : request.drain) {
+      if (const auto id = FindSwitch(topology, name)) drained.insert(*id);
+    }
+    for (const std::string& name : request.undrain) {
+      if (const auto id = FindSwitch(topology, name)) drained.erase(*id);
+    }
   }
   return {drained.begin(), drained.end()};
 }
@@ -84,9 +88,9 @@ void SkipWarmUp(planning::Decision& decision, Window first_window) {
 }
 
 // Queries that expire get fresh names, which would pile up if they were remembered for good.
-store::Catalog NextCatalog(const Plan& plan, const Topology& topology, const Snapshot& base,
+store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
                            const std::vector<Change>& changes) {
-  store::Catalog catalog = store::MakeCatalog(plan, topology, base.catalog.last_versions);
+  store::Catalog catalog = store::MakeCatalog(plan, base.catalog.last_versions);
   std::set<std::string> standing;
   for (const Change& change : changes) {
     if (change.query && change.windows == 0) standing.insert(change.name);
@@ -129,7 +133,7 @@ int Lookback(const Request& request) {
   return lookback;
 }
 
-Revision Revise(planning::Planner& planner, const Topology& topology, const Snapshot& base,
+Revision Revise(planning::Planner& planner, const Snapshot& base,
                 const std::vector<Request>& requests, Window from, bool opening) {
   std::vector<Change> changes;
   std::vector<size_t> ends;
@@ -139,7 +143,7 @@ Revision Revise(planning::Planner& planner, const Topology& topology, const Snap
   }
   planning::Decision decision = Decide(planner, *base.plan, changes, from);
   decision.plan.from = from;
-  decision.plan.drained = Drained(*base.plan, requests, topology);
+  decision.plan.drained = Drained(*base.plan, requests);
   if (opening && requests[0].window) SkipWarmUp(decision, std::max(from, *requests[0].window));
 
   Revision revision{.answers = std::vector<Answer>(requests.size(), {from})};
@@ -156,14 +160,14 @@ Revision Revise(planning::Planner& planner, const Topology& topology, const Snap
     answer.explanations.push_back(query ? planner.Explain(decision.plan, *query) : "");
   }
   if (changed && !requests[0].dry_run) {
-    revision.catalog = NextCatalog(decision.plan, topology, base, changes);
+    revision.catalog = NextCatalog(decision.plan, base, changes);
     revision.plan = std::move(decision.plan);
   }
   return revision;
 }
 
-Revision Rebase(planning::Planner& planner, const Topology& topology, const Snapshot& base,
-                Plan layout, Window from) {
+Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, Window from) {
+  if (wire::Encode(layout.members) != wire::Encode(base.plan->members)) return {};
   const Versions wanted = VersionsFrom(*base.plan, from);
   CopyWindows(wanted, from, layout);
   layout.from = std::min(layout.from, from);
@@ -190,7 +194,7 @@ Revision Rebase(planning::Planner& planner, const Topology& topology, const Snap
       return {};
     }
   }
-  store::Catalog catalog = NextCatalog(plan, topology, base, {});
+  store::Catalog catalog = NextCatalog(plan, base, {});
   return {std::move(plan), std::move(catalog)};
 }
 

@@ -23,12 +23,12 @@ int Lookback(const Request& request);
 
 // The requests are valid, and no two name the same query. `opening` says that nothing came before
 // `from`, so that `previous` needs no warming up.
-Revision Revise(planning::Planner& planner, const Topology& topology, const Snapshot& base,
+Revision Revise(planning::Planner& planner, const Snapshot& base,
                 const std::vector<Request>& requests, Window from, bool opening);
 
 // Carries a new layout of an older plan's queries over to those of `base`. Gives no plan if a query
 // that was added meanwhile would fare worse under it.
-Revision Rebase(planning::Planner& planner, const Topology& topology, const Snapshot& base,
-                planning::Plan layout, Window from);
+Revision Rebase(planning::Planner& planner, const Snapshot& base, planning::Plan layout,
+                Window from);
 
 }  // namespace needlepoint::planner

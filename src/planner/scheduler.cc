@@ -125,13 +125,13 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
   if (!from.ok()) return FailBatch(from.status());
   std::vector<Request> requests;
   for (const Job& job : batch_) requests.push_back(job.request);
-  const auto work = [planner = context_.planner, topology = context_.cluster.topology, base,
-                     requests = std::move(requests), layout = batch_[0].layout, from = *from,
-                     opening = IsOpening(*from), id = context_.environment.Random()] {
+  const auto work = [planner = context_.planner, base, requests = std::move(requests),
+                     layout = batch_[0].layout, from = *from, opening = IsOpening(*from),
+                     id = context_.environment.Random()] {
     auto prepared = std::make_shared<Prepared>();
     Revision& revision = prepared->revision;
-    revision = layout ? Rebase(*planner, topology, *base, *layout, from)
-                      : Revise(*planner, topology, *base, requests, from, opening);
+    revision = layout ? Rebase(*planner, *base, *layout, from)
+                      : Revise(*planner, *base, requests, from, opening);
     prepared->publication = revision.plan
                                 ? store::PreparePlan(*revision.plan, revision.catalog, &base->head,
                                                      id, base->plan.get())

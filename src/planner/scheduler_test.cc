@@ -215,8 +215,7 @@ TEST_F(SchedulerTest, ALayoutOfAnOlderPlanTakesOnTheChangesMadeSince) {
                       .drain = {"ams-1"}})
                   .ok());
   const SharedSnapshot base = Latest();
-  const Revision revision =
-      Rebase(*TestPlanner(cluster_), cluster_.topology, *base, layout, base->head.from + 1);
+  const Revision revision = Rebase(*TestPlanner(cluster_), *base, layout, base->head.from + 1);
   ASSERT_TRUE(revision.plan);
   EXPECT_THAT(Standing(revision.catalog), ElementsAre("fresh@1", "kept@1", "replaced@2"));
   EXPECT_EQ(revision.plan->drained, base->plan->drained);

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "dataflow/split_query.h"
+#include "planning/members.h"
 #include "planning/tap.h"
 
 namespace needlepoint::planning {
@@ -42,8 +43,9 @@ struct Plan {
   Window from = 0;  // In force until the next plan's.
   pipeline::Program program;
   std::vector<PlannedQuery> queries;
-  std::vector<uint32_t> drained;  // Switches.
+  std::vector<uint32_t> drained;  // Switches whose packets results leave out.
   uint8_t thrift = 0;             // Each step cuts what taps get beyond their needs; see layout.h.
+  Members members;
 };
 
 }  // namespace needlepoint::planning

@@ -77,6 +77,7 @@ class TrainedPlanner : public Planner {
 
   Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
     Decision decision{.plan = {.from = from, .program = {.secret = secret}}};
+    decision.plan.members = FirstMembers(network_.topology, network_.config.stream_nodes);
     std::vector<PlannedQuery>& running = decision.plan.queries;
     std::vector<Candidates> candidates(queries.size());
     ForEach(queries.size(), [&](size_t i) {

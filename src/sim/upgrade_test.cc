@@ -1,5 +1,5 @@
 // Starts today's roles on what an earlier release left in etcd. tools/record_store.py made the
-// recording, with that release's program: never make it again with a later one.
+// recordings, each with that release's program: never make one again with a later one.
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
@@ -27,8 +27,8 @@ std::string Bytes(const std::string& base64) {
   return bytes;
 }
 
-// The parameter: whether to treat the plans as being of another layout, even while they are not.
-class Upgrade : public testing::TestWithParam<bool> {
+// The parameter names the recording.
+class Upgrade : public testing::TestWithParam<std::string> {
  protected:
   Upgrade() {
     spdlog::set_level(spdlog::level::off);
@@ -37,13 +37,8 @@ class Upgrade : public testing::TestWithParam<bool> {
     cluster.topology = MakeTopology(cluster.config, recording_["switches"]);
     cluster.timeline.stretches = {{first_, kNever}};
     for (const json& recorded : recording_["entries"]) {
-      store::Entry entry{Bytes(recorded["key"]), Bytes(recorded["value"]), recorded["modified"]};
-      if (GetParam() && entry.key.starts_with(store::PlanHeads().first)) {
-        json head = json::parse(entry.value);
-        head["layout"] = store::PlanLayout() + 1;
-        entry.value = head.dump();
-      }
-      workload_.stored.push_back(std::move(entry));
+      workload_.stored.push_back(
+          {Bytes(recorded["key"]), Bytes(recorded["value"]), recorded["modified"]});
     }
     const Packet syn = MakeTcp({Prefix::V4(0xc6120001), Prefix::V4(0x0a000001), 40'000, 80}, 0x02);
     for (Window window = kFirstWindow; window <= kEnd; ++window) {
@@ -87,8 +82,8 @@ class Upgrade : public testing::TestWithParam<bool> {
         .verdicts.at(0);
   }
 
-  const json recording_ =
-      json::parse(std::ifstream(NEEDLEPOINT_SOURCE_DIR "/src/sim/testdata/store-0.1.0.json"));
+  const json recording_ = json::parse(
+      std::ifstream(NEEDLEPOINT_SOURCE_DIR "/src/sim/testdata/store-" + GetParam() + ".json"));
   const Window first_ = recording_["first_window"];
   Workload workload_;
   std::optional<World> world_;
@@ -152,8 +147,7 @@ TEST_P(Upgrade, TheClusterKeepsItsFirstWindow) {
   EXPECT_EQ(launch::ReadStart(loop, store).value().value().first_window, first_);
 }
 
-INSTANTIATE_TEST_SUITE_P(Plans, Upgrade, testing::Bool(),
-                         [](const auto& info) { return info.param ? "Foreign" : "AsRecorded"; });
+INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8"));
 
 }  // namespace
 }  // namespace needlepoint::sim

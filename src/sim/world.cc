@@ -55,8 +55,8 @@ std::shared_ptr<planning::Planner> World::MakePlanner() const {
 void World::PublishFirstPlan() {
   const planning::Decision decision =
       MakePlanner()->Start(workload_.first_queries, kFirstWindow, dice_.Next());
-  const store::Publication publication = store::PreparePlan(
-      decision.plan, store::MakeCatalog(decision.plan, workload_.cluster.topology), nullptr, 0);
+  const store::Publication publication =
+      store::PreparePlan(decision.plan, store::MakeCatalog(decision.plan), nullptr, 0);
   for (const store::Txn& txn : publication.body) NP_CHECK(database_.Apply(txn).ok());
   NP_CHECK(database_.Apply(publication.commit).ok());
   for (size_t i = 0; i < decision.verdicts.size(); ++i) {

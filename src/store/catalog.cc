@@ -2,22 +2,50 @@
 
 #include "store/record.h"
 
+namespace needlepoint {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topology::Switch, name, site, core_ports)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topology, switches, sites)
+
+}  // namespace needlepoint
+
+namespace needlepoint::planning {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member::Term, first, last)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, address, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Members, topology, switches, streams)
+
+}  // namespace needlepoint::planning
+
 namespace needlepoint::store {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog::Query, name, version, text, first_window, last_window)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog, queries, last_versions, drained)
 
-Catalog MakeCatalog(const planning::Plan& plan, const Topology& topology,
-                    std::map<std::string, int64_t> last_versions) {
-  Catalog catalog{.last_versions = std::move(last_versions)};
+void to_json(nlohmann::json& json, const Catalog& catalog) {
+  json = {{"queries", catalog.queries},
+          {"last_versions", catalog.last_versions},
+          {"drained", catalog.drained}};
+  if (catalog.members) json["members"] = *catalog.members;
+}
+
+void from_json(const nlohmann::json& json, Catalog& catalog) {
+  json.at("queries").get_to(catalog.queries);
+  json.at("last_versions").get_to(catalog.last_versions);
+  json.at("drained").get_to(catalog.drained);
+  if (json.contains("members")) json.at("members").get_to(catalog.members.emplace());
+}
+
+Catalog MakeCatalog(const planning::Plan& plan, std::map<std::string, int64_t> last_versions) {
+  Catalog catalog{.last_versions = std::move(last_versions), .members = plan.members};
   for (const planning::PlannedQuery& query : plan.queries) {
     catalog.queries.push_back(
         {query.name, query.version, query.text, query.first_window, query.last_window});
     int64_t& last = catalog.last_versions[query.name];
     last = std::max(last, query.version);
   }
-  for (const uint32_t index : plan.drained)
-    catalog.drained.push_back(topology.switches[index].name);
+  for (const uint32_t index : plan.drained) {
+    catalog.drained.push_back(plan.members.topology.switches[index].name);
+  }
   return catalog;
 }
 

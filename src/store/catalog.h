@@ -25,12 +25,11 @@ struct Catalog {
   std::vector<Query> queries;
   std::map<std::string, int64_t> last_versions;  // The highest ever, also of removed queries.
   std::vector<std::string> drained;              // Switch names.
-  bool operator==(const Catalog&) const = default;
+  std::optional<planning::Members> members;      // None if an old release wrote it.
 };
 
 // The plan's queries, with the versions that `last_versions` remembers from earlier plans.
-Catalog MakeCatalog(const planning::Plan& plan, const Topology& topology,
-                    std::map<std::string, int64_t> last_versions = {});
+Catalog MakeCatalog(const planning::Plan& plan, std::map<std::string, int64_t> last_versions = {});
 
 std::string FormatCatalog(const Catalog& catalog);
 absl::StatusOr<Catalog> ParseCatalog(std::string_view text);

@@ -22,7 +22,7 @@ class PlanLogTest : public testing::Test {
 
   std::optional<PlanHead> Put(const planning::Plan& plan, const std::optional<PlanHead>& base,
                               const planning::Plan* base_plan = nullptr) {
-    Publication publication = PreparePlan(plan, MakeCatalog(plan, {}), base ? &*base : nullptr,
+    Publication publication = PreparePlan(plan, MakeCatalog(plan), base ? &*base : nullptr,
                                           environment_.Random(), base_plan);
     PlanHead head = publication.head;
     Publish(store_, std::move(publication), [&](absl::StatusOr<TxnResult> result) {
@@ -54,7 +54,7 @@ TEST_F(PlanLogTest, KeepsAPlanLargerThanATransaction) {
   const planning::Plan plan = PlanOf(10, text);
   const auto stored = Load(Put(plan, {}).value(), PlanParts::kWithCatalog);
   EXPECT_TRUE(wire::Encode(*stored.value().plan) == wire::Encode(plan));
-  EXPECT_TRUE(stored->catalog == MakeCatalog(plan, {}));
+  EXPECT_EQ(FormatCatalog(stored->catalog), FormatCatalog(MakeCatalog(plan)));
 }
 
 TEST_F(PlanLogTest, ANodeWithThePlanBeforeReadsOnlyASmallPatch) {
@@ -153,7 +153,7 @@ TEST(CatalogTest, ReadsFormatOne) {
   const Catalog expected{{{"q", 2, "query q { packets | reduce n = count() }", 10, kNever}},
                          {{"gone", 4}, {"q", 2}},
                          {"ams-1"}};
-  EXPECT_TRUE(catalog.value() == expected);
+  EXPECT_EQ(FormatCatalog(catalog.value()), FormatCatalog(expected));
 
   const auto head = ParsePlanHead(
       {.value = R"({"body":"plans/body/00000000000000000003-00000000000000ff/","catalog_bytes":3,)"

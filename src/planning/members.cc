@@ -1,0 +1,31 @@
+#include "planning/members.h"
+
+#include <algorithm>
+
+namespace needlepoint::planning {
+namespace {
+
+std::vector<uint32_t> Serving(const std::vector<Member>& members, Window window) {
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < members.size(); ++id) {
+    if (members[id].Serves(window)) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+bool Member::Serves(Window window) const {
+  return std::ranges::any_of(
+      terms, [window](const Term& term) { return term.first <= window && window <= term.last; });
+}
+
+std::vector<uint32_t> Members::SwitchesIn(Window window) const { return Serving(switches, window); }
+std::vector<uint32_t> Members::StreamsIn(Window window) const { return Serving(streams, window); }
+
+Members FirstMembers(const Topology& topology, int64_t stream_nodes) {
+  return {topology, std::vector<Member>(topology.switches.size()),
+          std::vector<Member>(stream_nodes)};
+}
+
+}  // namespace needlepoint::planning

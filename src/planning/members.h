@@ -1,0 +1,41 @@
+// The switches and stream nodes of a cluster, as a plan names them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "packet/packet.h"
+
+namespace needlepoint::planning {
+
+struct Member {
+  struct Term {
+    Window first = 0;
+    Window last = kNever;
+    bool operator==(const Term&) const = default;
+  };
+  std::string address;                 // "host:port"
+  std::vector<Term> terms = {Term{}};  // The windows in which it belongs to the cluster, in order.
+
+  bool Serves(Window window) const;
+  bool IsRemoved() const { return terms.empty() || terms.back().last != kNever; }
+  bool operator==(const Member&) const = default;
+};
+
+// A member's id is its index. The lists only grow, and a removed member keeps its place, so an id
+// means the same in every plan. A plan also knows who served in the windows before it.
+struct Members {
+  Topology topology;  // The switches' names and sites.
+  std::vector<Member> switches;
+  std::vector<Member> streams;
+
+  // The ids of those that serve in the window, in order.
+  std::vector<uint32_t> SwitchesIn(Window window) const;
+  std::vector<uint32_t> StreamsIn(Window window) const;
+};
+
+// With no addresses.
+Members FirstMembers(const Topology& topology, int64_t stream_nodes);
+
+}  // namespace needlepoint::planning

@@ -1,4 +1,4 @@
-"""Webhooks over HTTPS, against receivers on loopback."""
+"""Webhooks, against receivers on loopback."""
 
 import http.server
 import json
@@ -6,6 +6,7 @@ import os
 import ssl
 import threading
 import unittest
+from typing import Any
 from unittest import mock
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
@@ -74,6 +75,32 @@ class HttpsWebhookTest(ClusterTestCase):
         self.assertEqual(misnamed.calls + untrusted.calls, [])
         # The URLs in it are secrets.
         self.assertEqual((self.dir / "cluster.toml").stat().st_mode & 0o077, 0)
+
+
+class ReplayTest(ClusterTestCase):
+    def replay(self, windows: int) -> list[tuple[str, str, Any]]:
+        """The posts of a query whose only alert starts in the first window."""
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Pager))
+        calls: list[tuple[str, str, Any]] = []
+        vars(server)["calls"] = calls
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        url = f"http://token@127.0.0.1:{server.server_port}/"
+        alerts = f'[alerts]\nwebhooks = ["{url}one"]\nbatch_webhooks = ["{url}many"]\n'
+        self.succeed(
+            *("run", "--scenario", DEMO, "--windows", windows),
+            *("--queries", self.write("q.npq", "query any { packets | reduce n = count() }")),
+            *("--config", self.write("config.toml", alerts)),
+        )
+        return calls
+
+    def test_a_short_replay_posts_every_event_before_it_ends(self) -> None:
+        calls = self.replay(1)
+        single = [event for path, _, event in calls if path == "/one"]
+        batched = [event for path, _, events in calls if path == "/many" for event in events]
+        self.assertIn(("any", "start"), [(event["query"], event["event"]) for event in single])
+        self.assertCountEqual(single, batched)
+        self.assertEqual({login for _, login, _ in calls}, {"Basic dG9rZW46"})  # "token:"
 
 
 if __name__ == "__main__":

@@ -19,6 +19,10 @@ inline constexpr int64_t kRequestBurst = 1'000;
 inline constexpr int64_t kMaxExpiringWindows = 1'200;
 inline constexpr size_t kMaxMetricRowsPerQuery = 10;
 
+inline constexpr size_t kMaxBatchEvents = 500;  // In one post to a webhook that takes batches.
+inline constexpr size_t kMaxBatchBytes = 1 << 20;
+inline constexpr size_t kMaxUnsavedEvents = 1'000;  // What a planner's crash can have posted again.
+
 // From a window's close; after that its results are late.
 inline constexpr int kDeadlineWindows = 2;
 
@@ -26,6 +30,7 @@ inline constexpr Nanos kIdleTimeout = 30 * kSecond;  // To send a request, or to
 inline constexpr Nanos kHeartbeatInterval = 250 * kMillisecond;
 
 static_assert(kMaxBodyBytes >= 2 * query::kMaxSourceBytes, "JSON escapes take room");
+static_assert(kMaxBatchEvents <= kMaxUnsavedEvents);
 static_assert(kMaxBodyBytes < kMaxBytesInAllBodies && kMaxStreams < kMaxConnections);
 
 }  // namespace needlepoint::api

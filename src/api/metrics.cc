@@ -155,6 +155,8 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   if (snapshot != nullptr) {
     AddSwitches(out, node.context().cluster, results, *snapshot);
     AddQueries(out, node, results, *snapshot->plan);
+    out.Add("queries_failed", "Stored queries that no longer compile or fit.",
+            snapshot->catalog.failed.size());
   }
   if (alerts != nullptr) {
     int64_t firing = 0;

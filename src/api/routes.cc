@@ -136,6 +136,9 @@ void Routes::Queries(const Call& /*call*/, const Respond& respond) {
 
 void Routes::Query(const Call& call, const Respond& respond) {
   const auto answer = [this, respond, name = call.Parameter("name")](SharedSnapshot snapshot) {
+    if (const auto& failed = snapshot->catalog.failed; failed.contains(name)) {
+      return respond(Reply::Of(FailedJson(name, failed.at(name))));
+    }
     const auto live = LiveQueries(*snapshot->plan, node_.calendar().Current());
     if (!live.contains(name)) {
       std::vector<std::string> names;

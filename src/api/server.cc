@@ -1,7 +1,5 @@
 #include "api/server.h"
 
-#include <set>
-
 #include "net/credentials.h"
 
 namespace needlepoint::api {
@@ -19,8 +17,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
   }
   Gate gate(tls != nullptr, std::move(tokens));
   auto server = std::make_unique<Server>();
-  const std::vector<std::string>& urls = node.context().cluster.config.webhooks;
-  for (const std::string& url : std::set(urls.begin(), urls.end())) {
+  for (const std::string& url : planner::WebhookUrls(node.context().cluster.config)) {
     NP_ASSIGN_OR_RETURN(server->webhooks_.emplace_back(), Webhook::Create(io, node, url));
   }
   HttpServer::Handlers handlers{

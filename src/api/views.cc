@@ -66,6 +66,10 @@ std::map<std::string, const PlannedQuery*> LiveQueries(const planning::Plan& pla
   return live;
 }
 
+Json FailedJson(const std::string& name, const store::Catalog::Failed& query) {
+  return {{"name", name}, {"version", query.version}, {"failure", query.why}, {"text", query.text}};
+}
+
 Json TimelineJson(const ResultBoard& results) {
   const Window first = results.window - planner::kUsageHistoryWindows + 1;
   Json list = Json::array();
@@ -84,28 +88,30 @@ Json TimelineJson(const ResultBoard& results) {
 Json Views::Status() const {
   const auto live = LiveQueries(plan_, node_.calendar().Current());
   const auto coarse = std::ranges::count_if(live, [](const auto& q) { return q.second->coarse; });
-  return {{"window", node_.calendar().Current()},
-          {"window_seconds", ToSeconds(config().window_length)},
-          {"retention_seconds", ToSeconds(config().retention)},
-          {"planner",
-           {{"id", node_.context().index},
-            {"leading", node_.leadership().Leading()},
-            {"store_reachable", node_.leadership().StoreReachable()}}},
-          {"plan", {{"from", plan_.from}, {"sequence", snapshot_.head.sequence}}},
-          {"queries", {{"running", live.size()}, {"coarse", coarse}}},
-          {"results",
-           {{"window", results_.window},
-            {"exact", results_.exact},
-            {"degraded", results_.degraded},
-            {"late", results_.late},
-            {"delay_seconds_p50", ToSeconds(results_.DelayQuantile(0.5))},
-            {"delay_seconds_p99", ToSeconds(results_.DelayQuantile(0.99))}}},
-          {"switches",
-           {{"count", node_.context().cluster.topology.switches.size()},
-            {"missing", results_.MissingSwitches()},
-            {"drained", snapshot_.catalog.drained}}},
-          {"budget_tuples_per_second", config().budget},
-          {"stream_nodes", StreamNodes()}};
+  return {
+      {"window", node_.calendar().Current()},
+      {"window_seconds", ToSeconds(config().window_length)},
+      {"retention_seconds", ToSeconds(config().retention)},
+      {"planner",
+       {{"id", node_.context().index},
+        {"leading", node_.leadership().Leading()},
+        {"store_reachable", node_.leadership().StoreReachable()}}},
+      {"plan", {{"from", plan_.from}, {"sequence", snapshot_.head.sequence}}},
+      {"queries",
+       {{"running", live.size()}, {"coarse", coarse}, {"failed", snapshot_.catalog.failed.size()}}},
+      {"results",
+       {{"window", results_.window},
+        {"exact", results_.exact},
+        {"degraded", results_.degraded},
+        {"late", results_.late},
+        {"delay_seconds_p50", ToSeconds(results_.DelayQuantile(0.5))},
+        {"delay_seconds_p99", ToSeconds(results_.DelayQuantile(0.99))}}},
+      {"switches",
+       {{"count", node_.context().cluster.topology.switches.size()},
+        {"missing", results_.MissingSwitches()},
+        {"drained", snapshot_.catalog.drained}}},
+      {"budget_tuples_per_second", config().budget},
+      {"stream_nodes", StreamNodes()}};
 }
 
 Json Views::StreamNodes() const {
@@ -170,7 +176,10 @@ Json Views::Queries() const {
   for (const auto& [name, query] : LiveQueries(plan_, node_.calendar().Current())) {
     list.push_back(Summary(*query));
   }
-  return {{"queries", std::move(list)}};
+  Json failed = Json::array();
+  for (const auto& [name, query] : snapshot_.catalog.failed)
+    failed.push_back(FailedJson(name, query));
+  return {{"queries", std::move(list)}, {"failed", std::move(failed)}};
 }
 
 const planner::UsageBoard::Query* Views::UsageOf(const PlannedQuery& query) const {

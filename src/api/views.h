@@ -10,6 +10,8 @@ namespace needlepoint::api {
 std::map<std::string, const planning::PlannedQuery*> LiveQueries(const planning::Plan& plan,
                                                                  Window now);
 
+Json FailedJson(const std::string& name, const store::Catalog::Failed& query);
+
 // A letter for each recent window of each query, so that thousands of queries stay cheap to poll.
 Json TimelineJson(const ResultBoard& results);
 

@@ -5,8 +5,7 @@
 
 #include <boost/url/parse.hpp>
 
-#include "base/hash.h"
-#include "store/keys.h"
+#include "api/limits.h"
 
 namespace needlepoint::api {
 namespace {
@@ -33,7 +32,7 @@ net::Tls PublicTls() {
 
 }  // namespace
 
-// URLs often hold secrets, so messages and store keys leave them out.
+// URLs often hold secrets, so messages leave them out.
 absl::StatusOr<std::unique_ptr<Webhook>> Webhook::Create(net::asio::io_context& io,
                                                          planner::PlannerNode& node,
                                                          const std::string& url) {
@@ -41,7 +40,7 @@ absl::StatusOr<std::unique_ptr<Webhook>> Webhook::Create(net::asio::io_context& 
   const bool secure = parsed && parsed->scheme_id() == boost::urls::scheme::https;
   if (!parsed || parsed->host_address().empty() || (parsed->has_port() && !parsed->port_number()) ||
       (!secure && parsed->scheme_id() != boost::urls::scheme::http)) {
-    return BadInput("each of alerts.webhooks must be an http:// or https:// URL");
+    return BadInput("each webhook must be an http:// or https:// URL");
   }
   const uint16_t port = parsed->has_port() ? parsed->port_number() : secure ? 443 : 80;
   net::HttpRequest request{.target = std::string(parsed->encoded_target()),
@@ -50,25 +49,32 @@ absl::StatusOr<std::unique_ptr<Webhook>> Webhook::Create(net::asio::io_context& 
   request.headers.emplace_back("Host", std::string(parsed->encoded_host_and_port()));
   if (!request.target.starts_with('/')) request.target.insert(0, "/");
   if (parsed->has_userinfo()) {
-    request.headers.emplace_back("Authorization",
-                                 "Basic " + absl::Base64Escape(parsed->userinfo()));
+    request.headers.emplace_back(
+        "Authorization", "Basic " + absl::Base64Escape(parsed->user() + ':' + parsed->password()));
   }
   return std::make_unique<Webhook>(
-      node, fmt::format("webhooks/{:016x}", HashBytes(url)),
+      node, url,
       net::HttpClient(io, {parsed->host_address(), port}, secure ? PublicTls() : nullptr),
       std::move(request));
 }
 
+Webhook::Webhook(planner::PlannerNode& node, const std::string& url, net::HttpClient client,
+                 net::HttpRequest request)
+    : node_(node),
+      batched_(std::ranges::count(node.context().cluster.config.batch_webhooks, url) > 0),
+      cursor_(node.context(), url,
+              [this] {
+                if (std::exchange(awaits_cursor_, false)) Pump();
+              }),
+      client_(std::move(client)),
+      request_(std::move(request)),
+      batch_events_(batched_ ? kMaxBatchEvents : 1) {}
+
 void Webhook::Start() {
   if (!node_.leadership().Leading()) return Restart();
-  node_.context().store.Run(
-      {.then = {store::Get({cursor_key_})}}, [this](absl::StatusOr<store::TxnResult> read) {
-        if (!read.ok()) return Restart();
-        const std::vector<store::Entry>& found = read->entries[0];
-        cursor_revision_ = found.empty() ? 0 : found[0].modified;
-        const auto position = Position::Parse(found.empty() ? "" : found[0].value);
-        Subscribe(position.ok() ? std::optional(*position) : std::nullopt);
-      });
+  cursor_.Load([this](absl::StatusOr<std::optional<Position>> position) {
+    position.ok() ? Subscribe(*std::move(position)) : Restart();
+  });
 }
 
 void Webhook::Subscribe(std::optional<Position> position) {
@@ -82,27 +88,48 @@ void Webhook::Subscribe(std::optional<Position> position) {
                        }
                        if (!subscription.ok()) return Restart();
                        subscription_ = *std::move(subscription);
+                       saved_ = subscription_->position();
                        Pump();
                      });
 }
 
 void Webhook::Pump() {
-  if (!node_.leadership().Leading()) return Restart();
-  if (!pending_.empty()) {
-    request_.body = pending_.front().line();
-    client_.Send(request_, kPatience, [this](const auto& response) { Posted(response); });
-    return;
-  }
-  if (subscription_->position().Oldest() > saved_oldest_) return Save(subscription_->position());
+  if (!node_.leadership().Leading() || cursor_.lost()) return Restart();
+  if (pending_.empty()) return ReadPage();
+  awaits_cursor_ = cursor_.unsaved() + batch_events_ > kMaxUnsavedEvents;
+  if (!awaits_cursor_) Post();
+}
+
+void Webhook::ReadPage() {
+  const Position& at = subscription_->position();
+  if (at.Oldest() > saved_.Oldest() || at.EndsPassOf(saved_)) cursor_.Advance(saved_ = at, 0);
   subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
     if (!page.ok()) return Restart();
-    pending_.assign(page->begin(), page->end());
+    pending_.assign(std::make_move_iterator(page->begin()), std::make_move_iterator(page->end()));
     Pump();
   });
 }
 
-void Webhook::Posted(const absl::StatusOr<net::HttpResponse>& response) {
+void Webhook::Post() {
+  net::HttpRequest request = request_;
+  size_t events = 0;
+  for (const size_t most = std::min(batch_events_, pending_.size()); events < most; ++events) {
+    const std::string& line = pending_[events].line();
+    if (events > 0 && request.body.size() + line.size() > kMaxBatchBytes) break;
+    if (batched_) request.body += events == 0 ? '[' : ',';
+    request.body += line;
+  }
+  if (batched_) request.body += ']';
+  client_.Send(std::move(request), kPatience,
+               [this, events](const auto& response) { Posted(events, response); });
+}
+
+void Webhook::Posted(size_t events, const absl::StatusOr<net::HttpResponse>& response) {
   const int status = response.ok() ? response->status : 0;
+  if (Rejects(status) && events > 1) {
+    batch_events_ = events / 2;
+    return Pump();
+  }
   if (status / 100 != 2) {
     const bool give_up = ++failures_ >= kMaxRejections && Rejects(status);
     spdlog::warn("the webhook at {} failed ({}); {}", client_.address().ToString(),
@@ -114,27 +141,17 @@ void Webhook::Posted(const absl::StatusOr<net::HttpResponse>& response) {
     }
   }
   failures_ = 0;
-  const Position after = pending_.front().after;
-  pending_.pop_front();
-  Save(after);
-}
-
-// The condition stops a planner that has lost the lead without knowing it.
-void Webhook::Save(const Position& position) {
-  saved_oldest_ = position.Oldest();
-  node_.context().store.Run({.conditions = {{.range = {cursor_key_}, .revision = cursor_revision_}},
-                             .then = {store::Put(cursor_key_, position.ToString())}},
-                            [this](absl::StatusOr<store::TxnResult> result) {
-                              if (!result.ok() || !result->succeeded) return Restart();
-                              cursor_revision_ = result->revision;
-                              Pump();
-                            });
+  if (batched_) batch_events_ = std::min(2 * batch_events_, kMaxBatchEvents);
+  saved_ = std::move(pending_[events - 1].after);
+  pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(events));
+  cursor_.Advance(saved_, events);
+  Pump();
 }
 
 void Webhook::Restart() {
   subscription_.reset();
   pending_.clear();
-  node_.context().environment.After(planner::kBeat, [this] { Start(); });
+  node_.context().environment.After(planner::kRetryDelay, [this] { Start(); });
 }
 
 }  // namespace needlepoint::api

@@ -6,42 +6,42 @@
 #include "net/http_client.h"
 #include "planner/planner_node.h"
 #include "planner/subscription.h"
+#include "planner/webhook_cursor.h"
 
 namespace needlepoint::api {
 
-// Its position is stored after the receiver has taken an event, so a planner's crash can repeat
-// one but never lose one. A receiver that is away holds up only its own events.
+// Its position is stored after the receiver has taken an event, so a planner's crash can repeat up
+// to kMaxUnsavedEvents but never lose one. A receiver that is away holds up only its own events.
 class Webhook {
  public:
   static absl::StatusOr<std::unique_ptr<Webhook>> Create(net::asio::io_context& io,
                                                          planner::PlannerNode& node,
                                                          const std::string& url);
 
-  Webhook(planner::PlannerNode& node, std::string cursor_key, net::HttpClient client,
-          net::HttpRequest request)
-      : node_(node),
-        cursor_key_(std::move(cursor_key)),
-        client_(std::move(client)),
-        request_(std::move(request)) {}
+  Webhook(planner::PlannerNode& node, const std::string& url, net::HttpClient client,
+          net::HttpRequest request);
 
   void Start();
 
  private:
   void Subscribe(std::optional<planner::Position> position);
   void Pump();
-  void Posted(const absl::StatusOr<net::HttpResponse>& response);
-  void Save(const planner::Position& position);
+  void ReadPage();
+  void Post();
+  void Posted(size_t events, const absl::StatusOr<net::HttpResponse>& response);
   void Restart();
 
   planner::PlannerNode& node_;
-  const std::string cursor_key_;
+  const bool batched_;  // Each body is an array of events.
+  planner::WebhookCursor cursor_;
   net::HttpClient client_;
   net::HttpRequest request_;
   std::shared_ptr<planner::Subscription> subscription_;
   std::deque<planner::Delivery> pending_;
-  store::Revision cursor_revision_ = 0;
-  Window saved_oldest_ = -1;
-  int failures_ = 0;  // Of the first pending event.
+  planner::Position saved_;  // The last that the cursor was given.
+  bool awaits_cursor_ = false;
+  size_t batch_events_;  // Halved while the receiver rejects batches, to find the event at fault.
+  int failures_ = 0;     // Of the first pending event.
 };
 
 }  // namespace needlepoint::api

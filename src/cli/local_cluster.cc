@@ -4,10 +4,12 @@
 
 #include "base/parallel.h"
 #include "cli/output_file.h"
+#include "launch/await_webhooks.h"
 #include "launch/layout.h"
 #include "launch/supervisor.h"
 #include "packet/captures.h"
 #include "packet/timeline.h"
+#include "planner/webhook_cursor.h"
 #include "store/etcd_guard.h"
 
 namespace needlepoint::cli {
@@ -16,7 +18,9 @@ namespace {
 constexpr double kMaxSpeed = 1e6;
 constexpr int kMaxRestarts = 3;  // Of each node.
 
-absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recording& recording) {
+// `posted` says whether the webhooks got every event; the results are whole either way.
+absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recording& recording,
+                     absl::Status& posted) {
   const TemporaryFolder temporary;
   const launch::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
@@ -39,7 +43,9 @@ absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recor
   for (const launch::NodeName& node : launch::ListNodes(cluster)) {
     NP_RETURN_IF_ERROR(supervisor.Start(node));
   }
-  return recording.Follow(*self);
+  NP_RETURN_IF_ERROR(recording.Follow(*self));
+  posted = launch::AwaitWebhooks(*self);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -122,12 +128,16 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.out, options.inputs));
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.stats, options.inputs));
   cluster.scratch = true;
-  if (!cluster.config.webhooks.empty()) spdlog::warn("this replay's alerts go to the webhooks");
+  if (!planner::WebhookUrls(cluster.config).empty()) {
+    spdlog::warn("this replay's alerts go to the webhooks");
+  }
   Recording recording(recording_options, cluster);
+  absl::Status posted;
   const bool no_packets = cluster.timeline.stretches.empty();
   if (no_packets) fmt::print(stderr, "The captures hold no packet, so there is no window.\n");
-  NP_RETURN_IF_ERROR(no_packets ? recording.OpenFiles() : Conduct(cluster, dir, recording));
-  return recording.Finish(net::SteadyNow() - began);
+  NP_RETURN_IF_ERROR(no_packets ? recording.OpenFiles() : Conduct(cluster, dir, recording, posted));
+  const absl::Status finished = recording.Finish(net::SteadyNow() - began);
+  return posted.ok() ? finished : posted;
 }
 
 }  // namespace needlepoint::cli

@@ -24,7 +24,8 @@ absl::Status Show(const Remote& remote, const absl::StatusOr<Json>& answer,
 }
 
 std::string ListText(const Json& answer) {
-  if (answer.at("queries").empty()) return "No query is running.\n";
+  const Json failed = answer.value("failed", Json::array());
+  if (answer.at("queries").empty() && failed.empty()) return "No query is running.\n";
   std::vector<std::vector<std::string>> table = {
       {"NAME", "VERSION", "FROM", "STATE", "LATEST", "ROWS", "TUPLES", "LABELS"}};
   for (const Json& query : answer["queries"]) {
@@ -37,13 +38,17 @@ std::string ListText(const Json& answer) {
                      Plain(latest.is_null() ? latest : latest.at("rows")),
                      Plain(query.at("tuples")), Pairs(query.at("labels"))});
   }
-  return FormatTable(std::move(table));
+  for (const Json& query : failed) {
+    table.push_back({Plain(query.at("name")), Plain(query.at("version")), "-", "failed"});
+  }
+  return FormatTable(std::move(table)) +
+         (failed.empty() ? "" : "\n`needlepoint query explain NAME` says why a query failed.\n");
 }
 
 absl::Status ShowField(const ReadOptions& options, const std::string& field) {
   return Show(options.remote, options.remote.Get({"queries", options.name}),
               [&](const Json& query) {
-                const std::string text = query.at(field);
+                const std::string text = query.at(query.contains(field) ? field : "failure");
                 return text.ends_with('\n') ? text : text + '\n';
               });
 }

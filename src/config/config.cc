@@ -68,6 +68,7 @@ std::vector<Setting> Settings(Config& c) {
       {"levers", "solver", &c.levers.solver},
       {"levers", "replan", &c.levers.replan},
       {"alerts", "webhooks", &c.webhooks},
+      {"alerts", "batch_webhooks", &c.batch_webhooks},
       {"alerts", "start_hold", Duration{{&c.alert_start_hold, 0, 24 * kHour}}},
       {"alerts", "end_hold", Duration{{&c.alert_end_hold, 0, 24 * kHour}}},
   };

@@ -63,6 +63,7 @@ struct Config {
   std::map<std::string, std::vector<std::string>> sites;    // Site to its switches.
   std::map<std::string, std::vector<uint32_t>> core_ports;  // By switch.
   std::vector<std::string> webhooks;
+  std::vector<std::string> batch_webhooks;  // Take arrays of events.
   Nanos alert_start_hold = 0;
   Nanos alert_end_hold = 6 * kSecond;
 };

@@ -336,8 +336,8 @@ absl::Status WriteClusterFile(ClusterFile cluster, const fs::path& path) {
   text << FormatConfig(cluster.config) << '\n'
        << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
   // A webhook's URL is often its password.
-  return ReplaceFile(path, text.str(),
-                     cluster.config.webhooks.empty() ? Readers::kAnyone : Readers::kOwner);
+  const bool secret = !cluster.config.webhooks.empty() || !cluster.config.batch_webhooks.empty();
+  return ReplaceFile(path, text.str(), secret ? Readers::kOwner : Readers::kAnyone);
 }
 
 }  // namespace needlepoint::launch

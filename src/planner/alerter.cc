@@ -10,7 +10,6 @@
 namespace needlepoint::planner {
 namespace {
 
-constexpr const char* kCursorKey = "alerts/cursor";
 const std::string kStatePrefix = "alerts/state/";
 constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 1;
@@ -39,7 +38,7 @@ void Alerter::SetActive(bool active) {
   beat_due_ = true;
   if (!active || std::exchange(running_, true)) return;
   context_.store.Run(
-      {.then = {store::Get({kCursorKey}), store::Get(store::PrefixRange(kStatePrefix))}},
+      {.then = {store::Get({kAlertCursorKey}), store::Get(store::PrefixRange(kStatePrefix))}},
       [this](absl::StatusOr<store::TxnResult> read) {
         if (!read.ok()) return Stop();
         if (const absl::Status loaded = Load(*read); !loaded.ok()) {
@@ -63,6 +62,7 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
                        subscription_ = *std::move(subscription);
                        position_ = subscription_->position();
                        stored_low_ = position_.Oldest();
+                       unstored_ = true;
                        Pump();
                      });
   return absl::OkStatus();
@@ -81,12 +81,19 @@ void Alerter::Pump() {
       if (!Add(batch, record.query, record.window, std::move(next), std::move(events))) break;
     }
     position_ = pending_.front().after;
+    unstored_ = true;
   }
+  bool due = false;
   if (pending_.empty()) {
     position_ = subscription_->position();
-    EndRemoved(batch);
+    if (std::exchange(beat_due_, false)) {
+      EndRemoved(batch);
+      due = unstored_;
+    }
   }
-  if (!batch.writes.empty() || position_.Oldest() > stored_low_) return Commit(std::move(batch));
+  if (due || !batch.writes.empty() || position_.Oldest() > stored_low_) {
+    return Commit(std::move(batch));
+  }
   subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
     if (!page.ok()) {
       spdlog::error("alerts are stopped: {}", std::string(page.status().message()));
@@ -127,7 +134,7 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
 // moves the settled window, and only the clock can tell.
 void Alerter::EndRemoved(Batch& batch) {
   const SharedSnapshot& latest = latest_.Cached();
-  if (!latest || !std::exchange(beat_due_, false)) return;
+  if (!latest) return;
   const Window overdue = calendar_.Current() - kOverdueWindows;
   const bool quiet = std::ranges::none_of(
       latest->plan->queries, [overdue](const auto& query) { return query.last_window >= overdue; });
@@ -145,14 +152,16 @@ void Alerter::EndRemoved(Batch& batch) {
     if (position_.Oldest() < end && !(quiet && end <= overdue)) continue;
     const Window window = std::max(end, position_.Oldest());
     QueryAlerts next = open_[query];
-    auto events = EndAlerts(context_.cluster.config, query, window, next);
+    const bool failed = latest->catalog.failed.contains(query);
+    auto events = EndAlerts(context_.cluster.config, query, window,
+                            failed ? "query_failed" : "query_removed", next);
     Add(batch, query, window, std::move(next), std::move(events));
   }
 }
 
 void Alerter::Commit(Batch batch) {
-  store::Txn txn{.conditions = {{.range = {kCursorKey}, .revision = cursor_revision_}},
-                 .then = {store::Put(kCursorKey, position_.ToString()),
+  store::Txn txn{.conditions = {{.range = {kAlertCursorKey}, .revision = cursor_revision_}},
+                 .then = {store::Put(kAlertCursorKey, position_.ToString()),
                           kEventLog.settled.Put(position_.Oldest())}};
   for (auto& [query, writes] : batch.writes) {
     std::ranges::move(writes, std::back_inserter(txn.then));
@@ -161,6 +170,7 @@ void Alerter::Commit(Batch batch) {
     if (!result.ok() || !result->succeeded) return Stop();
     cursor_revision_ = result->revision;
     stored_low_ = position_.Oldest();
+    unstored_ = position_.done < position_.through;
     Pump();
   });
 }

@@ -16,6 +16,8 @@
 
 namespace needlepoint::planner {
 
+inline constexpr const char* kAlertCursorKey = "alerts/cursor";
+
 using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
 
 void ReadOpenAlerts(store::Store& store, Callback<OpenAlerts> done);
@@ -56,6 +58,7 @@ class Alerter {
   std::map<std::string, Window> removed_;  // Queries with alerts, by the end of their results.
   Position position_;
   Window stored_low_ = 0;
+  bool unstored_ = false;  // The stored cursor does not yet cover every result that was read.
   store::Revision cursor_revision_ = 0;
 };
 

@@ -152,9 +152,9 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
 }
 
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
-                                   QueryAlerts& alerts) {
+                                   std::string_view reason, QueryAlerts& alerts) {
   Step step(config, query, window, alerts);
-  step.EndAll("query_removed");
+  step.EndAll(reason);
   alerts = {};
   return std::move(step.events);
 }

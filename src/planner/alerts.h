@@ -41,9 +41,9 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
                                        Window window, const ResultView& result,
                                        QueryAlerts& alerts);
 
-// Ends every alert of a query that has been removed.
+// Ends every alert of a query that no longer runs.
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
-                                   QueryAlerts& alerts);
+                                   std::string_view reason, QueryAlerts& alerts);
 
 // What all of an alert's events share: its id, query, labels, key and start, and its values.
 Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,

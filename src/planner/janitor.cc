@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "planner/request.h"
+#include "planner/webhook_cursor.h"
 #include "query/limits.h"
 #include "store/keys.h"
 
@@ -23,7 +24,7 @@ void Janitor::Sweep() {
   survey_ = Survey{};
   store::Txn read{.then = store::CursorReads()};
   read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
-                                     store::GetKeys(Receipts())});
+                                     store::GetKeys(Receipts()), store::Get(WebhookCursors())});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
     DeletePlans();
@@ -32,13 +33,16 @@ void Janitor::Sweep() {
 
 absl::Status Janitor::Read(store::TxnResult result) {
   NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
-  const auto found = std::span(result.entries).last(3);
+  const auto found = std::span(result.entries).last(4);
   for (const store::Entry& entry : found[0]) {
     NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
   }
   if (survey_->heads.empty()) return absl::UnavailableError("there is no plan yet");
   survey_->alerted = DecodeSettled(found[1]);
   survey_->receipts = std::move(found[2]);
+  for (const Position& position : WebhookPositions(context_.cluster.config, found[3])) {
+    survey_->posted = std::min(survey_->posted, position.Oldest());
+  }
   sweeps_.push_back(result.revision);
   if (sweeps_.size() > kReceiptLifeSweeps) sweeps_.pop_front();
   return absl::OkStatus();
@@ -73,6 +77,9 @@ Window Janitor::Horizon() const {
   const Nanos length = context_.WindowLength();
   Window horizon =
       survey_->cursors.settled - (context_.cluster.config.retention + length - 1) / length;
+  // A replay can run through the retention faster than any receiver takes its events.
+  const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
+  if (replay) horizon = std::min(horizon, survey_->posted);
   size_t bytes = 0;
   for (auto window = scales_.bytes().rbegin();
        window != scales_.bytes().rend() && window->first >= horizon; ++window) {

@@ -30,7 +30,8 @@ class Janitor {
   struct Survey {
     store::Cursors cursors;
     std::vector<store::PlanHead> heads;
-    Window alerted = 0;  // Alerts have seen every result of an earlier window.
+    Window alerted = 0;      // Alerts have seen every result of an earlier window.
+    Window posted = kNever;  // Every webhook has had the events of earlier windows.
     std::vector<store::Entry> receipts;
   };
 

@@ -55,6 +55,11 @@ struct Position {
   // The lowest window that the reader may still get a record of.
   Window Oldest() const { return done < through ? std::min(low, window) : low; }
 
+  // Whether `earlier` was in the middle of a pass, and the reader is now between two.
+  bool EndsPassOf(const Position& earlier) const {
+    return earlier.done < earlier.through && done == through;
+  }
+
   // How many of the record's lines the reader has had.
   size_t LinesHad(const Record& record) const;
 

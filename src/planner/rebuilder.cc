@@ -15,28 +15,51 @@ using planning::Plan;
 using planning::PlannedQuery;
 using store::Catalog;
 
-constexpr Nanos kPauseAfterRefusal = 60 * kSecond;
+constexpr Nanos kPauseAfterDamage = 60 * kSecond;
 
-// One plan that has room for every text in the catalogs, so that planning is done once.
-absl::StatusOr<Plan> PlanAll(planning::Planner& planner, const std::vector<Catalog>& catalogs,
-                             uint64_t secret) {
+// One plan with room for every text in the catalogs that can still run, so that planning is done
+// once.
+struct Rebuilt {
+  Plan all;
+  std::map<std::string, std::string> failures;  // Why a text is not in it.
+};
+
+Rebuilt PlanAll(planning::Planner& planner, const std::vector<Catalog>& catalogs, uint64_t secret) {
   std::map<std::string, std::string> names_by_text;
   for (const Catalog& catalog : catalogs) {
     for (const Catalog::Query& query : catalog.queries) names_by_text[query.text] = query.name;
   }
+  Rebuilt rebuilt;
   std::vector<query::Query> queries;
   for (const auto& [text, name] : names_by_text) {
-    NP_ASSIGN_OR_RETURN(std::vector<query::Query> compiled, query::Compile({{name, text}}));
-    if (compiled.size() != 1) return BadInput("the text of {} is not one query", name);
-    queries.push_back(std::move(compiled.front()));
+    absl::StatusOr<std::vector<query::Query>> compiled = query::Compile({{name, text}});
+    if (compiled.ok() && compiled->size() != 1) compiled = BadInput("its text is not one query");
+    if (!compiled.ok()) {
+      rebuilt.failures[text] = "it no longer compiles: " + std::string(compiled.status().message());
+      continue;
+    }
+    queries.push_back(std::move(compiled->front()));
     queries.back().text = text;
   }
   planning::Decision decision = planner.Start(queries, 0, secret);
-  for (const planning::Verdict& verdict : decision.verdicts) {
+  for (size_t i = 0; i < queries.size(); ++i) {
+    const planning::Verdict& verdict = decision.verdicts[i];
     if (verdict.kind != planning::Verdict::Kind::kRefused) continue;
-    return OverLimit("{} no longer fits: {}", verdict.name, verdict.why);
+    rebuilt.failures[queries[i].text] = "it no longer fits: " + verdict.why;
   }
-  return std::move(decision.plan);
+  rebuilt.all = std::move(decision.plan);
+  return rebuilt;
+}
+
+// Takes the queries that cannot run off the catalog's list, and keeps the standing ones as failed.
+Catalog SetAside(Catalog catalog, const std::map<std::string, std::string>& failures) {
+  for (const Catalog::Query& query : catalog.queries) {
+    const auto why = failures.find(query.text);
+    if (why == failures.end() || query.last_window != kNever) continue;
+    catalog.failed[query.name] = {query.version, query.text, why->second};
+  }
+  std::erase_if(catalog.queries, [&](const auto& query) { return failures.contains(query.text); });
+  return catalog;
 }
 
 // The part of `all` that the catalog lists, with its versions and windows.
@@ -70,7 +93,7 @@ void Rebuilder::Run() {
     revision_ = read->revision;
     for (const store::Entry& entry : read->entries[0]) {
       const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(entry);
-      if (!head.ok()) return Stop(head.status(), kPauseAfterRefusal);
+      if (!head.ok()) return Stop(head.status(), kPauseAfterDamage);
       heads_.push_back(*head);
     }
     if (heads_.empty() || heads_.back().layout == store::PlanLayout()) return Stop({}, kBeat);
@@ -92,21 +115,23 @@ void Rebuilder::ReadCatalogs() {
 }
 
 void Rebuilder::Compile() {
-  using Publications = absl::StatusOr<std::vector<store::Publication>>;
   const auto work = [planner = context_.planner, heads = heads_, catalogs = catalogs_,
-                     secret = context_.environment.Random(),
-                     id = context_.environment.Random()]() -> Publications {
-    NP_ASSIGN_OR_RETURN(const Plan all, PlanAll(*planner, catalogs, secret));
+                     secret = context_.environment.Random(), id = context_.environment.Random()] {
+    const Rebuilt rebuilt = PlanAll(*planner, catalogs, secret);
     std::vector<store::Publication> publications;
+    Catalog catalog;
     for (size_t i = 0; i < heads.size(); ++i) {
-      const Plan plan = planner->Admit(Select(all, catalogs[i]), {}, heads[i].from).plan;
-      publications.push_back(store::PrepareRewrite(plan, catalogs[i], heads[i], id));
+      catalog = SetAside(catalogs[i], rebuilt.failures);
+      const Plan plan = planner->Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan;
+      publications.push_back(store::PrepareRewrite(plan, catalog, heads[i], id));
+    }
+    for (const auto& [name, failed] : catalog.failed) {
+      spdlog::error("the query {} has failed: {}", name, failed.why);
     }
     return publications;
   };
-  context_.Compute(work, [this](Publications publications) {
-    if (!publications.ok()) return Stop(publications.status(), kPauseAfterRefusal);
-    publications_ = *std::move(publications);
+  context_.Compute(work, [this](std::vector<store::Publication> publications) {
+    publications_ = std::move(publications);
     Publish(0);
   });
 }

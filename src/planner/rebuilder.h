@@ -10,7 +10,8 @@ namespace needlepoint::planner {
 
 // Every stored plan is replaced, as results may still be owed under the older ones. Each keeps its
 // first window, and its queries their names, versions and windows. The latest goes last, so a
-// rebuild that is cut short is done again. If any query cannot be kept, nothing is replaced.
+// rebuild that is cut short is done again. A query that no longer compiles or fits stays in the
+// catalog as failed, with its text, and the others run.
 class Rebuilder {
  public:
   explicit Rebuilder(const Context& context) : context_(context) {}

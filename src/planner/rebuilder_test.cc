@@ -4,6 +4,10 @@
 namespace needlepoint::planner {
 namespace {
 
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Key;
+
 class RebuilderTest : public PlannersTest {
  protected:
   void SetUp() override {
@@ -83,13 +87,63 @@ TEST_F(RebuilderTest, StartsOverAfterALostReply) {
   EXPECT_EQ(Catalogs(), before_);
 }
 
-TEST_F(RebuilderTest, ChangesNothingIfAQueryWouldBeLost) {
+TEST_F(RebuilderTest, KeepsTheTextOfAQueryThatNoLongerFits) {
   MakeForeign();
-  const store::Revision written = database_.revision();
   cluster_.config.budget = 1;
   Restart(0);
   time_.RunFor(10 * kBeat);
-  EXPECT_TRUE(database_.Apply({{store::UnchangedSince(store::PlanHeads(), written)}})->succeeded);
+  const store::Catalog catalog = Latest()->catalog;
+  ASSERT_THAT(catalog.failed, ElementsAre(Key("kept"), Key("replaced")));
+  EXPECT_EQ(catalog.failed.at("kept").text, TestChange(TestSource("kept")).query->text);
+  EXPECT_THAT(catalog.failed.at("kept").why, HasSubstr("no longer fits"));
+  EXPECT_EQ(catalog.failed.at("replaced").version, 2);
+}
+
+class FailedQueryTest : public RebuilderTest {
+ protected:
+  static constexpr const char* kText = "query outdated { packets | frobnicate }";
+
+  void SetUp() override {
+    RebuilderTest::SetUp();
+    Restart(0);
+    planning::Change outdated = TestChange(TestSource("outdated"));
+    outdated.query->text = kText;
+    Change(outdated);
+    planners_[0].reset();
+    MakeForeign();
+    Restart(0);
+    time_.RunFor(10 * kBeat);
+  }
+};
+
+TEST_F(FailedQueryTest, KeepsItsTextAndStopsNoOther) {
+  EXPECT_EQ(Change(TestChange(TestSource("kept"))).kind, planning::Verdict::Kind::kUnchanged);
+  EXPECT_EQ(Change(TestChange(TestSource("added"))).kind, planning::Verdict::Kind::kAdmitted);
+  const SharedSnapshot latest = Latest();
+  EXPECT_EQ(FindQuery(*latest->plan, "outdated"), nullptr);
+  ASSERT_THAT(latest->catalog.failed, ElementsAre(Key("outdated")));
+  EXPECT_EQ(latest->catalog.failed.at("outdated").text, kText);
+  EXPECT_THAT(latest->catalog.failed.at("outdated").why, HasSubstr("frobnicate"));
+}
+
+TEST_F(FailedQueryTest, IsReplacedByItsNextVersionButNotByOneThatExpires) {
+  planning::Change mended = TestChange(TestSource("outdated"));
+  mended.windows = 5;
+  EXPECT_EQ(Change(mended).kind, planning::Verdict::Kind::kRefused);
+  EXPECT_EQ(Latest()->catalog.failed.size(), 1);
+  mended.windows = 0;
+  EXPECT_EQ(Change(mended).version, 2);
+  EXPECT_TRUE(Latest()->catalog.failed.empty());
+}
+
+TEST_F(FailedQueryTest, CanBeRemoved) {
+  EXPECT_EQ(Change({"outdated"}).kind, planning::Verdict::Kind::kRemoved);
+  EXPECT_TRUE(Latest()->catalog.failed.empty());
+}
+
+TEST_F(FailedQueryTest, CanBePruned) {
+  ASSERT_TRUE(Submit({.changes = {TestChange(TestSource("kept"))}, .prune = true}).ok());
+  EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
 }  // namespace

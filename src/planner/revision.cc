@@ -29,6 +29,9 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base) {
         changes.push_back({query.name});
       }
     }
+    for (const auto& [name, failed] : base.catalog.failed) {
+      if (named.insert(name).second) changes.push_back({name});
+    }
   }
   for (Change& change : changes) {
     const auto last = base.catalog.last_versions.find(change.name);
@@ -38,12 +41,14 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base) {
 }
 
 // A query that expires may not replace a standing one, which would then vanish unnoticed.
-planning::Decision Decide(planning::Planner& planner, const Plan& plan,
+planning::Decision Decide(planning::Planner& planner, const Snapshot& base,
                           const std::vector<Change>& changes, Window from) {
-  const auto usurps = [&plan](const Change& change) {
-    const bool expires = change.query && change.windows > 0;
-    const PlannedQuery* running = expires ? FindQuery(plan, change.name) : nullptr;
-    return running != nullptr && running->last_window == kNever;
+  const Plan& plan = *base.plan;
+  const auto usurps = [&](const Change& change) {
+    if (!change.query || change.windows == 0) return false;
+    const PlannedQuery* running = FindQuery(plan, change.name);
+    return (running != nullptr && running->last_window == kNever) ||
+           base.catalog.failed.contains(change.name);
   };
   std::vector<Change> allowed;
   std::ranges::remove_copy_if(changes, std::back_inserter(allowed), usurps);
@@ -54,6 +59,11 @@ planning::Decision Decide(planning::Planner& planner, const Plan& plan,
                              {.name = changes[i].name,
                               .kind = Verdict::Kind::kRefused,
                               .why = "a standing query has this name; pick another"});
+  }
+  for (Verdict& verdict : decision.verdicts) {
+    const auto failed = base.catalog.failed.find(verdict.name);
+    if (verdict.kind != Verdict::Kind::kNotFound || failed == base.catalog.failed.end()) continue;
+    verdict = {verdict.name, Verdict::Kind::kRemoved, failed->second.version, from};
   }
   return decision;
 }
@@ -98,6 +108,7 @@ store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
   std::erase_if(catalog.last_versions, [&](const auto& entry) {
     return !standing.contains(entry.first) && !base.catalog.last_versions.contains(entry.first);
   });
+  catalog.failed = base.catalog.failed;
   return catalog;
 }
 
@@ -141,7 +152,7 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
     std::ranges::move(Expand(request, base), std::back_inserter(changes));
     ends.push_back(changes.size());
   }
-  planning::Decision decision = Decide(planner, *base.plan, changes, from);
+  planning::Decision decision = Decide(planner, base, changes, from);
   decision.plan.from = from;
   decision.plan.drained = Drained(*base.plan, requests);
   if (opening && requests[0].window) SkipWarmUp(decision, std::max(from, *requests[0].window));
@@ -161,6 +172,9 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
   }
   if (changed && !requests[0].dry_run) {
     revision.catalog = NextCatalog(decision.plan, base, changes);
+    for (const Verdict& verdict : decision.verdicts) {
+      if (verdict.kind != Verdict::Kind::kRefused) revision.catalog.failed.erase(verdict.name);
+    }
     revision.plan = std::move(decision.plan);
   }
   return revision;

@@ -20,11 +20,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Members, topology, switches, streams)
 namespace needlepoint::store {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog::Query, name, version, text, first_window, last_window)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog::Failed, version, text, why)
 
 void to_json(nlohmann::json& json, const Catalog& catalog) {
   json = {{"queries", catalog.queries},
           {"last_versions", catalog.last_versions},
           {"drained", catalog.drained}};
+  if (!catalog.failed.empty()) json["failed"] = catalog.failed;
   if (catalog.members) json["members"] = *catalog.members;
 }
 
@@ -32,6 +34,7 @@ void from_json(const nlohmann::json& json, Catalog& catalog) {
   json.at("queries").get_to(catalog.queries);
   json.at("last_versions").get_to(catalog.last_versions);
   json.at("drained").get_to(catalog.drained);
+  if (json.contains("failed")) json.at("failed").get_to(catalog.failed);
   if (json.contains("members")) json.at("members").get_to(catalog.members.emplace());
 }
 

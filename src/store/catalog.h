@@ -22,10 +22,19 @@ struct Catalog {
     Window last_window = kNever;
     bool operator==(const Query&) const = default;
   };
+  // A standing query that this release could not compile or fit. It stays until it is replaced
+  // or removed.
+  struct Failed {
+    int64_t version = 1;
+    std::string text;
+    std::string why;
+    bool operator==(const Failed&) const = default;
+  };
   std::vector<Query> queries;
   std::map<std::string, int64_t> last_versions;  // The highest ever, also of removed queries.
   std::vector<std::string> drained;              // Switch names.
   std::optional<planning::Members> members;      // None if an old release wrote it.
+  std::map<std::string, Failed> failed;          // By name.
 };
 
 // The plan's queries, with the versions that `last_versions` remembers from earlier plans.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "api/limits.h"
 #include "base/time_format.h"
@@ -13,16 +14,30 @@ namespace {
 using nlohmann::ordered_json;
 
 constexpr int64_t kTenthsPerSecond = 10;
+constexpr size_t kMaxListedWindows = 200;
+
+bool IsThrottled(const nlohmann::json& result) {
+  const auto affected = result.find("affected");
+  return affected != result.end() && std::ranges::any_of(*affected, [](const auto& entry) {
+           return entry.at("reason") == "throttled";
+         });
+}
 
 }  // namespace
 
 void Statistics::NoteResult(const store::StoredResult& result, Nanos delay) {
   ++results_;
-  exact_ += nlohmann::json::parse(result.line).at("status") == "exact" ? 1 : 0;
+  const auto json = nlohmann::json::parse(result.line);
+  exact_ += json.at("status") == "exact" ? 1 : 0;
+  if (IsThrottled(json)) throttled_windows_.insert(result.window);
   // Without a clock there is no deadline.
   late_ +=
       cluster_.speed > 0 && delay > api::kDeadlineWindows * cluster_.config.window_length ? 1 : 0;
-  ++results_by_delay_[(std::max<Nanos>(delay, 0) + kMillisecond - 1) / kMillisecond];
+  const int64_t milliseconds = (std::max<Nanos>(delay, 0) + kMillisecond - 1) / kMillisecond;
+  ++results_by_delay_[milliseconds];
+  ++first_windows_[result.window][milliseconds];
+  if (first_windows_.size() > kMaxListedWindows)
+    first_windows_.erase(std::prev(first_windows_.end()));
 }
 
 void Statistics::NoteUsage(uint32_t stream_node, const messages::UsageReport& usage) {
@@ -56,6 +71,37 @@ double Statistics::DelaySeconds(double quantile) const {
     if (rank <= 0) return ToSeconds(milliseconds * kMillisecond);
   }
   return 0;
+}
+
+// From the window's close to the next one's.
+int64_t Statistics::TuplesAfter(Window window) const {
+  const auto at_close = [&](Window closing) {
+    return tuples_by_tenth_.lower_bound((closing + 1) * cluster_.config.window_length /
+                                        (kSecond / kTenthsPerSecond));
+  };
+  int64_t tuples = 0;
+  for (const auto& [tenth, count] : std::ranges::subrange(at_close(window), at_close(window + 1)))
+    tuples += count;
+  return tuples;
+}
+
+ordered_json Statistics::IdleWhileThrottled() const {
+  if (throttled_windows_.empty()) return nullptr;
+  double used = 0;
+  for (const Window window : throttled_windows_) used += static_cast<double>(TuplesAfter(window));
+  const double seconds = ToSeconds(cluster_.config.window_length * std::ssize(throttled_windows_));
+  return 1 - used / (seconds * static_cast<double>(cluster_.config.budget));
+}
+
+ordered_json Statistics::FirstWindows() const {
+  ordered_json list = ordered_json::array();
+  for (const auto& [window, delays] : first_windows_) {
+    list.push_back({{"window", window},
+                    {"tuples", TuplesAfter(window)},
+                    {"throttled", throttled_windows_.contains(window)},
+                    {"results_by_delivery_milliseconds", delays}});
+  }
+  return list;
 }
 
 int64_t Statistics::PeakTuplesPerSecond() const {
@@ -142,11 +188,16 @@ ordered_json Statistics::ToJson(Nanos wall_duration) const {
           {"tuples_per_second_mean", rate(tuples_)},
           {"tuples_per_second_peak", PeakTuplesPerSecond()},
           {"node_tuples_per_second_peak", node_peak_},
+          {"windows_throttled", throttled_windows_.size()},
+          {"budget_idle_while_throttled", IdleWhileThrottled()},
+          {"request_items", request_items_},
+          {"request_bytes", request_bytes_},
           {"delivery_seconds_p50", DelaySeconds(0.5)},
           {"delivery_seconds_p99", DelaySeconds(0.99)},
           {"delivery_seconds_worst", DelaySeconds(1)},
           {"roles", roles},
-          {"processes", processes}};
+          {"processes", processes},
+          {"first_windows", FirstWindows()}};
 }
 
 }  // namespace needlepoint::launch

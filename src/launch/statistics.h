@@ -33,7 +33,12 @@ class Statistics {
   nlohmann::ordered_json ToJson(Nanos wall_duration) const;
 
  private:
+  using Histogram = std::map<int64_t, int64_t>;  // Results by delay in milliseconds, rounded up.
+
   double DelaySeconds(double quantile) const;
+  int64_t TuplesAfter(Window window) const;
+  nlohmann::ordered_json IdleWhileThrottled() const;
+  nlohmann::ordered_json FirstWindows() const;
   int64_t PeakTuplesPerSecond() const;
   nlohmann::ordered_json Processes() const;
 
@@ -43,11 +48,15 @@ class Statistics {
   int64_t results_ = 0;
   int64_t exact_ = 0;
   int64_t late_ = 0;
-  std::map<int64_t, int64_t> results_by_delay_;  // In milliseconds, rounded up.
+  Histogram results_by_delay_;
+  std::map<Window, Histogram> first_windows_;
+  std::set<Window> throttled_windows_;
   std::set<std::string> refusals_;
 
   int64_t tuples_ = 0;
   int64_t tuple_bytes_ = 0;
+  int64_t request_items_ = 0;
+  int64_t request_bytes_ = 0;
   int64_t node_peak_ = 0;
   std::map<int64_t, int64_t> tuples_by_tenth_;
   std::map<uint32_t, int64_t> tuples_by_node_;

@@ -30,6 +30,20 @@ TEST_F(StatisticsTest, CountsExactAndLateResults) {
   EXPECT_EQ(stats["delivery_seconds_worst"], 6.001);
 }
 
+TEST_F(StatisticsTest, TheIdleBudgetIsThatAfterWindowsWithAThrottledResult) {
+  const auto degraded = [](std::string_view reason) {
+    return fmt::format(R"({{"status":"degraded","affected":[{{"reason":"{}"}}]}})", reason);
+  };
+  statistics_.NoteUsage(0, {.tuples_by_tenth = {{59, 7}, {60, 1'000'000}, {89, 500'000}, {90, 9}}});
+  statistics_.NoteResult({.window = 0, .line = degraded("overflow")}, kSecond);
+  EXPECT_TRUE(statistics_.ToJson(kSecond)["budget_idle_while_throttled"].is_null());
+  statistics_.NoteResult({.window = 1, .line = degraded("throttled")}, kSecond);
+  const auto stats = statistics_.ToJson(kSecond);
+  EXPECT_EQ(stats["budget_idle_while_throttled"], 0.75);
+  EXPECT_EQ(stats["first_windows"][1].dump(), R"({"window":1,"tuples":1500000,"throttled":true,)"
+                                              R"("results_by_delivery_milliseconds":[[1000,1]]})");
+}
+
 TEST_F(StatisticsTest, ARestartedSwitchIsTheSumOfItsProcesses) {
   const auto life = [](uint64_t incarnation, int64_t packets) {
     return std::pair{incarnation, Participant::Answer{.vitals = {.incarnation = incarnation,

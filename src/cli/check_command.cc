@@ -17,6 +17,7 @@ struct Options {
   std::string results;
   std::vector<std::string> truth_files;
   std::optional<int64_t> change_delay;
+  bool decide = false;
   bool floor = false;
   bool json = false;
 };
@@ -75,6 +76,21 @@ absl::Status ReadTruth(const std::string& path, const std::function<Window(Windo
   return absl::OkStatus();
 }
 
+// Adds the chosen queries' undecided results, unless `wanted` holds them already.
+std::vector<Assignment> AddUndecided(std::vector<Assignment> wanted,
+                                     const reference::Scorebook& scorebook,
+                                     const TruthOptions& options) {
+  for (Assignment& open : scorebook.Undecided()) {
+    const auto holds = [&](const Assignment& each) {
+      return each.query.name == open.query.name && each.Answers(open.windows.first) &&
+             each.Answers(open.windows.last);
+    };
+    if (IsChosen(open.query.name, options) && std::ranges::none_of(wanted, holds))
+      wanted.push_back(std::move(open));
+  }
+  return wanted;
+}
+
 absl::Status Verdict(const reference::Report& report) {
   if (report.faults.Total() > 0) {
     return absl::DataLossError(fmt::format("the results have faults: {}", report.faults.Total()));
@@ -104,14 +120,17 @@ absl::Status Check(const Options& options) {
   for (const std::string& path : options.truth_files) {
     NP_RETURN_IF_ERROR(ReadTruth(path, move, scorebook));
   }
-  if (options.truth_files.empty()) {
+  for (const std::string& line : results) scorebook.AddResultLine(line);
+  if (options.truth_files.empty() || options.decide) {
+    const auto wanted =
+        AddUndecided(options.truth_files.empty() ? sampled : std::vector<Assignment>(), scorebook,
+                     options.truth);
     NP_RETURN_IF_ERROR(
-        reference::Evaluate(workload.traffic, sampled, evaluation, [&](query::Result truth) {
+        reference::Evaluate(workload.traffic, wanted, evaluation, [&](query::Result truth) {
           scorebook.AddTruth(std::move(truth));
           return absl::OkStatus();
         }));
   }
-  for (const std::string& line : results) scorebook.AddResultLine(line);
 
   reference::Report report = reference::Score(scorebook, workload.attacks);
   report.delayed_changes = delayed;
@@ -152,6 +171,8 @@ void AddCheckCommand(CLI::App& program) {
                               kLiveChangeDelayWindows))
       ->type_name("WINDOWS")
       ->check(CLI::Range(0, 1'000).description(""));
+  command.add_flag("--decide", options->decide,
+                   "With --truth, also evaluate the degraded results without rows that it lacks");
   command.add_flag("--floor", options->floor,
                    "Also find the fewest tuples that could give the true results");
   command.add_flag("--json", options->json, "Print the score as JSON");

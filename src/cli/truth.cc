@@ -75,6 +75,8 @@ std::vector<Timeline::Stretch> TouchedWindows(const query::Query& query, const W
   return stretches;
 }
 
+}  // namespace
+
 bool IsChosen(const std::string& name, const TruthOptions& options) {
   const auto matches = [&](const std::string& pattern) {
     return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
@@ -82,8 +84,6 @@ bool IsChosen(const std::string& name, const TruthOptions& options) {
   return (options.only.empty() || std::ranges::any_of(options.only, matches)) &&
          std::ranges::none_of(options.skip, matches);
 }
-
-}  // namespace
 
 void AddTruthOptions(CLI::App& command, TruthOptions& options) {
   AddInputOptions(command, options.inputs);

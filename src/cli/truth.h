@@ -20,6 +20,9 @@ struct TruthOptions {
 
 void AddTruthOptions(CLI::App& command, TruthOptions& options);
 
+// By --only and --skip.
+bool IsChosen(const std::string& name, const TruthOptions& options);
+
 struct Workload {
   Traffic traffic;
   double packets_per_window = 0;  // Known only for a scenario.

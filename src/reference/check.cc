@@ -84,6 +84,11 @@ bool Involves(const Injection& attack, const Row& row, const std::vector<query::
   return any;
 }
 
+std::string KindOf(const query::Query& query) {
+  const auto kind = query.labels.find("kind");
+  return kind == query.labels.end() ? query.name : kind->second;
+}
+
 std::string SizeClass(double multiple) {
   return multiple < 2 ? "1x to 2x" : multiple < 5 ? "2x to 5x" : "5x and more";
 }
@@ -154,6 +159,7 @@ class Scorer {
       queries.push_back(&account.assignment.query);
     for (const Injection& attack : attacks_) {
       if (!attack.query.empty()) continue;
+      surge_start_ = std::min(surge_start_, WindowOf(attack.start, length_));
       const std::vector<bool> reached = AreReached(queries, attack.packets);
       auto& reached_queries = surges_[&attack];
       for (size_t i = 0; i < queries.size(); ++i) {
@@ -172,6 +178,10 @@ class Scorer {
     AddTo(of_query, entry);
     const query::Query& query = account.assignment.query;
     if (!entry.Exact()) NoteMiss("not exact", query, window);
+    if (query.labels.contains("kind")) AddTo(report_.exact_labelled, entry);
+    AddTo(ScoreOf(window).exact, entry);
+    report_.undecided += entry.Undecided() ? 1 : 0;
+    ScoreKind(account, window, entry);
 
     bool during_surge = false;
     bool surged = false;
@@ -180,6 +190,7 @@ class Scorer {
       during_surge = true;
       surged |= reached.contains(&query);
     }
+    if (during_surge) AddTo(report_.exact_in_surge, entry);
     if (during_surge && !surged) {
       AddTo(report_.exact_missed_by_surge, entry);
       if (!entry.Exact()) NoteMiss("not exact, though the surge misses it", query, window);
@@ -191,10 +202,25 @@ class Scorer {
               window);
         if (!CoversAllKeys(affected)) continue;
         ++report_.entries_covering_all;
+        ++ScoreOf(window).entries_covering_all;
+        report_.entries_covering_all_later += window == surge_start_ ? 0 : 1;
         NoteMiss("entries that cover all keys", query, window);
       }
     }
     if (entry.truth) ScoreRows(account, entry, surged);
+  }
+
+  WindowScore& ScoreOf(Window window) { return report_.by_window[window - report_.first_window]; }
+
+  void ScoreKind(const Account& account, Window window, const Entry& entry) {
+    KindScore& score = report_.by_kind[KindOf(account.assignment.query)];
+    AddTo(score.exact, entry);
+    if (window >= account.entries.begin()->first + 2)
+      score.exact_from_third_window.Add(entry.Exact());
+    if (!entry.result) return;
+    std::set<query::Reason> reasons;
+    for (const Affected& affected : entry.result->affected) reasons.insert(affected.reason);
+    for (const query::Reason reason : reasons) ++score.reasons[std::string(ReasonName(reason))];
   }
 
   void ScoreRows(const Account& account, const Entry& entry, bool surged) {
@@ -219,6 +245,10 @@ class Scorer {
       if (age >= attack->windows_to_name) {
         const bool is_named = named.contains(key);
         report_.attack_rows_named.Add(is_named);
+        (age == 1 ? report_.attack_rows_named_first : report_.attack_rows_named_later)
+            .Add(is_named);
+        report_.by_kind[KindOf(query)].attack_rows_named.Add(is_named);
+        ScoreOf(truth.window).attack_rows_named.Add(is_named);
         const std::optional<double> multiple = Multiple(*attack, query, truth.window, row);
         if (!multiple) {
           Count(report_.attack_rows_named_of_unknown_size, is_named, "unnamed, of unknown size",
@@ -241,11 +271,10 @@ class Scorer {
 
   void CountFalseAlarms(const query::Query& query, const std::set<Row>& alarms,
                         const std::set<Row>& true_keys) {
-    const auto kind = query.labels.find("kind");
     for (const Row& key : alarms) {
       if (true_keys.contains(key)) continue;
       ++report_.false_alarms;
-      ++report_.false_alarms_by_kind[kind == query.labels.end() ? query.name : kind->second];
+      ++report_.false_alarms_by_kind[KindOf(query)];
     }
   }
 
@@ -317,6 +346,7 @@ class Scorer {
   const Nanos length_;
   const std::vector<Injection>& attacks_;
   std::set<Window> switch_missing_;
+  Window surge_start_ = kNever;
   std::map<const Injection*, std::set<const query::Query*>> surges_;  // With whom they reach.
   std::map<const Injection*, Sighting> sightings_;
   Report report_;

@@ -192,6 +192,47 @@ TEST_F(CheckTest, SaysHowMuchWasChecked) {
   EXPECT_EQ(Show(report.exact.not_empty), "4/5");
 }
 
+TEST_F(CheckTest, TheTruthOfAnUndecidedResultMayComeLater) {
+  for (const Window window : {0, 1, 3}) Degrade(Udp(window), "10.0.0.0/8");
+  Flood(2).rows.clear();
+  Degrade(Flood(2), "11.0.0.0/8");
+  Scorebook scorebook(assignments_, traffic_.timeline, kSecond);
+  for (const Result& result : results_) scorebook.AddResultLine(FormatResult(result));
+  EXPECT_EQ(Score(scorebook, attacks_).undecided, 4);
+  EXPECT_EQ(Show(Score(scorebook, attacks_).exact.not_empty), "3/7");
+
+  const std::vector<Assignment> undecided = scorebook.Undecided();
+  EXPECT_EQ(undecided.size(), 3);
+  ASSERT_TRUE(Evaluate(traffic_, undecided, {}, [&](Result truth) {
+                scorebook.AddTruth(std::move(truth));
+                return absl::OkStatus();
+              }).ok());
+  const Report report = Score(scorebook, attacks_);
+  EXPECT_EQ(report.undecided, 0);
+  EXPECT_EQ(Show(report.exact.not_empty), "3/4");
+  EXPECT_EQ(report.faults.wrong, 1);  // The flood's row is outside what was said to be affected.
+}
+
+TEST_F(CheckTest, ScoresASurgesWindowsAndItsFirstApart) {
+  attacks_ = {{.kind = "surge",
+               .start = 1'500 * kMillisecond,
+               .end = 4 * kSecond,
+               .victims = {kVictim},
+               .packets = {kSyn}}};
+  Flood(1).rows.clear();
+  for (const Window window : {1, 3}) Degrade(Flood(window), "0.0.0.0/0");
+  const Report report = Check();
+  EXPECT_EQ(Show(report.exact_in_surge.all), "4/6");
+  EXPECT_EQ(Show(report.exact_in_surge.Lower()), "1/3");
+  EXPECT_EQ(Show(report.attack_rows_named_first), "0/1");
+  EXPECT_EQ(Show(report.attack_rows_named_later), "2/2");
+  EXPECT_EQ(report.entries_covering_all, 2);
+  EXPECT_EQ(report.entries_covering_all_later, 1);
+  EXPECT_EQ(Show(report.by_window.at(3).exact.all), "1/2");
+  EXPECT_EQ(Show(report.by_kind.at("flood").exact_from_third_window), "2/3");
+  EXPECT_EQ(report.by_kind.at("flood").reasons.at("refining"), 2);
+}
+
 TEST_F(CheckTest, TellsWhichQueriesASurgeMisses) {
   attacks_ = {{.kind = "surge",
                .start = kSecond,

@@ -38,6 +38,24 @@ Json ToJson(const Detection& detection) {
           {"seconds_worst", any ? Json(std::ranges::max(detection.seconds)) : Json()}};
 }
 
+Json ToJson(const KindScore& score) {
+  return {{"exact", ToJson(score.exact)},
+          {"exact_from_third_window", ToJson(score.exact_from_third_window)},
+          {"attack_rows_named", ToJson(score.attack_rows_named)},
+          {"reasons", score.reasons}};
+}
+
+Json ToJson(const std::map<int64_t, WindowScore>& windows) {
+  Json json = Json::array();
+  for (const auto& [window, score] : windows) {
+    json.push_back({{"window", window},
+                    {"exact", ToJson(score.exact)},
+                    {"attack_rows_named", ToJson(score.attack_rows_named)},
+                    {"entries_covering_all", score.entries_covering_all}});
+  }
+  return json;
+}
+
 // Such as "0, 5-14".
 std::string ListWindows(const std::map<int64_t, int64_t>& counts) {
   std::vector<std::string> stretches;
@@ -125,12 +143,17 @@ std::string FormatReport(const Report& report) {
     out.Line("Query changes later than scheduled", report.delayed_changes);
   out.Line("Exact", report.exact.all);
   out.Line("  where the true answer is not empty", report.exact.not_empty);
+  if (report.undecided > 0)
+    out.Line("  degraded, and only assumed not to be empty", report.undecided);
   out.Line("  worst query, " + report.worst_query, report.worst_query_exact.Lower());
+  out.Line("  in the surge's windows", report.exact_in_surge.Lower());
   out.Line("  queries that the surge misses", report.exact_missed_by_surge.Lower());
   out.Line("Exact in windows with a switch missing", report.exact_with_switch_missing.Lower());
   out.Line("Affected entries no wider than a /24 or /48", report.narrow_entries);
   out.Line("Affected entries that cover all keys", report.entries_covering_all);
   out.Line("Attack rows named", report.attack_rows_named);
+  out.Line("  in their attack's first window", report.attack_rows_named_first);
+  out.Line("  in later windows", report.attack_rows_named_later);
   out.Line("  at twice the threshold or more", report.attack_rows_named_at_twice);
   out.Line("  of unknown size", report.attack_rows_named_of_unknown_size);
   out.Line("Attack rows exact from the third window", report.attack_rows_exact);
@@ -167,11 +190,17 @@ std::string FormatReportAsJson(const Report& report) {
       {"worst_query", report.worst_query},
       {"worst_query_exact", ToJson(report.worst_query_exact)},
       {"worst_query_over_all", ToJson(report.worst_query_over_all)},
+      {"undecided", report.undecided},
+      {"exact_labelled", ToJson(report.exact_labelled)},
+      {"exact_in_surge", ToJson(report.exact_in_surge)},
       {"exact_missed_by_surge", ToJson(report.exact_missed_by_surge)},
       {"exact_with_switch_missing", ToJson(report.exact_with_switch_missing)},
       {"narrow_entries", ToJson(report.narrow_entries)},
       {"entries_covering_all", report.entries_covering_all},
+      {"entries_covering_all_later", report.entries_covering_all_later},
       {"attack_rows_named", ToJson(report.attack_rows_named)},
+      {"attack_rows_named_first", ToJson(report.attack_rows_named_first)},
+      {"attack_rows_named_later", ToJson(report.attack_rows_named_later)},
       {"attack_rows_named_at_twice", ToJson(report.attack_rows_named_at_twice)},
       {"attack_rows_named_of_unknown_size", ToJson(report.attack_rows_named_of_unknown_size)},
       {"attack_rows_exact", ToJson(report.attack_rows_exact)},
@@ -181,6 +210,8 @@ std::string FormatReportAsJson(const Report& report) {
       {"detection_by_size", ToJson(report.detection_by_size)},
       {"false_alarms", report.false_alarms},
       {"false_alarms_by_kind", report.false_alarms_by_kind},
+      {"by_kind", ToJson(report.by_kind)},
+      {"by_window", ToJson(report.by_window)},
       {"misses", ToJson(report.misses)},
       {"floor_tuples_per_second", floor ? Json(*floor) : Json()}};
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";

@@ -30,6 +30,20 @@ struct ExactShare {
   const Share& Lower() const { return not_empty.Ratio() < all.Ratio() ? not_empty : all; }
 };
 
+// Of the queries with one `kind` label, or of one query without that label.
+struct KindScore {
+  ExactShare exact;
+  Share exact_from_third_window;  // Of each query's own.
+  Share attack_rows_named;
+  std::map<std::string, int64_t> reasons;  // Degraded results that give each.
+};
+
+struct WindowScore {
+  ExactShare exact;
+  Share attack_rows_named;
+  int64_t entries_covering_all = 0;
+};
+
 struct Detection {
   int64_t attacks = 0;
   Share found;                  // Of those that caused a true row of their own query.
@@ -53,15 +67,21 @@ struct Report {
   // From here on, windows with a switch missing count only in `exact_with_switch_missing`.
   ExactShare exact;
   ExactShare exact_with_switch_missing;
+  ExactShare exact_labelled;  // Queries with a `kind` label, as a scenario's drawn ones have.
+  ExactShare exact_in_surge;
   ExactShare exact_missed_by_surge;
+  int64_t undecided = 0;  // Results that count as not empty only for want of their truth.
   std::string worst_query;
   ExactShare worst_query_exact;
   Share worst_query_over_all;  // The lowest `all` of any query.
 
   Share narrow_entries;
   int64_t entries_covering_all = 0;
+  int64_t entries_covering_all_later = 0;  // Outside the window in which a surge begins.
 
   Share attack_rows_named;
+  Share attack_rows_named_first;  // In their attack's first window.
+  Share attack_rows_named_later;
   Share attack_rows_named_at_twice;
   Share attack_rows_named_of_unknown_size;
   Share attack_rows_exact;  // From the attack's third window.
@@ -73,7 +93,9 @@ struct Report {
   int64_t false_alarms = 0;
   std::map<std::string, int64_t> false_alarms_by_kind;  // By the query's label `kind`, or its name.
 
-  std::map<std::string, Misses> misses;  // By what was missed.
+  std::map<std::string, KindScore> by_kind;
+  std::map<int64_t, WindowScore> by_window;  // Counted from the run's first.
+  std::map<std::string, Misses> misses;      // By what was missed.
 
   std::optional<double> floor_tuples_per_second;  // Of the queries checked.
 };

@@ -59,9 +59,16 @@ Scorebook::Account* Scorebook::Find(const ResultId& id) {
 }
 
 void Scorebook::AddTruth(query::Result truth) {
-  if (Account* account = Find({truth.query, truth.version, truth.window})) {
-    Entry& entry = account->entries[truth.window];
-    entry.truth = std::move(truth);
+  const ResultId id = {truth.query, truth.version, truth.window};
+  Account* account = Find(id);
+  if (account == nullptr) return;
+  Entry& entry = account->entries[id.window];
+  if (entry.truth) return;
+  entry.truth = std::move(truth);
+  if (!entry.result || entry.wrong) return;
+  if (const std::optional<std::string> problem = FindFault(*entry.result, *entry.truth)) {
+    entry.wrong = true;
+    faults_.Add(&Faults::wrong, fmt::format("{}: {}", Describe(id), *problem));
   }
 }
 
@@ -117,6 +124,20 @@ std::optional<std::string> Scorebook::Judge(std::string_view line, const Account
   const query::Result& result = entry.result.emplace(*std::move(parsed));
   if (result.start != result.window * window_length_) return "`start` is not its window's";
   return entry.truth ? FindFault(result, *entry.truth) : std::nullopt;
+}
+
+std::vector<Assignment> Scorebook::Undecided() const {
+  std::vector<Assignment> stretches;
+  for (const auto& [name, account] : accounts_) {
+    bool open = false;
+    for (const auto& [window, entry] : account.entries) {
+      const bool continues = std::exchange(open, entry.Undecided());
+      if (!open) continue;
+      if (!continues) stretches.emplace_back(account.assignment).windows.first = window;
+      stretches.back().windows.last = window;
+    }
+  }
+  return stretches;
 }
 
 Faults Scorebook::faults() const {

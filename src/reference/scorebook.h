@@ -40,6 +40,8 @@ class Scorebook {
     bool wrong = false;
 
     bool Exact() const { return result && !wrong && result->affected.empty(); }
+    // Only the truth could tell whether its answer is empty.
+    bool Undecided() const { return !truth && result && !Exact() && result->rows.empty(); }
   };
 
   struct Account {
@@ -50,7 +52,7 @@ class Scorebook {
   // The timeline must end.
   Scorebook(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length);
 
-  // All truths come before the first result. One that the run did not owe is ignored.
+  // Before or after its result. One that the run did not owe is ignored, and so is a repeat.
   void AddTruth(query::Result truth);
   // `move` gives the run's window for the line's, if the truth was made for another start.
   absl::Status AddTruthLine(std::string_view line,
@@ -58,6 +60,9 @@ class Scorebook {
 
   // In the order in which they were delivered.
   void AddResultLine(std::string_view line);
+
+  // The stretches of undecided results, for the reference to evaluate.
+  std::vector<Assignment> Undecided() const;
 
   // Whatever has not been added by now is missing.
   Faults faults() const;

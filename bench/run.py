@@ -54,7 +54,7 @@ def parse_arguments() -> tuple[list[str], Options]:
         choices=targets.SCENARIOS,
         default=targets.SCENARIOS,
         metavar="NAME",
-        help=f"limits `targets` and `tofino` to some of {', '.join(targets.SCENARIOS)}",
+        help=f"limits the tables with targets to some of {', '.join(targets.SCENARIOS)}",
     )
     add("--older", type=Path, metavar="PROGRAM", help="what the suite `older` compares with")
     add("--windows", type=int, metavar="N", help="replaces each scenario's")

@@ -31,13 +31,15 @@ class BenchTest(unittest.TestCase):
         first = self.bench("targets")
         self.assertEqual(first.returncode, 0, first.stderr)
         saved = json.loads((self.folder / "targets.json").read_text())
-        self.assertEqual([table["title"] for table in saved["tables"]], ["calm", "storm", "surge"])
-        for table, run in zip(saved["tables"], saved["runs"], strict=True):
+        tables = [table for table in saved["tables"] if not table["title"].endswith("misses")]
+        titles = [table["title"] for table in tables]
+        self.assertEqual(titles, ["calm", "storm", "surge", "ops", "hostile"])
+        for table, run in zip(tables, saved["runs"], strict=True):
             rows = {row[0]: row[1:] for row in table["rows"]}
             self.assertEqual(rows["queries refused"], ["≤ 0", "0", "met"])
             compared = int(rows["results compared"][1].replace(",", ""))
             self.assertEqual(compared, run["stats"]["results"])
-            self.assertEqual(rows["window close to delivery, p99"][2], "no data")
+            self.assertNotIn("window close to delivery, p99", rows)  # The run is unpaced.
             self.assertEqual(run["score"]["results"], run["stats"]["results"])
 
         second = self.bench("targets")

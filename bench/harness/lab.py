@@ -42,6 +42,7 @@ class Options:
     packets_per_second: float | None = None
     threads: int | None = None
     older: Path | None = None  # Another build of the program, to compare with.
+    keep_truth: bool = False  # Even if the code that makes it has changed.
 
 
 @dataclass(frozen=True)
@@ -83,11 +84,13 @@ class Lab:
         self.runs: list[Run] = []
         options.cache.mkdir(parents=True, exist_ok=True)
         sources = [path for name in TRUTH_SOURCES for path in (ROOT / name).glob("*.*")]
-        self._truth_key = digest_files([*sources, *FOLDER.iterdir()])
+        self._truth_key = digest_files(
+            [*([] if options.keep_truth else sources), *FOLDER.iterdir()]
+        )
 
     def scenario(self, name: str) -> Scenario:
         """As the options have it, on the first seed. `calm` is `kestrel-calm` or `small-calm`."""
-        if name in ("calm", "storm", "surge"):
+        if (FOLDER / f"small-{name}.toml").exists():
             name = f"{'kestrel' if self.options.full else 'small'}-{name}"
         scenario = Scenario(name, {"seed": self.options.seeds[0]})
         if self.options.windows:

@@ -1,6 +1,7 @@
 """A scenario file of the project with some of its values replaced."""
 
 import json
+import re
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,12 +14,15 @@ FOLDER = ROOT / "scenarios"
 DEFAULTS = {
     "network.rare_packets_per_second": 0,
     "queries.count": 0,
+    "queries.file": "",
+    "queries.text": "",
     "stream.budget": 2_000_000,
     "switch.register_bits_per_stage": 8_000_000,
 }
 # Settings that change how the cluster works, but not the true results.
 CLUSTER_KEYS = ("strategy", "levers.", "stream.", "switch.")
 WINDOW_SECONDS = 3
+CONSTANT = re.compile(r"(?<== )[0-9_]+(?=;)")
 
 
 def read_values(path: Path) -> dict[str, Any]:
@@ -49,12 +53,21 @@ class Scenario:
         return Scenario(self.name, self.changes | changes)
 
     def at_rate(self, packets_per_second: float) -> "Scenario":
-        """Rare traffic stays as it is, up to a thousandth of the packets."""
+        """Rare traffic stays, up to a thousandth of the packets. Constants follow the rate."""
         rare = min(self["network.rare_packets_per_second"], packets_per_second / 1_000)
-        return self | {
+        changes: dict[str, Any] = {
             "network.packets_per_second": packets_per_second,
             "network.rare_packets_per_second": rare,
         }
+        if text := self["queries.text"]:
+            factor = packets_per_second / self["network.packets_per_second"]
+            changes["queries.text"] = CONSTANT.sub(lambda n: str(round(int(n[0]) * factor)), text)
+        return self | changes
+
+    def filed_queries(self) -> list[str]:
+        """The names of those in the scenario's file of queries."""
+        file = self["queries.file"]
+        return re.findall(r"^query (\w+)", (FOLDER / file).read_text(), re.M) if file else []
 
     def traffic_only(self) -> "Scenario":
         kept = {k: v for k, v in self.changes.items() if not k.startswith(CLUSTER_KEYS)}
@@ -71,7 +84,8 @@ class Scenario:
         )
 
     def query_count(self) -> int:
-        return int(self["queries.count"]) + len(read_values(self.base).get("query", []))
+        listed = read_values(self.base).get("query", [])
+        return int(self["queries.count"]) + len(listed) + len(self.filed_queries())
 
     def describe(self) -> str:
         return (

@@ -7,12 +7,17 @@ from harness.lab import Lab, Run
 from harness.scenario import DEFAULTS, Scenario
 from harness.table import NOTHING, Table, failures, percent, seconds, times, whole
 
-# The mean load's target, as a share of the budget, which is 2,000,000 tuples a second at full size.
-MEAN_LOAD = {"calm": 0.15, "storm": 0.25, "kestrel-1000": 0.6}
-DELIVERY_SECONDS = {"calm": 1, "storm": 1.5, "surge": 3}
-SHAPES = ("calm", "storm", "surge")
+SHAPES = ("calm", "storm", "surge", "ops", "hostile")
+THOUSANDS = ("1000", "1000-wide")
 TOFINO_PROFILES = ("tofino2", "tofino1")
-SCENARIOS = SHAPES + TOFINO_PROFILES
+SCENARIOS = SHAPES + THOUSANDS + TOFINO_PROFILES
+STEADY = ("calm", "storm", "ops")
+EXACT = {"surge": 0.97, "hostile": 0.9, "1000": 0.9, "1000-wide": 0.98} | dict.fromkeys(
+    STEADY, 0.995
+)
+MEAN_LOAD = 0.12  # Of the budget, in calm and storm.
+DELIVERY_SECONDS = {"storm": (0.12, 0.35), "1000": (0.4, 2.5)}  # At p50 and p99.
+WITHOUT_TARGET = ("top_flows", "top_by_sources")  # Of the operator's queries.
 TOFINO_REGISTER_BITS = 6_291_456
 MAX_SHOWN_QUERIES = 3
 
@@ -53,35 +58,67 @@ def stat(name: str, key: str, at_most: float | None) -> Figure:
     return Figure(name, lambda run: run.stats[key], at_most=at_most)
 
 
+def operator_queries(scenario: Scenario) -> Iterator[Figure]:
+    def from_third_window(name: str) -> Callable[[Run], float | None]:
+        return lambda run: run.score["by_kind"][name]["exact_from_third_window"]["share"]
+
+    for name in scenario.filed_queries():
+        target = None if name in WITHOUT_TARGET else 0.95
+        yield Figure(f"`{name}`, from its third window", from_third_window(name), percent, target)
+
+
 def exactness(shape: str) -> Iterator[Figure]:
-    yield share("exact share", "exact", {"calm": 0.98, "storm": 0.95}.get(shape))
-    yield share("exact share of the worst query", "worst_query_exact", {"calm": 0.85}.get(shape))
-    yield share("the same, empty answers included", "worst_query_over_all")
-    named = "attack rows named, at twice the threshold or more"
-    exact = "attack rows exact, from the third window"
+    yield share("exact share of the drawn queries", "exact_labelled", EXACT[shape])
+    yield Figure("exact, of all results", lambda run: run.score["exact"]["all"]["share"], percent)
+    worst = {"calm": 0.9, "storm": 0.9}.get(shape)
+    yield share("worst query, empty answers included", "worst_query_over_all", worst)
     if shape != "calm":
-        yield share(named, "attack_rows_named_at_twice", 0.99)
-        yield share("attack rows named, of unknown size", "attack_rows_named_of_unknown_size")
-    if shape == "storm":
-        yield share(exact, "attack_rows_exact", 0.95)
-    if shape == "surge":
-        yield share(f"{exact}, outside the surge", "attack_rows_exact_outside_surge", 0.95)
-        yield share("exact share of queries that the surge misses", "exact_missed_by_surge", 0.95)
-        yield count("affected entries that cover all keys", "entries_covering_all", 0)
-    narrow = None if shape == "surge" else 0.95
-    yield share("affected entries no wider than a /24 or /48", "narrow_entries", narrow)
+        named = {"hostile": 0.95, "1000-wide": 0.99}.get(shape)
+        yield share("attack rows named", "attack_rows_named", named)
+        twice = 1 if shape in STEADY else None
+        yield share("the same, at twice the threshold", "attack_rows_named_at_twice", twice)
+    if shape in ("surge", "hostile"):
+        regular = shape == "surge"
+        yield share("the same, first window", "attack_rows_named_first", 0.9 if regular else None)
+        yield share("the same, later windows", "attack_rows_named_later", 0.99 if regular else None)
+        yield share("exact share in the surge's windows", "exact_in_surge")
+        missed = 0.995 if regular else 0.99
+        yield share("exact share of queries that the surge misses", "exact_missed_by_surge", missed)
+        covering = "entries that cover all keys, after the first window"
+        yield count(covering, "entries_covering_all_later", 0 if regular else None)
 
 
-def figures(lab: Lab, scenario: Scenario, shape: str, mean_load: float | None) -> Iterator[Figure]:
+def load(scenario: Scenario, shape: str) -> Iterator[Figure]:
     budget = scenario["stream.budget"]
+    mean = MEAN_LOAD * budget if shape in ("calm", "storm") else None
+    yield stat("tuples a second, mean", "tuples_per_second_mean", mean)
+    yield stat("tuples a second, peak", "tuples_per_second_peak", budget)
+    node_share = budget / scenario["stream.nodes"]
+    yield stat("tuples a second, peak at one node", "node_tuples_per_second_peak", node_share)
+    idle = "budget idle while a result is throttled"
+    yield Figure(idle, lambda run: run.stats["budget_idle_while_throttled"], percent, at_most=0.1)
+    for unit in ("items", "bytes"):
+        yield Figure(f"requests to switches, {unit} a window", per_window(f"request_{unit}"))
+
+
+def per_window(key: str) -> Callable[[Run], float]:
+    return lambda run: run.stats[key] / run.stats["windows"]
+
+
+def delivery(quantile: str, at_most: float | None) -> Figure:
+    def read(run: Run) -> float | None:
+        return run.stats[f"delivery_seconds_{quantile}"] if run.stats["speed"] == 1 else None
+
+    return Figure(f"window close to delivery, {quantile}", read, seconds, at_most=at_most)
+
+
+def figures(lab: Lab, scenario: Scenario, shape: str) -> Iterator[Figure]:
     faults = "wrong, missing, doubled, out-of-order or late results"
     yield Figure(faults, lambda run: run.faults, at_most=0)
     yield stat("queries refused", "refused", 0)
     yield from exactness(shape)
-    yield stat("tuples a second, mean", "tuples_per_second_mean", mean_load and mean_load * budget)
-    yield stat("tuples a second, peak", "tuples_per_second_peak", budget)
-    node_share = budget / scenario["stream.nodes"]
-    yield stat("tuples a second, peak at one node", "node_tuples_per_second_peak", node_share)
+    yield from operator_queries(scenario)
+    yield from load(scenario, shape)
     if lab.options.floor_windows:
         yield Figure("the floor, in tuples a second", lambda run: lab.floor(run.scenario))
         yield Figure(
@@ -91,14 +128,11 @@ def figures(lab: Lab, scenario: Scenario, shape: str, mean_load: float | None) -
             ),
             lambda multiple: NOTHING if multiple is None else times(multiple, 1),
         )
-    yield Figure(
-        "window close to delivery, p99",
-        lambda run: run.stats["delivery_seconds_p99"] if run.stats["speed"] == 1 else None,
-        seconds,
-        at_most=DELIVERY_SECONDS[shape],
-    )
+    if lab.options.speed == 1:
+        yield from map(delivery, ("p50", "p99"), DELIVERY_SECONDS.get(shape, (None, None)))
     yield count("windows with a switch down, scored apart", "windows_with_switch_missing")
     yield Figure("results compared", lambda run: run.score["results_checked"]["count"])
+    yield count("degraded results only assumed not to be empty", "undecided")
     yield count("results in all", "results")
 
 
@@ -118,8 +152,7 @@ def target_tables(lab: Lab, title: str, scenario: Scenario, shape: str) -> Itera
     note = f"{scenario.describe()}."
     if windows := min(lab.options.floor_windows, scenario["windows"]):
         note += f" Windows that the floor is taken from: the first {windows}."
-    mean_load = MEAN_LOAD.get(title, MEAN_LOAD.get(shape))
-    rows = [each.row(list(runs.values())) for each in figures(lab, scenario, shape, mean_load)]
+    rows = [each.row(list(runs.values())) for each in figures(lab, scenario, shape)]
     yield Table(title, note + failures(runs), ["", "target", *runs, ""], rows)
     if (misses := miss_table(title, runs)).rows:
         yield misses
@@ -138,8 +171,13 @@ def thousand(lab: Lab) -> Iterator[Table]:
         "queries.count": 4 * storm["queries.count"],
         "queries.network_wide": 4 * storm["queries.network_wide"],
     }
-    scenario = lab.scenario("kestrel-1000") if lab.options.full else grown
-    yield from target_tables(lab, "kestrel-1000", scenario, "storm")
+    wide = {key: 5 * storm[key] for key in ("stream.nodes", "stream.budget")}
+    for shape, small in zip(THOUSANDS, (grown, grown | wide), strict=True):
+        if shape in lab.options.scenarios:
+            name = f"kestrel-{shape}"
+            yield from target_tables(
+                lab, name, lab.scenario(name) if lab.options.full else small, shape
+            )
 
 
 def tofino(lab: Lab) -> Iterator[Table]:

@@ -1,6 +1,8 @@
 // Where a scenario's tuples go, by kind of query: the real planner, pipelines and query runs in one
 // process, with no sockets, store, churn or replanning. For tuning; it does not check answers.
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <chrono>
@@ -8,6 +10,7 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "base/wire.h"
 #include "dataflow/local_run.h"
 #include "packet/timeline.h"
 #include "planning/planner.h"
@@ -16,59 +19,94 @@
 namespace needlepoint {
 namespace {
 
-struct Totals {
+struct Options {
+  std::string file;
+  traffic::ScenarioOptions scenario;
+  size_t threads = CoreCount();
+  int64_t warm_up = 0;  // Windows left out of the table.
+  double run_share = 0.1;
+  size_t helpers = 0;
+  bool verbose = false;
+};
+
+// What one run or many took.
+struct Costs {
   int64_t results = 0;
   int64_t inexact = 0;
   int64_t nonempty = 0;
+  int64_t rows = 0;
   int64_t tuples = 0;
-  int64_t most_tuples = 0;
-  int64_t rounds = 0;
-  int most_rounds = 0;
-  double seconds = 0;
-};
-
-// What a run's tuples were.
-struct Makeup {
-  int64_t sections = 0;
   int64_t entries = 0;
   int64_t keys = 0;
   int64_t spills = 0;
+  int64_t repeats = 0;  // Records that the same run had been sent before.
+  int64_t request_items = 0;
+  int64_t request_bytes = 0;
+  std::map<int, int64_t> by_rounds;
+  double seconds = 0;
+
+  void Add(const Costs& more) {
+    for (const auto count : {&Costs::results, &Costs::inexact, &Costs::nonempty, &Costs::rows,
+                             &Costs::tuples, &Costs::entries, &Costs::keys, &Costs::spills,
+                             &Costs::repeats, &Costs::request_items, &Costs::request_bytes}) {
+      this->*count += more.*count;
+    }
+    for (const auto& [rounds, runs] : more.by_rounds) by_rounds[rounds] += runs;
+    seconds += more.seconds;
+  }
+
+  double MeanRounds() const {
+    int64_t all = 0;
+    for (const auto& [rounds, runs] : by_rounds) all += rounds * runs;
+    return static_cast<double>(all) / static_cast<double>(results);
+  }
 };
 
-// One run's access to a snapshot that other runs read at the same time.
-class SharedSnapshot : public pipeline::Snapshot {
+// One run's access to the snapshots, which other runs read at the same time.
+class MeteredSnapshot : public pipeline::Snapshot {
  public:
-  SharedSnapshot(Snapshot& snapshot, std::mutex& mutex, Makeup& makeup)
-      : snapshot_(snapshot), mutex_(mutex), makeup_(makeup) {}
+  explicit MeteredSnapshot(Costs& costs) : costs_(costs) {}
+
+  Snapshot* Open(Snapshot& snapshot, std::mutex& mutex) {
+    snapshot_ = &snapshot;
+    mutex_ = &mutex;
+    return this;
+  }
 
   std::optional<pipeline::Section> Answer(const pipeline::Ask& ask) override {
-    const auto lock = LockEagerly(mutex_);
-    std::optional<pipeline::Section> section = snapshot_.Answer(ask);
+    costs_.request_items += ask.Items();
+    costs_.request_bytes += std::ssize(wire::Encode(ask));
+    const auto lock = LockEagerly(*mutex_);
+    std::optional<pipeline::Section> section = snapshot_->Answer(ask);
     if (!section) return section;
-    ++makeup_.sections;
-    makeup_.entries += std::ssize(section->entries);
-    makeup_.keys += std::ssize(section->keys);
-    makeup_.spills += std::ssize(section->spills) + section->mirrored.count;
+    costs_.entries += std::ssize(section->entries);
+    costs_.keys += std::ssize(section->keys);
+    costs_.spills += std::ssize(section->spills) + section->mirrored.count;
+    const uint64_t seed = Mix(ask.view, std::bit_cast<uint64_t>(snapshot_));
+    const auto note = [&](uint64_t hash) { costs_.repeats += sent_.insert(hash).second ? 0 : 1; };
+    for (const pipeline::Reading& entry : section->entries) note(HashWords(entry.key, seed));
+    for (const pipeline::Reading& key : section->keys) note(HashWords(key.key, seed));
+    for (const pipeline::Spill& spill : section->spills) note(Mix(spill.serial, seed));
     return section;
   }
-  void MarkPartial() override { snapshot_.MarkPartial(); }
-  int64_t Bytes() const override { return snapshot_.Bytes(); }
+  void MarkPartial() override { snapshot_->MarkPartial(); }
+  int64_t Bytes() const override { return snapshot_->Bytes(); }
 
  private:
-  Snapshot& snapshot_;
-  std::mutex& mutex_;
-  Makeup& makeup_;
+  Costs& costs_;
+  Snapshot* snapshot_ = nullptr;
+  std::mutex* mutex_ = nullptr;
+  absl::flat_hash_set<uint64_t> sent_;
 };
 
 class Bench {
  public:
-  Bench(const traffic::Scenario& scenario, planning::Plan plan, size_t threads, bool verbose)
+  Bench(const traffic::Scenario& scenario, planning::Plan plan, const Options& options)
       : config_(scenario.config()),
         traffic_(scenario.traffic()),
         plan_(std::make_shared<planning::Plan>(std::move(plan))),
         program_(plan_, &plan_->program),
-        threads_(threads),
-        verbose_(verbose),
+        options_(options),
         hints_(plan_->queries.size()),
         mutexes_(traffic_.topology.switches.size()) {}
 
@@ -81,25 +119,41 @@ class Bench {
     const Timeline::Stretch windows = traffic_.timeline.stretches[0];
     for (Window window = windows.first; window <= windows.last; ++window) {
       snapshots_[window].resize(planes_.size());
-      NP_RETURN_IF_ERROR(ParallelFor(planes_.size(), threads_,
+      NP_RETURN_IF_ERROR(ParallelFor(planes_.size(), options_.threads,
                                      [&](size_t s, size_t) { return Count(s, window); }));
-      NP_RETURN_IF_ERROR(Answer(window));
-      snapshots_.erase(window - 1);
+      NP_RETURN_IF_ERROR(Answer(window, window - windows.first >= options_.warm_up));
+      snapshots_.erase(window - lookback_);
       focus_.erase(window);
     }
-    fmt::print("{:<52}{:>8}{:>8}{:>9}{:>10}{:>8}{:>7}{:>5}{:>7}\n", "kind", "results", "inexact",
-               "nonempty", "tuples/w", "most", "rounds", "max", "ms");
-    for (const auto& [kind, totals] : totals_) {
-      const auto results = static_cast<double>(totals.results);
-      fmt::print("{:<52}{:>8}{:>8}{:>9}{:>10}{:>8}{:>7.1f}{:>5}{:>7.1f}\n", kind, totals.results,
-                 totals.inexact, totals.nonempty, totals.tuples / CountWindows(traffic_.timeline),
-                 totals.most_tuples, static_cast<double>(totals.rounds) / results,
-                 totals.most_rounds, 1e3 * totals.seconds / results);
-    }
+    PrintTable(std::max<int64_t>(1, CountWindows(traffic_.timeline) - options_.warm_up));
     return absl::OkStatus();
   }
 
  private:
+  void PrintTable(int64_t windows) {
+    Costs all;
+    for (const auto& [kind, costs] : by_kind_) all.Add(costs);
+    fmt::print(
+        "{:<50}{:>7}{:>8}{:>9} | a window:{:>7}{:>9}{:>9}{:>8}{:>8}{:>8}{:>9}{:>7} "
+        "|{:>7}{:>4}{:>7}\n",
+        "kind", "results", "inexact", "nonempty", "rows", "tuples", "entries", "keys", "spills",
+        "repeats", "items", "KB", "rounds", "max", "ms");
+    const auto print = [&](const std::string& kind, const Costs& costs) {
+      fmt::print(
+          "{:<50}{:>7}{:>8}{:>9} |{:>17}{:>9}{:>9}{:>8}{:>8}{:>8}{:>9}{:>7} "
+          "|{:>7.1f}{:>4}{:>7.1f}\n",
+          kind, costs.results, costs.inexact, costs.nonempty, costs.rows / windows,
+          costs.tuples / windows, costs.entries / windows, costs.keys / windows,
+          costs.spills / windows, costs.repeats / windows, costs.request_items / windows,
+          costs.request_bytes / windows / 1'000, costs.MeanRounds(),
+          costs.by_rounds.rbegin()->first,
+          1e3 * costs.seconds / static_cast<double>(costs.results));
+    };
+    for (const auto& [kind, costs] : by_kind_) print(kind, costs);
+    if (all.results > 0) print("all", all);
+    fmt::print("results by rounds: {}\n", all.by_rounds);
+  }
+
   absl::Status Count(size_t s, Window window) {
     pipeline::DataPlane& plane = *planes_[s];
     if (const auto due = focus_.find(window); due != focus_.end()) {
@@ -116,102 +170,108 @@ class Bench {
   }
 
   struct Answered {
-    dataflow::LocalOutcome local;
-    Makeup makeup;
-    double seconds = 0;
+    dataflow::Outcome outcome;
+    Costs costs;
   };
 
   Answered RunQuery(size_t i, Window window) {
     const auto start = std::chrono::steady_clock::now();
-    const dataflow::Layout layout{program_, {plan_, &plan_->queries[i].split}};
-    const int64_t share = config_.budget / config_.stream_nodes;
-    Answered answered;
-    std::optional<SharedSnapshot> shared;
-    answered.local = dataflow::RunLocally(
-        {.topology = &traffic_.topology,
-         .strategy = config_.strategy,
-         .levers = config_.levers,
-         .window = window,
-         .layouts = {layout, snapshots_.contains(window - 1) ? layout : dataflow::Layout{}},
-         .hints = hints_[i]},
-        [&](uint32_t s, Window at) {
-          return &shared.emplace(*snapshots_.at(at)[s], mutexes_[s], answered.makeup);
-        },
-        2 * share, share, std::numeric_limits<size_t>::max(), config_.stream_nodes - 1);
-    answered.seconds =
-        std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
-    return answered;
+    dataflow::RunSetup setup{.topology = &traffic_.topology,
+                             .strategy = config_.strategy,
+                             .levers = config_.levers,
+                             .window = window,
+                             .hints = hints_[i]};
+    for (Window at = window; at >= window - lookback_; --at) {
+      dataflow::Layout& layout = setup.layouts.emplace_back();
+      if (snapshots_.contains(at)) layout = {program_, {plan_, &plan_->queries[i].split}};
+    }
+    const auto budget = static_cast<int64_t>(
+        options_.run_share * static_cast<double>(config_.budget * config_.window_length / kSecond));
+    Costs costs;
+    MeteredSnapshot metered(costs);
+    dataflow::LocalOutcome local = dataflow::RunLocally(
+        setup,
+        [&](uint32_t s, Window at) { return metered.Open(*snapshots_.at(at)[s], mutexes_[s]); },
+        budget, budget, std::numeric_limits<size_t>::max(), options_.helpers);
+    costs.results = 1;
+    costs.inexact = local.outcome.usage.exact ? 0 : 1;
+    costs.rows = std::ssize(local.outcome.result.rows);
+    costs.nonempty = costs.rows > 0 ? 1 : 0;
+    costs.tuples = local.outcome.usage.tuples + local.tuples_of_parts;
+    costs.by_rounds[local.rounds] = 1;
+    costs.seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+    return {std::move(local.outcome), costs};
   }
 
-  absl::Status Answer(Window window) {
+  absl::Status Answer(Window window, bool counts) {
     std::vector<Answered> all(plan_->queries.size());
-    NP_RETURN_IF_ERROR(ParallelFor(all.size(), threads_, [&](size_t i, size_t) {
+    NP_RETURN_IF_ERROR(ParallelFor(all.size(), options_.threads, [&](size_t i, size_t) {
       all[i] = RunQuery(i, window);
       return absl::OkStatus();
     }));
-    int64_t tuples = 0;
-    int64_t inexact = 0;
+    Costs total;
     for (size_t i = 0; i < all.size(); ++i) {
       const planning::PlannedQuery& query = plan_->queries[i];
-      auto& [outcome, rounds, parts, tuples_of_parts] = all[i].local;
-      outcome.usage.tuples += tuples_of_parts;
+      const auto& [outcome, costs] = all[i];
       hints_[i] = outcome.hints;
-      focus_[window + 2].insert(focus_[window + 2].end(), outcome.focus.begin(),
-                                outcome.focus.end());
-      auto labels = query.labels;
-      const std::string kind = fmt::format("{} {} {}", labels["kind"], labels["role"],
-                                           labels.contains("customer") ? "customer" : "network");
-      Totals& totals = totals_[kind];
-      ++totals.results;
-      totals.inexact += outcome.usage.exact ? 0 : 1;
-      totals.nonempty += outcome.result.rows.empty() ? 0 : 1;
-      totals.tuples += outcome.usage.tuples;
-      totals.most_tuples = std::max(totals.most_tuples, outcome.usage.tuples);
-      totals.rounds += rounds;
-      totals.most_rounds = std::max(totals.most_rounds, rounds);
-      totals.seconds += all[i].seconds;
-      tuples += outcome.usage.tuples;
-      inexact += outcome.usage.exact ? 0 : 1;
-      if (!verbose_) continue;
-      const auto& [sections, entries, keys, spills] = all[i].makeup;
+      std::ranges::copy(outcome.focus, std::back_inserter(focus_[window + 2]));
+      const std::string kind = KindOf(query);
+      total.Add(costs);
+      if (counts) by_kind_[kind].Add(costs);
+      if (!options_.verbose) continue;
       fmt::print(
-          "  {} ({}): {} rows, {} expected, {} parts, {} sections, {} entries, {} keys, {} spills, "
-          "{}\n",
-          query.name, kind, outcome.result.rows.size(), query.expected_tuples, parts, sections,
-          entries, keys, spills, FormatUsage(outcome.usage));
+          "  {} ({}): {} rows, {} expected, {} entries, {} keys, {} spills, {} repeats, {}\n",
+          query.name, kind, costs.rows, query.expected_tuples, costs.entries, costs.keys,
+          costs.spills, costs.repeats, FormatUsage(outcome.usage));
     }
-    fmt::print("window {}: {} tuples, {} inexact\n", window, tuples, inexact);
+    fmt::print("window {}: {} tuples, {} inexact, {} rows, {:.2f} rounds\n", window, total.tuples,
+               total.inexact, total.rows, total.MeanRounds());
     std::fflush(stdout);
     return absl::OkStatus();
+  }
+
+  static std::string KindOf(const planning::PlannedQuery& query) {
+    auto labels = query.labels;
+    if (!labels.contains("kind")) return query.name;
+    return fmt::format("{} {} {}", labels["kind"], labels["role"],
+                       labels.contains("customer") ? "customer" : "network");
+  }
+
+  int Lookback() const {
+    int lookback = 0;
+    for (const planning::PlannedQuery& query : plan_->queries) {
+      for (const dataflow::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
+    }
+    return lookback;
   }
 
   const Config config_;
   const Traffic traffic_;
   const std::shared_ptr<const planning::Plan> plan_;
   const std::shared_ptr<const pipeline::Program> program_;
-  const size_t threads_;
-  const bool verbose_;
+  const Options options_;
+  const int lookback_ = Lookback();
   std::vector<std::shared_ptr<const dataflow::Hints>> hints_;
   std::vector<std::mutex> mutexes_;  // By switch.
   std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
   std::map<Window, std::vector<std::unique_ptr<pipeline::Snapshot>>> snapshots_;
   std::map<Window, std::vector<pipeline::Focus>> focus_;
-  std::map<std::string, Totals> totals_;
+  std::map<std::string, Costs> by_kind_;
 };
 
-absl::Status Measure(const std::string& file, const traffic::ScenarioOptions& options,
-                     size_t threads, bool verbose) {
-  NP_ASSIGN_OR_RETURN(const auto scenario, traffic::Scenario::Load(file, options));
+absl::Status Measure(const Options& options) {
+  NP_ASSIGN_OR_RETURN(const auto scenario, traffic::Scenario::Load(options.file, options.scenario));
   NP_ASSIGN_OR_RETURN(const auto queries, query::Compile({scenario->Queries()}));
   const Traffic traffic = scenario->traffic();
   planning::Decision decision =
       planning::Planner::Create(scenario->config(), traffic.topology,
                                 scenario->SampleTraining(kMaxTrainingPackets))
-          ->Start(queries, traffic.timeline.stretches[0].first, Mix(options.seed.value_or(0), 0));
+          ->Start(queries, traffic.timeline.stretches[0].first,
+                  Mix(options.scenario.seed.value_or(0), 0));
   for (const planning::Verdict& verdict : decision.verdicts) {
     if (!verdict.why.empty()) fmt::print("{}: {}\n", verdict.name, verdict.why);
   }
-  return Bench(*scenario, std::move(decision.plan), threads, verbose).Run();
+  return Bench(*scenario, std::move(decision.plan), options).Run();
 }
 
 }  // namespace
@@ -219,17 +279,17 @@ absl::Status Measure(const std::string& file, const traffic::ScenarioOptions& op
 
 int main(int argc, char** argv) {
   CLI::App app("Where a scenario's tuples go, by kind of query");
-  std::string file;
-  needlepoint::traffic::ScenarioOptions options;
-  size_t threads = needlepoint::CoreCount();
-  bool verbose = false;
-  app.add_option("scenario", file)->required();
-  app.add_option("--windows", options.windows);
-  app.add_option("--seed", options.seed);
-  app.add_option("--threads", threads);
-  app.add_flag("--verbose", verbose, "Describe each result");
+  needlepoint::Options options;
+  app.add_option("scenario", options.file)->required();
+  app.add_option("--windows", options.scenario.windows);
+  app.add_option("--seed", options.scenario.seed);
+  app.add_option("--threads", options.threads);
+  app.add_option("--warm-up", options.warm_up, "Windows to leave out of the table");
+  app.add_option("--run-share", options.run_share, "Of a window's budget, the most for one run");
+  app.add_option("--helpers", options.helpers, "Parts that a run may be divided into");
+  app.add_flag("--verbose", options.verbose, "Describe each result");
   CLI11_PARSE(app, argc, argv);
-  const absl::Status status = needlepoint::Measure(file, options, threads, verbose);
+  const absl::Status status = needlepoint::Measure(options);
   if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());
   return status.ok() ? 0 : 1;
 }

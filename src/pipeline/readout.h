@@ -66,6 +66,13 @@ struct Ask {
   std::vector<Cutoff> probes;
 
   std::vector<Fetch> fetches;
+
+  // A measure of its size.
+  int64_t Items() const {
+    size_t items = 1 + cell_cutoffs.size() + except.size() + probes.size();
+    for (const Fetch& fetch : fetches) items += 1 + fetch.known.size();
+    return static_cast<int64_t>(items);
+  }
 };
 
 struct Reading {

@@ -5,6 +5,12 @@
 
 namespace needlepoint::dataflow {
 
+Ceilings Ceilings::For(Nanos window_length) {
+  constexpr int64_t kMeanFieldValue = int64_t{1} << 16;  // At most: fields are 16 bits on the wire.
+  const int64_t packets = kMaxPacketsPerSecond * (window_length / kSecond + 1);
+  return {packets, packets > kHighest / kMeanFieldValue ? kHighest : packets * kMeanFieldValue};
+}
+
 Bound::Bound(Kind kind, const Prefix& prefix)
     : Bound(kind, static_cast<int64_t>(prefix.low), static_cast<int64_t>(prefix.high)) {
   v6_ = prefix.v6;

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/hash.h"
+#include "base/time.h"
 #include "packet/value.h"
 
 namespace needlepoint::dataflow {
@@ -15,10 +16,19 @@ namespace needlepoint::dataflow {
 inline constexpr int64_t kLowest = std::numeric_limits<int64_t>::min();
 inline constexpr int64_t kHighest = std::numeric_limits<int64_t>::max();
 
-// No window holds more than this, network-wide. Finite ceilings let `2 * unknown` be bounded, which
-// it could not be if it might wrap around.
-inline constexpr int64_t kMaxPacketsPerWindow = int64_t{1} << 40;
-inline constexpr int64_t kMaxSumPerWindow = int64_t{1} << 54;
+// A network carries at most this many packets a second, 17 times those of a 26 Tbit/s backbone.
+inline constexpr int64_t kMaxPacketsPerSecond = int64_t{1} << 36;
+// Of any length, up to a day.
+inline constexpr int64_t kMaxPacketsPerWindow = kMaxPacketsPerSecond << 17;
+
+// What one window can hold, network-wide. Finite ceilings let `2 * unknown` be bounded, which it
+// could not be if it might wrap around.
+struct Ceilings {
+  int64_t packets = 0;
+  int64_t sum = 0;  // Of one field. kHighest if it may wrap around.
+
+  static Ceilings For(Nanos window_length);
+};
 
 // Rows are made of these by the million, so one is four words and copies without allocating.
 class Bound {

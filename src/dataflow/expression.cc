@@ -82,7 +82,7 @@ Bound Unary(const query::Expr& expr, const Bound& a) {
     return a.IsSingle() || cut.length == bits ? Bound::Of(cut) : Bound::Within(cut);
   }
   if (!a.IsSingle()) {
-    return expr.op == Op::kLen ? Bound::Between(0, kMaxPacketsPerWindow) : Bound::Any(expr.type);
+    return expr.op == Op::kLen ? Bound::Between(0, UINT32_MAX) : Bound::Any(expr.type);
   }
   const std::string& text = a.text();
   if (expr.op == Op::kLen) return Bound::Of(static_cast<int64_t>(text.size()));

@@ -168,7 +168,8 @@ class KeyedReader::RowMaker {
     for (const std::vector<Bound>& pattern : patterns) {
       Cells cells(pattern.begin(), pattern.end());
       if (!bag_) cells.insert(cells.end(), values.begin(), values.end());
-      relation_.rows.push_back({std::move(cells), 0, kMaxPacketsPerWindow, doubts});
+      relation_.rows.push_back(
+          {std::move(cells), 0, static_cast<int64_t>(tally_.unknown()[0]), doubts});
     }
   }
 

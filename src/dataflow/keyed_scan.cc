@@ -45,7 +45,7 @@ int64_t EvenShare(const RoundBuilder& round, size_t switches, int64_t wanted) {
 KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
     : Reader(setup),
       style_(style),
-      ledger_(map_, style.measure, switches()),
+      ledger_(map_, style.measure, switches(), setup.run->layouts[0].query->ceilings),
       weights_(switches(), 1.0 / switches()),
       standing_(switches()) {
   blank_.measure = style.measure;

@@ -23,10 +23,10 @@ void Advance(Held& held, const Fetch& fetch) {
 
 }  // namespace
 
-Ledger::Ledger(const ViewMap& map, uint8_t measure, size_t switches)
+Ledger::Ledger(const ViewMap& map, uint8_t measure, size_t switches, Ceilings ceilings)
     : map_(map),
       measure_(measure),
-      tally_(map.table().measures, measure),
+      tally_(map.table().measures, measure, ceilings),
       sources_(switches),
       table_(pipeline::WordsOf(map.table().keys), tally_.none(), map.secret()),
       stray_{.estimate = {tally_.none(), tally_.none()}} {}

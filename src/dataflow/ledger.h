@@ -122,7 +122,7 @@ class Ledger {
   };
 
   // `map` must outlive it.
-  Ledger(const ViewMap& map, uint8_t measure, size_t switches);
+  Ledger(const ViewMap& map, uint8_t measure, size_t switches, Ceilings ceilings);
 
   // `section` is empty if the switch left it out.
   void Absorb(uint32_t switch_index, const pipeline::Ask& ask, const pipeline::Section& section);

@@ -41,7 +41,7 @@ class LedgerTest : public testing::Test {
                                                .regions = {{.cells = 1U << 30}}}},
                                    .views = {{.regions = {0}}}};
   const ViewMap map_{program_, program_.views[0], topology_};
-  Ledger ledger_{map_, 0, 2};
+  Ledger ledger_{map_, 0, 2, Ceilings::For(kSecond)};
 };
 
 TEST_F(LedgerTest, KeysOfWholeViewsNeedNoRecord) {

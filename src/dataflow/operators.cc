@@ -44,6 +44,15 @@ std::optional<ColumnSet> KeyAfter(const Relation& input, std::span<const Express
   return key;
 }
 
+// Keeps the row only where at least one of the cells is present.
+void RequireOne(std::span<Bound> cells, Row& row) {
+  if (!std::ranges::all_of(cells, &Bound::MayBeAbsent)) return;
+  row.fewest = 0;
+  const auto possible = std::ranges::count_if(cells, &Bound::MayBePresent);
+  if (possible == 0) row.most = 0;
+  if (possible == 1) std::ranges::find_if(cells, &Bound::MayBePresent)->AssumePresent();
+}
+
 }  // namespace
 
 Relation Filter(const query::Step& step, Relation input) {
@@ -71,12 +80,10 @@ Relation Project(const query::Step& step, Relation input) {
   std::vector<Bound> cells(expressions.size());
   for (Row& row : input.rows) {
     for (size_t i = 0; i < cells.size(); ++i) {
-      Bound& cell = cells[i] = expressions[i].Evaluate(row);
-      if (!cell.MayBeAbsent()) continue;
-      row.fewest = 0;
-      if (!cell.MayBePresent()) row.most = 0;
-      cell.AssumePresent();
+      cells[i] = expressions[i].Evaluate(row);
+      if (i < step.items.size() && cells[i].MayBeAbsent()) RequireOne({&cells[i], 1}, row);
     }
+    if (!step.aggregates.empty()) RequireOne(std::span(cells).subspan(step.items.size()), row);
     row.cells.resize(cells.size());
     std::ranges::move(cells, row.cells.begin());
   }

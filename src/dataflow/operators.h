@@ -12,7 +12,7 @@ Relation Reduce(const query::Step& step, Relation input);  // Also distinct.
 Relation Join(const query::Step& step, Relation left, const Relation& right);
 Relation Top(const query::Step& step, Relation input);
 
-// Map. A row for each input row: the items, then the aggregates' arguments, all present.
+// Map. A row for each input row: the items, all present, then the aggregates' arguments.
 Relation Project(const query::Step& step, Relation input);
 
 // Runs the steps over their leaves. No row of the output is certainly absent.

@@ -68,6 +68,14 @@ TEST(Operators, TooManyRowsDegradeTheResult) {
   EXPECT_EQ(result.affected[0].reason, query::Reason::kOverflow);
 }
 
+TEST(Operators, ACountOfMorePairsThanFitIn64BitsIsNotExact) {
+  const Row many = {{Bound::Of(Prefix::V4(1)), Bound::Between(1, 1)}, 1L << 32, 1L << 32};
+  const query::Result result = Answer(Query("a | join b on ip.dst | reduce pairs = count()"),
+                                      {{.rows = {many}}, {.rows = {many}}});
+  ASSERT_EQ(result.affected.size(), 1);
+  EXPECT_EQ(result.affected[0].bounds.at("pairs"), query::Range{});
+}
+
 // Makes a true relation, and one that knows it only roughly.
 std::pair<Relation, Relation> TrueAndBlurred(std::mt19937& random) {
   Relation truth = Keyed({});
@@ -111,6 +119,9 @@ INSTANTIATE_TEST_SUITE_P(
         "a | filter n % 3 == 1 or n < 3", "a | join b on ip.dst | filter n > m",
         "a | left join b on ip.dst | map ip.dst, ratio = n / m, gap = m - n",
         "let big = b | filter m > 4; a | anti join big on ip.dst",
+        "a | reduce k = count(), s = sum(9 / (n - 3)), lo = min(9 / (n - 3)) by "
+        "net = prefix(ip.dst, 31)",
+        "a | reduce s = sum(9 / (n / 4)), hi = max(9 / (n % 2)) by ip.dst",
         "a | reduce hosts = count() by n", "a | distinct half = n / 2", "a | map n",
         "a | reduce lo = min(n), hi = max(n), all = sum(5 - n) by net = prefix(ip.dst, 30)",
         "a | reduce hosts = count() | filter hosts > 4", "a | top 3 by n", "a | map n | top 4 by n",

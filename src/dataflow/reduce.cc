@@ -15,6 +15,9 @@ constexpr size_t kMaxLooseRows = 128;
 // Far past any 64-bit number, and far from overflowing.
 constexpr Wide kWideLimit = Wide{1} << 120;
 
+// So many rows of any number but 0 add up to more than 64 bits can hold.
+constexpr Wide kRowsThatWrap = Wide{1} << 64;
+
 Wide Limited(Wide value) { return std::clamp(value, -kWideLimit, kWideLimit); }
 
 // One aggregate of a group, given that the group has a row.
@@ -23,26 +26,39 @@ class Accumulator {
   explicit Accumulator(Fold fold) : fold_(fold) {}
 
   void Add(const Bound& value, int64_t fewest, int64_t most) {
+    may_skip_ |= value.MayBeAbsent();
+    if (!value.MayBePresent()) return;
+    if (value.MayBeAbsent()) fewest = 0;
     const Wide low = value.low();
     const Wide high = value.high();
-    sum_low_ = Limited(sum_low_ + Limited(std::min(low * fewest, low * most)));
-    sum_high_ = Limited(sum_high_ + Limited(std::max(high * fewest, high * most)));
+    const Wide rows = most == kUncounted ? kRowsThatWrap : most;
+    sum_low_ = Limited(sum_low_ + Limited(std::min(low * fewest, low * rows)));
+    sum_high_ = Limited(sum_high_ + Limited(std::max(high * fewest, high * rows)));
     least_ = std::min(least_, value.low());
     greatest_ = std::max(greatest_, value.high());
     if (fewest == 0) return;
+    has_value_ = true;
     min_at_most_ = std::min(min_at_most_, value.high());
     max_at_least_ = std::max(max_at_least_, value.low());
   }
 
   Bound Finish() const {
-    if (fold_ == Fold::kMin) return Bound::Between(least_, std::min(min_at_most_, greatest_));
-    if (fold_ == Fold::kMax) return Bound::Between(std::max(max_at_least_, least_), greatest_);
+    const bool may_be_empty = may_skip_ && !has_value_;
+    if (fold_ > Fold::kSum) return least_ > greatest_ ? Bound() : Extreme().OrAbsent(may_be_empty);
     if (sum_low_ == kWideLimit || sum_high_ == -kWideLimit) return Bound::Any(Type::kNumber);
-    return Wrapped(least_ > 0 ? std::max(sum_low_, Wide{least_}) : sum_low_, sum_high_);
+    const bool positive = least_ > 0 && !may_be_empty;
+    return Wrapped(positive ? std::max(sum_low_, Wide{least_}) : sum_low_, sum_high_);
   }
 
  private:
+  Bound Extreme() const {
+    return fold_ == Fold::kMin ? Bound::Between(least_, std::min(min_at_most_, greatest_))
+                               : Bound::Between(std::max(max_at_least_, least_), greatest_);
+  }
+
   Fold fold_;
+  bool may_skip_ = false;   // Some row may lack the value.
+  bool has_value_ = false;  // Some row certainly has it.
   Wide sum_low_ = 0;
   Wide sum_high_ = 0;
   int64_t least_ = kHighest;

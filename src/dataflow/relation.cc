@@ -15,7 +15,9 @@ uint64_t HashPoint(const Row& row, const ColumnSet& columns) {
   return hash;
 }
 
-bool Row::IsExact() const { return fewest == most && std::ranges::all_of(cells, &Bound::IsExact); }
+bool Row::IsExact() const {
+  return fewest == most && most != kUncounted && std::ranges::all_of(cells, &Bound::IsExact);
+}
 
 uint32_t Relation::IndexOf(const std::string& name) const {
   const auto found = std::ranges::find(columns, name, &query::Column::name);
@@ -57,7 +59,7 @@ Row Hull(std::span<const Row* const> rows) {
 }
 
 Row AnyRow(const std::vector<query::Column>& columns) {
-  Row row{.fewest = 0, .most = kHighest};
+  Row row{.fewest = 0, .most = kUncounted};
   for (const query::Column& column : columns)
     row.cells.push_back(Bound::Any(column.type).OrAbsent());
   return row;
@@ -71,12 +73,12 @@ ColumnSet FirstColumns(size_t count) {
 
 int64_t AddCounts(int64_t a, int64_t b) {
   int64_t sum = 0;
-  return __builtin_add_overflow(a, b, &sum) ? kHighest : sum;
+  return __builtin_add_overflow(a, b, &sum) ? kUncounted : sum;
 }
 
 int64_t MultiplyCounts(int64_t a, int64_t b) {
   int64_t product = 0;
-  return __builtin_mul_overflow(a, b, &product) ? kHighest : product;
+  return __builtin_mul_overflow(a, b, &product) ? kUncounted : product;
 }
 
 }  // namespace needlepoint::dataflow

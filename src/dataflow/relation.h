@@ -23,6 +23,9 @@ using Doubts = absl::InlinedVector<uint64_t, 2>;
 
 using Cells = absl::InlinedVector<Bound, 3>;
 
+// Counts of rows stop here. As a row's `most` it means that there is no upper bound.
+inline constexpr int64_t kUncounted = kHighest;
+
 struct Row {
   Cells cells;
   int64_t fewest = 1;
@@ -68,7 +71,7 @@ Row AnyRow(const std::vector<query::Column>& columns);
 
 ColumnSet FirstColumns(size_t count);
 
-// For row counts, which stop at kHighest.
+// For row counts, which stop at kUncounted.
 int64_t AddCounts(int64_t a, int64_t b);
 int64_t MultiplyCounts(int64_t a, int64_t b);
 

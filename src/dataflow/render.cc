@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "dataflow/expression.h"
+
 namespace needlepoint::dataflow {
 namespace {
 
@@ -11,9 +13,11 @@ constexpr size_t kMaxComparedEntries = 512;
 
 // Ceilings stand in for "unknown", and are not shown as if they had been measured.
 query::Range RangeOf(const Bound& bound) {
+  constexpr int64_t kVast = kMaxPacketsPerSecond / 2;
+  const bool narrow = Wide{bound.high()} - bound.low() < kVast;
   query::Range range;
-  if (bound.IsSingle() || bound.low() > -kMaxPacketsPerWindow / 2) range.low = bound.low();
-  if (bound.IsSingle() || bound.high() < kMaxPacketsPerWindow) range.high = bound.high();
+  if (narrow || bound.low() > -kVast) range.low = bound.low();
+  if (narrow || bound.high() < kVast) range.high = bound.high();
   return range;
 }
 

@@ -2,10 +2,9 @@
 //
 // With each of n elements sampled at rate p, the number sampled lands at or beyond k, on either
 // side, with probability at most exp(-n D(k / n, p)), where D is the relative entropy (Chernoff).
-// A bound is the furthest n at which that is still over n exp(-kSamplingExponent). All the keys of
-// a window have at most 2^40 elements between them. So over both sides of every key, at any of 32
-// rates, a bound fails with probability under 2^46 e^-69, which is below 1e-16 for each sampled
-// count in a query, whatever the traffic.
+// A bound is the furthest n at which that is still over n exp(-kSamplingExponent). Over both sides
+// of every key, at any of 32 rates, a bound therefore fails with probability under 2^6 e^-69 for
+// each element in the window, whatever the traffic. That is below 1e-16 for every 2^40 packets.
 #pragma once
 
 #include <cstdint>

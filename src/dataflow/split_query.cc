@@ -8,17 +8,19 @@ namespace needlepoint::dataflow {
 namespace {
 
 // Stands for whatever the leaf could hold.
-Relation UnknownLeaf(const Leaf& leaf, const std::vector<query::Column>& columns) {
+Relation UnknownLeaf(const Leaf& leaf, const std::vector<query::Column>& columns,
+                     Ceilings ceilings) {
   Relation relation{.columns = columns, .rows = {AnyRow(columns)}};
   Row& row = relation.rows[0];
-  row.most = kMaxPacketsPerWindow;
+  row.most = ceilings.packets;
   if (leaf.kind == pipeline::TableKind::kMirror) return relation;
   for (size_t i = 0; i < columns.size(); ++i) {
-    if (i == leaf.key_count) {
-      row.cells[i] = Bound::Between(1, kMaxPacketsPerWindow);
+    if (i < leaf.key_count) {
+      row.cells[i].AssumePresent();
+    } else if (i == leaf.key_count) {
+      row.cells[i] = Bound::Between(1, ceilings.packets);
     } else {
-      row.cells[i] =
-          i < leaf.key_count ? row.cells[i].Present() : Bound::Between(0, kMaxSumPerWindow);
+      row.cells[i] = Bound::Between(ceilings.sum == kHighest ? kLowest : 0, ceilings.sum);
     }
   }
   if (!leaf.bag) relation.key = FirstColumns(leaf.key_count);
@@ -29,7 +31,7 @@ std::vector<Relation> UnknownLeaves(const SplitQuery& query) {
   std::vector<Relation> leaves(query.leaves.size());
   for (const query::Step& step : query.steps) {
     if (step.kind != query::StepKind::kLeaf) continue;
-    leaves[step.limit] = UnknownLeaf(query.leaves[step.limit], step.columns);
+    leaves[step.limit] = UnknownLeaf(query.leaves[step.limit], step.columns, query.ceilings);
   }
   return leaves;
 }
@@ -69,7 +71,7 @@ int64_t FollowerBound(const SplitQuery& query, uint32_t leader, int64_t least, u
     return std::ranges::any_of(Evaluate(query.steps, leaves).rows,
                                [](const Row& row) { return row.fewest > 0; });
   };
-  return LastPassing(kMaxPacketsPerWindow, gives_row).value_or(0);
+  return LastPassing(query.ceilings.packets, gives_row).value_or(0);
 }
 
 std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure) {
@@ -78,7 +80,7 @@ std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_
   if (!leaves[leaf].key || column >= leaves[leaf].columns.size()) return std::nullopt;
 
   Bound& cell = leaves[leaf].rows[0].cells[column];
-  const int64_t floor = cell.low();
+  const int64_t floor = std::max<int64_t>(cell.low(), 0);
   return LastPassing(cell.high(), [&](int64_t bound) {
     cell = Bound::Between(floor, bound);
     return Evaluate(query.steps, leaves).rows.empty();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "dataflow/bound.h"
 #include "pipeline/program.h"
 #include "query/query.h"
 
@@ -37,6 +38,7 @@ struct Leaf {
 struct SplitQuery {
   std::vector<query::Step> steps;  // No kPackets or kPrevious, and one kLeaf for each leaf.
   std::vector<Leaf> leaves;
+  Ceilings ceilings = {kMaxPacketsPerWindow, kHighest};  // Tighter ones decide more.
 };
 
 // The largest value that proves the query empty when no row of the leaf exceeds it in `measure`

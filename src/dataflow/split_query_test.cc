@@ -50,5 +50,15 @@ TEST(FollowerBound, IsTheLargestCountThatStillGivesARow) {
   EXPECT_EQ(bound("anti join other on ip.dst", 1'000), 0);
 }
 
+TEST(QuietBound, AllowsForAllThatALongWindowCanHold) {
+  SplitQuery query = SplitAtReduces(R"(let a = packets | reduce n = count() by ip.dst;
+                                       let b = packets | reduce m = count() by ip.dst;
+                                       a | join b on ip.dst | filter n > 9 or m > 0x20000000000)");
+  query.ceilings = Ceilings::For(3 * kSecond);
+  EXPECT_EQ(QuietBound(query, 0, 0), 9);
+  query.ceilings = Ceilings::For(10 * 60 * kSecond);
+  EXPECT_EQ(QuietBound(query, 0, 0), std::nullopt);
+}
+
 }  // namespace
 }  // namespace needlepoint::dataflow

@@ -8,14 +8,15 @@ namespace needlepoint::dataflow {
 
 using query::Fold;
 
-Tally::Tally(const std::vector<pipeline::Measure>& measures, uint8_t cutoff_measure)
+Tally::Tally(const std::vector<pipeline::Measure>& measures, uint8_t cutoff_measure,
+             Ceilings ceilings)
     : cutoff_measure_(cutoff_measure) {
   for (const pipeline::Measure& measure : measures) {
     folds_.push_back(measure.fold);
     if (measure.fold == Fold::kCount) {
-      ceilings_.push_back(kMaxPacketsPerWindow);
+      ceilings_.push_back(ceilings.packets);
     } else {
-      ceilings_.push_back(measure.fold == Fold::kSum ? kMaxSumPerWindow
+      ceilings_.push_back(measure.fold == Fold::kSum ? ceilings.sum
                                                      : AnyValueOf(measure.operand).high());
     }
     none_.push_back(measure.fold == Fold::kMin ? ceilings_.back() : 0);
@@ -110,6 +111,7 @@ Bound Tally::BoundOf(const Estimate& estimate, size_t measure) const {
   Add(most, estimate.unseen);
   const auto seen = static_cast<int64_t>(estimate.seen[measure]);
   const auto all = static_cast<int64_t>(most[measure]);
+  if (all == kHighest) return Bound::Any(Type::kNumber);  // It may have wrapped around.
   if (folds_[measure] == Fold::kMin) return Bound::Between(all, seen);
   return Bound::Between(measure == 0 ? std::min(std::max<int64_t>(seen, 1), all) : seen, all);
 }

@@ -28,7 +28,7 @@ struct RunningTotal {
 // Counts and sums stop at their ceilings, which then mean "unknown".
 class Tally {
  public:
-  Tally(const std::vector<pipeline::Measure>& measures, uint8_t cutoff_measure);
+  Tally(const std::vector<pipeline::Measure>& measures, uint8_t cutoff_measure, Ceilings ceilings);
 
   const Counts& none() const { return none_; }
   const Counts& unknown() const { return unknown_; }

@@ -62,6 +62,24 @@ TEST(Answers, StockQueriesAreExactOnSmallInputsFromTheFirstWindow) {
   }
 }
 
+TEST(Answers, AStockQueryForBothVersionsGivesTheRowsOfEach) {
+  const auto scenario = SmallScenario(3'300, 1);
+  for (const query::SourceFile& file : query::StockSources()) {
+    const std::string name = std::filesystem::path(file.path).stem();
+    const auto truths = Must(reference::EvaluateAll(
+        scenario->traffic(), CompileText(fmt::format(R"(query both = {0}({{0.0.0.0/0, ::/0}}, 1);
+                                                        query v4 = {0}(n = 1);
+                                                        query v6 = {0}_v6(n = 1);)",
+                                                     name))));
+    std::multiset<query::Row> together;
+    std::multiset<query::Row> apart;
+    for (const query::Result& truth : truths) {
+      (truth.query == "both" ? together : apart).insert(truth.rows.begin(), truth.rows.end());
+    }
+    EXPECT_EQ(together, apart) << name;
+  }
+}
+
 TEST(Answers, FiltersKeepTheirMeaningForAbsentFields) {
   std::vector<query::Query> queries;
   for (const char* condition : {"tcp.dstport != 443",
@@ -101,6 +119,9 @@ TEST(Answers, EveryKindOfStepSurvivesTheSplit) {
            "packets | reduce a = sum(20 - ip.len * 8), b = min(ip.ttl), c = max(tcp.len) by site",
            "packets | reduce n = sum(ip.len / 7) by size = frame.len / 100, ip.proto",
            "packets | reduce n = count() by a = ip.dst, b = ip.dst, f = tcp.flags & 3 | filter n>3",
+           "packets | reduce n = count(), syns = sum(tcp.flags.syn) by ip.dst | filter syns < 2",
+           "packets | reduce t = sum(tcp.len), u = min(udp.length), v = max(vlan.id) by net.dst",
+           "packets | reduce n = count(), b = sum(ipv6.plen), t = max(dns.qry.type)",
            "packets | distinct net.dst, net.proto",
            "packets | distinct ip.src | reduce n = count()",
            "packets | distinct ip.dst | reduce n = count() by ip.dst",

@@ -207,6 +207,7 @@ void PriceZooms(PlannedQuery& planned, const Training& training, const Network& 
 PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method method,
                      const Training& training, const Network& network) {
   Split split = SplitAt(method.depth, query, network.topology);
+  split.query.ceilings = dataflow::Ceilings::For(network.config.window_length);
   const std::optional<Leader> leader = ChooseLeader(split, training);
   planned.taps.clear();
   const std::vector<size_t> tap_of = MakeTaps(split, leader, planned.taps);

@@ -59,6 +59,12 @@ Expr Apply(Op op, Expr left, Expr right) {
   return expr;
 }
 
+Expr AnyOf(std::span<const Expr> conditions) {
+  const size_t half = conditions.size() / 2;
+  if (half == 0) return conditions[0];
+  return Apply(Op::kOr, AnyOf(conditions.first(half)), AnyOf(conditions.subspan(half)));
+}
+
 bool IsCondition(const Expr& expr) { return expr.op >= Op::kOr && expr.op <= Op::kContains; }
 
 void CollectColumns(const Expr& expr, Names& names) {

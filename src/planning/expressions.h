@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,9 @@ using Bindings = std::map<std::string, query::Expr>;
 query::Expr ColumnExpr(std::string name, Type type);
 query::Expr NumberExpr(int64_t value);
 query::Expr Apply(query::Op op, query::Expr left, query::Expr right);
+
+// Their `or`. There must be one.
+query::Expr AnyOf(std::span<const query::Expr> conditions);
 
 // A condition that holds unless `expr` is absent.
 inline query::Expr IsPresent(const query::Expr& expr) {

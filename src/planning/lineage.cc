@@ -40,7 +40,7 @@ Names Follow(const query::Step& step, Names derived, MeasureUse& use) {
   }
   if (step.kind == StepKind::kMap) {
     Names mapped;
-    for (const query::Item& item : step.items) {
+    for (const query::Item& item : query::ColumnsComputed(step)) {
       if (Reads(item.expr, derived)) mapped.insert(item.name);
     }
     return mapped;

@@ -183,15 +183,18 @@ Cover FieldPresence(Field field) {
   return Either(has(Field::kTcpFlags), has(Field::kUdpLength));
 }
 
+bool MayDivideByZero(const Expr& expr) {
+  return (expr.op == Op::kDivide || expr.op == Op::kModulo) &&
+         (expr.args[1].op != Op::kLiteral || expr.args[1] == NumberExpr(0));
+}
+
 // The packets for which `expr` has a value.
 Cover Presence(const Expr& expr) {
   if (IsCondition(expr)) return {};
   if (expr.op == Op::kColumn) return FieldPresence(*FindField(expr.column));
   Cover cover;
   for (const Expr& arg : expr.args) cover = Both(cover, Presence(arg));
-  if (expr.op == Op::kDivide || expr.op == Op::kModulo) {
-    cover.exact &= expr.args[1].op == Op::kLiteral && expr.args[1] != NumberExpr(0);
-  }
+  cover.exact &= !MayDivideByZero(expr);
   return cover;
 }
 
@@ -304,6 +307,16 @@ bool Guarantees(const Match& match, Field field) {
   };
   return std::ranges::all_of(match,
                              [&](const Rule& rule) { return std::ranges::any_of(rule, implies); });
+}
+
+bool Guarantees(const Match& match, const Expr& expr) {
+  if (IsCondition(expr)) return true;
+  if (expr.op == Op::kColumn) {
+    const Field field = *FindField(expr.column);
+    return Info(field).storage != Storage::kDeep && Guarantees(match, field);
+  }
+  return !MayDivideByZero(expr) &&
+         std::ranges::all_of(expr.args, [&](const Expr& arg) { return Guarantees(match, arg); });
 }
 
 Match Assuming(Match match, const std::vector<Field>& present) {

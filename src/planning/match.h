@@ -20,6 +20,9 @@ Filter MakeFilter(const std::vector<query::Expr>& conjuncts, const Topology& top
 // Whether every packet that matches has the field.
 bool Guarantees(const pipeline::Match& match, Field field);
 
+// Whether the expression has a value for every packet that matches. Its columns must be fields.
+bool Guarantees(const pipeline::Match& match, const query::Expr& expr);
+
 // Drops the tests that only ask for a header which a packet with these fields must have.
 pipeline::Match Assuming(pipeline::Match match, const std::vector<Field>& present);
 

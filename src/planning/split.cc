@@ -3,9 +3,10 @@
 #include <algorithm>
 
 #include "base/wire.h"
-#include "planning/expressions.h"
+#include "planning/chain.h"
 #include "planning/match.h"
 #include "planning/pushdown.h"
+#include "planning/separate_aggregates.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -17,38 +18,6 @@ using query::Expr;
 using query::Item;
 using query::Step;
 using query::StepKind;
-
-// Each map can double an expression, so inlining has to stop somewhere.
-constexpr size_t kMaxInlinedNodes = 128;
-
-// Filters and maps straight from `packets`, in terms of fields.
-struct Chain {
-  std::vector<Expr> conjuncts;
-  Bindings columns;  // Empty before the first map, while the columns are the fields.
-  int lag = 0;
-
-  // Adds what a step demands by using `expr`, which it returns in terms of fields.
-  Expr Use(const Expr& expr) {
-    Expr inlined = Substitute(expr, columns);
-    if (inlined.op != query::Op::kLiteral && !IsCondition(inlined)) {
-      CollectConjuncts(IsPresent(inlined), conjuncts);
-    }
-    return inlined;
-  }
-  std::vector<Item> Use(std::vector<Item> items) {
-    for (Item& item : items) item.expr = Use(item.expr);
-    return items;
-  }
-  std::vector<query::Aggregate> Use(std::vector<query::Aggregate> aggregates) {
-    for (query::Aggregate& aggregate : aggregates) aggregate.argument = Use(aggregate.argument);
-    return aggregates;
-  }
-  void Map(const std::vector<Item>& items) {
-    Bindings mapped;
-    for (Item& item : Use(items)) mapped[item.name] = std::move(item.expr);
-    columns = std::move(mapped);
-  }
-};
 
 bool IsAggregate(const Step& step) {
   return step.kind == StepKind::kReduce || step.kind == StepKind::kDistinct;
@@ -63,38 +32,16 @@ Names NamesOf(const std::vector<Column>& columns) {
   return names;
 }
 
-std::optional<Chain> Extend(Chain chain, const Step& step) {
-  if (step.kind == StepKind::kPrevious) {
-    ++chain.lag;
-  } else if (step.kind == StepKind::kFilter) {
-    const Expr condition = Substitute(step.condition, chain.columns);
-    if (!chain.columns.empty() && CountNodes(condition) > kMaxInlinedNodes) return std::nullopt;
-    CollectConjuncts(condition, chain.conjuncts);
-  } else if (step.kind == StepKind::kMap) {
-    chain.Map(step.items);
-    for (const auto& [name, expr] : chain.columns) {
-      if (CountNodes(expr) > kMaxInlinedNodes) return std::nullopt;
-    }
-  } else {
-    return std::nullopt;
-  }
-  return chain;
-}
-
 class Splitter {
  public:
   // Every mirror carries at least `carried`.
-  Splitter(Depth depth, const query::Query& query, const Topology& topology,
+  Splitter(Depth depth, const std::vector<Step>& steps, const Topology& topology,
            std::set<Field> carried)
-      : depth_(depth), steps_(query.steps), topology_(topology), carried_(std::move(carried)) {
-    for (const Step& step : steps_) {
-      if (step.kind == StepKind::kPackets) {
-        chains_.emplace_back(Chain{});
-      } else {
-        const std::optional<Chain>& input = chains_[step.inputs[0]];
-        chains_.push_back(input ? Extend(*input, step) : std::nullopt);
-      }
-    }
+      : depth_(depth),
+        steps_(steps),
+        topology_(topology),
+        carried_(std::move(carried)),
+        chains_(ChainsOf(steps)) {
     needed_.resize(steps_.size());
     needed_.back() = NamesOf(steps_.back().columns);
     for (size_t i = steps_.size(); i-- > 0;) {
@@ -255,8 +202,8 @@ class Splitter {
   const std::vector<Step>& steps_;
   const Topology& topology_;
   const std::set<Field> carried_;
-  std::vector<std::optional<Chain>> chains_;  // By step.
-  std::vector<Names> needed_;                 // By step: the columns that later steps read.
+  const std::vector<std::optional<Chain>> chains_;  // By step.
+  std::vector<Names> needed_;                       // By step: the columns that later steps read.
   std::map<std::pair<uint32_t, int>, uint32_t> built_;
   std::map<std::string, uint32_t> leaf_steps_;
   Split split_;
@@ -265,14 +212,17 @@ class Splitter {
 }  // namespace
 
 Split SplitAt(Depth depth, const query::Query& query, const Topology& topology) {
-  Split split = Splitter(depth, query, topology, {}).Run();
+  if (depth == Depth::kAggregates) {
+    return Splitter(depth, SeparateAggregates(query.steps, topology), topology, {}).Run();
+  }
+  Split split = Splitter(depth, query.steps, topology, {}).Run();
   if (depth != Depth::kNothing) return split;
   // Unfiltered mirrors that carry the same fields are one mirror.
   std::set<Field> carried;
   for (const Source& source : split.sources) {
     carried.insert(source.shape.carried.begin(), source.shape.carried.end());
   }
-  return Splitter(depth, query, topology, std::move(carried)).Run();
+  return Splitter(depth, query.steps, topology, std::move(carried)).Run();
 }
 
 std::vector<std::string> ColumnsRead(const Step& step) {

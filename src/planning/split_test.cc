@@ -65,6 +65,19 @@ TEST(Split, GivesEachTermOfASumItsOwnCounter) {
   EXPECT_EQ(source.shape.measures.size(), 3);
 }
 
+TEST(Split, GivesATableToEachSetOfPacketsThatAnAggregateCounts) {
+  const auto tables = [](const std::string& reduce) {
+    const Split split = SplitOf("packets | reduce " + reduce);
+    for (const dataflow::Leaf& leaf : split.query.leaves) {
+      EXPECT_TRUE(leaf.kind == TableKind::kReduce && !leaf.bag) << reduce;
+    }
+    return split.sources.size();
+  };
+  EXPECT_EQ(tables("n = count(), b = sum(ip.len), t = min(ip.ttl) by ip.dst"), 1);
+  EXPECT_EQ(tables("n = count(), s = sum(tcp.flags.syn), f = max(tcp.flags) by ip.dst"), 2);
+  EXPECT_EQ(tables("t = sum(tcp.len), u = sum(udp.length) by ip.dst"), 3);
+}
+
 TEST(Split, MirrorsOnlyTheFieldsThatADeepFilterNeeds) {
   const Source source =
       OnlySource("packets | filter payload contains \"x\" | reduce n = count() by ip.dst");

@@ -1,5 +1,6 @@
 #include "query/compile.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 
 #include "query/limits.h"
 #include "query/parser.h"
+#include "query/result.h"
 #include "query/step_checker.h"
 #include "query/term_checker.h"
 
@@ -66,11 +68,25 @@ absl::StatusOr<Definitions> Gather(const std::vector<syntax::File>& files) {
   return definitions;
 }
 
+// Such as `window = "60s"`.
+bool LooksLikeWindowSetting(std::string_view name, std::string_view value) {
+  const std::string word = absl::AsciiStrToLower(std::string(name));
+  return !value.empty() && absl::ascii_isdigit(value[0]) &&
+         (word.starts_with("window") || word == "interval" || word == "period" || word == "every");
+}
+
 absl::StatusOr<std::map<std::string, std::string>> CheckLabels(const syntax::Query& query,
                                                                Scope& scope) {
   std::map<std::string, std::string> labels;
   for (const syntax::Item& label : query.labels) {
     NP_ASSIGN_OR_RETURN(const Operand value, CheckConstant(label.term, scope));
+    if (!value.is_set &&
+        LooksLikeWindowSetting(label.name.Text(),
+                               FormatValue(value.expr.literals[0], value.expr.type))) {
+      return ErrorAt(label.name, "a label only describes a query, and cannot set its window",
+                     "all queries share the `window` of the config file; remove this label, or "
+                     "give it another name");
+    }
     if (value.is_set || value.expr.type != Type::kText) {
       return ErrorAt(label.term.span, "a label's value is text", "put it in \"quotes\"");
     }
@@ -116,6 +132,26 @@ absl::StatusOr<std::map<std::string_view, Operand>> CheckArguments(const syntax:
   return values;
 }
 
+// A stock template for one IP version gives way to its `_dual` form when `nets` has the other.
+const syntax::Body& BodyFor(const syntax::Template& pattern, const Scope& scope) {
+  std::string_view name = pattern.name.Text();
+  const auto stock = StockTemplates().find(name);
+  if (stock == StockTemplates().end() || stock->second.whole.Text() != pattern.whole.Text()) {
+    return pattern.body;
+  }
+  constexpr std::string_view kV6 = "_v6";
+  const bool v6 = name.ends_with(kV6);
+  if (v6) name.remove_suffix(kV6.size());
+  const auto dual = StockTemplates().find(fmt::format("{}_dual", name));
+  const auto is_other_version = [&](const Value& net) {
+    return std::holds_alternative<Prefix>(net) && std::get<Prefix>(net).v6 != v6;
+  };
+  const bool mixed =
+      dual != StockTemplates().end() &&
+      std::ranges::any_of(scope.parameters.at("nets").expr.literals, is_other_version);
+  return mixed ? dual->second.body : pattern.body;
+}
+
 absl::StatusOr<std::vector<Step>> Instantiate(const syntax::Query& query,
                                               const syntax::Template& pattern, Scope& scope) {
   NP_ASSIGN_OR_RETURN(scope.parameters, CheckArguments(query, pattern, scope));
@@ -130,7 +166,7 @@ absl::StatusOr<std::vector<Step>> Instantiate(const syntax::Query& query,
     NP_ASSIGN_OR_RETURN(Operand value, CheckConstant(*parameter.fallback, scope));
     scope.parameters.emplace(name, std::move(value));
   }
-  absl::StatusOr<std::vector<Step>> steps = CheckBody(pattern.body, scope);
+  absl::StatusOr<std::vector<Step>> steps = CheckBody(BodyFor(pattern, scope), scope);
   if (steps.ok()) return steps;
   return BadInput("{}\n  in query `{}` at {}", std::string(steps.status().message()),
                   query.name.Text(), Position(query.name));

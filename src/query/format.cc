@@ -93,7 +93,7 @@ std::string FormatStep(const Step& step) {
     case StepKind::kFilter:
       return "filter " + FormatExpr(step.condition);
     case StepKind::kMap:
-      return "map " + Listed(step.items, FormatItem);
+      return "map " + Listed(ColumnsComputed(step), FormatItem);
     case StepKind::kDistinct:
       return "distinct " + Listed(step.items, FormatItem);
     case StepKind::kReduce:

@@ -65,13 +65,14 @@ struct Column {
   bool is_value = false;  // Computed from an aggregate, and not grouped or joined on since.
 };
 
-// kMap, kDistinct and kReduce drop a row for which an item or an argument comes out absent.
-// In a join, an absent value matches nothing.
+// kMap, kDistinct and kReduce drop a row for which an item comes out absent, or every aggregate's
+// argument does. An aggregate skips absent arguments; over none, a sum is 0 and a min or max
+// absent. In a join, an absent value matches nothing.
 enum class StepKind : uint8_t {
   kPackets,   // Every field is a column.
   kPrevious,  // inputs[0], one window earlier.
   kFilter,    // condition
-  kMap,       // items
+  kMap,       // items. After splitting, also aggregates: their arguments, which may stay absent.
   kDistinct,  // items
   kReduce,    // Columns: items, then aggregates.
   kJoin,      // on. Columns: the left's, then the right's that are not joined on.
@@ -93,6 +94,12 @@ struct Step {
   std::vector<std::string> on;
   int64_t limit = 0;
 };
+
+// The items, then each aggregate's argument under its name.
+std::vector<Item> ColumnsComputed(const Step& step);
+
+// Without the steps that `output` does not depend on.
+std::vector<Step> StepsLeadingTo(uint32_t output, std::vector<Step> steps);
 
 struct Query {
   std::string name;

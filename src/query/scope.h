@@ -13,6 +13,7 @@ namespace needlepoint::query {
 struct Operand {
   Expr expr;
   bool is_set = false;
+  bool looks_like_range = false;  // A subtraction such as `1-1024`.
 };
 
 // What all the files of one compilation share.

@@ -47,6 +47,15 @@ Expr Folded(Expr expr) {
   return expr;
 }
 
+// For a value that something is to be equal to.
+absl::Status RefuseRange(const Term& term, const Operand& operand) {
+  if (!operand.looks_like_range) return absl::OkStatus();
+  return ErrorAt(term.span,
+                 fmt::format("`-` subtracts, so this is {} and not a range",
+                             std::get<int64_t>(operand.expr.literals[0])),
+                 "write a range as `x >= 1 and x <= 1024`");
+}
+
 class TermChecker {
  public:
   TermChecker(const std::vector<Column>& columns, Scope& scope)
@@ -59,12 +68,16 @@ class TermChecker {
     NP_RETURN_IF_ERROR(scope_.Charge(term.span, TermsIn(operand)));
     if (term.kind == Term::Kind::kOperation) {
       NP_ASSIGN_OR_RETURN(operand.expr, Operation(term));
+      operand.looks_like_range = term.op == Op::kSubtract && IsLiteral(operand.expr) &&
+                                 term.args[0].kind != Term::Kind::kOperation &&
+                                 std::get<int64_t>(operand.expr.literals[0]) <= 0;
     }
     return operand;
   }
 
-  absl::StatusOr<Expr> Single(const Term& term) {
+  absl::StatusOr<Expr> Single(const Term& term, bool is_matched = false) {
     NP_ASSIGN_OR_RETURN(Operand operand, Any(term));
+    if (is_matched) NP_RETURN_IF_ERROR(RefuseRange(term, operand));
     if (operand.is_set) {
       return ErrorAt(term.span, "a set is not a single value", "test it with `x in SET`");
     }
@@ -111,6 +124,7 @@ class TermChecker {
     std::vector<Value>& members = set.expr.literals;
     for (const Term& member : term.args) {
       NP_ASSIGN_OR_RETURN(Operand operand, CheckConstant(member, scope_));
+      NP_RETURN_IF_ERROR(RefuseRange(member, operand));
       if (operand.expr.literals.empty()) continue;
       if (!members.empty() && !AreAlike(set.expr.type, operand.expr.type)) {
         return ErrorAt(member.span,
@@ -171,7 +185,7 @@ class TermChecker {
 
   absl::StatusOr<Expr> Equality(const Term& term) {
     NP_ASSIGN_OR_RETURN(Expr left, Single(term.args[0]));
-    NP_ASSIGN_OR_RETURN(Expr right, Single(term.args[1]));
+    NP_ASSIGN_OR_RETURN(Expr right, Single(term.args[1], FindField(left.column).has_value()));
     for (auto [side, other] : {std::pair(&left, &right), std::pair(&right, &left)}) {
       // 192.0.2.1/32 is an address too.
       if (IsLiteral(*side) && side->type == Type::kPrefix && other->type == Type::kAddress &&
@@ -186,6 +200,7 @@ class TermChecker {
   absl::StatusOr<Expr> Membership(const Term& term) {
     NP_ASSIGN_OR_RETURN(Expr left, Single(term.args[0]));
     NP_ASSIGN_OR_RETURN(Operand operand, Any(term.args[1]));
+    NP_RETURN_IF_ERROR(RefuseRange(term.args[1], operand));
     Expr& right = operand.expr;
     const bool is_empty_set = operand.is_set && right.literals.empty();
     if (!is_empty_set && !AreAlike(left.type, right.type)) {

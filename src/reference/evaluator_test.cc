@@ -79,6 +79,14 @@ TEST_F(EvaluatorTest, ReducesAcrossSwitches) {
   EXPECT_EQ(Run("packets | filter icmp.type == 8 | reduce n = count()"), "");
 }
 
+TEST_F(EvaluatorTest, EachAggregateSkipsOnlyTheRowsThatLackItsOwnValue) {
+  EXPECT_EQ(Run("packets | reduce n = count(), s = sum(tcp.len), m = min(tcp.len) by net.dst"),
+            "10.0.0.1 2 12 5, 10.0.1.2 1 0 0, 2001:db8::9 1 0 -");
+  EXPECT_EQ(Run("packets | reduce s = sum(tcp.len), m = max(10 / tcp.len) by net.dst"),
+            "10.0.0.1 12 2, 10.0.1.2 0 -");
+  EXPECT_EQ(Run("packets | reduce s = sum(icmp.type), m = max(vlan.id)"), "");
+}
+
 TEST_F(EvaluatorTest, MapKeepsDuplicatesAndDistinctDoesNot) {
   EXPECT_EQ(Run("packets | map tcp.dstport"), "22, 80, 80");
   EXPECT_EQ(Run("packets | distinct net = prefix(net.dst, 24, 32)"),

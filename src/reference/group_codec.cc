@@ -45,6 +45,12 @@ size_t WordsOf(Form form) {
   return form == Form::kPrefix ? 5 : form == Form::kIpv6 ? 4 : 1;
 }
 
+// Folding it in changes nothing.
+int64_t NeutralValue(query::Fold fold) {
+  if (fold == query::Fold::kMin) return INT64_MAX;
+  return fold == query::Fold::kMax ? INT64_MIN : 0;
+}
+
 void StoreBits(const Prefix& prefix, uint32_t* words) {
   StoreWords(prefix.high, words);
   StoreWords(prefix.low, words + 2);
@@ -74,23 +80,61 @@ GroupCodec::GroupCodec(const query::Query& query, uint32_t index,
     places_.push_back({Form::kNumber, shape_.words()});
     shape_.folds.push_back(aggregate.fold);
   }
+  // A lone aggregate has a value in every group, as rows without one are dropped.
+  for (size_t i = 0; i < step_.aggregates.size() && step_.aggregates.size() > 1; ++i) {
+    if (step_.aggregates[i].fold <= query::Fold::kSum) continue;
+    presences_.push_back({i, shape_.words()});
+    shape_.folds.push_back(query::Fold::kMax);
+  }
 }
 
 GroupCodec::Packer::Packer(GroupCodec& codec, const Scope& input)
     : codec_(codec), groups_(kChunkRows * codec.shape_.words()) {
-  for (const query::Item& item : codec.step_.items) columns_.Add(Bind(item.expr, input));
+  for (const query::Item& item : codec.step_.items) keys_.Add(Bind(item.expr, input));
   for (const query::Aggregate& each : codec.step_.aggregates) {
-    columns_.Add(Bind(each.argument, input));
+    arguments_.Add(Bind(each.argument, input));
   }
 }
 
 std::span<uint32_t> GroupCodec::Packer::Pack(const Selection& rows) {
-  Selection complete = rows;
-  const auto& columns = columns_.ReadComplete(complete);
-  for (size_t i = 0; i < columns.size(); ++i) {
-    codec_.PackColumn(*columns[i], complete, codec_.places_[i], groups_.data());
+  Selection usable = rows;
+  const auto& keys = keys_.ReadComplete(usable);
+  const auto& arguments = arguments_.Read(usable);
+  const auto is_complete = [&](const Cells* cells) {
+    return std::ranges::all_of(usable, [&](size_t row) { return cells->present[row]; });
+  };
+  if (!arguments.empty() && std::ranges::none_of(arguments, is_complete)) {
+    usable.SelectIf(usable, [&](size_t row) {
+      return std::ranges::any_of(arguments,
+                                 [&](const Cells* cells) { return cells->present[row]; });
+    });
   }
-  return {groups_.data(), complete.size() * codec_.shape_.words()};
+  for (size_t i = 0; i < keys.size(); ++i) {
+    codec_.PackColumn(*keys[i], usable, codec_.places_[i], groups_.data());
+  }
+  codec_.PackArguments(arguments, usable, groups_.data());
+  return {groups_.data(), usable.size() * codec_.shape_.words()};
+}
+
+void GroupCodec::PackArguments(const std::vector<const Cells*>& arguments, const Selection& rows,
+                               uint32_t* groups) const {
+  const auto store = [&rows, words = shape_.words()](uint32_t* out, auto value_of) {
+    size_t offset = 0;
+    for (const size_t row : rows) {
+      StoreWords<int64_t>(value_of(row), out + std::exchange(offset, offset + words));
+    }
+  };
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    store(groups + places_[step_.items.size() + i].offset,
+          [present = arguments[i]->present.data(), numbers = arguments[i]->numbers.data(),
+           neutral = NeutralValue(shape_.folds[i])](size_t row) {
+            return present[row] ? numbers[row] : neutral;
+          });
+  }
+  for (const auto& [aggregate, offset] : presences_) {
+    store(groups + offset,
+          [cells = arguments[aggregate]](size_t row) { return cells->present[row] ? 1 : 0; });
+  }
 }
 
 void GroupCodec::PackColumn(const Cells& cells, const Selection& rows, Place place,
@@ -136,7 +180,14 @@ uint32_t GroupCodec::NumberOf(const std::string& text) {
 
 size_t GroupCodec::Unpack(GroupTable::Groups groups, const std::vector<Cells*>& columns) const {
   for (size_t i = 0; i < columns.size(); ++i) UnpackColumn(groups, places_[i], *columns[i]);
-  return groups.size() / shape_.words();
+  const size_t rows = groups.size() / shape_.words();
+  for (const auto& [aggregate, offset] : presences_) {
+    Cells& cells = *columns[step_.items.size() + aggregate];
+    for (size_t row = 0; row < rows; ++row) {
+      cells.present[row] = LoadWords<int64_t>(&groups[row * shape_.words() + offset]) != 0;
+    }
+  }
+  return rows;
 }
 
 void GroupCodec::UnpackColumn(GroupTable::Groups groups, Place place, Cells& cells) const {

@@ -31,12 +31,13 @@ class GroupCodec {
    public:
     Packer(GroupCodec& codec, const Scope& input);
 
-    // A group for each row that has every key and argument. Valid until the next call.
+    // A group for each row that has every key and some argument. Valid until the next call.
     std::span<uint32_t> Pack(const Selection& rows);
 
    private:
     GroupCodec& codec_;
-    ExpressionList columns_;
+    ExpressionList keys_;
+    ExpressionList arguments_;
     std::vector<uint32_t> groups_;
   };
 
@@ -49,6 +50,14 @@ class GroupCodec {
     size_t offset = 0;  // In words.
   };
 
+  // An extra fold, which tells whether a min or a max has met any value.
+  struct Presence {
+    size_t aggregate = 0;
+    size_t offset = 0;
+  };
+
+  void PackArguments(const std::vector<const Cells*>& arguments, const Selection& rows,
+                     uint32_t* groups) const;
   void PackColumn(const Cells& cells, const Selection& rows, Place place, uint32_t* groups);
   void UnpackColumn(GroupTable::Groups groups, Place place, Cells& cells) const;
   uint32_t NumberOf(const std::string& text);
@@ -57,6 +66,7 @@ class GroupCodec {
   GroupShape shape_;
   size_t leading_words_ = 0;
   std::vector<Place> places_;  // By column.
+  std::vector<Presence> presences_;
 
   // A text is stored as its position in `texts_`.
   mutable std::mutex texts_mutex_;

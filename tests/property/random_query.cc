@@ -38,7 +38,6 @@ class Writer {
  private:
   std::string Stock() {
     const std::string path = dice_.Pick(query::StockSources()).path;
-    if (ip_ == "net") ip_ = "ip";
     return fmt::format("{}{}({}, {})", std::filesystem::path(path).stem().string(),
                        ip_ == "ipv6" ? "_v6" : "", Scope(), tuning_.Magnitude(30));
   }

@@ -1,0 +1,79 @@
+#include "planning/chain.h"
+
+#include <algorithm>
+
+namespace needlepoint::planning {
+namespace {
+
+using query::Expr;
+using query::StepKind;
+
+// Each map can double an expression, so inlining has to stop somewhere.
+constexpr size_t kMaxInlinedNodes = 128;
+
+bool IsAlwaysPresent(const Expr& expr) {
+  return expr.op == query::Op::kLiteral || IsCondition(expr);
+}
+
+std::optional<Chain> Extend(Chain chain, const query::Step& step) {
+  if (step.kind == StepKind::kPrevious) {
+    ++chain.lag;
+  } else if (step.kind == StepKind::kFilter) {
+    const Expr condition = Substitute(step.condition, chain.columns);
+    if (!chain.columns.empty() && CountNodes(condition) > kMaxInlinedNodes) return std::nullopt;
+    CollectConjuncts(condition, chain.conjuncts);
+  } else if (step.kind == StepKind::kMap) {
+    chain.Map(step.items);
+    for (const auto& [name, expr] : chain.columns) {
+      if (CountNodes(expr) > kMaxInlinedNodes) return std::nullopt;
+    }
+  } else {
+    return std::nullopt;
+  }
+  return chain;
+}
+
+}  // namespace
+
+std::vector<query::Item> Chain::Use(std::vector<query::Item> items) {
+  for (query::Item& item : items) {
+    item.expr = Substitute(item.expr, columns);
+    if (!IsAlwaysPresent(item.expr)) CollectConjuncts(IsPresent(item.expr), conjuncts);
+  }
+  return items;
+}
+
+std::vector<query::Aggregate> Chain::Use(std::vector<query::Aggregate> aggregates) {
+  std::vector<Expr> presences;
+  for (query::Aggregate& aggregate : aggregates) {
+    aggregate.argument = Substitute(aggregate.argument, columns);
+    CollectConjuncts(IsPresent(aggregate.argument), presences);
+  }
+  if (presences.empty() ||
+      std::ranges::any_of(aggregates, IsAlwaysPresent, &query::Aggregate::argument)) {
+    return aggregates;
+  }
+  CollectConjuncts(AnyOf(presences), conjuncts);
+  return aggregates;
+}
+
+void Chain::Map(const std::vector<query::Item>& items) {
+  Bindings mapped;
+  for (query::Item& item : Use(items)) mapped[item.name] = std::move(item.expr);
+  columns = std::move(mapped);
+}
+
+std::vector<std::optional<Chain>> ChainsOf(const std::vector<query::Step>& steps) {
+  std::vector<std::optional<Chain>> chains;
+  for (const query::Step& step : steps) {
+    if (step.kind == StepKind::kPackets) {
+      chains.emplace_back(Chain{});
+    } else {
+      const std::optional<Chain>& input = chains[step.inputs[0]];
+      chains.push_back(input ? Extend(*input, step) : std::nullopt);
+    }
+  }
+  return chains;
+}
+
+}  // namespace needlepoint::planning

@@ -1,9 +1,12 @@
 """An etcd member that returns with an old, empty or full disk loses no acknowledged query."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
+import unittest.mock
+from pathlib import Path
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
 
@@ -36,6 +39,11 @@ class BadDiskTest(ClusterTestCase):
 
     def states(self):
         return [process["state"] for process in self.processes("etcd")]
+
+    def assert_results_come(self, name):
+        window = json.loads(self.succeed("status", "--json"))["window"] + 1
+        line = self.succeed("watch", name, "--json", "--from", window, "--count", 1)
+        self.assertGreaterEqual(json.loads(line)["window"], window)
 
     def acknowledge_on_members_0_and_1_only(self):
         self.kill("etcd", 2)
@@ -132,6 +140,18 @@ class BadDiskTest(ClusterTestCase):
         eventually(lambda: self.states() == ["up"] * 3)
         self.assert_runs("precious")
 
+    def test_results_go_on_after_a_start_from_an_old_copy(self):
+        self.add_query("precious")
+        self.back_up(0)
+        self.add_query("forgotten")
+        self.assert_results_come("forgotten")
+        self.kill("etcd", 0, 1, 2)
+        self.restore(0)
+        self.guard(0, "--start-alone")
+        eventually(lambda: self.states()[0] == "up")
+        self.assert_results_come("precious")
+        self.assertNotIn("forgotten", self.succeed("query", "ls"))
+
     def test_another_clusters_disk_is_refused(self):
         self.kill("etcd", 1)
         (self.data(1).parent / "cluster-id").write_text("other")
@@ -157,3 +177,39 @@ class BadDiskTest(ClusterTestCase):
         eventually(lambda: self.states() == ["up"] * 3)
         self.kill("etcd", 0)
         self.assert_runs("precious")
+
+
+class EtcdProgramTest(ClusterTestCase):
+    """A script stands between the program and etcd."""
+
+    def replay_with_etcd(self, script):
+        program = Path(os.environ["NEEDLEPOINT"])
+        etcd = shutil.which("etcd", path=f"{program.parent}:{os.environ['PATH']}")
+        self.write("etcd", f"#!/bin/bash\nreal={etcd}\n{script}").chmod(0o755)
+        copy = shutil.copy(program, self.folder)
+        with unittest.mock.patch.dict(os.environ, NEEDLEPOINT=copy):
+            return needlepoint("run", "--scenario", DEMO, "--windows", 2)
+
+    def test_a_replay_ends_with_the_error_of_an_etcd_that_cannot_start(self):
+        done = self.replay_with_etcd("echo flag provided but not defined >&2; exit 2")
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("flag provided but not defined", done.stderr)
+        self.assertIn("etcd cannot start", done.stderr)
+
+    def test_a_flag_that_is_no_longer_experimental_goes_by_its_new_name(self):
+        done = self.replay_with_etcd("""
+            old=--experimental-backend-bbolt new=--backend-bbolt
+            help=$($real --help 2>&1)
+            [[ $1 == --help ]] && echo "${help//$old/$new}" && exit
+            [[ $* == *$old* ]] && exit 2
+            [[ $help == *$old* ]] && exec $real "${@//$new/$old}"
+            exec $real "$@"
+        """)
+        self.assertEqual(done.returncode, 0, done.stderr)
+
+
+class SettingsTest(ClusterTestCase):
+    def test_an_empty_config_is_refused(self):
+        done = needlepoint("run", "--scenario", DEMO, "--config", self.write("empty.toml", "\n"))
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("is empty", done.stderr)

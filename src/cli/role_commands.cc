@@ -1,8 +1,11 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "cli/inputs.h"
 #include "launch/node_name.h"
 #include "launch/roles.h"
+#include "store/etcd_store.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -16,12 +19,20 @@ struct Options {
 
 using Runner = std::function<absl::Status(launch::ClusterFile, uint32_t index)>;
 
-absl::Status RunRole(const std::string& role, const Options& options, const Runner& run) {
+absl::Status RunOnce(const std::string& role, const Options& options, const Runner& run) {
   NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster, options.cluster.Read());
   for (const launch::NodeName& node : launch::ListNodes(cluster)) {
     if (node.role == role && node.id == options.id) return run(std::move(cluster), node.index);
   }
   return BadInput("{} has no {} {}", options.cluster.Path().string(), role, options.id);
+}
+
+absl::Status RunRole(const std::string& role, const Options& options, const Runner& run) {
+  while (true) {
+    absl::Status ended = RunOnce(role, options, run);
+    if (!store::IsRestoredStore(ended)) return ended;
+    spdlog::warn("{}: starting again", std::string(ended.message()));
+  }
 }
 
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,

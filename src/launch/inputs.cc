@@ -1,5 +1,7 @@
 #include "launch/inputs.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/file.h"
@@ -54,6 +56,10 @@ absl::StatusOr<Config> LoadConfig(const InputOptions& options, const traffic::Sc
   Config config = scenario != nullptr ? scenario->config() : Config{};
   if (!options.config.empty()) {
     NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(options.config, kMaxConfigBytes));
+    // A failed copy must not pass for a wish to use the defaults.
+    if (absl::StripAsciiWhitespace(text).empty()) {
+      return BadInput("{} is empty: leave out --config to use the defaults", options.config);
+    }
     NP_ASSIGN_OR_RETURN(config, ParseConfig(text, options.config, config));
   }
   if (!options.strategy.empty()) {

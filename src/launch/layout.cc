@@ -62,7 +62,7 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
   absl::Status status;
   const auto place = [&](auto& nodes, const std::vector<std::string>& on, const auto& addresses) {
     for (size_t i = 0; i < nodes.size(); ++i) {
-      const std::string& host = on[i * on.size() / nodes.size()];
+      const std::string host = net::WithoutFinalDot(on[i * on.size() / nodes.size()]);
       for (net::Address* address : addresses(nodes[i])) {
         const absl::StatusOr<uint16_t> port = status.ok() ? pick_port(host) : status;
         status = port.status();

@@ -6,6 +6,11 @@
 
 namespace needlepoint::net {
 
+std::string WithoutFinalDot(std::string_view host) {
+  if (host.size() > 1 && host.ends_with('.')) host.remove_suffix(1);
+  return std::string(host);
+}
+
 absl::StatusOr<Address> Address::Parse(std::string_view text) {
   const size_t colon = text.rfind(':');
   uint32_t port = 0;
@@ -16,7 +21,7 @@ absl::StatusOr<Address> Address::Parse(std::string_view text) {
   }
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  return Address{std::string(host), static_cast<uint16_t>(port)};
+  return Address{WithoutFinalDot(host), static_cast<uint16_t>(port)};
 }
 
 std::string Address::ToString() const {

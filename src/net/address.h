@@ -9,13 +9,16 @@
 
 namespace needlepoint::net {
 
+// "a.example." and "a.example" are one host, but TLS allows only the second.
+std::string WithoutFinalDot(std::string_view host);
+
 struct Address {
   std::string host;  // A name, or an IPv4 or IPv6 address.
   uint16_t port = 0;
 
   bool operator==(const Address&) const = default;
 
-  // "host:port", with an IPv6 address in brackets.
+  // "host:port", with an IPv6 address in brackets. A name's final dot is dropped.
   static absl::StatusOr<Address> Parse(std::string_view text);
   std::string ToString() const;
 

@@ -5,7 +5,9 @@
 #include <absl/strings/str_join.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/asio/ip/address.hpp>
@@ -13,6 +15,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "net/address.h"
 
 namespace needlepoint::net {
 namespace {
@@ -24,17 +27,53 @@ constexpr size_t kMaxTokenFileBytes = 4'096;
 constexpr int kAuthorityDays = 3'650;
 constexpr int kCertificateDays = 820;  // With the backdating, under the 825 that Apple accepts.
 constexpr int kBackdatedDays = 2;      // For hosts whose clocks are behind.
+constexpr int kRenewalNoticeDays = 60;
+constexpr size_t kMaxNameBytes = 253;
 
 template <typename T, auto Free>
 using Owned = std::unique_ptr<T, std::integral_constant<decltype(Free), Free>>;
 using Buffer = Owned<BIO, BIO_free>;
+using Certificate = Owned<X509, X509_free>;
 
 struct Identity {
   Owned<EVP_PKEY, EVP_PKEY_free> key;
-  Owned<X509, X509_free> certificate;
+  Certificate certificate;
 };
 
 using Extensions = std::vector<std::pair<int, std::string>>;
+
+// Null if there is none.
+Certificate ReadCertificate(const fs::path& path) {
+  const Buffer file(BIO_new_file(path.c_str(), "r"));
+  return Certificate(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+}
+
+int DaysLeft(const X509* certificate) {
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate));
+  return days;
+}
+
+// As a peer would, with the authorities in a file. Gives the days until the chain expires.
+absl::StatusOr<int> Verify(X509* certificate, const fs::path& authorities,
+                           STACK_OF(X509) * intermediates = nullptr) {
+  const Owned<X509_STORE, X509_STORE_free> trusted(X509_STORE_new());
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  X509_STORE_load_file(trusted.get(), authorities.c_str());
+  X509_STORE_CTX_init(check.get(), trusted.get(), certificate, intermediates);
+  if (X509_verify_cert(check.get()) != 1) {
+    return BadInput("{}{}",
+                    X509_STORE_CTX_get_error_depth(check.get()) > 0 ? "the authority: " : "",
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  int days = INT_MAX;
+  const auto* chain = X509_STORE_CTX_get0_chain(check.get());
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    days = std::min(days, DaysLeft(sk_X509_value(chain, i)));
+  }
+  return days;
+}
 
 // Self-signed if there is no `issuer`.
 absl::StatusOr<Identity> Issue(const std::string& name, int days, const Extensions& extensions,
@@ -72,20 +111,41 @@ std::string_view Content(const Buffer& buffer) {
   return {data, size};
 }
 
+absl::Status SaveCertificate(X509* certificate, const fs::path& path) {
+  const Buffer text(BIO_new(BIO_s_mem()));
+  PEM_write_bio_X509(text.get(), certificate);
+  return ReplaceFile(path, Content(text));
+}
+
 absl::Status Save(const Identity& identity, const fs::path& certificate, const fs::path& key) {
   const Buffer key_text(BIO_new(BIO_s_mem()));
-  const Buffer certificate_text(BIO_new(BIO_s_mem()));
   PEM_write_bio_PrivateKey(key_text.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
                            nullptr);
-  PEM_write_bio_X509(certificate_text.get(), identity.certificate.get());
   NP_RETURN_IF_ERROR(ReplaceFile(key, Content(key_text), Readers::kOwner));
-  return ReplaceFile(certificate, Content(certificate_text));
+  return SaveCertificate(identity.certificate.get(), certificate);
+}
+
+// A certificate is worth nothing once its authority has expired.
+absl::Status ExtendIfDue(const Identity& authority, const fs::path& path) {
+  X509* certificate = authority.certificate.get();
+  if (DaysLeft(certificate) >= kCertificateDays) return absl::OkStatus();
+  if (X509_self_signed(certificate, 1) != 1) return absl::OkStatus();  // Only its issuer can.
+  X509_time_adj_ex(X509_getm_notAfter(certificate), kAuthorityDays, 0, nullptr);
+  if (X509_sign(certificate, authority.key.get(), EVP_sha256()) == 0) {
+    return absl::InternalError("cannot sign a certificate");
+  }
+  spdlog::warn("extended the authority: copy {} to every host and client too", path.string());
+  return SaveCertificate(certificate, path);
 }
 
 absl::StatusOr<Identity> FindOrMakeAuthority(const fs::path& folder) {
   const fs::path certificate = folder / kAuthorityFile;
   const fs::path key = folder / kAuthorityKeyFile;
   if (!fs::exists(certificate)) {
+    if (fs::exists(folder / kCertificateFile)) {
+      return BadInput("{} is missing: put it back, or make a new authority in an empty folder",
+                      certificate.string());
+    }
     NP_ASSIGN_OR_RETURN(Identity made,
                         Issue("Needlepoint authority " + RandomHex(4), kAuthorityDays,
                               {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
@@ -95,24 +155,29 @@ absl::StatusOr<Identity> FindOrMakeAuthority(const fs::path& folder) {
     NP_RETURN_IF_ERROR(Save(made, certificate, key));
     return made;
   }
-  const Buffer certificate_file(BIO_new_file(certificate.c_str(), "r"));
   const Buffer key_file(BIO_new_file(key.c_str(), "r"));
-  Identity found;
-  if (certificate_file && key_file) {
-    found.certificate.reset(PEM_read_bio_X509(certificate_file.get(), nullptr, nullptr, nullptr));
-    found.key.reset(PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr));
-  }
+  Identity found{.certificate = ReadCertificate(certificate)};
+  if (key_file) found.key.reset(PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr));
   if (!found.certificate || !found.key) {
     return BadInput("cannot read the authority from {} and {}", certificate.string(), key.string());
   }
+  if (X509_check_private_key(found.certificate.get(), found.key.get()) != 1) {
+    return BadInput("{} is not the key of {}", key.string(), certificate.string());
+  }
+  if (const Certificate node = ReadCertificate(folder / kCertificateFile);
+      node && X509_verify(node.get(), found.key.get()) != 1) {
+    return BadInput(
+        "{} did not sign {}, so the hosts would refuse a renewal: put the cluster's "
+        "authority back, or delete {} to change it",
+        certificate.string(), kCertificateFile, kCertificateFile);
+  }
+  NP_RETURN_IF_ERROR(ExtendIfDue(found, certificate));
   return found;
 }
 
 // None if there is no such certificate yet.
 std::set<std::string> HostsOf(const fs::path& path) {
-  const Buffer file(BIO_new_file(path.c_str(), "r"));
-  const Owned<X509, X509_free> certificate(
-      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  const Certificate certificate = ReadCertificate(path);
   if (!certificate) return {};
   const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
       X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, nullptr, nullptr)));
@@ -127,13 +192,16 @@ std::set<std::string> HostsOf(const fs::path& path) {
 
 absl::StatusOr<std::string> AlternativeNames(const std::set<std::string>& hosts) {
   std::set<std::string> names;
-  for (const std::string& host : hosts) {
+  for (const std::string& given : hosts) {
+    const std::string host = WithoutFinalDot(given);
     boost::system::error_code not_an_ip;
     const auto ip = boost::asio::ip::make_address(host, not_an_ip);
-    const bool is_name = !host.empty() && std::ranges::all_of(host, [](char c) {
-      return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_' || c == '*';
-    });
-    if (not_an_ip && !is_name) return BadInput("'{}' is not a host name or an address", host);
+    const bool is_name =
+        !host.empty() && host.size() <= kMaxNameBytes &&
+        ("." + host + ".").find("..") == std::string::npos && std::ranges::all_of(host, [](char c) {
+          return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_' || c == '*';
+        });
+    if (not_an_ip && !is_name) return BadInput("'{}' is not a host name or an address", given);
     names.insert(not_an_ip ? "DNS:" + host : "IP:" + ip.to_string());
   }
   return absl::StrJoin(names, ",");
@@ -154,6 +222,25 @@ absl::StatusOr<std::string> ReadToken(const fs::path& file) {
   return token;
 }
 
+absl::Status CheckCredentials(SSL_CTX* loaded, const fs::path& folder) {
+  const fs::path path = folder / kCertificateFile;
+  X509* node = SSL_CTX_get0_certificate(loaded);
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(loaded, &intermediates);
+  const std::string remedy =
+      fmt::format("renew it with `needlepoint certs --out {}`", folder.string());
+  const absl::StatusOr<int> days = Verify(node, folder / kAuthorityFile, intermediates);
+  if (!days.ok()) {
+    return BadInput("{} does not verify against {} ({}): check the clock, or {}", path.string(),
+                    kAuthorityFile, std::string(days.status().message()), remedy);
+  }
+  if (*days < kRenewalNoticeDays) {
+    spdlog::warn("the {} has {} days left: {}",
+                 *days < DaysLeft(node) ? "certificate's authority" : "certificate", *days, remedy);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status IssueCredentials(const fs::path& folder, const std::vector<std::string>& hosts) {
   std::set<std::string> all = HostsOf(folder / kCertificateFile);
   all.insert(hosts.begin(), hosts.end());
@@ -168,6 +255,11 @@ absl::Status IssueCredentials(const fs::path& folder, const std::vector<std::str
                                                   {NID_authority_key_identifier, "keyid"},
                                                   {NID_subject_alt_name, names}},
                                                  &authority));
+  if (const auto verified = Verify(node.certificate.get(), folder / kAuthorityFile);
+      !verified.ok()) {
+    return BadInput("{} cannot issue a certificate that verifies: {}",
+                    (folder / kAuthorityFile).string(), std::string(verified.status().message()));
+  }
   NP_RETURN_IF_ERROR(Save(node, folder / kCertificateFile, folder / kKeyFile));
   for (const std::string_view name : {kReadTokenFile, kWriteTokenFile}) {
     if (fs::exists(folder / name)) continue;

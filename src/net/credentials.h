@@ -1,6 +1,8 @@
 // A cluster's certificates and API tokens, kept in one folder.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -22,9 +24,15 @@ inline constexpr std::string_view kWriteTokenFile = "write.token";
 absl::StatusOr<std::string> ReadToken(const std::filesystem::path& file);
 
 // Issues a node certificate that is valid for the hosts. The authority, tokens and hosts that the
-// folder already has are kept, so that hosts can be added and certificates renewed.
+// folder already has are kept, so that hosts can be added and certificates renewed. An authority
+// that would expire first is extended under the same key, so that old and new files trust each
+// other.
 absl::Status IssueCredentials(const std::filesystem::path& folder,
                               const std::vector<std::string>& hosts);
+
+// Bad input if peers would refuse the node certificate that was loaded from the folder. Logs a
+// warning if it, or its authority, is about to expire.
+absl::Status CheckCredentials(SSL_CTX* loaded, const std::filesystem::path& folder);
 
 // Unguessable text: twice as many hexadecimal digits as `bytes`.
 std::string RandomHex(size_t bytes);

@@ -1,33 +1,61 @@
 #include "net/http_client.h"
 
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include <deque>
+#include <random>
+
+#include "net/backoff.h"
 #include "net/local_peer.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::net {
 
 namespace http = boost::beast::http;
 
-struct HttpClient::Pool {
-  asio::io_context& io;
-  Address address;
-  Tls tls;
-  std::optional<uid_t> owner;
-  std::vector<std::shared_ptr<Socket>> idle;
+class HttpClient::Pool : public std::enable_shared_from_this<Pool> {
+ public:
+  Pool(asio::io_context& io, Address address, Tls tls, std::optional<uid_t> owner)
+      : io_(io), address_(std::move(address)), tls_(std::move(tls)), owner_(owner) {}
 
-  // One that the server has closed would make a request's fate uncertain for no reason.
-  std::shared_ptr<Socket> Take() {
-    while (!idle.empty()) {
-      std::shared_ptr<Socket> socket = std::move(idle.back());
-      idle.pop_back();
-      if (socket->IsQuiet()) return socket;
-    }
-    return nullptr;
-  }
+  asio::io_context& io() { return io_; }
+  const Address& address() const { return address_; }
+
+  // Calls the exchange's Write or Fail, unless it leaves first.
+  void Join(const std::shared_ptr<Exchange>& exchange);
+  void Leave(const Exchange* exchange);
+  // Once for each Write. Null if the connection is of no more use.
+  void GiveBack(std::shared_ptr<Socket> socket);
+  void CloseIdle() { idle_.clear(); }
+
+ private:
+  struct Idle {
+    std::shared_ptr<Socket> socket;
+    bool used;
+  };
+
+  void Lend(std::shared_ptr<Socket> socket);
+  void Match();
+  void Dialed(Nanos began, absl::StatusOr<std::shared_ptr<Socket>> socket);
+  void FailWaiting();
+
+  asio::io_context& io_;
+  const Address address_;
+  const Tls tls_;
+  const std::optional<uid_t> owner_;
+  std::vector<Idle> idle_;
+  std::deque<std::weak_ptr<Exchange>> waiting_;  // Their timers keep them alive.
+  size_t busy_ = 0;
+  size_t dialing_ = 0;
+  absl::Status dial_failure_;
+  Nanos next_dial_ = 0;
+  Backoff backoff_;
+  std::minstd_rand random_{std::random_device()()};
 };
 
 class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
@@ -36,12 +64,13 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
            std::function<void(std::string_view)> on_body)
       : pool_(std::move(pool)),
         patience_(patience),
-        timer_(pool_->io),
+        patience_if_slow_(request.patience_if_slow),
+        timer_(pool_->io()),
         done_(std::move(done)),
         on_body_(std::move(on_body)) {
     request_.method_string(request.method);
     request_.target(request.target);
-    request_.set(http::field::host, pool_->address.ToString());
+    request_.set(http::field::host, pool_->address().ToString());
     for (const auto& [name, value] : request.headers) request_.set(name, value);
     request_.body() = std::move(request.body);
     request_.prepare_payload();
@@ -49,56 +78,85 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     buffer_.reserve(kReadBytes);
   }
 
+  Nanos patience() const { return patience_; }
+
   void Start() {
-    RestartTimer();
-    if (std::shared_ptr<Socket> socket = pool_->Take()) return Write(std::move(socket));
-    Dial(pool_->io, pool_->address, pool_->tls, patience_.count(),
-         [self = shared_from_this()](absl::StatusOr<std::shared_ptr<Socket>> socket) {
-           if (!self->done_) return;
-           socket.ok() ? self->Admit(*std::move(socket)) : self->Fail(socket.status());
-         });
+    NoteProgress();
+    pool_->Join(shared_from_this());
   }
 
+  void Write(std::shared_ptr<Socket> socket) {
+    socket_ = std::move(socket);
+    if (on_body_ && patience_if_slow_ > patience_) ProbeClosely();
+    NoteProgress();
+    http::async_write(*socket_, request_, [self = shared_from_this()](ErrorCode error, size_t) {
+      self->Continue(error);
+    });
+  }
+
+  void Fail(const absl::Status& status) {
+    if (const Done done = End(/*keep_connection=*/false)) done(status);
+  }
+
+  // Gives the callback, which will not run. An answer that has an end is still read.
   Done Abandon() {
-    timer_.cancel();
-    if (socket_) socket_->Abort();
+    if (!socket_ || on_body_) return End(/*keep_connection=*/false);
+    patience_if_slow_ = std::max(patience_if_slow_, kPatienceIfAbandoned);
     return std::exchange(done_, nullptr);
   }
 
  private:
   static constexpr size_t kReadBytes = 32 * 1'024;
+  static constexpr Nanos kPatienceIfAbandoned = 30 * kSecond;
 
   void ExpectResponse() { parser_.emplace().body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes); }
 
+  Done End(bool keep_connection) {
+    if (std::exchange(over_, true)) return nullptr;
+    timer_.cancel();
+    if (!socket_) {
+      pool_->Leave(this);
+    } else if (keep_connection) {
+      if (probing_) socket_->ProbeClosely(false);
+      pool_->GiveBack(std::move(socket_));
+    } else {
+      socket_->Abort();
+      pool_->GiveBack(nullptr);
+    }
+    return std::exchange(done_, nullptr);
+  }
+
+  void ProbeClosely() {
+    if (!std::exchange(probing_, true)) socket_->ProbeClosely(true);
+  }
+
+  void NoteProgress() {
+    silent_since_ = SteadyNow();
+    RestartTimer();
+  }
+
   void RestartTimer() {
-    timer_.expires_after(patience_);
+    timer_.expires_after(std::chrono::nanoseconds(patience_));
     timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
       if (!cancelled && self->timer_.expiry() <= std::chrono::steady_clock::now()) self->TimeOut();
     });
   }
 
   void TimeOut() {
-    if (!done_) return;
+    if (over_) return;
+    if (!socket_) return Fail(Error(absl::StatusCode::kUnavailable, "no connection in time"));
     // If it was this process that stood still, the answer is already here.
-    if (reading_ && !socket_->IsQuiet()) return RestartTimer();
-    pool_->idle.clear();  // They take the same path.
-    Fail(socket_ ? absl::StatusCode::kDeadlineExceeded : absl::StatusCode::kUnavailable,
-         "no answer in time");
-  }
-
-  void Admit(std::shared_ptr<Socket> socket) {
-    if (pool_->owner && IsToAnotherUser(*socket, *pool_->owner)) {
-      return Fail(absl::StatusCode::kUnavailable, "another user holds this port");
+    if (reading_ && !socket_->IsQuiet()) return NoteProgress();
+    const absl::Status late = Error(absl::StatusCode::kDeadlineExceeded, "no answer in time");
+    const bool out_of_patience = SteadyNow() - silent_since_ >= patience_if_slow_;
+    if (socket_->CheckPath() != Socket::Path::kClear || (out_of_patience && on_body_)) {
+      pool_->CloseIdle();  // They take the same path.
+      return Fail(late);
     }
-    Write(std::move(socket));
-  }
-
-  void Write(std::shared_ptr<Socket> socket) {
-    socket_ = std::move(socket);
+    if (out_of_patience && !done_) return Fail(late);
+    ProbeClosely();
     RestartTimer();
-    http::async_write(*socket_, request_, [self = shared_from_this()](ErrorCode error, size_t) {
-      self->Continue(error);
-    });
+    if (out_of_patience) Abandon()(late);
   }
 
   void Continue(ErrorCode error) {
@@ -106,40 +164,41 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (error == asio::ssl::error::stream_truncated && parser_->is_header_done()) {
       parser_->put_eof(error);
     }
-    if (error) return Fail(absl::StatusCode::kAborted, error.message());
+    if (error == asio::error::timed_out) pool_->CloseIdle();
+    if (error) return Fail(Error(absl::StatusCode::kAborted, error.message()));
     if (done_ && on_body_ && parser_->is_header_done() && parser_->get().result_int() == 200) {
       on_body_(std::exchange(parser_->get().body(), {}));
     }
-    if (!done_) return;
+    if (over_) return;
     // A server may send interim responses, such as 100 Continue, without being asked.
     if (parser_->is_done() && parser_->get().result_int() / 100 == 1) ExpectResponse();
     if (parser_->is_done()) return Finish();
     reading_ = true;
-    RestartTimer();
+    NoteProgress();
     http::async_read_some(
         *socket_, buffer_, *parser_,
         [self = shared_from_this()](ErrorCode failure, size_t) { self->Continue(failure); });
   }
 
   void Finish() {
-    if (parser_->keep_alive() && pool_->idle.size() < kMaxIdleConnections) {
-      pool_->idle.push_back(std::move(socket_));
-    }
-    Abandon()(HttpResponse{static_cast<int>(parser_->get().result_int()),
-                           std::move(parser_->get().body())});
+    const Done done = End(parser_->keep_alive());
+    if (!done) return;
+    done(HttpResponse{static_cast<int>(parser_->get().result_int()),
+                      std::move(parser_->get().body())});
   }
 
-  void Fail(absl::StatusCode code, std::string_view what) {
-    Fail({code, fmt::format("{}: {}", pool_->address.ToString(), what)});
-  }
-  void Fail(const absl::Status& status) {
-    if (const Done done = Abandon()) done(status);
+  absl::Status Error(absl::StatusCode code, std::string_view what) const {
+    return {code, fmt::format("{}: {}", pool_->address().ToString(), what)};
   }
 
   const std::shared_ptr<Pool> pool_;
-  const std::chrono::nanoseconds patience_;
+  const Nanos patience_;
+  Nanos patience_if_slow_;
+  Nanos silent_since_ = 0;
   asio::steady_timer timer_;
-  Done done_;  // Null once the exchange is over.
+  Done done_;  // Null once nobody waits for the answer.
+  bool over_ = false;
+  bool probing_ = false;
   const std::function<void(std::string_view)> on_body_;
   std::shared_ptr<Socket> socket_;
   bool reading_ = false;
@@ -148,10 +207,75 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   std::optional<http::response_parser<http::string_body>> parser_;
 };
 
-HttpClient::HttpClient(asio::io_context& io, Address address, Tls tls, std::optional<uid_t> owner)
-    : pool_(std::make_shared<Pool>(Pool{io, std::move(address), std::move(tls), owner})) {}
+void HttpClient::Pool::Join(const std::shared_ptr<Exchange>& exchange) {
+  waiting_.push_back(exchange);
+  Match();
+}
 
-const Address& HttpClient::address() const { return pool_->address; }
+void HttpClient::Pool::Leave(const Exchange* exchange) {
+  std::erase_if(waiting_, [&](const auto& waiting) { return waiting.lock().get() == exchange; });
+}
+
+void HttpClient::Pool::GiveBack(std::shared_ptr<Socket> socket) {
+  --busy_;
+  if (socket && idle_.size() < kMaxIdleConnections) idle_.push_back({std::move(socket), true});
+  Match();
+}
+
+void HttpClient::Pool::Lend(std::shared_ptr<Socket> socket) {
+  const std::shared_ptr<Exchange> exchange = waiting_.front().lock();
+  waiting_.pop_front();
+  ++busy_;
+  exchange->Write(std::move(socket));
+}
+
+void HttpClient::Pool::Match() {
+  while (!waiting_.empty() && !idle_.empty()) {
+    auto [socket, used] = std::move(idle_.back());
+    idle_.pop_back();
+    // One that the server has closed would make a request's fate uncertain for no reason.
+    // An unused one is not quiet, as it holds the end of TLS's handshake.
+    if (used ? socket->IsQuiet() : !socket->IsClosedByPeer()) Lend(std::move(socket));
+  }
+  while (dialing_ < std::min(waiting_.size(), kMaxDialsAtOnce) &&
+         busy_ + dialing_ < kMaxConnections) {
+    if (SteadyNow() < next_dial_) return FailWaiting();
+    ++dialing_;
+    Dial(io_, address_, tls_, waiting_.back().lock()->patience(),
+         [weak = weak_from_this(),
+          began = SteadyNow()](absl::StatusOr<std::shared_ptr<Socket>> socket) {
+           if (const auto self = weak.lock()) self->Dialed(began, std::move(socket));
+         });
+  }
+}
+
+void HttpClient::Pool::Dialed(Nanos began, absl::StatusOr<std::shared_ptr<Socket>> socket) {
+  --dialing_;
+  if (socket.ok() && owner_ && IsToAnotherUser(**socket, *owner_)) {
+    socket = absl::UnavailableError(address_.ToString() + ": another user holds this port");
+  }
+  if (socket.ok()) {
+    backoff_.Reset();
+    next_dial_ = 0;
+    waiting_.empty() ? idle_.push_back({*std::move(socket), false}) : Lend(*std::move(socket));
+    return Match();
+  }
+  dial_failure_ = socket.status();
+  // From when the dial began: one that timed out has waited long enough.
+  next_dial_ = began + backoff_.Next(SteadyNow(), random_());
+  FailWaiting();
+}
+
+void HttpClient::Pool::FailWaiting() {
+  for (const auto& waiting : std::exchange(waiting_, {})) {
+    asio::post(io_, [exchange = waiting.lock(), why = dial_failure_] { exchange->Fail(why); });
+  }
+}
+
+HttpClient::HttpClient(asio::io_context& io, Address address, Tls tls, std::optional<uid_t> owner)
+    : pool_(std::make_shared<Pool>(io, std::move(address), std::move(tls), owner)) {}
+
+const Address& HttpClient::address() const { return pool_->address(); }
 
 HttpClient::Cancel HttpClient::Send(HttpRequest request, Nanos patience, Done done,
                                     std::function<void(std::string_view)> on_body) {

@@ -13,6 +13,9 @@ struct HttpRequest {
   std::string target;
   std::vector<std::pair<std::string, std::string>> headers;
   std::string body;
+  // How long the server may be silent, if that is more than the patience, while its host has the
+  // request and can be reached. Sending it again would only give a slow server more to do.
+  Nanos patience_if_slow = 0;
 };
 
 struct HttpResponse {
@@ -22,9 +25,15 @@ struct HttpResponse {
 
 // An error is kUnavailable only if the request was never sent. After any other, the server may
 // have acted on it.
+//
+// A connection costs a slow server more than a request does. So connections belong to the pool: a
+// request takes the first that is free or new, and one that is given up leaves its handshake to
+// finish, or its answer to be read. After a failed dial, requests fail at once for a short while.
 class HttpClient {
  public:
   static constexpr size_t kMaxIdleConnections = 32;
+  static constexpr size_t kMaxConnections = 3 * kMaxIdleConnections;
+  static constexpr size_t kMaxDialsAtOnce = 4;
   static constexpr size_t kMaxResponseBytes = 1 << 30;
 
   using Done = std::function<void(absl::StatusOr<HttpResponse>)>;
@@ -42,7 +51,7 @@ class HttpClient {
   const Address& address() const;
 
  private:
-  struct Pool;
+  class Pool;
   class Exchange;
   std::shared_ptr<Pool> pool_;
 };

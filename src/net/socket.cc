@@ -1,7 +1,7 @@
 #include "net/socket.h"
 
 #include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
+#include <poll.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/v6_only.hpp>
@@ -15,37 +15,35 @@ namespace {
 using asio::ip::tcp;
 using std::chrono::nanoseconds;
 
-constexpr Nanos kHandshakeTimeout = 5 * kSecond;
+constexpr Nanos kDialedHandshakeTimeout = 60 * kSecond;
+constexpr Nanos kAcceptedHandshakeTimeout = Socket::kSilenceLimit;
 constexpr size_t kMaxHandshakes = 4'096;
 constexpr Nanos kAcceptRetry = 100 * kMillisecond;
 constexpr int kTimeoutsOfLostPath = 2;  // In a row. One is just a lost packet.
-constexpr int kRenewalNoticeDays = 60;
-constexpr int kKeepAliveProbes = 5;
-constexpr int kKeepAliveIdleSeconds = 10;
-constexpr int kKeepAliveIntervalSeconds = 2;
-static_assert((kKeepAliveIdleSeconds + kKeepAliveProbes * kKeepAliveIntervalSeconds) * kSecond ==
-              Socket::kSilenceLimit);
 
-void Tune(tcp::socket& socket) {
+struct KeepAlive {
+  int idle_seconds;
+  int probes;
+  int interval_seconds;
+  int unacknowledged_milliseconds;  // 0 leaves it to TCP.
+
+  constexpr Nanos Limit() const { return (idle_seconds + probes * interval_seconds) * kSecond; }
+};
+constexpr KeepAlive kUsualKeepAlive = {10, 5, 2, 0};
+constexpr KeepAlive kCloseKeepAlive = {1, 2, 1, Socket::kCloseSilenceLimit / kMillisecond};
+static_assert(kUsualKeepAlive.Limit() == Socket::kSilenceLimit);
+static_assert(kCloseKeepAlive.Limit() == Socket::kCloseSilenceLimit);
+
+void Tune(tcp::socket& socket, const KeepAlive& keep_alive = kUsualKeepAlive) {
   const auto set = [&](int level, int option, int value) {
     setsockopt(socket.native_handle(), level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
-  set(IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbes);
-}
-
-// Once it has expired, no node can reach another or the store.
-void WarnOfExpiry(asio::ssl::context& tls, const std::filesystem::path& credentials) {
-  int days = 0;
-  int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr,
-                 X509_get0_notAfter(SSL_CTX_get0_certificate(tls.native_handle())));
-  if (days >= kRenewalNoticeDays) return;
-  spdlog::warn("the certificate has {} days left: renew it with `needlepoint certs --out {}`",
-               std::max(days, 0), credentials.string());
+  set(IPPROTO_TCP, TCP_KEEPIDLE, keep_alive.idle_seconds);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, keep_alive.interval_seconds);
+  set(IPPROTO_TCP, TCP_KEEPCNT, keep_alive.probes);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, keep_alive.unacknowledged_milliseconds);
 }
 
 // Peers may resolve a name to an address of either IP version.
@@ -108,13 +106,14 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   }
 
   void Handshake() {
-    Tune(socket_->tcp());
     auto* secure = socket_->secure();
     if (secure == nullptr) return Finish({});
-    GiveUpAfter(kHandshakeTimeout);
+    socket_->ProbeClosely(true);
+    GiveUpAfter(kDialedHandshakeTimeout);
+    const std::string host = WithoutFinalDot(address_.host);
     // A server with many names picks its certificate by this, which may not be an address.
-    if (is_name_) SSL_set_tlsext_host_name(secure->native_handle(), address_.host.c_str());
-    secure->set_verify_callback(asio::ssl::host_name_verification(address_.host));
+    if (is_name_) SSL_set_tlsext_host_name(secure->native_handle(), host.c_str());
+    secure->set_verify_callback(asio::ssl::host_name_verification(host));
     secure->async_handshake(asio::ssl::stream_base::client,
                             [self = shared_from_this()](ErrorCode error) { self->Finish(error); });
   }
@@ -123,7 +122,10 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     const Done done = std::exchange(done_, nullptr);
     if (!done) return;
     timer_.cancel();
-    if (!error) return done(socket_);
+    if (!error) {
+      Tune(socket_->tcp());
+      return done(socket_);
+    }
     socket_->Close();
     done(absl::UnavailableError(
         fmt::format("cannot reach {}: {}", address_.ToString(), error.message())));
@@ -173,7 +175,7 @@ class TcpListener : public Listener, public std::enable_shared_from_this<TcpList
     if (handshakes_ == kMaxHandshakes) return;
     ++handshakes_;
     const auto timer = std::make_shared<asio::steady_timer>(socket->get_executor(),
-                                                            nanoseconds(kHandshakeTimeout));
+                                                            nanoseconds(kAcceptedHandshakeTimeout));
     timer->async_wait([socket](ErrorCode cancelled) {
       if (!cancelled) socket->Close();
     });
@@ -217,7 +219,7 @@ absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use
         "cannot use {}: {}; it must be from `needlepoint certs`, and readable by this user",
         file.string(), error.code().message());
   }
-  WarnOfExpiry(*tls, credentials);
+  NP_RETURN_IF_ERROR(CheckCredentials(tls->native_handle(), credentials));
   return tls;
 }
 
@@ -241,9 +243,16 @@ Socket::Path Socket::CheckPath() {
   return info.tcpi_unacked > 0 ? Path::kInFlight : Path::kClear;
 }
 
+void Socket::ProbeClosely(bool on) { Tune(tcp_, on ? kCloseKeepAlive : kUsualKeepAlive); }
+
 bool Socket::IsQuiet() {
   char byte = 0;
   return recv(tcp_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
+}
+
+bool Socket::IsClosedByPeer() {
+  pollfd state{.fd = tcp_.native_handle(), .events = POLLRDHUP};
+  return poll(&state, 1, 0) != 0;
 }
 
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,

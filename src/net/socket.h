@@ -41,6 +41,7 @@ class Socket {
   using executor_type = asio::any_io_executor;
 
   static constexpr Nanos kSilenceLimit = 20 * kSecond;
+  static constexpr Nanos kCloseSilenceLimit = 3 * kSecond;
 
   Socket(asio::ip::tcp::socket tcp, Tls tls) : tcp_(std::move(tcp)), tls_(std::move(tls)) {
     if (tls_) secure_.emplace(tcp_, *tls_);
@@ -71,8 +72,13 @@ class Socket {
   enum class Path : uint8_t { kClear, kInFlight, kLost };
   Path CheckPath();
 
+  // While on, the peer's host must answer the kernel's probes within kCloseSilenceLimit. That tells
+  // a lost path from a slow program, which is then worth waiting for.
+  void ProbeClosely(bool on);
+
   // Whether the peer has neither closed the connection nor sent anything unread.
   bool IsQuiet();
+  bool IsClosedByPeer();
 
   asio::ip::tcp::socket& tcp() { return tcp_; }
   // Null on plain TCP.
@@ -85,7 +91,8 @@ class Socket {
 };
 
 // Connects, and with TLS checks that the certificate is the host's. `done` runs once.
-// `timeout` is for the TCP connection; the name's lookup and the handshake have their own.
+// `timeout` is for the TCP connection; the name's lookup has its own. A handshake is given up only
+// if the host is lost, or after a minute: starting over would cost a slow server the same again.
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
           std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done);
 

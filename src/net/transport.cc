@@ -13,9 +13,7 @@ using messages::NodeId;
 
 constexpr Nanos kSweepPeriod = 100 * kMillisecond;
 constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
-constexpr Nanos kMinDialDelay = 20 * kMillisecond;
-constexpr Nanos kMaxDialDelay = 640 * kMillisecond;
-constexpr Nanos kHelloTimeout = 5 * kSecond;
+constexpr Nanos kHelloTimeout = Socket::kSilenceLimit;
 constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr size_t kMaxHelloBytes = 1'024;
 
@@ -74,7 +72,7 @@ void Transport::Connect(NodeId to) {
   if (to == options_.self || !options_.addresses.contains(to)) return;
   Peer& peer = Watch(to);
   peer.wanted = true;
-  peer.dial_delay = kMinDialDelay;
+  peer.next_dial = 0;
   DialIfDue(to, peer);
 }
 
@@ -91,17 +89,17 @@ void Transport::Send(NodeId to, messages::Message message) {
   }
   Peer& peer = Watch(to);
   if (Connection* connection = peer.Current()) return connection->Write(Frame(payload));
-  Connect(to);
+  peer.wanted = options_.addresses.contains(to);
+  DialIfDue(to, peer);
   if (peer.wanted && peer.waiting.size() < kMaxQueuedBytes) AppendFrame(peer.waiting, payload);
 }
 
 void Transport::DialIfDue(NodeId to, Peer& peer) {
   if (!peer.wanted || peer.dialing || peer.Current() != nullptr) return;
   const Nanos now = SteadyNow();
-  if (now - peer.last_dial < peer.dial_delay) return;
+  if (now < peer.next_dial) return;
   peer.dialing = true;
-  peer.last_dial = now;
-  peer.dial_delay = std::min(2 * peer.dial_delay, kMaxDialDelay);
+  peer.next_dial = now + peer.backoff.Next(now, loop_.Random());
   Dial(loop_.io(), options_.addresses.at(to), options_.tls, kDialTimeout,
        [this, to](absl::StatusOr<std::shared_ptr<Socket>> socket) {
          Dialed(to, std::move(socket));
@@ -170,7 +168,10 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) const {
 
 void Transport::Deliver(NodeId from, Connection& connection, std::string_view payload) {
   absl::StatusOr<messages::Message> message = wire::Decode<messages::Message>(payload);
-  if (message.ok()) return receiver_(from, *std::move(message), payload.size());
+  if (message.ok()) {
+    peers_[from].backoff.Reset();
+    return receiver_(from, *std::move(message), payload.size());
+  }
   Refuse(connection, message.status());
   Forget(from, connection);
 }

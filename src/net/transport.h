@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "messages/messages.h"
+#include "net/backoff.h"
 #include "net/connection.h"
 #include "net/event_loop.h"
 
@@ -34,12 +35,14 @@ class Transport {
   // On this node's own address.
   absl::Status Listen();
 
-  // Ahead of the first message, so that it is not late.
+  // Ahead of the first message, so that it is not late. Dials now, whatever failed before.
   void Connect(messages::NodeId to);
 
   void Send(messages::NodeId to, messages::Message message);
 
  private:
+  static constexpr Nanos kMaxDialDelay = 640 * kMillisecond;
+
   struct Peer {
     // Both may exist, if each side dialed at once. Messages leave by the newer.
     std::shared_ptr<Connection> dialed;
@@ -49,9 +52,9 @@ class Transport {
     bool wanted = false;  // This side keeps the connection up.
     bool dialing = false;
     bool watched = false;  // It is due a sweep.
-    Nanos last_dial = 0;
-    Nanos dial_delay = 0;
-    std::string waiting;  // Frames for the dial in progress, or the next.
+    Nanos next_dial = 0;
+    Backoff backoff{kMaxDialDelay};  // Only a message shows that a dial was of any use.
+    std::string waiting;             // Frames for the dial in progress, or the next.
 
     Connection* Current() const {
       return (accepted && (prefer_accepted || !dialed) ? accepted : dialed).get();

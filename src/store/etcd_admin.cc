@@ -1,12 +1,13 @@
 #include "store/etcd_admin.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "base/wire.h"
-#include "net/connection.h"
+#include "net/credentials.h"
+#include "store/etcd_store.h"
 
 namespace needlepoint::store {
 namespace {
@@ -15,8 +16,7 @@ using nlohmann::json;
 
 constexpr int kElectionsOfPatience = 4;
 constexpr Nanos kMaintenancePatience = 600 * kSecond;
-constexpr Nanos kAskTimeout = 2 * kSecond;
-constexpr size_t kMaxStateBytes = 4'096;
+constexpr size_t kEpochBytes = 8;
 constexpr double kRoomyShare = 0.9;  // Of the quota.
 
 EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
@@ -28,7 +28,10 @@ EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
 }  // namespace
 
 EtcdAdmin::EtcdAdmin(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
-    : loop_(loop), options_(options), tls_(tls), client_(loop, EndpointsOf(options, tls)) {}
+    : loop_(loop),
+      options_(options),
+      client_(loop, EndpointsOf(options, tls)),
+      health_(loop, options, tls) {}
 
 absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json& body,
                                      Nanos patience) {
@@ -47,34 +50,15 @@ bool EtcdAdmin::HasQuorum(size_t member) {
   return true;
 }
 
-// A guard sends its state as soon as it accepts a connection.
 GuardStates EtcdAdmin::AskGuards() {
-  struct Round {
-    GuardStates states;
-    size_t pending;
-  };
-  const size_t members = options_.members.size();
-  const auto round = std::make_shared<Round>(Round{GuardStates(members), members});
-  for (size_t member = 0; member < members; ++member) {
-    const net::Connection::Handlers handlers = {
-        [round, member, id = options_.cluster_id](net::Connection& via, std::string_view payload) {
-          const auto state = wire::Decode<GuardState>(payload);
-          if (state.ok() && state->cluster_id == id) round->states[member] = *state;
-          via.Close();
-          --round->pending;
-        },
-        [round](net::Connection&) { --round->pending; }};
-    net::Dial(loop_.io(), options_.members[member].guard, tls_, kAskTimeout,
-              [round, handlers](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
-                if (socket.ok()) {
-                  std::make_shared<net::Connection>(*socket, handlers, kMaxStateBytes)->Start();
-                } else {
-                  --round->pending;
-                }
-              });
-  }
-  loop_.RunUntil([&] { return round->pending == 0; }, kAskTimeout).IgnoreError();
-  return round->states;
+  return loop_.Await<absl::StatusOr<GuardStates>>([&](auto done) { health_.AskGuards(done); })
+      .value_or(GuardStates(options_.members.size()));
+}
+
+std::vector<MemberHealth> EtcdAdmin::Health() {
+  return loop_
+      .Await<absl::StatusOr<std::vector<MemberHealth>>>([&](auto done) { health_.Check(done); })
+      .value_or(std::vector(options_.members.size(), MemberHealth::kDown));
 }
 
 bool EtcdAdmin::IsAt(const json& listed, size_t member) const {
@@ -119,6 +103,12 @@ bool EtcdAdmin::PromoteSelf() {
   // It has a name once it has started and applied the log as far as its own arrival.
   return self.ok() && Child(*self, "isLearner") == true && self->contains("name") &&
          Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(*self, "ID")}}).ok();
+}
+
+absl::Status EtcdAdmin::BeginEpoch() {
+  const json put = {{"key", absl::Base64Escape(kEpochKey)},
+                    {"value", absl::Base64Escape(net::RandomHex(kEpochBytes))}};
+  return Call(options_.self, "/v3/kv/put", put).status();
 }
 
 void EtcdAdmin::ClearSpaceAlarm() {

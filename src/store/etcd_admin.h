@@ -2,22 +2,9 @@
 #pragma once
 
 #include "store/etcd_client.h"
-#include "store/etcd_log.h"
-#include "store/etcd_server.h"
+#include "store/etcd_health.h"
 
 namespace needlepoint::store {
-
-// What a guard tells the others.
-struct GuardState {
-  std::string cluster_id;
-  // Not 0 while etcd is stopped. It differs each time, and the log stays as it is meanwhile.
-  uint64_t stop_id = 0;
-  LogEnd log;
-  std::vector<uint64_t> invited;  // The stops that this guard has decided may end.
-  ResourceUse use;                // Of the etcd process.
-};
-
-using GuardStates = std::vector<std::optional<GuardState>>;  // None for a guard that is silent.
 
 // Each call runs the loop until it has its answer. "Self" is the guard's own member.
 class EtcdAdmin {
@@ -32,11 +19,15 @@ class EtcdAdmin {
 
   // Every member's guard, in order.
   GuardStates AskGuards();
+  std::vector<MemberHealth> Health();
 
   // These three go through the member that last had a quorum.
   absl::Status RemoveSelf();
   absl::StatusOr<std::vector<size_t>> AddSelfAsLearner();  // Gives the members.
   bool PromoteSelf();                                      // False until it has caught up.
+
+  // Makes every node that knew the store before start again.
+  absl::Status BeginEpoch();
 
   // If this member has hit its quota: frees what it can, and lifts the alarm once there is room.
   void ClearSpaceAlarm();
@@ -52,8 +43,8 @@ class EtcdAdmin {
 
   net::EventLoop& loop_;
   const EtcdOptions options_;
-  const net::Tls tls_;
   EtcdClient client_;
+  EtcdHealth health_;
   size_t healthy_ = 0;
   uint64_t defragmented_at_ = 0;  // A revision.
 };

@@ -14,7 +14,7 @@ using nlohmann::json;
 constexpr int kElectionsOfPatience = 3;
 constexpr Nanos kLeastPatience = 750 * kMillisecond;
 constexpr int kMaxPatienceFactor = 8;
-constexpr Nanos kRetryDelay = 20 * kMillisecond;
+constexpr int kPatiencesPerCall = 2;
 constexpr Nanos kLeastUsualLatency = 50 * kMillisecond;  // Covers a busy host's scheduling.
 
 // etcd gives these before it proposes anything.
@@ -95,8 +95,11 @@ void EtcdClient::Call(std::string path, const json& body, Done done) {
       done(absl::UnavailableError("too many calls are waiting for the store"));
     });
   }
-  queue_.push_back(std::make_shared<Pending>(Pending{
-      GatewayRequest(std::move(path), body), std::move(done), net::SteadyNow() + 2 * patience_}));
+  const auto call = std::make_shared<Pending>(
+      Pending{GatewayRequest(std::move(path), body), std::move(done), patience_,
+              net::SteadyNow() + kPatiencesPerCall * patience_});
+  call->request.patience_if_slow = kPatiencesPerCall * kMaxPatienceFactor * min_patience_;
+  queue_.push_back(call);
   StartQueued();
 }
 
@@ -107,7 +110,7 @@ void EtcdClient::StartQueued() {
     in_flight_.push_back(call);
     if (const Nanos now = net::SteadyNow(); now < call->give_up) {
       Attempt(call);
-      if (members_.size() > 1) ProbeWhileSlow(call, now);
+      Attend(call, now);
     } else {
       loop_.AfterWall(0, [this, call] { Finish(call, absl::UnavailableError("etcd is busy")); });
     }
@@ -116,13 +119,14 @@ void EtcdClient::StartQueued() {
 
 void EtcdClient::Attempt(const SharedCall& call) {
   const Route route{current_, term_};
-  const auto answered = [this, call, route, patience = patience_,
+  const auto answered = [this, call, route,
                          sent = net::SteadyNow()](absl::StatusOr<net::HttpResponse> response) {
-    if (!call->done) return;  // Cancelling this copy would have cost its connection.
     std::erase(call->waiting, route);
     absl::StatusOr<json> body = GatewayAnswer(response);
     if (!IsMemberFault(body.status())) {
       NoteLatency(net::SteadyNow() - sent);
+      backoff_.Reset();
+      next_probes_ = 0;
       if (!body.ok()) return Finish(call, body.status());
       Heard(route.member, *body);
       Finish(call, Answer{*std::move(body), call->copies > 1});
@@ -131,24 +135,23 @@ void EtcdClient::Attempt(const SharedCall& call) {
     }
     Avoid(route.member);
     if (absl::IsUnavailable(body.status())) --call->copies;
-    if (absl::IsDeadlineExceeded(body.status())) {
-      patience_ = std::min(2 * patience, kMaxPatienceFactor * min_patience_);
-    }
     if (call->waiting.empty()) Retry(call, body.status());
   };
   ++call->copies;
   call->waiting.push_back(route);
-  member(current_).Send(call->request, patience_, answered);
+  call->cancels.push_back(member(current_).Send(call->request, min_patience_, answered));
 }
 
 void EtcdClient::Retry(const SharedCall& call, const absl::Status& failure) {
-  if (net::SteadyNow() >= call->give_up) {
-    return Finish(call, absl::UnavailableError(failure.message()));
-  }
-  loop_.AfterWall(kRetryDelay, [this, call] { Attempt(call); });
+  const Nanos now = net::SteadyNow();
+  if (now >= call->give_up) return Finish(call, absl::UnavailableError(failure.message()));
+  loop_.AfterWall(backoff_.Next(now, loop_.Random()), [this, call] {
+    if (call->done && call->waiting.empty()) Attempt(call);
+  });
 }
 
 void EtcdClient::Finish(const SharedCall& call, absl::StatusOr<Answer> outcome) {
+  for (const auto& cancel : std::exchange(call->cancels, {})) cancel();
   std::erase(in_flight_, call);
   StartQueued();
   std::exchange(call->done, nullptr)(std::move(outcome));
@@ -162,13 +165,23 @@ void EtcdClient::NoteLatency(Nanos latency) {
   usual_latency_ = std::clamp(step, kLeastUsualLatency, min_patience_ / 3);
 }
 
-void EtcdClient::ProbeWhileSlow(const std::weak_ptr<Pending>& call, Nanos began) {
-  loop_.AfterWall(usual_latency_, [this, call, began] {
-    if (const SharedCall live = call.lock(); !live || !live->done) return;
-    if (net::SteadyNow() - std::max(began, members_[current_].heard) >= 2 * usual_latency_) {
+void EtcdClient::Attend(const std::weak_ptr<Pending>& weak, Nanos began) {
+  loop_.AfterWall(usual_latency_, [this, weak, began] {
+    const SharedCall call = weak.lock();
+    if (!call || !call->done) return;
+    const Nanos now = net::SteadyNow();
+    // A turn late: if it was this process that stood still, the answer is already here.
+    if (std::exchange(call->overdue, now >= call->give_up) && !call->waiting.empty()) {
+      patience_ = std::clamp(2 * call->patience, patience_, kMaxPatienceFactor * min_patience_);
+      const net::Address& silent = member(call->waiting.back().member).address();
+      return Finish(call, absl::UnavailableError(silent.ToString() + ": no answer in time"));
+    }
+    const bool slow = now - std::max(began, members_[current_].heard) >= 2 * usual_latency_;
+    if (slow && members_.size() > 1 && now >= next_probes_) {
+      next_probes_ = now + backoff_.Next(now, loop_.Random());
       for (size_t index = 0; index < members_.size(); ++index) Probe(index);
     }
-    ProbeWhileSlow(call, began);
+    Attend(weak, began);
   });
 }
 
@@ -187,7 +200,9 @@ void EtcdClient::Probe(size_t index) {
           ResendStranded();
         });
       };
-  member(index).Send(QuorumProbe(), min_patience_, answered);
+  net::HttpRequest probe = QuorumProbe();
+  probe.patience_if_slow = kMaxPatienceFactor * min_patience_;
+  member(index).Send(std::move(probe), min_patience_, answered);
 }
 
 void EtcdClient::Heard(size_t index, const json& answer) {
@@ -201,8 +216,8 @@ void EtcdClient::ResendStranded() {
     return route.member == current_ && (route.term == 0 || route.term == term_);
   };
   for (const SharedCall& call : in_flight_) {
-    const bool stranded = !call->waiting.empty() && std::ranges::none_of(call->waiting, promising);
-    if (!stranded || net::SteadyNow() >= call->give_up) continue;
+    if (std::ranges::any_of(call->waiting, promising) || net::SteadyNow() >= call->give_up)
+      continue;
     spdlog::debug("sending a call again, to etcd member {} in term {}", current_, term_);
     Attempt(call);
   }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "net/backoff.h"
 #include "net/event_loop.h"
 #include "net/http_client.h"
 
@@ -73,10 +74,13 @@ class EtcdClient {
 
   struct Pending {
     net::HttpRequest request;
-    Done done;  // Null once it has been called.
+    Done done;           // Null once it has been called.
+    Nanos patience = 0;  // The client's, when the call was made.
     Nanos give_up = 0;
+    bool overdue = false;
     int copies = 0;              // Sent, and not refused.
     std::vector<Route> waiting;  // Of those, the ones that may still be answered.
+    std::vector<net::HttpClient::Cancel> cancels;
   };
   using SharedCall = std::shared_ptr<Pending>;
 
@@ -86,7 +90,8 @@ class EtcdClient {
   void Finish(const SharedCall& call, absl::StatusOr<Answer> outcome);
   void NoteLatency(Nanos latency);
 
-  void ProbeWhileSlow(const std::weak_ptr<Pending>& call, Nanos began);
+  // Until the call is done: probes while it is slow, and gives it up when its time is over.
+  void Attend(const std::weak_ptr<Pending>& weak, Nanos began);
   void Probe(size_t index);
   void Heard(size_t index, const nlohmann::json& answer);
   void ResendStranded();
@@ -98,6 +103,8 @@ class EtcdClient {
   const Nanos min_patience_;
   Nanos patience_;  // Grows while the store is slow, so that load does not turn into failure.
   Nanos usual_latency_;
+  net::Backoff backoff_;  // Of retries and probes, since the latest answer to a call.
+  Nanos next_probes_ = 0;
   std::vector<SharedCall> in_flight_;
   std::deque<SharedCall> queue_;
 };

@@ -22,6 +22,8 @@ constexpr Nanos kNoticeGap = 10 * kSecond;
 constexpr int kElectionsBeforeStopping = 16;
 constexpr int kPatiencesIfSlow = 16;
 constexpr int kMaxStopDoublings = 5;
+constexpr uint64_t kMaxFailedStarts = 4;  // More than the other members, which may each be tried.
+constexpr Nanos kScratchStartTimeout = 60 * kSecond;
 constexpr size_t kMaxMarkBytes = 4'096;
 
 bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
@@ -43,6 +45,7 @@ class Guard {
       NP_ASSIGN_OR_RETURN(Process etcd, Start(std::exchange(override, Override::kNone)));
       state_.stop_id = 0;
       NP_RETURN_IF_ERROR(Tend(etcd));
+      state_.serving = false;
     }
   }
 
@@ -53,6 +56,7 @@ class Guard {
     if (override != Override::kNone && !ReadLogEnd(options_.DataFolder()).HasData()) {
       return BadInput("{} holds no data to start from", options_.DataFolder().string());
     }
+    needs_epoch_ |= override != Override::kNone;
     const bool alone = override == Override::kStartAlone;
     return StartEtcd(options_, alone ? EtcdStart::kAlone : EtcdStart::kAsIs, everyone_);
   }
@@ -136,31 +140,38 @@ class Guard {
   absl::Status Tend(Process& etcd) {
     Nanos last_quorum = net::SteadyNow();
     Nanos last_led = last_quorum;
-    bool is_voter = false;
     while (true) {
       NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
       if (const std::optional<Exit> exit = etcd.Poll()) {
         if (exit->signal != 0) return absl::AbortedError("etcd " + exit->ToString());
+        if (!state_.serving && ++failed_starts_ == kMaxFailedStarts) {
+          return absl::AbortedError(
+              fmt::format("etcd cannot start: it {}, as above", exit->ToString()));
+        }
         spdlog::error("etcd {}; starting over", exit->ToString());
         ++failed_attempts_;
         return loop_.Sleep(kRestartDelay);
       }
-      if (is_voter && net::SteadyNow() - last_quorum < kTendPeriod) continue;
+      if (state_.serving && net::SteadyNow() - last_quorum < kTendPeriod) continue;
       if (admin_.HasQuorum(options_.self)) {
         last_quorum = last_led = net::SteadyNow();
-        failed_attempts_ = 0;
-        is_voter = true;
+        failed_attempts_ = failed_starts_ = 0;
+        if (needs_epoch_) needs_epoch_ = !admin_.BeginEpoch().ok();
+        state_.serving = true;
         admin_.ClearSpaceAlarm();
-      } else if (!is_voter && everyone_.size() > 1 && OthersHaveQuorum()) {
+      } else if (!state_.serving && everyone_.size() > 1 && OthersHaveQuorum()) {
         last_quorum = net::SteadyNow();
         if (admin_.PromoteSelf()) spdlog::info("caught up, and promoted to a voter");
+      } else if (!state_.serving && options_.scratch &&
+                 net::SteadyNow() - last_quorum > kScratchStartTimeout) {
+        return absl::DeadlineExceededError("etcd has started, but does not answer");
       } else {
         // A member that has not voted since it started answers nothing, so it cannot be asked.
-        if (is_voter && !admin_.IsLeaderless()) last_led = net::SteadyNow();
+        if (state_.serving && !admin_.IsLeaderless()) last_led = net::SteadyNow();
         if (!LostQuorum(last_quorum, last_led) || !OthersAwaitComparison()) continue;
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
         // Losing a quorum is no failed start. Counting it would pass over the best partner.
-        if (!is_voter) ++failed_attempts_;
+        if (!state_.serving) ++failed_attempts_;
         return absl::OkStatus();
       }
     }
@@ -217,6 +228,8 @@ class Guard {
   std::vector<size_t> everyone_;
   GuardState state_;
   uint64_t failed_attempts_ = 0;
+  uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
+  bool needs_epoch_ = false;
   Nanos last_notice_ = 0;
 };
 

@@ -1,7 +1,11 @@
 #include "store/etcd_server.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
+#include <thread>
+
+#include "base/file.h"
 #include "net/credentials.h"
 #include "store/etcd_store.h"
 
@@ -11,9 +15,44 @@ namespace {
 constexpr int kHeartbeatsPerElection = 5;            // etcd's least.
 constexpr Nanos kLoneHeartbeat = 10 * kMillisecond;  // A lone member waits for its own election.
 constexpr int kEntriesBetweenSnapshots = 10'000;     // Held in memory, and replayed on a start.
+constexpr Nanos kHelpTimeout = 30 * kSecond;
+constexpr size_t kMaxHelpBytes = 1 << 20;
 
-std::vector<std::string> TlsFlags(const std::filesystem::path& credentials) {
-  std::vector<std::string> flags = {"--experimental-peer-skip-client-san-verification"};
+// Releases of etcd differ in which of their flags are experimental.
+struct Program {
+  static absl::StatusOr<Program> Find(const std::filesystem::path& folder) {
+    const absl::StatusOr<std::filesystem::path> path = FindProgram("etcd");
+    if (!path.ok()) {
+      return absl::NotFoundError(
+          fmt::format("{}; on Debian, install etcd-server", std::string(path.status().message())));
+    }
+    const std::filesystem::path help = folder / "help";
+    std::filesystem::remove(help);
+    NP_ASSIGN_OR_RETURN(Process etcd, Process::Start({.arguments = {*path, "--help"},
+                                                      .log = help,
+                                                      .inherits_environment = false}));
+    for (const Nanos began = net::SteadyNow(); !etcd.Poll();) {
+      if (net::SteadyNow() - began > kHelpTimeout) {
+        return absl::DeadlineExceededError(fmt::format("`{} --help` does not end", path->string()));
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    Program program{*path, ReadFile(help, kMaxHelpBytes).value_or("")};
+    std::filesystem::remove(help);
+    return program;
+  }
+
+  std::string Flag(const std::string& name) const {
+    return (absl::StrContains(help, "--" + name) ? "--" : "--experimental-") + name;
+  }
+
+  std::filesystem::path path;
+  std::string help;
+};
+
+std::vector<std::string> TlsFlags(const Program& program,
+                                  const std::filesystem::path& credentials) {
+  std::vector<std::string> flags = {program.Flag("peer-skip-client-san-verification")};
   for (const std::string prefix : {"--", "--peer-"}) {
     flags.insert(flags.end(),
                  {prefix + "client-cert-auth",
@@ -34,11 +73,7 @@ std::filesystem::path EtcdLock(const std::filesystem::path& folder) { return fol
 
 absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
                                   const std::vector<size_t>& members) {
-  const absl::StatusOr<std::filesystem::path> program = FindProgram("etcd");
-  if (!program.ok()) {
-    return absl::NotFoundError(
-        fmt::format("{}; on Debian, install etcd-server", std::string(program.status().message())));
-  }
+  NP_ASSIGN_OR_RETURN(const Program program, Program::Find(options.folder));
   const EtcdMember& self = options.members[options.self];
   const auto listen = [&](const net::Address& address) {
     return options.Url({address.ListenIp(), address.port});
@@ -52,7 +87,7 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
                               ? kLoneHeartbeat
                               : options.election_timeout / kHeartbeatsPerElection;
   std::vector<std::string> arguments = {
-      *program,
+      program.path,
       "--name=" + EtcdOptions::MemberName(options.self),
       "--data-dir=" + options.DataFolder().string(),
       "--listen-client-urls=" + listen(self.address),
@@ -68,9 +103,10 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
       fmt::format("--quota-backend-bytes={}", options.quota_bytes),
       fmt::format("--snapshot-count={}", kEntriesBetweenSnapshots),
       fmt::format("--unsafe-no-fsync={}", options.scratch),
-      fmt::format("--experimental-watch-progress-notify-interval={}ms",
+      fmt::format("--max-txn-ops={}", kMaxTxnOperations + 1),  // One is the epoch's.
+      fmt::format("{}={}ms", program.Flag("watch-progress-notify-interval"),
                   kWatchProgressPeriod / kMillisecond),
-      "--experimental-backend-bbolt-freelist-type=map",
+      program.Flag("backend-bbolt-freelist-type") + "=map",
       "--pre-vote",
       // The guard changes members only through a live quorum. The check would add a 5 s wait.
       "--strict-reconfig-check=false",
@@ -78,7 +114,7 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
       "--log-level=error",
   };
   if (!options.credentials.empty()) {
-    std::ranges::move(TlsFlags(options.credentials), std::back_inserter(arguments));
+    std::ranges::move(TlsFlags(program, options.credentials), std::back_inserter(arguments));
   }
   // etcd takes settings from ETCD_* variables too, and exits if one meets a flag.
   return Process::Start({.arguments = std::move(arguments),

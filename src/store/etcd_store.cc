@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/keys.h"
+
 namespace needlepoint::store {
 namespace {
 
@@ -11,13 +13,14 @@ using nlohmann::json;
 
 // After events, a member leaves out one progress notice.
 constexpr Nanos kWatchSilenceLimit = 3 * kWatchProgressPeriod;
-constexpr Nanos kLongestWatchSilenceLimit = 8 * kWatchSilenceLimit;
+constexpr Nanos kSlowWatchSilenceLimit = 8 * kWatchSilenceLimit;
 constexpr Nanos kWatchRetryDelay = 50 * kMillisecond;
 constexpr Nanos kWatchRetrySpread = 200 * kMillisecond;
 constexpr Nanos kWatchIdleLimit = 2 * kSecond;
 constexpr size_t kStreamsPerWatch = 2;
 constexpr size_t kMaxWatchBufferBytes = 8 << 20;
 
+constexpr char kRestored[] = "the store was restored from an earlier state";
 constexpr char kCompacted[] = "etcdserver: mvcc: required revision has been compacted";
 
 json ToJson(const KeyRange& range) {
@@ -71,6 +74,24 @@ Entry ToEntry(const json& pair) {
   return {BytesField(pair, "key"), BytesField(pair, "value"), ModifiedAt(pair)};
 }
 
+TxnResult ToResult(const EtcdClient::Answer& answer) {
+  TxnResult result{.succeeded = Child(answer.body, "succeeded") == true,
+                   .revision = RevisionOf(answer.body),
+                   .repeated = answer.repeated};
+  for (const json& response : Child(answer.body, "responses")) {
+    std::vector<Entry>& entries = result.entries.emplace_back();
+    for (const json& pair : Child(Child(response, "response_range"), "kvs")) {
+      entries.push_back(ToEntry(pair));
+    }
+  }
+  return result;
+}
+
+Condition EpochIs(const std::string& epoch) {
+  if (epoch.empty()) return NoKeyIn({kEpochKey});
+  return {.kind = Condition::Kind::kValueEquals, .range = {kEpochKey}, .value = epoch};
+}
+
 }  // namespace
 
 // One etcd watch, which outlives a Wait and serves the next that carries on from it. A new watch
@@ -82,8 +103,13 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
  public:
   using Done = std::function<void(absl::StatusOr<Changes>)>;
 
-  Watch(net::EventLoop& loop, EtcdClient& client, KeyRange range, Revision after)
-      : loop_(loop), client_(client), range_(std::move(range)), handed_over_(after) {
+  Watch(net::EventLoop& loop, EtcdClient& client, KeyRange range, Revision after,
+        std::function<void()> on_reopened)
+      : loop_(loop),
+        client_(client),
+        on_reopened_(std::move(on_reopened)),
+        range_(std::move(range)),
+        handed_over_(after) {
     held_.through = after;
     for (size_t i = 0; i < std::min(kStreamsPerWatch, client.size()); ++i) {
       streams_.push_back({.member = (client.current() + i) % client.size()});
@@ -121,8 +147,8 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     size_t member = 0;
     net::HttpClient::Cancel cancel;  // Null while it is closed.
     std::string partial_line;
-    Nanos silence_limit = kWatchSilenceLimit;
-    bool heard = false;  // Progress, since it was opened.
+    net::Backoff backoff;
+    bool created_before = false;
   };
 
   void Later(Nanos delay, std::function<void()> callback) {
@@ -138,29 +164,19 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
                    {"progress_notify", true},
                    {"filters", {"NODELETE"}}});
     stream.partial_line.clear();
-    stream.heard = false;
-    stream.cancel =
-        client_.member(stream.member)
-            .Send(
-                GatewayRequest("/v3/watch", {{"create_request", create}}), stream.silence_limit,
-                [this, &stream](const auto& response) { Ended(stream, response.status()); },
-                [this, &stream](std::string_view bytes) { Receive(stream, bytes); });
+    net::HttpRequest request = GatewayRequest("/v3/watch", {{"create_request", create}});
+    request.patience_if_slow = kSlowWatchSilenceLimit;
+    stream.cancel = client_.member(stream.member)
+                        .Send(
+                            std::move(request), kWatchSilenceLimit,
+                            [this, &stream](const auto&) { Move(stream); },
+                            [this, &stream](std::string_view bytes) { Receive(stream, bytes); });
   }
 
   static void Close(Stream& stream) {
     if (const auto cancel = std::exchange(stream.cancel, nullptr)) cancel();
   }
   void CloseAll() { std::ranges::for_each(streams_, Close); }
-
-  void Ended(Stream& stream, const absl::Status& why) {
-    // A member that connects but says nothing is overloaded, and handshakes would keep it so.
-    if (absl::IsDeadlineExceeded(why) && !stream.heard) {
-      stream.silence_limit = std::min(2 * stream.silence_limit, kLongestWatchSilenceLimit);
-    } else if (stream.heard) {
-      stream.silence_limit = kWatchSilenceLimit;
-    }
-    Move(stream);
-  }
 
   // To a member that has no stream, if there is one.
   void Move(Stream& stream) {
@@ -172,7 +188,8 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       stream.member = member;
       break;
     }
-    Later(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread),
+    Later(std::max(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread),
+                   stream.backoff.Next(net::SteadyNow(), loop_.Random())),
           [this, &stream] {
             if (done_) Open(stream);
           });
@@ -184,7 +201,8 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       stream.partial_line += bytes.substr(0, end);
       bytes.remove_prefix(end + 1);
       const json line = json::parse(std::exchange(stream.partial_line, {}), nullptr, false);
-      Note(stream, Child(line, "result"));
+      // The member ends the answer after an error, and the connection is then free.
+      if (!line.contains("error")) Note(stream, Child(line, "result"));
     }
     stream.partial_line += bytes;
     if (!held_.puts.empty() || !failure_.ok()) HandOver();
@@ -198,8 +216,11 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       return CloseAll();
     }
     if (!result.is_object() || result.contains("canceled")) return Move(stream);
-    if (result.contains("created")) return;
-    stream.heard = true;
+    if (result.contains("created")) {
+      if (std::exchange(stream.created_before, true)) on_reopened_();
+      return;
+    }
+    stream.backoff.Reset();
     // The header's revision says how far the watch has come only in a progress notice.
     if (!result.contains("events")) held_.through = std::max(held_.through, RevisionOf(result));
     const Revision known = held_.through;
@@ -224,6 +245,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
 
   net::EventLoop& loop_;
   EtcdClient& client_;
+  const std::function<void()> on_reopened_;
   const KeyRange range_;
   Revision handed_over_;
   Changes held_;  // Every put in (handed_over_, held_.through].
@@ -246,30 +268,38 @@ EtcdStore::EtcdStore(net::EventLoop& loop, const EtcdEndpoints& endpoints)
 
 EtcdStore::~EtcdStore() = default;
 
+bool IsRestoredStore(const absl::Status& status) { return status.message() == kRestored; }
+
 void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) {
-  json request = {{"compare", ToJson(txn.conditions)},
-                  {"success", ToJson(txn.then)},
-                  {"failure", ToJson(txn.otherwise)}};
-  // etcd answers a transaction with no operation from the member's own, possibly stale, copy.
-  const bool padded = txn.then.empty() && txn.otherwise.empty();
-  if (padded) request["success"].push_back(ToJson(Operation{.range = {"-"}}));
+  // Reading the epoch also keeps a transaction from being empty, which etcd would answer from the
+  // member's own, possibly stale, copy.
+  const bool fenced = epoch_.has_value();
+  if (fenced) txn.conditions.push_back(EpochIs(*epoch_));
+  if (!fenced) txn.then.push_back(Get({kEpochKey}));
+  txn.otherwise.push_back(Get({kEpochKey}));
+  const json request = {{"compare", ToJson(txn.conditions)},
+                        {"success", ToJson(txn.then)},
+                        {"failure", ToJson(txn.otherwise)}};
   client_.Call("/v3/kv/txn", request,
-               [this, padded, done = std::move(done)](absl::StatusOr<EtcdClient::Answer> response) {
-                 NoteOutcome(response.status());
-                 if (!response.ok()) return done(response.status());
-                 const json& body = response->body;
-                 TxnResult result{.succeeded = Child(body, "succeeded") == true,
-                                  .revision = RevisionOf(body),
-                                  .repeated = response->repeated};
-                 for (const json& answer : Child(body, "responses")) {
-                   std::vector<Entry>& entries = result.entries.emplace_back();
-                   for (const json& pair : Child(Child(answer, "response_range"), "kvs")) {
-                     entries.push_back(ToEntry(pair));
-                   }
+               [this, fenced, done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
+                 NoteOutcome(answer.status());
+                 if (!answer.ok()) return done(answer.status());
+                 TxnResult result = ToResult(*answer);
+                 if (!fenced || !result.succeeded) {
+                   if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
                  }
-                 if (padded) result.entries.clear();
                  done(std::move(result));
                });
+}
+
+absl::Status EtcdStore::TakeEpoch(TxnResult& result) {
+  if (result.entries.empty()) return absl::OkStatus();
+  const std::string epoch = result.entries.back().empty() ? "" : result.entries.back()[0].value;
+  result.entries.pop_back();
+  if (!epoch_) epoch_ = epoch;
+  if (epoch == *epoch_) return absl::OkStatus();
+  loop_.Stop(absl::AbortedError(kRestored));
+  return absl::AbortedError(kRestored);
 }
 
 // A planner takes watchers again once a call succeeds, so its feeds must not lag behind that.
@@ -283,7 +313,10 @@ void EtcdStore::Wait(KeyRange range, Revision after,
   auto watch = std::ranges::find_if(
       watches_, [&](const std::shared_ptr<Watch>& open) { return open->CanServe(range, after); });
   if (watch == watches_.end()) {
-    watch = watches_.insert(watch, std::make_shared<Watch>(loop_, client_, range, after));
+    // A restore breaks every stream, and only a transaction shows it.
+    const auto check_epoch = [this] { Run({}, [](const auto&) {}); };
+    watch =
+        watches_.insert(watch, std::make_shared<Watch>(loop_, client_, range, after, check_epoch));
   }
   (*watch)->Serve(after, std::move(done));
 }

@@ -1,4 +1,4 @@
-// The Store, on etcd 3.4.
+// The Store, on etcd.
 #pragma once
 
 #include <list>
@@ -12,6 +12,16 @@ namespace needlepoint::store {
 // watches are merely reopened more often.
 inline constexpr Nanos kWatchProgressPeriod = kSecond;
 
+// A restore puts new random text here. Revisions and cursors may have gone back then, so nothing
+// that a node knew from before can be trusted.
+inline constexpr char kEpochKey[] = "epoch";
+
+// Whether this is what an EtcdStore stopped its loop with, on meeting a new epoch.
+bool IsRestoredStore(const absl::Status& status);
+
+// No transaction succeeds in another epoch than the first that it saw. It stops the loop instead,
+// and its owner must start again from nothing.
+//
 // It must outlive the running of its loop.
 class EtcdStore : public Store {
  public:
@@ -25,14 +35,20 @@ class EtcdStore : public Store {
             std::function<void(absl::StatusOr<Changes>)> done) override;
   void Compact(Revision revision, std::function<void(absl::Status)> done) override;
 
+  // Empty if the store was never restored, or has not answered yet.
+  std::string epoch() const { return epoch_.value_or(""); }
+
  private:
   class Watch;
 
+  // Removes the read of the epoch from the result.
+  absl::Status TakeEpoch(TxnResult& result);
   void NoteOutcome(const absl::Status& status);
 
   net::EventLoop& loop_;
   EtcdClient client_;
   std::list<std::shared_ptr<Watch>> watches_;
+  std::optional<std::string> epoch_;
   bool cut_off_ = false;  // The latest transaction got no answer.
 };
 

@@ -1,0 +1,94 @@
+#include "net/credentials.h"
+
+#include <gtest/gtest.h>
+#include <openssl/pem.h>
+
+#include "base/file.h"
+#include "base/must.h"
+#include "net/event_loop.h"
+
+namespace needlepoint::net {
+namespace {
+
+namespace fs = std::filesystem;
+
+class CredentialsTest : public testing::Test {
+ protected:
+  CredentialsTest() {
+    NP_CHECK(IssueCredentials(ours_, {}).ok() && IssueCredentials(theirs_, {}).ok());
+  }
+
+  void TakeTheirs(std::string_view file) {
+    fs::copy_file(theirs_ / file, ours_ / file, fs::copy_options::overwrite_existing);
+  }
+
+  void ExpectRenewalToChangeNothing() {
+    const auto read = [&] { return Must(ReadFile(ours_ / kCertificateFile, 1 << 20)); };
+    const std::string before = read();
+    EXPECT_TRUE(absl::IsInvalidArgument(IssueCredentials(ours_, {})));
+    EXPECT_EQ(read(), before);
+  }
+
+  void EndAuthorityIn(int days) {
+    const std::unique_ptr<BIO, decltype(&BIO_free)> key_file(
+        BIO_new_file((ours_ / kAuthorityKeyFile).c_str(), "r"), BIO_free);
+    const std::unique_ptr<BIO, decltype(&BIO_free)> file(
+        BIO_new_file((ours_ / kAuthorityFile).c_str(), "r+"), BIO_free);
+    EVP_PKEY* key = PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr);
+    X509* authority = PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr);
+    X509_time_adj_ex(X509_getm_notAfter(authority), days, 0, nullptr);
+    X509_sign(authority, key, EVP_sha256());
+    BIO_seek(file.get(), 0);
+    PEM_write_bio_X509(file.get(), authority);
+    X509_free(authority);
+    EVP_PKEY_free(key);
+  }
+
+  absl::Status Load() { return LoadTls(ours_, TlsUse::kMutual).status(); }
+
+  TemporaryFolder folder_;
+  const fs::path ours_ = folder_.path() / "ours";
+  const fs::path theirs_ = folder_.path() / "theirs";
+};
+
+TEST_F(CredentialsTest, RefusesAnotherAuthoritysKey) {
+  TakeTheirs(kAuthorityKeyFile);
+  ExpectRenewalToChangeNothing();
+}
+
+TEST_F(CredentialsTest, RefusesAnotherAuthority) {
+  TakeTheirs(kAuthorityKeyFile);
+  TakeTheirs(kAuthorityFile);
+  ExpectRenewalToChangeNothing();
+  EXPECT_TRUE(absl::IsInvalidArgument(Load()));
+}
+
+TEST_F(CredentialsTest, DoesNotReplaceAMissingAuthority) {
+  fs::remove(ours_ / kAuthorityFile);
+  ExpectRenewalToChangeNothing();
+}
+
+TEST_F(CredentialsTest, ARenewalExtendsAnExpiredAuthority) {
+  fs::copy(ours_, folder_.path() / "old");
+  EndAuthorityIn(-1);
+  EXPECT_NE(Load().message().find("the authority: certificate has expired"), std::string::npos);
+  ASSERT_TRUE(IssueCredentials(ours_, {}).ok());
+  EXPECT_TRUE(Load().ok());
+  for (const std::string_view file : {kCertificateFile, kKeyFile}) {
+    fs::copy_file(folder_.path() / "old" / file, ours_ / file,
+                  fs::copy_options::overwrite_existing);
+  }
+  EXPECT_TRUE(Load().ok());
+}
+
+TEST_F(CredentialsTest, ANamesFinalDotIsDropped) {
+  EXPECT_EQ(Must(Address::Parse("a.example.net.:1")).host, "a.example.net");
+  EXPECT_FALSE(IssueCredentials(ours_, {"a..example.net"}).ok());
+  ASSERT_TRUE(IssueCredentials(ours_, {"a.example.net."}).ok());
+  const Tls tls = Must(LoadTls(ours_, TlsUse::kMutual));
+  X509* node = SSL_CTX_get0_certificate(tls->native_handle());
+  EXPECT_EQ(X509_check_host(node, "a.example.net", 0, 0, nullptr), 1);
+}
+
+}  // namespace
+}  // namespace needlepoint::net

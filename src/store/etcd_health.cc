@@ -1,0 +1,102 @@
+#include "store/etcd_health.h"
+
+#include <array>
+
+#include "base/wire.h"
+#include "net/connection.h"
+#include "store/etcd_client.h"
+
+namespace needlepoint::store {
+namespace {
+
+constexpr int kElectionsOfPatience = 4;
+constexpr Nanos kAskTimeout = 2 * kSecond;
+constexpr size_t kMaxStateBytes = 4'096;
+
+// Calls `ask(member, answer)` for each member, and `done` once all have answered.
+template <typename T, typename Ask>
+void Gather(size_t members, const Ask& ask, std::function<void(std::vector<T>)> done) {
+  struct Round {
+    std::vector<T> answers;
+    size_t pending;
+    std::function<void(std::vector<T>)> done;
+  };
+  const auto round =
+      std::make_shared<Round>(Round{std::vector<T>(members), members, std::move(done)});
+  for (size_t member = 0; member < members; ++member) {
+    ask(member, [round, member](T answer) {
+      round->answers[member] = std::move(answer);
+      if (--round->pending == 0) round->done(std::move(round->answers));
+    });
+  }
+}
+
+}  // namespace
+
+std::string_view HealthName(MemberHealth health) {
+  static constexpr std::array kNames = {"up", "no quorum", "unresponsive", "down"};
+  return kNames[static_cast<size_t>(health)];
+}
+
+EtcdHealth::EtcdHealth(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
+    : loop_(loop), options_(options), tls_(tls) {
+  for (const EtcdMember& member : options.members) {
+    members_.emplace_back(loop.io(), member.address, tls);
+  }
+}
+
+void EtcdHealth::Check(std::function<void(std::vector<MemberHealth>)> done) {
+  Gather(members_.size(), std::bind_front(&EtcdHealth::CheckMember, this), std::move(done));
+}
+
+void EtcdHealth::AskGuards(std::function<void(GuardStates)> done) {
+  Gather(members_.size(), std::bind_front(&EtcdHealth::AskGuard, this), std::move(done));
+}
+
+void EtcdHealth::CheckMember(size_t member, std::function<void(MemberHealth)> done) {
+  const Nanos patience = std::max(kSecond, kElectionsOfPatience * options_.election_timeout);
+  members_[member].Send(
+      QuorumProbe(), patience,
+      [this, member, done = std::move(done)](const absl::StatusOr<net::HttpResponse>& response) {
+        if (GatewayAnswer(response).ok()) return done(MemberHealth::kUp);
+        if (response.ok()) return done(MemberHealth::kNoQuorum);
+        AskGuard(member, [done](const std::optional<GuardState>& guard) {
+          // etcd answers nobody until it has joined a quorum.
+          done(!guard           ? MemberHealth::kDown
+               : guard->serving ? MemberHealth::kUnresponsive
+                                : MemberHealth::kNoQuorum);
+        });
+      });
+}
+
+// A guard sends its state as soon as it accepts a connection.
+void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done) {
+  struct Question {
+    void Answer(std::optional<GuardState> state) {
+      if (const auto live = connection.lock()) live->Close();
+      if (done) std::exchange(done, nullptr)(std::move(state));
+    }
+
+    std::function<void(std::optional<GuardState>)> done;
+    std::weak_ptr<net::Connection> connection;
+  };
+  const auto question = std::make_shared<Question>(Question{std::move(done)});
+  const net::Connection::Handlers handlers = {
+      [question, id = options_.cluster_id](net::Connection&, std::string_view payload) {
+        const auto state = wire::Decode<GuardState>(payload);
+        question->Answer(state.ok() && state->cluster_id == id ? std::optional(*state)
+                                                               : std::nullopt);
+      },
+      [question](net::Connection&) { question->Answer(std::nullopt); }};
+  net::Dial(loop_.io(), options_.members[member].guard, tls_, kAskTimeout,
+            [question, handlers](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+              if (!socket.ok() || !question->done) return question->Answer(std::nullopt);
+              const auto connection =
+                  std::make_shared<net::Connection>(*socket, handlers, kMaxStateBytes);
+              question->connection = connection;
+              connection->Start();
+            });
+  loop_.AfterWall(kAskTimeout, [question] { question->Answer(std::nullopt); });
+}
+
+}  // namespace needlepoint::store

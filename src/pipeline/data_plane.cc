@@ -88,6 +88,7 @@ class Emulator final : public DataPlane {
     writes_left_.reset();
     if (prepared_ != nullptr) Load(std::exchange(prepared_, nullptr));
     for (size_t t = 0; t < states_.size(); ++t) states_[t].Begin(taps_.refinement(t), window);
+    taps_.Age();
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
     for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
     const int64_t spare_bytes = limits_.agent_memory_bytes / kSnapshotsHeld - usage_.snapshot_bytes;

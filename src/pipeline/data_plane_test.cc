@@ -343,6 +343,22 @@ TEST_F(DataPlaneTest, ATapKeepsItsPinsAndOtherReadersSeeThem) {
   EXPECT_THAT(PinnedOf({1, 2, 3, 4}), UnorderedElementsAre(1, 2, 3));
 }
 
+TEST_F(DataPlaneTest, TapsTakeTurnsAtThePinsThatAreNotReservedAndGiveThemBack) {
+  Program program = ProgramOf({CountBy({{Field::kIpDst}}, {.pins = 6})});
+  program.views = {{.id = 0, .tap = 0, .regions = {0}, .pin_quota = 2},
+                   {.id = 1, .tap = 1, .regions = {0}, .pin_quota = 6, .pooled_pins = 5},
+                   {.id = 2, .tap = 2, .regions = {0}, .pin_quota = 6, .pooled_pins = 5}};
+  Install(program);
+  const auto pinned = [&] { return PinnedOf({1, 2, 11, 12, 13, 14, 15, 16, 21, 22, 23}); };
+  plane_->Apply({1, {{11}, {12}, {13}, {14}, {15}, {16}}});
+  EXPECT_THAT(pinned(), UnorderedElementsAre(11, 12, 13, 14, 15, 16));
+  plane_->Apply({0, {{1}, {2}}});
+  plane_->Apply({2, {{21}, {22}, {23}}});
+  EXPECT_THAT(pinned(), UnorderedElementsAre(1, 2, 11, 12, 21, 22));
+  for (int window = 0; window < 3; ++window) pinned();
+  EXPECT_THAT(pinned(), UnorderedElementsAre(1, 2, 11, 21));
+}
+
 TEST_F(DataPlaneTest, PinsWaitForTheRateOfTableWrites) {
   limits_.entry_writes_per_second = 1;
   CountHosts({.pins = 9});

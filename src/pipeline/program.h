@@ -152,6 +152,9 @@ struct View {
   // From training, most important first. They apply when a switch first sees the tap.
   std::vector<Key> first_pins;
   std::vector<Prefix> first_zooms;
+  // Of `pin_quota`, those that it gets only as far as the table's other views leave them free, and
+  // only while it keeps asking for them. The rest are reserved.
+  uint32_t pooled_pins = 0;
 };
 
 struct Program {

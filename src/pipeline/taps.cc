@@ -1,15 +1,19 @@
 #include "pipeline/taps.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
 namespace needlepoint::pipeline {
 namespace {
 
+// A pooled pin outlasts a few lost or late requests.
+constexpr int64_t kPooledPinWindows = 4;
+
 // Puts `asked` in front, and cuts the list to its quota.
 template <typename Wish, typename T>
-void Promote(const std::vector<T>& asked, size_t quota, std::vector<Wish>& wishes) {
+void Promote(const std::vector<T>& asked, int64_t now, size_t quota, std::vector<Wish>& wishes) {
   if (asked.empty()) return;
   std::vector<Wish> merged;
   absl::flat_hash_map<T, size_t> places;
@@ -21,7 +25,7 @@ void Promote(const std::vector<T>& asked, size_t quota, std::vector<Wish>& wishe
       merged.push_back(wish);
     }
   };
-  for (const T& what : asked) add({what});
+  for (const T& what : asked) add({what, now});
   for (const Wish& wish : wishes) add(wish);
   wishes = std::move(merged);
 }
@@ -51,6 +55,8 @@ void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
     tap.views.push_back(&view);
     tap.layout_id = Mix(tap.layout_id, view.id);
     tap.quota = std::max<size_t>(tap.quota, view.pin_quota);
+    const uint32_t reserved = view.pin_quota - std::min(view.pin_quota, view.pooled_pins);
+    tap.reserved = std::max<size_t>(tap.reserved, reserved);
   }
   for (auto& [id, tap] : taps_) {
     const auto old = before.find(id);
@@ -78,11 +84,49 @@ void Taps::Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Pref
   const uint32_t key_words = layout_->tables[tap.views[0]->table].key_words;
   std::vector<Key> fitting = pins;
   std::erase_if(fitting, [&](const Key& key) { return key.size() != key_words; });
-  Promote(fitting, tap.quota, tap.pins);
-  Promote(zooms, tap.quota, tap.zooms);
+  Promote(fitting, age_, tap.quota, tap.pins);
+  Promote(zooms, age_, tap.quota, tap.zooms);
   has_unwritten_ = true;
   // Their order decides who gets the room, if the table has too little.
   if (!fitting.empty() || !zooms.empty()) MarkStale(tap);
+}
+
+void Taps::Age() {
+  ++age_;
+  for (auto& [id, tap] : taps_) {
+    const size_t before = tap.pins.size();
+    while (tap.pins.size() > tap.reserved && tap.pins.back().asked_at + kPooledPinWindows <= age_)
+      tap.pins.pop_back();
+    if (tap.pins.size() < before) MarkStale(tap);
+  }
+}
+
+// Drops the wishes that the table has no room for. After their reserved pins, the taps take turns.
+void Taps::DividePool(uint32_t table) {
+  std::vector<Tap*> borrowers;
+  absl::flat_hash_set<Key> pinned;
+  const size_t room = layout_->tables[table].pins;
+  std::vector<Tap*> all;
+  size_t wishes = 0;
+  for (const View& view : layout_->program->views) {
+    if (view.table == table) wishes += all.emplace_back(&taps_.at(view.tap))->pins.size();
+  }
+  if (wishes <= room) return;
+  for (Tap* tap : all) {
+    for (size_t i = 0; i < std::min(tap->reserved, tap->pins.size()); ++i)
+      pinned.insert(tap->pins[i].what);
+    if (tap->pins.size() > tap->reserved) borrowers.push_back(tap);
+  }
+  for (size_t turn = 0; !borrowers.empty(); ++turn) {
+    std::erase_if(borrowers, [&](Tap* tap) {
+      const size_t next = tap->reserved + turn;
+      if (next >= tap->pins.size()) return true;
+      const Key& key = tap->pins[next].what;
+      if (pinned.size() < room) pinned.insert(key);
+      if (!pinned.contains(key)) tap->pins.resize(next);
+      return false;
+    });
+  }
 }
 
 void Taps::MarkStale(const Tap& tap) {
@@ -120,7 +164,7 @@ std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
     if (view.table != table || layout.key_words == 0) continue;
     const Tap& tap = taps_.at(view.tap);
     for (size_t rank = 0; rank < tap.pins.size(); ++rank) {
-      const auto& [key, written] = tap.pins[rank];
+      const auto& [key, asked_at, written] = tap.pins[rank];
       if (!written || key.size() != layout.key_words) continue;
       const uint32_t region = layout.RegionFor(view, key);
       if (region != kNoRegion) pins.push_back({rank, {region, key}});
@@ -136,6 +180,9 @@ std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
 }
 
 int64_t Taps::Refine(int64_t writes) {
+  for (uint32_t table = 0; table < refinements_.size(); ++table) {
+    if (refinements_[table] == nullptr) DividePool(table);
+  }
   const int64_t written = has_unwritten_ ? Write(writes) : 0;
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
     if (refinements_[table] == nullptr) refinements_[table] = Build(table);

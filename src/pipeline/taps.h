@@ -22,6 +22,9 @@ class Taps {
   // Returns how many it wrote.
   int64_t Refine(int64_t writes);
 
+  // Call it once a window. Gives back the pooled pins that are no longer asked for.
+  void Age();
+
   // As the last Refine left it.
   const std::shared_ptr<const Refinement>& refinement(size_t table) const {
     return refinements_[table];
@@ -31,12 +34,14 @@ class Taps {
   template <typename T>
   struct Wish {
     T what;
+    int64_t asked_at = 0;  // By `age_`.
     bool written = false;
   };
   struct Tap {
     std::vector<const View*> views;
     uint64_t layout_id = 0;  // Changes when its entries must be written anew.
     size_t quota = 0;
+    size_t reserved = 0;          // Of the quota.
     std::vector<Wish<Key>> pins;  // Most recently asked for first.
     std::vector<Wish<Prefix>> zooms;
   };
@@ -44,12 +49,14 @@ class Taps {
   void Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Prefix>& zooms);
   void MarkStale(const Tap& tap);
   int64_t Write(int64_t writes);
+  void DividePool(uint32_t table);
   std::shared_ptr<const Refinement> Build(uint32_t table) const;
 
   std::shared_ptr<const ProgramLayout> layout_;
   std::map<uint64_t, Tap> taps_;
   std::vector<std::shared_ptr<const Refinement>> refinements_;  // Null where out of date.
   bool has_unwritten_ = false;
+  int64_t age_ = 0;  // Windows.
 };
 
 }  // namespace needlepoint::pipeline

@@ -278,8 +278,9 @@ void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_
     view.first_zooms.resize(std::min<size_t>(view.first_zooms.size(), view.pin_quota));
     return;
   }
-  const size_t count = std::min<size_t>(
-      {whole ? max_pins : static_cast<size_t>(leader.load.heavy_keys), max_pins, view.pin_quota});
+  const size_t count =
+      std::min<size_t>({whole ? max_pins : static_cast<size_t>(leader.load.heavy_keys), max_pins,
+                        view.pin_quota - view.pooled_pins});
   const std::shared_ptr<const Profile> profile = training.ProfileOf(leader.source, leader.measure);
   for (size_t i = 0; i < std::min(count, profile->heaviest.size()); ++i) {
     view.first_pins.push_back(profile->heaviest[i].key);

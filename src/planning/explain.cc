@@ -84,9 +84,11 @@ std::string FormatLevels(const Table& table, const pipeline::View& view) {
   }
   int64_t cells = 0;
   for (const uint32_t region : view.regions) cells += table.regions[region].cells;
-  return fmt::format("{} region{}, {} hashed cells{}, {} pinned keys", view.regions.size(),
-                     view.regions.size() == 1 ? "" : "s", cells,
-                     table.anonymous ? "" : " that each name their heaviest key", view.pin_quota);
+  return fmt::format(
+      "{} region{}, {} hashed cells{}, {} pinned keys and up to {} from the table's pool",
+      view.regions.size(), view.regions.size() == 1 ? "" : "s", cells,
+      table.anonymous ? "" : " that each name their heaviest key",
+      view.pin_quota - view.pooled_pins, view.pooled_pins);
 }
 
 std::string FormatSpills(const Table& table, const pipeline::View& view, const Tap& tap) {

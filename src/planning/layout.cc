@@ -80,6 +80,18 @@ uint32_t PinQuota(const Tap& tap, double spare) {
   return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, kPinPriority * spare));
 }
 
+// The pins that a table has beyond its readers' own: for its share of a surge's victims.
+uint32_t PooledPins(const SharedTable& shared, double spare, const Network& network) {
+  double victims = 0;
+  for (const Tap* tap : shared.taps) {
+    if (tap->want.pins > 0) victims = std::max(victims, VictimsOf(*tap, network));
+  }
+  double nets = 0;
+  for (const Atom& atom : shared.atoms) nets += atom.net_share;
+  // A narrow scope can get well over its share by chance.
+  return Quantize(std::min(1.0, kPinPriority * spare) * std::sqrt(nets) * victims);
+}
+
 // Calls `visit` with each tap that has demands on the atom, and the atom's shares of them.
 void ForEachReader(const SharedTable& shared, const Atom& atom, uint8_t thrift,
                    const Network& network, const auto& visit) {
@@ -98,7 +110,7 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
   ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
     region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
     const auto for_surge = [&](int64_t amount) {
-      return Quantize(std::min(1.0, kSurgePriority * spare) * reader.net_share *
+      return Quantize(std::min(1.0, kSurgePriority * spare) * atom.net_share *
                       static_cast<double>(amount));
     };
     region.cells = std::max(region.cells, for_surge(SurgeCells(tap)));
@@ -158,7 +170,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
       claim.steady = std::max<int64_t>(
           claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
     }
-    claim.reserve = std::max(claim.reserve, ReserveFor(tap, reader.net_share));
+    claim.reserve = std::max(claim.reserve, ReserveFor(tap, atom.net_share));
     if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
     if (tap.load.struggled || tap.load.rows > 0) claim.worth = kWorthWithRows;
     if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
@@ -198,6 +210,8 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t thrift, const Netw
       }
       table.regions.push_back(RegionFor(from, atom, thrift, network));
     }
+    if (!table.regions.empty())
+      table.regions[0].pins += PooledPins(from, SpareShare(thrift), network);
   }
   return program;
 }
@@ -221,6 +235,14 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t thrift, Program& p
         view.id = Mix(view.id, content);
       }
     }
+  }
+  for (pipeline::View& view : program.views) {
+    const Table& table = program.tables[view.table];
+    if (view.pin_quota == 0 || !table.zoom_levels.empty()) continue;
+    uint32_t pins = 0;
+    for (const Region& region : table.regions) pins += region.pins;
+    view.pooled_pins = pins - std::min(pins, view.pin_quota);
+    view.pin_quota += view.pooled_pins;
   }
 }
 

@@ -48,6 +48,7 @@ class Cutter {
     for (const Root& root : FindRoots()) Cut(root.prefix, root.nested, root.readers);
     std::vector<std::vector<size_t>> atoms_of(taps_.size());
     for (size_t i = 0; i < atoms_.size(); ++i) {
+      atoms_[i].net_share = weights_[i].nets / std::max(all_nets_, 1.0);
       for (Atom::Reader& reader : atoms_[i].readers) {
         if (atoms_[i].close_for) {
           reader.share = reader.spare_share = 0;
@@ -80,7 +81,8 @@ class Cutter {
   };
 
   Weight WeightOf(const Prefix& prefix) const {
-    if (!trained_) return {std::ldexp(1, -prefix.length)};
+    if (!trained_)
+      return {.all = std::ldexp(1, -prefix.length), .nets = std::ldexp(1, -prefix.length)};
     return {static_cast<double>(selection_.CountAllIn(prefix)),
             static_cast<double>(selection_.In(prefix).size()),
             static_cast<double>(selection_.CountNetsIn(prefix))};
@@ -196,7 +198,6 @@ class Cutter {
       Atom::Reader& reader = *std::ranges::find(atoms_[atom].readers, tap, &Atom::Reader::tap);
       reader.share = std::lerp(std::min(unknown, kNeededSlack / count),
                                std::lerp(seen, 1 / count, kEvenShare), trust);
-      reader.net_share = weights_[atom].nets / std::max(all_nets_, 1.0);
       double guess = taps_[tap]->load.struggled ? unknown : (1 - trust) * unknown;
       if (IsCrowded(atoms_[atom], *taps_[tap])) guess = std::max(guess, 1 / crowded);
       reader.spare_share = std::max(reader.share, std::min(guess, MostShare(atoms_[atom], tap)));

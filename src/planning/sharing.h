@@ -15,10 +15,10 @@ struct Atom {
     uint32_t tap = 0;        // In its table.
     double share = 1;        // Of that tap's needs. A tap's shares add up to 1 or more.
     double spare_share = 1;  // Of its wants: larger where training has proved wrong.
-    double net_share = 0;    // Of all the live networks in training.
   };
   std::vector<Prefix> routes;
   std::vector<Reader> readers;
+  double net_share = 0;               // Of all the live networks in training.
   std::optional<uint32_t> close_for;  // If it is one of that tap's close hosts.
 };
 

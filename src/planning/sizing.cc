@@ -43,6 +43,12 @@ constexpr int64_t kMostPins = 4'096;
 constexpr int64_t kSurgeKeys =
     4'096;  // Heavy keys that a network-wide leader should have room for.
 
+// A flood reaches the tables that count opens or most packets. One that is behind a narrower filter
+// starts with room for a part of the victims, and grows if it is hit.
+constexpr double kTablesReadInSurge = 3;
+constexpr double kMostVictims = 8'192;
+constexpr double kShelteredVictimShare = 0.2;
+
 // Floods of opens are the usual attack on many hosts. Victims that share a cell split its seat.
 constexpr int64_t kCellsPerVictim = 5;
 constexpr int64_t kLightCellsPerVictim = 2;  // For a follower with little traffic.
@@ -103,8 +109,7 @@ void SizeLeader(Tap& tap, const Network& network) {
       std::min(load.heavy_keys, IsNetworkWide(tap.source) ? kNeededWidePins : kNeededPins);
   tap.need.pins =
       std::clamp(Whole(std::max(2 * load.rows, load.rows > 0 ? near : 0)), kFewestPins, kMostPins);
-  tap.want.pins = std::clamp(Whole(2 * load.heavy_keys), kFewestWantedPins, kMostPins);
-  if (SurgeCells(tap) > 0 && !load.hot) tap.want.pins = std::max(tap.want.pins, kSurgeKeys / 4);
+  tap.want.pins = std::clamp(Whole(load.heavy_keys), kFewestWantedPins, kMostPins);
 }
 
 // A follower is often compared with its leader, so its cells should be as quiet where that is
@@ -350,6 +355,19 @@ uint32_t PartsFor(const Tap& tap, const Network& network) {
   const auto parts = static_cast<uint32_t>(tap.need.cells / kCellsPerPart / (spills ? 4 : 1));
   return std::clamp(std::bit_floor(parts), IsNetworkWide(tap.source) ? kFewestWideParts : 1,
                     spills ? kMostSpillingParts : kMostParts);
+}
+
+double VictimsOf(const Tap& tap, const Network& network) {
+  const pipeline::Table& shape = tap.source.shape;
+  const std::optional<uint32_t> key = ScopedKey(tap.source);
+  if (network.IsBaseline() || !key || !IsDestination({shape.keys[*key]})) return 0;
+  // The budget could not read many more at every switch.
+  const double readable = static_cast<double>(CapacityOf(network.config).cluster) /
+                          network.Switches() / kTablesReadInSurge;
+  const bool counts_for_leader = tap.role == Role::kFollower && shape.kind == TableKind::kReduce;
+  const bool exposed =
+      shape.keys.size() == 1 && (tap.load.hot || OnlyOpens(shape) || counts_for_leader);
+  return std::min(readable, kMostVictims) * (exposed ? 1 : kShelteredVictimShare);
 }
 
 int64_t SurgeCacheSlots(const Tap& tap) {

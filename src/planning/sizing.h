@@ -33,6 +33,9 @@ uint32_t PartsFor(const Tap& tap, const Network& network);
 // Null if there is none.
 const Tap* LeaderOf(const PlannedQuery& query);
 
+// The heavy keys that a surge on the whole network may bring the tap's table at once.
+double VictimsOf(const Tap& tap, const Network& network);
+
 // Cells that it wants spread over all live networks, whatever their traffic: a surge
 // may aim at any of them.
 int64_t SurgeCells(const Tap& tap);

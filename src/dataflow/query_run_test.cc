@@ -180,6 +180,8 @@ TEST_F(QueryRunTest, AMissingSwitchIsNamedUnlessItIsDrained) {
 
 TEST_F(QueryRunTest, ADrainedSwitchIsNotCountedWhateverItSaw) {
   Install("filter n > 1_000");
+  Count([](uint32_t) { return 200; });
+  Refocus(Answer());
   drained_.resize(kSwitches);
   drained_[3] = true;
   for (const bool partial : {false, true}) {
@@ -195,6 +197,8 @@ TEST_F(QueryRunTest, ADrainedSwitchIsNotCountedWhateverItSaw) {
 
 TEST_F(QueryRunTest, ASwitchThatIsNoMemberIsNeitherCountedNorNamed) {
   Install("filter n > 1_000");
+  Count([](uint32_t) { return 200; });
+  Refocus(Answer());
   Count([](uint32_t) { return 200; });
   layout_.outsiders = {false, true, true};
   snapshots_[1].reset();

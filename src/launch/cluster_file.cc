@@ -303,7 +303,7 @@ store::EtcdOptions ClusterFile::EtcdOptionsOf(size_t member, fs::path folder) co
 }
 
 absl::Status ClusterFile::RaiseOpenFileLimitForStore() const {
-  const uint64_t nodes = switches.size() + config.stream_nodes + config.planner_nodes;
+  const uint64_t nodes = config.stream_nodes + config.planner_nodes;
   const uint64_t needed = kStoreOwnFiles + kStoreConnectionsPerNode * nodes;
   const uint64_t limit = RaiseOpenFileLimit();
   if (limit >= needed) return absl::OkStatus();

@@ -69,6 +69,8 @@ void Conductor::Progress(Window window, int64_t finished) {
 // changes the tables two windows later, as on a real clock.
 absl::Status Conductor::Replay() {
   NP_RETURN_IF_ERROR(self_.AwaitStage(Participant::Stage::kRunning, kNever).status());
+  NP_ASSIGN_OR_RETURN(const store::PlanHead latest, AwaitLatestHead(loop_, self_.store()));
+  std::ranges::fill(plans_, latest.published);  // Until the planners answer.
   const Window retained = cluster_.config.retention / cluster_.config.window_length;
   const Window catch_up_gap = std::clamp<Window>(retained / 2, 1, kWindowsBetweenCatchUps);
   Window caught_up = first_;
@@ -114,9 +116,7 @@ void Conductor::Cue(Section& section, Window window) {
 
 void Conductor::Remind(const Section& section) {
   for (const uint32_t index : section.busy) {
-    loop_.Send({section.role, index},
-               messages::Proceed{section.window,
-                                 std::ranges::min(plans_) > 0 ? std::ranges::max(plans_) : 0});
+    loop_.Send({section.role, index}, messages::Proceed{section.window, std::ranges::max(plans_)});
   }
 }
 

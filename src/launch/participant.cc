@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <set>
-
 #include "base/process.h"
 
 namespace needlepoint::launch {
@@ -14,6 +12,8 @@ using messages::Role;
 
 constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
 constexpr Nanos kMaxProbeGap = 250 * kMillisecond;
+
+NodeId NewObserver() { return {Role::kConductor, std::random_device()() | 1U}; }
 
 }  // namespace
 
@@ -44,7 +44,7 @@ absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(ClusterFile clust
 }
 
 absl::StatusOr<std::unique_ptr<Participant>> Participant::Observe(ClusterFile cluster) {
-  return Join(std::move(cluster), {Role::kConductor, std::random_device()() | 1U});
+  return Join(std::move(cluster), NewObserver());
 }
 
 Participant::Participant(ClusterFile cluster, NodeId self, size_t pool_threads, net::Tls node_tls,
@@ -53,19 +53,49 @@ Participant::Participant(ClusterFile cluster, NodeId self, size_t pool_threads, 
       self_(self),
       nodes_(NodeAddresses(cluster_)),
       loop_(pool_threads),
-      transport_(loop_, {cluster_.id, self, nodes_, std::move(node_tls)},
+      transport_(loop_,
+                 {cluster_.id, self, nodes_, std::move(node_tls),
+                  self.role == Role::kSwitch ? std::optional(NewObserver()) : std::nullopt},
                  std::bind_front(&Participant::Receive, this)),
       store_(loop_, {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout}),
       store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
-      vitals_{.incarnation = loop_.Random(), .pid = getpid()} {}
+      vitals_{.incarnation = loop_.Random(), .pid = getpid()} {
+  if (self.role != Role::kStream && self.role != Role::kPlanner) return;
+  relay_.emplace(store_, loop_, std::bind_front(&Participant::Learn, this));
+  relay_->Start();
+}
+
+void Participant::Identify(NodeId self) {
+  self_ = self;
+  transport_.Identify(self);
+}
+
+void Participant::Learn(const planning::Members& members) {
+  const auto before = nodes_;
+  std::erase_if(nodes_, [](const auto& node) { return node.first.role != Role::kPlanner; });
+  for (const Role role : {Role::kSwitch, Role::kStream}) {
+    const auto& listed = role == Role::kSwitch ? members.switches : members.streams;
+    for (uint32_t index = 0; index < listed.size(); ++index) {
+      const NodeId node{role, index};
+      const absl::StatusOr<net::Address> address = net::Address::Parse(listed[index].address);
+      if (!address.ok()) continue;
+      transport_.SetAddress(node, *address);
+      if (listed[index].IsRemoved()) continue;
+      nodes_[node] = *address;
+      if (connected_roles_.contains(role) && !before.contains(node)) transport_.Connect(node);
+    }
+  }
+}
 
 void Participant::ConnectToAll(Role role) {
+  connected_roles_.insert(role);
   for (const auto& [node, address] : nodes_) {
     if (node.role == role) transport_.Connect(node);
   }
 }
 
 void Participant::Receive(NodeId from, messages::Message message, size_t bytes) {
+  if (relay_ && relay_->Receive(from, message)) return;
   if (std::holds_alternative<messages::Probe>(message)) {
     const ResourceUse use = ResourceUseOf(getpid());
     vitals_.cpu = use.cpu;
@@ -105,8 +135,14 @@ absl::StatusOr<std::vector<NodeId>> Participant::AwaitStage(Stage stage, Nanos t
 }
 
 absl::StatusOr<net::Cluster> Participant::AwaitCluster() {
-  vitals_.stage = Stage::kReady;
-  NP_ASSIGN_OR_RETURN(start_, AwaitStart(loop_, store_));
+  MarkReady();
+  NP_ASSIGN_OR_RETURN(StartRecord start, AwaitStart(loop_, store_));
+  if (relay_) relay_->SetOrigin({start.first_window, start.wall, store_.epoch()});
+  return TakeStart(std::move(start));
+}
+
+net::Cluster Participant::TakeStart(StartRecord start) {
+  start_ = std::move(start);
   loop_.SetClock(start_.ClockOf(cluster_));
   return net::Cluster{cluster_.config, cluster_.MakeTopology(), start_.TimelineOf(cluster_),
                       cluster_.speed == 0, cluster_.MakeMembers()};

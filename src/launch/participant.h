@@ -3,11 +3,13 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "launch/start_record.h"
 #include "net/transport.h"
 #include "store/etcd_admin.h"
 #include "store/etcd_store.h"
+#include "store/plan_relay.h"
 
 namespace needlepoint::launch {
 
@@ -18,7 +20,8 @@ class Participant {
  public:
   using Stage = messages::Vitals::Stage;
 
-  // A node listens on its address. A conductor has none.
+  // A node listens on its address. A conductor has none. A switch's index is its place in the
+  // cluster file, until Identify.
   static absl::StatusOr<std::unique_ptr<Participant>> Join(ClusterFile cluster,
                                                            messages::NodeId self,
                                                            size_t pool_threads = 1);
@@ -31,10 +34,19 @@ class Participant {
   store::Store& store() { return store_; }
   store::EtcdAdmin& store_admin() { return store_admin_; }
 
+  void Identify(messages::NodeId self);
+
+  // Takes the nodes and their addresses from a plan, in place of those in the cluster file.
+  void Learn(const planning::Members& members);
+
+  // Also to those that join later.
   void ConnectToAll(messages::Role role);
 
-  // Gets every message but Probe and Vitals. Those that come earlier are dropped.
+  // Gets every message but Probe, Vitals and those for the plan relay. Those that come earlier are
+  // dropped.
   void OnMessage(net::Transport::Receiver receiver) { receiver_ = std::move(receiver); }
+
+  void MarkReady() { vitals_.stage = Stage::kReady; }
 
   // From now on, probes are told that the role runs. `fill` adds the role's own counts.
   void MarkRunning(std::function<void(messages::Vitals&)> fill = nullptr) {
@@ -58,6 +70,8 @@ class Participant {
 
   // Waits for the cluster's start, and sets the loop's clock by it.
   absl::StatusOr<net::Cluster> AwaitCluster();
+  // The same for a node that has heard of the start from another.
+  net::Cluster TakeStart(StartRecord start);
   const StartRecord& start() const { return start_; }
 
  private:
@@ -66,12 +80,14 @@ class Participant {
   void Receive(messages::NodeId from, messages::Message message, size_t bytes);
 
   const ClusterFile cluster_;
-  const messages::NodeId self_;
-  const std::map<messages::NodeId, net::Address> nodes_;
+  messages::NodeId self_;
+  std::map<messages::NodeId, net::Address> nodes_;  // Without those that were removed.
+  std::set<messages::Role> connected_roles_;
   net::EventLoop loop_;
   net::Transport transport_;
   store::EtcdStore store_;
   store::EtcdAdmin store_admin_;
+  std::optional<store::PlanRelay> relay_;
   net::Transport::Receiver receiver_;
   StartRecord start_;
   messages::Vitals vitals_;

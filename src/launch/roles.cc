@@ -7,6 +7,7 @@
 #include "launch/change_player.h"
 #include "launch/first_plan.h"
 #include "launch/participant.h"
+#include "launch/seat.h"
 #include "packet/captures.h"
 #include "packet/live_source.h"
 #include "packet/timeline.h"
@@ -32,25 +33,21 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
   return LoadScenario(inputs);
 }
 
-absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const net::Cluster& cluster,
-                                 uint32_t index) {
-  const SwitchEntry& node = file.switches[index];
-  const uint32_t site = cluster.topology.switches[index].site;
-  if (!node.capture.empty()) {
-    return OpenCapture(node.capture, file.config.window_length, index, site);
-  }
+// `id` is the switch's in the plans.
+absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const SwitchEntry& node,
+                                 const net::Cluster& cluster, uint32_t id) {
+  const uint32_t site = cluster.topology.switches[id].site;
+  if (!node.capture.empty()) return OpenCapture(node.capture, file.config.window_length, id, site);
   if (!node.interface.empty()) {
     Lanes lanes(1);
-    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface, 0, index, site}));
+    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface, 0, id, site}));
     return lanes;
   }
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, cluster.timeline));
   const Traffic traffic = scenario->traffic();
-  if (!std::ranges::equal(traffic.topology.switches, file.switches, {}, &Topology::Switch::name,
-                          &SwitchEntry::name)) {
-    return BadInput("{} has other switches than the cluster file", file.inputs.scenario);
-  }
-  return traffic.open(index);
+  const std::optional<uint32_t> index = planning::FindSwitch(traffic.topology, node.name);
+  if (!index) return BadInput("{} has no switch named {}", file.inputs.scenario, node.name);
+  return traffic.open(*index);
 }
 
 absl::Status Serve(Participant& self, net::Node& node,
@@ -92,10 +89,13 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
   const auto threads = static_cast<size_t>(file.switches[index].threads);
   NP_ASSIGN_OR_RETURN(const auto self, Participant::Join(std::move(file), {Role::kSwitch, index},
                                                          threads + kSpareThreads));
-  NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
-  const auto open = [&] { return OpenSource(self->cluster(), cluster, index); };
+  const SwitchEntry& entry = self->cluster().switches[index];
+  switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
+  NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
+  const net::Cluster& cluster = seat.cluster;
+  const auto open = [&] { return OpenSource(self->cluster(), entry, cluster, seat.id); };
   NP_ASSIGN_OR_RETURN(Lanes lanes, open());
-  switches::SwitchNode node(cluster, index, self->loop(), self->store(), std::move(lanes),
+  switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), open);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {

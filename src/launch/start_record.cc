@@ -19,10 +19,11 @@ constexpr Nanos kRetryDelay = 20 * kMillisecond;
 constexpr Nanos kNoticeGap = 15 * kSecond;
 
 // Tries until the store answers.
-absl::StatusOr<store::TxnResult> ReadKey(net::EventLoop& loop, store::Store& store) {
+absl::StatusOr<store::TxnResult> ReadKey(net::EventLoop& loop, store::Store& store,
+                                         const store::Operation& get = store::Get({kStartKey})) {
   for (Nanos last_notice = net::SteadyNow();;) {
     auto read = loop.Await<absl::StatusOr<store::TxnResult>>(
-        [&](auto done) { store.Run({.then = {store::Get({kStartKey})}}, done); });
+        [&](auto done) { store.Run({.then = {get}}, done); });
     if (read.ok()) return read;
     NP_RETURN_IF_ERROR(loop.Sleep(kRetryDelay));
     if (net::SteadyNow() - last_notice < kNoticeGap) continue;
@@ -62,6 +63,13 @@ absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store
   NP_ASSIGN_OR_RETURN(const store::TxnResult read, ReadKey(loop, store));
   if (read.entries.at(0).empty()) return std::nullopt;
   return store::ParseRecord<StartRecord>(read.entries[0][0].value);
+}
+
+absl::StatusOr<store::PlanHead> AwaitLatestHead(net::EventLoop& loop, store::Store& store) {
+  NP_ASSIGN_OR_RETURN(const store::TxnResult read,
+                      ReadKey(loop, store, store::GetLast(store::PlanHeads())));
+  if (read.entries.at(0).empty()) return absl::NotFoundError("there is no plan yet");
+  return store::ParsePlanHead(read.entries[0][0]);
 }
 
 absl::StatusOr<StartRecord> AwaitStart(net::EventLoop& loop, store::Store& store) {

@@ -6,7 +6,7 @@
 
 #include "launch/cluster_file.h"
 #include "net/event_loop.h"
-#include "store/store.h"
+#include "store/plan_log.h"
 
 namespace needlepoint::launch {
 
@@ -28,5 +28,8 @@ store::Operation PutStart(const StartRecord& start);
 // These run the loop. The first gives none if the cluster has not started; the second waits for it.
 absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store::Store& store);
 absl::StatusOr<StartRecord> AwaitStart(net::EventLoop& loop, store::Store& store);
+
+// Runs the loop until the store answers.
+absl::StatusOr<store::PlanHead> AwaitLatestHead(net::EventLoop& loop, store::Store& store);
 
 }  // namespace needlepoint::launch

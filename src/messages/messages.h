@@ -138,6 +138,37 @@ struct Done {
   int64_t plans = 0;    // From a planner: as in Proceed, as far as it knows.
 };
 
+// Switch to a planner or a stream node, once in this period. It is answered at once, and again
+// when the plans change.
+inline constexpr Nanos kWatchPeriod = kSecond;
+struct WatchPlans {
+  int64_t revision = 0;  // Of the list that the switch has.
+};
+struct Origin {
+  Window first_window = 0;
+  Nanos wall = 0;     // When that window begins.
+  std::string epoch;  // Changes when the store is restored.
+  bool operator==(const Origin&) const = default;
+};
+struct PlanList {
+  bool fresh = false;            // The sender reaches the store.
+  std::optional<Origin> origin;  // None until the cluster has started.
+  int64_t revision = 0;          // The store's, of the plan that was published last.
+  // The first window and the body's name of each. Empty if the switch has this revision.
+  std::vector<std::pair<Window, std::string>> plans;
+};
+
+struct FetchPlan {
+  std::string body;
+  uint64_t base = 0;  // A hash of the program that the switch loaded last; 0 if there is none.
+};
+struct PlanProgram {
+  std::string body;
+  uint64_t base = 0;  // What `packed` is a patch for; 0 if it is whole.
+  uint64_t size = 0;  // When unpacked.
+  std::string packed;
+};
+
 // Answered by a node's process, not by its role, and so also before the role has started.
 struct Probe {};
 struct Vitals {
@@ -151,7 +182,8 @@ struct Vitals {
   std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
 };
 
-using Message = std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done, Probe,
-                             Vitals, Delegate, Collect, Part>;
+using Message =
+    std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done, Probe, Vitals,
+                 Delegate, Collect, Part, WatchPlans, PlanList, FetchPlan, PlanProgram>;
 
 }  // namespace needlepoint::messages

@@ -52,6 +52,21 @@ Transport::~Transport() {
   }
 }
 
+void Transport::Identify(NodeId self) {
+  const bool mistaken = std::exchange(options_.self, self) != self;
+  options_.alias.reset();
+  for (auto& [id, peer] : peers_) {
+    if (peer.dialed) std::exchange(peer.dialed, nullptr)->Close();
+    if (peer.accepted && mistaken) std::exchange(peer.accepted, nullptr)->Close();
+    Watch(id);
+  }
+}
+
+void Transport::SetAddress(NodeId node, const Address& address) {
+  if (std::exchange(options_.addresses[node], address) == address || !peers_.contains(node)) return;
+  if (Peer& peer = Watch(node); peer.dialed) std::exchange(peer.dialed, nullptr)->Close();
+}
+
 absl::Status Transport::Listen() {
   NP_ASSIGN_OR_RETURN(
       listener_,
@@ -122,7 +137,8 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket
       kMaxMessageBytes);
   peer.prefer_accepted = false;
   peer.dialed->Start();
-  const Hello hello{.cluster_id = options_.cluster_id, .from = options_.self, .to = to};
+  const Hello hello{
+      .cluster_id = options_.cluster_id, .from = options_.alias.value_or(options_.self), .to = to};
   peer.dialed->Write(Frame(wire::Encode(hello)) + waiting);
 }
 
@@ -160,9 +176,11 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) const {
   }
   if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
   // Roles index their tables by the sender, so it has to be a node of the cluster.
-  const bool known =
-      hello.from.role == messages::Role::kConductor || options_.addresses.contains(hello.from);
-  if (!known || hello.to != options_.self) return BadInput("its cluster file lists other nodes");
+  // An observer may number the nodes as its own cluster file does.
+  const bool agrees = hello.from.role == messages::Role::kConductor
+                          ? hello.to.role == options_.self.role
+                          : hello.to == options_.self && options_.addresses.contains(hello.from);
+  if (!agrees) return BadInput("it has another list of the cluster's nodes");
   return hello.from;
 }
 

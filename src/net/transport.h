@@ -22,6 +22,8 @@ class Transport {
     // A node that is not listed cannot be dialed, only answered.
     std::map<messages::NodeId, Address> addresses;
     Tls tls;
+    // For a node that is not yet sure of its id: it dials under this one until Identify.
+    std::optional<messages::NodeId> alias;
   };
   using Receiver =
       std::function<void(messages::NodeId from, messages::Message message, size_t bytes)>;
@@ -31,6 +33,12 @@ class Transport {
   ~Transport();
   Transport(const Transport&) = delete;
   Transport& operator=(const Transport&) = delete;
+
+  // Settles who this node is. Connections made under another id are made again.
+  void Identify(messages::NodeId self);
+
+  // Lists a node, or moves it.
+  void SetAddress(messages::NodeId node, const Address& address);
 
   // On this node's own address.
   absl::Status Listen();
@@ -73,7 +81,7 @@ class Transport {
   void Sweep();
 
   EventLoop& loop_;
-  const Options options_;
+  Options options_;
   const Receiver receiver_;
   std::shared_ptr<Listener> listener_;
   std::map<messages::NodeId, Peer> peers_;

@@ -23,6 +23,13 @@ bool Member::Serves(Window window) const {
 std::vector<uint32_t> Members::SwitchesIn(Window window) const { return Serving(switches, window); }
 std::vector<uint32_t> Members::StreamsIn(Window window) const { return Serving(streams, window); }
 
+std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name) {
+  for (uint32_t id = topology.switches.size(); id-- > 0;) {
+    if (topology.switches[id].name == name) return id;
+  }
+  return std::nullopt;
+}
+
 Members FirstMembers(const Topology& topology, int64_t stream_nodes) {
   return {topology, std::vector<Member>(topology.switches.size()),
           std::vector<Member>(stream_nodes)};

@@ -35,6 +35,9 @@ struct Members {
   std::vector<uint32_t> StreamsIn(Window window) const;
 };
 
+// The last of that name: a switch that moves to another address or site gets a new id.
+std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name);
+
 // With no addresses.
 Members FirstMembers(const Topology& topology, int64_t stream_nodes);
 

@@ -111,10 +111,15 @@ std::unique_ptr<net::Node> World::MakeNode(NodeId id, Process& process) const {
   const net::Cluster& cluster = workload_.cluster;
   net::Environment& environment = *process.environment;
   if (id.role == Role::kSwitch) {
-    return std::make_unique<switches::SwitchNode>(cluster, id.index, environment, *process.store,
+    process.plans =
+        std::make_unique<switches::PlanSubscriber>(environment, cluster.config, id.index);
+    process.plans->Start();
+    return std::make_unique<switches::SwitchNode>(cluster, id.index, environment, *process.plans,
                                                   *traffic_.open(id.index), 1,
                                                   std::bind_front(traffic_.open, id.index));
   }
+  process.relay = std::make_unique<store::PlanRelay>(*process.store, environment);
+  process.relay->Start();
   if (id.role == Role::kStream) {
     return std::make_unique<stream::StreamNode>(
         cluster, id.index, environment, *process.store,
@@ -159,6 +164,7 @@ void World::Carry(NodeId from, NodeId to, Nanos transit, messages::Message messa
     Process* process = Find(to);
     if (process == nullptr) return;
     process->environment->After(0, [=, this, message = std::move(message)]() mutable {
+      if (process->relay && process->relay->Receive(from, message)) return;
       if (budgeted && to.role == Role::kStream) NoteIntake(to, message);
       process->node->Receive(from, std::move(message), 1);
     });

@@ -7,6 +7,8 @@
 #include "planner/planner_node.h"
 #include "sim/remote_store.h"
 #include "sim/workload.h"
+#include "store/plan_relay.h"
+#include "switch/plan_subscriber.h"
 
 namespace needlepoint::sim {
 
@@ -18,6 +20,8 @@ class World {
   struct Process {
     std::unique_ptr<net::VirtualEnvironment> environment;
     std::unique_ptr<RemoteStore> store;
+    std::unique_ptr<store::PlanRelay> relay;          // Of a stream node or a planner.
+    std::unique_ptr<switches::PlanSubscriber> plans;  // Of a switch.
     std::unique_ptr<net::Node> node;
     std::vector<std::shared_ptr<void>> connections;  // Of clients. They die before the node.
 

@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kRetryDelay = 100 * kMillisecond;
 constexpr Nanos kUnreadableDelay = 5 * kSecond;
 constexpr size_t kPlansLoadedAtStart = 3;
-constexpr int kHeadsBetweenListings = 256;  // Only a listing shows which heads were deleted.
+constexpr int kHeadsBetweenListings = 32;  // Only a listing shows which heads were deleted.
 
 // The slot in force in `window`, or the end.
 auto Find(auto& slots, Window window) {
@@ -52,6 +52,19 @@ std::shared_ptr<const planning::Plan> PlanFollower::LatestLoaded(Window window) 
   return nullptr;
 }
 
+std::vector<PlanHead> PlanFollower::Heads() const {
+  std::vector<PlanHead> heads;
+  for (const auto& [from, slot] : slots_) heads.push_back(slot.head);
+  return heads;
+}
+
+std::shared_ptr<const PlanBytes> PlanFollower::BytesOf(const std::string& body) {
+  for (const auto& [from, slot] : slots_) {
+    if (slot.head.body == body && At(from)) return slot.bytes;
+  }
+  return nullptr;
+}
+
 // Heads are published in the order of their windows, so the one in force is the newest of them.
 Condition PlanFollower::Guard(Window window) const {
   const auto slot = Find(slots_, window);
@@ -73,6 +86,7 @@ void PlanFollower::ForgetBefore(Window window) {
 
 void PlanFollower::List(std::function<void()> then) {
   store_.Run({.then = {Get(PlanHeads())}}, [this, then](absl::StatusOr<TxnResult> result) {
+    in_touch_ = result.ok();
     if (!result.ok()) return environment_.After(kRetryDelay, [this, then] { List(then); });
     bool changed = false;
     if (result->revision >= through_) {
@@ -155,6 +169,7 @@ void PlanFollower::Loaded(const PlanHead& head, absl::StatusOr<StoredPlan> store
   last_loaded_ = std::move(stored->bytes);
   if (const auto slot = slots_.find(head.from); slot != slots_.end()) {
     slot->second.plan = std::move(stored->plan);
+    if (parts_ == PlanParts::kProgram) slot->second.bytes = last_loaded_;
     slot->second.current = slot->second.head.published == head.published;
   }
   resume();

@@ -31,6 +31,15 @@ class PlanFollower {
   // far. Take it together with At, and commit the result under it.
   Condition Guard(Window window) const;
 
+  // The plans that it knows of, in order.
+  std::vector<PlanHead> Heads() const;
+
+  // Like At, for the bytes of the plan with that body.
+  std::shared_ptr<const PlanBytes> BytesOf(const std::string& body);
+
+  // Whether the store answered when it was last asked about the plans.
+  bool InTouch() const { return in_touch_; }
+
   // Whether the log has been read at all.
   bool Ready() const { return through_ > 0; }
 
@@ -50,6 +59,7 @@ class PlanFollower {
   struct Slot {
     PlanHead head;
     std::shared_ptr<const planning::Plan> plan;  // Of a replaced head, unless `current`.
+    std::shared_ptr<const PlanBytes> bytes;      // Only with PlanParts::kProgram.
     bool current = false;
     bool wanted = false;
   };
@@ -68,6 +78,7 @@ class PlanFollower {
   std::shared_ptr<const PlanBytes> last_loaded_;
   Revision through_ = 0;
   int unlisted_ = 0;  // Heads seen since the last listing.
+  bool in_touch_ = false;
   bool loading_ = false;
   bool refreshing_ = false;
 };

@@ -68,7 +68,7 @@ absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
   }
   NP_ASSIGN_OR_RETURN(bytes.program,
                       JoinPart(chunks[0], head.program_bytes, base ? &base->program : nullptr));
-  NP_ASSIGN_OR_RETURN(plan.program, wire::Decode<pipeline::Program>(bytes.program));
+  NP_RETURN_IF_ERROR(DecodeProgramPart(bytes.program, plan));
   plan.from = head.from;
   stored.plan = std::make_shared<const planning::Plan>(std::move(plan));
   stored.bytes = std::make_shared<const PlanBytes>(std::move(bytes));
@@ -92,7 +92,8 @@ void ReadPlan(Txn read, std::shared_ptr<const PlanBytes> base, Store& store,
 }
 
 PlanBytes EncodePlan(planning::Plan plan) {
-  std::string program = wire::Encode(std::exchange(plan.program, {}));
+  std::string program =
+      wire::Encode(std::exchange(plan.program, {}), std::exchange(plan.members, {}));
   return {std::move(program), wire::Encode(plan)};
 }
 
@@ -126,6 +127,13 @@ Publication PrepareWrites(const planning::Plan& plan, const Catalog& catalog, in
 uint32_t PlanLayout() {
   static const uint32_t kLayout = wire::LayoutOf<planning::Plan>(kPlanRevision);
   return kLayout;
+}
+
+absl::Status DecodeProgramPart(std::string_view bytes, planning::Plan& plan) {
+  using Part = std::pair<pipeline::Program, planning::Members>;
+  NP_ASSIGN_OR_RETURN(Part part, wire::Decode<Part>(bytes));
+  std::tie(plan.program, plan.members) = std::move(part);
+  return absl::OkStatus();
 }
 
 KeyRange PlanHeads() { return PrefixRange(kHeadPrefix); }

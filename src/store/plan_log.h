@@ -43,7 +43,7 @@ struct PlanHead {
 
 // Each includes those before it.
 enum class PlanParts : uint8_t {
-  kProgram,  // With `from`: all that a switch needs.
+  kProgram,  // With `from` and the members: all that a switch needs.
   kWhole,
   kWithCatalog,
 };
@@ -67,6 +67,9 @@ absl::StatusOr<PlanHead> ParsePlanHead(const Entry& entry);
 
 // The bodies with a sequence below the given one.
 KeyRange PlanBodiesBefore(int64_t sequence);
+
+// Sets the plan's program and members from PlanBytes::program.
+absl::Status DecodeProgramPart(std::string_view bytes, planning::Plan& plan);
 
 // Decodes off the role's thread. kNotFound: the body is gone, as its head was replaced or deleted.
 void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head, PlanParts parts,

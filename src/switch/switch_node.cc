@@ -20,7 +20,6 @@ constexpr int64_t kSlicesToAwaitPlan = 10;
 // The next window's tables take longer to build than a seal and its answers, so they are built in
 // this last part of a window, when nobody waits for the switch.
 constexpr int64_t kPreparingFraction = 10;
-constexpr Nanos kStoreRetryDelay = 10 * kMillisecond;
 constexpr Window kWindowsAheadToRewind = 3;
 constexpr size_t kMaxFocusMessages = 4'096;
 
@@ -41,19 +40,17 @@ Nanos ReadTime(const pipeline::Program& program, const SwitchLimits& limits) {
 }  // namespace
 
 SwitchNode::SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
-                       store::Store& store, Lanes lanes, int workers, OpenLanes reopen)
+                       PlanSubscriber& plans, Lanes lanes, int workers, OpenLanes reopen)
     : cluster_(cluster),
       environment_(environment),
-      store_(store),
-      plans_(store, environment, store::PlanParts::kProgram,
-             [this] {
-               if (std::exchange(idle_, false)) Step();
-             }),
+      plans_(plans),
       pump_(cluster, index, environment, std::move(lanes), workers, std::move(reopen)),
       archive_(environment, cluster.config.limits.agent_memory_bytes) {}
 
 void SwitchNode::Start() {
-  plans_.Start();
+  plans_.OnChange([this] {
+    if (std::exchange(idle_, false)) Step();
+  });
   if (cluster_.unpaced) {
     MoveTo(kBeforeAll);
   } else {
@@ -65,6 +62,7 @@ void SwitchNode::Start() {
 }
 
 void SwitchNode::Receive(messages::NodeId from, messages::Message message, size_t /*bytes*/) {
+  if (plans_.Receive(from, message)) return;
   if (auto* pull = std::get_if<messages::Pull>(&message)) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
     archive_.Answer(from, std::move(*pull));
@@ -80,7 +78,7 @@ void SwitchNode::Receive(messages::NodeId from, messages::Message message, size_
       return environment_.Send(from, messages::Done{proceed->window, packets()});
     }
     allowed_ = std::max(allowed_, proceed->window);
-    if (plans_.HasSeen(proceed->plans)) confirmed_ = std::max(confirmed_, proceed->window);
+    plans_due_ = std::max(plans_due_, proceed->plans);
     if (std::exchange(idle_, false)) Step();
   }
 }
@@ -91,6 +89,7 @@ Window SwitchNode::WindowAt(Nanos time) const {
 
 void SwitchNode::MoveTo(Window window) {
   window_ = cluster_.timeline.AtOrAfter(window);
+  plans_.NeedFrom(window_);
   archive_.ExpectFrom(window_);
 }
 
@@ -171,27 +170,14 @@ void SwitchNode::StepOnClock() {
 
 void SwitchNode::StepUnderConductor() {
   if (open_) return Run(StartOf(window_ + 1));
-  if (window_ > allowed_ || window_ == kNever || plans_.FirstFrom() == kNever) {
+  if (window_ > allowed_ || window_ == kNever || plans_.FirstFrom() == kNever ||
+      !plans_.HasSeen(plans_due_)) {
     idle_ = true;
     return;
   }
-  if (confirmed_ < window_) return ConfirmPlans();
   std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
   idle_ = !plan && plans_.FirstFrom() <= window_;
   if (!idle_) Begin(StartOf(window_), plan);
-}
-
-// With no clock to give it time, a plan can be overtaken by the word to run its window.
-void SwitchNode::ConfirmPlans() {
-  store_.Run({.conditions = {plans_.Guard(allowed_)}},
-             [this, through = allowed_](absl::StatusOr<store::TxnResult> result) {
-               if (result.ok() && result->succeeded) {
-                 confirmed_ = through;
-                 return Step();
-               }
-               if (result.ok()) plans_.Refresh();
-               StepAfter(kStoreRetryDelay);
-             });
 }
 
 std::vector<pipeline::Focus> SwitchNode::TakeFocus(Window window) {
@@ -209,7 +195,6 @@ std::vector<pipeline::Focus> SwitchNode::TakeFocus(Window window) {
 void SwitchNode::Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan) {
   const Pump::Opening opening{window_, from, std::exchange(must_reopen_, false)};
   if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
-  plans_.ForgetBefore(window_);
   open_ = {from, packets()};
   Prepare(window_, plan, opening);
 }

@@ -6,8 +6,8 @@
 #include <memory>
 #include <optional>
 
-#include "store/plan_follower.h"
 #include "switch/archive.h"
+#include "switch/plan_subscriber.h"
 #include "switch/pump.h"
 
 namespace needlepoint::switches {
@@ -16,9 +16,10 @@ namespace needlepoint::switches {
 class SwitchNode : public net::Node {
  public:
   // The environment needs `workers` threads to offload to, and one more. With `reopen`, the
-  // switch recovers from a read error, and from a clock that was far ahead.
+  // switch recovers from a read error, and from a clock that was far ahead. The caller starts
+  // `plans`.
   SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
-             store::Store& store, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr);
+             PlanSubscriber& plans, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr);
 
   void Start() override;
   void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
@@ -49,7 +50,6 @@ class SwitchNode : public net::Node {
   void StepOnClock();
   void StepUnderConductor();
   void StepAfter(Nanos delay);
-  void ConfirmPlans();
   void Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan);
   void Prepare(Window window, const std::shared_ptr<const planning::Plan>& plan,
                std::optional<Pump::Opening> opening);
@@ -67,8 +67,7 @@ class SwitchNode : public net::Node {
 
   const net::Cluster cluster_;
   net::Environment& environment_;
-  store::Store& store_;
-  store::PlanFollower plans_;
+  PlanSubscriber& plans_;
   Pump pump_;
   Archive archive_;
 
@@ -89,7 +88,7 @@ class SwitchNode : public net::Node {
   // Under a conductor.
   messages::NodeId conductor_;
   Window allowed_ = kBeforeAll;
-  Window confirmed_ = kBeforeAll;  // Every plan that starts up to here is known.
+  store::Revision plans_due_ = 0;  // With no clock, the word to run can overtake a plan.
   bool idle_ = false;
 };
 

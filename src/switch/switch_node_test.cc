@@ -6,6 +6,7 @@
 #include "packet/memory_source.h"
 #include "pipeline/test_programs.h"
 #include "store/memory_store.h"
+#include "store/plan_relay.h"
 
 namespace needlepoint::switches {
 namespace {
@@ -86,7 +87,9 @@ class SwitchNodeTest : public testing::Test {
       lanes[0] = std::make_unique<FaultySource>(std::move(lanes[0]), faults_);
       return lanes;
     };
-    node_.emplace(cluster_, 0, environment_, store_, *open(), 1, open);
+    relay_.Start();
+    plans_.Start();
+    node_.emplace(cluster_, 0, environment_, plans_, *open(), 1, open);
     node_->Start();
   }
 
@@ -122,10 +125,18 @@ class SwitchNodeTest : public testing::Test {
 
   net::VirtualTime time_{kFirst * kLength - kSecond};
   std::vector<messages::Message> sent_;
-  net::VirtualEnvironment environment_{
-      time_, [this](NodeId, messages::Message message) { sent_.push_back(std::move(message)); }};
+  net::VirtualEnvironment environment_{time_, [this](NodeId, messages::Message message) {
+                                         if (!relay_.Receive({Role::kSwitch, 0}, message))
+                                           sent_.push_back(std::move(message));
+                                       }};
+  net::VirtualEnvironment relay_environment_{time_, [this](NodeId, messages::Message message) {
+                                               environment_.After(
+                                                   0, [this, message] { Tell(message); });
+                                             }};
   store::MemoryDatabase database_;
-  FlakyStore store_{environment_, database_};
+  FlakyStore store_{relay_environment_, database_};
+  store::PlanRelay relay_{store_, relay_environment_};
+  PlanSubscriber plans_{environment_, {.stream_nodes = 1}, 0};
   std::optional<store::PlanHead> head_;
   Faults faults_;
   Traffic traffic_;
@@ -357,7 +368,7 @@ TEST_F(SwitchNodeTest, UnderAConductorRunsOnlyAsFarAsItIsTold) {
   Publish(5, /*view=*/9);
   for (int repeat = 0; repeat < 2; ++repeat) {
     sent_.clear();
-    Tell(messages::Proceed{kFirst + 5});
+    Tell(messages::Proceed{kFirst + 5, head_->published});
     time_.RunFor(kSecond);
     ASSERT_EQ(sent_.size(), 1);
     EXPECT_EQ(std::get<messages::Done>(sent_[0]).window, kFirst + 5);

@@ -1,0 +1,116 @@
+#include "store/plan_relay.h"
+
+#include <algorithm>
+
+#include "base/compress.h"
+#include "base/hash.h"
+
+namespace needlepoint::store {
+namespace {
+
+constexpr int kPeriodsToExpire = 4;
+constexpr size_t kPlansKept = 4;
+constexpr size_t kProgramsKept = 8;
+
+}  // namespace
+
+PlanRelay::PlanRelay(Store& store, net::Environment& environment,
+                     std::function<void(const planning::Members&)> on_members)
+    : environment_(environment),
+      on_members_(std::move(on_members)),
+      plans_(store, environment, PlanParts::kProgram, [this] { Changed(); }) {}
+
+void PlanRelay::Start() {
+  plans_.Start();
+  Expire();
+}
+
+void PlanRelay::SetOrigin(messages::Origin origin) {
+  origin_ = std::move(origin);
+  Announce();
+}
+
+bool PlanRelay::Receive(messages::NodeId from, const messages::Message& message) {
+  if (const auto* watch = std::get_if<messages::WatchPlans>(&message)) {
+    subscribers_[from].silent_periods = 0;
+    environment_.Send(from, List(watch->revision != revision_));
+  } else if (const auto* fetch = std::get_if<messages::FetchPlan>(&message)) {
+    Serve(from, subscribers_[from] = {.fetch = *fetch});
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void PlanRelay::Expire() {
+  std::erase_if(subscribers_,
+                [](auto& entry) { return entry.second.silent_periods >= kPeriodsToExpire; });
+  for (auto& [id, subscriber] : subscribers_) ++subscriber.silent_periods;
+  environment_.After(messages::kWatchPeriod, [this] { Expire(); });
+}
+
+void PlanRelay::Changed() {
+  const std::vector<PlanHead> heads = plans_.Heads();
+  if (heads.empty()) return;
+  const Revision revision = std::ranges::max(heads, {}, &PlanHead::published).published;
+  if (std::exchange(revision_, revision) != revision) Announce();
+  if (const auto plan = plans_.At(kNever); plan && std::exchange(latest_, plan) != plan) {
+    if (on_members_) on_members_(plan->members);
+    Find(heads.back().body);  // A switch may get it elsewhere, and then ask here for a patch.
+  }
+  for (auto& [id, subscriber] : subscribers_) Serve(id, subscriber);
+  if (heads.size() > kPlansKept) plans_.ForgetBefore(heads[heads.size() - kPlansKept].from);
+}
+
+void PlanRelay::Announce() {
+  const messages::PlanList list = List(true);
+  for (const auto& [id, subscriber] : subscribers_) environment_.Send(id, list);
+}
+
+messages::PlanList PlanRelay::List(bool with_plans) const {
+  messages::PlanList list{.fresh = plans_.InTouch(), .origin = origin_, .revision = revision_};
+  if (!with_plans) return list;
+  for (const PlanHead& head : plans_.Heads()) list.plans.push_back({head.from, head.body});
+  return list;
+}
+
+// Null until it is loaded.
+std::shared_ptr<PlanRelay::Program> PlanRelay::Find(const std::string& body) {
+  for (const auto& program : programs_) {
+    if (program->body == body) return program;
+  }
+  const std::shared_ptr<const PlanBytes> bytes = plans_.BytesOf(body);
+  if (!bytes) return nullptr;
+  if (programs_.size() == kProgramsKept) programs_.pop_front();
+  return programs_.emplace_back(
+      std::make_shared<Program>(Program{body, bytes, HashBytes(bytes->program)}));
+}
+
+void PlanRelay::Serve(messages::NodeId to, Subscriber& subscriber) {
+  if (!subscriber.fetch) return;
+  const std::shared_ptr<Program> program = Find(subscriber.fetch->body);
+  if (!program) return;
+  const auto held = std::ranges::find_if(
+      programs_, [&](const auto& other) { return other->hash == subscriber.fetch->base; });
+  const auto base = held == programs_.end() ? nullptr : (*held)->bytes;
+  const uint64_t base_hash = base ? subscriber.fetch->base : 0;
+  const auto [packed, is_new] = program->packed.try_emplace(base_hash);
+  if (!packed->second.empty()) {
+    subscriber.fetch.reset();
+    return environment_.Send(
+        to, messages::PlanProgram{program->body, base_hash, program->bytes->program.size(),
+                                  packed->second});
+  }
+  if (!is_new) return;
+  const auto made = std::make_shared<std::string>();
+  environment_.Offload(
+      [made, base, bytes = program->bytes] {
+        *made = base ? MakePatch(base->program, bytes->program) : Compress(bytes->program);
+      },
+      [this, made, program, base_hash] {
+        program->packed[base_hash] = std::move(*made);
+        for (auto& [id, waiting] : subscribers_) Serve(id, waiting);
+      });
+}
+
+}  // namespace needlepoint::store

@@ -1,0 +1,187 @@
+#include "switch/plan_subscriber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/compress.h"
+#include "base/hash.h"
+
+namespace needlepoint::switches {
+namespace {
+
+using messages::kWatchPeriod;
+using messages::Role;
+
+constexpr Nanos kFirstRetry = 20 * kMillisecond;  // Nodes that start together find each other soon.
+constexpr Nanos kLongestSilence = 2 * kWatchPeriod;
+// Over a round trip to a far relay, and well under the lead that planners give a plan.
+constexpr Nanos kFetchPatience = 300 * kMillisecond;
+constexpr int kMostFetchDoublings = 3;
+
+std::vector<uint32_t> Indexes(int64_t count) {
+  std::vector<uint32_t> indexes(count);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
+// The entry in force in `window`, or the end.
+auto InForce(auto& plans, Window window) {
+  const auto after = plans.upper_bound(window);
+  return after == plans.begin() ? plans.end() : std::prev(after);
+}
+
+absl::StatusOr<store::StoredPlan> Decode(const messages::PlanProgram& program, Window from,
+                                         const store::PlanBytes* base) {
+  NP_ASSIGN_OR_RETURN(std::string bytes,
+                      program.base == 0 ? Decompress(program.packed, program.size)
+                                        : ApplyPatch(base->program, program.packed, program.size));
+  planning::Plan plan{.from = from};
+  NP_RETURN_IF_ERROR(store::DecodeProgramPart(bytes, plan));
+  return store::StoredPlan{
+      .plan = std::make_shared<const planning::Plan>(std::move(plan)),
+      .bytes = std::make_shared<const store::PlanBytes>(store::PlanBytes{std::move(bytes)})};
+}
+
+}  // namespace
+
+PlanSubscriber::PlanSubscriber(net::Environment& environment, const Config& config, uint32_t seat)
+    : environment_(environment),
+      sources_{Source{Role::kStream, Indexes(config.stream_nodes), seat},
+               Source{Role::kPlanner, Indexes(config.planner_nodes), seat}} {}
+
+void PlanSubscriber::Start() {
+  for (Source& source : sources_) Watch(source);
+}
+
+void PlanSubscriber::Watch(Source& source) {
+  if (source.silence >= kLongestSilence) {
+    ++source.turn;
+    source.silence = kWatchPeriod / 2;
+  }
+  environment_.Send(source.id(), messages::WatchPlans{revision_});
+  const Nanos gap = listed_.empty() && !source.in_touch
+                        ? std::clamp(source.silence, kFirstRetry, kWatchPeriod)
+                        : kWatchPeriod;
+  source.in_touch = false;
+  environment_.After(gap, [this, &source, gap] {
+    source.silence = source.in_touch ? 0 : source.silence + gap;
+    Watch(source);
+  });
+}
+
+bool PlanSubscriber::Receive(messages::NodeId from, messages::Message& message) {
+  if (const auto* list = std::get_if<messages::PlanList>(&message)) {
+    Note(from, *list);
+  } else if (auto* program = std::get_if<messages::PlanProgram>(&message)) {
+    Unpack(std::move(*program));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void PlanSubscriber::Note(messages::NodeId from, const messages::PlanList& list) {
+  for (Source& source : sources_) source.in_touch |= source.id() == from && list.fresh;
+  if (origin_ && (!list.origin || (list.origin != origin_ && !list.fresh))) return;
+  // Revisions count only within one origin: a restored store goes back to lower ones.
+  const bool moved = std::exchange(origin_, list.origin) != list.origin;
+  if (moved) revision_ = 0;
+  if (list.revision > revision_ && !list.plans.empty()) {
+    revision_ = list.revision;
+    listed_ = {list.plans.begin(), list.plans.end()};
+    FetchNext();
+  } else if (!moved) {
+    return;
+  }
+  on_change_();
+}
+
+void PlanSubscriber::NeedFrom(Window window) {
+  needed_from_ = window;
+  // The fallback of LatestLoaded stays until its successor is loaded.
+  if (const auto kept = InForce(loaded_, window); kept != loaded_.end()) {
+    loaded_.erase(loaded_.begin(), kept);
+  }
+  FetchNext();
+}
+
+std::shared_ptr<const planning::Plan> PlanSubscriber::At(Window window) const {
+  const auto listed = InForce(listed_, window);
+  if (listed == listed_.end()) return nullptr;
+  const auto loaded = loaded_.find(listed->first);
+  return loaded != loaded_.end() && loaded->second.body == listed->second ? loaded->second.plan
+                                                                          : nullptr;
+}
+
+std::shared_ptr<const planning::Plan> PlanSubscriber::LatestLoaded(Window window) const {
+  if (auto plan = At(window)) return plan;
+  const auto loaded = InForce(loaded_, window);
+  return loaded == loaded_.end() ? nullptr : loaded->second.plan;
+}
+
+std::map<Window, std::string>::const_iterator PlanSubscriber::NextWanted() const {
+  if (!needed_from_) return listed_.end();
+  auto next = InForce(listed_, std::max(*needed_from_, FirstFrom()));
+  while (next != listed_.end() && At(next->first)) ++next;
+  return next;
+}
+
+// One at a time, so that each is a patch for the last.
+void PlanSubscriber::FetchNext() {
+  const auto wanted = NextWanted();
+  const std::string body = wanted == listed_.end() ? "" : wanted->second;
+  if (unpacking_ || std::exchange(fetching_, body) == body) return;
+  ++fetches_;
+  if (!body.empty()) Fetch(0);
+}
+
+// There are more stream nodes than planners to bear the load, so they are asked first.
+void PlanSubscriber::Fetch(int attempt) {
+  const int first = sources_[0].silence > sources_[1].silence ? 1 : 0;
+  environment_.Send(sources_[(first + attempt) % sources_.size()].id(),
+                    messages::FetchPlan{fetching_, base_hash_});
+  environment_.After(kFetchPatience << std::min(attempt, kMostFetchDoublings),
+                     [this, attempt, fetch = fetches_] {
+                       if (fetch == fetches_) Fetch(attempt + 1);
+                     });
+}
+
+void PlanSubscriber::Unpack(messages::PlanProgram program) {
+  const bool applies = program.base == 0 || program.base == base_hash_;
+  if (unpacking_ || fetching_.empty() || program.body != fetching_ || !applies) return;
+  unpacking_ = true;
+  ++fetches_;
+  const auto stored = std::make_shared<absl::StatusOr<store::StoredPlan>>();
+  environment_.Offload([stored, program = std::move(program), from = NextWanted()->first,
+                        base = base_] { *stored = Decode(program, from, base.get()); },
+                       [this, stored] {
+                         const auto resume = [this] {
+                           unpacking_ = false;
+                           fetching_.clear();
+                           FetchNext();
+                         };
+                         if (!stored->ok()) {
+                           spdlog::error("cannot load a plan: {}",
+                                         std::string(stored->status().message()));
+                           base_hash_ = 0;
+                           return environment_.After(kWatchPeriod, resume);
+                         }
+                         Keep(fetching_, std::move(**stored));
+                         resume();
+                         on_change_();
+                       });
+}
+
+void PlanSubscriber::Keep(const std::string& body, store::StoredPlan stored) {
+  base_ = std::move(stored.bytes);
+  base_hash_ = HashBytes(base_->program);
+  loaded_[stored.plan->from] = {body, stored.plan};
+  if (At(kNever) != stored.plan) return;
+  std::vector<uint32_t> streams = stored.plan->members.StreamsIn(kNever);
+  if (!streams.empty()) sources_[0].choices = std::move(streams);
+  on_members_(stored.plan->members);
+}
+
+}  // namespace needlepoint::switches

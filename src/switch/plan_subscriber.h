@@ -1,0 +1,91 @@
+// A switch's view of the plans, which it gets from the relays of stream nodes and planners.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "net/environment.h"
+#include "store/plan_log.h"
+
+namespace needlepoint::switches {
+
+// It listens to a stream node and a planner at once, so that losing one of them delays no plan, and
+// replaces any that falls silent or loses the store. Lives as long as its process.
+class PlanSubscriber {
+ public:
+  // Switches with consecutive `seat`s spread evenly over the relays.
+  PlanSubscriber(net::Environment& environment, const Config& config, uint32_t seat);
+
+  void Start();
+
+  // Replaces the last. It runs when a plan is listed or loaded.
+  void OnChange(std::function<void()> callback) { on_change_ = std::move(callback); }
+  // Gets the members of the latest plan, whenever that has been loaded.
+  void OnMembers(std::function<void(const planning::Members&)> callback) {
+    on_members_ = std::move(callback);
+  }
+
+  // False if the message is for someone else.
+  bool Receive(messages::NodeId from, messages::Message& message);
+
+  // Loads the plans for this window and all later ones, and frees the others.
+  void NeedFrom(Window window);
+
+  // The plan in force in `window`, with only its program and members. Null until it is loaded.
+  std::shared_ptr<const planning::Plan> At(Window window) const;
+
+  // Like At, but until that plan is loaded, gives the latest earlier one that is.
+  std::shared_ptr<const planning::Plan> LatestLoaded(Window window) const;
+
+  // Whether every plan published up to that revision is listed.
+  bool HasSeen(store::Revision revision) const { return revision_ >= revision; }
+
+  // Where the oldest plan starts; kNever if none is listed.
+  Window FirstFrom() const { return listed_.empty() ? kNever : listed_.begin()->first; }
+
+  const std::optional<messages::Origin>& origin() const { return origin_; }
+
+ private:
+  struct Source {
+    messages::Role role = messages::Role::kStream;
+    std::vector<uint32_t> choices;
+    uint32_t turn = 0;
+    bool in_touch = false;  // It has said that it reaches the store, since it was last asked.
+    Nanos silence = 0;
+
+    messages::NodeId id() const { return {role, choices[turn % choices.size()]}; }
+  };
+  struct Loaded {
+    std::string body;
+    std::shared_ptr<const planning::Plan> plan;
+  };
+
+  void Watch(Source& source);
+  void Note(messages::NodeId from, const messages::PlanList& list);
+  std::map<Window, std::string>::const_iterator NextWanted() const;
+  void FetchNext();
+  void Fetch(int attempt);
+  void Unpack(messages::PlanProgram program);
+  void Keep(const std::string& body, store::StoredPlan stored);
+
+  net::Environment& environment_;
+  std::array<Source, 2> sources_;
+  std::function<void()> on_change_ = [] {};
+  std::function<void(const planning::Members&)> on_members_ = [](const planning::Members&) {};
+
+  std::optional<messages::Origin> origin_;
+  store::Revision revision_ = 0;
+  std::map<Window, std::string> listed_;  // Bodies, by their first window.
+  std::map<Window, Loaded> loaded_;
+  std::optional<Window> needed_from_;
+
+  std::shared_ptr<const store::PlanBytes> base_;  // The last that was loaded.
+  uint64_t base_hash_ = 0;
+  std::string fetching_;
+  uint64_t fetches_ = 0;
+  bool unpacking_ = false;
+};
+
+}  // namespace needlepoint::switches

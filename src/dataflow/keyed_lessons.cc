@@ -138,11 +138,9 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
 }
 
 ReaderHints KeyedReader::Lessons() const {
-  ReaderHints hints{.switches = std::vector<ReaderHints::AtSwitch>(switches())};
+  ReaderHints hints = Reader::Lessons();
   for (uint32_t s = 0; s < switches(); ++s) {
     ReaderHints::AtSwitch& at = hints.switches[s];
-    if (setup_.hints != nullptr) at.volume = setup_.hints->At(s).volume;
-    if (const std::optional<Summary>& summary = summaries_[s]) at.volume = summary->cell_volume;
     // A flooded scan fills whatever room it gets, so the next would get ever more.
     at.entries = flooded_ ? 0 : ledger_.sources()[s].entries_scanned;
   }

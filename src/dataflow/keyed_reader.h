@@ -56,7 +56,7 @@ class KeyedReader : public Reader {
   // keyed_lessons.cc
   void Report(LeafUsage& usage) override;
   pipeline::Focus Focus() const;
-  ReaderHints Lessons() const;
+  ReaderHints Lessons() const override;
 
   bool IsDistinct() const { return ledger_.IsDistinct(); }
   bool Leads() const { return quiet_.has_value(); }
@@ -90,7 +90,7 @@ class KeyedReader : public Reader {
   bool IsCrowded(const CellRecord& cell) const;
   bool Sees(const CellRecord* cell) const {
     return slices() == pipeline::kAllSlices ||
-           (cell != nullptr && (map_.SliceOf(cell->id.region) & slices()) != 0);
+           (cell != nullptr && (map_.SliceOf(cell->id) & slices()) != 0);
   }
   uint32_t CrowdOf(const CellRecord& cell) const {
     return map_.Zooms() ? cell.index : cell.id.region;

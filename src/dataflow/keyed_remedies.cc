@@ -66,11 +66,7 @@ bool KeyedReader::IsUnread(const CellRecord& cell, uint32_t s) const {
 bool KeyedReader::IsUnread(const KeyRecord& key, uint32_t s) const {
   const KeyRecord::AtSwitch* at = key.at.Find(s);
   if ((at != nullptr && at->probed) || key.CutoffAt(s) == 0) return false;
-  if (ledger_.UnseenAt(key, s, 0) == 0) return false;
-  if (at == nullptr || !at->listed || ledger_.IsDistinct()) return true;
-  // Of a listed cell's incumbent, only the number of its spills is still unknown.
-  const CellRecord::AtSwitch* in_cell = key.cell->at.Find(s);
-  return in_cell != nullptr && in_cell->spills.whole;
+  return ledger_.UnseenAt(key, s, 0) > 0;
 }
 
 template <typename Record>
@@ -184,8 +180,7 @@ bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
     if (ask == nullptr) return true;
     const bool is_first = !std::exchange(asked, true);
     if (round.rehearsal()) continue;
-    if (ask->except.empty()) ask->except = ledger_.sources()[s].listed;
-    ask->cell_cutoffs.push_back({cell.name, cutoffs[i]});
+    ledger_.AskForCell(cell, s, cutoffs[i], *ask);
     if (is_first && tighten) ++cell.tightenings;
   }
   return asked;
@@ -195,10 +190,8 @@ void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
   std::vector<uint32_t> unread = Unread(key);
   const bool resumes = tighten && IsPartlyTightened(key);
   if (tighten) {
-    std::erase_if(unread, [&](uint32_t s) {
-      const KeyRecord::AtSwitch* at = key.at.Find(s);
-      return (at != nullptr && at->listed) || (resumes && key.CutoffAt(s) != pipeline::kUnbounded);
-    });
+    std::erase_if(unread,
+                  [&](uint32_t s) { return resumes && key.CutoffAt(s) != pipeline::kUnbounded; });
     if (unread.empty()) return Probe(key, false, round);
   } else if (triage_) {
     const auto unseen = [&](uint32_t s) { return ledger_.UnseenAt(key, s, style_.measure); };

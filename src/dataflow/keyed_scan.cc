@@ -52,7 +52,8 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   // With no key columns, "any other key" would be this one again.
   if (map_.table().keys.empty()) ledger_.Track({});
   const ReaderHints* hints = setup.hints;
-  if (hints != nullptr) Weigh([&](uint32_t s) { return hints->At(s).volume; });
+  if (hints != nullptr)
+    Weigh([&](uint32_t s) { return hints->At(s).summary.value_or(Summary{}).cell_volume; });
   const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
   SetQuiet(knows_top ? hints->top_threshold : style.quiet);
   seeks_top_ = style.top > 0 && !knows_top;
@@ -214,14 +215,11 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
   pipeline::Ask* ask =
       round.Buy(s, blank_, std::min(limit, std::max<int64_t>(round.room() - 1, 1)));
   if (ask == nullptr || round.rehearsal()) return;
-  ask->cutoff = cutoffs_[s];
-  ask->except = ledger_.sources()[s].listed;
-  for (const CellRecord* cell : exempt)
-    ask->cell_cutoffs.push_back({cell->name, pipeline::kUnbounded});
-  if (!exempt.empty()) return;
-  for (const auto& [cell, standing] : standing_[s]) {
-    ask->cell_cutoffs.push_back({standing.cell, standing.cutoff});
+  for (const CellRecord* cell : exempt) ledger_.AskForCell(*cell, s, pipeline::kUnbounded, *ask);
+  for (size_t i = 0; exempt.empty() && i < standing_[s].size(); ++i) {
+    ledger_.AskForCell(*standing_[s][i].first, s, standing_[s][i].second.cutoff, *ask);
   }
+  ledger_.AskForView(s, cutoffs_[s], *ask);
 }
 
 bool KeyedReader::IsHeavy(const KeyRecord& key) const {

@@ -87,6 +87,42 @@ KeyRecord& Ledger::RecordAt(uint32_t row) {
   return *record;
 }
 
+void Ledger::AskForCell(const CellRecord& cell, uint32_t s, uint64_t cutoff,
+                        pipeline::Ask& ask) const {
+  ask.cell_cutoffs.push_back({cell.name, cutoff});
+  const CellRecord::AtSwitch* in_cell = cell.at.Find(s);
+  if (in_cell == nullptr || cutoff == kUnbounded) return;
+  if (map_.table().anonymous && in_cell->listed) ask.except.push_back(cell.name);
+  for (const KeyRecord* key : cell.keys) {
+    const KeyRecord::AtSwitch* at = key->at.Find(s);
+    if (at != nullptr && at->listed) ask.except.push_back(key->key);
+  }
+}
+
+void Ledger::AskForView(uint32_t s, uint64_t cutoff, pipeline::Ask& ask) const {
+  const Source& source = sources_[s];
+  ask.cutoff = cutoff;
+  ask.listed_over = source.cutoff;
+  absl::flat_hash_set<Key> named;
+  for (size_t i = 0; !source.cells.empty() && i < ask.cell_cutoffs.size(); ++i) {
+    named.insert(ask.cell_cutoffs[i].key);
+  }
+  // A cell that had a higher cutoff may hold entries over `listed_over` that were never sent.
+  for (const CellRecord* cell : source.cells) {
+    if (CutoffAt(*cell, s) > source.cutoff && !named.contains(cell->name))
+      AskForCell(*cell, s, cutoff, ask);
+  }
+  for (const Listed& entry : source.listed) {
+    if (entry.value <= ask.listed_over) ask.except.push_back(entry.key);
+  }
+}
+
+void Ledger::NoteListed(uint32_t s, const pipeline::Reading& entry, int shift) {
+  const uint64_t total = entry.Most(measure_);
+  sources_[s].listed.push_back(
+      {entry.key, total > kUnbounded >> shift ? kUnbounded : total << shift});
+}
+
 void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
                     const pipeline::Section& section) {
   if (IsBulk(switch_index, ask, section)) {
@@ -103,16 +139,17 @@ void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
 // Whether it is part of a long list of the whole view, in which no entry can be a repeat.
 bool Ledger::IsBulk(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) const {
   const Source& source = sources_[s];
+  const auto is_excepted = [&](const Listed& entry) { return entry.value <= ask.listed_over; };
   return section.entries.size() + source.deferred.size() >= kFewestBulkEntries && ask.cutoff == 0 &&
          ask.cell_cutoffs.empty() && ask.probes.empty() && ask.fetches.empty() &&
-         ask.except.size() == source.listed.size() && !source.summed && !IsDistinct() &&
-         !map_.Zooms();
+         std::ranges::count_if(source.listed, is_excepted) == std::ssize(ask.except) &&
+         !source.summed && !IsDistinct() && !map_.Zooms();
 }
 
 void Ledger::AbsorbBulk(uint32_t s, const pipeline::Section& section) {
   Source& source = sources_[s];
-  if (section.more_entries > 0) {
-    for (const pipeline::Reading& entry : section.entries) source.listed.push_back(entry.key);
+  if (section.withheld) {
+    for (const pipeline::Reading& entry : section.entries) NoteListed(s, entry, 0);
     source.deferred.insert(source.deferred.end(), section.entries.begin(), section.entries.end());
     return;
   }
@@ -158,8 +195,9 @@ bool Ledger::HasRead(uint32_t row, uint32_t s) const {
 
 void Ledger::AbsorbCutoffs(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
   Source& source = sources_[s];
+  const pipeline::Withheld withheld = section.withheld.value_or(pipeline::Withheld{});
   const auto proved = [&](uint64_t asked) {
-    return section.more_entries > 0 ? std::max({asked, section.withheld, uint64_t{1}}) : asked;
+    return withheld.entries > 0 ? std::max({asked, withheld.largest, uint64_t{1}}) : asked;
   };
   absl::flat_hash_set<const CellRecord*> named;
   for (const pipeline::Cutoff& cutoff : ask.cell_cutoffs) {
@@ -172,9 +210,9 @@ void Ledger::AbsorbCutoffs(uint32_t s, const pipeline::Ask& ask, const pipeline:
   }
   if (ask.cutoff == kUnbounded) return;
   all_stale_ = true;
-  const uint64_t shown = proved(std::min(ask.cutoff, section.largest_unlisted));
+  const uint64_t shown = proved(section.exhausted ? 0 : ask.cutoff);
   source.cutoff = std::min(source.cutoff, shown);
-  source.more_entries = section.more_entries;
+  source.more_entries = withheld.entries;
   source.scanned = true;
   source.entries_scanned += section.entries.size();
   for (CellRecord* cell : source.cells) {
@@ -188,7 +226,8 @@ void Ledger::AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::
     if (!table_.IsKey(reading.key)) continue;
     AbsorbReading(s, reading, table_.RowOf(reading.key, table_.Hash(reading.key)), true);
   }
-  for (size_t i = 0; i < std::min<size_t>(section.probes_done, ask.probes.size()); ++i) {
+  const size_t cut_off = section.withheld ? section.withheld->probes : 0;
+  for (size_t i = 0; i + cut_off < ask.probes.size(); ++i) {
     KeyRecord& key = Track(ask.probes[i].key);
     if (key.cell == nullptr) continue;
     key.cutoffs.resize(sources_.size(), kUnbounded);
@@ -204,8 +243,8 @@ void Ledger::AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry) {
   cell->read = true;
   at.rest = tally_.Read(entry.rest);
   at.largest = std::max(at.largest, at.rest[measure_]);
-  at.spills = {entry.spills, 0, entry.whole};
-  sources_[s].listed.push_back(entry.key);
+  at.spills = {entry.entry_spills, at.spills.fetched, entry.whole};
+  NoteListed(s, entry, cell->shift);
 }
 
 void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_t row,
@@ -225,16 +264,17 @@ void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_
   (reading.pinned ? at.pin_overflow : in_cell.rest) = rest;
   cell->read = true;
 
-  if (probed || reading.pinned) {
-    at.probed = true;
-    at.spills = {reading.spills, at.spills.fetched, reading.whole, reading.spills_in_reserve};
-  } else {
-    in_cell.listed = true;
-    in_cell.spills = {reading.spills, in_cell.spills.fetched, reading.whole};
-  }
-  if ((probed && !reading.pinned) || std::exchange(at.listed, true)) return;
-  sources_[s].listed.push_back(key.key);
-  if (!probed) in_cell.largest = std::max(in_cell.largest, at.counted[measure_] + rest[measure_]);
+  at.probed = true;
+  at.spills = {reading.spills, at.spills.fetched, reading.whole, reading.spills_in_reserve};
+  if (!reading.pinned)
+    in_cell.spills = {reading.entry_spills, in_cell.spills.fetched, reading.whole};
+
+  // A key that was counted under its own name has the entry, however it was asked for.
+  const bool has_entry = !probed || reading.pinned || at.counted[0] > 0;
+  if (!has_entry || std::exchange(at.listed, true)) return;
+  in_cell.listed |= !reading.pinned;
+  NoteListed(s, reading, key.shift);
+  in_cell.largest = std::max(in_cell.largest, at.counted[measure_] + rest[measure_]);
 }
 
 void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
@@ -251,7 +291,8 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
       tally_.Add(at.spilled, tally_.Read(spill.counts));
     }
   }
-  for (size_t i = 0; i < std::min<size_t>(section.fetches_done, ask.fetches.size()); ++i) {
+  const size_t cut_off = section.withheld ? section.withheld->fetches : 0;
+  for (size_t i = 0; i + cut_off < ask.fetches.size(); ++i) {
     const Fetch& fetch = ask.fetches[i];
     CellRecord* cell = CellNamed(fetch.key);
     if (cell == nullptr || fetch.sample_shift > 0) continue;

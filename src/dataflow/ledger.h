@@ -79,11 +79,11 @@ struct KeyRecord {
     Counts pin_overflow;  // Not empty if the key is pinned.
     Counts spilled;
     uint32_t spills_seen = 0;
-    bool listed = false;
-    bool probed = false;
+    bool listed = false;  // It has an entry of its own, and that was read.
+    bool probed = false;  // It was read, whether in a list or by name.
     bool pinned = false;  // A spill can tell before it is read.
     bool sifted = false;  // A fetch that left out repeats, or found nothing, is through.
-    Held spills;          // Known once probed or pinned.
+    Held spills;          // Known once it is read.
   };
   pipeline::Key key;
   uint32_t index = 0;
@@ -109,13 +109,17 @@ struct KeyRecord {
 
 class Ledger {
  public:
+  struct Listed {
+    pipeline::Key key;
+    uint64_t value = 0;  // As cutoffs measure it.
+  };
   struct Source {
     uint64_t cutoff = pipeline::kUnbounded;  // No entry that was not listed is over this.
     uint32_t more_entries = 0;               // Cut off from the last scan.
     uint32_t entries_scanned = 0;
     bool scanned = false;
     std::vector<CellRecord*> cells;  // Those with a cutoff of their own here.
-    std::vector<pipeline::Key> listed;
+    std::vector<Listed> listed;
     absl::flat_hash_set<uint32_t> serials;
     std::vector<pipeline::Reading> deferred;  // The last of `listed`, until the rest have come.
     bool summed = false;  // It listed everything, and its exact entries went into sums.
@@ -126,6 +130,10 @@ class Ledger {
 
   // `section` is empty if the switch left it out.
   void Absorb(uint32_t switch_index, const pipeline::Ask& ask, const pipeline::Section& section);
+
+  // Have the ask list the entries over `cutoff` that were not sent before. Cells come first.
+  void AskForCell(const CellRecord& cell, uint32_t s, uint64_t cutoff, pipeline::Ask& ask) const;
+  void AskForView(uint32_t s, uint64_t cutoff, pipeline::Ask& ask) const;
 
   // Gives the key a record.
   KeyRecord& Track(const pipeline::Key& key);
@@ -176,6 +184,7 @@ class Ledger {
   void AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry);
   void AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_t row, bool probed);
+  void NoteListed(uint32_t s, const pipeline::Reading& entry, int shift);
   bool HasRead(uint32_t row, uint32_t s) const;
   bool IsExact(const pipeline::Reading& reading) const;
   KeyRecord& RecordAt(uint32_t row);

@@ -14,12 +14,15 @@ class LedgerTest : public testing::Test {
  protected:
   // Lists the keys in [first, end), each with 10 packets and no rest.
   static pipeline::Section Listing(uint32_t first, uint32_t end, uint32_t more = 0) {
-    pipeline::Section section{.more_entries = more, .withheld = more > 0 ? 10U : 0U};
+    pipeline::Section section;
+    if (more > 0) section.withheld = {.entries = more, .largest = 10};
     for (uint32_t key = first; key < end; ++key) section.entries.push_back({{key}, {10}, {0}});
     return section;
   }
   pipeline::Ask ScanOf(uint32_t s) const {
-    return {.cutoff = 0, .except = ledger_.sources()[s].listed};
+    pipeline::Ask ask;
+    ledger_.AskForView(s, 0, ask);
+    return ask;
   }
   void Scan(uint32_t s, const pipeline::Section& section) { ledger_.Absorb(s, ScanOf(s), section); }
   void Settle(std::optional<int64_t> negligible = {}) {
@@ -94,24 +97,37 @@ TEST_F(LedgerTest, OnlyNegligibleKeysGoWithoutARecordWhileASwitchWithholds) {
   EXPECT_EQ(EstimateOf(0), (std::pair<uint64_t, uint64_t>(10, 5)));
 }
 
-TEST_F(LedgerTest, ASwitchWithholdsNoMoreThanTheLargestEntryThatItLeftOut) {
-  ledger_.Absorb(0, {.cutoff = 9}, {.entries = Listing(0, 1).entries, .largest_unlisted = 0});
-  ledger_.Absorb(1, {.cutoff = 9}, {.entries = Listing(1, 2).entries, .largest_unlisted = 4});
+TEST_F(LedgerTest, ASwitchThatHasListedItsLastEntryWithholdsNothing) {
+  ledger_.Absorb(0, {.cutoff = 9}, {.entries = Listing(0, 1).entries, .exhausted = true});
+  ledger_.Absorb(1, {.cutoff = 9}, Listing(1, 2));
   EXPECT_EQ(EstimateOf(1), Exactly(10));
-  EXPECT_EQ(EstimateOf(0), std::pair(uint64_t{10}, uint64_t{4}));
+  EXPECT_EQ(EstimateOf(0), std::pair(uint64_t{10}, uint64_t{9}));
+}
+
+TEST_F(LedgerTest, ALaterScanNamesOnlyWhatItsEarlierCutoffDoesNotCover) {
+  pipeline::Ask first;
+  ledger_.AskForCell(*ledger_.CellNamed({7}), 0, 50, first);
+  ledger_.AskForView(0, 9, first);
+  ledger_.Absorb(0, first, Listing(0, 3));
+  ledger_.Absorb(0, {.probes = {{{4}, 0}}}, {.keys = {{{4}, {2}, {0}}}});
+  const pipeline::Ask next = ScanOf(0);
+  EXPECT_EQ(next.listed_over, 9);
+  EXPECT_EQ(next.except, std::vector<pipeline::Key>{{4}});
+  ASSERT_EQ(next.cell_cutoffs.size(), 1);
+  EXPECT_EQ(next.cell_cutoffs[0].key, pipeline::Key{7});
 }
 
 TEST_F(LedgerTest, RepeatedAndLateAnswersCountOnce) {
   const pipeline::Ask probe{.probes = {{{1}, 0}, {{2}, 0}}};
   const Reading one{{1}, {10}, {0}};
   const Reading two{{2}, {10}, {0}};
-  ledger_.Absorb(0, probe, {.keys = {one}, .probes_done = 1});
+  ledger_.Absorb(0, probe, {.withheld = {{.probes = 1}}, .keys = {one}});
   for (int repeat = 0; repeat < 2; ++repeat) {
     ledger_.Absorb(0, {.cutoff = 0}, Listing(0, kKeys));
     ledger_.Absorb(1, {.cutoff = 0}, Listing(0, kKeys / 2, kKeys / 2));
   }
   Scan(1, Listing(kKeys / 2, kKeys));
-  ledger_.Absorb(0, probe, {.keys = {one, two}, .probes_done = 2});
+  ledger_.Absorb(0, probe, {.keys = {one, two}});
   for (const uint32_t key : {0U, 1U, 2U, kKeys - 1}) EXPECT_EQ(EstimateOf(key), Exactly(20)) << key;
 }
 

@@ -16,6 +16,10 @@ MirrorReader::MirrorReader(const ReaderSetup& setup, bool follows)
 void MirrorReader::Take(uint32_t switch_index, const pipeline::Ask& ask,
                         const pipeline::Section& section) {
   uint32_t& fetched = fetched_[switch_index];
+  if (ask.summary && !section.summary) {  // The fetch reached the last packet.
+    const uint32_t packets = ask.fetches.empty() ? 0 : ask.fetches[0].skip + section.mirrored.count;
+    summaries_[switch_index] = {packets, packets, packets > 0 ? 1U : 0U, packets, packets};
+  }
   if (ask.fetches.empty() || ask.fetches[0].skip > fetched) return;
   const std::vector<std::string_view> all = section.mirrored.Rows();
   const auto rows =
@@ -93,6 +97,11 @@ bool MirrorReader::HasMore(uint32_t s) const {
   return !summary || fetched_[s] < summary->spills_held;
 }
 
+int64_t MirrorReader::Expected(uint32_t s) const {
+  if (setup_.hints == nullptr) return 0;
+  return WithMargin(setup_.hints->At(s).summary.value_or(Summary{}).spills_held);
+}
+
 bool MirrorReader::IsMidScan() {
   return std::ranges::any_of(askable_, [&](uint32_t s) { return HasMore(s); });
 }
@@ -107,11 +116,12 @@ void MirrorReader::Pursue(const Proposal& /*proposal*/, RoundBuilder& round) {
   for (const uint32_t s : askable_) {
     if (!HasMore(s)) continue;
     const std::optional<Summary>& summary = summaries_[s];
-    const int64_t wanted = summary ? summary->spills_held - fetched_[s] : first_share;
+    const int64_t wanted = summary ? summary->spills_held - fetched_[s] : first_share + Expected(s);
     const int64_t limit = std::min(wanted, std::max<int64_t>(round.room() - 1, 1));
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
     ask->summary = true;
+    ask->usual.emplace();
     ask->fetches = {{.skip = fetched_[s], .limit = static_cast<uint32_t>(limit)}};
   }
 }

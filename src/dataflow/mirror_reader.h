@@ -28,6 +28,7 @@ class MirrorReader : public Reader {
   bool Count(std::string_view row, uint64_t hash);
   Relation Fetched(int64_t weight) const;
   bool HasMore(uint32_t s) const;
+  int64_t Expected(uint32_t s) const;
 
   const bool follows_;
   std::vector<uint32_t> fetched_;  // By switch.

@@ -39,7 +39,8 @@ constexpr int64_t kSampledScanDivisor = 32;
 std::vector<int64_t> SurgeShares(const ViewMap& map) {
   std::vector<int64_t> shares;
   for (const uint32_t region : map.view().regions)
-    shares.push_back(1 + map.table().regions[region].spill_reserve);
+    shares.insert(shares.end(), pipeline::RegionSlices::PerRegion(map.table(), map.view()),
+                  1 + map.table().regions[region].spill_reserve);
   return shares;
 }
 

@@ -21,8 +21,7 @@ bool Reader::Reads(const pipeline::Ask& ask) const {
 
 void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
                     const pipeline::Section* section) {
-  const pipeline::Section silence{.probes_done = static_cast<uint32_t>(ask.probes.size()),
-                                  .fetches_done = static_cast<uint32_t>(ask.fetches.size())};
+  const pipeline::Section silence;
   const pipeline::Section& answer = section != nullptr ? *section : silence;
   std::optional<State>& first = states_[switch_index];
   if (!first) first = answer.state;
@@ -30,10 +29,8 @@ void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
     lost_[switch_index] = true;
     return;
   }
-  if (ask.summary) {
-    summaries_[switch_index] = {answer.packets, answer.cell_volume, answer.spills_wanted,
-                                answer.entries_used, answer.spills_held};
-  }
+  if (ask.summary)
+    summaries_[switch_index] = answer.summary.value_or(ask.usual.value_or(Summary{}));
   Take(switch_index, ask, answer);
 }
 
@@ -63,8 +60,21 @@ std::vector<uint32_t> Reader::Missing() const {
 void Reader::Summarize(RoundBuilder& round) {
   if (!setup_.summarize) return;
   for (const uint32_t s : askable_) {
-    if (pipeline::Ask* ask = round.Buy(s, blank_, 0)) ask->summary = true;
+    pipeline::Ask* ask = round.Buy(s, blank_, 0);
+    if (ask == nullptr || std::exchange(ask->summary, true)) continue;
+    const ReaderHints* hints = setup_.hints;
+    if (hints != nullptr && hints->view == blank_.view && hints->slices == blank_.slices)
+      ask->usual = hints->At(s).summary;
   }
+}
+
+ReaderHints Reader::Lessons() const {
+  ReaderHints hints{.view = blank_.view, .slices = blank_.slices};
+  for (uint32_t s = 0; s < switches(); ++s) {
+    std::optional<Summary>& summary = hints.switches.emplace_back(summaries_[s]).summary;
+    if (!summary && setup_.hints != nullptr) summary = setup_.hints->At(s).summary;
+  }
+  return hints;
 }
 
 void Reader::Report(LeafUsage& usage) {

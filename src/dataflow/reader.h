@@ -59,10 +59,12 @@ struct ReaderHints {
     Window expires = 0;
   };
   struct AtSwitch {
-    uint64_t volume = 0;
+    std::optional<pipeline::Summary> summary;  // The latest, of any window.
     uint32_t entries = 0;
     std::vector<Standing> standing;
   };
+  uint64_t view = 0;
+  pipeline::Slices slices = pipeline::kAllSlices;
   std::vector<AtSwitch> switches;
   int64_t top_threshold = 0;
 
@@ -117,6 +119,7 @@ class Reader {
   // Whether it is partway through reading all of its view.
   virtual bool IsMidScan() = 0;
   virtual void Report(LeafUsage& usage);
+  virtual ReaderHints Lessons() const;
 
   // Asks for summaries where the round does not already.
   void Summarize(RoundBuilder& round);
@@ -130,13 +133,7 @@ class Reader {
   uint32_t switches() const { return states_.size(); }
   Doubt About(Doubt::About about, uint32_t index = 0) const { return {setup_.index, about, index}; }
 
-  struct Summary {
-    uint64_t packets = 0;
-    uint64_t cell_volume = 0;
-    uint64_t spills_wanted = 0;
-    uint32_t entries_used = 0;
-    uint32_t spills_held = 0;
-  };
+  using Summary = pipeline::Summary;
 
   const ReaderSetup setup_;
   const ViewMap map_;

@@ -270,9 +270,7 @@ void ReaderSet::Conclude(const Relation& answer, Outcome& outcome) {
   auto hints = std::make_shared<Hints>();
   hints->exact = outcome.usage.exact;
   hints->throttled = outcome.usage.throttled;
-  for (size_t i = 0; i < readers_.size(); ++i) {
-    hints->readers.push_back(Keyed(i) != nullptr ? Keyed(i)->Lessons() : ReaderHints{});
-  }
+  for (const auto& reader : readers_) hints->readers.push_back(reader->Lessons());
   outcome.hints = std::move(hints);
 }
 

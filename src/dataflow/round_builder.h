@@ -3,11 +3,17 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <cmath>
 #include <vector>
 
 #include "dataflow/query_run.h"
 
 namespace needlepoint::dataflow {
+
+// Room for the records that will come, where `usual` came last time.
+inline int64_t WithMargin(int64_t usual) {
+  return usual + usual / 4 + static_cast<int64_t>(3 * std::sqrt(usual));
+}
 
 class RoundBuilder {
  public:

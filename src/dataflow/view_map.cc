@@ -38,8 +38,7 @@ ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,
       secret_(program.secret),
       routed_key_(pipeline::RoutedKey(table_)) {
   for (const uint32_t region : view.regions) {
-    const pipeline::Slices slice = pipeline::SliceOf(regions_.size());
-    regions_[region].slice = slice;
+    regions_.emplace(region, Region{{table_, view, regions_.size()}});
     if (std::ranges::find(shifts_, Shift(region)) == shifts_.end())
       shifts_.push_back(Shift(region));
   }
@@ -48,6 +47,12 @@ ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,
       found->second.prefixes.push_back(route.prefix);
     }
   }
+}
+
+size_t ViewMap::SliceCount() const {
+  if (Zooms() || table_.keys.empty() || (view_.regions.size() > 1 && !routed_key_)) return 1;
+  const size_t slices = view_.regions.size() * pipeline::RegionSlices::PerRegion(table_, view_);
+  return std::clamp<size_t>(slices, 1, pipeline::kSlices);
 }
 
 absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const {
@@ -88,7 +93,7 @@ pipeline::KeyValues ViewMap::Unpack(std::span<const uint32_t> key) const {
 std::vector<Prefix> ViewMap::PrefixesIn(pipeline::Slices slices) const {
   std::vector<Prefix> all;
   for (const auto& [index, region] : regions_) {
-    if ((region.slice & slices) != 0)
+    if ((region.slices.All() & slices) != 0)
       all.insert(all.end(), region.prefixes.begin(), region.prefixes.end());
   }
   return Merged(std::move(all));

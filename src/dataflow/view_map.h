@@ -49,9 +49,12 @@ class ViewMap {
 
   pipeline::KeyValues Unpack(std::span<const uint32_t> key) const;
 
-  // Whether the view has several regions, and a key tells which it falls in.
-  bool IsDivisible() const { return routed_key_ && view_.regions.size() > 1 && !Zooms(); }
-  pipeline::Slices SliceOf(uint32_t region) const { return regions_.at(region).slice; }
+  // Into how many slices its keys fall.
+  size_t SliceCount() const;
+  bool IsDivisible() const { return SliceCount() > 1; }
+  pipeline::Slices SliceOf(const CellId& cell) const {
+    return regions_.at(cell.region).slices.OfCell(Zooms() ? 0 : cell.index);
+  }
 
   // The prefixes of the route field that hold the view's packets, or the region's.
   const std::vector<Prefix>& Scope() const;
@@ -63,7 +66,7 @@ class ViewMap {
 
  private:
   struct Region {
-    pipeline::Slices slice = 0;
+    pipeline::RegionSlices slices;
     std::vector<Prefix> prefixes;
   };
 

@@ -3,12 +3,17 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 
 #include "pipeline/key.h"
 #include "pipeline/limits.h"
 
 namespace needlepoint::pipeline {
 namespace {
+
+constexpr double kUsualFactor = 1.5;
+constexpr double kUsualDeviations = 3;
 
 uint64_t SaturatingAdd(uint64_t a, uint64_t b) { return a > kUnbounded - b ? kUnbounded : a + b; }
 
@@ -40,6 +45,20 @@ bool MakesSense(const Ask& ask, const View& view, const TableLayout& layout) {
          std::ranges::all_of(ask.except, names_cell) && std::ranges::all_of(ask.fetches, can_fetch);
 }
 
+// Whether chance and ordinary drift would explain the difference.
+bool IsNear(const Summary& now, const Summary& usual) {
+  const auto near = [](double a, double b, double unit = 1) {
+    const auto [low, high] = std::minmax(a, b);
+    return high <= kUsualFactor * low + kUsualDeviations * std::sqrt(high * unit);
+  };
+  const auto real = [](uint64_t count) { return static_cast<double>(count); };
+  const double per_packet = real(now.cell_volume) / std::max(real(now.packets), 1.0);
+  return near(real(now.packets), real(usual.packets)) &&
+         near(real(now.spills_wanted), real(usual.spills_wanted)) &&
+         near(now.entries_used, usual.entries_used) &&
+         near(real(now.cell_volume), real(usual.cell_volume), std::max(per_packet, 1.0));
+}
+
 class Answerer {
  public:
   Answerer(const Ask& ask, const View& view, SealedTable& table, const Topology& names)
@@ -52,13 +71,11 @@ class Answerer {
 
   Section Run() {
     if (ask_.cutoff != kUnbounded || !ask_.cell_cutoffs.empty()) ListEntries();
-    while (section_.probes_done < ask_.probes.size() && Probe(ask_.probes[section_.probes_done])) {
-      ++section_.probes_done;
-    }
-    while (section_.fetches_done < ask_.fetches.size() &&
-           Send(ask_.fetches[section_.fetches_done])) {
-      ++section_.fetches_done;
-    }
+    const auto probe = std::ranges::find_if_not(ask_.probes, [&](auto& one) { return Probe(one); });
+    const auto fetch = std::ranges::find_if_not(ask_.fetches, [&](auto& one) { return Send(one); });
+    withheld_.probes = ask_.probes.end() - probe;
+    withheld_.fetches = ask_.fetches.end() - fetch;
+    if (withheld_.entries + withheld_.probes + withheld_.fetches > 0) section_.withheld = withheld_;
     if (ask_.summary) Summarize();
     return std::move(section_);
   }
@@ -77,12 +94,26 @@ class Answerer {
     uint32_t position;  // Of its region, in the view's.
   };
 
-  std::vector<uint32_t> AskedRegions() const {
-    std::vector<uint32_t> regions;
-    for (size_t position = 0; position < view_.regions.size(); ++position) {
-      if ((ask_.slices & SliceOf(position)) != 0) regions.push_back(view_.regions[position]);
+  // Runs of the entries in the asked slices of one region.
+  std::vector<SealedTable::Entries> AskedEntries(uint32_t position) const {
+    const RegionSlices slices(layout_.table, view_, position);
+    const uint32_t region = view_.regions[position];
+    if ((slices.All() & ask_.slices) == 0) return {};
+    if ((slices.All() & ~ask_.slices) == 0) return {table_.EntriesOf(region)};
+    const RegionLayout& slots = table_.refinement().regions()[region];
+    std::vector<SealedTable::Entries> runs;
+    for (size_t n = 0; n < slices.count(); ++n) {
+      if ((slices.Nth(n) & ask_.slices) == 0) continue;
+      runs.push_back(table_.EntriesIn(slots.first_slot + slices.FirstCell(n),
+                                      slots.first_slot + slices.FirstCell(n + 1)));
     }
-    return regions;
+    const SealedTable::Entries pins = table_.EntriesIn(slots.FirstPin(), slots.EndSlot());
+    for (uint32_t pin = pins.first; pin < pins.end; ++pin) {
+      const uint64_t hash = HashKey(table_.KeyOf(pin), layout_.secret);
+      if ((slices.OfCell(CellOf(hash, layout_.table.regions[region])) & ask_.slices) != 0)
+        runs.push_back({pin, pin + 1});
+    }
+    return runs;
   }
 
   // Takes a cell's name too.
@@ -126,8 +157,7 @@ class Answerer {
     return total == layout_.Ceiling(measure) ? kUnbounded : total;
   }
 
-  // Leaves `spills` to the caller.
-  Reading Read(uint32_t entry, const Place& place, Words key) const {
+  Reading Read(uint32_t entry, const Place& place, Words key) {
     Reading reading{Key(key.begin(), key.end())};
     const bool is_incumbent = std::ranges::equal(key, table_.KeyOf(entry));
     for (uint32_t m = 0; m < layout_.measures; ++m) {
@@ -140,6 +170,11 @@ class Answerer {
     if (reading.pinned && std::ranges::count(reading.rest, kUnbounded) == 0) reading.rest.clear();
     reading.whole = table_.IsWhole(entry);
     reading.zoom_length = place.cell.zoom_length;
+    reading.entry_spills = table_.SpillsOf({entry, entry + 1}).size();
+    if (key.size() != layout_.key_words) return reading;
+    const Words spills = table_.SpillsOf(entry, key);
+    reading.spills = spills.size();
+    reading.spills_in_reserve = CountInReserve(place, spills);
     return reading;
   }
 
@@ -151,48 +186,52 @@ class Answerer {
     });
   }
 
-  // Also notes the largest of the others.
-  std::vector<Listed> EntriesOverCutoffs() {
-    absl::flat_hash_map<uint32_t, uint64_t> cutoffs;  // By cell. The lowest makes silence safe.
-    uint64_t lowest = ask_.cutoff;
+  // By cell. The lowest makes silence safe.
+  absl::flat_hash_map<uint32_t, uint64_t> CellCutoffs() const {
+    absl::flat_hash_map<uint32_t, uint64_t> cutoffs;
     for (const auto& [key, value] : ask_.cell_cutoffs) {
       for (const Place& place : PlacesOf(key)) {
         uint64_t& cutoff = cutoffs.try_emplace(place.cell.slot, value).first->second;
         cutoff = std::min(cutoff, value);
-        lowest = std::min(lowest, value);
       }
     }
+    return cutoffs;
+  }
+
+  // Also notes whether there are others.
+  std::vector<Listed> EntriesOverCutoffs() {
+    const absl::flat_hash_map<uint32_t, uint64_t> cutoffs = CellCutoffs();
+    uint64_t lowest = ask_.cutoff;
+    for (const auto& [cell, cutoff] : cutoffs) lowest = std::min(lowest, cutoff);
     const absl::flat_hash_set<Key> except(ask_.except.begin(), ask_.except.end());
-    const uint64_t ceiling = layout_.Ceiling(ask_.measure);
     std::vector<Listed> listed;
-    section_.largest_unlisted = 0;
-    const auto pass_over = [&](uint64_t value) {
-      section_.largest_unlisted = std::max({section_.largest_unlisted, value, uint64_t{1}});
+    bool others = false;
+    const auto consider = [&](uint32_t entry, uint32_t position, const RegionLayout& slots) {
+      const uint64_t value = Unsampled(TotalOf(entry, ask_.measure), slots.sample_shift);
+      if (!IsOver(value, lowest)) {
+        others = true;
+        return;
+      }
+      const Key key = NameOf(entry, position);
+      uint32_t cell = table_.SlotOf(entry);
+      if (!cutoffs.empty() && cell >= slots.FirstPin())
+        cell = PlaceIn(view_.regions[position], key).cell.slot;
+      const auto own = cutoffs.find(cell);
+      const bool named = own != cutoffs.end();
+      const uint64_t cutoff = named ? own->second : ask_.cutoff;
+      if (cutoff == kUnbounded || !IsOver(value, cutoff)) {
+        others |= !named;
+      } else if ((named || value <= ask_.listed_over) && !except.contains(key)) {
+        listed.push_back({value, entry, position});
+      }
     };
     for (uint32_t position = 0; position < view_.regions.size(); ++position) {
-      if ((ask_.slices & SliceOf(position)) == 0) continue;
-      const uint32_t region = view_.regions[position];
-      const RegionLayout& slots = table_.refinement().regions()[region];
-      const auto [first, end] = table_.EntriesOf(region);
-      for (uint32_t entry = first; entry < end; ++entry) {
-        const uint64_t total = table_.Total(entry, ask_.measure);
-        const uint64_t value = total == ceiling ? kUnbounded : Unsampled(total, slots.sample_shift);
-        if (!IsOver(value, lowest)) {
-          pass_over(value);
-          continue;
-        }
-        const Key key = NameOf(entry, position);
-        uint32_t cell = table_.SlotOf(entry);
-        if (!cutoffs.empty() && cell >= slots.FirstPin()) cell = PlaceIn(region, key).cell.slot;
-        const auto own = cutoffs.find(cell);
-        const uint64_t cutoff = own == cutoffs.end() ? ask_.cutoff : own->second;
-        if (cutoff == kUnbounded || !IsOver(value, cutoff)) {
-          if (own == cutoffs.end()) pass_over(value);
-        } else if (!except.contains(key)) {
-          listed.push_back({value, entry, position});
-        }
+      const RegionLayout& slots = table_.refinement().regions()[view_.regions[position]];
+      for (const auto [first, end] : AskedEntries(position)) {
+        for (uint32_t entry = first; entry < end; ++entry) consider(entry, position, slots);
       }
     }
+    section_.exhausted = !others && room_ > 0 && !listed.empty() && listed.size() <= room_;
     return listed;
   }
 
@@ -204,15 +243,12 @@ class Answerer {
                               [](const Listed& one) { return std::pair(one.value, one.entry); });
     for (const auto& [value, entry, position] : std::span(listed).first(sent)) {
       const Key key = NameOf(entry, position);
-      const Place place = PlaceIn(view_.regions[position], key);
-      Reading& reading = section_.entries.emplace_back(Read(entry, place, key));
-      const Words spills = table_.SpillsOf({entry, entry + 1});
-      reading.spills = spills.size();
-      if (reading.pinned) reading.spills_in_reserve = CountInReserve(place, spills);
+      section_.entries.push_back(Read(entry, PlaceIn(view_.regions[position], key), key));
+      if (!ask_.probes.empty()) just_listed_.insert(key);
     }
     room_ -= sent;
-    section_.more_entries = listed.size() - sent;
-    if (sent < listed.size()) section_.withheld = listed[sent].value;
+    withheld_.entries = listed.size() - sent;
+    if (sent < listed.size()) withheld_.largest = listed[sent].value;
   }
 
   // Empty if the key was certainly not seen.
@@ -221,15 +257,13 @@ class Answerer {
     if (!entry) return std::nullopt;
     Reading reading = Read(*entry, place, key);
     if (reading.counted[0] == 0 && reading.rest[0] == 0) return std::nullopt;
-    const Words spills = table_.SpillsOf(*entry, key);
-    reading.spills = spills.size();
-    reading.spills_in_reserve = CountInReserve(place, spills);
     if (reading.counted[0] == 0 && reading.whole && reading.spills == 0) return std::nullopt;
     return reading;
   }
 
   // False if the limit cut it off.
   bool Probe(const Cutoff& probe) {
+    if (just_listed_.contains(probe.key) && layout_.table.kind != TableKind::kMirror) return true;
     std::optional<Reading> reading;
     uint32_t sample_shift = 0;
     for (const Place& place : PlacesOf(probe.key)) {
@@ -245,9 +279,7 @@ class Answerer {
       sample_shift = layout_.regions[place.region].sample_shift;
     }
     if (!reading) return true;
-    const uint64_t rest = reading->rest.empty() ? 0 : reading->rest[ask_.measure];
-    const uint64_t most = SaturatingAdd(reading->counted[ask_.measure], rest);
-    if (!IsOver(Unsampled(most, sample_shift), probe.value)) return true;
+    if (!IsOver(Unsampled(reading->Most(ask_.measure), sample_shift), probe.value)) return true;
     if (room_ == 0) return false;
     --room_;
     section_.keys.push_back(*std::move(reading));
@@ -259,7 +291,9 @@ class Answerer {
     std::vector<uint32_t> serials;
     const auto add = [&](Words more) { serials.insert(serials.end(), more.begin(), more.end()); };
     if (fetch.of == Fetch::Of::kView) {
-      for (const uint32_t region : AskedRegions()) add(table_.SpillsOf(table_.EntriesOf(region)));
+      for (uint32_t position = 0; position < view_.regions.size(); ++position) {
+        for (const SealedTable::Entries run : AskedEntries(position)) add(table_.SpillsOf(run));
+      }
       return serials;
     }
     const bool of_key = fetch.of == Fetch::Of::kKey;
@@ -304,25 +338,40 @@ class Answerer {
       section_.mirrored.Add(table_.ReadMirrored(serial, names_));
     }
     room_ -= sent;
+    if (fetch.of == Fetch::Of::kView) packets_reached_ = uint64_t{fetch.skip} + sent;
     return sent == wanted;
   }
 
   void Summarize() {
-    section_.spills_whole = true;
-    for (const uint32_t region : AskedRegions()) {
-      const RegionLayout& slots = table_.refinement().regions()[region];
-      const SealedTable::Entries entries = table_.EntriesOf(region);
-      for (uint32_t entry = entries.first; entry < entries.end; ++entry) {
-        section_.packets = SaturatingAdd(section_.packets, TotalOf(entry, 0));
-        section_.spills_whole &= table_.IsWhole(entry);
+    Summary summary;
+    for (uint32_t position = 0; position < view_.regions.size(); ++position) {
+      AddRegion(position, summary);
+    }
+    const bool mirrors = layout_.table.kind == TableKind::kMirror;
+    const bool goes_without_saying = !ask_.usual ? summary.entries_used == 0
+                                     : mirrors   ? summary.packets == packets_reached_
+                                                 : IsNear(summary, *ask_.usual);
+    if (!goes_without_saying) section_.summary = summary;
+  }
+
+  void AddRegion(uint32_t position, Summary& summary) const {
+    const uint32_t region = view_.regions[position];
+    const RegionLayout& slots = table_.refinement().regions()[region];
+    for (const SealedTable::Entries run : AskedEntries(position)) {
+      for (uint32_t entry = run.first; entry < run.end; ++entry) {
+        summary.packets = SaturatingAdd(summary.packets, TotalOf(entry, 0));
+        summary.spills_whole &= table_.IsWhole(entry);
         if (table_.SlotOf(entry) >= slots.FirstPin()) continue;
         const uint64_t volume = Unsampled(TotalOf(entry, ask_.measure), slots.sample_shift);
-        section_.cell_volume = SaturatingAdd(section_.cell_volume, volume);
+        summary.cell_volume = SaturatingAdd(summary.cell_volume, volume);
       }
-      section_.entries_used += entries.end - entries.first;
-      section_.spills_wanted += table_.SpillsWanted(region);
-      section_.spills_held += table_.SpillsOf(entries).size();
+      summary.entries_used += run.end - run.first;
+      summary.spills_held += table_.SpillsOf(run).size();
     }
+    // A meter is the whole region's, so its slices get equal shares.
+    const RegionSlices slices(layout_.table, view_, position);
+    summary.spills_wanted +=
+        table_.SpillsWanted(region) * std::popcount(slices.All() & ask_.slices) / slices.count();
   }
 
   const Ask& ask_;
@@ -332,6 +381,9 @@ class Answerer {
   const Topology& names_;
   uint32_t room_;  // Records.
   Section section_;
+  Withheld withheld_;
+  absl::flat_hash_set<Key> just_listed_;
+  uint64_t packets_reached_ = 0;
 };
 
 }  // namespace
@@ -339,12 +391,6 @@ class Answerer {
 Section AnswerAsk(const Ask& ask, const View& view, SealedTable& table, const Topology& names) {
   if (!MakesSense(ask, view, table.layout())) return {.state = Section::State::kUnknown};
   return Answerer(ask, view, table, names).Run();
-}
-
-bool GoesWithoutSaying(const Section& section, const Ask& ask) {
-  return section.state == Section::State::kComplete && section.Tuples() == 1 &&
-         section.entries_used == 0 && section.more_entries == 0 &&
-         section.probes_done == ask.probes.size() && section.fetches_done == ask.fetches.size();
 }
 
 }  // namespace needlepoint::pipeline

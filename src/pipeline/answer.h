@@ -8,7 +8,4 @@ namespace needlepoint::pipeline {
 // The view is one of the table's. `names` is ProgramLayout's.
 Section AnswerAsk(const Ask& ask, const View& view, SealedTable& table, const Topology& names);
 
-// Leaving the section out would tell the reader the same.
-bool GoesWithoutSaying(const Section& section, const Ask& ask);
-
 }  // namespace needlepoint::pipeline

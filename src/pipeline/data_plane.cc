@@ -27,7 +27,7 @@ class SealedWindow final : public Snapshot {
     if (partial_ && section.state == Section::State::kComplete) {
       section.state = Section::State::kPartial;
     }
-    if (GoesWithoutSaying(section, ask)) return std::nullopt;
+    if (section.Tuples() == 0) return std::nullopt;
     return section;
   }
 

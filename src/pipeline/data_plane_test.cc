@@ -124,9 +124,9 @@ TEST_F(DataPlaneTest, RegionsDrawOnThePoolAfterTheirQuotas) {
   program.views = {{0, 0, 0, {0}}, {1, 1, 0, {1}}, {2, 2, 0, {2}}};
   Install(program);
   Send({{0, 9}, {1, 9}, {2, 9}});
-  EXPECT_EQ(Answer({.view = 0, .summary = true}).spills_held, 1 + 3);
-  EXPECT_EQ(Answer({.view = 1, .summary = true}).spills_held, 1 + 2);
-  EXPECT_EQ(Answer({.view = 2, .summary = true}).spills_held, 1);
+  EXPECT_EQ(Answer({.view = 0, .summary = true}).summary->spills_held, 1 + 3);
+  EXPECT_EQ(Answer({.view = 1, .summary = true}).summary->spills_held, 1 + 2);
+  EXPECT_EQ(Answer({.view = 2, .summary = true}).summary->spills_held, 1);
 }
 
 TEST_F(DataPlaneTest, AnAnonymousCellIsReadByItsName) {
@@ -179,11 +179,42 @@ TEST_F(DataPlaneTest, ListsEntriesOverTheirCutoffsLargestFirst) {
       ElementsAre(3, 2));
   const Section cut = Answer({.limit = 1, .cutoff = 10});
   EXPECT_THAT(Hosts(cut.entries), ElementsAre(4));
-  EXPECT_EQ(cut.more_entries, 2);
-  EXPECT_EQ(cut.withheld, 30);
-  EXPECT_EQ(Answer({.limit = 9, .cutoff = 29}).largest_unlisted, 20);
-  EXPECT_EQ(Answer({.limit = 9, .cutoff = 9}).largest_unlisted, 0);
-  EXPECT_EQ(Answer({.limit = 9, .cutoff = 35, .cell_cutoffs = {{{1}, 5}}}).largest_unlisted, 30);
+  EXPECT_EQ(cut.withheld->entries, 2);
+  EXPECT_EQ(cut.withheld->largest, 30);
+  EXPECT_FALSE(Answer({.limit = 9, .cutoff = 29}).exhausted);
+  EXPECT_TRUE(Answer({.limit = 9, .cutoff = 9}).exhausted);
+  EXPECT_FALSE(Answer({.limit = 3, .cutoff = 9}).exhausted);
+  EXPECT_THAT(
+      Hosts(
+          Answer({.limit = 9, .cutoff = 0, .cell_cutoffs = {{{4}, 0}}, .listed_over = 20}).entries),
+      ElementsAre(4, 2, 1));
+}
+
+TEST_F(DataPlaneTest, SendsAHeaderOnlyForWhatRecordsDoNotSay) {
+  CountHosts({.cells = 1'000});
+  Send({{1, 100}, {2, 200}});
+  EXPECT_EQ(Answer({.limit = 9, .cutoff = 0, .probes = {{{1}, 0}}}).Tuples(), 2);
+  EXPECT_EQ(Answer({.limit = 1, .cutoff = 0}).Tuples(), 2);
+  Summary usual = Answer({.summary = true}).summary.value();
+  usual.packets += 50;
+  EXPECT_FALSE(snapshot_->Answer({.summary = true, .usual = usual}));
+  usual.packets *= 2;
+  EXPECT_EQ(Answer({.summary = true, .usual = usual}).summary->packets, 300);
+}
+
+TEST_F(DataPlaneTest, EachEntryIsInOneSlice) {
+  CountHosts({.cells = 100, .pins = 2});
+  plane_->Apply({0, {{2}, {3}}});
+  Send({{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 1}});
+  size_t entries = 0;
+  size_t slices_used = 0;
+  for (size_t i = 0; i < kSlices; ++i) {
+    const auto section = snapshot_->Answer({.limit = 9, .cutoff = 0, .slices = Slices{1} << i});
+    entries += section ? section->entries.size() : 0;
+    slices_used += section ? 1 : 0;
+  }
+  EXPECT_EQ(entries, Answer({.limit = 9, .cutoff = 0}).entries.size());
+  EXPECT_GT(slices_used, 2);
 }
 
 TEST_F(DataPlaneTest, IsSilentOnlyIfAllIsWithinItsCutoff) {
@@ -191,8 +222,8 @@ TEST_F(DataPlaneTest, IsSilentOnlyIfAllIsWithinItsCutoff) {
   Send({{1, 5}, {2, 1}});
   EXPECT_FALSE(snapshot_->Answer({.cutoff = 6, .probes = {{{1}, 6}, {{2}, 1}}}));
   EXPECT_TRUE(snapshot_->Answer({.cutoff = 5}));
-  EXPECT_EQ(snapshot_->Answer({.probes = {{{1}, 6}, {{2}, 0}}}).value().probes_done, 1);
-  EXPECT_EQ(snapshot_->Answer({.fetches = {{.limit = 1}}}).value().fetches_done, 0);
+  EXPECT_EQ(snapshot_->Answer({.probes = {{{1}, 6}, {{2}, 0}}}).value().withheld->probes, 1);
+  EXPECT_EQ(snapshot_->Answer({.fetches = {{.limit = 1}}}).value().withheld->fetches, 1);
   snapshot_->MarkPartial();
   EXPECT_EQ(snapshot_->Answer({}).value().state, Section::State::kPartial);
 }
@@ -216,7 +247,7 @@ TEST_F(DataPlaneTest, FetchesSpillsInPages) {
   EXPECT_THAT(Hosts(Answer({.limit = 9, .fetches = {page}}).spills), ElementsAre(3, 4));
   const Section cut = Answer({.limit = 3, .fetches = {page, page}});
   EXPECT_THAT(cut.spills, SizeIs(3));
-  EXPECT_EQ(cut.fetches_done, 1);
+  EXPECT_EQ(cut.withheld->fetches, 1);
 }
 
 TEST_F(DataPlaneTest, TheCacheKeepsItsFirstPairAndItsLatest) {
@@ -280,7 +311,7 @@ TEST_F(DataPlaneTest, PairsThatKeepEvictingEachOtherLeaveTheReserveToNewOnes) {
   for (uint32_t source = 100; source < 200; ++source) packets.push_back(TcpTo(1, source));
   Run(packets);
   const Section all = Answer({.limit = kAll, .summary = true, .fetches = {{.limit = kAll}}});
-  EXPECT_GT(all.spills_wanted, 2'000);
+  EXPECT_GT(all.summary->spills_wanted, 2'000);
   EXPECT_GE(all.spills.back().element[0], 100);
 }
 
@@ -306,8 +337,8 @@ TEST_F(DataPlaneTest, MirrorsCarryTheirFieldsAndSkipCorePorts) {
   ASSERT_EQ(all.mirrored.count, 1);
   EXPECT_EQ(UnpackMirrored(all.mirrored.Rows()[0], carried),
             (CarriedValues{"fra", Prefix::V4(1), "payload", {}}));
-  EXPECT_EQ(all.packets, 2);
-  EXPECT_FALSE(all.spills_whole);
+  EXPECT_EQ(all.summary->packets, 2);
+  EXPECT_FALSE(all.summary->spills_whole);
 }
 
 TEST_F(DataPlaneTest, MirroredPayloadsStayWithinTheAgentsMemory) {
@@ -318,8 +349,8 @@ TEST_F(DataPlaneTest, MirroredPayloadsStayWithinTheAgentsMemory) {
   plane_->Begin(0);
   plane_->Process(*batch);
   const Section all = *plane_->Seal()->Answer({.summary = true});
-  EXPECT_EQ(all.spills_held, 2);
-  EXPECT_FALSE(all.spills_whole);
+  EXPECT_EQ(all.summary->spills_held, 2);
+  EXPECT_FALSE(all.summary->spills_whole);
 }
 
 TEST_F(DataPlaneTest, NewPinsPushOutTheLeastRecentlyAskedFor) {
@@ -469,8 +500,8 @@ TEST_F(WorkersTest, KeysCollideAcrossWorkersWhileTheirRegionCanSpill) {
 TEST_F(WorkersTest, TheyShareOneQuota) {
   RunWorkers({.cells = 1, .spill_quota = 10}, {{1, 1, 1, 1, 2}, {3}, {4, 4}});
   const Section all = Answer({.summary = true});
-  EXPECT_EQ(all.spills_held, 10);
-  EXPECT_EQ(all.packets, 8 * kBatch);
+  EXPECT_EQ(all.summary->spills_held, 10);
+  EXPECT_EQ(all.summary->packets, 8 * kBatch);
 }
 
 TEST_F(DataPlaneTest, ASnapshotOutlivesItsProgramAndItsSwitch) {

@@ -239,9 +239,10 @@ void ExpectSummary(const Table& table, const View& view, const std::map<Key, Key
                                    .summary = true,
                                    .cutoff = 0,
                                    .fetches = {{.limit = kAll}}})
-                          .value_or(Section{.spills_whole = true});
-  EXPECT_EQ(all.entries.size(), all.entries_used);
-  EXPECT_EQ(all.spills.size() + all.mirrored.count, all.spills_held);
+                          .value_or(Section{});
+  const Summary summary = all.summary.value_or(Summary{});
+  EXPECT_EQ(all.entries.size(), summary.entries_used);
+  EXPECT_EQ(all.spills.size() + all.mirrored.count, summary.spills_held);
   bool saturated = false;
   for (const Reading& entry : all.entries) {
     EXPECT_TRUE(table.anonymous && !entry.pinned ? ParseCellName(table, entry.key).has_value()
@@ -250,15 +251,15 @@ void ExpectSummary(const Table& table, const View& view, const std::map<Key, Key
   }
   uint64_t packets = 0;
   for (const auto& [key, one] : truth) packets += one.counts[0];
-  if (all.packets != kUnbounded && table.kind != TableKind::kDistinct) {
-    EXPECT_EQ(all.packets, packets);
+  if (summary.packets != kUnbounded && table.kind != TableKind::kDistinct) {
+    EXPECT_EQ(summary.packets, packets);
   }
   if (view.regions.size() > 1) return;
   const Region& region = table.regions[view.regions[0]];
-  EXPECT_GE(all.spills_held, std::min<uint64_t>(all.spills_wanted, region.spill_quota));
-  EXPECT_LE(all.spills_held, region.spill_quota + std::min(region.pool_draw, table.spill_pool));
+  EXPECT_GE(summary.spills_held, std::min<uint64_t>(summary.spills_wanted, region.spill_quota));
+  EXPECT_LE(summary.spills_held, region.spill_quota + std::min(region.pool_draw, table.spill_pool));
   if (region.thinning == 1) {
-    EXPECT_EQ(all.spills_whole, !saturated && all.spills_held == all.spills_wanted);
+    EXPECT_EQ(summary.spills_whole, !saturated && summary.spills_held == summary.spills_wanted);
   }
 }
 

@@ -9,6 +9,7 @@
 // so is any entry that a packet reached. Readings themselves are not scaled.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -22,11 +23,47 @@ using Counts = absl::InlinedVector<uint64_t, 2>;  // One for each measure.
 
 inline constexpr uint64_t kUnbounded = ~uint64_t{0};
 
-// A set of a view's regions, by their positions in it. Past kSlices, several share a bit.
+// A set of parts of a view. A slice is a run of cells in one region, with the pinned keys that hash
+// to them; in a view of more than kSlices regions, it is several regions.
 using Slices = uint64_t;
 inline constexpr size_t kSlices = 64;
 inline constexpr Slices kAllSlices = ~Slices{0};
-constexpr Slices SliceOf(size_t position) { return Slices{1} << position % kSlices; }
+constexpr Slices SliceOf(size_t index) { return Slices{1} << index % kSlices; }
+
+// How one region of a view is cut into slices.
+class RegionSlices {
+ public:
+  RegionSlices(const Table& table, const View& view, size_t position)
+      : count_(PerRegion(table, view)),
+        first_(position * count_ % kSlices),
+        cells_(table.regions[view.regions[position]].cells) {}
+
+  static size_t PerRegion(const Table& table, const View& view) {
+    const bool hashed = !table.keys.empty() && table.zoom_levels.empty();
+    return hashed ? std::max<size_t>(kSlices / std::max<size_t>(view.regions.size(), 1), 1) : 1;
+  }
+
+  size_t count() const { return count_; }
+  Slices All() const { return kAllSlices >> (kSlices - count_) << first_; }
+  Slices Nth(size_t n) const { return SliceOf(first_ + n); }
+  Slices OfCell(uint32_t cell) const { return Nth(uint64_t{cell} * count_ / cells_); }
+  uint32_t FirstCell(size_t n) const { return (n * cells_ + count_ - 1) / count_; }
+
+ private:
+  size_t count_;
+  size_t first_;
+  uint64_t cells_;
+};
+
+// Totals of the slices that were asked for.
+struct Summary {
+  uint64_t packets = 0;        // The first measure, unscaled.
+  uint64_t cell_volume = 0;    // The asked measure in cells (not pins), in unsampled units.
+  uint32_t entries_used = 0;   // That a packet reached.
+  uint64_t spills_wanted = 0;  // After thinning, before the meter.
+  uint32_t spills_held = 0;
+  bool spills_whole = true;
+};
 
 struct Cutoff {
   Key key;
@@ -51,18 +88,24 @@ struct Ask {
   Window window = 0;
   uint32_t limit = 0;  // Records in all: entries first, then keys, then spills.
   uint8_t measure = 0;
-  bool summary = false;  // Send a section even with no record, if any packet reached the view.
+  bool summary = false;  // Send one if any packet reached the view.
+  // If set, send the summary only if it is far from this one. For a kMirror table: only if the view
+  // has packets beyond those that this ask's fetch reached.
+  std::optional<Summary> usual;
 
   // Lists the entries whose total is over their cell's cutoff, largest first.
   // This one is for cells not named below. kUnbounded lists none, saturated or not.
   uint64_t cutoff = kUnbounded;
-  // Other regions are left out of lists, summaries and the view's spills.
+  // Other slices are left out of lists, summaries and the view's spills.
   Slices slices = kAllSlices;
   std::vector<Cutoff> cell_cutoffs;
-  std::vector<Key> except;  // Entries, by Reading::key, that the reader has.
+  // Entries that the reader has: those over this in the cells not named above, and these, by
+  // Reading::key.
+  uint64_t listed_over = kUnbounded;
+  std::vector<Key> except;
 
   // Reads each key, in order, whose upper bound (counted + rest, of its cell or pin) is over its
-  // cutoff. A key is left out if the switch is sure that it did not see it.
+  // cutoff. A key is left out if the switch is sure that it did not see it, or has just listed it.
   std::vector<Cutoff> probes;
 
   std::vector<Fetch> fetches;
@@ -83,13 +126,21 @@ struct Reading {
   // pinned key. For min and max, that of the whole cell.
   Counts rest;
   bool pinned = false;
-  uint32_t spills = 0;  // Held for the entry; for a probe, for the key.
+  uint32_t spills = 0;        // Held for the key.
+  uint32_t entry_spills = 0;  // Held for its cell or pin.
   // No spill of it was thinned out or dropped. Then a kReduce key's true value is `counted` plus
   // its spills, and a kDistinct key's spills hold all its sampled elements.
   bool whole = false;
   uint8_t zoom_length = 0;  // The cell's, in a table with zoom levels.
-  // Of a pinned or probed key's spills, in a sampled region with a reserve: those in its sample.
+  // Of the key's spills, in a sampled region with a reserve: those in its sample.
   uint32_t spills_in_reserve = 0;
+
+  // The most that the key can have. Of a listed entry, its total.
+  uint64_t Most(size_t measure) const {
+    const uint64_t own = measure < counted.size() ? counted[measure] : 0;
+    const uint64_t more = measure < rest.size() ? rest[measure] : 0;
+    return more > kUnbounded - own ? kUnbounded : own + more;
+  }
 };
 
 struct Spill {
@@ -100,8 +151,16 @@ struct Spill {
   bool pinned = false;
 };
 
-// The answer to one Ask. It is left out if it would be kComplete and hold no record, with nothing
-// cut off and no summary but of an empty view: silence then means that everything is within its
+// What an ask's limit cut off.
+struct Withheld {
+  uint32_t entries = 0;  // Over their cutoff.
+  uint64_t largest = 0;  // Of those, in unsampled units; may be kUnbounded.
+  uint32_t probes = 0;   // The last ones, like the next.
+  uint32_t fetches = 0;
+};
+
+// The answer to one Ask: its records, and a header only if there is more to say than that the ask
+// was answered in full. With neither it is left out, so silence means that everything is within its
 // cutoff.
 struct Section {
   enum class State : uint8_t {
@@ -110,31 +169,25 @@ struct Section {
     kUnknown,  // It does not have the window or the view.
   };
   uint32_t ask = 0;  // Index in the request.
+
+  // The header.
   State state = State::kComplete;
+  std::optional<Withheld> withheld;
+  std::optional<Summary> summary;
 
   std::vector<Reading> entries;
-  uint32_t more_entries = 0;  // Over their cutoff, but cut off by the limit.
-  uint64_t withheld = 0;      // The largest of those, in unsampled units; may be kUnbounded.
-  // A cutoff that would have listed the same, in the cells that have none of their own. Where a
-  // packet is larger than the cutoff, it is often 0, and nothing is left to ask.
-  uint64_t largest_unlisted = kUnbounded;
+  // A mark on the last entry: the cells that have no cutoff of their own hold no other.
+  bool exhausted = false;
   std::vector<Reading> keys;
-  uint32_t probes_done = 0;  // Those after were cut off.
   std::vector<Spill> spills;
   Mirrored mirrored;  // The spills of a kMirror table.
-  uint32_t fetches_done = 0;
 
-  // Of the whole view; set if `summary`.
-  uint64_t packets = 0;        // The first measure, unscaled.
-  uint64_t cell_volume = 0;    // The asked measure in cells (not pins), in unsampled units.
-  uint32_t entries_used = 0;   // That a packet reached.
-  uint64_t spills_wanted = 0;  // After thinning, before the meter.
-  uint32_t spills_held = 0;
-  bool spills_whole = false;
+  bool HasHeader() const { return state != State::kComplete || withheld || summary; }
 
-  // Each record is a tuple, and so is the section itself.
+  // Each record is a tuple, and so is a header.
   int64_t Tuples() const {
-    return static_cast<int64_t>(1 + entries.size() + keys.size() + spills.size() + mirrored.count);
+    return static_cast<int64_t>(entries.size() + keys.size() + spills.size() + mirrored.count) +
+           (HasHeader() ? 1 : 0);
   }
 };
 

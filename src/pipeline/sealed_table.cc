@@ -53,11 +53,15 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
 }
 
 SealedTable::Entries SealedTable::EntriesOf(uint32_t region) const {
+  const RegionLayout& slots = refinement_->regions()[region];
+  return EntriesIn(slots.first_slot, slots.EndSlot());
+}
+
+SealedTable::Entries SealedTable::EntriesIn(uint32_t first_slot, uint32_t end_slot) const {
   const auto from = [&](uint32_t slot) -> uint32_t {
     return std::ranges::lower_bound(contents_.slots, slot) - contents_.slots.begin();
   };
-  const RegionLayout& slots = refinement_->regions()[region];
-  return {from(slots.first_slot), from(slots.EndSlot())};
+  return {from(first_slot), from(end_slot)};
 }
 
 std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {
@@ -80,7 +84,7 @@ Words SealedTable::SpillsOf(Entries entries) const {
 
 Words SealedTable::SpillsOf(uint32_t entry, Words key) {
   const Words all = SpillsOf({entry, entry + 1});
-  if (all.empty()) return all;
+  if (all.empty() || std::ranges::equal(refinement_->KeyOfPin(SlotOf(entry)), key)) return all;
   const auto key_of = [this](uint32_t serial) { return KeyOfSpill(serial); };
   const auto less = [](Words a, Words b) { return std::ranges::lexicographical_compare(a, b); };
   const auto [sorted, is_new] = by_key_.try_emplace(entry, all.begin(), all.end());

@@ -41,6 +41,7 @@ class SealedTable {
   const Refinement& refinement() const { return *refinement_; }
 
   Entries EntriesOf(uint32_t region) const;
+  Entries EntriesIn(uint32_t first_slot, uint32_t end_slot) const;
   std::optional<uint32_t> EntryAt(uint32_t slot) const;
 
   uint32_t SlotOf(uint32_t entry) const { return contents_.slots[entry]; }

@@ -116,8 +116,9 @@ class SwitchNodeTest : public testing::Test {
     std::string states;
     for (Window window = first; window <= last; ++window) {
       const pipeline::Section section = Read(window);
-      EXPECT_LE(section.packets, kPacketsPerWindow);
-      EXPECT_TRUE(section.state != State::kComplete || section.packets == kPacketsPerWindow);
+      const uint64_t packets = section.summary ? section.summary->packets : 0;
+      EXPECT_LE(packets, kPacketsPerWindow);
+      EXPECT_TRUE(section.state != State::kComplete || packets == kPacketsPerWindow);
       states += "CPU"[static_cast<int>(section.state)];
     }
     return states;
@@ -162,7 +163,7 @@ TEST_F(RunningSwitchTest, StopsAtTheFirstSectionThatExceedsThePullsGrant) {
   RunTo(1.01);
   const pipeline::Ask loud{.window = kFirst, .limit = 5, .cutoff = 0};  // Lists one entry.
   const pipeline::Ask quiet{.window = kFirst, .limit = 5, .cutoff = kPacketsPerWindow};
-  Tell(messages::Pull{1, kFirst, time_.Now(), kNever, {quiet, loud, quiet, loud, quiet}, 3});
+  Tell(messages::Pull{1, kFirst, time_.Now(), kNever, {quiet, loud, quiet, loud, quiet}, 1});
   const auto& report = std::get<messages::Report>(sent_.back());
   ASSERT_EQ(report.sections.size(), 1);
   EXPECT_EQ(report.sections[0].ask, 1);
@@ -204,7 +205,7 @@ TEST_F(RunningSwitchTest, ChangesProgramOnlyAtItsBoundary) {
   RunTo(3.1);
   EXPECT_EQ(States(0, 2), "CCU");
   EXPECT_EQ(Read(1, 9).state, State::kUnknown);
-  EXPECT_EQ(Read(2, 9).packets, kPacketsPerWindow);
+  EXPECT_EQ(Read(2, 9).summary.value().packets, kPacketsPerWindow);
 }
 
 TEST_F(RunningSwitchTest, APlanThatIsReplacedAfterItWasPreparedNeverRuns) {
@@ -212,10 +213,10 @@ TEST_F(RunningSwitchTest, APlanThatIsReplacedAfterItWasPreparedNeverRuns) {
   RunTo(1.95);
   Publish(2, /*view=*/8);
   RunTo(3.01);
-  EXPECT_EQ(Read(1).packets, kPacketsPerWindow);
+  EXPECT_EQ(Read(1).summary.value().packets, kPacketsPerWindow);
   EXPECT_EQ(std::get<messages::Report>(sent_.at(0)).plan_from, kFirst);
   EXPECT_EQ(Read(2, 7).state, State::kUnknown);
-  EXPECT_EQ(Read(2, 8).packets, kPacketsPerWindow);
+  EXPECT_EQ(Read(2, 8).summary.value().packets, kPacketsPerWindow);
 }
 
 TEST_F(RunningSwitchTest, KeepsCountingWhileTheStoreIsAway) {
@@ -226,7 +227,7 @@ TEST_F(RunningSwitchTest, KeepsCountingWhileTheStoreIsAway) {
   store_.reachable = true;
   RunTo(4.1);
   EXPECT_EQ(States(0, 3), "CCCU");
-  EXPECT_EQ(Read(3, 9).packets, kPacketsPerWindow);
+  EXPECT_EQ(Read(3, 9).summary.value().packets, kPacketsPerWindow);
 }
 
 TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {
@@ -318,7 +319,7 @@ TEST_F(SwitchNodeTest, AfterARestartDoesNotReadEarlierPackets) {
   Start();
   RunTo(4.1);
   EXPECT_EQ(States(1, 3), "UPC");
-  EXPECT_EQ(Read(2).packets, kPacketsPerWindow / 2);
+  EXPECT_EQ(Read(2).summary.value().packets, kPacketsPerWindow / 2);
 }
 
 TEST_F(SwitchNodeTest, KnowsNothingUntilItHasAPlan) {
@@ -375,7 +376,7 @@ TEST_F(SwitchNodeTest, UnderAConductorRunsOnlyAsFarAsItIsTold) {
     EXPECT_EQ(std::get<messages::Done>(sent_[0]).packets, 3 * kPacketsPerWindow);
   }
   EXPECT_EQ(States(0, 2), "CCU");
-  EXPECT_EQ(Read(5, 9).packets, kPacketsPerWindow);
+  EXPECT_EQ(Read(5, 9).summary.value().packets, kPacketsPerWindow);
 }
 
 }  // namespace

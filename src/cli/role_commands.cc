@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "cli/inputs.h"
@@ -35,6 +37,13 @@ absl::Status RunRole(const std::string& role, const Options& options, const Runn
   }
 }
 
+// A switch builds its tables and snapshots on whichever thread is free. With an arena for each
+// thread, every arena grows to the size of a whole program, which costs a fifth more memory.
+absl::Status RunSwitch(launch::ClusterFile cluster, uint32_t index) {
+  mallopt(M_ARENA_MAX, 1);
+  return launch::RunSwitch(std::move(cluster), index);
+}
+
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,
                   const std::string& example_id, const std::shared_ptr<Options>& options,
                   const Runner& run) {
@@ -57,8 +66,7 @@ void AddRoleCommands(CLI::App& program) {
           launch::RunPlanner);
   AddRole(program, "stream", "Run one stream node in the foreground", "17", options,
           launch::RunStream);
-  AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options,
-          launch::RunSwitch);
+  AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options, RunSwitch);
   CLI::App& etcd = AddRole(
       program, "etcd", "Run one etcd member in the foreground, guarded against a stale disk",
       "0 --dir /var/lib/needlepoint", options,

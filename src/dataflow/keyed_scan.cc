@@ -187,7 +187,8 @@ Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
             doubt};
   }
   // The bound is proved and still the remainder matters, so the query uses more than its threshold.
-  return {RemainderIsQuiet() ? Remedy::kWiden : Remedy::kNone, doubt};
+  // A coarse query's bound was raised on purpose.
+  return {RemainderIsQuiet() && !setup_.run->coarse ? Remedy::kWiden : Remedy::kNone, doubt};
 }
 
 // A scan with cutoffs is steered by the keys that it has named, so those must be kept up to date.

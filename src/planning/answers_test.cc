@@ -357,17 +357,32 @@ TEST(Answers, APinnedKeyWhoseSpillsAreLostOverflowsAndIsNoLongerRefining) {
   EXPECT_THAT(reasons(), testing::ElementsAre(query::Reason::kOverflow));
 }
 
-TEST(Answers, ACoarseQueryThatCannotFinishSpendsLittle) {
-  const auto scenario = SmallScenario(20'000, 4, "[stream]\nnodes = 1\nbudget = 300");
-  const std::vector queries = {CompileBody("packets | reduce n = count() by ip.dst")};
-  TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
-                      queries);
-  ASSERT_TRUE(cluster.latest_plan().queries.at(0).coarse);
-  const int64_t first = cluster.RunWindow()[0].outcome.usage.tuples;
-  const auto [query, outcome] = cluster.RunWindow()[0];
-  EXPECT_GT(first, query->reservation);
-  EXPECT_LE(outcome.usage.tuples, query->reservation);
-  EXPECT_FALSE(outcome.result.affected.empty());
+TEST(Answers, ACoarseQueryIsCheapAndNamesEveryKeyOverItsBound) {
+  const auto scenario =
+      SmallScenario(20'000, 2, "rank_offset = 1\n[stream]\nnodes = 1\nbudget = 600");
+  for (const std::string filter : {"", "| filter n > 2", "| top 5_000 by n"}) {
+    const std::vector queries = {CompileBody("packets | reduce n = count() by ip.dst" + filter)};
+    TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+                        queries);
+    const PlannedQuery planned = cluster.latest_plan().queries.at(0);
+    ASSERT_TRUE(planned.coarse) << filter;
+    const int64_t bound = planned.split.leaves[0].threshold->value;
+    EXPECT_THAT(cluster.verdicts()[0].why,
+                testing::EndsWith(fmt::format("whose count() is over {}", bound)));
+    const std::vector over = {
+        CompileBody(fmt::format("packets | reduce n = count() by ip.dst | filter n > {}", bound))};
+    const auto truths = Must(reference::EvaluateAll(scenario->traffic(), queries));
+    const auto large = Must(reference::EvaluateAll(scenario->traffic(), over));
+    for (size_t window = 0; window < truths.size(); ++window) {
+      const dataflow::Outcome outcome = cluster.RunWindow()[0].outcome;
+      EXPECT_EQ(reference::FindFault(outcome.result, truths[window]), std::nullopt);
+      EXPECT_FALSE(outcome.usage.throttled);
+      EXPECT_LE(outcome.usage.tuples, 2 * planned.reservation);
+      EXPECT_THAT(large[window].rows, Not(IsEmpty()));
+      EXPECT_GE(outcome.result.rows.size(), large[window].rows.size()) << filter;
+      EXPECT_EQ(outcome.result.affected.at(0).reason, query::Reason::kCoarse);
+    }
+  }
 }
 
 TEST(Answers, SteadyTrafficSettlesOnOnePlan) {

@@ -1,18 +1,20 @@
 #include "planning/budget.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <span>
 
 #include "base/wire.h"
 
 namespace needlepoint::planning {
 namespace {
 
-// Of a window: how long one query may keep its node busy, and all of them the cluster.
-constexpr double kNodeBusyShare = 2.0 / 3;
-constexpr double kClusterBusyShare = 0.85;
-constexpr double kReserveShare = 0.02;
-constexpr double kLastResortShare = 0.08;
+constexpr double kNodeBusyShare = 2.0 / 3;  // Of a window, for one query.
+constexpr double kSurgeShare = 0.1;
+constexpr double kExpiringShare = 0.02;
+constexpr double kCoarseShare = 0.05;
+constexpr int64_t kPartsPerNode = 2;        // Half of a query's regions may well hold all its cost.
 constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
 constexpr double kImbalance = 1.25;
 
@@ -36,42 +38,57 @@ Capacity CapacityOf(const Config& config) {
   const double seconds = static_cast<double>(config.window_length) / kSecond;
   const auto nodes = static_cast<double>(config.stream_nodes);
   const double node = static_cast<double>(config.budget) / nodes * seconds;
-  const double cluster = kClusterBusyShare * node * std::max(1.0, nodes - 1);
-  const double kept = config.strategy == Strategy::kNeedlepoint ? kLastResortShare : 0;
+  const double cluster = (1 - kSurgeShare) * node * std::max(1.0, nodes - 1);
+  const double kept = config.strategy == Strategy::kNeedlepoint ? kCoarseShare : 0;
   return {static_cast<int64_t>(kNodeBusyShare * node), static_cast<int64_t>(cluster),
-          static_cast<int64_t>(cluster * (1 - kReserveShare)),
-          static_cast<int64_t>(cluster * (1 - kReserveShare - kept))};
+          static_cast<int64_t>(cluster * (1 - kExpiringShare)),
+          static_cast<int64_t>(cluster * (1 - kExpiringShare - kept))};
 }
 
-int64_t ChargeOf(const PlannedQuery& query) {
-  return query.live_tuples ? query.reservation : std::max(query.reservation, query.expected_tuples);
+int64_t MostTuplesOf(const PlannedQuery& query, const Config& config) {
+  int64_t parts = 1;
+  for (const Tap& tap : query.taps) {
+    if (tap.role != Role::kFollower) parts = std::max<int64_t>(parts, tap.parts);
+  }
+  const auto node = static_cast<double>(CapacityOf(config).node);
+  const double busy = config.strategy == Strategy::kNeedlepoint ? node / kNodeBusyShare : node;
+  return std::llround(busy) * std::clamp<int64_t>(parts / kPartsPerNode, 1, config.stream_nodes);
 }
 
-absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config,
-                         bool last_resort, int64_t promised) {
-  const Capacity capacity = CapacityOf(config);
+int64_t TuplesLeft(const std::vector<PlannedQuery>& queries, const PlannedQuery& newcomer,
+                   const Config& config) {
   std::map<std::string_view, const PlannedQuery*> largest;  // Two versions never run at once.
   for (const PlannedQuery& query : queries) {
-    if (query.reservation > capacity.node) {
-      return OverLimit("it needs {} tuples a window, and one stream node's share of budget is {}",
-                       query.reservation, capacity.node);
-    }
     const PlannedQuery*& entry = largest[query.name];
-    if (entry == nullptr || ChargeOf(*entry) < ChargeOf(query)) entry = &query;
+    if (entry == nullptr || entry->reservation < query.reservation) entry = &query;
   }
-  int64_t all = 0;
-  int64_t standing = 0;
+  Capacity left = CapacityOf(config);
   for (const auto& [name, query] : largest) {
-    all += ChargeOf(*query);
-    if (!query->expires) standing += ChargeOf(*query);
+    left.cluster -= query->reservation;
+    if (query->expires) continue;
+    left.standing -= query->reservation;
+    if (!query->coarse) left.whole -= query->reservation;
   }
-  const int64_t limit =
-      std::min(last_resort ? capacity.standing : capacity.choice, capacity.standing - promised);
-  const int64_t excess = std::max(all - capacity.cluster, standing - limit);
-  if (excess <= 0) return absl::OkStatus();
-  const int64_t wanted = ChargeOf(queries.back());
-  return OverLimit("it needs {} tuples a window, and {} are left of the stream budget", wanted,
-                   std::max<int64_t>(0, wanted - excess));
+  if (newcomer.expires) return left.cluster;
+  return std::min({left.cluster, left.standing, newcomer.coarse ? left.standing : left.whole});
+}
+
+absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, size_t first_new,
+                         const Config& config, int64_t promised) {
+  if (first_new == queries.size()) return absl::OkStatus();
+  for (const PlannedQuery& query : std::span(queries).subspan(first_new)) {
+    if (const int64_t most = MostTuplesOf(query, config); query.reservation > most) {
+      return OverLimit(
+          "it needs {} tuples a window, and the stream nodes that can divide it have {} of budget",
+          query.reservation, most);
+    }
+  }
+  const PlannedQuery& last = queries.back();
+  int64_t left = TuplesLeft(queries, last, config);
+  if (promised > 0) left = std::min(left, TuplesLeft(queries, {.coarse = true}, config) - promised);
+  if (left >= 0) return absl::OkStatus();
+  return OverLimit("it needs {} tuples a window, and {} are left of the stream budget",
+                   last.reservation, std::max<int64_t>(0, last.reservation + left));
 }
 
 void AssignOwners(std::vector<PlannedQuery>& queries, const Config& config) {

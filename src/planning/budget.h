@@ -10,21 +10,24 @@ namespace needlepoint::planning {
 
 // Tuples a window that may be reserved.
 struct Capacity {
-  int64_t node = 0;
-  int64_t cluster = 0;   // With one node lost.
+  int64_t node = 0;      // For what one node must read alone.
+  int64_t cluster = 0;   // Less a lost node, and room for surges.
   int64_t standing = 0;  // The cluster's, less a reserve for queries that expire.
-  int64_t choice = 0;    // That, less what is kept for queries at their coarsest.
+  int64_t whole = 0;     // That, less what is kept for coarse queries.
 };
 Capacity CapacityOf(const Config& config);
 
-// The tuples that a query takes of the cluster's. Until its real use has been seen, they include
-// what it is expected to need beyond its reservation.
-int64_t ChargeOf(const PlannedQuery& query);
+// The most that the query may reserve: what the nodes take that its regions can be divided among.
+int64_t MostTuplesOf(const PlannedQuery& query, const Config& config);
 
-// kResourceExhausted names the limit, and what would fit. `last_resort` is for a query that would
-// be refused otherwise. `promised` tuples must stay free.
-absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, const Config& config,
-                         bool last_resort = false, int64_t promised = 0);
+// What queries like `newcomer` may still reserve beside `queries`; below 0 if those have too much.
+int64_t TuplesLeft(const std::vector<PlannedQuery>& queries, const PlannedQuery& newcomer,
+                   const Config& config);
+
+// Whether the queries from `first_new` on can have their reservations, with `promised` tuples of
+// the coarse queries' left over. kResourceExhausted names the limit, and what would fit.
+absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, size_t first_new,
+                         const Config& config, int64_t promised = 0);
 
 inline constexpr uint32_t kNoOwner = ~0U;
 

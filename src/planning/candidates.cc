@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/wire.h"
+#include "planning/coarse_forms.h"
 #include "planning/lineage.h"
 #include "planning/split.h"
 #include "planning/tuple_prices.h"
@@ -228,7 +229,7 @@ PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method met
     planned.split.leaves[leader->leaf].threshold = {leader->measure, *leader->bound};
   }
   Size(planned, network);
-  for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
+  for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, planned, network);
   return planned;
 }
 
@@ -255,16 +256,6 @@ std::vector<PlannedQuery> AllCandidates(const query::Query& query, const Planned
     std::move(coarser.begin() + 1, coarser.end(), std::back_inserter(candidates));
   }
   return candidates;
-}
-
-std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& network) {
-  std::vector<PlannedQuery> forms = {query};
-  while (query.coarseness++ < kCoarsest) {
-    Size(query, network);
-    for (Tap& tap : query.taps) tap.parts = std::min(tap.parts, PartsFor(tap, network));
-    forms.push_back(query);
-  }
-  return forms;
 }
 
 void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,

@@ -17,9 +17,6 @@ PlannedQuery BestCandidate(const query::Query& query, const Training& training,
 std::vector<PlannedQuery> AllCandidates(const query::Query& query, const PlannedQuery& best,
                                         const Training& training, const Network& network);
 
-// The query as it is, then ever coarser. Their steps are the same.
-std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& network);
-
 // Gives a view its first pins or zooms.
 void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,
           const Training& training, const Network& network);

@@ -6,6 +6,7 @@
 
 #include "pipeline/limits.h"
 #include "planning/budget.h"
+#include "planning/coarse_forms.h"
 #include "planning/layout.h"
 #include "planning/sharing.h"
 
@@ -15,27 +16,25 @@ namespace {
 constexpr double kSolverSeconds = 2;
 constexpr int kSolverRounds = 5;
 constexpr double kFirstUnitsPerUnit = 2;  // Arrays that no packet touches together share a unit.
-constexpr double kUnledWorth = 0.7;
+constexpr double kWorthWithRows = 3;
+constexpr double kMirrorWorth = 0.7;
 constexpr double kCoarseWorth = 0.3;
 constexpr double kShrink = 0.75;
 // Past this, queries are left so near their bare needs that many results are inexact.
-constexpr uint8_t kFairThrift = 12;
+constexpr uint8_t kFairCut = 12;
 // Each try is a layout of all the queries. Past this many, a batch that does not fit is given up.
 constexpr int kMaxTriesPerPass = 150;
 
-// Any whole query is worth more than any coarse one, and fewer tuples break ties. A mirror can be
-// cheap in training, but an attack overflows it.
-double WorthOf(const PlannedQuery& candidate, const Capacity& capacity) {
-  const double tuples = static_cast<double>(candidate.expected_tuples) /
-                        static_cast<double>(std::max<int64_t>(capacity.cluster, 1));
-  const double whole = LeaderOf(candidate) != nullptr ? 1 : kUnledWorth;
-  const double worth = candidate.coarse ? kCoarseWorth / candidate.coarseness : whole;
-  return worth * (1 - 0.5 * std::min(tuples, 1.0));
-}
-
-// A query that expires has a reserve of its own, which standing queries must not bar it from.
-bool IsLastResort(const PlannedQuery& candidate) {
-  return candidate.coarseness == kCoarsest || candidate.expires;
+// A coarse alert still catches large attacks, but a query that usually has rows would lose those.
+// A mirror can be cheap in training, but an attack overflows it.
+double WorthOf(const PlannedQuery& candidate) {
+  if (candidate.coarse) return kCoarseWorth / candidate.coarseness;
+  const auto is_mirror = [](const Tap& tap) {
+    return tap.source.shape.kind == pipeline::TableKind::kMirror;
+  };
+  const Tap* leader = LeaderOf(candidate);
+  if (leader == nullptr && std::ranges::any_of(candidate.taps, is_mirror)) return kMirrorWorth;
+  return leader == nullptr || leader->load.rows > 0 ? kWorthWithRows : 1;
 }
 
 pipeline::Table AloneInTable(const Tap& tap) {
@@ -56,32 +55,40 @@ double RegisterBitsOf(const PlannedQuery& candidate, const Config& config) {
   return bits;
 }
 
-// Its part of the budget and its part of the registers, as either may run out first.
-double CostOf(const PlannedQuery& candidate, const Network& network) {
-  const Config& config = network.config;
-  const double tuples = static_cast<double>(ChargeOf(candidate)) /
-                        static_cast<double>(std::max<int64_t>(CapacityOf(config).cluster, 1));
-  if (network.IsBaseline()) return tuples;
-  return tuples +
-         RegisterBitsOf(candidate, config) / static_cast<double>(UsableRegisterBits(config.limits));
+// Whether it takes no more than a fair share of what is left for so many coarse queries.
+bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among) {
+  return !candidate.coarse || candidate.coarseness == kCoarsest ||
+         candidate.reservation <= left / among;
 }
 
 }  // namespace
 
-uint8_t FairThrift(const Plan& plan) { return std::max(plan.thrift, kFairThrift); }
+uint8_t FairCut(const Plan& plan) { return std::max(plan.spare_cut, kFairCut); }
 
-absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, uint8_t thrift,
-                           bool last_resort) const {
-  NP_RETURN_IF_ERROR(CheckBudget(queries, network_.config, last_resort));
-  return CheckRoom(queries, thrift, training_, network_);
+double CostOf(const PlannedQuery& candidate, const Network& network) {
+  const Config& config = network.config;
+  const double tuples = static_cast<double>(candidate.reservation) /
+                        static_cast<double>(std::max<int64_t>(CapacityOf(config).cluster, 1));
+  if (network.IsBaseline()) return tuples;
+  const double registers =
+      RegisterBitsOf(candidate, config) / static_cast<double>(UsableRegisterBits(config.limits));
+  return (tuples + registers) / WorthOf(candidate);
 }
 
-Choice Chooser::AddBest(const Candidates& candidates, uint8_t thrift,
+absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, size_t first_new,
+                           uint8_t cut) const {
+  NP_RETURN_IF_ERROR(CheckBudget(queries, first_new, network_.config));
+  return CheckRoom(queries, cut, training_, network_);
+}
+
+Choice Chooser::AddBest(const Candidates& candidates, uint8_t cut,
                         std::vector<PlannedQuery>& running) const {
   Choice choice;
   for (size_t i = 0; i < candidates.size(); ++i) {
+    const int64_t left = TuplesLeft(running, candidates[i], network_.config);
+    if (i > 0 && !IsModest(candidates[i], left, kCoarseNewcomers)) continue;
     running.push_back(candidates[i]);
-    const absl::Status status = Fits(running, thrift, IsLastResort(candidates[i]));
+    const absl::Status status = Fits(running, running.size() - 1, cut);
     if (status.ok()) return {i, choice.why};
     if (i == 0) choice.why = std::string(status.message());
     running.pop_back();
@@ -103,6 +110,10 @@ std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
       }
     }
     if (wishes.empty()) return std::move(progress.choices);
+    const int64_t left = TuplesLeft(running, {.coarse = true}, network_.config);
+    std::erase_if(wishes, [&, waiting = std::ssize(wishes)](const Wish& wish) {
+      return !IsModest(queries[wish.query][candidate], left, waiting);
+    });
     std::vector<double> costs(queries.size());
     for (const Wish& wish : wishes)
       costs[wish.query] = CostOf(queries[wish.query][candidate], network_);
@@ -119,10 +130,13 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
   Problem problem;
   std::map<std::string, size_t> tables;
   const auto price = [&](const PlannedQuery& candidate) {
-    Option option{.worth = WorthOf(candidate, capacity)};
-    option.uses[kTuples] = static_cast<double>(ChargeOf(candidate));
+    const auto tuples = static_cast<double>(candidate.reservation);
+    const double share = tuples / static_cast<double>(std::max<int64_t>(capacity.cluster, 1));
+    // Fewer tuples break ties.
+    Option option{.worth = WorthOf(candidate) * (1 - 0.5 * std::min(share, 1.0))};
+    option.uses[kTuples] = tuples;
     option.uses[kRegisterBits] = RegisterBitsOf(candidate, config);
-    if (candidate.reservation > capacity.node) option.worth = -1;
+    if (candidate.reservation > MostTuplesOf(candidate, config)) option.worth = -1;
     for (const Tap& tap : candidate.taps) {
       const auto arrays = pipeline::ArraysOf(AloneInTable(tap), config.limits);
       const auto [table, added] = tables.try_emplace(SharingKey(tap, network_), tables.size());
@@ -138,7 +152,7 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
       kFirstUnitsPerUnit *
       static_cast<double>(config.limits.stages * config.limits.stateful_per_stage);
   problem.capacity[kSpills] = network_.SpillsPerWindow();
-  problem.capacity[kTuples] = static_cast<double>(capacity.choice);
+  problem.capacity[kTuples] = static_cast<double>(capacity.whole);
   for (const PlannedQuery& query : running) {
     const Amounts uses = price(query).uses;
     std::ranges::transform(problem.capacity, uses, problem.capacity.begin(), std::minus());
@@ -147,7 +161,10 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
   for (double& left : problem.capacity) left = std::max(left, 1.0);
 
   for (const Candidates& candidates : queries) {
-    std::ranges::transform(candidates, std::back_inserter(problem.queries.emplace_back()), price);
+    std::vector<Option>& options = problem.queries.emplace_back();
+    for (const PlannedQuery& candidate : candidates) {
+      if (!candidate.coarse) options.push_back(price(candidate));
+    }
   }
   return problem;
 }
@@ -161,7 +178,7 @@ void Chooser::AddSolved(Progress& progress) const {
     std::vector<Wish> wishes;
     for (size_t i = 0; i < picks->size(); ++i) {
       const std::optional<size_t> pick = (*picks)[i];
-      if (pick && !progress.queries[i][*pick].coarse) wishes.push_back({i, *pick});
+      if (pick) wishes.push_back({i, *pick});
     }
     if (AddAll(wishes, progress).ok()) return;
     problem.capacity[kUnits] *= kShrink;
@@ -176,19 +193,20 @@ absl::Status Chooser::AddAll(std::span<const Wish> wishes, Progress& progress) c
     progress.running.push_back(progress.queries[wish.query][wish.candidate]);
   }
   // Each query that still waits keeps its last resort, if the budget has room for all of those.
-  const PlannedQuery& least = progress.queries.front().back();
-  const int64_t each = IsLastResort(least) ? least.reservation : 0;
-  const bool room_for_all =
-      each * std::ssize(progress.queries) <= CapacityOf(network_.config).standing;
-  const int64_t waiting =
-      std::ranges::count_if(progress.choices, [](const Choice& one) { return !one.candidate; }) -
-      std::ssize(wishes);
-  absl::Status status =
-      CheckBudget(progress.running, network_.config, IsLastResort(progress.running.back()),
-                  room_for_all ? waiting * each : 0);
+  int64_t promised = 0;
+  int64_t for_all = 0;
+  for (size_t i = 0; i < progress.queries.size(); ++i) {
+    const PlannedQuery& least = progress.queries[i].back();
+    if (!least.coarse) continue;
+    for_all += least.reservation;
+    if (!progress.choices[i].candidate) promised += least.reservation;
+  }
+  for (const Wish& wish : wishes) promised -= progress.queries[wish.query].back().reservation;
+  if (for_all > CapacityOf(network_.config).standing) promised = 0;
+  absl::Status status = CheckBudget(progress.running, before, network_.config, promised);
   if (status.ok()) {
     --progress.tries_left;
-    status = CheckRoom(progress.running, kMostThrift, training_, network_);
+    status = CheckRoom(progress.running, kDeepestCut, training_, network_);
   }
   if (!status.ok()) {
     progress.running.resize(before);

@@ -13,25 +13,31 @@ namespace needlepoint::planning {
 
 using Candidates = std::vector<PlannedQuery>;  // Of one query, best first.
 
+// A coarse query that could be coarser still leaves budget for this many like it.
+inline constexpr int64_t kCoarseNewcomers = 8;
+
 struct Choice {
   std::optional<size_t> candidate;  // None fits.
   std::string why;                  // What stopped the first candidate, if something did.
 };
 
-// The most thrift that a newcomer may force on the plan's queries.
-uint8_t FairThrift(const Plan& plan);
+// The most cut that a newcomer may force on the plan's queries.
+uint8_t FairCut(const Plan& plan);
+
+// Its parts of the budget and of the registers, as either may run out first, for what it is worth.
+double CostOf(const PlannedQuery& candidate, const Network& network);
 
 class Chooser {
  public:
   Chooser(const Training& training, const Network& network)
       : training_(training), network_(network) {}
 
-  // Whether the budget has all the queries' reservations, and the switches their room at `thrift`.
-  absl::Status Fits(const std::vector<PlannedQuery>& queries, uint8_t thrift,
-                    bool last_resort = false) const;
+  // Whether the budget has the reservations of the queries from `first_new` on, and the switches
+  // the room of all at `cut`.
+  absl::Status Fits(const std::vector<PlannedQuery>& queries, size_t first_new, uint8_t cut) const;
 
   // Adds the first candidate that fits beside `running` to it.
-  Choice AddBest(const Candidates& candidates, uint8_t thrift,
+  Choice AddBest(const Candidates& candidates, uint8_t cut,
                  std::vector<PlannedQuery>& running) const;
 
   // Adds a candidate of as many of the queries as it can to `running`, whole ones first.

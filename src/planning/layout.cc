@@ -25,7 +25,7 @@ constexpr int kSignificantBits = 3;
 constexpr double kPinPriority = 16;  // A pin does far more for exactness than a cell does.
 constexpr double kSurgePriority = 8;
 constexpr double kCloseCachePriority = 8;
-constexpr uint8_t kMostThriftForDenseSamples = 12;
+constexpr uint8_t kDeepestCutForDenseSamples = 12;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
 // A surge's victim needs some 20 spills at each switch that sees much of it. Each sampled region
@@ -49,7 +49,7 @@ constexpr double kMostLeak = 3;
 constexpr double kWorthWithRows = 8;
 constexpr double kWorthToFollower = 0.25;
 
-double SpareShare(uint8_t thrift) { return thrift >= kMostThrift ? 0 : std::exp2(-0.5 * thrift); }
+double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 * cut); }
 
 double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, double spare) {
   const double need = reader.share * static_cast<double>(tap.need.*part);
@@ -93,21 +93,20 @@ uint32_t PooledPins(const SharedTable& shared, double spare, const Network& netw
 }
 
 // Calls `visit` with each tap that has demands on the atom, and the atom's shares of them.
-void ForEachReader(const SharedTable& shared, const Atom& atom, uint8_t thrift,
-                   const Network& network, const auto& visit) {
+void ForEachReader(const SharedTable& shared, const Atom& atom, uint8_t cut, const Network& network,
+                   const auto& visit) {
   for (const Atom::Reader& reader : atom.readers) visit(*shared.taps[reader.tap], reader);
   if (!atom.close_for) return;
-  const bool dense = thrift <= kMostThriftForDenseSamples;
+  const bool dense = cut <= kDeepestCutForDenseSamples;
   visit(ForCloseHost(*shared.taps[*atom.close_for], dense, network), Atom::Reader{});
 }
 
 // The most demanding reader decides everything but pins, of which each has its own.
-Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
-                 const Network& network) {
-  const double spare = SpareShare(thrift);
+Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const Network& network) {
+  const double spare = SpareShare(cut);
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = pipeline::kMaxSampleShift, .thinning = ~0U};
-  ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
+  ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
     region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
     const auto for_surge = [&](int64_t amount) {
       return Quantize(std::min(1.0, kSurgePriority * spare) * atom.net_share *
@@ -144,15 +143,15 @@ int64_t ReserveFor(const Tap& tap, double net_share) {
   return kRegionReserve + part(kSurgeReserve * (IsNetworkWide(tap.source) ? 1 : kScopedReserves));
 }
 
-SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
+SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
                     const Network& network) {
   const bool reduces = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce;
   SpillClaim claim{.all_or_nothing = reduces, .worth = kWorthToFollower};
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
   for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
-  ForEachReader(shared, atom, thrift, network, [&](const Tap& tap, const Atom::Reader& reader) {
-    const double leak = LeakOf(tap, SpareShare(thrift));
+  ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
+    const double leak = LeakOf(tap, SpareShare(cut));
     const auto part = [](int64_t spills, double share) {
       return std::llround(share * static_cast<double>(spills));
     };
@@ -179,13 +178,13 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t thrift,
 }
 
 // Keeps within the rate of mirrors, and within the agent's memory for them.
-void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t thrift, const Network& network,
+void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut, const Network& network,
                     Program& program) {
   const Config& config = network.config;
   std::vector<std::vector<SpillClaim>> claims;
   for (const SharedTable& table : shared) {
     std::vector<SpillClaim>& of_table = claims.emplace_back();
-    for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, thrift, network));
+    for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, cut, network));
   }
   const int64_t memory = config.limits.agent_memory_bytes / pipeline::kSnapshotsHeld -
                          UsableRegisterBits(config.limits) / pipeline::kBanks / 8;
@@ -199,7 +198,7 @@ void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t thrift, cons
   }
 }
 
-Program Build(const std::vector<SharedTable>& shared, uint8_t thrift, const Network& network) {
+Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network& network) {
   Program program;
   for (const SharedTable& from : shared) {
     Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
@@ -208,16 +207,15 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t thrift, const Netw
       for (const Prefix& route : atom.routes) {
         table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});
       }
-      table.regions.push_back(RegionFor(from, atom, thrift, network));
+      table.regions.push_back(RegionFor(from, atom, cut, network));
     }
-    if (!table.regions.empty())
-      table.regions[0].pins += PooledPins(from, SpareShare(thrift), network);
+    if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, SpareShare(cut), network);
   }
   return program;
 }
 
 // Two versions of a query can have the same tap, and then read one view.
-void AddViews(const std::vector<SharedTable>& shared, uint8_t thrift, Program& program) {
+void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& program) {
   absl::flat_hash_map<uint64_t, size_t> by_tap;
   for (uint32_t t = 0; t < shared.size(); ++t) {
     for (uint32_t r = 0; r < shared[t].atoms.size(); ++r) {
@@ -229,7 +227,7 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t thrift, Program& p
         const auto [entry, added] = by_tap.try_emplace(tap.id, program.views.size());
         if (added) program.views.push_back({.id = tap.id, .tap = tap.id, .table = t});
         pipeline::View& view = program.views[entry->second];
-        view.pin_quota = std::max(view.pin_quota, PinQuota(tap, SpareShare(thrift)));
+        view.pin_quota = std::max(view.pin_quota, PinQuota(tap, SpareShare(cut)));
         if (!view.regions.empty() && view.regions.back() == r) continue;
         view.regions.push_back(r);
         view.id = Mix(view.id, content);
@@ -254,21 +252,21 @@ bool PlainlyTooLarge(const Program& program, const SwitchLimits& limits) {
   return bits > UsableRegisterBits(limits);
 }
 
-absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t thrift,
+absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t cut,
                                 const Network& network) {
   const Config& config = network.config;
-  Program program = Build(shared, thrift, network);
-  if (thrift < kMostThrift && PlainlyTooLarge(program, config.limits)) {
+  Program program = Build(shared, cut, network);
+  if (cut < kDeepestCut && PlainlyTooLarge(program, config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
-  SetSpillQuotas(shared, thrift, network, program);
-  AddViews(shared, thrift, program);
+  SetSpillQuotas(shared, cut, network, program);
+  AddViews(shared, cut, program);
   NP_RETURN_IF_ERROR(pipeline::Place(program, config.limits));
   NP_RETURN_IF_ERROR(pipeline::Check(program, config.limits, config.window_length));
   return program;
 }
 
-void Adopt(Program program, uint8_t thrift, Plan& plan) {
+void Adopt(Program program, uint8_t cut, Plan& plan) {
   absl::flat_hash_map<uint64_t, uint64_t> views;
   for (const pipeline::View& view : program.views) views[view.tap] = view.id;
   for (PlannedQuery& query : plan.queries) {
@@ -276,26 +274,26 @@ void Adopt(Program program, uint8_t thrift, Plan& plan) {
   }
   program.secret = plan.program.secret;
   plan.program = std::move(program);
-  plan.thrift = thrift;
+  plan.spare_cut = cut;
 }
 
 }  // namespace
 
 absl::Status LayOut(Plan& plan, const Training& training, const Network& network) {
   const std::vector<SharedTable> shared = Share(plan.queries, training, network);
-  for (uint8_t thrift = plan.thrift;; ++thrift) {
-    absl::StatusOr<Program> program = Attempt(shared, thrift, network);
+  for (uint8_t cut = plan.spare_cut;; ++cut) {
+    absl::StatusOr<Program> program = Attempt(shared, cut, network);
     if (program.ok()) {
-      Adopt(*std::move(program), thrift, plan);
+      Adopt(*std::move(program), cut, plan);
       return absl::OkStatus();
     }
-    if (thrift >= kMostThrift) return program.status();
+    if (cut >= kDeepestCut) return program.status();
   }
 }
 
-absl::Status CheckRoom(const std::vector<PlannedQuery>& queries, uint8_t thrift,
+absl::Status CheckRoom(const std::vector<PlannedQuery>& queries, uint8_t cut,
                        const Training& training, const Network& network) {
-  return Attempt(Share(queries, training, network), thrift, network).status();
+  return Attempt(Share(queries, training, network), cut, network).status();
 }
 
 int64_t UsableRegisterBits(const SwitchLimits& limits) {

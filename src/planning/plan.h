@@ -33,7 +33,7 @@ struct PlannedQuery {
   // For planners only.
   uint64_t meaning = 0;    // A hash of its steps and labels.
   bool expires = false;    // It may draw on the reserve.
-  uint8_t coarseness = 0;  // Above 0 if `coarse`; each step gives it a quarter of the room.
+  uint8_t coarseness = 0;  // Above 0 if `coarse`; see coarse_forms.h.
   std::vector<Tap> taps;
   std::optional<int64_t> live_tuples;  // A window, when it was last revised.
   Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
@@ -44,7 +44,7 @@ struct Plan {
   pipeline::Program program;
   std::vector<PlannedQuery> queries;
   std::vector<uint32_t> drained;  // Switches whose packets results leave out.
-  uint8_t thrift = 0;             // Each step cuts what taps get beyond their needs; see layout.h.
+  uint8_t spare_cut = 0;          // Each step cuts what taps get beyond their needs; see layout.h.
   Members members;
 };
 

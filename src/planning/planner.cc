@@ -8,6 +8,7 @@
 #include "planning/budget.h"
 #include "planning/candidates.h"
 #include "planning/chooser.h"
+#include "planning/coarse_forms.h"
 #include "planning/explain.h"
 #include "planning/layout.h"
 #include "planning/replanner.h"
@@ -40,8 +41,7 @@ Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
   Verdict verdict{best.name, Verdict::Kind::kAdmitted, chosen.version, chosen.first_window};
   if (chosen.coarse) {
     verdict.kind = Verdict::Kind::kCoarse;
-    verdict.why = fmt::format("{}; it runs with less room and {} reserved tuples a window",
-                              choice.why, chosen.reservation);
+    verdict.why = fmt::format("{}; {}", choice.why, WhatItCatches(chosen));
   }
   return verdict;
 }
@@ -90,7 +90,7 @@ class TrainedPlanner : public Planner {
     for (const Candidates& one : candidates) running.push_back(one.front());
     std::vector<Choice> choices(queries.size(), {.candidate = 0});
     if (network_.config.strategy == Strategy::kSonata ||
-        !chooser_.Fits(running, kMostThrift).ok()) {
+        !chooser_.Fits(running, 0, kDeepestCut).ok()) {
       ForEach(queries.size(), [&](size_t i) {
         candidates[i] = AllCandidates(queries[i], candidates[i].front(), training_, network_);
       });
@@ -166,7 +166,7 @@ class TrainedPlanner : public Planner {
     std::vector<PlannedQuery> queries = plan.queries;
     EndBefore(change.name, best.first_window, plan.from, queries);
     const Candidates candidates = AllCandidates(query, best, training_, network_);
-    const Choice choice = chooser_.AddBest(candidates, FairThrift(plan), queries);
+    const Choice choice = chooser_.AddBest(candidates, FairCut(plan), queries);
     if (choice.candidate) plan.queries = std::move(queries);
     return VerdictOn(candidates, choice);
   }

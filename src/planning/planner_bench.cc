@@ -67,8 +67,8 @@ void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
   fmt::print("{} whole, {} coarse, {} refused; {} tuples reserved, {} expected\n",
              verdicts[Verdict::Kind::kAdmitted], verdicts[Verdict::Kind::kCoarse],
              verdicts[Verdict::Kind::kRefused], reserved, expected);
-  fmt::print("thrift {}, {} units, {} bank bytes, {} spills, {} metadata bits, {} plan bytes\n",
-             plan.thrift, units, usage.bank_bytes, usage.spills, usage.metadata_bits,
+  fmt::print("cut {}, {} units, {} bank bytes, {} spills, {} metadata bits, {} plan bytes\n",
+             plan.spare_cut, units, usage.bank_bytes, usage.spills, usage.metadata_bits,
              Compress(wire::Encode(plan)).size());
 }
 

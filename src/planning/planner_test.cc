@@ -79,7 +79,7 @@ class PlannerTest : public testing::Test {
     plan_ = Must(wire::Decode<Plan>(wire::Encode(decision.plan)));
     EXPECT_EQ(pipeline::Check(plan_.program, config_.limits, config_.window_length),
               absl::OkStatus());
-    EXPECT_EQ(CheckBudget(plan_.queries, config_, /*last_resort=*/true), absl::OkStatus());
+    EXPECT_GE(TuplesLeft(plan_.queries, {.expires = true}, config_), 0);
     for (const PlannedQuery& query : plan_.queries) {
       EXPECT_LT(query.owner, config_.stream_nodes);
       for (const dataflow::Leaf& leaf : query.split.leaves) {
@@ -142,13 +142,13 @@ TEST_F(PlannerTest, ASurgeOnManyQueriesTakesOthersRoomOnlyOnceItHasLasted) {
   for (int i = 0; i < 20; ++i)
     queries.push_back(Syns(fmt::format("q{}", i), fmt::format("{}.0.0.0/8", 10 + i), 20));
   Start(queries);
-  const uint8_t allowed = std::max<uint8_t>(plan_.thrift, 3);
+  const uint8_t allowed = std::max<uint8_t>(plan_.spare_cut, 3);
   for (Window window = 10; window < 50; ++window) {
     for (int i = 0; i < 9; ++i) Flood(queries[i].name, window);
     plan_ = planner_->Replan(plan_).value_or(plan_);
-    ASSERT_TRUE(window > 25 || plan_.thrift <= allowed) << window;
+    ASSERT_TRUE(window > 25 || plan_.spare_cut <= allowed) << window;
   }
-  EXPECT_GT(plan_.thrift, allowed);
+  EXPECT_GT(plan_.spare_cut, allowed);
 }
 
 TEST_F(PlannerTest, AViewThatIsCutAnewKeepsItsTapButNotItsId) {
@@ -227,7 +227,7 @@ TEST_F(PlannerTest, NewcomersThatFillTheSwitchesLeaveARunningQueryItsSpillsAndSp
                12);
   }
   EXPECT_EQ(last.kind, Kind::kRefused);
-  EXPECT_LT(plan_.thrift, kMostThrift);
+  EXPECT_LT(plan_.spare_cut, kDeepestCut);
   const auto view =
       std::ranges::find(plan_.program.views, Find("q").taps[0].id, &pipeline::View::tap);
   EXPECT_GT(plan_.program.tables[view->table].spill_pool, 0);

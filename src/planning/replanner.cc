@@ -4,21 +4,19 @@
 
 #include "base/wire.h"
 #include "planning/budget.h"
-#include "planning/candidates.h"
 #include "planning/chooser.h"
+#include "planning/coarse_forms.h"
 #include "planning/layout.h"
 
 namespace needlepoint::planning {
 namespace {
 
-// Needs and reservations grow only to these shares of the registers and of the stream budget, so
-// that a surge neither shuts out new queries nor takes all that is spare.
+// Needs grow only to this share of the registers, so that a surge neither shuts out new queries nor
+// takes all that is spare.
 constexpr int64_t kRegisterGrowthPercent = 65;
-constexpr int64_t kTupleGrowthPercent = 85;
 constexpr Window kLazyWindows = 10;  // Between plans that only save room or tuples.
-constexpr int kMaxRefinements = 16;  // Coarse queries tried in one call.
-constexpr int kWorthwhileThriftSteps = 2;
-constexpr uint8_t kHarmlessThrift = 3;
+constexpr int kWorthwhileCutSteps = 2;
+constexpr uint8_t kHarmlessCut = 3;
 constexpr int64_t kTemperedGrowth = 2;
 constexpr int64_t kModestAmount = 128;
 
@@ -112,7 +110,7 @@ std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<Hi
   if (revisions.empty() && !new_roster) return std::nullopt;
 
   std::optional<Plan> plan = WithRevisions(current, revisions);
-  if (!plan || plan->thrift <= std::max(current.thrift, kHarmlessThrift)) return plan;
+  if (!plan || plan->spare_cut <= std::max(current.spare_cut, kHarmlessCut)) return plan;
   // The room would come from queries that are doing well, as when a surge hits a hundred others.
   for (auto& [index, revision] : revisions) Temper(current.queries[index], revision.query);
   if (surges) KeepHarmless(current, revisions);
@@ -147,7 +145,7 @@ void Replanner::KeepHarmless(const Plan& plan, std::vector<Revised>& revisions) 
     std::vector<PlannedQuery> queries = plan.queries;
     for (const auto& [index, revision] : std::span(revisions).first(count))
       queries[index] = revision.query;
-    return CheckRoom(queries, std::max(plan.thrift, kHarmlessThrift), training_, network_).ok();
+    return CheckRoom(queries, std::max(plan.spare_cut, kHarmlessCut), training_, network_).ok();
   });
   revisions.resize(harmless);
 }
@@ -159,15 +157,15 @@ std::optional<Plan> Replanner::WithRevisions(const Plan& current,
   if (changed) ApplyReservations(revisions, plan);
   changed |= Refine(plan);
   changed |= Rebalance(plan.queries, network_.config);
-  if (!changed && current.thrift < kWorthwhileThriftSteps) return std::nullopt;
+  if (!changed && current.spare_cut < kWorthwhileCutSteps) return std::nullopt;
 
-  // A new thrift moves every view, which costs a window's standing bounds.
-  plan.thrift = 0;
+  // A new cut moves every view, which costs a window's standing bounds.
+  plan.spare_cut = 0;
   if (!LayOut(plan, training_, network_).ok()) return std::nullopt;
-  if (plan.thrift + kWorthwhileThriftSteps <= current.thrift) return plan;
+  if (plan.spare_cut + kWorthwhileCutSteps <= current.spare_cut) return plan;
   if (!changed) return std::nullopt;
-  if (plan.thrift < current.thrift) {
-    plan.thrift = current.thrift;
+  if (plan.spare_cut < current.spare_cut) {
+    plan.spare_cut = current.spare_cut;
     if (!LayOut(plan, training_, network_).ok()) return std::nullopt;
   }
   return plan;
@@ -210,51 +208,76 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
     return queries;
   };
   std::vector<PlannedQuery> queries = growing(MostThatFit(revisions.size(), [&](size_t count) {
-    return CheckRoom(growing(count), kMostThrift, training_, with_headroom_).ok();
+    return CheckRoom(growing(count), kDeepestCut, training_, with_headroom_).ok();
   }));
-  if (!CheckRoom(queries, kMostThrift, training_, network_).ok()) return false;
+  if (!CheckRoom(queries, kDeepestCut, training_, network_).ok()) return false;
   plan.queries = std::move(queries);
   return true;
 }
 
-void Replanner::ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const {
-  const Capacity capacity = CapacityOf(network_.config);
-  int64_t left = capacity.choice / 100 * kTupleGrowthPercent;
-  for (const PlannedQuery& query : plan.queries) left -= ChargeOf(query);
+// Reservations grow into what is free, in equal shares where that is too little.
+void Replanner::ApplyReservations(std::vector<Revised> revisions, Plan& plan) const {
+  const auto lack = [&](const Revised& one) {
+    const PlannedQuery& query = plan.queries[one.index];
+    return std::min(one.revision.query.reservation, MostTuplesOf(query, network_.config)) -
+           query.reservation;
+  };
+  std::ranges::stable_sort(revisions, {}, lack);
+  int64_t left = TuplesLeft(plan.queries, {}, network_.config);
   auto waiting = std::ssize(revisions);
-  for (const auto& [index, revision] : revisions) {
-    int64_t& reservation = plan.queries[index].reservation;
-    const int64_t wanted = std::min(revision.query.reservation, capacity.node) - reservation;
-    const int64_t more = std::max<int64_t>(0, std::min(wanted, left / waiting--));
-    reservation += more;
+  for (const Revised& one : revisions) {
+    const int64_t more = std::max<int64_t>(0, std::min(lack(one), left / waiting--));
+    plan.queries[one.index].reservation += more;
     left -= more;
   }
 }
 
+// Makes coarse queries whole, the cheapest first, as far as there is room. Those that are left get
+// the finest form that their equal shares of the rest allow.
 bool Replanner::Refine(Plan& plan) const {
-  const Chooser chooser(training_, network_);
-  bool refined = false;
-  int tries = kMaxRefinements;
-  // Reservations grow only so far, so what is free on paper may be in use.
-  const auto affordable = [&] {
-    int64_t expected = 0;
-    for (const PlannedQuery& query : plan.queries) expected += query.expected_tuples;
-    return expected <= CapacityOf(network_.config).choice &&
-           chooser.Fits(plan.queries, FairThrift(plan)).ok();
-  };
-  for (PlannedQuery& query : plan.queries) {
-    if (!query.coarse || tries-- <= 0) continue;
-    const PlannedQuery coarse = query;
+  const Config& config = network_.config;
+  std::vector<std::pair<size_t, Candidates>> coarse;
+  int64_t lacking = 0;  // Reservations grow only so far, so what is free on paper may be in use.
+  for (size_t i = 0; i < plan.queries.size(); ++i) {
+    PlannedQuery query = plan.queries[i];
+    lacking += std::max<int64_t>(0, query.expected_tuples - query.reservation);
+    if (!query.coarse) continue;
     query.coarseness = 0;
     query.live_tuples.reset();
+    query.revised_for = std::max(query.revised_for, plan.from);
     Size(query, network_);
-    for (const PlannedQuery& form : CoarserForms(query, network_)) {
-      query = form.coarseness < coarse.coarseness ? form : coarse;
-      if (query.coarseness == coarse.coarseness || affordable()) break;
-    }
-    refined |= query.coarseness < coarse.coarseness;
+    for (Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, query, network_));
+    coarse.emplace_back(i, CoarserForms(query, network_));
   }
-  return refined;
+  std::ranges::stable_sort(coarse, {},
+                           [&](const auto& one) { return CostOf(one.second[0], network_); });
+
+  std::vector<std::pair<size_t, const PlannedQuery*>> finer;
+  int64_t for_whole = TuplesLeft(plan.queries, {}, config) - lacking;
+  int64_t for_coarse = TuplesLeft(plan.queries, {.coarse = true}, config) - lacking;
+  auto waiting = std::ssize(coarse);
+  for (const auto& [index, forms] : coarse) {
+    const PlannedQuery& now = plan.queries[index];
+    const int64_t share = (for_coarse + now.reservation) / kCoarseNewcomers / waiting--;
+    const auto form = std::ranges::find_if(forms, [&](const PlannedQuery& one) {
+      const int64_t most = one.coarse ? share : for_whole;
+      return one.reservation <= std::min(most, MostTuplesOf(one, config));
+    });
+    if (form == forms.end() || form->coarseness >= now.coarseness) continue;
+    finer.emplace_back(index, &*form);
+    for_coarse -= form->reservation - now.reservation;
+    for_whole = std::min(for_coarse, for_whole - (form->coarse ? 0 : form->reservation));
+  }
+  const auto with = [&](size_t count) {
+    std::vector<PlannedQuery> queries = plan.queries;
+    for (const auto& [index, form] : std::span(finer).first(count)) queries[index] = *form;
+    return queries;
+  };
+  const size_t count = MostThatFit(finer.size(), [&](size_t tried) {
+    return CheckRoom(with(tried), FairCut(plan), training_, network_).ok();
+  });
+  plan.queries = with(count);
+  return count > 0;
 }
 
 }  // namespace needlepoint::planning

@@ -30,7 +30,7 @@ class Replanner {
   std::optional<Plan> WithRevisions(const Plan& current,
                                     const std::vector<Revised>& revisions) const;
   bool ApplyRooms(std::vector<Revised> revisions, Plan& plan) const;
-  void ApplyReservations(const std::vector<Revised>& revisions, Plan& plan) const;
+  void ApplyReservations(std::vector<Revised> revisions, Plan& plan) const;
   bool Refine(Plan& plan) const;
 
   const Training& training_;

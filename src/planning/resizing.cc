@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "planning/close_hosts.h"
+#include "planning/tuple_prices.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -20,7 +21,9 @@ constexpr int kCrowdedWindows = 2;
 constexpr int64_t kCalmWindows = 100;  // Exact for so long, a query gives back what crowding won.
 constexpr double kGrowth = 2;
 constexpr double kShrinkage = 4;
-constexpr double kNoticeableTuples = 1'000;
+constexpr int64_t kNoticeableTuples = 200;
+constexpr int64_t kPriceErrorDivisor = 5;
+constexpr int64_t kWindowsToPrice = 4;  // The first ones are dearer, until hints are learned.
 constexpr double kNoticeableCells = 64;
 constexpr double kMostCrowding = 64;
 constexpr size_t kMaxCrowdedRoutes = 32;
@@ -172,9 +175,21 @@ bool DiffersMuch(const PlannedQuery& before, const PlannedQuery& after) {
     };
     return std::ranges::any_of(kRoomParts, differs);
   };
-  return !std::ranges::equal(before.taps, after.taps, std::not_fn(moved)) ||
-         Differs(static_cast<double>(before.expected_tuples),
-                 static_cast<double>(after.expected_tuples), kNoticeableTuples);
+  return !std::ranges::equal(before.taps, after.taps, std::not_fn(moved));
+}
+
+// The query with its room as it is, if its reservation no longer suits what it takes.
+std::optional<Revision> Reprice(PlannedQuery query, const PlannedQuery& revised,
+                                const Network& network) {
+  const int64_t error = std::abs(revised.reservation - query.reservation);
+  if (error * kPriceErrorDivisor <= query.reservation ||
+      error * kPriceErrorDivisor <= std::llround(network.Switches()) + kNoticeableTuples) {
+    return std::nullopt;
+  }
+  const bool guessed = !query.live_tuples;
+  query.live_tuples = revised.live_tuples;
+  PriceTuples(query, network);
+  return Revision{std::move(query), guessed};
 }
 
 bool GainsRoom(const Tap& before, const Tap& after) {
@@ -188,7 +203,10 @@ bool GainsRoom(const Tap& before, const Tap& after) {
 
 int64_t MedianTuples(const History& history) {
   std::vector<int64_t> tuples;
-  for (const Observation& seen : history.recent) tuples.push_back(seen.usage.tuples);
+  for (const Observation& seen : history.recent) {
+    // A throttled run shows only that it wanted more.
+    tuples.push_back(seen.usage.tuples * (seen.usage.throttled ? 2 : 1));
+  }
   std::ranges::sort(tuples);
   return tuples[(tuples.size() - 1) / 2];
 }
@@ -244,14 +262,17 @@ std::optional<Revision> Revise(const PlannedQuery& query, const History& history
   Size(revised, network);
   for (size_t i = 0; i < query.taps.size(); ++i) {
     Tap& tap = revised.taps[i];
-    if (outgrown || tap.isolated != query.taps[i].isolated) tap.parts = PartsFor(tap, network);
+    if (outgrown || tap.isolated != query.taps[i].isolated)
+      tap.parts = PartsFor(tap, revised, network);
   }
 
   const bool changed = DiffersMuch(query, revised);
   revision.urgent |= outgrown || watches || (IsNew(query, history) && !small);
   const bool helps =
       struggling && !std::ranges::equal(query.taps, revised.taps, std::not_fn(GainsRoom));
-  return changed || outgrown || watches || helps ? std::optional(revision) : std::nullopt;
+  if (changed || outgrown || watches || helps) return revision;
+  if (std::ssize(history.recent) < kWindowsToPrice) return std::nullopt;
+  return Reprice(query, revised, network);
 }
 
 }  // namespace needlepoint::planning

@@ -6,6 +6,7 @@
 
 #include "pipeline/limits.h"
 #include "planning/budget.h"
+#include "planning/coarse_forms.h"
 #include "planning/tuple_prices.h"
 
 namespace needlepoint::planning {
@@ -31,6 +32,7 @@ constexpr int64_t kFewestWantedCells = 64;
 constexpr int64_t kMostNeededFollowerCells = 128;  // Its pins settle the keys that stay in doubt.
 constexpr int64_t kMostSpareCells = 16'384;
 constexpr int64_t kCellsPerPart = 96;
+constexpr int64_t kPartsPerNode = 8;
 constexpr uint32_t kFewestWideParts = 8;
 constexpr uint32_t kMostParts = 64;
 constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills of its own.
@@ -169,7 +171,8 @@ void ChooseSampling(Tap& tap, const PlannedQuery& query, const Network& network)
   tap.thinning = network.config.strategy == Strategy::kSampling ? kBaselineSampling : 1;
   if (tap.source.shape.kind != TableKind::kDistinct || tap.load.small || network.IsBaseline())
     return;
-  if (tap.role == Role::kLeader && !tap.exact_counts && network.config.levers.sampled_distinct) {
+  if (tap.role == Role::kLeader && !tap.exact_counts && !tap.source.shape.anonymous &&
+      network.config.levers.sampled_distinct) {
     tap.sample_shift = SampleShiftFor(tap, query, network);
   }
   if (tap.role == Role::kFollower && network.config.levers.pins) {
@@ -288,22 +291,42 @@ void Isolate(Tap& tap, const Network& network) {
   if (tap.isolated) tap.want.cells = std::max(tap.want.cells, cells);
 }
 
-void Coarsen(Tap& tap, uint8_t coarseness) {
-  const auto cut = [&](int64_t& amount, int64_t floor) {
-    amount = coarseness == kCoarsest
-                 ? std::min(amount, floor)
-                 : std::max(amount >> (2 * coarseness), std::min(amount, floor));
+// A higher bound saves cells by itself. It also lets a query do without some of the rest.
+void CutRoom(Tap& tap, uint8_t coarseness) {
+  const auto cut = [&](int64_t Room::*part, int64_t floor) {
+    int64_t& need = tap.need.*part;
+    need = std::max(need >> (2 * coarseness), std::min(need, floor));
   };
-  cut(tap.need.cells, kFewestCells);
-  cut(tap.need.pins, 0);
-  cut(tap.need.cache_slots, 0);
-  cut(tap.need.spills, 0);
-  cut(tap.need.burst, 0);
+  if (tap.role == Role::kWhole || coarseness == kCoarsest) cut(&Room::cells, kFewestCells);
+  for (const auto part : {&Room::pins, &Room::cache_slots, &Room::spills, &Room::burst})
+    cut(part, 0);
   // It may still use a little of what is spare, but no arrays and lookups that it did not reserve.
-  const auto spare = [&](int64_t Room::*part) {
+  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
     tap.want.*part = std::min(tap.want.*part, 16 * tap.need.*part);
-  };
-  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots}) spare(part);
+}
+
+void SizeRooms(PlannedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
+  for (const bool leading : {true, false}) {
+    for (Tap& tap : query.taps) {
+      if ((&tap == leader) != leading) continue;
+      tap.need = tap.want = {};
+      if (!tap.source.shape.zoom_levels.empty()) {
+        SizeZooms(tap);
+      } else if (tap.role == Role::kWhole || network.IsBaseline()) {
+        SizeWhole(tap);
+      } else if (leading) {
+        SizeLeader(tap, network);
+      } else {
+        SizeFollower(tap, *leader);
+      }
+      ChooseSampling(tap, query, network);
+      SizeSpills(tap, leader, network);
+      ApplyFloors(tap, network);
+      LimitWants(tap, network.config.limits);
+      Isolate(tap, network);
+    }
+  }
 }
 
 }  // namespace
@@ -317,44 +340,38 @@ bool Network::IsSmall(double busiest_packets) const {
 }
 
 void Size(PlannedQuery& query, const Network& network) {
-  const Tap* leader = LeaderOf(query);
-  const bool all_keys = network.IsBaseline();
-  for (const bool leading : {true, false}) {
-    for (Tap& tap : query.taps) {
-      if ((&tap == leader) != leading) continue;
-      tap.need = tap.want = {};
-      if (!tap.source.shape.zoom_levels.empty()) {
-        SizeZooms(tap);
-      } else if (tap.role == Role::kWhole || all_keys) {
-        SizeWhole(tap);
-      } else if (leading) {
-        SizeLeader(tap, network);
-      } else {
-        SizeFollower(tap, *leader);
-      }
-      ChooseSampling(tap, query, network);
-      SizeSpills(tap, leader, network);
-      ApplyFloors(tap, network);
-      LimitWants(tap, network.config.limits);
-
-      Isolate(tap, network);
-    }
+  const bool was_coarse = std::exchange(query.coarse, query.coarseness > 0);
+  if (!query.coarse) {
+    if (was_coarse) SetQuietBound(query, network);
+    SizeRooms(query, network);
+    return PriceTuples(query, network);
   }
-  query.coarse = query.coarseness > 0;
+  // Its taps keep their own roles and loads, for when it can be whole again.
+  std::vector<Tap> own = std::exchange(query.taps, SetQuietBound(query, network));
+  SizeRooms(query, network);
   PriceTuples(query, network);
-  for (Tap& tap : query.taps) {
-    if (query.coarse) Coarsen(tap, query.coarseness);
+  for (size_t i = 0; i < own.size(); ++i) {
+    Tap& sized = query.taps[i];
+    CutRoom(sized, query.coarseness);
+    sized.role = own[i].role;
+    sized.threshold = own[i].threshold;
+    sized.load = own[i].load;
   }
 }
 
-uint32_t PartsFor(const Tap& tap, const Network& network) {
-  // One region pools its cells and spills, wherever the traffic falls.
-  if (tap.load.small || network.IsBaseline() || !ScopedKey(tap.source)) return 1;
-  if (tap.isolated) return IsNetworkWide(tap.source) ? kFewestWideParts : 1;
-  const bool spills = tap.source.shape.kind == TableKind::kDistinct;
-  const auto parts = static_cast<uint32_t>(tap.need.cells / kCellsPerPart / (spills ? 4 : 1));
-  return std::clamp(std::bit_floor(parts), IsNetworkWide(tap.source) ? kFewestWideParts : 1,
-                    spills ? kMostSpillingParts : kMostParts);
+uint32_t PartsFor(const Tap& tap, const PlannedQuery& query, const Network& network) {
+  if (network.IsBaseline() || !ScopedKey(tap.source)) return 1;
+  // Stream nodes divide a query by regions, so a dear one needs many.
+  const int64_t node = std::max<int64_t>(CapacityOf(network.config).node, 1);
+  int64_t parts = tap.role == Role::kFollower ? 0 : kPartsPerNode * query.expected_tuples / node;
+  // Otherwise one region is best: it pools its cells and spills, wherever the traffic falls.
+  if (!tap.load.small) {
+    const bool spills = tap.source.shape.kind == TableKind::kDistinct;
+    const int64_t by_cells = tap.isolated ? 0 : tap.need.cells / kCellsPerPart / (spills ? 4 : 1);
+    parts = std::max({parts, std::min<int64_t>(by_cells, spills ? kMostSpillingParts : kMostParts),
+                      IsNetworkWide(tap.source) ? int64_t{kFewestWideParts} : 1});
+  }
+  return std::bit_floor(static_cast<uint32_t>(std::clamp<int64_t>(parts, 1, kMostParts)));
 }
 
 double VictimsOf(const Tap& tap, const Network& network) {

@@ -6,7 +6,6 @@
 
 namespace needlepoint::planning {
 
-inline constexpr uint8_t kCoarsest = 4;
 inline constexpr double kPinReach = 8;  // Keys within this factor of the threshold are pinned.
 
 // What all of planning is done for.
@@ -28,7 +27,7 @@ struct Network {
 void Size(PlannedQuery& query, const Network& network);
 
 // The regions that a sized tap's scope should be cut into.
-uint32_t PartsFor(const Tap& tap, const Network& network);
+uint32_t PartsFor(const Tap& tap, const PlannedQuery& query, const Network& network);
 
 // Null if there is none.
 const Tap* LeaderOf(const PlannedQuery& query);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "planning/budget.h"
-
 namespace needlepoint::planning {
 namespace {
 
@@ -31,8 +29,8 @@ constexpr double kPassingDistinctShare = 0.15;
 // A glance at a count that follows rules out nearly every key.
 constexpr double kFollowedCountShare = 0.05;
 
-// A run can outlast its reservation, as far as the end of its node's window.
-constexpr double kMostNodeCapacities = 1.5;
+// Over a query's usual cost, which nine windows in ten stay under.
+constexpr double kReservedMargin = 1.125;
 
 // The fewest tuples that deliver what the tap is read for.
 double LeastTuples(const Tap& tap, const PlannedQuery& query, const Network& network) {
@@ -80,13 +78,6 @@ double NoiseTuples(const Tap& leader, const Network& network) {
       entries, share * cutoffs + unbounded * std::lerp(kLightSwitchLoad, 1.0, unbounded) * entries);
 }
 
-// How many nodes can read for the query. Half of its regions may well hold all its doubts.
-double NodesFor(const PlannedQuery& query, const Network& network) {
-  const Tap* leader = LeaderOf(query);
-  const int64_t parts = leader != nullptr ? PartsFor(*leader, network) : 1;
-  return std::max(1.0, static_cast<double>(std::min(parts, network.config.stream_nodes)) / 2);
-}
-
 double ExpectedTuples(const PlannedQuery& query, const Network& network) {
   const Tap* leader = LeaderOf(query);
   const bool bounded = leader != nullptr && !network.IsBaseline();
@@ -95,7 +86,9 @@ double ExpectedTuples(const PlannedQuery& query, const Network& network) {
   for (const Tap& tap : query.taps) {
     const TableKind kind = tap.source.shape.kind;
     const bool glanced = bounded && tap.role == Role::kFollower && kind == TableKind::kReduce;
-    rows += LeastTuples(tap, query, network) * (glanced ? kFollowedCountShare : 1);
+    const double least = LeastTuples(tap, query, network) * (glanced ? kFollowedCountShare : 1);
+    // No bound makes a whole leaf cheaper, so a coarse query reads only a part of one.
+    rows += std::ldexp(least, tap.role == Role::kWhole ? -2 * query.coarseness : 0);
     quiet += kQuietTuplesPerSwitch;
     // Each switch that has a mirrored packet says how many.
     if (kind == TableKind::kMirror) quiet += std::min(1.0, tap.load.packets / network.Switches());
@@ -125,18 +118,11 @@ double Sightings(double packets, const Network& network) {
 }
 
 void PriceTuples(PlannedQuery& query, const Network& network) {
-  double tuples = ExpectedTuples(query, network);
-  if (query.coarse) {
-    tuples = query.coarseness == kCoarsest ? 0 : std::ldexp(tuples, -2 * query.coarseness);
-  } else if (query.live_tuples) {
-    tuples = static_cast<double>(*query.live_tuples);
-  }
   const double least = kFewestTuples + kLeastTuplesPerSwitch * network.Switches();
-  query.reservation = query.expected_tuples = std::llround(least + tuples);
-  const int64_t node = CapacityOf(network.config).node;
-  const double most = kMostNodeCapacities * NodesFor(query, network) * static_cast<double>(node);
-  if (!network.IsBaseline() && tuples <= most)
-    query.reservation = std::min(query.reservation, node);
+  const double tuples =
+      query.live_tuples ? static_cast<double>(*query.live_tuples) : ExpectedTuples(query, network);
+  query.expected_tuples = std::llround(least + tuples);
+  query.reservation = std::llround(least + (query.live_tuples ? kReservedMargin : 1) * tuples);
 }
 
 }  // namespace needlepoint::planning

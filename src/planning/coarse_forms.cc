@@ -1,0 +1,124 @@
+#include "planning/coarse_forms.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "planning/expressions.h"
+#include "planning/tuple_prices.h"
+
+namespace needlepoint::planning {
+namespace {
+
+constexpr double kCoarsestKeyShare = 0.25;  // Of the leaf's volume.
+constexpr double kLeastSaving = 0.25;       // Of tuples or cells, for a step to be worth taking.
+
+// The part of a leaf's volume that lies in the keys near any one bound, taking their sizes to fall
+// off as one over their rank.
+constexpr double kShareNearBound = 0.1;
+
+bool CanLead(const Tap& tap, const PlannedQuery& query) {
+  const auto is_bag = [&](const dataflow::Leaf& leaf) { return leaf.tap == tap.id && leaf.bag; };
+  return !tap.source.shape.keys.empty() && std::ranges::none_of(query.split.leaves, is_bag);
+}
+
+// The leader, or in a query that has none, the tap with most to read. Null if none can lead.
+Tap* ChooseLeader(std::vector<Tap>& taps, const PlannedQuery& query) {
+  Tap* dearest = nullptr;
+  for (Tap& tap : taps) {
+    if (tap.role == Role::kLeader) return &tap;
+    if (!query.coarse || !CanLead(tap, query)) continue;
+    if (dearest == nullptr || tap.load.key_sightings > dearest->load.key_sightings) dearest = &tap;
+  }
+  return dearest;
+}
+
+dataflow::Leaf& LeafOf(const Tap& tap, PlannedQuery& query) {
+  return *std::ranges::min_element(query.split.leaves, {}, [&](const dataflow::Leaf& leaf) {
+    return std::tuple(leaf.tap != tap.id, !leaf.threshold, leaf.bag, leaf.lag);
+  });
+}
+
+void Raise(Tap& tap, int64_t own_bound, uint8_t coarseness, const Network& network) {
+  Load& load = tap.load;
+  const bool led = tap.role == Role::kLeader;
+  const double own = led ? static_cast<double>(std::max(tap.threshold, own_bound))
+                         : load.volume / std::max(load.keys, 1.0);
+  const double least = 4 * std::max(own, 1.0);
+  const double most = std::max(least, kCoarsestKeyShare * load.volume);
+  const double bound =
+      coarseness == kCoarsest ? most : std::min(most, std::ldexp(least, 2 * (coarseness - 1)));
+  tap.role = Role::kLeader;
+  tap.threshold = std::llround(std::min(bound, 0x1p61));
+  const double rows = led ? load.rows * own / bound : kShareNearBound * load.volume / bound;
+  load.heavy_keys = led ? load.heavy_keys * own / bound : std::min(load.keys, kPinReach * rows);
+  load.rows = std::min(rows, load.keys);
+  load.row_sightings =
+      load.rows *
+      Sightings(PacketsAtThreshold(tap) / PacketsPerSighting(tap.source.shape), network);
+}
+
+int64_t NeededCells(const PlannedQuery& query) {
+  int64_t cells = 0;
+  for (const Tap& tap : query.taps) cells += tap.need.cells;
+  return cells;
+}
+
+bool Saves(int64_t before, int64_t after) {
+  return static_cast<double>(after) <= (1 - kLeastSaving) * static_cast<double>(before);
+}
+
+}  // namespace
+
+std::vector<Tap> SetQuietBound(PlannedQuery& query, const Network& network) {
+  std::vector<Tap> taps = query.taps;
+  Tap* leader = ChooseLeader(taps, query);
+  dataflow::Leaf* leaf = leader != nullptr ? &LeafOf(*leader, query) : nullptr;
+  for (dataflow::Leaf& other : query.split.leaves) other.threshold.reset();
+  if (leaf == nullptr) return taps;
+  const auto index = static_cast<uint32_t>(leaf - query.split.leaves.data());
+  std::optional<int64_t> bound = dataflow::QuietBound(query.split, index, leader->measure);
+  if (query.coarse) {
+    for (Tap& tap : taps) {
+      if (&tap != leader && tap.source.shape.keys == leader->source.shape.keys &&
+          CanLead(tap, query)) {
+        tap.role = Role::kFollower;
+      }
+    }
+    Raise(*leader, bound.value_or(0), query.coarseness, network);
+    bound = leader->threshold;
+  }
+  if (bound) leaf->threshold = {leader->measure, *bound};
+  return taps;
+}
+
+std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& network) {
+  std::vector<PlannedQuery> forms = {query};
+  query.live_tuples.reset();
+  while (query.coarseness++ < kCoarsest) {
+    Size(query, network);
+    for (Tap& tap : query.taps) tap.parts = std::min(tap.parts, PartsFor(tap, query, network));
+    const PlannedQuery& finer = forms.back();
+    if (query.coarseness == kCoarsest || Saves(finer.expected_tuples, query.expected_tuples) ||
+        Saves(NeededCells(finer), NeededCells(query))) {
+      forms.push_back(query);
+    }
+  }
+  return forms;
+}
+
+std::string WhatItCatches(const PlannedQuery& query) {
+  for (const dataflow::Leaf& leaf : query.split.leaves) {
+    if (!leaf.threshold) continue;
+    const pipeline::Table& shape = std::ranges::find(query.taps, leaf.tap, &Tap::id)->source.shape;
+    const bool distinct = shape.kind == pipeline::TableKind::kDistinct;
+    return fmt::format(
+        "it still catches the keys whose {} is over {}",
+        distinct ? "distinct count" : NameOf(shape.measures[leaf.threshold->measure]),
+        leaf.threshold->value);
+  }
+  return fmt::format("it still reads {} tuples a window, and bounds the rest", query.reservation);
+}
+
+}  // namespace needlepoint::planning

@@ -34,7 +34,13 @@ RENAMED = {
     "udp.payload": "payload",
 }
 OPTIONS = ["ip.defragment:FALSE", "ipv6.defragment:FALSE", "tcp.desegment_tcp_streams:FALSE"]
-LINK_LAYERS = {"geninfo", "frame", "eth", "raw", "null", "sll", "vlan", "ieee8021ad", "mpls", "llc"}
+LINK_LAYERS = set(
+    """
+    geninfo frame eth raw null sll ppp chdlc fr juniper nflog pflog enc ipnet ppi erf clip ipoib
+    netanalyzer vlan ieee8021ad ieee8021ah ieee8021cb etag vntag cmd avsp hsr cfp isl trill macsec
+    vmlab nsh llc pppoes mpls pwach pwethcw pwethnocw pwethheuristic
+    """.split()
+)
 
 
 def outer_layers(packet: ElementTree.Element) -> Iterator[ElementTree.Element]:
@@ -46,11 +52,11 @@ def outer_layers(packet: ElementTree.Element) -> Iterator[ElementTree.Element]:
             return
         yield layer
         if name in ("ip", "ipv6"):
-            allowed = {"tcp", "udp", "icmp", "icmpv6"}
+            allowed = {"ah", "shim6", "tcp", "udp", "icmp", "icmpv6"}
         elif name == "udp":
             on_dns_port = layer.find("field[@name='udp.port'][@show='53']") is not None
             allowed = {"dns"} if on_dns_port else set()
-        elif name not in LINK_LAYERS:
+        elif name not in LINK_LAYERS | {"ah", "shim6"}:
             return
 
 

@@ -16,7 +16,9 @@ absl::StatusOr<std::vector<std::string>> ListInputFiles(const launch::InputOptio
   for (const std::string& folder : {inputs.traces, inputs.train}) {
     if (folder.empty()) continue;
     NP_ASSIGN_OR_RETURN(const auto captures, ListCaptures(folder));
-    for (const auto& capture : captures) files.push_back(capture.path);
+    for (const Capture& capture : captures) {
+      for (const CapturePiece& piece : capture.pieces) files.push_back(piece.path);
+    }
   }
   return files;
 }

@@ -1,5 +1,7 @@
 #include "launch/layout.h"
 
+#include <boost/locale/encoding_utf.hpp>
+
 #include "base/process.h"
 #include "net/credentials.h"
 #include "net/local_peer.h"
@@ -15,6 +17,19 @@ constexpr size_t kIdBytes = 8;
 
 std::string Absolute(const std::string& path) {
   return path.empty() ? path : fs::absolute(path).lexically_normal().string();
+}
+
+// A cluster file is TOML, which holds no other text.
+absl::Status CheckPathsAreUtf8(const ClusterFile& cluster) {
+  std::vector<std::string> paths = {cluster.inputs.queries, cluster.inputs.train,
+                                    cluster.inputs.scenario};
+  for (const SwitchEntry& node : cluster.switches) paths.push_back(node.capture);
+  for (const std::string& path : paths) {
+    if (boost::locale::conv::utf_to_utf<char>(path) != path) {
+      return BadInput("the name {} is not UTF-8; rename it", path);
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -51,6 +66,7 @@ absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const I
       cluster.switches[i].capture = Absolute(captures[i].path);
     }
   }
+  NP_RETURN_IF_ERROR(CheckPathsAreUtf8(cluster));
   if (standing && inputs.scenario && !options.first_window) cluster.timeline = {};
   if (standing && !options.windows && !cluster.timeline.stretches.empty()) {
     cluster.timeline.stretches.back().last = kNever;

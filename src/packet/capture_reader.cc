@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "packet/bytes.h"
+#include "packet/link_layer.h"
+#include "packet/pseudo_header.h"
 
 namespace needlepoint {
 namespace {
@@ -13,6 +14,7 @@ using boost::endian::endian_reverse;
 
 constexpr uint32_t kPcapMicros = 0xa1b2c3d4;
 constexpr uint32_t kPcapNanos = 0xa1b23c4d;
+constexpr uint32_t kPcapModified = 0xa1b2cd34;  // Has 8 more bytes before each frame.
 constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
 constexpr size_t kPcapHeaderBytes = 24;
 constexpr size_t kPcapRecordBytes = 16;
@@ -23,13 +25,20 @@ enum BlockType : uint32_t {
   kInterfaceBlock = 1,
   kObsoletePacketBlock = 2,
   kSimplePacketBlock = 3,
+  kStatisticsBlock = 5,
   kEnhancedPacketBlock = 6,
   kSectionBlock = 0x0a0d0d0a,
 };
 
-enum InterfaceOption : uint32_t { kEndOfOptions = 0, kTimeResolution = 9, kTimeOffset = 14 };
+constexpr uint64_t kUnknownCount = ~uint64_t{0};
+constexpr uint32_t kEndOfOptions = 0;
+enum InterfaceOption : uint32_t { kTimeResolution = 9, kTimeOffset = 14 };
+enum StatisticsOption : uint32_t { kStartTime = 2, kInterfaceDrops = 5, kSystemDrops = 7 };
+enum PacketOption : uint32_t { kPacketFlags = 2, kDropCount = 4 };
 
-bool IsPcapMagic(uint32_t magic) { return magic == kPcapMicros || magic == kPcapNanos; }
+bool IsPcapMagic(uint32_t magic) {
+  return magic == kPcapMicros || magic == kPcapNanos || magic == kPcapModified;
+}
 
 bool IsCaptureStart(std::string_view bytes) {
   if (bytes.size() < 4) return false;
@@ -58,9 +67,9 @@ absl::int128 ToNanos(uint64_t ticks, const CaptureReader::Interface& interface) 
 
 }  // namespace
 
-absl::StatusOr<CaptureReader> CaptureReader::Open(const std::filesystem::path& path) {
-  NP_ASSIGN_OR_RETURN(InputFile file, InputFile::Open(path));
-  CaptureReader reader(std::move(file));
+absl::StatusOr<CaptureReader> CaptureReader::Open(std::vector<std::filesystem::path> pieces) {
+  NP_ASSIGN_OR_RETURN(InputFile file, InputFile::Open(pieces.front()));
+  CaptureReader reader(std::move(pieces), std::move(file));
   if (!reader.ReadFileHeader()) return reader.status_;
   return reader;
 }
@@ -71,7 +80,9 @@ bool CaptureReader::StartsLikeCapture(const std::filesystem::path& path) {
 }
 
 void CaptureReader::Seek(const Position& position) {
+  if (position.piece != piece_ && !OpenPiece(position.piece)) return;
   file_.Seek(position.offset);
+  record_ = position.record;
   section_ = position.section;
 }
 
@@ -84,6 +95,16 @@ inline uint32_t CaptureReader::Read32(std::string_view bytes, size_t at) const {
   return section_->big_endian ? Load32(bytes, at) : endian_reverse(Load32(bytes, at));
 }
 
+uint64_t CaptureReader::Read64(std::string_view bytes, size_t at) const {
+  const size_t high = section_->big_endian ? 0 : 4;
+  return uint64_t{Read32(bytes, at + high)} << 32 | Read32(bytes, at + 4 - high);
+}
+
+void CaptureReader::Notify(Note note) {
+  note.piece = piece_;
+  if (listener_) listener_(note);
+}
+
 bool CaptureReader::Fail(std::string_view problem) {
   status_.Update(file_.Damaged(problem));
   return false;
@@ -91,25 +112,52 @@ bool CaptureReader::Fail(std::string_view problem) {
 
 inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
   bytes = file_.Peek(count);
-  if (bytes.size() >= count) return true;
-  if (bytes.empty() && file_.failure().empty()) return false;
-  return Fail("the file ends inside a record; `editcap FILE NEW` keeps the whole packets");
+  return bytes.size() >= count || EndPiece(/*inside_record=*/!bytes.empty());
+}
+
+bool CaptureReader::EndPiece(bool inside_record) {
+  if (!file_.failure().empty()) return Fail(file_.failure());
+  if (inside_record || file_.ends_early()) Notify({Note::Kind::kCutShort});
+  return false;
+}
+
+bool CaptureReader::OpenPiece(size_t piece) {
+  absl::StatusOr<InputFile> file = InputFile::Open(pieces_[piece]);
+  status_.Update(file.status());
+  if (!file.ok()) return false;
+  file_ = *std::move(file);
+  piece_ = piece;
+  return true;
+}
+
+bool CaptureReader::PeekInLaterPiece(Record& record) {
+  while (status_.ok() && piece_ + 1 < pieces_.size() && OpenPiece(piece_ + 1)) {
+    Notify({Note::Kind::kNewPiece});
+    // The piece that is being written may not have its header yet.
+    if (file_.Peek(kPcapHeaderBytes).size() < kPcapHeaderBytes) {
+      EndPiece(/*inside_record=*/true);
+    } else if (ReadFileHeader() && PeekInPiece(record)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool CaptureReader::ReadFileHeader() {
-  std::string_view bytes = file_.Peek(4);
+  const std::string_view bytes = file_.Peek(kPcapHeaderBytes);
   if (bytes.empty()) return Fail("the file is empty");
   if (!IsCaptureStart(bytes)) {
     return Fail(
         "not a pcap or pcapng file, plain or gzip; `editcap FILE NEW` converts other formats");
   }
+  if (bytes.size() < kPcapHeaderBytes) return Fail("the file ends inside its header");
   const auto section = std::make_shared<Section>();
   section_ = section;
   section->pcapng = Load32(bytes, 0) == kSectionBlock;
   if (section->pcapng) return true;
 
-  if (!Need(kPcapHeaderBytes, bytes)) return false;
   section->big_endian = IsPcapMagic(Load32(bytes, 0));
+  section->pcap_record_bytes = kPcapRecordBytes + (Read32(bytes, 0) == kPcapModified ? 8 : 0);
   if (Read16(bytes, 4) != 2) return Fail(fmt::format("unknown pcap version {}", Read16(bytes, 4)));
   Interface& interface = section->interfaces.emplace_back();
   interface.link_type = Read32(bytes, 20) & 0xffff;  // The rest describes a trailing checksum.
@@ -119,47 +167,50 @@ bool CaptureReader::ReadFileHeader() {
   return true;
 }
 
-inline bool CaptureReader::SetInterface(uint32_t number, Frame& frame) {
-  if (number >= section_->interfaces.size()) {
-    return Fail(fmt::format("a packet is from interface {}, which is not described", number));
-  }
+// The record has its time and bytes.
+inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   const Interface& interface = section_->interfaces[number];
-  if (!interface.link) {
-    return Fail(fmt::format("link type {} is not Ethernet, raw IP, Linux cooked or loopback",
-                            interface.link_type));
+  record.frame.link = interface.link;
+  record.frame.in_port = number;
+  if (interface.link != Link::kUnknown || TakePseudoHeader(interface.link_type, record))
+      [[likely]] {
+    return true;
   }
-  frame.link = *interface.link;
-  frame.in_port = number;
-  return true;
+  return Fail(fmt::format("link type {} is not supported", interface.link_type));
 }
 
 bool CaptureReader::PeekPcap(Record& record) {
   std::string_view bytes;
-  if (!Need(kPcapRecordBytes, bytes)) return false;
+  const size_t header_bytes = section_->pcap_record_bytes;
+  if (!Need(header_bytes, bytes)) return false;
   const uint32_t captured = Read32(bytes, 8);
   if (captured > kMaxFrameBytes) {
     return Fail(fmt::format("a packet of {} bytes; the limit is {}", captured, kMaxFrameBytes));
   }
-  record_bytes_ = kPcapRecordBytes + captured;
-  if (!Need(record_bytes_, bytes) || !SetInterface(0, record.frame)) return false;
+  record_bytes_ = header_bytes + captured;
+  if (!Need(record_bytes_, bytes)) return false;
   const Nanos tick = section_->interfaces[0].ticks_per_second == kSecond ? 1 : 1'000;
   record.time = Read32(bytes, 0) * kSecond + Read32(bytes, 4) * tick;
-  record.frame.bytes = {bytes.data() + kPcapRecordBytes, captured};
+  record.frame.bytes = {bytes.data() + header_bytes, captured};
   record.frame.wire_length = Read32(bytes, 12);
-  return true;
+  record.direction = Direction::kUnknown;
+  record.follows_drops = false;
+  return SetInterface(0, record);
 }
 
 bool CaptureReader::PeekBlock(Record& record) {
   uint32_t type = 0;
   std::string_view body;
-  for (; NextBlock(type, body); Advance()) {
+  for (; NextBlock(type, body); file_.Consume(record_bytes_)) {
     if (type == kEnhancedPacketBlock || type == kSimplePacketBlock ||
         type == kObsoletePacketBlock) {
       return ReadPacketBlock(type, body, record);
     }
     if (type == kInterfaceBlock && !ReadInterface(body)) return false;
-    if (type == kSectionBlock && (body.size() < 16 || Read16(body, 4) != 1)) {
-      return Fail("unknown pcapng version");
+    if (type == kStatisticsBlock && !ReadStatistics(body)) return false;
+    if (type == kSectionBlock) {
+      if (body.size() < 16 || Read16(body, 4) != 1) return Fail("unknown pcapng version");
+      Notify({Note::Kind::kNewSection});
     }
   }
   return false;
@@ -170,7 +221,7 @@ bool CaptureReader::NextBlock(uint32_t& type, std::string_view& body) {
   if (!Need(kBlockFramingBytes, bytes)) return false;
   type = Read32(bytes, 0);
   if (type == kSectionBlock) {
-    section_ = std::make_shared<Section>(Section{true, Load32(bytes, 8) == kByteOrderMagic, {}});
+    section_ = std::make_shared<Section>(Section{true, Load32(bytes, 8) == kByteOrderMagic});
     if (Read32(bytes, 8) != kByteOrderMagic) return Fail("a section has no byte-order mark");
   }
   record_bytes_ = Read32(bytes, 4);
@@ -186,31 +237,59 @@ bool CaptureReader::NextBlock(uint32_t& type, std::string_view& body) {
   return true;
 }
 
+// Calls visit(code, value) for each.
+template <typename Visit>
+bool CaptureReader::ReadOptions(std::string_view options, Visit visit) {
+  while (options.size() >= 4 && Read16(options, 0) != kEndOfOptions) {
+    const size_t length = Read16(options, 2);
+    if (4 + length > options.size()) return Fail("an option runs past its block");
+    visit(Read16(options, 0), options.substr(4, length));
+    options = After(options, 4 + (length + 3) / 4 * 4);
+  }
+  return status_.ok();
+}
+
 bool CaptureReader::ReadInterface(std::string_view body) {
   if (body.size() < 8) return Fail("an interface's block is too short");
   if (section_->interfaces.size() == kMaxInterfaces) {
     return Fail(fmt::format("more than {} interfaces", kMaxInterfaces));
   }
   Interface interface = {Read16(body, 0), FindLink(Read16(body, 0)), Read32(body, 4)};
-  for (body = After(body, 8); body.size() >= 4 && Read16(body, 0) != kEndOfOptions;) {
-    const uint32_t option = Read16(body, 0);
-    const size_t length = Read16(body, 2);
-    if (4 + length > body.size()) return Fail("an interface's option runs past its block");
-    if (option == kTimeResolution && length == 1) {
-      const std::optional<uint64_t> rate = TicksPerSecond(Load8(body, 4));
-      if (!rate) return Fail("an interface's clock is impossibly fine");
-      interface.ticks_per_second = *rate;
-    } else if (option == kTimeOffset && length == 8) {
-      const size_t high = section_->big_endian ? 4 : 8;
-      interface.offset_seconds =
-          static_cast<int64_t>(uint64_t{Read32(body, high)} << 32 | Read32(body, 12 - high));
+  const bool read = ReadOptions(After(body, 8), [&](uint32_t code, std::string_view value) {
+    if (code == kTimeResolution && value.size() == 1) {
+      const std::optional<uint64_t> rate = TicksPerSecond(Load8(value, 0));
+      if (!rate) Fail("an interface's clock is impossibly fine");
+      interface.ticks_per_second = rate.value_or(1);
+    } else if (code == kTimeOffset && value.size() == 8) {
+      interface.offset_seconds = static_cast<int64_t>(Read64(value, 0));
     }
-    body = After(body, 4 + (length + 3) / 4 * 4);
-  }
+  });
+  if (!read) return false;
   const auto section = std::make_shared<Section>(*section_);
   section->interfaces.push_back(interface);
   section_ = section;
   return true;
+}
+
+bool CaptureReader::ReadStatistics(std::string_view body) {
+  if (body.size() < 12) return Fail("a block of statistics is too short");
+  Note note = {.kind = Note::Kind::kStatistics, .interface = Read32(body, 0)};
+  const auto time_at = [&](std::string_view bytes, size_t at) -> std::optional<Nanos> {
+    const uint64_t ticks = uint64_t{Read32(bytes, at)} << 32 | Read32(bytes, at + 4);
+    if (ticks == 0 || note.interface >= section_->interfaces.size()) return std::nullopt;
+    const absl::int128 time = ToNanos(ticks, section_->interfaces[note.interface]);
+    return time < 0 || time > kLatestTime ? std::nullopt : std::optional(static_cast<Nanos>(time));
+  };
+  note.time = time_at(body, 4);
+  const bool read = ReadOptions(After(body, 12), [&](uint32_t code, std::string_view value) {
+    if (value.size() != 8) return;
+    if (code == kStartTime) note.start = time_at(value, 0);
+    if ((code == kInterfaceDrops || code == kSystemDrops) && Read64(value, 0) != kUnknownCount) {
+      note.drops = note.drops.value_or(0) + Read64(value, 0);
+    }
+  });
+  if (read) Notify(note);
+  return read;
 }
 
 bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record& record) {
@@ -219,7 +298,9 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
   const uint32_t number = type == kEnhancedPacketBlock   ? Read32(body, 0)
                           : type == kObsoletePacketBlock ? Read16(body, 0)
                                                          : 0;
-  if (!SetInterface(number, record.frame)) return false;
+  if (number >= section_->interfaces.size()) {
+    return Fail(fmt::format("a packet is from interface {}, which is not described", number));
+  }
   const Interface& interface = section_->interfaces[number];
   record.frame.wire_length = Read32(body, header_bytes - 4);
 
@@ -238,7 +319,25 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
   if (time < 0 || time > kLatestTime) return Fail("a packet's time is outside 1970 to 2116");
   record.time = static_cast<Nanos>(time);
   record.frame.bytes = {body.data() + header_bytes, captured};
-  return true;
+  record.direction = Direction::kUnknown;
+  record.follows_drops =
+      type == kObsoletePacketBlock && Read16(body, 2) != 0 && Read16(body, 2) != 0xffff;
+  const std::string_view options = After(body, header_bytes + (size_t{captured} + 3) / 4 * 4);
+  if (type != kSimplePacketBlock && !options.empty() && !ReadPacketOptions(options, record)) {
+    return false;
+  }
+  return SetInterface(number, record);
+}
+
+bool CaptureReader::ReadPacketOptions(std::string_view options, Record& record) {
+  return ReadOptions(options, [&](uint32_t code, std::string_view value) {
+    if (code == kPacketFlags && value.size() == 4) {
+      const uint32_t way = Read32(value, 0) & 3;
+      if (way == 1 || way == 2) record.direction = way == 1 ? Direction::kIn : Direction::kOut;
+    } else if (code == kDropCount && value.size() == 8) {
+      record.follows_drops |= Read64(value, 0) != 0 && Read64(value, 0) != kUnknownCount;
+    }
+  });
 }
 
 }  // namespace needlepoint

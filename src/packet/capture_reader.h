@@ -1,13 +1,15 @@
-// Reads the frames of a pcap or pcapng file, compressed or not, in file order.
+// Reads the frames of pcap or pcapng files, compressed or not, in file order.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/status.h"
-#include "packet/frame_parser.h"
+#include "base/time.h"
+#include "packet/frame.h"
 #include "packet/input_file.h"
 
 namespace needlepoint {
@@ -16,17 +18,34 @@ inline constexpr uint32_t kMaxFrameBytes = 1 << 20;
 inline constexpr uint32_t kMaxBlockBytes = 16 << 20;
 inline constexpr size_t kMaxInterfaces = 4'096;
 
-// The format is told from the content. Errors name the file and the offset.
+enum class Direction : uint8_t { kUnknown, kIn, kOut };
+
+// A capture is one file, or several pieces that are read in turn. The format is told from the
+// content. Errors name the file and the offset.
 class CaptureReader {
  public:
   struct Record {
     Nanos time = 0;
     Frame frame;  // Valid until the reader is next used.
+    Direction direction = Direction::kUnknown;
+    bool follows_drops = false;  // Since its interface's last record.
+  };
+
+  // What a capture says about itself between two records.
+  struct Note {
+    enum class Kind : uint8_t { kNewPiece, kNewSection, kStatistics, kCutShort };
+    Kind kind = Kind::kNewPiece;
+    size_t piece = 0;
+    // Of kStatistics.
+    uint32_t interface = 0;
+    std::optional<uint64_t> drops;  // Since the capture began.
+    std::optional<Nanos> start;
+    std::optional<Nanos> time;
   };
 
   struct Interface {
     uint32_t link_type = 0;
-    std::optional<Link> link;
+    Link link = Link::kUnknown;
     uint32_t snap_length = 0;
     uint64_t ticks_per_second = 1'000'000;
     int64_t offset_seconds = 0;
@@ -36,45 +55,71 @@ class CaptureReader {
   struct Section {
     bool pcapng = false;
     bool big_endian = false;
+    size_t pcap_record_bytes = 0;  // Of the header before each frame.
     std::vector<Interface> interfaces;
   };
 
   struct Position {
+    uint64_t record = 0;  // How many come before it.
+    size_t piece = 0;
     uint64_t offset = 0;
     std::shared_ptr<const Section> section;
   };
 
-  static absl::StatusOr<CaptureReader> Open(const std::filesystem::path& path);
+  static absl::StatusOr<CaptureReader> Open(std::vector<std::filesystem::path> pieces);
   static bool StartsLikeCapture(const std::filesystem::path& path);
 
   // Shows the next record, and stays before it. False at the end, and after an error.
-  bool Peek(Record& record) { return section_->pcapng ? PeekBlock(record) : PeekPcap(record); }
+  bool Peek(Record& record) { return PeekInPiece(record) || PeekInLaterPiece(record); }
   // Moves past the record that Peek showed.
-  void Advance() { file_.Consume(record_bytes_); }
+  void Advance() {
+    file_.Consume(record_bytes_);
+    ++record_;
+  }
   const absl::Status& status() const { return status_; }
 
-  uint64_t offset() const { return file_.offset(); }
-  Position Tell() const { return {offset(), section_}; }
-  // Takes a position from any reader of the same file.
+  // From now on, Peek tells `listener` of the notes that it passes.
+  void Listen(std::function<void(const Note&)> listener) { listener_ = std::move(listener); }
+
+  uint64_t record() const { return record_; }
+  Position Tell() const { return {record_, piece_, file_.offset(), section_}; }
+  // Takes a position from any reader of the same pieces. A failure shows in the next Peek.
   void Seek(const Position& position);
 
  private:
-  explicit CaptureReader(InputFile file) : file_(std::move(file)) {}
+  CaptureReader(std::vector<std::filesystem::path> pieces, InputFile file)
+      : pieces_(std::move(pieces)), file_(std::move(file)) {}
 
   uint32_t Read16(std::string_view bytes, size_t at) const;
   uint32_t Read32(std::string_view bytes, size_t at) const;
+  uint64_t Read64(std::string_view bytes, size_t at) const;
+  void Notify(Note note);
 
   // These return false at the end or after Fail.
   bool Fail(std::string_view problem);
   bool Need(size_t count, std::string_view& bytes);
+  bool EndPiece(bool inside_record);
+  bool OpenPiece(size_t piece);
   bool ReadFileHeader();
+  bool PeekInPiece(Record& record) {
+    return section_->pcapng ? PeekBlock(record) : PeekPcap(record);
+  }
+  bool PeekInLaterPiece(Record& record);
   bool PeekPcap(Record& record);
   bool PeekBlock(Record& record);
   bool NextBlock(uint32_t& type, std::string_view& body);
+  template <typename Visit>
+  bool ReadOptions(std::string_view options, Visit visit);
   bool ReadInterface(std::string_view body);
+  bool ReadStatistics(std::string_view body);
   bool ReadPacketBlock(uint32_t type, std::string_view body, Record& record);
-  bool SetInterface(uint32_t number, Frame& frame);
+  bool ReadPacketOptions(std::string_view options, Record& record);
+  bool SetInterface(uint32_t number, Record& record);
 
+  std::vector<std::filesystem::path> pieces_;
+  size_t piece_ = 0;
+  uint64_t record_ = 0;
+  std::function<void(const Note&)> listener_;
   InputFile file_;
   std::shared_ptr<const Section> section_;  // Replaced, never changed: positions share it.
   size_t record_bytes_ = 0;

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <zlib.h>
 
-#include "packet/bytes.h"
 #include "packet/test_files.h"
 
 namespace needlepoint {
@@ -15,24 +14,18 @@ using testing::HasSubstr;
 const std::string kLittlePcap =
     Hex("d4c3b2a1 0200 0400 00000000 00000000 ffff0000 01000000"
         "02000000 05000000 02000000 40000000 6162");
-const std::string kBigSection =
-    Hex("0a0d0d0a 0000001c 1a2b3c4d 0001 0000 ffffffffffffffff 0000001c");
-
-std::string Block(uint32_t type, const std::string& hex) {
-  const std::string body = Hex(hex);
-  std::string length;
-  AppendBig(length, body.size() + 12, 4);
-  std::string block;
-  AppendBig(block, type, 4);
-  return block + length + body + length;
-}
 
 class CaptureReaderTest : public TestWithFolder {
  protected:
   // Each record as "time link port length bytes", then any error.
   std::vector<std::string> Read(const std::string& bytes) {
-    auto reader = CaptureReader::Open(Save("file", bytes));
+    auto reader = CaptureReader::Open({Save("file", bytes)});
     std::vector<std::string> lines;
+    if (reader.ok()) {
+      reader->Listen([&](const CaptureReader::Note& note) {
+        if (note.kind == CaptureReader::Note::Kind::kCutShort) lines.emplace_back("cut short");
+      });
+    }
     for (CaptureReader::Record r; reader.ok() && reader->Peek(r); reader->Advance()) {
       lines.push_back(fmt::format("{} {} {} {} {}", r.time, static_cast<int>(r.frame.link),
                                   r.frame.in_port, r.frame.wire_length, r.frame.bytes));
@@ -73,14 +66,33 @@ TEST_F(CaptureReaderTest, ReadsPcapngWithMixedLinksClocksAndByteOrders) {
       ElementsAre("11250000000 1 1 7 a", "5000 0 0 1 b", "0 3 0 9 c"));
 }
 
+TEST_F(CaptureReaderTest, ReadsTheModifiedFormatAndPseudoHeaders) {
+  EXPECT_THAT(Read(Hex("a1b2cd34 0002 0004 00000000 00000000 0000ffff 00000001"
+                       "00000002 00000000 00000001 00000001 0000000000000000 61")),
+              ElementsAre("2000000000 0 0 1 a"));
+  EXPECT_THAT(Read(kBigSection + Block(1, "00c5 0000 00000000") +
+                   Block(3,
+                         "0000001c 0000000000000000 82 00 001c 0000 0040"
+                         "0000000000000000 0000 6162")),
+              ElementsAre("0 0 0 64 ab"));
+}
+
+TEST_F(CaptureReaderTest, AFileThatEndsInsideAPacketGivesThoseBefore) {
+  const auto whole_and_note = ElementsAre("2000005000 0 0 64 ab", "cut short");
+  EXPECT_THAT(Read(kLittlePcap + "cut"), whole_and_note);
+  EXPECT_THAT(Read(kLittlePcap + kLittlePcap.substr(24, 17)), whole_and_note);
+  EXPECT_THAT(Read(Gzip(kLittlePcap).substr(0, Gzip(kLittlePcap).size() - 4)), whole_and_note);
+}
+
 TEST_F(CaptureReaderTest, DamageNamesTheFileAndThePlace) {
   const std::string start = kBigSection + Block(1, "0001 0000 00000000");
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"", "0: the file is empty"},
       {"plain text", "0: not a pcap"},
-      {kLittlePcap + "cut", "42: the file ends inside a record"},
+      {kLittlePcap.substr(0, 20), "0: the file ends inside its header"},
       {kLittlePcap + Hex("00000000 00000000 ffffff7f 00000000"), "42: a packet of 2147483647"},
-      {Gzip(kLittlePcap).substr(0, Gzip(kLittlePcap).size() - 4), "42 after decompression: unexp"},
+      {Gzip(kLittlePcap).substr(0, Gzip(kLittlePcap).size() - 4) + "size",
+       "0 after decompression: incorrect length"},
       {start + Hex("00000006 0000000c 00000010"), "48: the lengths"},
       {start + Hex("00000006 00000000 00000000"), "48: a block of 0 bytes"},
       {start + Block(6, "00000001 00000000 00000000 00000000 00000000"), "48: a packet is from"},

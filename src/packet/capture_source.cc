@@ -1,7 +1,6 @@
 #include "packet/capture_source.h"
 
-#include <boost/range/adaptor/reversed.hpp>
-
+#include "packet/frame_parser.h"
 #include "packet/memory_source.h"
 #include "packet/timeline.h"
 
@@ -18,7 +17,14 @@ class CaptureSource : public PacketSource {
         reader_(std::move(reader)),
         switch_index_(switch_index),
         site_index_(site_index),
-        max_held_bytes_(max_held_bytes) {}
+        max_held_bytes_(max_held_bytes) {
+    reader_.Listen([this](const CaptureReader::Note& note) {
+      changed_ |= note.kind == CaptureReader::Note::Kind::kNewPiece &&
+                  reader_.record() != index_->first_records[note.piece];
+    });
+  }
+
+  bool Lacks(Window window) const override { return boost::icl::contains(index_->lacking, window); }
 
   bool CanWait() const override { return true; }
 
@@ -46,7 +52,7 @@ class CaptureSource : public PacketSource {
  private:
   void Enter(Window window, const CaptureIndex::Span& span) {
     while (!held_.empty() && held_.begin()->first < window) Forget(held_.begin());
-    if (window >= first_unheld_ || reader_.offset() < span.start.offset) {
+    if (window >= first_unheld_ || reader_.record() < span.start.record) {
       reader_.Seek(span.start);
       first_unheld_ = kNever;
     }
@@ -55,13 +61,14 @@ class CaptureSource : public PacketSource {
   // Stops at a packet of this window that is not before `until`.
   absl::Status ReadFile(const CaptureIndex::Span& span, Nanos until, Nanos end,
                         PacketBatch& batch) {
+    NP_RETURN_IF_ERROR(reader_.status());
     CaptureReader::Record record;
-    for (; !batch.Full() && reader_.offset() <= span.last_offset; reader_.Advance()) {
-      if (!reader_.Peek(record)) {
+    for (; !batch.Full() && reader_.record() <= span.last_record; reader_.Advance()) {
+      if (!reader_.Peek(record) || changed_) {
         NP_RETURN_IF_ERROR(reader_.status());
-        return BadInput("{} changed while it was being replayed", index_->path.string());
+        return BadInput("{} changed while it was being replayed", index_->pieces[0].string());
       }
-      if (record.time < from_) continue;
+      if (record.time < from_ || index_->IsCopy(reader_.record())) continue;
       if (record.time >= end) {
         Hold(record);
       } else if (record.time < until) {
@@ -106,7 +113,8 @@ class CaptureSource : public PacketSource {
   const uint32_t site_index_;
   const size_t max_held_bytes_;
 
-  Nanos from_ = 0;  // Every earlier packet has been yielded or skipped.
+  bool changed_ = false;  // A piece has more or fewer records than the index says.
+  Nanos from_ = 0;        // Every earlier packet has been yielded or skipped.
   std::map<Window, std::vector<MemoryPacket>> held_;
   size_t held_bytes_ = 0;
   Window first_unheld_ = kNever;  // From this window on, packets were passed over.
@@ -114,34 +122,10 @@ class CaptureSource : public PacketSource {
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(const std::filesystem::path& path,
-                                                                 Nanos window_length) {
-  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(path));
-  auto index = std::make_shared<CaptureIndex>(CaptureIndex{path, window_length, {}});
-  CaptureIndex::Span* span = nullptr;
-  Nanos start = 0;  // Of the window of `span`.
-  for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
-    if (span == nullptr || record.time < start || record.time - start >= window_length) {
-      const Window window = WindowOf(record.time, window_length);
-      start = window * window_length;
-      span = &index->windows.try_emplace(window, CaptureIndex::Span{reader.Tell()}).first->second;
-    }
-    span->last_offset = reader.offset();
-  }
-  NP_RETURN_IF_ERROR(reader.status());
-
-  const CaptureReader::Position* later = nullptr;
-  for (auto& [window, earlier] : boost::adaptors::reverse(index->windows)) {
-    if (later != nullptr && later->offset < earlier.start.offset) earlier.start = *later;
-    later = &earlier.start;
-  }
-  return index;
-}
-
 absl::StatusOr<std::unique_ptr<PacketSource>> ReplayCapture(
     std::shared_ptr<const CaptureIndex> index, uint32_t switch_index, uint32_t site_index,
     size_t max_held_bytes) {
-  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index->path));
+  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index->pieces));
   return std::make_unique<CaptureSource>(std::move(index), std::move(reader), switch_index,
                                          site_index, max_held_bytes);
 }

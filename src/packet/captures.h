@@ -1,4 +1,4 @@
-// A network's traffic from capture files, one for each switch.
+// A network's traffic from captures, one for each switch.
 #pragma once
 
 #include <filesystem>
@@ -6,18 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "packet/capture_files.h"
 #include "packet/source.h"
 
 namespace needlepoint {
-
-struct CaptureFile {
-  std::string switch_name;  // The file's, less ".pcap", ".pcapng" and ".gz".
-  std::filesystem::path path;
-};
-
-// One file, or those in a folder that are named or start like a capture, in the order of their
-// switches' names. Hidden files are left out.
-absl::StatusOr<std::vector<CaptureFile>> ListCaptures(const std::filesystem::path& path);
 
 // Must keep the switches in the order given.
 using TopologyMaker = std::function<Topology(const std::vector<std::string>& switch_names)>;
@@ -26,8 +18,8 @@ using TopologyMaker = std::function<Topology(const std::vector<std::string>& swi
 absl::StatusOr<Traffic> OpenCaptures(const std::filesystem::path& path, Nanos window_length,
                                      const TopologyMaker& make_topology);
 
-// One switch's packets, without touching any other file.
-absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& file, Nanos window_length,
+// One switch's packets, from a Capture's `path`.
+absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, Nanos window_length,
                                   uint32_t switch_index, uint32_t site_index);
 
 }  // namespace needlepoint

@@ -7,7 +7,6 @@
 #include <string>
 
 #include "packet/bytes.h"
-#include "packet/protocols.h"
 
 namespace needlepoint {
 namespace {
@@ -90,14 +89,11 @@ std::string Printable(std::string_view name) {
 }  // namespace
 
 void ParseDnsHeader(std::string_view payload, Packet& packet) {
-  if (packet.Bits(Field::kUdpSrcPort) != kDnsPort && packet.Bits(Field::kUdpDstPort) != kDnsPort) {
-    return;
-  }
-  if (payload.size() < 4) return;
+  if (!IsOnDnsPort(packet) || payload.size() < kDnsFlagsEnd) return;
   packet.words[kPresentWord] |= kHasDnsFlags;
   packet.SetBits(Field::kDnsResponse, Load8(payload, 2) >> 7);
   // In an update, the same bytes count prerequisites.
-  if (payload.size() < 8 || (Load8(payload, 2) >> 3 & 0xf) == kUpdateOpcode) return;
+  if (payload.size() < kDnsAnswersEnd || (Load8(payload, 2) >> 3 & 0xf) == kUpdateOpcode) return;
   packet.words[kPresentWord] |= kHasDnsAnswers;
   packet.SetBits(Field::kDnsAnswers, Load16(payload, 6));
 }

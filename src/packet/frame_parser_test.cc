@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "packet/cut_fields.h"
 #include "packet/frame_writer.h"
+#include "packet/link_layer.h"
 #include "packet/make_packet.h"
 #include "packet/test_files.h"
 
@@ -50,17 +52,102 @@ TEST(ParseFrame, ReadsTcpOverIpv4WithoutThePadding) {
   }
 }
 
-TEST(ParseFrame, FindsIpBehindEveryLinkHeader) {
-  const std::vector<std::pair<Link, std::string>> frames = {
-      {Link::kLoopback, "02000000" + kIpv4Syn},
-      {Link::kLoopback, "0000001e" + kIpv6Syn},
-      {Link::kLinuxCooked, "0000 0001 0006 0200000000010000 0800" + kIpv4Syn},
-      {Link::kLinuxCooked2, "86dd 0000 00000001 0001 00 06 0200000000010000" + kIpv6Syn},
-      {Link::kEthernet, kMacs + "8847 00010040 00020140" + kIpv6Syn},
-      {Link::kEthernet, kMacs + "8100 0005 8847 00020140" + kIpv4Syn},
-      {Link::kEthernet, kMacs + "0032 aaaa03 000000 0800" + kIpv4Syn}};
-  for (const auto& [link, hex] : frames)
-    EXPECT_EQ(Parsed(hex, link)["payload"], Value("hi")) << hex;
+// By link type. Each has a SYN with the payload "hi".
+std::vector<std::pair<uint32_t, std::string>> WrappedSyns() {
+  const std::string ethernet = kMacs + "0800" + kIpv4Syn;
+  const std::string label = "00020140";
+  std::vector<std::pair<uint32_t, std::string>> frames = {
+      {0, "02000000" + kIpv4Syn},
+      {108, "0000001e" + kIpv6Syn},
+      {113, "0000 0001 0006 0200000000010000 0800" + kIpv4Syn},
+      {276, "86dd 0000 00000001 0001 00 06 0200000000010000" + kIpv6Syn},
+      {9, "ff03 0021" + kIpv4Syn},
+      {50, "57" + kIpv6Syn},
+      {104, "8f00 8847" + label + kIpv4Syn},
+      {107, "0401 03cc" + kIpv4Syn},
+      {107, "0401 0300 80 000000 86dd" + kIpv6Syn},
+      {100, "aaaa03 000000 0800" + kIpv4Syn},
+      {178, "4d4743 81 0003 030101" + ethernet},
+      {178, "4d4743 02 05000000" + label + kIpv4Syn},
+      {179, "4d4743 00 ff03 0021" + kIpv4Syn},
+      {239, "02000001 0800 0100 08000100 2e00 0900" + kIpv4Syn},
+      {239, "0a000001 0005 000a 00000000 0042 0009" + kIpv6Syn},
+      {192, "0000 0800 01000000" + ethernet},
+      {1, "01000c000000 020000000002 0050 aaaa03 00000c 000a 0000 0000" + ethernet},
+      {1, kMacs + "0800 4500 0036 0000 0000 4033 0000" + kV4Addresses +
+              "0601 0000 00000001 00000001" + kSyn + "6869"}};
+  for (const std::string& rest : {
+           "8847 00010040" + label + kIpv6Syn,
+           "8100 0005 8847" + label + kIpv4Syn,
+           "8847" + label + "00000001" + ethernet,
+           "8847" + label + ethernet,
+           "8847" + label + "44a842000001 020000000002 0800" + kIpv4Syn,
+           "0032 aaaa03 000000 0800" + kIpv4Syn,
+           "88a8 0005 8100 0006 8864 1100 0007 002c 0021" + kIpv4Syn,
+           "8926 00010002 0800" + kIpv4Syn,
+           "893f 000000000000 0800" + kIpv4Syn,
+           "8909 0101 0001 0005 86dd" + kIpv6Syn,
+           "d28b 0001 0010 0000000000000000 0800" + kIpv4Syn,
+           "d28b 0001 0120 000000000000 0800" + kIpv4Syn,
+           "88e7 00000001" + ethernet,
+           "8903 0060" + ethernet,
+           "22f3 003f 0001 0002" + ethernet,
+           "88e5 2000 00000001 0000000000000001 0800" + kIpv4Syn + std::string(32, '0'),
+           "894f 0fc2 0201 00000101" + kIpv4Syn,
+           "0800" + kIpv6Syn,
+       }) {
+    frames.emplace_back(1, kMacs + rest);
+  }
+  return frames;
+}
+
+TEST(ParseFrame, FindsIpBehindEveryLinkHeaderAndWrapper) {
+  for (const auto& [link_type, hex] : WrappedSyns()) {
+    const Parsed frame(hex, FindLink(link_type));
+    EXPECT_EQ(frame["tcp.dstport"], Value(80)) << hex;
+    EXPECT_EQ(frame["payload"], Value("hi")) << hex;
+    EXPECT_EQ(frame.packet.words[kPresentWord] & kCutAnything, 0) << hex;
+  }
+}
+
+TEST(ParseFrame, AFieldIsKnownToBeCutOrHasItsTrueValue) {
+  auto frames = WrappedSyns();
+  frames.emplace_back(101, "60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSyn);
+  frames.emplace_back(101, "4700 001c 0000 0000 40fd 0000" + kV4Addresses + "01 8307 04 0a000001");
+  frames.emplace_back(
+      101,
+      "4500 003f 0000 0000 4011 0000" + kV4Addresses +
+          "0035 9999 002b 0000"
+          "0001 8180 0001 0001 0000 0000 0161 00 0001 0001 c00c 0001 0001 00000001 0004 c0000209");
+  for (const auto& [link_type, hex] : frames) {
+    const Parsed whole(hex, FindLink(link_type));
+    for (size_t snap_length = 0; snap_length < Hex(hex).size(); ++snap_length) {
+      const Parsed cut(hex, FindLink(link_type), snap_length);
+      for (const FieldInfo& field : kFields) {
+        if (field.storage == Storage::kOrigin || field.name == "payload") continue;
+        EXPECT_TRUE(IsCut(*FindField(field.name), cut.packet, cut.payload) ||
+                    cut[field.name] == whole[field.name])
+            << field.name << " of " << snap_length << " bytes of " << hex;
+      }
+    }
+  }
+}
+
+TEST(ParseFrame, OnlyWhatTheWireHadCanBeCut) {
+  const Parsed cut(kIpv6Syn, Link::kRawIp, 50);
+  EXPECT_TRUE(IsCut(Field::kTcpFlagsSyn, cut.packet, {}));
+  for (const Field field : {Field::kNetDst, Field::kTcpDstPort, Field::kUdpDstPort}) {
+    EXPECT_FALSE(IsCut(field, cut.packet, {})) << Info(field).name;
+  }
+  const Parsed runt("4500 0018 0000 0000 4006 0000" + kV4Addresses + "04d2 0050");
+  EXPECT_FALSE(IsCut(Field::kTcpFlagsSyn, runt.packet, {}));
+}
+
+TEST(ParseFrame, AnIpv6LengthLeftToOffloadIsThatOnTheWire) {
+  const Parsed frame("60000000 0000 06 40" + kV6Addresses + kSyn + std::string(140'000, '0'));
+  EXPECT_EQ(frame["ipv6.plen"], Value(0));
+  EXPECT_EQ(frame["net.len"], Value(70'060));
+  EXPECT_EQ(frame["tcp.len"], Value(70'000));
 }
 
 TEST(ParseFrame, GivesTheOuterVlanAlsoWithoutIp) {

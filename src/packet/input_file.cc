@@ -34,8 +34,10 @@ void InputFile::Refill(size_t count) {
 
   int code = Z_OK;
   const std::string_view message = gzerror(file_.get(), &code);
-  if (code != Z_OK)
+  ends_early_ = code == Z_BUF_ERROR;
+  if (code != Z_OK && !ends_early_) {
     failure_ = message.substr(message.rfind(':') + 2);  // zlib starts with the path.
+  }
 }
 
 void InputFile::Seek(uint64_t offset) {

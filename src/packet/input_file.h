@@ -33,8 +33,10 @@ class InputFile {
   uint64_t offset() const { return end_offset_ - unread_.size(); }
   void Seek(uint64_t offset);
 
-  // Why Peek gave too few bytes; empty at the proper end of the file.
+  // Why Peek gave too few bytes; empty at the end of the file.
   const std::string& failure() const { return failure_; }
+  // Whether that end is in the middle of the compressed data.
+  bool ends_early() const { return ends_early_; }
 
   // An error that names the file and offset().
   absl::Status Damaged(std::string_view problem) const;
@@ -49,6 +51,7 @@ class InputFile {
   std::string_view unread_;
   uint64_t end_offset_ = 0;  // Of the byte after `unread_`.
   std::string failure_;
+  bool ends_early_ = false;
 };
 
 }  // namespace needlepoint

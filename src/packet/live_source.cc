@@ -1,68 +1,51 @@
 #include "packet/live_source.h"
 
-#include <linux/ethtool.h>
-#include <linux/sockios.h>
-#include <net/if.h>
-#include <pcap/pcap.h>
-#include <sys/ioctl.h>
+#include <net/if_arp.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 
 #include "packet/frame_parser.h"
+#include "packet/frame_survey.h"
+#include "packet/link_state.h"
+#include "packet/receive_ring.h"
 
 namespace needlepoint {
 namespace {
 
-constexpr int kBufferBytes = 64 << 20;
-// Holds a jumbo frame. The kernel's buffer has room for kBufferBytes / kSnapBytes packets.
-constexpr int kSnapBytes = 9'216;
-constexpr uint32_t kMaxFeatures = 512;  // Linux 6 has 64.
-constexpr std::array kMergingFeatures = {"rx-gro", "rx-gro-hw", "rx-lro"};
-
-using Handle = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
+constexpr Nanos kFirstWarningsAfter = 10 * kSecond;
+constexpr Nanos kWarningPeriod = 600 * kSecond;
 
 absl::Status Failure(const std::string& interface, std::string_view reason) {
   return absl::UnavailableError(fmt::format("cannot capture on {}: {}", interface, reason));
 }
 
-// The names of the interface's features that are on, as the kernel spells them.
-std::vector<std::string> ActiveFeatures(const std::string& interface, int socket) {
-  const auto ask = [&](void* message) {
-    ifreq request = {};
-    interface.copy(request.ifr_name, IFNAMSIZ - 1);
-    request.ifr_data = static_cast<char*>(message);
-    return ioctl(socket, SIOCETHTOOL, &request) == 0;
-  };
-  // Each message ends in an array, which the kernel fills.
-  struct {
-    uint32_t command = ETHTOOL_GFEATURES;
-    uint32_t size = kMaxFeatures / 32;
-    std::array<ethtool_get_features_block, kMaxFeatures / 32> blocks = {};
-  } states;
-  struct {
-    uint32_t command = ETHTOOL_GSTRINGS;
-    uint32_t set = ETH_SS_FEATURES;
-    uint32_t count = 0;
-    std::array<std::array<char, ETH_GSTRING_LEN>, kMaxFeatures> text = {};
-  } names;
-  std::vector<std::string> active;
-  if (!ask(&states) || states.size > states.blocks.size() || !ask(&names)) return active;
-  for (uint32_t i = 0; i < names.count; ++i) {
-    if ((states.blocks[i / 32].active >> i % 32 & 1) == 0) continue;
-    active.emplace_back(names.text[i].data(), strnlen(names.text[i].data(), ETH_GSTRING_LEN));
-  }
-  return active;
+absl::Status Failure(const std::string& interface, const absl::Status& cause) {
+  return Failure(interface, std::string(cause.message()));
 }
 
-// Receive offload joins a flow's packets before a capture sees them, so they would count as one.
-absl::Status CheckNoMerging(const std::string& interface, int socket) {
-  if (interface == "lo") return absl::OkStatus();  // It always claims offload, and never uses it.
-  std::string remedy;
-  for (const std::string& feature : ActiveFeatures(interface, socket)) {
-    if (std::ranges::count(kMergingFeatures, feature) > 0) remedy += ' ' + feature + " off";
+Link LinkOf(uint16_t hardware_type) {
+  switch (hardware_type) {
+    case ARPHRD_ETHER:
+    case ARPHRD_LOOPBACK:
+      return Link::kEthernet;
+    case ARPHRD_NONE:
+    case ARPHRD_RAWIP:
+    case ARPHRD_TUNNEL:
+    case ARPHRD_SIT:
+    case ARPHRD_PPP:
+      return Link::kRawIp;
+    case ARPHRD_CISCO:
+      return Link::kSerial;
+    default:
+      return Link::kUnknown;
   }
+}
+
+// With receive offload on, nearly every window would lack packets.
+absl::Status CheckNoMerging(const std::string& interface, const LinkWatcher& watcher) {
+  std::string remedy;
+  for (const std::string& feature : watcher.MergingFeatures()) remedy += ' ' + feature + " off";
   if (remedy.empty()) return absl::OkStatus();
   return Failure(
       interface,
@@ -72,8 +55,14 @@ absl::Status CheckNoMerging(const std::string& interface, int socket) {
 
 class LiveSource : public PacketSource {
  public:
-  LiveSource(LiveInterface interface, Handle handle, Link link)
-      : interface_(std::move(interface)), handle_(std::move(handle)), link_(link) {}
+  LiveSource(LiveInterface interface, LinkWatcher watcher, LinkState state,
+             std::unique_ptr<ReceiveRing> ring)
+      : interface_(std::move(interface)),
+        watcher_(std::move(watcher)),
+        state_(state),
+        ring_(std::move(ring)) {
+    if (!state_.has_carrier) LogCarrier();
+  }
 
   void SkipTo(Nanos time) override {
     if (time > read_until_) skip_until_ = read_until_ = time;
@@ -83,41 +72,79 @@ class LiveSource : public PacketSource {
     batch.Clear();
     batch.switch_index = interface_.switch_index;
     batch.site_index = interface_.site_index;
-    for (; !batch.Full() && read_until_ < until; header_ = nullptr) {
-      const int outcome = header_ != nullptr ? 1 : pcap_next_ex(handle_.get(), &header_, &data_);
-      if (outcome < 0) return Failure(interface_.name, pcap_geterr(handle_.get()));
-      if (outcome == 0) header_ = nullptr;
-      const Nanos time = outcome == 0 ? until : header_->ts.tv_sec * kSecond + header_->ts.tv_usec;
-      if (time >= until) {
+    for (; !batch.Full() && read_until_ < until; ring_->Advance()) {
+      const ReceiveRing::Received* received = ring_->Peek();
+      if (received == nullptr || received->time >= until) {
         read_until_ = until;
-        break;
+        LogWarnings(until);
+        return CheckLink();
       }
-      if (time < skip_until_) continue;
-      const std::string_view bytes(reinterpret_cast<const char*>(data_), header_->caplen);
-      AddFrame(std::max(time, read_until_), {link_, bytes, header_->len, interface_.in_port},
-               batch);
+      if (received->time >= skip_until_) Add(*received, batch);
     }
     return absl::OkStatus();
   }
 
-  uint64_t Lost() override {
-    pcap_stat now = {};
-    if (pcap_stats(handle_.get(), &now) == 0) {
-      const uint32_t dropped = now.ps_drop + now.ps_ifdrop;  // libpcap's counters wrap around.
-      lost_ += dropped - static_cast<uint32_t>(lost_);
-    }
-    return lost_;
-  }
+  uint64_t Lost() override { return lost_ += ring_->TakeDrops(); }
 
  private:
+  // A merged frame is left out, as its lengths and flags are those of no real packet. The loopback
+  // interface never splits its frames.
+  void Add(const ReceiveRing::Received& received, PacketBatch& batch) {
+    if (received.merged && state_.hardware_type != ARPHRD_LOOPBACK) {
+      ++lost_;
+      ++merged_;
+      return;
+    }
+    Frame frame = received.frame;
+    frame.in_port = interface_.in_port;
+    survey_.Add(frame);
+    AddFrame(std::max(received.time, read_until_), frame, batch);
+  }
+
+  absl::Status CheckLink() {
+    const absl::StatusOr<LinkState> now = watcher_.State();
+    if (!now.ok()) return Failure(interface_.name, now.status());
+    if (now->index != state_.index) return Failure(interface_.name, "it was replaced");
+    const LinkState before = std::exchange(state_, *now);
+    if (ring_->TakeOutage() || !before.has_carrier || !now->has_carrier ||
+        now->carrier_changes != before.carrier_changes || now->missed != before.missed) {
+      ++lost_;
+    }
+    if (now->has_carrier != before.has_carrier) LogCarrier();
+    return absl::OkStatus();
+  }
+
+  void LogCarrier() const {
+    spdlog::warn("{} {}", interface_.name,
+                 state_.has_carrier ? "is up again" : "is down or has no carrier");
+  }
+
+  void LogWarnings(Nanos now) {
+    if (warn_at_ == kNever) warn_at_ = now + kFirstWarningsAfter;
+    if (now < warn_at_) return;
+    std::vector<std::string> warnings = std::exchange(survey_, {}).Warnings();
+    if (merged_ > 0) {
+      warnings.push_back(fmt::format(
+          "{} frames were each merged from several packets, so results are degraded; turn off gro "
+          "and lro here, and on a virtual link tso, gso and tx-udp-segmentation at the sender",
+          std::exchange(merged_, 0)));
+    }
+    for (const std::string& warning : warnings) spdlog::warn("{}: {}", interface_.name, warning);
+    warn_at_ = now + (warnings.empty() ? kFirstWarningsAfter : kWarningPeriod);
+  }
+
   const LiveInterface interface_;
-  const Handle handle_;
-  const Link link_;
-  pcap_pkthdr* header_ = nullptr;  // Of a packet that waits for a later Read.
-  const u_char* data_ = nullptr;
+  const LinkWatcher watcher_;
+  LinkState state_;
+  const std::unique_ptr<ReceiveRing> ring_;
   Nanos skip_until_ = 0;
   Nanos read_until_ = 0;
   uint64_t lost_ = 0;
+
+  // Since the last look for warnings.
+  FrameSurvey survey_;
+  uint64_t merged_ = 0;
+  Nanos warn_at_ = kNever;
 };
 
 }  // namespace
@@ -126,27 +153,18 @@ absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface&
   if (interface.name == "any") {
     return Failure(interface.name, "it is never promiscuous, so it would miss packets: name one");
   }
-  std::array<char, PCAP_ERRBUF_SIZE> error = {};
-  Handle handle(pcap_create(interface.name.c_str(), error.data()), pcap_close);
-  if (handle == nullptr) return Failure(interface.name, error.data());
-  pcap_t* const pcap = handle.get();
-  pcap_set_promisc(pcap, 1);
-  pcap_set_snaplen(pcap, kSnapBytes);
-  pcap_set_buffer_size(pcap, kBufferBytes);
-  pcap_set_immediate_mode(pcap, 1);  // Or a window's last packets would wait in the kernel.
-  if (pcap_set_tstamp_precision(pcap, PCAP_TSTAMP_PRECISION_NANO) != 0) {
-    return Failure(interface.name, "it has no clock in nanoseconds");
+  LinkWatcher watcher(interface.name);
+  const absl::StatusOr<LinkState> state = watcher.State();
+  if (!state.ok()) return Failure(interface.name, state.status());
+  const Link link = LinkOf(state->hardware_type);
+  if (link == Link::kUnknown) return Failure(interface.name, "its link type is not supported");
+  // The loopback interface always claims receive offload, and never uses it.
+  if (state->hardware_type != ARPHRD_LOOPBACK) {
+    NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, watcher));
   }
-  if (const int outcome = pcap_activate(pcap); outcome < 0) {
-    return Failure(interface.name,
-                   fmt::format("{} ({})", pcap_statustostr(outcome), pcap_geterr(pcap)));
-  }
-  NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, pcap_fileno(pcap)));
-  if (pcap_setdirection(pcap, PCAP_D_IN) != 0) return Failure(interface.name, pcap_geterr(pcap));
-  if (pcap_setnonblock(pcap, 1, error.data()) != 0) return Failure(interface.name, error.data());
-  const std::optional<Link> link = FindLink(pcap_datalink(pcap));
-  if (!link) return Failure(interface.name, "its link type is not supported");
-  return std::make_unique<LiveSource>(interface, std::move(handle), *link);
+  absl::StatusOr<std::unique_ptr<ReceiveRing>> ring = ReceiveRing::Open(state->index, link);
+  if (!ring.ok()) return Failure(interface.name, ring.status());
+  return std::make_unique<LiveSource>(interface, std::move(watcher), *state, *std::move(ring));
 }
 
 }  // namespace needlepoint

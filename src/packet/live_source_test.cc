@@ -1,15 +1,18 @@
 #include "packet/live_source.h"
 
 #include <absl/time/clock.h>
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
 #include <net/if.h>
+#include <netinet/udp.h>
 #include <pcap/pcap.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <span>
 #include <thread>
 
 #include "base/file.h"
@@ -21,14 +24,18 @@ namespace {
 
 using testing::ElementsAre;
 
-void Send(const char* interface, const std::string& payload) {
+const Flow kFlow = {Prefix::V4(0xc0000201), Prefix::V4(0xc0000202), 1, 2};
+
+void Inject(const char* interface, const std::string& frame) {
   std::array<char, PCAP_ERRBUF_SIZE> error = {};
   pcap_t* pcap = pcap_open_live(interface, 64, 0, 1, error.data());
   ASSERT_NE(pcap, nullptr) << error.data();
-  const Flow flow = {*ParsePrefix("192.0.2.1"), *ParsePrefix("192.0.2.2"), 1, 2};
-  const std::string frame = WriteFrame(MakeUdp(flow, payload), payload);
   EXPECT_EQ(pcap_inject(pcap, frame.data(), frame.size()), std::ssize(frame));
   pcap_close(pcap);
+}
+
+void Send(const char* interface, const std::string& payload) {
+  Inject(interface, WriteFrame(MakeUdp(kFlow, payload), payload));
 }
 
 // The kernel's own chatter on the link is not UDP.
@@ -52,36 +59,110 @@ void TurnOnReceiveOffload(std::string_view interface) {
   ASSERT_EQ(ioctl(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), SIOCETHTOOL, &request), 0);
 }
 
-void CaptureOnAPairOfItsOwn() {
-  if (geteuid() != 0 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs a network namespace";
-  // NOLINTBEGIN(bugprone-command-processor): the commands are constants.
-  if (std::system("ip link add near type veth peer name far") != 0)
-    GTEST_SKIP() << "needs iproute2";
-  ASSERT_EQ(std::system("ip link set near up && ip link set far up"), 0);
-  // NOLINTEND(bugprone-command-processor)
-  EXPECT_THAT(OpenInterface({"absent"}).status().ToString(), testing::HasSubstr("on absent"));
-
-  const auto source = OpenInterface({.name = "near", .in_port = 7});
-  ASSERT_TRUE(source.ok()) << source.status();
-  Send("far", "skipped");
-  (*source)->SkipTo(absl::GetCurrentTimeNanos());
-  Send("far", "first");
-  Send("near", "outgoing");
-  const Nanos boundary = absl::GetCurrentTimeNanos();
-  Send("far", "second");
-  EXPECT_THAT(UdpPayloads(**source, boundary), ElementsAre("first"));
-  EXPECT_THAT(UdpPayloads(**source, boundary), ElementsAre());
-  EXPECT_THAT(UdpPayloads(**source, absl::GetCurrentTimeNanos()), ElementsAre("second"));
-  EXPECT_EQ((*source)->Lost(), 0);
-
-  TurnOnReceiveOffload("near");
-  EXPECT_THAT(OpenInterface({"near"}).status().ToString(), testing::HasSubstr("gro off"));
-  EXPECT_THAT(OpenInterface({"any"}).status().ToString(), testing::HasSubstr("romiscuous"));
+void Ip(const std::string& arguments) {
+  // NOLINTNEXTLINE(bugprone-command-processor): the commands are constants.
+  ASSERT_EQ(std::system(("ip " + arguments).c_str()), 0) << arguments;
 }
 
-// The namespace belongs to the thread, and goes with it.
+// Gives `test` a source on "near", whose other end is "far". The namespace belongs to the thread,
+// and goes with it.
+void OnAPairOfItsOwn(const std::function<void(PacketSource&)>& test) {
+  std::thread([&] {
+    if (geteuid() != 0 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs a network namespace";
+    // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+    if (std::system("ip link add near type veth peer name far") != 0) {
+      GTEST_SKIP() << "needs iproute2";
+    }
+    Ip("link set near up");
+    Ip("link set far up");
+    const auto source = OpenInterface({.name = "near", .in_port = 7});
+    ASSERT_TRUE(source.ok()) << source.status();
+    test(**source);
+  }).join();
+}
+
+// Reads up to now.
+bool LosesPackets(PacketSource& source) {
+  const uint64_t before = source.Lost();
+  EXPECT_THAT(UdpPayloads(source, absl::GetCurrentTimeNanos()), ElementsAre());
+  return source.Lost() != before;
+}
+
 TEST(LiveSource, YieldsIncomingPacketsOnEachSideOfABoundary) {
-  std::thread(CaptureOnAPairOfItsOwn).join();
+  OnAPairOfItsOwn([](PacketSource& source) {
+    Send("far", "skipped");
+    source.SkipTo(absl::GetCurrentTimeNanos());
+    Send("far", "first");
+    Send("near", "outgoing");
+    const Nanos boundary = absl::GetCurrentTimeNanos();
+    Send("far", "second");
+    EXPECT_THAT(UdpPayloads(source, boundary), ElementsAre("first"));
+    EXPECT_THAT(UdpPayloads(source, boundary), ElementsAre());
+    EXPECT_THAT(UdpPayloads(source, absl::GetCurrentTimeNanos()), ElementsAre("second"));
+    EXPECT_EQ(source.Lost(), 0);
+  });
+}
+
+TEST(LiveSource, RefusesWhatItWouldMiscount) {
+  OnAPairOfItsOwn([](PacketSource&) {
+    EXPECT_THAT(OpenInterface({"absent"}).status().ToString(), testing::HasSubstr("on absent"));
+    TurnOnReceiveOffload("near");
+    EXPECT_THAT(OpenInterface({"near"}).status().ToString(), testing::HasSubstr("gro off"));
+    EXPECT_THAT(OpenInterface({"any"}).status().ToString(), testing::HasSubstr("romiscuous"));
+  });
+}
+
+TEST(LiveSource, KeepsTheVlanTagThatTheKernelTakesOff) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    Packet sent = MakeUdp(kFlow, "tagged");
+    sent.words[kPresentWord] |= kHasVlan;
+    sent.SetBits(Field::kVlanId, 123);
+    sent.SetBits(Field::kFrameLen, sent.Bits(Field::kFrameLen) + 4);
+    sent.SetBits(Field::kInPort, 7);
+    Inject("far", WriteFrame(sent, "tagged"));
+    const auto batch = std::make_unique<PacketBatch>();
+    ASSERT_TRUE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
+    EXPECT_THAT(std::span(batch->packets).first(batch->size), testing::Contains(sent));
+  });
+}
+
+TEST(LiveSource, LosesPacketsWhileTheLinkIsDownHoweverBriefly) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    for (const std::string end : {"far", "near"}) {
+      Ip("link set " + end + " down");
+      EXPECT_TRUE(LosesPackets(source));
+      EXPECT_TRUE(LosesPackets(source));
+      Ip("link set " + end + " up");
+      EXPECT_TRUE(LosesPackets(source));
+      EXPECT_FALSE(LosesPackets(source));
+      Ip("link set " + end + " down");
+      Ip("link set " + end + " up");
+      EXPECT_TRUE(LosesPackets(source));
+      EXPECT_FALSE(LosesPackets(source));
+    }
+    Ip("link delete near");
+    const auto batch = std::make_unique<PacketBatch>();
+    EXPECT_FALSE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
+  });
+}
+
+// Ten datagrams in one frame, which is smaller than the link's largest.
+TEST(LiveSource, AMergedFrameIsALossWhateverItsSize) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    Ip("address add 192.0.2.1/24 dev far");
+    Ip("neighbor add 192.0.2.2 lladdr 02:00:00:00:00:01 dev far");
+    const Descriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
+    const int segment_bytes = 10;
+    ASSERT_EQ(setsockopt(sender.number(), SOL_UDP, UDP_SEGMENT, &segment_bytes, sizeof(int)), 0);
+    const sockaddr_in to = {AF_INET, htons(2), {inet_addr("192.0.2.2")}};
+    const std::string data(100, 'x');
+    ASSERT_EQ(sendto(sender.number(), data.data(), data.size(), 0,
+                     reinterpret_cast<const sockaddr*>(&to), sizeof(to)),
+              100);
+    const size_t seen = UdpPayloads(source, absl::GetCurrentTimeNanos()).size();
+    // An older kernel splits the frame before the link.
+    EXPECT_EQ(seen, source.Lost() > 0 ? 0 : 10);
+  });
 }
 
 }  // namespace

@@ -13,6 +13,16 @@
 
 namespace needlepoint {
 
+// The upper bits of a Packet's kPresentWord say what a snap length has cut off; see cut_fields.h.
+inline constexpr int kCutShift = 16;  // Moves Presence bits there: the packet may have had them.
+enum Cut : uint32_t {
+  kCutIpv4Options = 1U << 29,
+  kCutExtensionHeaders = 1U << 30,
+  kCutDnsMessage = 1U << 31,
+  kCutAnything = ~0U << kCutShift,
+};
+static_assert(kHasDnsAnswers << kCutShift < kCutIpv4Options);
+
 // Every header field of one packet, in one cache line.
 struct alignas(64) Packet {
   std::array<uint32_t, kPacketWords> words;
@@ -78,6 +88,7 @@ struct PacketBatch {
   uint32_t switch_index = 0;
   uint32_t site_index = 0;
   uint32_t size = 0;
+  uint32_t cut = 0;  // The Cut bits of all its packets.
 
   std::string_view Payload(uint32_t i) const {
     return std::string_view(bytes).substr(payloads[i].offset, payloads[i].length);
@@ -86,14 +97,16 @@ struct PacketBatch {
   bool Full() const { return size == kCapacity; }
   void Clear() {
     size = 0;
+    cut = 0;
     bytes.clear();
   }
   // Needs !Full().
   void Add(Nanos time, const Packet& packet, std::string_view payload) {
     packets[size] = packet;
+    cut |= packet.words[kPresentWord] & kCutAnything;
     AddInPlace(time, payload);
   }
-  // For a packet that was built in packets[size].
+  // For a packet that was built in packets[size]. The caller keeps `cut`.
   void AddInPlace(Nanos time, std::string_view payload) {
     times[size] = time;
     payloads[size++] = {static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(payload.size())};

@@ -24,8 +24,11 @@ class PacketSource {
   // some may be held for a later call. Sets the batch's switch and site.
   virtual absl::Status Read(Nanos until, PacketBatch& batch) = 0;
 
-  // Packets that reached the source but can never be read, such as an interface's drops.
+  // Rises whenever packets may have gone that can never be read, as when an interface drops them.
   virtual uint64_t Lost() { return 0; }
+
+  // Whether it is known to lack some of a window's packets, as a capture that recorded drops does.
+  virtual bool Lacks(Window /*window*/) const { return false; }
 
   // Whether its packets are the same however late they are read. An interface's are not.
   virtual bool CanWait() const { return false; }

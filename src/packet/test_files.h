@@ -10,12 +10,26 @@
 #include <string>
 
 #include "base/file.h"
+#include "packet/bytes.h"
 
 namespace needlepoint {
 
 // Spaces are ignored.
 inline std::string Hex(const std::string& digits) {
   return absl::HexStringToBytes(absl::StrReplaceAll(digits, {{" ", ""}}));
+}
+
+// A big-endian pcapng file starts with this, and goes on with blocks.
+inline const std::string kBigSection =
+    Hex("0a0d0d0a 0000001c 1a2b3c4d 0001 0000 ffffffffffffffff 0000001c");
+
+inline std::string Block(uint32_t type, const std::string& hex) {
+  const std::string body = Hex(hex);
+  std::string length;
+  AppendBig(length, body.size() + 12, 4);
+  std::string block;
+  AppendBig(block, type, 4);
+  return block + length + body + length;
 }
 
 class TestWithFolder : public testing::Test {

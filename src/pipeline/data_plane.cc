@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "pipeline/answer.h"
+#include "pipeline/cut_packets.h"
 #include "pipeline/kernel.h"
 #include "pipeline/resources.h"
 #include "pipeline/taps.h"
@@ -16,22 +17,23 @@ constexpr size_t kMostFocusWaiting = 1 << 16;
 
 class SealedWindow final : public Snapshot {
  public:
-  SealedWindow(std::shared_ptr<const ProgramLayout> layout, std::vector<SealedTable> tables)
-      : layout_(std::move(layout)), tables_(std::move(tables)) {}
+  SealedWindow(std::shared_ptr<const ProgramLayout> layout, std::vector<SealedTable> tables,
+               std::vector<bool> partial)
+      : layout_(std::move(layout)), tables_(std::move(tables)), partial_(std::move(partial)) {}
 
   std::optional<Section> Answer(const Ask& ask) override {
     const auto found = layout_->views.find(ask.view);
     if (found == layout_->views.end()) return Section{.state = Section::State::kUnknown};
     const View& view = *found->second;
     Section section = AnswerAsk(ask, view, tables_[view.table], layout_->names);
-    if (partial_ && section.state == Section::State::kComplete) {
+    if (partial_[view.table] && section.state == Section::State::kComplete) {
       section.state = Section::State::kPartial;
     }
     if (section.Tuples() == 0) return std::nullopt;
     return section;
   }
 
-  void MarkPartial() override { partial_ = true; }
+  void MarkPartial() override { partial_.assign(tables_.size(), true); }
 
   int64_t Bytes() const override {
     int64_t bytes = sizeof(*this);
@@ -42,7 +44,7 @@ class SealedWindow final : public Snapshot {
  private:
   std::shared_ptr<const ProgramLayout> layout_;
   std::vector<SealedTable> tables_;
-  bool partial_ = false;
+  std::vector<bool> partial_;  // By table.
 };
 
 class Emulator final : public DataPlane {
@@ -99,6 +101,7 @@ class Emulator final : public DataPlane {
     Worker& worker = workers_[worker_index];
     Classified& classified = worker.classified;
     layout_->classifier.Run(batch, classified);
+    if (batch.cut != 0) worker.cut_packets->Withhold(batch, classified);
     for (uint32_t t = 0; t < worker.kernels.size(); ++t) {
       if (classified.tables[t].Any())
         worker.kernels[t]->Process(batch, classified.tables[t], classified);
@@ -106,18 +109,21 @@ class Emulator final : public DataPlane {
   }
 
   std::unique_ptr<Snapshot> Seal() override {
+    std::vector<bool> partial(states_.size());
     for (Worker& worker : workers_) {
+      worker.cut_packets->TakePartial(partial);
       for (const auto& kernel : worker.kernels) kernel->Flush();
     }
     std::vector<SealedTable> tables;
     tables.reserve(states_.size());
     for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
-    return std::make_unique<SealedWindow>(layout_, std::move(tables));
+    return std::make_unique<SealedWindow>(layout_, std::move(tables), std::move(partial));
   }
 
  private:
   struct Worker {
     Classified classified;
+    std::unique_ptr<CutPackets> cut_packets;
     KernelScratch scratch;
     std::vector<std::unique_ptr<Kernel>> kernels;  // By table.
   };
@@ -141,6 +147,7 @@ class Emulator final : public DataPlane {
     for (const TableLayout& table : layout_->tables)
       states_.emplace_back(table, *memory_, workers_.size());
     for (int w = 0; w < std::ssize(workers_); ++w) {
+      workers_[w].cut_packets = std::make_unique<CutPackets>(*layout_->program, layout_->origin);
       KernelScratch& scratch = workers_[w].scratch;
       scratch.prepared.words.resize(update_words);
       scratch.aside.words.resize(update_words);

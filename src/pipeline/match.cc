@@ -99,8 +99,12 @@ bool TestsPresence(const Test& test) {
   });
 }
 
+bool Passes(const Test& test, const PacketBatch& batch, uint32_t i) {
+  return Holds(test, batch, i) != test.negated;
+}
+
 bool MatchesPacket(const Match& match, const PacketBatch& batch, uint32_t i) {
-  const auto passes = [&](const Test& test) { return Holds(test, batch, i) != test.negated; };
+  const auto passes = [&](const Test& test) { return Passes(test, batch, i); };
   return std::ranges::any_of(match,
                              [&](const Rule& rule) { return std::ranges::all_of(rule, passes); });
 }

@@ -41,11 +41,19 @@ struct Pump::Shared {
             std::ranges::all_of(lanes, &PacketSource::CanWait)};
   }
 
+  std::unique_ptr<pipeline::Snapshot> Seal() {
+    std::unique_ptr<pipeline::Snapshot> sealed = plane->Seal();
+    const auto lacks = [&](const auto& lane) { return lane->Lacks(window); };
+    if (std::ranges::any_of(lanes, lacks)) sealed->MarkPartial();
+    return sealed;
+  }
+
   bool unpaced = false;
   Lanes lanes;
   OpenLanes reopen;
   std::vector<PacketBatch> batches;  // By worker.
   std::unique_ptr<pipeline::DataPlane> plane;
+  Window window = 0;  // The open one.
   uint64_t lost = 0;
   size_t working = 0;
   std::optional<LaneSharer> sharer;  // During a slice, unless the lanes have failed.
@@ -82,6 +90,7 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
         if (!opening) return shared->plane->Prepare();
         if (opening->reopen) shared->Reopen();
         for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
+        shared->window = opening->window;
         shared->plane->Begin(opening->window);
       },
       [installed, done = std::move(done)] { done(*installed); });
@@ -100,7 +109,7 @@ void Pump::Run(Nanos until, std::function<void(Slice)> done) {
 
 void Pump::Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done) {
   auto sealed = std::make_shared<std::unique_ptr<pipeline::Snapshot>>();
-  environment_.Offload([shared = shared_, sealed] { *sealed = shared->plane->Seal(); },
+  environment_.Offload([shared = shared_, sealed] { *sealed = shared->Seal(); },
                        [sealed, done = std::move(done)] { done(std::move(*sealed)); });
 }
 

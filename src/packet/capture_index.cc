@@ -1,0 +1,78 @@
+#include "packet/capture_index.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "packet/copy_finder.h"
+#include "packet/frame_survey.h"
+#include "packet/timeline.h"
+
+namespace needlepoint {
+namespace {
+
+// Names do not give the order: a ring of files wraps around, and some programs number backwards.
+void SortByFirstPacket(std::vector<CapturePiece>& pieces) {
+  if (pieces.size() == 1) return;
+  std::map<std::filesystem::path, std::pair<bool, Nanos>> starts;  // Those with no header go last.
+  for (const CapturePiece& piece : pieces) {
+    absl::StatusOr<CaptureReader> reader = CaptureReader::Open({piece.path});
+    CaptureReader::Record record;
+    starts[piece.path] = {!reader.ok(), reader.ok() && reader->Peek(record) ? record.time : kNever};
+  }
+  std::ranges::stable_sort(pieces, {},
+                           [&](const CapturePiece& piece) { return starts[piece.path]; });
+}
+
+void StartSpansAtEarliestRecords(CaptureIndex& index) {
+  const CaptureReader::Position* later = nullptr;
+  for (auto& [window, earlier] : boost::adaptors::reverse(index.windows)) {
+    if (later != nullptr && later->record < earlier.start.record) earlier.start = *later;
+    later = &earlier.start;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<CapturePiece> pieces,
+                                                                 Nanos window_length) {
+  SortByFirstPacket(pieces);
+  auto index = std::make_shared<CaptureIndex>();
+  for (const CapturePiece& piece : pieces) index->pieces.push_back(piece.path);
+  index->first_records = {0};
+  index->window_length = window_length;
+  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index->pieces));
+  LossFinder losses(std::move(pieces), window_length);
+  reader.Listen([&](const CaptureReader::Note& note) {
+    if (note.kind == CaptureReader::Note::Kind::kNewPiece) {
+      index->first_records.push_back(reader.record());
+    }
+    losses.Add(note);
+  });
+
+  CopyFinder copies;
+  FrameSurvey survey;
+  CaptureIndex::Span* span = nullptr;
+  Window window = 0;  // Of `span`.
+  for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
+    if (const Nanos into = record.time - window * window_length;
+        span == nullptr || into < 0 || into >= window_length) {
+      window = WindowOf(record.time, window_length);
+      span = &index->windows.try_emplace(window, CaptureIndex::Span{reader.Tell()}).first->second;
+    }
+    span->last_record = reader.record();
+    losses.Add(record, window);
+    survey.Add(record.frame);
+    if (copies.IsCopy(record)) {
+      index->copies.resize(reader.record());
+      index->copies.push_back(true);
+    }
+  }
+  NP_RETURN_IF_ERROR(reader.status());
+  StartSpansAtEarliestRecords(*index);
+
+  index->lacking = losses.Finish();
+  index->warnings = survey.Warnings();
+  index->warnings.insert(index->warnings.end(), losses.causes().begin(), losses.causes().end());
+  return index;
+}
+
+}  // namespace needlepoint

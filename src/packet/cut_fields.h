@@ -1,0 +1,15 @@
+// Which fields a capture's snap length has cut off a packet.
+#pragma once
+
+#include "packet/packet.h"
+
+namespace needlepoint {
+
+// Whether the packet on the wire may have had another value for the field than was parsed, or may
+// have had one though none was. A payload is what was captured of it, so it is never too short.
+bool IsCut(Field field, const Packet& packet, std::string_view payload);
+
+// The bits of a packet's kPresentWord without which IsCut is false.
+uint32_t CutBitsOf(Field field);
+
+}  // namespace needlepoint

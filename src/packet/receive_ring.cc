@@ -1,0 +1,112 @@
+#include "packet/receive_ring.h"
+
+#include <arpa/inet.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <cstring>
+
+#include "packet/protocols.h"
+
+namespace needlepoint {
+namespace {
+
+constexpr size_t kRingBytes = 64 << 20;
+constexpr size_t kBlockBytes = 64 << 10;
+constexpr size_t kSlotsPerBlock = 7;
+// Holds a jumbo frame of 9,216 bytes, after the kernel's headers.
+constexpr size_t kSlotBytes = kBlockBytes / kSlotsPerBlock / TPACKET_ALIGNMENT * TPACKET_ALIGNMENT;
+constexpr size_t kSlots = kRingBytes / kBlockBytes * kSlotsPerBlock;
+// A virtio_net_hdr comes just before each frame. Its second byte is the kind of merging.
+constexpr size_t kOffloadHeaderBytes = 10;
+
+template <typename T>
+bool SetOption(const Descriptor& socket, int option, const T& value) {
+  return setsockopt(socket.number(), SOL_PACKET, option, &value, sizeof(value)) == 0;
+}
+
+tpacket2_hdr& SlotAt(char* slots, size_t slot) {
+  return *reinterpret_cast<tpacket2_hdr*>(slots + slot / kSlotsPerBlock * kBlockBytes +
+                                          slot % kSlotsPerBlock * kSlotBytes);
+}
+
+// The kernel has taken the outer tag out of the frame. The offload header makes room for it.
+void RestoreVlanTag(const tpacket2_hdr& slot, char* bytes, Frame& frame) {
+  constexpr size_t kAddressBytes = size_t{2} * ETH_ALEN;
+  if (frame.bytes.size() < kAddressBytes) return;
+  char* const start = bytes - kVlanTagBytes;
+  std::memmove(start, bytes, kAddressBytes);
+  const bool typed = (slot.tp_status & TP_STATUS_VLAN_TPID_VALID) != 0;
+  const uint32_t tag =
+      htonl((typed ? slot.tp_vlan_tpid : uint32_t{kEtherVlan}) << 16 | slot.tp_vlan_tci);
+  std::memcpy(start + kAddressBytes, &tag, sizeof(tag));
+  frame.bytes = {start, frame.bytes.size() + kVlanTagBytes};
+  frame.wire_length += kVlanTagBytes;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(int interface_index, Link link) {
+  Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) return SystemError("a packet socket, which needs CAP_NET_RAW");
+  const tpacket_req ring = {kBlockBytes, kRingBytes / kBlockBytes, kSlotBytes, kSlots};
+  const packet_mreq promiscuous = {interface_index, PACKET_MR_PROMISC};
+  if (!SetOption<int>(socket, PACKET_VERSION, TPACKET_V2) ||
+      !SetOption(socket, PACKET_VNET_HDR, 1) || !SetOption(socket, PACKET_IGNORE_OUTGOING, 1) ||
+      !SetOption(socket, PACKET_RX_RING, ring) ||
+      !SetOption(socket, PACKET_ADD_MEMBERSHIP, promiscuous)) {
+    return SystemError("setting up a packet socket");
+  }
+  const sockaddr_ll address = {AF_PACKET, htons(ETH_P_ALL), interface_index};
+  if (bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return SystemError("binding a packet socket");
+  }
+  void* slots = mmap(nullptr, kRingBytes, PROT_READ | PROT_WRITE, MAP_SHARED, socket.number(), 0);
+  if (slots == MAP_FAILED) return SystemError("mapping a packet ring");
+  return std::unique_ptr<ReceiveRing>(
+      new ReceiveRing(std::move(socket), static_cast<char*>(slots), link));
+}
+
+ReceiveRing::~ReceiveRing() { munmap(slots_, kRingBytes); }
+
+const ReceiveRing::Received* ReceiveRing::Peek() {
+  if (shown_) return &*shown_;
+  tpacket2_hdr& slot = SlotAt(slots_, next_slot_);
+  const uint32_t status = std::atomic_ref(slot.tp_status).load(std::memory_order_acquire);
+  if ((status & TP_STATUS_USER) == 0) return nullptr;
+  char* const bytes = reinterpret_cast<char*>(&slot) + slot.tp_mac;
+  Received& received =
+      shown_.emplace(Received{.time = slot.tp_sec * kSecond + slot.tp_nsec,
+                              .frame = {link_, {bytes, slot.tp_snaplen}, slot.tp_len},
+                              .merged = (bytes - kOffloadHeaderBytes)[1] != 0});
+  if ((status & TP_STATUS_VLAN_VALID) != 0 && link_ == Link::kEthernet) {
+    RestoreVlanTag(slot, bytes, received.frame);
+  }
+  return &received;
+}
+
+void ReceiveRing::Advance() {
+  shown_.reset();
+  std::atomic_ref(SlotAt(slots_, next_slot_).tp_status)
+      .store(TP_STATUS_KERNEL, std::memory_order_release);
+  next_slot_ = (next_slot_ + 1) % kSlots;
+}
+
+uint64_t ReceiveRing::TakeDrops() {
+  tpacket_stats counts = {};
+  socklen_t size = sizeof(counts);
+  const bool known =
+      getsockopt(socket_.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) == 0;
+  return known ? counts.tp_drops : 1;
+}
+
+bool ReceiveRing::TakeOutage() {
+  int error = 0;
+  socklen_t size = sizeof(error);
+  return getsockopt(socket_.number(), SOL_SOCKET, SO_ERROR, &error, &size) != 0 || error != 0;
+}
+
+}  // namespace needlepoint

@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include "packet/frame_parser.h"
+#include "packet/frame_writer.h"
+#include "pipeline/test_programs.h"
+
+namespace needlepoint::pipeline {
+namespace {
+
+Packet Snapped(const Packet& whole, size_t bytes, uint32_t in_port = 0) {
+  Packet cut;
+  ParseFrame({Link::kEthernet, WriteFrame(whole, "").substr(0, bytes), whole.Bits(Field::kFrameLen),
+              in_port},
+             cut);
+  return cut;
+}
+
+Table CountIf(Rule rule) {
+  Table table = CountBy({{Field::kIpDst}});
+  table.match = {std::move(rule)};
+  return table;
+}
+
+// For each table its count, with "+" if that is only a lower bound.
+std::string Counts(DataPlane& plane, size_t tables, Window window,
+                   const std::vector<Packet>& packets) {
+  const auto snapshot = RunWindow(plane, window, packets);
+  std::string counts;
+  for (uint64_t view = 0; view < tables; ++view) {
+    const Section section = snapshot->Answer({.view = view, .summary = true}).value_or(Section());
+    counts +=
+        fmt::format("{}{} ", section.packets, section.state == Section::State::kPartial ? "+" : "");
+  }
+  return counts;
+}
+
+TEST(CutPackets, OnlyTablesThatCouldReadWhatWasCutArePartial) {
+  pipeline::Test not_ack = Equals(Field::kTcpFlagsAck, 1);
+  not_ack.negated = true;
+  const std::vector<Table> tables = {CountIf({Equals(Field::kTcpDstPort, 80)}),
+                                     CountIf({Equals(Field::kTcpFlagsAck, 1)}),
+                                     CountIf({not_ack}),
+                                     CountIf({Equals(Field::kTcpDstPort, 22), not_ack}),
+                                     CountBy({{Field::kUdpDstPort}}),
+                                     CountBy({{Field::kTcpLen}}),
+                                     MirrorOf({Field::kTcpWindow}, {})};
+  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
+  ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
+  constexpr size_t kUpToPorts = 40;
+  EXPECT_EQ(Counts(*plane, tables.size(), 0, {TcpTo(1), Snapped(TcpTo(1), kUpToPorts)}),
+            "2 1+ 0+ 0 0 1+ 1+ ");
+  // Nor does the next window suffer, or a packet from a core port matter.
+  EXPECT_EQ(Counts(*plane, tables.size(), 1, {TcpTo(1), Snapped(TcpTo(1), kUpToPorts, 7)}),
+            "1 1 0 0 0 1 1 ");
+}
+
+}  // namespace
+}  // namespace needlepoint::pipeline

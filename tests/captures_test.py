@@ -1,0 +1,55 @@
+"""Replays of captures that are rotated, cut or wrapped."""
+
+import json
+import struct
+
+from local_cluster import ClusterTestCase, needlepoint
+
+IPV4 = bytes.fromhex("4500 0028 0000 0000 4006 0000 c0000201 c6336407")
+SYN = bytes(12) + b"\x08\0" + IPV4 + bytes.fromhex("04d2 0050 00000000 00000000 5002 2000 00000000")
+QUERIES = """
+query ports { packets | filter tcp.dstport == 80 | reduce n = count() by switch }
+query syns { packets | filter tcp.flags.syn == 1 | reduce n = count() by switch }
+"""
+
+
+def pcap(windows, frame=SYN, snap_length=65535):
+    """One frame in each of the windows."""
+    data = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, snap_length, 1)
+    kept = frame[:snap_length]
+    for window in windows:
+        data += struct.pack("<IIII", 3 * window, 0, len(kept), len(frame)) + kept
+    return data
+
+
+class CapturesTest(ClusterTestCase):
+    def replay(self, files):
+        traces = self.folder / "traces"
+        traces.mkdir()
+        for name, content in files.items():
+            (traces / name).write_bytes(content)
+        return needlepoint("run", "--traces", traces, "--queries", self.write("q.npq", QUERIES))
+
+    def outcomes(self, done, query):
+        """For each window, its status and the count at the switch `edge`."""
+        self.assertEqual(done.returncode, 0, done.stderr)
+        results = (json.loads(line) for line in done.stdout.splitlines())
+        return [
+            (result["status"], sum(row["n"] for row in result["rows"] if row["switch"] == "edge"))
+            for result in results
+            if result["query"] == query
+        ]
+
+    def test_a_rotated_capture_that_ends_inside_a_packet(self):
+        done = self.replay({"edge.pcap": pcap([10, 11]), "edge.pcap1": pcap([11, 12, 12])[:-9]})
+        self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 2), ("degraded", 1)])
+        self.assertIn("edge.pcap1 is cut short", done.stderr)
+
+    def test_a_snap_length_degrades_only_the_queries_that_read_past_it(self):
+        done = self.replay({"edge.pcap": pcap([10]), "edge.pcap1": pcap([11], snap_length=40)})
+        self.assertEqual(self.outcomes(done, "ports"), [("exact", 1), ("exact", 1)])
+        self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("degraded", 0)])
+
+    def test_frames_that_cannot_be_read_are_counted(self):
+        done = self.replay({"edge.pcap": pcap([10, 10], bytes(12) + b"\x12\x34" + bytes(46))})
+        self.assertIn("2 of 2 frames could not be read", done.stderr)

@@ -41,7 +41,6 @@ class Families {
 };
 
 void AddHealth(Families& out, const planner::PlannerNode& node, const ResultBoard& results) {
-  const Config& config = node.context().cluster.config;
   out.Add("planner_leading", "1 on the planner that leads.", node.leadership().Leading());
   out.Add("store_reachable", "1 if this planner reaches a quorum of the store.",
           node.leadership().StoreReachable());
@@ -56,8 +55,6 @@ void AddHealth(Families& out, const planner::PlannerNode& node, const ResultBoar
           results.late);
   out.Add("delay_p99_seconds", "From a window's close to the commit, over the latest results.",
           ToSeconds(results.DelayQuantile(0.99)));
-  out.Add("budget_tuples_per_second", "The stream budget of the whole cluster.", config.budget);
-  out.Add("stream_nodes", "Stream nodes in the cluster.", config.stream_nodes);
   for (const auto& [id, usage] : node.usage().nodes) {
     const Labels labels = {{"node", std::to_string(id)}};
     out.Add("stream_tuples_total", "Tuples that a stream node took in.", usage.tuples_total,
@@ -69,10 +66,17 @@ void AddHealth(Families& out, const planner::PlannerNode& node, const ResultBoar
   }
 }
 
+void AddBudget(Families& out, const Config& config) {
+  out.Add("budget_tuples_per_second", "The stream budget of the whole cluster.", config.budget);
+  out.Add("stream_nodes", "Stream nodes in the cluster.", config.stream_nodes);
+}
+
 void AddSwitches(Families& out, const net::Cluster& cluster, const ResultBoard& results,
                  const planner::Snapshot& snapshot) {
   const std::vector<std::string> missing = results.MissingSwitches();
-  for (const Topology::Switch& entry : cluster.topology.switches) {
+  const planning::Members& members = snapshot.plan->members;
+  for (const uint32_t id : members.SwitchesIn(kNever)) {
+    const Topology::Switch& entry = members.topology.switches[id];
     const Labels labels = {{"switch", query::EscapeText(entry.name)}};
     out.Add("switch_missing", "1 if the latest results lack the switch.",
             std::ranges::binary_search(missing, entry.name), labels);
@@ -153,6 +157,7 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   Families out;
   AddHealth(out, node, results);
   if (snapshot != nullptr) {
+    AddBudget(out, planning::ConfigFor(node.context().cluster.config, snapshot->plan->members));
     AddSwitches(out, node.context().cluster, results, *snapshot);
     AddQueries(out, node, results, *snapshot->plan);
     out.Add("queries_failed", "Stored queries that no longer compile or fit.",

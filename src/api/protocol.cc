@@ -38,6 +38,23 @@ int64_t Whole(const nlohmann::json& number) {
   return number;
 }
 
+planner::NodeChange ReadNode(const nlohmann::json& json, bool remove) {
+  planner::NodeChange node{.remove = remove};
+  for (const auto& [name, value] : json.get_ref<const nlohmann::json::object_t&>()) {
+    if (name == "id") {
+      node.id = value.is_number() ? value.dump() : value.get<std::string>();
+    } else if (name == "address" || name == "site") {
+      value.get_to(name == "site" ? node.site : node.address);
+    } else if (name != "role") {
+      throw std::domain_error(fmt::format("unknown field `{}`", name));
+    }
+  }
+  const std::string role = json.at("role");
+  if (role != "switch" && role != "stream") throw std::domain_error("a role is switch or stream");
+  node.role = role == "switch" ? messages::Role::kSwitch : messages::Role::kStream;
+  return node;
+}
+
 absl::Status ReadField(const std::string& name, const nlohmann::json& value, ChangeRequest& to) {
   if (name == "id") {
     value.get_to(to.id);
@@ -47,6 +64,10 @@ absl::Status ReadField(const std::string& name, const nlohmann::json& value, Cha
     }
   } else if (name == "remove" || name == "drain" || name == "undrain") {
     value.get_to(name == "remove" ? to.remove : name == "drain" ? to.drain : to.undrain);
+  } else if (name == "add_nodes" || name == "remove_nodes") {
+    for (const auto& node : value.get_ref<const nlohmann::json::array_t&>()) {
+      to.nodes.push_back(ReadNode(node, name == "remove_nodes"));
+    }
   } else if (name == "prune") {
     value.get_to(to.prune);
   } else if (name == "windows") {
@@ -56,7 +77,7 @@ absl::Status ReadField(const std::string& name, const nlohmann::json& value, Cha
   } else {
     return BadInput("unknown field `{}`. {}", name,
                     DidYouMean(name, {"id", "sources", "remove", "prune", "windows", "drain",
-                                      "undrain", "window"}));
+                                      "undrain", "window", "add_nodes", "remove_nodes"}));
   }
   return absl::OkStatus();
 }
@@ -74,6 +95,12 @@ std::string FormatChangeRequest(const ChangeRequest& request) {
                {"undrain", request.undrain}};
   for (const auto& [path, text] : request.sources) {
     json["sources"].push_back({{"path", path}, {"text", text}});
+  }
+  for (const planner::NodeChange& node : request.nodes) {
+    json[node.remove ? "remove_nodes" : "add_nodes"].push_back({{"role", RoleName(node.role)},
+                                                                {"id", node.id},
+                                                                {"address", node.address},
+                                                                {"site", node.site}});
   }
   if (request.window) json["window"] = *request.window;
   return Dump(json);
@@ -102,7 +129,8 @@ absl::StatusOr<planner::Request> CompileChangeRequest(const ChangeRequest& chang
                            .prune = change.prune,
                            .drain = change.drain,
                            .undrain = change.undrain,
-                           .window = change.window};
+                           .window = change.window,
+                           .nodes = change.nodes};
   std::vector<query::Query> queries;
   if (!change.sources.empty()) {
     NP_ASSIGN_OR_RETURN(queries, query::Compile(change.sources));

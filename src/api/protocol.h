@@ -23,6 +23,7 @@ struct ChangeRequest {
   std::vector<std::string> drain;
   std::vector<std::string> undrain;
   std::optional<Window> window;
+  std::vector<planner::NodeChange> nodes;
 };
 
 // Bytes that are not UTF-8 become U+FFFD.

@@ -107,17 +107,17 @@ Json Views::Status() const {
         {"delay_seconds_p50", ToSeconds(results_.DelayQuantile(0.5))},
         {"delay_seconds_p99", ToSeconds(results_.DelayQuantile(0.99))}}},
       {"switches",
-       {{"count", node_.context().cluster.topology.switches.size()},
+       {{"count", plan_.members.SwitchesIn(kNever).size()},
         {"missing", results_.MissingSwitches()},
         {"drained", snapshot_.catalog.drained}}},
-      {"budget_tuples_per_second", config().budget},
+      {"budget_tuples_per_second", planning::ConfigFor(config(), plan_.members).budget},
       {"stream_nodes", StreamNodes()}};
 }
 
 Json Views::StreamNodes() const {
   const double seconds = ToSeconds(config().window_length);
   Json list = Json::array();
-  for (uint32_t id = 0; id < config().stream_nodes; ++id) {
+  for (const uint32_t id : plan_.members.StreamsIn(kNever)) {
     int64_t queries = 0;
     double reserved = 0;
     for (const PlannedQuery& query : plan_.queries) {
@@ -144,10 +144,11 @@ Json Views::StreamNodes() const {
 }
 
 Json Views::Switches() const {
-  const Topology& topology = node_.context().cluster.topology;
+  const Topology& topology = plan_.members.topology;
   const std::vector<std::string> missing = results_.MissingSwitches();
   Json switches = Json::array();
-  for (const Topology::Switch& entry : topology.switches) {
+  for (const uint32_t id : plan_.members.SwitchesIn(kNever)) {
+    const Topology::Switch& entry = topology.switches[id];
     switches.push_back(
         {{"name", entry.name},
          {"site", topology.sites[entry.site]},

@@ -17,8 +17,10 @@ namespace fs = std::filesystem;
 
 constexpr int64_t kMaxThreadsPerSwitch = 256;
 constexpr Nanos kMinElectionTimeout = 10 * kMillisecond;
-constexpr Nanos kMaxElectionTimeout = 50 * kSecond;  // etcd's own limit.
-constexpr uint64_t kStoreOwnFiles = 192;             // etcd keeps 150 from its clients.
+constexpr Nanos kMaxElectionTimeout = 50 * kSecond;        // etcd's own limit.
+constexpr int64_t kMinStoreQuotaBytes = 64 << 20;          // A quarter of it is for results.
+constexpr int64_t kMaxStoreQuotaBytes = int64_t{1} << 40;  // etcd maps it all.
+constexpr uint64_t kStoreOwnFiles = 192;                   // etcd keeps 150 from its clients.
 constexpr uint64_t kStoreConnectionsPerNode = 3;
 
 // Values that are text in the file, and something else in a ClusterFile.
@@ -240,6 +242,10 @@ absl::Status ClusterFile::Validate() const {
   if (election_timeout < kMinElectionTimeout || election_timeout > kMaxElectionTimeout) {
     return BadInput("the election timeout must be from {}ms to {}s",
                     kMinElectionTimeout / kMillisecond, kMaxElectionTimeout / kSecond);
+  }
+  if (store_quota_bytes < kMinStoreQuotaBytes || store_quota_bytes > kMaxStoreQuotaBytes) {
+    return BadInput("store_quota_bytes must be from {} (64 MiB) to {} (1 TiB)", kMinStoreQuotaBytes,
+                    kMaxStoreQuotaBytes);
   }
   std::set<std::string> seen;
   for (const net::Address& address : AllAddresses()) {

@@ -47,7 +47,6 @@ std::vector<std::string> Notes(const planning::Decision& decision, planning::Ver
 // Succeeds also if another process has started the cluster meanwhile.
 absl::Status Commit(Participant& self, planning::Decision decision) {
   net::EventLoop& loop = self.loop();
-  decision.plan.members = self.cluster().MakeMembers();
   while (true) {
     StartRecord start = ChooseStart(self.cluster(), net::WallNow());
     start.refusals = Notes(decision, planning::Verdict::Kind::kRefused);
@@ -69,7 +68,8 @@ absl::Status StartCluster(Participant& self, const std::shared_ptr<planning::Pla
                      secret = self.loop().Random()]() -> absl::StatusOr<planning::Decision> {
     NP_ASSIGN_OR_RETURN(const auto scenario, LoadScenario(cluster.inputs));
     NP_ASSIGN_OR_RETURN(const auto queries, LoadQueries(cluster.inputs, scenario.get()));
-    return planner->Start(queries, ChooseStart(cluster, net::WallNow()).first_window, secret);
+    return planner->StartWith(cluster.MakeMembers(), queries,
+                              ChooseStart(cluster, net::WallNow()).first_window, secret);
   };
   NP_ASSIGN_OR_RETURN(planning::Decision decision, Compute<planning::Decision>(self.loop(), plan));
   NP_ASSIGN_OR_RETURN(const auto missing,

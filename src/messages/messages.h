@@ -169,6 +169,14 @@ struct PlanProgram {
   std::string packed;
 };
 
+// To a planner, from a node whose entry in its own cluster file is not in the plans. Repeated.
+struct Enroll {
+  Role role = Role::kSwitch;
+  std::string id;  // A switch's name, or a stream node's number.
+  std::string address;
+  std::string site;  // Empty if the file gives none.
+};
+
 // Answered by a node's process, not by its role, and so also before the role has started.
 struct Probe {};
 struct Vitals {
@@ -184,6 +192,6 @@ struct Vitals {
 
 using Message =
     std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done, Probe, Vitals,
-                 Delegate, Collect, Part, WatchPlans, PlanList, FetchPlan, PlanProgram>;
+                 Delegate, Collect, Part, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll>;
 
 }  // namespace needlepoint::messages

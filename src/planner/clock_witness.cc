@@ -9,7 +9,7 @@ constexpr Nanos kTolerance = 250 * kMillisecond;
 
 }  // namespace
 
-void ClockWitness::Ask(std::function<void(Finding)> done) {
+void ClockWitness::Ask(std::vector<uint32_t> switches, std::function<void(Finding)> done) {
   net::Environment& environment = context_.environment;
   if (context_.cluster.unpaced) return done(Finding::kNoWitness);
   done_ = std::move(done);
@@ -17,10 +17,11 @@ void ClockWitness::Ask(std::function<void(Finding)> done) {
   sent_ = environment.Now();
   agreeing_.clear();
   dissenting_.clear();
-  const size_t switches = context_.cluster.topology.switches.size();
-  asked_ = std::min(switches, kWitnesses);
+  switches_ = std::move(switches);
+  const size_t count = switches_.size();
+  asked_ = std::min(count, kWitnesses);
   for (size_t i = 0; i < asked_; ++i) {
-    const auto index = static_cast<uint32_t>((id_ % switches + i * switches / asked_) % switches);
+    const uint32_t index = switches_[(id_ % count + i * count / asked_) % count];
     environment.Send({messages::Role::kSwitch, index},
                      messages::Pull{.id = id_, .sent = sent_, .expires = kNever});
   }
@@ -40,7 +41,7 @@ void ClockWitness::Receive(uint32_t switch_index, const messages::Report& report
 void ClockWitness::Conclude() {
   // After a pause or a step in mid-question, the answers say nothing about the present.
   const Nanos took = context_.environment.Now() - sent_;
-  if (took < 0 || took > 2 * kLongestWait) return Ask(std::exchange(done_, nullptr));
+  if (took < 0 || took > 2 * kLongestWait) return Ask(switches_, std::exchange(done_, nullptr));
   Finding finding = dissenting_.size() > agreeing_.size() ? Finding::kWrong : Finding::kRight;
   if (agreeing_.empty() && dissenting_.empty()) finding = Finding::kNoWitness;
   std::exchange(done_, nullptr)(finding);

@@ -15,7 +15,7 @@ class ClockWitness {
   explicit ClockWitness(const Context& context) : context_(context) {}
 
   // One call at a time. Takes a round trip, or a little longer if switches are silent.
-  void Ask(std::function<void(Finding)> done);
+  void Ask(std::vector<uint32_t> switches, std::function<void(Finding)> done);
 
   void Receive(uint32_t switch_index, const messages::Report& report);
 
@@ -24,6 +24,7 @@ class ClockWitness {
 
   const Context& context_;
   std::function<void(Finding)> done_;
+  std::vector<uint32_t> switches_;
   uint64_t id_ = 0;
   Nanos sent_ = 0;
   size_t asked_ = 0;

@@ -30,7 +30,9 @@ void PlannerNode::Beat() {
 
 void PlannerNode::Receive(messages::NodeId from, messages::Message message, size_t /*bytes*/) {
   if (const auto* report = std::get_if<messages::UsageReport>(&message)) {
-    if (from.index < context_.cluster.config.stream_nodes) OnUsage(from.index, *report);
+    OnUsage(from.index, *report);
+  } else if (const auto* enroll = std::get_if<messages::Enroll>(&message)) {
+    enrollment_.Receive(*enroll);
   } else if (const auto* reading = std::get_if<messages::Report>(&message)) {
     witness_.Receive(from.index, *reading);
   } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {

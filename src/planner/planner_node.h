@@ -7,6 +7,7 @@
 #include "planner/feed.h"
 #include "planner/janitor.h"
 #include "planner/leadership.h"
+#include "planner/membership.h"
 #include "planner/rebuilder.h"
 #include "planner/replan_trigger.h"
 #include "planner/usage_board.h"
@@ -22,8 +23,8 @@ class PlannerNode : public net::Node {
 
   void Start() override;
 
-  // Takes UsageReport, and in a replay Proceed{W}: W is finished. The answer, Done{W}, comes once
-  // every plan that starts by window W + kReplayLead is published.
+  // Takes UsageReport, Enroll, and in a replay Proceed{W}: W is finished. The answer, Done{W},
+  // comes once every plan that starts by window W + kReplayLead is published.
   void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
 
   // See Scheduler::Submit.
@@ -54,6 +55,7 @@ class PlannerNode : public net::Node {
   Rebuilder rebuilder_{context_};
   ClockWitness witness_{context_};
   Scheduler scheduler_{context_, latest_, calendar_, witness_};
+  Enrollment enrollment_{context_, scheduler_};
   ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
   Feed results_{context_.environment, context_.store, kResultLog};
   Feed events_{context_.environment, context_.store, kEventLog};

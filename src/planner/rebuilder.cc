@@ -41,7 +41,9 @@ Rebuilt PlanAll(planning::Planner& planner, const std::vector<Catalog>& catalogs
     queries.push_back(std::move(compiled->front()));
     queries.back().text = text;
   }
-  planning::Decision decision = planner.Start(queries, 0, secret);
+  const std::optional<planning::Members>& members = catalogs.back().members;
+  planning::Decision decision =
+      members ? planner.StartWith(*members, queries, 0, secret) : planner.Start(queries, 0, secret);
   for (size_t i = 0; i < queries.size(); ++i) {
     const planning::Verdict& verdict = decision.verdicts[i];
     if (verdict.kind != planning::Verdict::Kind::kRefused) continue;
@@ -79,7 +81,8 @@ Plan Select(const Plan& all, const Catalog& catalog) {
     query.expires = listed.last_window != kNever && std::ranges::none_of(catalog.queries, replaces);
   }
   for (const std::string& name : catalog.drained) {
-    if (const auto index = FindSwitch(plan.members.topology, name)) plan.drained.push_back(*index);
+    if (const auto index = planning::FindSwitch(plan.members.topology, name))
+      plan.drained.push_back(*index);
   }
   return plan;
 }

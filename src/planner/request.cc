@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "planner/membership.h"
 #include "planner/packed_record.h"
 #include "store/keys.h"
 
@@ -22,32 +23,38 @@ uint64_t Fingerprint(const Request& request) {
   for (const planning::Change& change : request.changes) {
     hash = wire::Fingerprint(hash, change.name, change.query ? change.query->text : "");
   }
-  return hash;
+  return request.nodes.empty() ? hash : wire::Fingerprint(hash, request.nodes);
 }
 
 }  // namespace
 
-std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name) {
-  const auto found = std::ranges::find(topology.switches, name, &Topology::Switch::name);
-  if (found == topology.switches.end()) return std::nullopt;
-  return found - topology.switches.begin();
-}
-
-absl::Status Validate(const Request& request, const Topology& topology) {
+absl::Status Validate(const Request& request) {
   if (!request.dry_run && (request.id.empty() || request.id.size() > kMaxRequestIdBytes)) {
     return BadInput("a request id has 1 to {} bytes", kMaxRequestIdBytes);
   }
-  if (request.changes.size() > kMaxChangesPerRequest) {
-    return BadInput("{} changes in one request; the limit is {}", request.changes.size(),
-                    kMaxChangesPerRequest);
+  if (request.changes.size() + request.nodes.size() > kMaxChangesPerRequest) {
+    return BadInput("{} changes in one request; the limit is {}",
+                    request.changes.size() + request.nodes.size(), kMaxChangesPerRequest);
   }
   absl::flat_hash_set<std::string> names;
   for (const planning::Change& change : request.changes) {
     if (!names.insert(change.name).second) return BadInput("{} is named twice", change.name);
   }
+  const bool others = !request.changes.empty() || request.prune || request.dry_run ||
+                      !request.drain.empty() || !request.undrain.empty();
+  if (!request.nodes.empty() && others) {
+    return BadInput("a request that changes nodes can change nothing else, and has no dry run");
+  }
+  for (const NodeChange& change : request.nodes) NP_RETURN_IF_ERROR(Validate(change));
+  return absl::OkStatus();
+}
+
+absl::Status ValidateDrains(const Request& request, const planning::Members& members) {
   for (const auto* switches : {&request.drain, &request.undrain}) {
     for (const std::string& name : *switches) {
-      if (!FindSwitch(topology, name)) return BadInput("there is no switch named '{}'", name);
+      const std::optional<uint32_t> id = planning::FindSwitch(members.topology, name);
+      if (id && !members.switches[*id].IsRemoved()) continue;
+      return BadInput("there is no switch named '{}'", name);
     }
   }
   return absl::OkStatus();

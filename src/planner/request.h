@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "messages/messages.h"
 #include "planning/planner.h"
 #include "store/store.h"
 
@@ -26,6 +27,15 @@ namespace needlepoint::planner {
 inline constexpr size_t kMaxChangesPerRequest = 4'000;
 inline constexpr size_t kMaxRequestIdBytes = 64;
 
+struct NodeChange {
+  messages::Role role = messages::Role::kStream;
+  std::string id;  // A switch's name, or a stream node's number, which an addition may leave out.
+  std::string address;  // For an addition, like the next.
+  std::string site;     // Empty: as it was, or else the switch is its own.
+  bool remove = false;
+  bool only_if_new = false;  // A node that was removed or replaced stays out.
+};
+
 struct Request {
   // Chosen by the client. A retry under the same id, at any planner, gets the first answer.
   std::string id;
@@ -37,6 +47,7 @@ struct Request {
   // For replays: the first window with a result of the changes, or without one for a removal. They
   // start later if they come too late for that.
   std::optional<Window> window;
+  std::vector<NodeChange> nodes;  // In place of all other changes.
 };
 
 struct Answer {
@@ -45,7 +56,8 @@ struct Answer {
   std::vector<std::string> explanations;    // For each verdict of a dry run; empty if it has none.
 };
 
-absl::Status Validate(const Request& request, const Topology& topology);
+absl::Status Validate(const Request& request);
+absl::Status ValidateDrains(const Request& request, const planning::Members& members);
 
 store::KeyRange Receipts();
 store::KeyRange ReceiptKey(const Request& request);
@@ -53,7 +65,5 @@ std::string FormatReceipt(const Request& request, const Answer& answer);
 
 // Fails if the receipt is for another request with the same id.
 absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt);
-
-std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name);
 
 }  // namespace needlepoint::planner

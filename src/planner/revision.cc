@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/wire.h"
+#include "planner/membership.h"
 #include "query/compile.h"
 
 namespace needlepoint::planner {
@@ -73,10 +74,10 @@ std::vector<uint32_t> Drained(const Plan& plan, const std::vector<Request>& requ
   std::set<uint32_t> drained(plan.drained.begin(), plan.drained.end());
   for (const Request& request : requests) {
     for (const std::string& name : request.drain) {
-      if (const auto id = FindSwitch(topology, name)) drained.insert(*id);
+      if (const auto id = planning::FindSwitch(topology, name)) drained.insert(*id);
     }
     for (const std::string& name : request.undrain) {
-      if (const auto id = FindSwitch(topology, name)) drained.erase(*id);
+      if (const auto id = planning::FindSwitch(topology, name)) drained.erase(*id);
     }
   }
   return {drained.begin(), drained.end()};
@@ -95,21 +96,6 @@ void SkipWarmUp(planning::Decision& decision, Window first_window) {
       }
     }
   }
-}
-
-// Queries that expire get fresh names, which would pile up if they were remembered for good.
-store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
-                           const std::vector<Change>& changes) {
-  store::Catalog catalog = store::MakeCatalog(plan, base.catalog.last_versions);
-  std::set<std::string> standing;
-  for (const Change& change : changes) {
-    if (change.query && change.windows == 0) standing.insert(change.name);
-  }
-  std::erase_if(catalog.last_versions, [&](const auto& entry) {
-    return !standing.contains(entry.first) && !base.catalog.last_versions.contains(entry.first);
-  });
-  catalog.failed = base.catalog.failed;
-  return catalog;
 }
 
 using Versions = std::map<std::pair<std::string, int64_t>, const PlannedQuery*>;
@@ -132,8 +118,23 @@ void CopyWindows(const Versions& versions, Window from, Plan& plan) {
 
 }  // namespace
 
+// Queries that expire get fresh names, which would pile up if they were remembered for good.
+store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
+                           const std::vector<Change>& changes) {
+  store::Catalog catalog = store::MakeCatalog(plan, base.catalog.last_versions);
+  std::set<std::string> standing;
+  for (const Change& change : changes) {
+    if (change.query && change.windows == 0) standing.insert(change.name);
+  }
+  std::erase_if(catalog.last_versions, [&](const auto& entry) {
+    return !standing.contains(entry.first) && !base.catalog.last_versions.contains(entry.first);
+  });
+  catalog.failed = base.catalog.failed;
+  return catalog;
+}
+
 bool GoesAlone(const Request& request) {
-  return request.prune || request.dry_run || request.window;
+  return request.prune || request.dry_run || request.window || !request.nodes.empty();
 }
 
 int Lookback(const Request& request) {
@@ -146,6 +147,7 @@ int Lookback(const Request& request) {
 
 Revision Revise(planning::Planner& planner, const Snapshot& base,
                 const std::vector<Request>& requests, Window from, bool opening) {
+  if (!requests[0].nodes.empty()) return ReviseMembers(planner, base, requests[0].nodes, from);
   std::vector<Change> changes;
   std::vector<size_t> ends;
   for (const Request& request : requests) {

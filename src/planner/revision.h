@@ -15,6 +15,9 @@ struct Revision {
   std::vector<Answer> answers;  // For each request.
 };
 
+store::Catalog NextCatalog(const planning::Plan& plan, const Snapshot& base,
+                           const std::vector<planning::Change>& changes);
+
 // Whether the request must be the only one in its revision.
 bool GoesAlone(const Request& request);
 

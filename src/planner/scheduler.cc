@@ -20,16 +20,24 @@ constexpr Window kMaxScheduleWindows = 100;
 constexpr int kLeadToCommitPercent = 40;
 constexpr int kLeadToWritePercent = 50;
 constexpr int kLeadToPlanPercent = 67;
-// A new layout may rewrite every table, and switches write entries at a limited rate.
+// A new layout may rewrite every table, and switches write entries at a limited rate. A new node
+// must load a whole plan and make its connections.
 constexpr int kLeadToLayOutPercent = 100;
 
 }  // namespace
 
 void Scheduler::Submit(Request request, Callback<Answer> done) {
-  if (absl::Status valid = Validate(request, context_.cluster.topology); !valid.ok()) {
+  if (absl::Status valid = Validate(request); !valid.ok()) {
     return context_.environment.After(0, [valid, done] { done(valid); });
   }
-  Enqueue({.request = std::move(request), .done = std::move(done)});
+  if (request.drain.empty() && request.undrain.empty()) {
+    return Enqueue({.request = std::move(request), .done = std::move(done)});
+  }
+  latest_.Read([this, request = std::move(request), done](absl::StatusOr<SharedSnapshot> base) {
+    const absl::Status valid =
+        base.ok() ? ValidateDrains(request, (*base)->plan->members) : base.status();
+    valid.ok() ? Enqueue({.request = request, .done = done}) : done(valid);
+  });
 }
 
 void Scheduler::Relayout(planning::Plan layout, std::function<void(bool published)> done) {
@@ -91,7 +99,7 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
 }
 
 void Scheduler::CheckClock(const SharedSnapshot& base) {
-  witness_.Ask([this, base](ClockWitness::Finding finding) {
+  witness_.Ask(base->plan->members.SwitchesIn(kNever), [this, base](ClockWitness::Finding finding) {
     if (finding == ClockWitness::Finding::kWrong) {
       return FailBatch(absl::UnavailableError(
           fmt::format("planner {}'s clock disagrees with the switches'", context_.index)));
@@ -106,7 +114,8 @@ absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   const Job& job = batch_[0];
   const Window earliest = std::max(base.head.from, earliest_);
   if (!job.request.window) {
-    const Nanos lead = Lead(job.layout ? kLeadToLayOutPercent : kLeadToPlanPercent);
+    const bool slow = job.layout || !job.request.nodes.empty();
+    const Nanos lead = Lead(slow ? kLeadToLayOutPercent : kLeadToPlanPercent);
     return std::max(earliest, calendar_.FirstOpen(lead + extra_lead_));
   }
   const Window wanted = std::max<Window>(*job.request.window, 0) - Lookback(job.request);

@@ -19,6 +19,15 @@ class EagerPlanner : public planning::Planner {
                            uint64_t secret) override {
     return real_->Start(queries, from, secret);
   }
+  planning::Decision StartWith(const planning::Members& members,
+                               const std::vector<query::Query>& queries, Window from,
+                               uint64_t secret) override {
+    return real_->StartWith(members, queries, from, secret);
+  }
+  absl::StatusOr<planning::Plan> ChangeMembers(planning::Plan plan, planning::Members members,
+                                               Window from) override {
+    return real_->ChangeMembers(std::move(plan), std::move(members), from);
+  }
   planning::Decision Admit(const planning::Plan& plan, const std::vector<planning::Change>& changes,
                            Window from) override {
     return real_->Admit(plan, changes, from);

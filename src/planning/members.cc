@@ -30,6 +30,23 @@ std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view na
   return std::nullopt;
 }
 
+std::optional<uint32_t> Members::FindSwitchAt(std::string_view name, std::string_view address,
+                                              std::string_view site) const {
+  for (uint32_t id = switches.size(); id-- > 0;) {
+    const Topology::Switch& entry = topology.switches[id];
+    if (entry.name != name || switches[id].address != address) continue;
+    if (site.empty() || topology.sites[entry.site] == site) return id;
+  }
+  return std::nullopt;
+}
+
+Config ConfigFor(Config config, const Members& members) {
+  const int64_t nodes = std::ssize(members.StreamsIn(kNever));
+  config.budget += config.budget / config.stream_nodes * (nodes - config.stream_nodes);
+  config.stream_nodes = nodes;
+  return config;
+}
+
 Members FirstMembers(const Topology& topology, int64_t stream_nodes) {
   return {topology, std::vector<Member>(topology.switches.size()),
           std::vector<Member>(stream_nodes)};

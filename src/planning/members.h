@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "packet/packet.h"
+#include "config/config.h"
 
 namespace needlepoint::planning {
 
@@ -33,10 +33,17 @@ struct Members {
   // The ids of those that serve in the window, in order.
   std::vector<uint32_t> SwitchesIn(Window window) const;
   std::vector<uint32_t> StreamsIn(Window window) const;
+
+  // The last switch with that name and address, and that site unless it is empty.
+  std::optional<uint32_t> FindSwitchAt(std::string_view name, std::string_view address,
+                                       std::string_view site) const;
 };
 
 // The last of that name: a switch that moves to another address or site gets a new id.
 std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name);
+
+// Each stream node keeps its share of the configured budget, so the budget follows the nodes.
+Config ConfigFor(Config config, const Members& members);
 
 // With no addresses.
 Members FirstMembers(const Topology& topology, int64_t stream_nodes);

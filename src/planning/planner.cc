@@ -1,4 +1,4 @@
-#include "planning/planner.h"
+#include "planning/trained_planner.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -9,7 +9,6 @@
 #include "planning/candidates.h"
 #include "planning/chooser.h"
 #include "planning/coarse_forms.h"
-#include "planning/explain.h"
 #include "planning/layout.h"
 #include "planning/replanner.h"
 #include "query/compile.h"
@@ -67,17 +66,17 @@ const PlannedQuery* LatestVersion(const std::string& name,
   return latest;
 }
 
-class TrainedPlanner : public Planner {
+class NetworkPlanner : public TrainedPlanner {
  public:
-  TrainedPlanner(const Config& config, const Topology& topology, TrafficSample sample)
-      : network_{config, topology},
-        training_(std::move(sample), config.window_length),
+  NetworkPlanner(Network network, const Training& training, UsageLog& log)
+      : network_(std::move(network)),
+        training_(training),
         chooser_(training_, network_),
-        replanner_(training_, network_) {}
+        replanner_(training_, network_),
+        log_(log) {}
 
   Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
     Decision decision{.plan = {.from = from, .program = {.secret = secret}}};
-    decision.plan.members = FirstMembers(network_.topology, network_.config.stream_nodes);
     std::vector<PlannedQuery>& running = decision.plan.queries;
     std::vector<Candidates> candidates(queries.size());
     ForEach(queries.size(), [&](size_t i) {
@@ -117,26 +116,13 @@ class TrainedPlanner : public Planner {
     return decision;
   }
 
-  void Observe(const std::string& name, int64_t version, Window window,
-               const dataflow::Usage& usage) override {
-    if (Adapts()) log_.Add(name, version, window, usage);
-  }
-
   std::optional<Plan> Replan(const Plan& current) override {
-    if (!Adapts()) return std::nullopt;
     std::optional<Plan> plan = replanner_.Improve(current, log_.Of(current));
     if (plan) SeedViews(current.program.views, *plan);
     return plan;
   }
 
-  std::string Explain(const Plan& plan, const PlannedQuery& query) override {
-    return Describe(plan, query, network_);
-  }
-
  private:
-  // The baselines plan once, from training.
-  bool Adapts() const { return network_.config.levers.replan && !network_.IsBaseline(); }
-
   static Verdict Remove(const std::string& name, Plan& plan) {
     const PlannedQuery* latest = LatestVersion(name, plan.queries);
     if (latest == nullptr) return {.name = name, .kind = Verdict::Kind::kNotFound};
@@ -201,17 +187,17 @@ class TrainedPlanner : public Planner {
   }
 
   const Network network_;
-  const Training training_;
+  const Training& training_;
   const Chooser chooser_;
   Replanner replanner_;
-  UsageLog log_;
+  UsageLog& log_;
 };
 
 }  // namespace
 
-std::unique_ptr<Planner> Planner::Create(const Config& config, const Topology& topology,
-                                         TrafficSample training) {
-  return std::make_unique<TrainedPlanner>(config, topology, std::move(training));
+std::unique_ptr<TrainedPlanner> TrainedPlanner::Create(Network network, const Training& training,
+                                                       UsageLog& log) {
+  return std::make_unique<NetworkPlanner>(std::move(network), training, log);
 }
 
 }  // namespace needlepoint::planning

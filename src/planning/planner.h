@@ -46,6 +46,13 @@ class Planner {
   virtual Decision Start(const std::vector<query::Query>& queries, Window from,
                          uint64_t secret) = 0;
 
+  // The same for other members than those that it was created with.
+  virtual Decision StartWith(const Members& members, const std::vector<query::Query>& queries,
+                             Window from, uint64_t secret) = 0;
+
+  // The plan's queries, laid out for these members from `from`. Fails if one cannot go on.
+  virtual absl::StatusOr<Plan> ChangeMembers(Plan plan, Members members, Window from) = 0;
+
   // Applies changes in order, quickly, to take effect at `from`, which is not before current.from.
   // Takes nothing from a running query, and drops those that have ended.
   virtual Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) = 0;

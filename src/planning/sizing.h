@@ -12,8 +12,11 @@ inline constexpr double kPinReach = 8;  // Keys within this factor of the thresh
 struct Network {
   Config config;
   Topology topology;
+  size_t removed_switches = 0;  // They keep their places in the topology.
 
-  double Switches() const { return std::max(1.0, static_cast<double>(topology.switches.size())); }
+  double Switches() const {
+    return std::max(1.0, static_cast<double>(topology.switches.size() - removed_switches));
+  }
   bool IsBaseline() const { return config.strategy != Strategy::kNeedlepoint; }
 
   double SpillsPerWindow() const;  // At each switch.

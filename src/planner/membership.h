@@ -1,0 +1,35 @@
+// Adds and removes switches and stream nodes.
+#pragma once
+
+#include <map>
+
+#include "planner/revision.h"
+#include "planner/scheduler.h"
+
+namespace needlepoint::planner {
+
+absl::Status Validate(const NodeChange& change);
+
+// The revision for a request that changes nodes. Each change gets a verdict, named by the switch's
+// name or the stream node's id.
+Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
+                       const std::vector<NodeChange>& changes, Window from);
+
+// Adds the nodes that start with an entry in their own cluster file which the plans lack.
+class Enrollment {
+ public:
+  Enrollment(const Context& context, Scheduler& scheduler)
+      : context_(context), scheduler_(scheduler) {}
+
+  void Receive(const messages::Enroll& enroll);
+
+ private:
+  void Submit();
+
+  const Context& context_;
+  Scheduler& scheduler_;
+  std::map<std::string, NodeChange> waiting_;  // By address.
+  bool busy_ = false;
+};
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,116 @@
+#include <gmock/gmock.h>
+
+#include "planner/test_planners.h"
+
+namespace needlepoint::planner {
+namespace {
+
+using messages::Role;
+using planning::Verdict;
+using testing::ElementsAre;
+using Kind = Verdict::Kind;
+
+class MembershipTest : public PlannersTest {
+ protected:
+  void SetUp() override { Start(); }
+
+  Verdict Apply(const NodeChange& change) {
+    const Verdict verdict = Submit({.nodes = {change}}).value().verdicts.at(0);
+    time_.RunFor(2 * kLength);
+    return verdict;
+  }
+  Verdict Remove(Role role, const std::string& id) {
+    return Apply({.role = role, .id = id, .remove = true});
+  }
+  planning::Members Members() { return Latest()->plan->members; }
+
+  std::map<uint32_t, int> QueriesByOwner() {
+    std::map<uint32_t, int> counts;
+    for (const auto& query : Latest()->plan->queries) ++counts[query.owner];
+    return counts;
+  }
+};
+
+TEST_F(MembershipTest, ASwitchServesFromItsBoundaryAndKeepsItsIdWhenItReturns) {
+  const NodeChange add{Role::kSwitch, "lon-1", "h:1"};
+  const Window joined = Apply(add).first_window;
+  EXPECT_EQ(Apply(add).kind, Kind::kUnchanged);
+  const Window left = Remove(Role::kSwitch, "lon-1").first_window;
+  EXPECT_EQ(Remove(Role::kSwitch, "lon-1").kind, Kind::kNotFound);
+  EXPECT_TRUE(absl::IsInvalidArgument(Submit({.drain = {"lon-1"}}).status()));
+  const Window back = Apply(add).first_window;
+
+  const planning::Members members = Members();
+  for (const Window window : {joined - 1, left, back - 1}) {
+    EXPECT_THAT(members.SwitchesIn(window), ElementsAre(0, 1));
+  }
+  for (const Window window : {joined, left - 1, back}) {
+    EXPECT_THAT(members.SwitchesIn(window), ElementsAre(0, 1, 2));
+  }
+}
+
+TEST_F(MembershipTest, ASwitchThatMovesIsCountedOnceInEveryWindow) {
+  Apply({Role::kSwitch, "lon-1", "old:1", "lon"});
+  const Window moved = Apply({Role::kSwitch, "lon-1", "new:1"}).first_window;
+  EXPECT_THAT(Members().SwitchesIn(moved - 1), ElementsAre(0, 1, 2));
+  EXPECT_THAT(Members().SwitchesIn(moved), ElementsAre(0, 1, 3));
+  EXPECT_EQ(Members().FindSwitchAt("lon-1", "new:1", "lon"), 3);
+}
+
+TEST_F(MembershipTest, ANodeThatStartsJoinsOnlyIfItWasNeverRemovedOrReplaced) {
+  const auto start = [&](const messages::Enroll& enroll) {
+    planners_[0]->node.Receive({}, enroll, 0);
+    time_.RunFor(2 * kLength);
+  };
+  start({Role::kSwitch, "lon-1", "old:1"});
+  start({Role::kStream, "5", "h:5"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3, 5));
+
+  Apply({Role::kSwitch, "lon-1", "new:1"});
+  Remove(Role::kStream, "5");
+  start({Role::kSwitch, "lon-1", "old:1"});
+  start({Role::kStream, "5", "h:5"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+  EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(MembershipTest, QueriesMoveToNewNodesAndOffRemovedOnes) {
+  for (int i = 0; i < 10; ++i) Change(TestChange(TestSource(fmt::format("q{}", i))));
+  EXPECT_EQ(Apply({.address = "h:1"}).name, "4");
+  EXPECT_EQ(QueriesByOwner(), (std::map<uint32_t, int>{{0, 2}, {1, 2}, {2, 2}, {3, 2}, {4, 2}}));
+  EXPECT_EQ(planning::ConfigFor(cluster_.config, Members()).budget, cluster_.config.budget / 4 * 5);
+
+  for (const char* id : {"0", "1", "3"}) EXPECT_EQ(Remove(Role::kStream, id).kind, Kind::kRemoved);
+  for (const char* name : {"a", "b"}) Change(TestChange(TestSource(name)));
+  EXPECT_EQ(QueriesByOwner(), (std::map<uint32_t, int>{{2, 6}, {4, 6}}));
+  EXPECT_EQ(Apply({.address = "h:2"}).name, "5");
+}
+
+TEST_F(MembershipTest, AFilterOnSwitchesTakesInANewOne) {
+  Change(TestChange(R"(query q { packets | filter switch contains "ams" | reduce n = count() })"));
+  Apply({Role::kSwitch, "ams-2", "h:1"});
+  const SharedSnapshot latest = Latest();
+  EXPECT_EQ(latest->plan->queries.at(0).version, 1);
+  std::vector<uint32_t> matched;
+  for (const auto& range : latest->plan->program.tables.at(0).match.at(0).at(0).ranges) {
+    for (uint32_t id = range.low; id <= range.high; ++id) matched.push_back(id);
+  }
+  EXPECT_THAT(matched, ElementsAre(0, 2));
+}
+
+TEST_F(MembershipTest, RefusesWhatCannotWork) {
+  Apply({.address = "h:1"});
+  EXPECT_EQ(Apply({Role::kSwitch, "lon-1", "h:1"}).kind, Kind::kRefused);
+  EXPECT_EQ(Remove(Role::kSwitch, "ams-1").kind, Kind::kRemoved);
+  EXPECT_EQ(Remove(Role::kSwitch, "fra-1").kind, Kind::kRefused);
+  for (const NodeChange& bad :
+       {NodeChange{.address = "no port"}, NodeChange{.role = Role::kSwitch, .address = "h:2"},
+        NodeChange{.id = "first", .remove = true},
+        NodeChange{.role = Role::kPlanner, .address = "h:2"}}) {
+    EXPECT_TRUE(absl::IsInvalidArgument(Submit({.nodes = {bad}}).status()));
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

@@ -1,0 +1,193 @@
+// Plans for the members that a plan names, which may differ from those of the cluster file.
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "base/wire.h"
+#include "planning/budget.h"
+#include "planning/candidates.h"
+#include "planning/explain.h"
+#include "planning/layout.h"
+#include "planning/split.h"
+#include "planning/trained_planner.h"
+#include "query/compile.h"
+
+namespace needlepoint::planning {
+namespace {
+
+// The rest of planning numbers the serving stream nodes from 0, with no gaps.
+void OwnersToRanks(Plan& plan) {
+  const std::vector<uint32_t> ids = plan.members.StreamsIn(kNever);
+  for (PlannedQuery& query : plan.queries) {
+    const auto found = std::ranges::find(ids, query.owner);
+    query.owner = found == ids.end() ? kNoOwner : found - ids.begin();
+  }
+}
+
+void OwnersToIds(Plan& plan) {
+  const std::vector<uint32_t> ids = plan.members.StreamsIn(kNever);
+  for (PlannedQuery& query : plan.queries) query.owner = ids.at(query.owner);
+}
+
+// Frees enough queries of the fullest nodes for empty ones to get their share.
+void ReleaseSurplus(std::vector<PlannedQuery>& queries, size_t nodes) {
+  std::map<std::string, uint32_t> owners;
+  for (const PlannedQuery& query : queries) owners[query.name] = query.owner;
+  const size_t share = (owners.size() + nodes - 1) / nodes;
+  std::map<uint32_t, size_t> kept;
+  for (auto& [name, owner] : owners) {
+    if (++kept[owner] > share) owner = kNoOwner;
+  }
+  for (PlannedQuery& query : queries) query.owner = owners[query.name];
+}
+
+// A smaller cluster cannot keep every promise, so all reservations shrink alike.
+void FitReservations(std::vector<PlannedQuery>& queries, const Config& config) {
+  double reserved = 0;
+  for (const PlannedQuery& query : queries) reserved += static_cast<double>(query.reservation);
+  const auto room = static_cast<double>(CapacityOf(config).standing);
+  if (reserved <= room) return;
+  for (PlannedQuery& query : queries) {
+    query.reservation =
+        static_cast<int64_t>(static_cast<double>(query.reservation) * room / reserved);
+  }
+}
+
+bool SplitsAlike(const query::Query& query, const Topology& one, const Topology& other) {
+  return std::ranges::all_of(std::array{Depth::kFilters, Depth::kAggregates}, [&](Depth depth) {
+    return wire::Encode(SplitAt(depth, query, one)) == wire::Encode(SplitAt(depth, query, other));
+  });
+}
+
+// Whether one can take over from the other, even between a window and its `previous`.
+bool RunsAlike(const PlannedQuery& one, const PlannedQuery& other) {
+  const auto levels = [](const Tap& tap) { return tap.source.shape.zoom_levels; };
+  return one.coarseness == other.coarseness &&
+         wire::Encode(one.split.steps) == wire::Encode(other.split.steps) &&
+         std::ranges::equal(one.taps, other.taps, {}, levels, levels);
+}
+
+class ResizablePlanner : public Planner {
+ public:
+  ResizablePlanner(const Config& config, const Topology& topology, TrafficSample sample)
+      : config_(config),
+        listed_(FirstMembers(topology, config.stream_nodes)),
+        training_(std::move(sample), config.window_length) {}
+
+  Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
+    return StartWith(listed_, queries, from, secret);
+  }
+
+  Decision StartWith(const Members& members, const std::vector<query::Query>& queries, Window from,
+                     uint64_t secret) override {
+    Decision decision = For(members)->Start(queries, from, secret);
+    decision.plan.members = members;
+    OwnersToIds(decision.plan);
+    return decision;
+  }
+
+  Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) override {
+    std::optional<Plan> copy;
+    Decision decision = For(current.members)->Admit(Ranked(current, copy), changes, from);
+    OwnersToIds(decision.plan);
+    return decision;
+  }
+
+  absl::StatusOr<Plan> ChangeMembers(Plan plan, Members members, Window from) override {
+    const Members before = std::exchange(plan.members, std::move(members));
+    const Network network = NetworkOf(plan.members);
+    std::erase_if(plan.queries, [from](const PlannedQuery& old) { return old.last_window < from; });
+    std::erase_if(plan.drained, [&](uint32_t id) { return plan.members.switches[id].IsRemoved(); });
+    if (plan.members.switches.size() != before.switches.size()) {
+      NP_RETURN_IF_ERROR(MatchAgain(plan, before.topology, network));
+    }
+    const size_t nodes = network.config.stream_nodes;
+    if (nodes > before.StreamsIn(kNever).size()) ReleaseSurplus(plan.queries, nodes);
+    if (nodes < before.StreamsIn(kNever).size()) FitReservations(plan.queries, network.config);
+    return Admit(plan, {}, from).plan;
+  }
+
+  void Observe(const std::string& name, int64_t version, Window window,
+               const dataflow::Usage& usage) override {
+    if (Adapts(config_)) log_.Add(name, version, window, usage);
+  }
+
+  std::optional<Plan> Replan(const Plan& current) override {
+    if (!Adapts(config_)) return std::nullopt;
+    std::optional<Plan> copy;
+    std::optional<Plan> plan = For(current.members)->Replan(Ranked(current, copy));
+    if (plan) OwnersToIds(*plan);
+    return plan;
+  }
+
+  std::string Explain(const Plan& plan, const PlannedQuery& query) override {
+    return Describe(plan, query, NetworkOf(plan.members));
+  }
+
+ private:
+  // The baselines plan once, from training.
+  static bool Adapts(const Config& config) {
+    return config.levers.replan && config.strategy == Strategy::kNeedlepoint;
+  }
+
+  // Makes the copy only if ranks and ids differ.
+  static const Plan& Ranked(const Plan& plan, std::optional<Plan>& copy) {
+    if (std::ranges::none_of(plan.members.streams, &Member::IsRemoved)) return plan;
+    OwnersToRanks(copy.emplace(plan));
+    return *copy;
+  }
+
+  Network NetworkOf(const Members& members) const {
+    return {ConfigFor(config_, members), members.topology,
+            members.switches.size() - members.SwitchesIn(kNever).size()};
+  }
+
+  std::shared_ptr<TrainedPlanner> For(const Members& members) {
+    const uint64_t fingerprint = wire::Fingerprint(members);
+    const std::scoped_lock lock(mutex_);
+    if (std::exchange(fingerprint_, fingerprint) != fingerprint || !latest_) {
+      latest_ = TrainedPlanner::Create(NetworkOf(members), training_, log_);
+    }
+    return latest_;
+  }
+
+  // Filters on `switch` and `site` are compiled to lists of ids, which a new switch may belong on.
+  absl::Status MatchAgain(Plan& plan, const Topology& before, const Network& network) const {
+    bool changed = false;
+    for (PlannedQuery& running : plan.queries) {
+      NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
+      const query::Query& query = compiled.at(0);
+      if (SplitsAlike(query, before, network.topology)) continue;
+      std::vector<PlannedQuery> forms =
+          AllCandidates(query, BestCandidate(query, training_, network), training_, network);
+      const auto form = std::ranges::find_if(forms, std::bind_front(RunsAlike, running));
+      if (form == forms.end()) {
+        return BadInput(
+            "query {} would have to be split differently: remove it, and add it again "
+            "afterwards",
+            running.name);
+      }
+      running.split = std::move(form->split);
+      running.taps = std::move(form->taps);
+      changed = true;
+    }
+    return changed ? LayOut(plan, training_, network) : absl::OkStatus();
+  }
+
+  const Config config_;
+  const Members listed_;
+  const Training training_;
+  UsageLog log_;
+  std::mutex mutex_;
+  uint64_t fingerprint_ = 0;
+  std::shared_ptr<TrainedPlanner> latest_;
+};
+
+}  // namespace
+
+std::unique_ptr<Planner> Planner::Create(const Config& config, const Topology& topology,
+                                         TrafficSample training) {
+  return std::make_unique<ResizablePlanner>(config, topology, std::move(training));
+}
+
+}  // namespace needlepoint::planning

@@ -28,6 +28,7 @@ SMALL_CLUSTER = {
     "stream.nodes": 4,
 }
 SETTLE_SECONDS = 9
+MAX_SMALL_CHANGES = 120
 SMALL_NAMES = 6  # Later adds replace the first ones, so that the load stays level.
 
 
@@ -41,7 +42,10 @@ class Outcome:
 
 def change(cluster: Cluster, planner: int, text: str, clock_offset: float) -> Outcome:
     began = time.time()
-    status, answer = cluster.call(planner, "/v1/changes", {"sources": [{"text": text}]})
+    try:
+        status, answer = cluster.call(planner, "/v1/changes", {"sources": [{"text": text}]})
+    except TimeoutError:
+        status, answer = 0, {}
     wait = answer.get("from", float("nan")) - (began + clock_offset) / WINDOW_SECONDS
     kinds = Counter(verdict["kind"] for verdict in answer.get("verdicts", ()))
     return Outcome(status, time.time() - began, wait, kinds)
@@ -74,7 +78,7 @@ def measure(cluster: Cluster, large_text: str, planner: int) -> None:
             time.sleep(1)
             if large.done():
                 until = min(until, time.monotonic() + SETTLE_SECONDS)
-            if time.monotonic() > until:
+            if time.monotonic() > until or i == MAX_SMALL_CHANGES:
                 break
             text = f"query small_{i % SMALL_NAMES} = syn_flood(100.{i % 256}.0.0/16, n = 5_000);"
             small.append(pool.submit(change, cluster, i % len(cluster.planners), text, offset))

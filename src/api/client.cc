@@ -17,7 +17,7 @@ using Duration = std::chrono::nanoseconds;
 
 // A planner that is paused looks like one that is busy, so each round of them waits twice as long.
 constexpr Nanos kFirstPatience = 2 * kSecond;
-constexpr Nanos kPatiencePerMegabyte = 20 * kSecond;
+constexpr Nanos kPatiencePerMegabyte = 100 * kSecond;
 constexpr Nanos kFirstStreamPatience = 4 * kHeartbeatInterval;
 constexpr Nanos kMaxStreamPatience = 4 * kFirstStreamPatience;
 constexpr Nanos kUnreachableTimeout = 3 * kSecond;
@@ -99,6 +99,7 @@ absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
   if (request.method == "POST") request.headers.emplace_back("Content-Type", "application/json");
   const Clock::time_point start = Clock::now();
   Nanos patience = kFirstPatience + kPatiencePerMegabyte / 1'000'000 * std::ssize(request.body);
+  patience = std::min(patience, std::max(kFirstPatience, endpoint_.timeout / 2));
   for (size_t timeouts = 0;; MoveOn()) {
     const Nanos left = std::max(endpoint_.timeout - Since(start), kMillisecond);
     const absl::StatusOr<std::string> body = Attempt(request, std::min(patience, left), nullptr);

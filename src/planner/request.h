@@ -48,6 +48,7 @@ struct Request {
   // start later if they come too late for that.
   std::optional<Window> window;
   std::vector<NodeChange> nodes;  // In place of all other changes.
+  uint64_t drafted_for = 0;       // A hash of the members that the changes' drafts were priced for.
 };
 
 struct Answer {

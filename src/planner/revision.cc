@@ -34,7 +34,10 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base) {
       if (named.insert(name).second) changes.push_back({name});
     }
   }
+  const bool same_members = request.drafted_for == wire::Fingerprint(base.plan->members);
   for (Change& change : changes) {
+    if (!same_members) change.draft = nullptr;
+    change.not_before = request.window.value_or(0);
     const auto last = base.catalog.last_versions.find(change.name);
     change.last_version = last == base.catalog.last_versions.end() ? 0 : last->second;
   }
@@ -60,6 +63,7 @@ planning::Decision Decide(planning::Planner& planner, const Snapshot& base,
                              {.name = changes[i].name,
                               .kind = Verdict::Kind::kRefused,
                               .why = "a standing query has this name; pick another"});
+    decision.drafts.emplace(decision.drafts.begin() + i);
   }
   for (Verdict& verdict : decision.verdicts) {
     const auto failed = base.catalog.failed.find(verdict.name);
@@ -134,7 +138,7 @@ store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
 }
 
 bool GoesAlone(const Request& request) {
-  return request.prune || request.dry_run || request.window || !request.nodes.empty();
+  return request.prune || request.window || !request.nodes.empty();
 }
 
 int Lookback(const Request& request) {
@@ -143,6 +147,17 @@ int Lookback(const Request& request) {
     if (change.query) lookback = std::max(lookback, query::Lookback(*change.query));
   }
   return lookback;
+}
+
+size_t Additions(const Request& request) {
+  return std::ranges::count_if(request.changes, [](const Change& one) { return !!one.query; });
+}
+
+void KeepDrafts(const Revision& revision, size_t index, Request& request) {
+  for (size_t i = 0; i < request.changes.size(); ++i) {
+    request.changes[i].draft = revision.drafts[index][i];
+  }
+  request.drafted_for = revision.drafted_for;
 }
 
 Revision Revise(planning::Planner& planner, const Snapshot& base,
@@ -159,7 +174,9 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
   decision.plan.drained = Drained(*base.plan, requests);
   if (opening && requests[0].window) SkipWarmUp(decision, std::max(from, *requests[0].window));
 
-  Revision revision{.answers = std::vector<Answer>(requests.size(), {from})};
+  Revision revision{.answers = std::vector<Answer>(requests.size(), {from}),
+                    .drafted_for = wire::Fingerprint(base.plan->members)};
+  revision.drafts.resize(requests.size());
   bool changed = decision.plan.drained != base.plan->drained;
   for (size_t i = 0, request = 0; i < changes.size(); ++i) {
     while (i >= ends[request]) ++request;
@@ -167,6 +184,7 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
     changed |= Installs(verdict) || verdict.kind == Verdict::Kind::kRemoved;
     Answer& answer = revision.answers[request];
     answer.verdicts.push_back(verdict);
+    revision.drafts[request].push_back(decision.drafts[i]);
     if (!requests[request].dry_run) continue;
     const bool runs = Installs(verdict) || verdict.kind == Verdict::Kind::kUnchanged;
     const PlannedQuery* query = runs ? FindQuery(decision.plan, verdict.name) : nullptr;
@@ -182,7 +200,8 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
   return revision;
 }
 
-Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, Window from) {
+Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, Window from,
+                size_t max_added) {
   if (wire::Encode(layout.members) != wire::Encode(base.plan->members)) return {};
   const Versions wanted = VersionsFrom(*base.plan, from);
   CopyWindows(wanted, from, layout);
@@ -192,6 +211,7 @@ Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, W
   std::vector<Change> added;
   for (const auto& [id, query] : wanted) {
     if (laid_out.contains(id)) continue;
+    if (added.size() == max_added) return {};
     auto compiled = query::Compile({{query->name, query->text}});
     if (!compiled.ok() || compiled->size() != 1) return {};
     const int64_t windows = query->last_window == kNever ? 0 : query->last_window - from + 1;

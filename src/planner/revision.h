@@ -12,7 +12,9 @@ namespace needlepoint::planner {
 struct Revision {
   std::optional<planning::Plan> plan;  // None if nothing changes.
   store::Catalog catalog;
-  std::vector<Answer> answers;  // For each request.
+  std::vector<Answer> answers;                                              // For each request.
+  std::vector<std::vector<std::shared_ptr<const planning::Draft>>> drafts;  // The same.
+  uint64_t drafted_for = 0;
 };
 
 store::Catalog NextCatalog(const planning::Plan& plan, const Snapshot& base,
@@ -24,14 +26,20 @@ bool GoesAlone(const Request& request);
 // How many windows before its first result the request's queries must be installed.
 int Lookback(const Request& request);
 
+// How many queries the request creates or replaces.
+size_t Additions(const Request& request);
+
+// Gives the revision's request of that index its drafts, for the next try.
+void KeepDrafts(const Revision& revision, size_t index, Request& request);
+
 // The requests are valid, and no two name the same query. `opening` says that nothing came before
 // `from`, so that `previous` needs no warming up.
 Revision Revise(planning::Planner& planner, const Snapshot& base,
                 const std::vector<Request>& requests, Window from, bool opening);
 
 // Carries a new layout of an older plan's queries over to those of `base`. Gives no plan if a query
-// that was added meanwhile would fare worse under it.
+// that was added meanwhile would fare worse under it, or if over `max_added` were.
 Revision Rebase(planning::Planner& planner, const Snapshot& base, planning::Plan layout,
-                Window from);
+                Window from, size_t max_added = SIZE_MAX);
 
 }  // namespace needlepoint::planner

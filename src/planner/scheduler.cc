@@ -12,8 +12,8 @@ constexpr size_t kMaxBatchRequests = 100;
 static_assert(kMaxBatchRequests + 2 <= store::kMaxTxnOperations);
 constexpr int kMaxAttempts = 16;
 constexpr Nanos kMaxBackoff = 40 * kMillisecond;
-// Later changes queue up behind a scheduled one.
 constexpr Window kMaxScheduleWindows = 100;
+constexpr Window kMaxPlanAheadWindows = 2;
 
 // How far off a plan's first window must be, in percent of a window. After the commit is sent there
 // must be time for the store to elect a leader, and then for a far switch to leave a lost member.
@@ -30,27 +30,38 @@ void Scheduler::Submit(Request request, Callback<Answer> done) {
   if (absl::Status valid = Validate(request); !valid.ok()) {
     return context_.environment.After(0, [valid, done] { done(valid); });
   }
-  if (request.drain.empty() && request.undrain.empty()) {
-    return Enqueue({.request = std::move(request), .done = std::move(done)});
-  }
+  if (request.drain.empty() && request.undrain.empty()) return Route(std::move(request), done);
   latest_.Read([this, request = std::move(request), done](absl::StatusOr<SharedSnapshot> base) {
     const absl::Status valid =
         base.ok() ? ValidateDrains(request, (*base)->plan->members) : base.status();
-    valid.ok() ? Enqueue({.request = request, .done = done}) : done(valid);
+    valid.ok() ? Route(request, done) : done(valid);
+  });
+}
+
+void Scheduler::Route(Request request, Callback<Answer> done) {
+  if (queue_.size() + rehearsals_.waiting() >= kMaxQueuedRequests) {
+    return context_.environment.After(0, [done] {
+      done(absl::UnavailableError(fmt::format("{} changes are waiting", kMaxQueuedRequests)));
+    });
+  }
+  if (request.dry_run) return rehearsals_.DryRun(std::move(request), std::move(done));
+  if (Additions(request) <= Rehearsals::kSmallChanges) {
+    return Enqueue({.request = std::move(request), .done = done});
+  }
+  rehearsals_.Rehearse(std::move(request), [this, done](Request drafted) {
+    Enqueue({.request = std::move(drafted), .done = done});
   });
 }
 
 void Scheduler::Relayout(planning::Plan layout, std::function<void(bool published)> done) {
-  Enqueue({.layout = std::make_shared<const planning::Plan>(std::move(layout)),
-           .done = [done](const absl::StatusOr<Answer>& answer) { done(answer.ok()); }});
+  rehearsals_.CatchUp(std::move(layout), [this, done](std::shared_ptr<const planning::Plan> plan) {
+    if (!plan) return done(false);
+    Enqueue({.layout = std::move(plan),
+             .done = [done](const absl::StatusOr<Answer>& answer) { done(answer.ok()); }});
+  });
 }
 
 void Scheduler::Enqueue(Job job) {
-  if (queue_.size() >= kMaxQueuedRequests) {
-    return context_.environment.After(0, [done = std::move(job.done)] {
-      done(absl::UnavailableError(fmt::format("{} changes are waiting", kMaxQueuedRequests)));
-    });
-  }
   queue_.push_back(std::move(job));
   if (!busy_) Begin();
 }
@@ -61,7 +72,7 @@ void Scheduler::Begin() {
   latest_.Read([this](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return FailAll(base.status());
     TakeBatch();
-    if (batch_[0].layout || batch_[0].request.dry_run) return CheckClock(*base);
+    if (batch_[0].layout) return CheckClock(*base);
     ReadReceipts(*base);
   });
 }
@@ -116,15 +127,23 @@ absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   if (!job.request.window) {
     const bool slow = job.layout || !job.request.nodes.empty();
     const Nanos lead = Lead(slow ? kLeadToLayOutPercent : kLeadToPlanPercent);
-    return std::max(earliest, calendar_.FirstOpen(lead + extra_lead_));
+    return std::max(earliest, calendar_.FirstOpen(std::max(lead, least_lead_)));
   }
   const Window wanted = std::max<Window>(*job.request.window, 0) - Lookback(job.request);
   // A conductor holds the switches back until it has the answer.
   if (context_.cluster.unpaced) return std::max(earliest, wanted);
-  const Nanos lead = IsOpening(wanted) ? 0 : Lead(kLeadToWritePercent) + extra_lead_;
+  const Nanos lead = IsOpening(wanted) ? 0 : std::max(Lead(kLeadToWritePercent), least_lead_);
   const Window open = std::max(earliest, calendar_.FirstOpen(lead));
   if (wanted - open > kMaxScheduleWindows) {
     return BadInput("a change can be scheduled at most {} windows ahead", kMaxScheduleWindows);
+  }
+  // Later changes could not start before a plan that lies far ahead, so this one starts now, and
+  // only its results wait. Drains and members have no window of their own.
+  const Request& request = job.request;
+  const bool only_queries =
+      request.drain.empty() && request.undrain.empty() && request.nodes.empty();
+  if (only_queries && wanted > calendar_.Current() + kMaxPlanAheadWindows) {
+    return std::max(earliest, calendar_.FirstOpen(std::max(Lead(kLeadToPlanPercent), least_lead_)));
   }
   return std::max(open, wanted);
 }
@@ -139,7 +158,7 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
                      id = context_.environment.Random()] {
     auto prepared = std::make_shared<Prepared>();
     Revision& revision = prepared->revision;
-    revision = layout ? Rebase(*planner, *base, *layout, from)
+    revision = layout ? Rebase(*planner, *base, *layout, from, Rehearsals::kSmallChanges)
                       : Revise(*planner, *base, requests, from, opening);
     prepared->publication = revision.plan
                                 ? store::PreparePlan(*revision.plan, revision.catalog, &base->head,
@@ -149,10 +168,12 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
   };
   const Nanos began = context_.environment.Now();
   context_.Compute(work, [this, began](std::shared_ptr<Prepared> prepared) {
-    if (batch_[0].request.dry_run) return Finish(prepared->revision.answers);
     const bool has_plan = prepared->revision.plan.has_value();
     if (batch_[0].layout && !has_plan) return FailBatch(absl::AbortedError("overtaken"));
     prepared->began = began;
+    for (size_t i = 0; i < prepared->revision.drafts.size(); ++i) {
+      KeepDrafts(prepared->revision, i, batch_[i].request);
+    }
     InTime(*prepared, Lead(kLeadToWritePercent)) ? Commit(prepared) : Retry();
   });
 }
@@ -162,8 +183,10 @@ bool Scheduler::InTime(const Prepared& prepared, Nanos lead) {
   const std::optional<planning::Plan>& plan = prepared.revision.plan;
   if (!plan || plan->from >= calendar_.FirstOpen(lead)) return true;
   if (batch_[0].request.window && (context_.cluster.unpaced || IsOpening(plan->from))) return true;
-  extra_lead_ = std::clamp<Nanos>(2 * (context_.environment.Now() - prepared.began), 0,
-                                  kMaxScheduleWindows * context_.WindowLength());
+  const Nanos took = context_.environment.Now() - prepared.began;
+  least_lead_ =
+      Lead(kLeadToWritePercent) +
+      std::clamp<Nanos>(took + took / 2, 0, kMaxScheduleWindows * context_.WindowLength());
   return false;
 }
 
@@ -224,14 +247,14 @@ void Scheduler::Retry() {
 
 void Scheduler::Finish(const std::vector<Answer>& answers) {
   const std::vector<Job> jobs = std::exchange(batch_, {});
-  extra_lead_ = 0;
+  least_lead_ = 0;
   Begin();
   for (size_t i = 0; i < jobs.size(); ++i) jobs[i].done(answers[i]);
 }
 
 void Scheduler::FailBatch(const absl::Status& status) {
   const std::vector<Job> jobs = std::exchange(batch_, {});
-  extra_lead_ = 0;
+  least_lead_ = 0;
   Begin();
   for (const Job& job : jobs) job.done(status);
 }

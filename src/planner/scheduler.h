@@ -1,5 +1,5 @@
 // Turns requests and new layouts into published plans. Any number of planners may run one at once:
-// each revision commits by compare-and-swap, and the loser of a race starts again.
+// each revision commits by compare-and-swap, and the loser of a race starts again from its drafts.
 #pragma once
 
 #include <deque>
@@ -7,7 +7,7 @@
 
 #include "planner/calendar.h"
 #include "planner/clock_witness.h"
-#include "planner/revision.h"
+#include "planner/rehearsals.h"
 
 namespace needlepoint::planner {
 
@@ -26,7 +26,7 @@ class Scheduler {
   // Publishes a new layout of a recent plan's queries, unless later changes make it useless.
   void Relayout(planning::Plan layout, std::function<void(bool published)> done);
 
-  bool Idle() const { return !busy_; }
+  bool Idle() const { return !busy_ && rehearsals_.waiting() == 0; }
 
  private:
   struct Job {
@@ -41,6 +41,7 @@ class Scheduler {
     Nanos began = 0;
   };
 
+  void Route(Request request, Callback<Answer> done);
   void Enqueue(Job job);
   void Begin();
   void TakeBatch();
@@ -63,10 +64,11 @@ class Scheduler {
   LatestPlan& latest_;
   const Calendar& calendar_;
   ClockWitness& witness_;
+  Rehearsals rehearsals_{context_, latest_, calendar_};
   std::deque<Job> queue_;
   std::vector<Job> batch_;
   bool busy_ = false;
-  Nanos extra_lead_ = 0;  // For a batch that took too long to prepare.
+  Nanos least_lead_ = 0;  // For a batch that took too long to prepare.
   Window earliest_ = 0;   // Past the results that a failed commit ran into.
 };
 

@@ -11,10 +11,12 @@ constexpr const char* kUsesPrevious =
     "query fresh { let now = packets | reduce n = count() by ip.dst | filter n > 9; "
     "now | anti join previous(now) on ip.dst }";
 
-// Always has a new layout: the same one, marked in its secret.
+// Always has a new layout: the same one. Counts the queries that it has to price.
 class EagerPlanner : public planning::Planner {
  public:
-  explicit EagerPlanner(const net::Cluster& cluster) : real_(TestPlanner(cluster)) {}
+  explicit EagerPlanner(const net::Cluster& cluster,
+                        std::shared_ptr<size_t> priced = std::make_shared<size_t>())
+      : real_(TestPlanner(cluster)), priced_(std::move(priced)) {}
   planning::Decision Start(const std::vector<query::Query>& queries, Window from,
                            uint64_t secret) override {
     return real_->Start(queries, from, secret);
@@ -30,6 +32,7 @@ class EagerPlanner : public planning::Planner {
   }
   planning::Decision Admit(const planning::Plan& plan, const std::vector<planning::Change>& changes,
                            Window from) override {
+    for (const auto& change : changes) *priced_ += change.query && !change.draft ? 1 : 0;
     return real_->Admit(plan, changes, from);
   }
   void Observe(const std::string&, int64_t, Window, const dataflow::Usage&) override {}
@@ -38,6 +41,7 @@ class EagerPlanner : public planning::Planner {
 
  private:
   std::shared_ptr<planning::Planner> real_;
+  std::shared_ptr<size_t> priced_;
 };
 
 class SchedulerTest : public PlannersTest {
@@ -74,6 +78,53 @@ TEST_F(SchedulerTest, AScheduledChangeThatWouldReachSwitchesLateStartsAWindowLat
   EXPECT_EQ(schedule("early"), kFirst + 2);
   time_.RunUntil((kFirst + 2) * kLength - 300 * kMillisecond);
   EXPECT_EQ(schedule("late"), kFirst + 3);
+}
+
+TEST_F(SchedulerTest, AChangeScheduledFarAheadHoldsUpNoOther) {
+  Start();
+  Change(TestChange(TestSource("old")));
+  Change(TestChange(TestSource("replaced")));
+  const Window far = kFirst + 50;
+  const Answer answer =
+      Submit({.changes = {{"old"}, TestChange(TestSource("replaced", 5))}, .window = far}).value();
+  EXPECT_EQ(answer.verdicts.at(0).first_window, far);
+  EXPECT_EQ(answer.verdicts.at(1).first_window, far);
+  EXPECT_EQ(Change(TestChange(TestSource("urgent"))).first_window, kFirst + 2);
+  std::vector<std::string> spans;
+  for (const auto& query : Latest()->catalog.queries) {
+    const Window last = std::min(query.last_window, kFirst + 99);
+    spans.push_back(
+        fmt::format("{} {}-{}", query.name, query.first_window - kFirst, last - kFirst));
+  }
+  EXPECT_THAT(spans, testing::UnorderedElementsAre("old 1-49", "replaced 1-49", "replaced 50-99",
+                                                   "urgent 2-99"));
+}
+
+TEST_F(SchedulerTest, ASmallChangePassesALargeOneWhichIsPricedOnlyOnce) {
+  const auto priced = std::make_shared<size_t>(0);
+  make_planner_ = [&](const auto& cluster) {
+    return std::make_shared<EagerPlanner>(cluster, priced);
+  };
+  Start();
+  Request large{.id = "large"};
+  for (int i = 0; i < 200; ++i) {
+    large.changes.push_back(TestChange(TestSource(fmt::format("q{}", i), 1'000'000 + i)));
+  }
+  std::vector<std::string> answered;
+  const auto submit = [&](int planner, const Request& request) {
+    Node(planner).Submit(request, [&, id = request.id](const auto& answer) {
+      EXPECT_EQ(answer.value().verdicts.back().kind, Kind::kAdmitted);
+      answered.push_back(id);
+    });
+  };
+  submit(0, large);
+  submit(0, {"here", {TestChange(TestSource("here"))}});
+  submit(1, {"there", {TestChange(TestSource("there"))}});
+  time_.RunFor(2 * kSecond);
+  ASSERT_EQ(answered.size(), 3);
+  EXPECT_LT(std::ranges::find(answered, "here"), std::ranges::find(answered, "large"));
+  EXPECT_EQ(Standing().size(), 202);
+  EXPECT_EQ(*priced, 202);
 }
 
 TEST_F(SchedulerTest, VersionsRiseAcrossReplacementRemovalAndRestart) {

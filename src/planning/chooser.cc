@@ -55,13 +55,12 @@ double RegisterBitsOf(const PlannedQuery& candidate, const Config& config) {
   return bits;
 }
 
-// Whether it takes no more than a fair share of what is left for so many coarse queries.
+}  // namespace
+
 bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among) {
   return !candidate.coarse || candidate.coarseness == kCoarsest ||
          candidate.reservation <= left / among;
 }
-
-}  // namespace
 
 uint8_t FairCut(const Plan& plan) { return std::max(plan.spare_cut, kFairCut); }
 
@@ -79,21 +78,6 @@ absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, size_t firs
                            uint8_t cut) const {
   NP_RETURN_IF_ERROR(CheckBudget(queries, first_new, network_.config));
   return CheckRoom(queries, cut, training_, network_);
-}
-
-Choice Chooser::AddBest(const Candidates& candidates, uint8_t cut,
-                        std::vector<PlannedQuery>& running) const {
-  Choice choice;
-  for (size_t i = 0; i < candidates.size(); ++i) {
-    const int64_t left = TuplesLeft(running, candidates[i], network_.config);
-    if (i > 0 && !IsModest(candidates[i], left, kCoarseNewcomers)) continue;
-    running.push_back(candidates[i]);
-    const absl::Status status = Fits(running, running.size() - 1, cut);
-    if (status.ok()) return {i, choice.why};
-    if (i == 0) choice.why = std::string(status.message());
-    running.pop_back();
-  }
-  return choice;
 }
 
 std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,

@@ -24,6 +24,9 @@ struct Choice {
 // The most cut that a newcomer may force on the plan's queries.
 uint8_t FairCut(const Plan& plan);
 
+// Whether it takes no more than a fair share of what is left for so many coarse queries.
+bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among);
+
 // Its parts of the budget and of the registers, as either may run out first, for what it is worth.
 double CostOf(const PlannedQuery& candidate, const Network& network);
 
@@ -35,10 +38,6 @@ class Chooser {
   // Whether the budget has the reservations of the queries from `first_new` on, and the switches
   // the room of all at `cut`.
   absl::Status Fits(const std::vector<PlannedQuery>& queries, size_t first_new, uint8_t cut) const;
-
-  // Adds the first candidate that fits beside `running` to it.
-  Choice AddBest(const Candidates& candidates, uint8_t cut,
-                 std::vector<PlannedQuery>& running) const;
 
   // Adds a candidate of as many of the queries as it can to `running`, whole ones first.
   std::vector<Choice> AddMany(const std::vector<Candidates>& queries,

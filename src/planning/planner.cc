@@ -1,69 +1,31 @@
 #include "planning/trained_planner.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
-#include "base/parallel.h"
+#include "planning/admission.h"
 #include "planning/budget.h"
 #include "planning/candidates.h"
 #include "planning/chooser.h"
-#include "planning/coarse_forms.h"
+#include "planning/for_each.h"
 #include "planning/layout.h"
 #include "planning/replanner.h"
-#include "query/compile.h"
 
 namespace needlepoint::planning {
 namespace {
 
-constexpr size_t kMaxThreads = 8;
 constexpr size_t kFirstPinsPerPlan = 120'000;
 constexpr size_t kFirstPinsPerMeanShare = 16;  // What the largest views may take of those.
 
-template <typename Job>
-void ForEach(size_t count, const Job& job) {
-  const auto never_fails = [&](size_t index, size_t /*thread*/) {
-    job(index);
-    return absl::OkStatus();
-  };
-  ParallelFor(count, std::min(CoreCount(), kMaxThreads), never_fails).IgnoreError();
-}
-
-Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
-  const PlannedQuery& best = candidates.front();
-  if (!choice.candidate) {
-    return {.name = best.name,
-            .kind = Verdict::Kind::kRefused,
-            .why = choice.why + "; a narrower filter, a higher threshold or fewer queries may fit"};
+// How many of the first changes add queries of different names.
+size_t LeadingAdditions(std::span<const Change> changes) {
+  absl::flat_hash_set<std::string_view> names;
+  for (const Change& change : changes) {
+    if (!change.query || !names.insert(change.name).second) break;
   }
-  const PlannedQuery& chosen = candidates[*choice.candidate];
-  Verdict verdict{best.name, Verdict::Kind::kAdmitted, chosen.version, chosen.first_window};
-  if (chosen.coarse) {
-    verdict.kind = Verdict::Kind::kCoarse;
-    verdict.why = fmt::format("{}; {}", choice.why, WhatItCatches(chosen));
-  }
-  return verdict;
-}
-
-// Ends every version of the query before `window`, and drops those with no result left from `from`.
-void EndBefore(const std::string& name, Window window, Window from,
-               std::vector<PlannedQuery>& queries) {
-  for (PlannedQuery& query : queries) {
-    if (query.name == name) query.last_window = std::min(query.last_window, window - 1);
-  }
-  std::erase_if(queries, [&](const PlannedQuery& query) {
-    return query.last_window < std::max(from, query.first_window);
-  });
-}
-
-const PlannedQuery* LatestVersion(const std::string& name,
-                                  const std::vector<PlannedQuery>& queries) {
-  const PlannedQuery* latest = nullptr;
-  for (const PlannedQuery& query : queries) {
-    if (query.name == name && (latest == nullptr || query.version > latest->version))
-      latest = &query;
-  }
-  return latest;
+  return names.size();
 }
 
 class NetworkPlanner : public TrainedPlanner {
@@ -106,11 +68,16 @@ class NetworkPlanner : public TrainedPlanner {
     Plan& plan = decision.plan;
     plan.from = from;
     std::erase_if(plan.queries, [&](const PlannedQuery& old) { return old.last_window < from; });
-    bool added = false;
-    for (const Change& change : changes) {
-      if (added && !change.query) Finish(plan);
-      added = change.query.has_value();
-      decision.verdicts.push_back(added ? Add(change, plan) : Remove(change.name, plan));
+    for (std::span<const Change> rest = changes; !rest.empty();) {
+      const size_t additions = LeadingAdditions(rest);
+      if (additions > 0) {
+        AddQueries(rest.first(additions), training_, network_, decision);
+      } else {
+        decision.verdicts.push_back(Remove(rest.front(), plan));
+        decision.drafts.emplace_back();
+      }
+      rest = rest.subspan(std::max<size_t>(additions, 1));
+      if (additions > 0 && !rest.empty() && !rest.front().query) Finish(plan);
     }
     Finish(plan);
     return decision;
@@ -123,40 +90,6 @@ class NetworkPlanner : public TrainedPlanner {
   }
 
  private:
-  static Verdict Remove(const std::string& name, Plan& plan) {
-    const PlannedQuery* latest = LatestVersion(name, plan.queries);
-    if (latest == nullptr) return {.name = name, .kind = Verdict::Kind::kNotFound};
-    Verdict verdict{name, Verdict::Kind::kRemoved, latest->version, plan.from};
-    EndBefore(name, plan.from, plan.from, plan.queries);
-    return verdict;
-  }
-
-  Verdict Add(const Change& change, Plan& plan) const {
-    const query::Query& query = *change.query;
-    const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
-    if (latest != nullptr && latest->meaning == MeaningOf(query) && !latest->expires &&
-        change.windows == 0) {
-      return {change.name, Verdict::Kind::kUnchanged, latest->version, latest->first_window};
-    }
-    PlannedQuery best = BestCandidate(query, training_, network_);
-    best.name = change.name;
-    best.version = std::max(change.last_version, latest != nullptr ? latest->version : 0) + 1;
-    best.owner = latest != nullptr ? latest->owner : kNoOwner;
-    best.first_window = plan.from + query::Lookback(query);
-    best.expires = change.windows > 0;
-    if (best.expires) {
-      best.last_window =
-          best.first_window + std::min(change.windows - 1, kNever - best.first_window);
-    }
-
-    std::vector<PlannedQuery> queries = plan.queries;
-    EndBefore(change.name, best.first_window, plan.from, queries);
-    const Candidates candidates = AllCandidates(query, best, training_, network_);
-    const Choice choice = chooser_.AddBest(candidates, FairCut(plan), queries);
-    if (choice.candidate) plan.queries = std::move(queries);
-    return VerdictOn(candidates, choice);
-  }
-
   // Placement is a heuristic, so it can fail after a removal. The program that is in place then
   // stays, as it serves all that is left. It cannot fail right after an addition that fitted.
   void Finish(Plan& plan) const {

@@ -12,11 +12,15 @@
 
 namespace needlepoint::planning {
 
+struct Draft;
+
 struct Change {
   std::string name;
   std::optional<query::Query> query;  // None removes it.
   int64_t windows = 0;       // Above 0: expires after so many results, and may draw on the reserve.
   int64_t last_version = 0;  // The highest that the name ever had.
+  Window not_before = 0;     // Results change no earlier, though the plan may start earlier.
+  std::shared_ptr<const Draft> draft;  // From a Decision on the same change, if there was one.
 };
 
 struct Verdict {
@@ -31,6 +35,8 @@ struct Verdict {
 struct Decision {
   Plan plan;
   std::vector<Verdict> verdicts;  // One for each change.
+  std::vector<std::shared_ptr<const Draft>>
+      drafts;  // The same, from Admit; null if it priced none.
 };
 
 // Holds only measurements, from training and from live usage: any planner can carry on from any
@@ -53,8 +59,8 @@ class Planner {
   // The plan's queries, laid out for these members from `from`. Fails if one cannot go on.
   virtual absl::StatusOr<Plan> ChangeMembers(Plan plan, Members members, Window from) = 0;
 
-  // Applies changes in order, quickly, to take effect at `from`, which is not before current.from.
-  // Takes nothing from a running query, and drops those that have ended.
+  // Applies changes in order, quickly if they have drafts, to take effect at `from`, which is not
+  // before current.from. Takes nothing from a running query, and drops those that have ended.
   virtual Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) = 0;
 
   virtual void Observe(const std::string& name, int64_t version, Window window,

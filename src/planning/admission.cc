@@ -1,0 +1,287 @@
+#include "planning/admission.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "base/wire.h"
+#include "planning/budget.h"
+#include "planning/candidates.h"
+#include "planning/coarse_forms.h"
+#include "planning/for_each.h"
+#include "planning/layout.h"
+#include "planning/sharing.h"
+#include "query/compile.h"
+
+namespace needlepoint::planning {
+namespace {
+
+// A layout of all the queries is the costly step. Once a request has had so many, a candidate that
+// finds no room speaks for later ones of its coarseness: first for those that need the same tables,
+// then for all.
+constexpr int kLayoutsForEachQuery = 64;
+constexpr int kLayoutsForEachKind = 128;
+
+using Ends = absl::flat_hash_map<std::string_view, Window>;
+
+// Ends every version of each query before its window, and drops those with no result left.
+void EndBefore(const Ends& ends, Window from, std::vector<PlannedQuery>& queries) {
+  for (PlannedQuery& query : queries) {
+    const auto end = ends.find(query.name);
+    if (end != ends.end()) query.last_window = std::min(query.last_window, end->second - 1);
+  }
+  std::erase_if(queries, [&](const PlannedQuery& query) {
+    return query.last_window < std::max(from, query.first_window);
+  });
+}
+
+const PlannedQuery* LatestVersion(const std::string& name,
+                                  const std::vector<PlannedQuery>& queries) {
+  const PlannedQuery* latest = nullptr;
+  for (const PlannedQuery& query : queries) {
+    if (query.name != name) continue;
+    if (latest == nullptr || query.version > latest->version) latest = &query;
+  }
+  return latest;
+}
+
+// One query on its way in. `draft.first` is the candidate to try next.
+struct Addition {
+  const Change* change = nullptr;
+  Draft draft;
+  Verdict verdict;  // Holds its version and first window from the start.
+  uint32_t owner = kNoOwner;
+  bool replaces = false;
+
+  bool Refused() const { return draft.first == draft.candidates->size(); }
+  const PlannedQuery& Candidate() const { return (*draft.candidates)[draft.first]; }
+  // Each may use more of the budget than those before it.
+  int BudgetClass() const { return change->windows > 0 ? 2 : Candidate().coarse ? 1 : 0; }
+
+  PlannedQuery Planned() const {
+    PlannedQuery query = Candidate();
+    query.name = change->name;
+    query.version = verdict.version;
+    query.owner = owner;
+    query.first_window = verdict.first_window;
+    query.expires = change->windows > 0;
+    if (query.expires) {
+      query.last_window =
+          query.first_window + std::min(change->windows - 1, kNever - query.first_window);
+    }
+    return query;
+  }
+
+  void PassOver(const absl::Status& why) {
+    if (draft.first++ == 0) draft.why = std::string(why.message());
+  }
+};
+
+// Tries many additions with one layout, and searches for the first that does not fit.
+class Fitter {
+ public:
+  Fitter(const Training& training, const Network& network, Plan& plan)
+      : training_(training), network_(network), plan_(plan) {}
+
+  void Run(std::vector<Addition*> waiting) {
+    for (bool hopeful = true;;) {
+      SkipImmodest(waiting);
+      std::erase_if(waiting, [this](Addition* one) { return !SkipKnownMisfits(*one); });
+      if (waiting.empty()) return;
+      std::ranges::sort(waiting, {}, [](const Addition* one) {
+        return std::tuple(one->BudgetClass(), one->draft.first, one);
+      });
+      const size_t added = AddLongestPrefix(waiting, hopeful);
+      waiting.erase(waiting.begin(), waiting.begin() + static_cast<ptrdiff_t>(added));
+      hopeful = added > 0;
+    }
+  }
+
+ private:
+  // The addition after the prefix moves on to its next candidate. The search starts with all of
+  // them if `hopeful`, and else with one.
+  size_t AddLongestPrefix(std::span<Addition*> waiting, bool hopeful) {
+    size_t added = 0;
+    bool failed = false;
+    for (size_t step = hopeful ? waiting.size() : 1; added < waiting.size();) {
+      step = std::min(step, waiting.size() - added);
+      const absl::Status fits = Try(waiting.subspan(added, step));
+      if (fits.ok()) {
+        added += step;
+        step = failed ? (step + 1) / 2 : 2 * step;
+      } else if (step > 1) {
+        failed = true;
+        step = (step + 1) / 2;
+      } else {
+        waiting[added]->PassOver(fits);
+        break;
+      }
+    }
+    return added;
+  }
+
+  // Adds all of them, or none.
+  absl::Status Try(std::span<Addition*> additions) {
+    std::vector<PlannedQuery>& queries = plan_.queries;
+    const size_t count = queries.size();
+    Ends ends;
+    for (const Addition* one : additions) {
+      if (one->replaces) ends[one->change->name] = one->verdict.first_window;
+    }
+    std::vector<PlannedQuery> before;
+    if (!ends.empty()) {
+      before = queries;
+      EndBefore(ends, plan_.from, queries);
+    }
+    absl::Status fits = AppendWithinBudget(additions);
+    if (fits.ok()) {
+      ++layouts_;
+      fits = CheckRoom(queries, FairCut(plan_), training_, network_);
+      if (!fits.ok() && additions.size() == 1) misfits_[KindOf(*additions[0])] = fits;
+    }
+    if (fits.ok()) return fits;
+    if (ends.empty()) {
+      queries.resize(count);
+    } else {
+      queries = std::move(before);
+    }
+    return fits;
+  }
+
+  absl::Status AppendWithinBudget(std::span<Addition*> additions) {
+    size_t first_new = plan_.queries.size();
+    for (size_t i = 0; i < additions.size(); ++i) {
+      plan_.queries.push_back(additions[i]->Planned());
+      const int budget_class = additions[i]->BudgetClass();
+      if (i + 1 < additions.size() && additions[i + 1]->BudgetClass() == budget_class) continue;
+      NP_RETURN_IF_ERROR(CheckBudget(plan_.queries, first_new, network_.config));
+      first_new = plan_.queries.size();
+    }
+    return absl::OkStatus();
+  }
+
+  // Coarse candidates share what is left of the budget. A draft's was judged when it was made.
+  void SkipImmodest(const std::vector<Addition*>& waiting) const {
+    const auto coarse = [](const Addition* one) {
+      return !one->Refused() && one->Candidate().coarse;
+    };
+    const int64_t among =
+        std::max<int64_t>(kCoarseNewcomers, std::ranges::count_if(waiting, coarse));
+    std::array<std::optional<int64_t>, 2> lefts;
+    for (Addition* one : waiting) {
+      if (!coarse(one) || (one->change->draft && one->change->draft->first == one->draft.first))
+        continue;
+      std::optional<int64_t>& left = lefts[one->change->windows > 0 ? 1 : 0];
+      if (!left) left = TuplesLeft(plan_.queries, one->Planned(), network_.config);
+      while (!one->Refused() && !IsModest(one->Candidate(), *left, among)) ++one->draft.first;
+    }
+  }
+
+  uint64_t KindOf(const Addition& addition) const {
+    uint64_t hash = addition.draft.first;
+    if (layouts_ > kLayoutsForEachKind) return hash;
+    for (const Tap& tap : addition.Candidate().taps) {
+      hash = wire::Fingerprint(hash, SharingKey(tap, network_));
+    }
+    return hash;
+  }
+
+  // False if no candidate is left. A replacement frees room, so it is always tried.
+  bool SkipKnownMisfits(Addition& addition) {
+    while (layouts_ > kLayoutsForEachQuery && !addition.Refused() && !addition.replaces) {
+      const auto misfit = misfits_.find(KindOf(addition));
+      if (misfit == misfits_.end()) break;
+      addition.PassOver(misfit->second);
+    }
+    return !addition.Refused();
+  }
+
+  const Training& training_;
+  const Network& network_;
+  Plan& plan_;
+  int layouts_ = 0;
+  absl::flat_hash_map<uint64_t, absl::Status> misfits_;  // By KindOf.
+};
+
+Addition Begin(const Change& change, const Plan& plan, const Training& training,
+               const Network& network) {
+  const query::Query& query = *change.query;
+  const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
+  Addition addition{.change = &change, .verdict = {change.name}, .replaces = latest != nullptr};
+  if (latest != nullptr && latest->meaning == MeaningOf(query) && latest->last_window == kNever &&
+      change.windows == 0) {
+    addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
+                        latest->first_window};
+    return addition;
+  }
+  addition.verdict.version = std::max(change.last_version, latest ? latest->version : 0) + 1;
+  addition.verdict.first_window = std::max(plan.from + query::Lookback(query), change.not_before);
+  if (latest != nullptr) addition.owner = latest->owner;
+  if (change.draft) {
+    addition.draft = *change.draft;
+  } else {
+    PlannedQuery best = BestCandidate(query, training, network);
+    best.expires = change.windows > 0;
+    addition.draft.candidates =
+        std::make_shared<const Candidates>(AllCandidates(query, best, training, network));
+  }
+  return addition;
+}
+
+}  // namespace
+
+Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
+  const PlannedQuery& best = candidates.front();
+  if (!choice.candidate) {
+    return {.name = best.name,
+            .kind = Verdict::Kind::kRefused,
+            .why = choice.why + "; a narrower filter, a higher threshold or fewer queries may fit"};
+  }
+  const PlannedQuery& chosen = candidates[*choice.candidate];
+  Verdict verdict{best.name, Verdict::Kind::kAdmitted, chosen.version, chosen.first_window};
+  if (chosen.coarse) {
+    verdict.kind = Verdict::Kind::kCoarse;
+    verdict.why = fmt::format("{}; {}", choice.why, WhatItCatches(chosen));
+  }
+  return verdict;
+}
+
+Verdict Remove(const Change& change, Plan& plan) {
+  const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
+  if (latest == nullptr) return {.name = change.name, .kind = Verdict::Kind::kNotFound};
+  const Window end = std::max(plan.from, change.not_before);
+  Verdict verdict{change.name, Verdict::Kind::kRemoved, latest->version, end};
+  EndBefore({{change.name, end}}, plan.from, plan.queries);
+  return verdict;
+}
+
+void AddQueries(std::span<const Change> changes, const Training& training, const Network& network,
+                Decision& decision) {
+  std::vector<Addition> additions(changes.size());
+  ForEach(changes.size(),
+          [&](size_t i) { additions[i] = Begin(changes[i], decision.plan, training, network); });
+  std::vector<Addition*> waiting;
+  for (Addition& addition : additions) {
+    if (addition.draft.candidates) waiting.push_back(&addition);
+  }
+  Fitter(training, network, decision.plan).Run(std::move(waiting));
+  for (Addition& addition : additions) {
+    Draft& draft = addition.draft;
+    Verdict verdict = addition.verdict;
+    if (draft.candidates) {
+      Choice choice{.why = draft.why};
+      if (!addition.Refused()) choice.candidate = draft.first;
+      verdict = VerdictOn(*draft.candidates, choice);
+      verdict.name = addition.verdict.name;
+      if (choice.candidate) {
+        verdict.version = addition.verdict.version;
+        verdict.first_window = addition.verdict.first_window;
+      }
+    }
+    decision.verdicts.push_back(std::move(verdict));
+    decision.drafts.push_back(draft.candidates ? std::make_shared<const Draft>(std::move(draft))
+                                               : nullptr);
+  }
+}
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,27 @@
+// Adds queries to a plan and removes them, taking nothing from those that run.
+#pragma once
+
+#include <span>
+
+#include "planning/chooser.h"
+#include "planning/planner.h"
+
+namespace needlepoint::planning {
+
+// What admitting a query found out. With it, admitting the query to a later plan is quick.
+struct Draft {
+  std::shared_ptr<const Candidates> candidates;
+  size_t first = 0;  // The earlier ones did not fit.
+  std::string why;   // What stopped the best one.
+};
+
+Verdict VerdictOn(const Candidates& candidates, const Choice& choice);
+
+Verdict Remove(const Change& change, Plan& plan);
+
+// Adds queries of different names, and appends their verdicts and drafts. Whole candidates go
+// before coarse ones, and earlier changes before later ones. The caller lays the plan out.
+void AddQueries(std::span<const Change> changes, const Training& training, const Network& network,
+                Decision& decision);
+
+}  // namespace needlepoint::planning

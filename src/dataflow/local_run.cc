@@ -2,35 +2,40 @@
 
 #include <algorithm>
 
+#include "dataflow/assemble.h"
+#include "dataflow/parts.h"
+
 namespace needlepoint::dataflow {
 namespace {
+
+constexpr int64_t kFewestAnswerTuples = 3;  // See Abridge.
 
 class LocalRun {
  public:
   LocalRun(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget, int64_t grant)
-      : setup_(setup),
-        snapshot_at_(snapshot_at),
-        budget_(budget),
-        grant_(grant),
-        run_(QueryRun::Create(setup)) {}
+      : snapshot_at_(snapshot_at), budget_(budget), grant_(grant), run_(QueryRun::Create(setup)) {}
 
-  LocalOutcome Answer(size_t max_rows, size_t helpers) && {
-    Outcome outcome = run_->Finish(AskAll(helpers), max_rows);
-    outcome.usage.tuples = spent_;
-    return {std::move(outcome), rounds_, parts_, spent_by_parts_};
-  }
-
- private:
-  // Returns why it stopped early, if it did.
-  std::optional<query::Reason> AskAll(size_t helpers) {
+  // None if it needs more than its budget, and `helpers` can share that.
+  std::optional<Conclusion> Answer(size_t helpers) {
     for (;; ++rounds_) {
-      Lend(run_->Split(budget_ - spent_, helpers));
+      if (rounds_ > 0 && Outgrows(helpers)) return std::nullopt;
       const int64_t wanted = run_->Wanted(budget_ - spent_);
-      if (wanted <= 0) return std::nullopt;
+      if (wanted <= 0) return run_->Finish(std::nullopt);
       const Round round = run_->Next(std::min(wanted, grant_));
-      if (round.granted == 0) return query::Reason::kThrottled;
+      if (round.granted == 0) return run_->Finish(query::Reason::kThrottled);
       for (uint32_t s = 0; s < round.asks.size(); ++s) Ask(s, round.asks[s]);
     }
+  }
+
+  int64_t spent() const { return spent_; }
+  int rounds() const { return rounds_; }
+
+ private:
+  bool Outgrows(size_t helpers) {
+    const int64_t left = budget_ - spent_;
+    if (helpers < 2 || run_->SliceCount() < 2 || left < 2 * kFewestAnswerTuples) return false;
+    const Demand demand = run_->Outlook();
+    return demand.divisible && std::max(demand.round, demand.withheld) > left;
   }
 
   void Ask(uint32_t s, const std::vector<pipeline::Ask>& asks) {
@@ -50,40 +55,73 @@ class LocalRun {
     run_->Absorb(s, asks, sections);
   }
 
-  void Lend(const std::vector<pipeline::Slices>& parts) {
-    const int64_t left = budget_ - spent_;
-    int longest = 0;
-    for (const pipeline::Slices slices : parts) {
-      RunSetup setup = setup_;
-      setup.slices = slices;
-      setup.hints = nullptr;
-      LocalRun helper(setup, snapshot_at_, budget_, grant_);
-      PartOutcome part = helper.run_->FinishPart(helper.AskAll(0), left / std::ssize(parts));
-      spent_ += part.Tuples();
-      spent_by_parts_ += helper.spent_;
-      longest = std::max(longest, helper.rounds_);
-      run_->Adopt(slices, std::move(part));
-    }
-    rounds_ += longest;
-    parts_ += parts.size();
-  }
-
-  const RunSetup& setup_;
   const SnapshotAt& snapshot_at_;
   const int64_t budget_;
   const int64_t grant_;
   const std::unique_ptr<QueryRun> run_;
   int64_t spent_ = 0;
-  int64_t spent_by_parts_ = 0;
   int rounds_ = 0;
-  size_t parts_ = 0;
 };
+
+// The parts' answers come to at most `answer_tuples`.
+LocalOutcome Divide(const RunSetup& whole, const SnapshotAt& snapshot_at, int64_t budget,
+                    int64_t grant, size_t max_rows, size_t count, int64_t answer_tuples) {
+  const std::unique_ptr<QueryRun> shape = QueryRun::Create(whole);
+  const std::vector<pipeline::Slices> sets =
+      DivideSlices(pipeline::kAllSlices, std::vector<double>(shape->SliceCount()),
+                   std::min<size_t>(count, answer_tuples / kFewestAnswerTuples));
+  LocalOutcome local{.parts = sets.size()};
+  std::vector<Findings> parts(sets.size());
+  std::vector<int64_t> top_rows(sets.size(), FirstTopRows(shape->TopRows(), 1.0 / sets.size()));
+  for (bool again = true, first = true; std::exchange(again, false); first = false) {
+    int longest = 0;
+    for (size_t i = 0; i < sets.size(); ++i) {
+      if (!first && top_rows[i] <= parts[i].top_rows) continue;
+      RunSetup setup = whole;
+      setup.hints = nullptr;
+      setup.slices = sets[i];
+      setup.top_rows = top_rows[i];
+      LocalRun helper(setup, snapshot_at, budget, grant);
+      parts[i] = helper.Answer(0)->findings;
+      Abridge(parts[i], answer_tuples / std::ssize(sets));
+      local.tuples_of_parts += helper.spent();
+      longest = std::max(longest, helper.rounds());
+      again = true;
+    }
+    local.rounds += longest;
+    top_rows = TopRowsNeeded(whole, parts);
+  }
+  local.outcome = Assemble(whole, parts, max_rows);
+  local.outcome.usage.tuples = 0;
+  for (const Findings& part : parts) local.outcome.usage.tuples += part.Tuples();
+  local.outcome.hints = whole.hints;
+  return local;
+}
 
 }  // namespace
 
 LocalOutcome RunLocally(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget,
                         int64_t grant, size_t max_rows, size_t helpers) {
-  return LocalRun(setup, snapshot_at, budget, grant).Answer(max_rows, helpers);
+  LocalRun run(setup, snapshot_at, budget, grant);
+  LocalOutcome local;
+  if (std::optional<Conclusion> whole = run.Answer(helpers)) {
+    local.outcome = Assemble(setup, {&whole->findings, 1}, max_rows);
+    local.outcome.usage.tuples = 0;
+    local.outcome.hints = std::move(whole->hints);
+  } else {
+    local = Divide(setup, snapshot_at, budget, grant, max_rows, helpers, budget - run.spent());
+  }
+  local.rounds += run.rounds();
+  local.outcome.usage.tuples += run.spent();
+  return local;
+}
+
+LocalOutcome RunInParts(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget,
+                        int64_t grant, size_t max_rows, size_t parts) {
+  if (parts < 2 || budget < 2 * kFewestAnswerTuples || QueryRun::Create(setup)->SliceCount() < 2) {
+    return RunLocally(setup, snapshot_at, budget, grant, max_rows);
+  }
+  return Divide(setup, snapshot_at, budget, grant, max_rows, parts, budget);
 }
 
 }  // namespace needlepoint::dataflow

@@ -18,9 +18,13 @@ struct LocalOutcome {
   int64_t tuples_of_parts = 0;  // Beyond those in the outcome's usage.
 };
 
-// Spends at most `budget` tuples, and grants at most `grant` of them in a round. Each of up to
-// `helpers` parts may spend as much again.
+// Spends at most `budget` tuples, and grants at most `grant` of them in a round. A run that needs
+// more is divided into up to `helpers` parts, and each of those may spend as much again.
 LocalOutcome RunLocally(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget,
                         int64_t grant, size_t max_rows = 1'000'000, size_t helpers = 0);
+
+// The same, but divided from the start if the query can be.
+LocalOutcome RunInParts(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget,
+                        int64_t grant, size_t max_rows, size_t parts);
 
 }  // namespace needlepoint::dataflow

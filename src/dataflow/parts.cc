@@ -1,149 +1,132 @@
 #include "dataflow/parts.h"
 
 #include <algorithm>
-#include <set>
+#include <cmath>
+
+#include "base/status.h"
 
 namespace needlepoint::dataflow {
 namespace {
 
+using query::Step;
 using query::StepKind;
 
-bool PassesOn(const query::Step& step, uint32_t input, std::vector<std::string>& keys) {
-  if (step.kind == StepKind::kFilter) return true;
-  if (step.kind >= StepKind::kJoin && step.kind <= StepKind::kAntiJoin) {
-    return step.inputs[0] == input && step.inputs[1] != input;
+bool TreatsRowsApart(const Step& step, uint32_t input) {
+  switch (step.kind) {
+    case StepKind::kFilter:
+    case StepKind::kMap:
+      return true;
+    case StepKind::kJoin:
+      return step.inputs[0] != step.inputs[1];
+    case StepKind::kLeftJoin:
+    case StepKind::kAntiJoin:
+      return step.inputs[1] != input;
+    default:
+      return false;
   }
-  return step.kind == StepKind::kMap && std::ranges::all_of(keys, [&](std::string& key) {
-           const auto item = std::ranges::find_if(step.items, [&](const query::Item& item) {
-             return item.expr.op == query::Op::kColumn && item.expr.column == key;
-           });
-           if (item != step.items.end()) key = item->name;
-           return item != step.items.end();
-         });
 }
 
-// Certain rows are kept first.
-void MergeExcess(std::vector<Row>& rows, size_t most) {
-  if (rows.size() <= most) return;
-  std::stable_partition(rows.begin(), rows.end(), [](const Row& row) { return row.fewest > 0; });
-  std::vector<const Row*> excess;
-  for (const Row& row : std::span(rows).subspan(most - 1)) excess.push_back(&row);
-  Row hull = Hull(excess);
-  hull.doubts = {hull.doubts.begin(), hull.doubts.begin() + (hull.doubts.empty() ? 0 : 1)};
-  rows.resize(most - 1);
-  rows.push_back(std::move(hull));
+// The last step whose rows each stem from one row of the leaf, if all its rows pass through it.
+std::optional<uint32_t> LastStepOfParts(const SplitQuery& query, uint32_t leaf) {
+  const auto is_leaf = [&](const Step& step) {
+    return step.kind == StepKind::kLeaf && step.limit == leaf;
+  };
+  uint32_t at = std::ranges::find_if(query.steps, is_leaf) - query.steps.begin();
+  const auto reads = [&](const Step& step) { return std::ranges::count(step.inputs, at) > 0; };
+  while (std::ranges::count_if(query.steps, reads) == 1) {
+    const auto next = std::ranges::find_if(query.steps, reads);
+    if (!TreatsRowsApart(*next, at)) break;
+    at = next - query.steps.begin();
+  }
+  const auto needs_other_rows = [&](const Step& step) {
+    return step.inputs.empty() || std::ranges::min(step.inputs) < at;
+  };
+  if (std::ranges::any_of(std::span(query.steps).subspan(at + 1), needs_other_rows)) {
+    return std::nullopt;
+  }
+  return at;
 }
 
-// Takes from each list in turn, as each has its most important keys first.
-std::vector<pipeline::Key> Interleave(const std::vector<const pipeline::Focus*>& lists,
-                                      size_t most) {
-  std::vector<pipeline::Key> pins;
-  std::set<pipeline::Key> present;
-  for (size_t i = 0, left = lists.size(); left > 0; ++i) {
-    left = 0;
-    for (const pipeline::Focus* list : lists) {
-      if (i >= list->pins.size() || pins.size() == most) continue;
-      ++left;
-      if (present.insert(list->pins[i]).second) pins.push_back(list->pins[i]);
-    }
+// Where the owner only counts rows, parts send their groups, and need not find exact values.
+void LeaveOutValues(Division& division) {
+  const auto reads_parts = [](const Step& step) { return std::ranges::count(step.inputs, 0) > 0; };
+  if (std::ranges::count_if(division.owner, reads_parts) != 1) return;
+  Step& group = division.owner[1];
+  const auto counts = [](const query::Aggregate& one) { return one.fold == query::Fold::kCount; };
+  if ((group.kind != StepKind::kReduce && group.kind != StepKind::kDistinct) ||
+      !std::ranges::all_of(group.aggregates, counts)) {
+    return;
   }
-  return pins;
+  Step map{.kind = StepKind::kMap,
+           .inputs = {static_cast<uint32_t>(division.part.size() - 1)},
+           .columns = {group.columns.begin(), group.columns.begin() + std::ssize(group.items)},
+           .items = group.items};
+  for (query::Item& item : group.items) {
+    item.expr = {.op = query::Op::kColumn, .type = item.expr.type, .column = item.name};
+  }
+  division.owner[0].columns = map.columns;
+  division.part.push_back(std::move(map));
 }
 
 }  // namespace
 
-bool IsDivisibleBy(const SplitQuery& query, uint32_t leaf) {
-  const auto is_leaf = [&](const query::Step& step) {
-    return step.kind == StepKind::kLeaf && step.limit == leaf;
-  };
-  uint32_t at = std::ranges::find_if(query.steps, is_leaf) - query.steps.begin();
-  std::vector<std::string> keys;
-  for (uint32_t i = 0; i < query.leaves[leaf].key_count; ++i) {
-    keys.push_back(query.steps[at].columns[i].name);
-  }
-  const auto reads = [&](const query::Step& step) { return std::ranges::count(step.inputs, at); };
-  while (at + 1 < query.steps.size()) {
-    if (std::ranges::count_if(query.steps, reads) != 1) return false;
-    const auto next = std::ranges::find_if(query.steps, reads);
-    if (!PassesOn(*next, at, keys)) return false;
-    at = next - query.steps.begin();
-  }
-  return true;
+const Step* Division::Top() const {
+  const auto reads_parts = [](const Step& step) { return std::ranges::count(step.inputs, 0) > 0; };
+  const bool only_reader = std::ranges::count_if(owner, reads_parts) == 1;
+  return only_reader && owner[1].kind == StepKind::kTop ? &owner[1] : nullptr;
 }
 
-std::vector<pipeline::Slices> DivideRegions(const std::vector<int64_t>& weights, size_t parts) {
-  std::vector<std::pair<int64_t, pipeline::Slices>> slices(
-      std::min(weights.size(), pipeline::kSlices));
-  for (size_t i = 0; i < weights.size(); ++i) {
-    auto& [weight, slice] = slices[i % pipeline::kSlices];
-    weight += weights[i];
-    slice = pipeline::SliceOf(i);
+std::optional<Division> DivideSteps(const SplitQuery& query, uint32_t leaf) {
+  const std::optional<uint32_t> last = LastStepOfParts(query, leaf);
+  if (!last) return std::nullopt;
+  Division division{.part = {query.steps.begin(), query.steps.begin() + *last + 1},
+                    .owner = {{.kind = StepKind::kLeaf, .columns = query.steps[*last].columns}}};
+  for (Step step : std::span(query.steps).subspan(*last + 1)) {
+    for (uint32_t& input : step.inputs) input -= *last;
+    division.owner.push_back(std::move(step));
   }
-  std::ranges::sort(slices, std::greater());
-  std::vector<pipeline::Slices> sets(std::min(parts, slices.size()));
-  std::vector<int64_t> loads(sets.size());
-  for (size_t i = 0; i < slices.size() && !sets.empty(); ++i) {
+  LeaveOutValues(division);
+  return division;
+}
+
+SplitQuery PartQuery(const SplitQuery& query, uint32_t leaf, int64_t top_rows) {
+  const std::optional<Division> division = DivideSteps(query, leaf);
+  NP_CHECK(division.has_value());
+  SplitQuery part = query;
+  part.steps = division->part;
+  if (const Step* top = division->Top()) {
+    Step& own = part.steps.emplace_back(*top);
+    own.inputs = {static_cast<uint32_t>(division->part.size() - 1)};
+    if (top_rows > 0) own.limit = std::min(own.limit, top_rows);
+  }
+  return part;
+}
+
+// Three standard deviations over its share, and one row to show that the others do not place.
+int64_t FirstTopRows(int64_t rows, double share) {
+  const double mean = static_cast<double>(rows) * share;
+  return std::min(rows, static_cast<int64_t>(std::ceil(mean + 3 * std::sqrt(mean))) + 1);
+}
+
+std::vector<pipeline::Slices> DivideSlices(pipeline::Slices slices, std::span<const double> weights,
+                                           size_t count) {
+  std::vector<size_t> order;
+  pipeline::Slices unused = slices;
+  for (size_t slice = 0; slice < weights.size(); ++slice) {
+    if ((slices & pipeline::SliceOf(slice)) == 0) continue;
+    order.push_back(slice);
+    unused &= ~pipeline::SliceOf(slice);
+  }
+  std::ranges::stable_sort(order, std::greater(), [&](size_t slice) { return weights[slice]; });
+  std::vector<pipeline::Slices> sets(std::max<size_t>(std::min(count, order.size()), 1));
+  std::vector<std::pair<double, size_t>> loads(sets.size());  // With the number of slices.
+  for (const size_t slice : order) {
     const auto lightest = std::ranges::min_element(loads);
-    *lightest += slices[i].first;
-    sets[lightest - loads.begin()] |= slices[i].second;
+    *lightest = {lightest->first + weights[slice], lightest->second + 1};
+    sets[lightest - loads.begin()] |= pipeline::SliceOf(slice);
   }
+  sets.back() |= unused;
   return sets;
-}
-
-int64_t PartOutcome::Tuples() const {
-  size_t tuples = 1 + seen.size() + bounded.size();
-  for (const pipeline::Focus& one : focus) tuples += one.pins.size();
-  return static_cast<int64_t>(tuples);
-}
-
-void Abridge(PartOutcome& part, int64_t max_tuples) {
-  const int64_t relations = part.missing.empty() ? 1 : 2;
-  const auto rows = static_cast<size_t>(std::max<int64_t>(1, (max_tuples - 1) / relations));
-  MergeExcess(part.seen, rows);
-  MergeExcess(part.bounded, rows);
-  const int64_t left = max_tuples - 1 - std::ssize(part.seen) - std::ssize(part.bounded);
-  for (pipeline::Focus& focus : part.focus) {
-    const int64_t share = std::max<int64_t>(left, 0) / std::ssize(part.focus);
-    focus.pins.resize(std::min(std::ssize(focus.pins), share));
-  }
-}
-
-bool Fits(const PartOutcome& part, size_t columns, size_t switches) {
-  const auto fits = [&](const Row& row) { return row.cells.size() == columns; };
-  return std::ranges::all_of(part.seen, fits) && std::ranges::all_of(part.bounded, fits) &&
-         std::ranges::all_of(part.missing, [&](uint32_t s) { return s < switches; });
-}
-
-void Append(const PartOutcome& part, PartOutcome& others) {
-  if (!part.missing.empty() || !others.missing.empty()) {
-    if (others.missing.empty()) others.bounded = others.seen;
-    std::ranges::copy(part.missing.empty() ? part.seen : part.bounded,
-                      std::back_inserter(others.bounded));
-  }
-  std::ranges::copy(part.seen, std::back_inserter(others.seen));
-  std::set<uint32_t> missing(others.missing.begin(), others.missing.end());
-  missing.insert(part.missing.begin(), part.missing.end());
-  others.missing.assign(missing.begin(), missing.end());
-  others.keyed &= part.keyed;
-  if (!others.stopped) others.stopped = part.stopped;
-}
-
-void AddLessons(const std::vector<PartOutcome>& parts, const pipeline::Program& program,
-                Outcome& outcome) {
-  std::map<uint64_t, std::vector<const pipeline::Focus*>> by_tap;
-  for (const pipeline::Focus& focus : outcome.focus) by_tap[focus.tap].push_back(&focus);
-  for (const PartOutcome& part : parts) {
-    for (const pipeline::Focus& focus : part.focus) by_tap[focus.tap].push_back(&focus);
-    for (size_t i = 0; i < std::min(part.leaves.size(), outcome.usage.leaves.size()); ++i) {
-      outcome.usage.leaves[i].AddDoubts(part.leaves[i]);
-    }
-  }
-  std::vector<pipeline::Focus> all;
-  for (const auto& [tap, lists] : by_tap) {
-    const auto view = std::ranges::find(program.views, tap, &pipeline::View::tap);
-    if (view != program.views.end()) all.push_back({tap, Interleave(lists, view->pin_quota)});
-  }
-  outcome.focus = std::move(all);
 }
 
 }  // namespace needlepoint::dataflow

@@ -1,33 +1,40 @@
-// Dividing a query's keys among several runs, and putting their answers together again.
+// Dividing a query's steps between its parts and its owner.
 //
-// A part is a run whose leader sees only some of its regions. Where each row of the answer stems
-// from one row of the leader, the answer is the parts' rows side by side.
+// A part is a run that sees only some slices of one leaf. It takes that leaf's rows through the
+// steps that treat each row by itself. The owner puts the parts' rows side by side, and takes them
+// through the steps that are left, such as `top` or a second `reduce`: see assemble.h.
 #pragma once
 
+#include <optional>
+#include <span>
 #include <vector>
 
-#include "dataflow/query_run.h"
+#include "dataflow/split_query.h"
+#include "pipeline/readout.h"
 
 namespace needlepoint::dataflow {
 
-// Whether each row of the leaf goes through the steps by itself, and keeps its keys.
-bool IsDivisibleBy(const SplitQuery& query, uint32_t leaf);
+struct Division {
+  std::vector<query::Step> part;
+  std::vector<query::Step> owner;  // Its one leaf is the parts' rows.
 
-// At most `parts` sets of about equal weight that share out a view's regions. Equal neighbours go
-// to different parts, as an attack tends to hit neighbours.
-std::vector<pipeline::Slices> DivideRegions(const std::vector<int64_t>& weights, size_t parts);
+  // The `top` with which the owner begins, or null.
+  const query::Step* Top() const;
+};
 
-// Cuts the part down to `max_tuples`: pins go first, and then rows are merged into one.
-void Abridge(PartOutcome& part, int64_t max_tuples);
+// None if the query cannot be divided by the rows of this leaf.
+std::optional<Division> DivideSteps(const SplitQuery& query, uint32_t leaf);
 
-// Whether the part's rows and switches are of this shape, as another node's need not be.
-bool Fits(const PartOutcome& part, size_t columns, size_t switches);
+// What a part runs. If the owner begins with `top`, it keeps only its own `top_rows`, or with 0 as
+// many as the owner does.
+SplitQuery PartQuery(const SplitQuery& query, uint32_t leaf, int64_t top_rows);
 
-// Adds a part's rows and missing switches to those of others.
-void Append(const PartOutcome& part, PartOutcome& others);
+// The `top_rows` to begin with, for a part that has this share of the keys of a `top rows`.
+int64_t FirstTopRows(int64_t rows, double share);
 
-// Adds what the parts want pinned, as far as the program's quotas go, and what they left in doubt.
-void AddLessons(const std::vector<PartOutcome>& parts, const pipeline::Program& program,
-                Outcome& outcome);
+// At most `count` sets that share out `slices`, with about equal sums of `weights`, which are by
+// slice. Equal neighbours go to different sets, as an attack tends to hit neighbours.
+std::vector<pipeline::Slices> DivideSlices(pipeline::Slices slices, std::span<const double> weights,
+                                           size_t count);
 
 }  // namespace needlepoint::dataflow

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "dataflow/assemble.h"
 #include "dataflow/local_run.h"
 #include "dataflow/test_queries.h"
 #include "packet/make_packet.h"
@@ -13,26 +14,37 @@ namespace {
 constexpr uint32_t kSwitches = 20;
 constexpr uint32_t kRegions = 8;
 constexpr uint32_t kVictims = 400;
+constexpr pipeline::Slices kFirstHalf = 0xffff'ffff;
 
 uint32_t Victim(uint32_t number) { return number % kRegions << 24 | number; }
 
-TEST(Parts, OnlyQueriesThatKeepRowsApartAreDivisible) {
-  const auto divisible = [](const std::string& tail) {
-    return IsDivisibleBy(SplitAtReduces("packets | reduce n = count() by ip.dst |" + tail), 0);
+TEST(Parts, TheOwnerKeepsTheStepsThatMixRows) {
+  const auto owner_steps = [](const std::string& body) {
+    const std::optional<Division> division = DivideSteps(SplitAtReduces(body), 0);
+    return division ? std::ssize(division->owner) - 1 : -1;
   };
-  EXPECT_TRUE(divisible("filter n > 5 | map host = ip.dst"));
-  EXPECT_FALSE(divisible("filter n > 5 | map n"));
-  EXPECT_FALSE(divisible("top 3 by n"));
+  const std::string hosts = "packets | reduce n = count() by ip.dst";
+  EXPECT_EQ(owner_steps(hosts + " | filter n > 5 | map n"), 0);
+  EXPECT_EQ(owner_steps(hosts + " | filter n > 5 | top 3 by n | map ip.dst"), 2);
+  EXPECT_EQ(owner_steps("let a = " + hosts + "; let b = packets | reduce m = count() by ip.src;" +
+                        "b | map ip.dst = ip.src | anti join a on ip.dst"),
+            -1);
 }
 
 // Twenty switches that count by destination in eight regions. Two of them see most of a surge,
 // whose victims are pinned.
 class SurgeTest : public testing::Test {
  protected:
-  void SetUp() override {
+  void Ask(const std::string& steps) {
     auto query = std::make_shared<SplitQuery>(
-        SplitAtReduces("packets | reduce n = count() by ip.dst | filter n > 100"));
-    query->leaves[0] = {.key_count = 1, .view = 1, .tap = 2, .threshold = Threshold{0, 100}};
+        SplitAtReduces("packets | reduce n = count() by ip.dst | " + steps));
+    query->leaves[0] = {.key_count = 1, .view = 1, .tap = 2};
+    if (steps.starts_with("filter n > 100")) query->leaves[0].threshold = Threshold{0, 100};
+    layout_.query = query;
+  }
+
+  void SetUp() override {
+    Ask("filter n > 100");
     auto program = std::make_shared<pipeline::Program>(
         pipeline::Program{.secret = 0x243f6a8885a308d3,
                           .tables = {{.match = {{}},
@@ -48,7 +60,7 @@ class SurgeTest : public testing::Test {
     for (uint32_t victim = 0; victim < kVictims; ++victim)
       program->views[0].first_pins.push_back({Victim(victim)});
     ASSERT_EQ(pipeline::Place(*program, {}), absl::OkStatus());
-    layout_ = {program, query};
+    layout_.program = program;
     for (uint32_t s = 0; s < kSwitches; ++s) topology_.switches.push_back({fmt::format("s{}", s)});
     topology_.sites = {"site"};
     const auto batch = std::make_unique<PacketBatch>();
@@ -57,7 +69,7 @@ class SurgeTest : public testing::Test {
       ASSERT_EQ(plane->Install(program), absl::OkStatus());
       plane->Begin(0);
       for (uint32_t victim = 0; victim < kVictims; ++victim) {
-        batch->size = s < 2 ? 80 : 8;
+        batch->size = s < 2 ? 80 : s == 2 && victim % kRegions == 0 ? 8 + victim / kRegions : 8;
         const Prefix host = Prefix::V4(Victim(victim));
         std::fill_n(batch->packets.begin(), batch->size, MakeTcp({Prefix::V4(1), host}, 0x02));
         plane->Process(*batch);
@@ -71,6 +83,28 @@ class SurgeTest : public testing::Test {
         {.topology = &topology_, .layouts = {layout_}},
         [&](uint32_t s, Window) { return snapshots_[s].get(); }, budget, budget, kVictims * 2,
         helpers);
+  }
+
+  LocalOutcome AnswerInParts() {
+    return RunInParts(
+        {.topology = &topology_, .layouts = {layout_}},
+        [&](uint32_t s, Window) { return snapshots_[s].get(); }, 100'000, 100'000, kVictims * 2,
+        kRegions);
+  }
+
+  Findings Find(pipeline::Slices slices) {
+    const auto run =
+        QueryRun::Create({.topology = &topology_, .layouts = {layout_}, .slices = slices});
+    while (const int64_t wanted = run->Wanted(100'000)) {
+      const Round round = run->Next(wanted);
+      for (uint32_t s = 0; s < round.asks.size(); ++s) {
+        if (round.asks[s].empty()) continue;
+        const auto section = snapshots_[s]->Answer(round.asks[s].at(0));
+        run->Absorb(s, round.asks[s],
+                    section ? std::vector{*section} : std::vector<pipeline::Section>{});
+      }
+    }
+    return run->Finish(std::nullopt).findings;
   }
 
   Topology topology_;
@@ -100,8 +134,41 @@ TEST_F(SurgeTest, PartsNameAMissingSwitch) {
   EXPECT_EQ(result.affected[0].switches, std::vector<std::string>{"s7"});
 }
 
-TEST(DivideRegions, EvensOutTheirWeights) {
-  EXPECT_EQ(DivideRegions({1, 9, 3, 5}, 2), (std::vector<pipeline::Slices>{0b0010, 0b1101}));
+TEST_F(SurgeTest, TheOwnerRegroupsThePartsRows) {
+  for (const char* steps : {"filter n > 100 | reduce hosts = count() by net = prefix(ip.dst, 4)",
+                            "reduce all = sum(n), most = max(n)"}) {
+    Ask(steps);
+    const LocalOutcome divided = AnswerInParts();
+    EXPECT_EQ(divided.parts, kRegions);
+    EXPECT_TRUE(divided.outcome.result.affected.empty()) << steps;
+    EXPECT_EQ(divided.outcome.result.rows, Answer(100'000, 0).outcome.result.rows) << steps;
+  }
+}
+
+TEST_F(SurgeTest, APartThatHoldsAllOfATopListIsAskedForMore) {
+  Ask("top 20 by n");
+  const query::Result result = AnswerInParts().outcome.result;
+  EXPECT_TRUE(result.affected.empty());
+  EXPECT_EQ(result.rows.size(), 20);
+  EXPECT_EQ(result.rows, Answer(100'000, 0).outcome.result.rows);
+}
+
+TEST_F(SurgeTest, AMissingPartIsUnknownAndARepeatedOneCountsOnce) {
+  Ask("filter n > 100 | reduce hosts = count()");
+  const RunSetup setup{.topology = &topology_, .layouts = {layout_}};
+  const Findings first = Find(kFirstHalf);
+  const query::Result half = Assemble(setup, std::vector{first, first}, 100).result;
+  EXPECT_EQ(half.rows, std::vector<std::vector<Value>>{{int64_t{kVictims / 2}}});
+  EXPECT_FALSE(half.affected.empty());
+  const query::Result all =
+      Assemble(setup, std::vector{first, Find(~kFirstHalf), first}, 100).result;
+  EXPECT_EQ(all.rows, std::vector<std::vector<Value>>{{int64_t{kVictims}}});
+  EXPECT_TRUE(all.affected.empty());
+}
+
+TEST(DivideSlices, EvensOutTheirWeights) {
+  EXPECT_EQ(DivideSlices(0xf, std::vector<double>{1, 9, 3, 5}, 2),
+            (std::vector<pipeline::Slices>{0b0010, 0b1101}));
 }
 
 }  // namespace

@@ -34,11 +34,11 @@ struct RunSetup {
   std::vector<Layout> layouts;
   std::vector<bool> drained;  // By switch, or empty. These are not asked, and not counted.
   bool coarse = false;        // Admitted at coarser refinement.
-  int64_t reservation = 0;    // Tuples. A coarse query that cannot finish may stop at these.
   // The node cannot afford a summary from every switch for all its queries at once.
   bool sparing = false;
   std::shared_ptr<const Hints> hints;
-  pipeline::Slices slices = pipeline::kAllSlices;  // Or one of the parts that Split gave.
+  pipeline::Slices slices = pipeline::kAllSlices;  // Fewer make the run a part: see parts.h.
+  int64_t top_rows = 0;                            // Of a part: see PartQuery.
 };
 
 struct Round {
@@ -53,17 +53,35 @@ struct Outcome {
   std::shared_ptr<const Hints> hints;
 };
 
-// What a run found for one part of a query's keys, to be sent to the query's owner.
-struct PartOutcome {
+// What a run found: the rows of its last step, within bounds. See assemble.h.
+struct Findings {
+  pipeline::Slices slices = pipeline::kAllSlices;
+  uint32_t divided_leaf = 0;  // Of a part, like the next.
+  int64_t top_rows = 0;       // 0 unless the owner applies `top`.
+
   std::vector<Row> seen;          // As if the missing switches had no traffic.
   std::vector<uint32_t> missing;  // Switches.
   std::vector<Row> bounded;       // If any are missing: what holds whatever they saw.
-  bool keyed = false;             // The rows keep Relation::key.
+  std::optional<ColumnSet> key;   // See Relation.
   std::optional<query::Reason> stopped;
   std::vector<pipeline::Focus> focus;
-  std::vector<LeafUsage> leaves;
+  Usage usage;
 
-  int64_t Tuples() const;
+  int64_t Tuples() const;  // When it is sent to another node.
+};
+
+struct Conclusion {
+  Findings findings;
+  std::shared_ptr<const Hints> hints;
+};
+
+inline constexpr int64_t kAmpleBudget = int64_t{1} << 40;
+
+// What an exact result would still take.
+struct Demand {
+  int64_t round = 0;       // What Wanted gives for kAmpleBudget.
+  int64_t withheld = 0;    // Tuples for the entries that switches had no room to list.
+  bool divisible = false;  // It is about many keys, so parts would each take less.
 };
 
 // No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that
@@ -92,21 +110,17 @@ class QueryRun {
   // The switch is asked no more. If it never answered, the result names it.
   virtual void GiveUp(uint32_t switch_index) = 0;
 
-  // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline. The result has
-  // at most `max_rows` rows and as many affected entries; past that it is degraded.
-  virtual Outcome Finish(std::optional<query::Reason> stopped, size_t max_rows) = 0;
+  // Between rounds. A rough guess, from what switches have withheld and the rows still in doubt.
+  virtual Demand Outlook() = 0;
 
-  // Between rounds: two to `helpers` parts for other nodes to run, if the rest of the run is too
-  // much for `budget` and its keys can be divided; otherwise none. A run splits once at most, and a
-  // part never does.
-  virtual std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) = 0;
+  // Into how many parts the query can be divided; 1 if it cannot be.
+  virtual size_t SliceCount() const = 0;
 
-  // In place of Finish, for a part. It holds at most `max_tuples`, or three.
-  virtual PartOutcome FinishPart(std::optional<query::Reason> stopped, int64_t max_tuples) = 0;
+  // The rows of the `top` that an owner would apply to the parts' rows, or 0.
+  virtual int64_t TopRows() const = 0;
 
-  // Takes the answer for one or more parts, of the same layouts. The run goes on with the parts
-  // that it has not adopted, so losing one only costs precision. Repeats are ignored.
-  virtual void Adopt(pipeline::Slices slices, PartOutcome part) = 0;
+  // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline.
+  virtual Conclusion Finish(std::optional<query::Reason> stopped) = 0;
 };
 
 }  // namespace needlepoint::dataflow

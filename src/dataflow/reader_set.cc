@@ -82,9 +82,19 @@ ReaderSet::ReaderSet(const RunSetup& setup)
     Open(leaf, {.scans = !follows}, follows);
   }
   if (lead && local_bounds) leader_ = dynamic_cast<KeyedReader*>(reader_of_[lead->leaf]);
-  divisible_ = leader_ != nullptr && leader_->map().IsDivisible() &&
-               std::ranges::count(reader_of_, leader_) == 1 && IsDivisibleBy(query_, lead->leaf);
-  if (divisible_) leader_->Confine(setup.slices);
+  if (!local_bounds || (!lead && query_.leaves.size() != 1)) return;
+  const uint32_t leaf = lead ? lead->leaf : 0;
+  auto* divided = dynamic_cast<KeyedReader*>(reader_of_[leaf]);
+  if (divided != nullptr && divided->map().IsDivisible() &&
+      std::ranges::count(reader_of_, divided) == 1 && DivideSteps(query_, leaf)) {
+    divided_leaf_ = leaf;
+    divided->Confine(setup.slices);
+  }
+}
+
+size_t ReaderSet::SliceCount() const {
+  if (!divided_leaf_) return 1;
+  return reader_of_[*divided_leaf_]->map().SliceCount();
 }
 
 void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {

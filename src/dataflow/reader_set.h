@@ -22,8 +22,10 @@ class ReaderSet {
 
   // Null if no reader has local bounds.
   KeyedReader* leader() const { return leader_; }
-  bool IsDivisible() const { return divisible_; }  // By the leader's regions.
-  bool IsDivided() const { return divisible_ && leader_->slices() != pipeline::kAllSlices; }
+  // The leaf by whose slices the query can be divided: the leader's, or the only one.
+  std::optional<uint32_t> divided_leaf() const { return divided_leaf_; }
+  size_t SliceCount() const;
+  bool IsDivided() const { return divided_leaf_ && setup_.slices != pipeline::kAllSlices; }
 
   void SetTriage(bool triage);
 
@@ -62,7 +64,7 @@ class ReaderSet {
   std::vector<Reader*> reader_of_;
   std::vector<bool> unplanned_;  // By leaf: its window ran without its view.
   KeyedReader* leader_ = nullptr;
-  bool divisible_ = false;
+  std::optional<uint32_t> divided_leaf_;
   std::map<std::pair<uint32_t, int64_t>, int64_t> follower_bounds_;  // By leaf and leader's count.
   std::map<uint32_t, int64_t> enough_;                               // By leaf; see Aim.
 };

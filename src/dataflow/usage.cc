@@ -19,6 +19,17 @@ void LeafUsage::AddDoubts(const LeafUsage& other) {
   close_hosts.insert(close_hosts.end(), other.close_hosts.begin(), other.close_hosts.end());
 }
 
+// Parts may have different busiest switches, so those sums can be too high.
+void LeafUsage::AddLoad(const LeafUsage& other) {
+  measured &= other.measured;
+  packets += other.packets;
+  cell_volume += other.cell_volume;
+  busiest_packets += other.busiest_packets;
+  busiest_spills_wanted += other.busiest_spills_wanted;
+  busiest_entries_used += other.busiest_entries_used;
+  threshold = std::max(threshold, other.threshold);
+}
+
 void LeafUsage::AddCrowded(const Prefix& prefix) {
   if (crowded_prefixes.size() < kMaxCrowdedPrefixes &&
       std::ranges::count(crowded_prefixes, prefix) == 0) {

@@ -25,7 +25,9 @@ struct LeafUsage {
   std::vector<Prefix> crowded_prefixes;  // A few routes of regions with such cells or keys.
   std::vector<Prefix> close_hosts;       // A few keys whose sampled count is near the threshold.
 
-  void AddDoubts(const LeafUsage& other);  // Those of another part of the same run.
+  // Of another part of the same run. Only the divided leaf's load differs between parts.
+  void AddDoubts(const LeafUsage& other);
+  void AddLoad(const LeafUsage& other);
   void AddCrowded(const Prefix& prefix);
 };
 

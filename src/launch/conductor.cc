@@ -1,5 +1,7 @@
 #include "launch/conductor.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 
 #include "api/limits.h"
@@ -17,6 +19,7 @@ constexpr Nanos kProbeGap = kSecond;
 constexpr Nanos kClockPoll = 20 * kMillisecond;
 constexpr Nanos kLastProbeTimeout = 2 * kSecond;
 constexpr Nanos kStallLimit = 60 * kSecond;
+constexpr Nanos kLongestBacklog = 600 * kSecond;  // In virtual time, after the last window.
 constexpr Nanos kBusyCpu = kStallLimit / 20;
 
 // A replay outruns the result log's retention only if its reader falls this far behind.
@@ -34,15 +37,19 @@ Conductor::Conductor(Participant& self, net::Cluster cluster, Statistics& statis
       last_(cluster_.timeline.stretches.back().last),
       began_(loop_.Now()),
       switches_{Role::kSwitch, self.cluster().switches.size()},
-      streams_{Role::kStream, self.cluster().streams.size()},
+      streams_(cluster_.config.window_length, first_, self.cluster().streams.size(),
+               [this](uint32_t node, const messages::Step& step) {
+                 loop_.Send({Role::kStream, node}, step);
+               }),
       planners_{Role::kPlanner, self.cluster().planners.size()},
       plans_(planners_.size),
       feed_(loop_, self.store(), planner::kResultLog),
       last_plans_(self.store(), loop_, store::PlanParts::kWhole, [] {}) {}
 
 absl::Status Conductor::Run() {
-  self_.OnMessage(
-      [this](NodeId from, const messages::Message& message, size_t) { Receive(from, message); });
+  self_.OnMessage([this](NodeId from, messages::Message message, size_t) {
+    Receive(from, std::move(message));
+  });
   self_.ProbeAll();
   loop_.Every(kProbeGap, [this] {
     const bool counting = cluster_.unpaced || loop_.Now() >= first_ * cluster_.config.window_length;
@@ -74,26 +81,33 @@ absl::Status Conductor::Replay() {
   const Window retained = cluster_.config.retention / cluster_.config.window_length;
   const Window catch_up_gap = std::clamp<Window>(retained / 2, 1, kWindowsBetweenCatchUps);
   Window caught_up = first_;
+  Window previous = first_;
   int64_t finished = 0;
   for (Window window = first_; window != kNever; window = cluster_.timeline.AtOrAfter(window + 1)) {
     Progress(window, finished);
+    NP_RETURN_IF_ERROR(AdvanceStreams(streams_.SwitchesBegin(window)));
     Cue(switches_, window);
-    NP_RETURN_IF_ERROR(AwaitDone(streams_));
+    NP_RETURN_IF_ERROR(AdvanceStreams(streams_.SwitchesBegin(window + 1)));
     if (window - caught_up >= catch_up_gap) {
       NP_RETURN_IF_ERROR(AwaitCommittedResults());
-      sealed_at_.erase(sealed_at_.begin(), sealed_at_.lower_bound(window));
       caught_up = window;
     }
-    NP_RETURN_IF_ERROR(AwaitDone(planners_));
-    if (finished++ > 0) Cue(planners_, streams_.window);
-    NP_RETURN_IF_ERROR(AwaitDone(switches_));
-    sealed_at_[window] = loop_.Now();
-    Cue(streams_, window);
+    NP_RETURN_IF_ERROR(Await([&] { return planners_.busy.empty(); }));
+    if (finished++ > 0) Cue(planners_, std::exchange(previous, window));
+    NP_RETURN_IF_ERROR(Await([&] { return switches_.busy.empty(); }));
   }
-  NP_RETURN_IF_ERROR(AwaitDone(streams_));
+  NP_RETURN_IF_ERROR(AdvanceStreams(kNever));
   Progress(last_, finished);
   NP_RETURN_IF_ERROR(AwaitLastResults());
   return AwaitCommittedResults();
+}
+
+absl::Status Conductor::AdvanceStreams(Nanos until) {
+  streams_.RunUntil(until);
+  const Nanos give_up = (last_ + 3) * cluster_.config.window_length + kLongestBacklog;
+  NP_RETURN_IF_ERROR(Await([&] { return streams_.Resting() || streams_.now() > give_up; }));
+  if (streams_.Resting()) return absl::OkStatus();
+  return absl::AbortedError("the replay is stuck: stream nodes cannot commit their last results");
 }
 
 absl::Status Conductor::FollowClock() {
@@ -120,24 +134,25 @@ void Conductor::Remind(const Section& section) {
   }
 }
 
-absl::Status Conductor::AwaitDone(Section& section) {
+absl::Status Conductor::Await(const std::function<bool()>& done) {
   for (Nanos checked = net::SteadyNow();;) {
-    absl::Status waited = loop_.RunUntil([&] { return section.busy.empty(); }, kReminderGap);
+    absl::Status waited = loop_.RunUntil(done, kReminderGap);
     if (!absl::IsDeadlineExceeded(waited)) return waited;
-    for (const Section* other : {&switches_, &streams_, &planners_}) Remind(*other);
+    Remind(switches_);
+    Remind(planners_);
+    streams_.Remind();
     if (net::SteadyNow() - checked < kStallLimit) continue;
     checked = net::SteadyNow();
     if (MadeProgress()) continue;
-    std::vector<NodeId> stuck;
-    for (const uint32_t index : section.busy) stuck.push_back({section.role, index});
-    return absl::AbortedError(fmt::format("the replay is stuck at window {}, waiting for {}",
-                                          section.window, Enumerate(self_.cluster(), stuck)));
+    return absl::AbortedError(
+        fmt::format("the replay is stuck at window {}: {}", switches_.window, DescribeWaits()));
   }
 }
 
-// A slow window still moves packets or keeps some process busy.
+// A slow window still moves packets, takes a stream node further, or keeps some process busy.
 bool Conductor::MadeProgress() {
   auto earlier = std::exchange(earlier_answers_, self_.answers());
+  if (std::exchange(streams_progress_, streams_.Progress()) != streams_progress_) return true;
   return std::ranges::any_of(earlier_answers_, [&](const auto& entry) {
     const messages::Vitals& now = entry.second.vitals;
     const messages::Vitals& then = earlier[entry.first].vitals;
@@ -145,15 +160,37 @@ bool Conductor::MadeProgress() {
   });
 }
 
-void Conductor::Receive(NodeId from, const messages::Message& message) {
+std::string Conductor::DescribeWaits() const {
+  std::map<std::string, std::vector<NodeId>> by_state;
+  for (const uint32_t index : switches_.busy) {
+    by_state[fmt::format("not done counting window {}", switches_.window)].push_back(
+        {Role::kSwitch, index});
+  }
+  for (const uint32_t index : planners_.busy) {
+    by_state[fmt::format("not done planning after window {}", planners_.window)].push_back(
+        {Role::kPlanner, index});
+  }
+  for (const auto& [index, what] : streams_.waits()) {
+    by_state[what.empty() ? "not answering" : "waiting for " + what].push_back(
+        {Role::kStream, index});
+  }
+  std::vector<std::string> states;
+  for (const auto& [state, nodes] : by_state) {
+    states.push_back(fmt::format("{}: {}", Enumerate(self_.cluster(), nodes), state));
+  }
+  return absl::StrJoin(states, "; ");
+}
+
+void Conductor::Receive(NodeId from, messages::Message message) {
   if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
     if (usage->window <= last_) statistics_.NoteUsage(from.index, *usage);
+  } else if (auto* stepped = std::get_if<messages::Stepped>(&message)) {
+    streams_.Receive(from.index, std::move(*stepped));
   }
   const auto* done = std::get_if<messages::Done>(&message);
-  for (Section* section : {&switches_, &streams_, &planners_}) {
+  for (Section* section : {&switches_, &planners_}) {
     if (done == nullptr || section->role != from.role || section->window != done->window) continue;
     if (section->busy.erase(from.index) == 0) continue;
-    if (from.role == Role::kStream) statistics_.NoteUsage(from.index, done->usage);
     if (from.role == Role::kPlanner) plans_[from.index] = done->plans;
   }
 }
@@ -189,12 +226,10 @@ void Conductor::ReadResults() {
 }
 
 Nanos Conductor::DelayOf(const store::StoredResult& result) {
-  if (cluster_.unpaced) {
-    const auto sealed = sealed_at_.find(result.window);
-    return sealed == sealed_at_.end() ? 0 : loop_.Now() - sealed->second;
-  }
   // A result from before this process began to listen was there for others when it was committed.
-  const Nanos arrived = result.committed < began_ ? result.committed : loop_.Now();
+  // In a replay, that is on the stream nodes' virtual clock.
+  const Nanos arrived =
+      cluster_.unpaced || result.committed < began_ ? result.committed : loop_.Now();
   return arrived - (result.window + 1) * cluster_.config.window_length;
 }
 

@@ -7,6 +7,7 @@
 #include "launch/statistics.h"
 #include "planner/subscription.h"
 #include "store/plan_follower.h"
+#include "stream/replay_clock.h"
 
 namespace needlepoint::launch {
 
@@ -40,10 +41,12 @@ class Conductor {
 
   void Cue(Section& section, Window window);
   void Remind(const Section& section);
-  absl::Status AwaitDone(Section& section);
+  absl::Status AdvanceStreams(Nanos until);
+  absl::Status Await(const std::function<bool()>& done);
   bool MadeProgress();
+  std::string DescribeWaits() const;
 
-  void Receive(messages::NodeId from, const messages::Message& message);
+  void Receive(messages::NodeId from, messages::Message message);
   void Subscribe();
   void ReadResults();
   Nanos DelayOf(const store::StoredResult& result);
@@ -62,10 +65,10 @@ class Conductor {
   const Nanos began_;
 
   Section switches_;
-  Section streams_;
+  stream::ReplayClock streams_;
+  int64_t streams_progress_ = 0;
   Section planners_;
   std::vector<store::Revision> plans_;  // The latest that each planner knows of.
-  std::map<Window, Nanos> sealed_at_;   // In a replay, the recent windows' closes.
   std::map<uint64_t, Participant::Answer> earlier_answers_;
 
   planner::Feed feed_;

@@ -11,7 +11,7 @@
 #include "packet/captures.h"
 #include "packet/live_source.h"
 #include "packet/timeline.h"
-#include "stream/stream_node.h"
+#include "stream/replay_host.h"
 #include "switch/switch_node.h"
 
 namespace needlepoint::launch {
@@ -114,6 +114,10 @@ absl::Status RunStream(ClusterFile file, uint32_t index) {
   self->ConnectToAll(Role::kSwitch);  // Those that were not up then are due another try now.
   self->ConnectToAll(Role::kPlanner);
   self->ConnectToAll(Role::kStream);  // A surge or a takeover leaves no time for a handshake.
+  if (cluster.unpaced) {
+    stream::ReplayHost host(cluster, index, self->loop(), self->store());
+    return Serve(*self, host);
+  }
   stream::StreamNode node(cluster, index, self->loop(), self->store());
   return Serve(*self, node);
 }

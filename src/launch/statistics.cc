@@ -43,6 +43,8 @@ void Statistics::NoteResult(const store::StoredResult& result, Nanos delay) {
 void Statistics::NoteUsage(uint32_t stream_node, const messages::UsageReport& usage) {
   tuples_ += usage.tuples;
   tuple_bytes_ += usage.tuple_bytes;
+  request_items_ += usage.request_items;
+  request_bytes_ += usage.request_bytes;
   tuples_by_node_[stream_node] += usage.tuples;
   node_peak_ = std::max(node_peak_, usage.peak_tuples_per_second);
   for (const auto& [tenth, tuples] : usage.tuples_by_tenth) tuples_by_tenth_[tenth] += tuples;

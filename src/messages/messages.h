@@ -70,41 +70,56 @@ struct Pong {
   Nanos sent = 0;     // The ping's.
   Nanos clock = 0;    // The answering node's.
   bool able = false;  // It reaches the store and most switches.
-  Nanos trace = 0;    // Its trace time, which is not its clock in an unpaced replay.
-  // Of its share, the tuples that are taken or about to be. None if it can run no part.
-  std::optional<int64_t> load;
-  uint64_t part = 0;                // The one that it holds for the asking node; 0 if none.
-  std::optional<Nanos> part_ready;  // Since when that is over, in trace time.
-  // A Bloom filter of the queries that were just throttled there, which a successor serves last.
-  uint64_t throttled = 0;
 };
 
-// Asks a peer to run a part of a query's keys, in place of any that it runs for the sender.
-struct Delegate {
+// A result's owner asks a node to run a part of it. The node answers at once, and when it is done.
+struct Assign {
   uint64_t id = 0;
   std::string query;
   Window window = 0;
   int64_t plans = 0;  // The store's revision of the plans up to `window`.
-  pipeline::Slices slices = 0;
-  Nanos from = 0;  // In trace time, like the next.
-  Nanos deadline = 0;
-  bool has_others = false;  // The owner knows of other peers with room, should this one decline.
+  pipeline::Slices slices = pipeline::kAllSlices;
+  int64_t top_rows = 0;
+  // In tuples.
+  int64_t expected = 0;
+  int64_t reserved = 0;
+  int64_t price = 0;        // Of the whole result. The cheapest goes first.
+  int64_t max_load = 0;     // The node declines if the part would take its load over this.
+  bool may_divide = false;  // It hands the part back if that proves to be worth dividing.
+  bool may_move = false;    // Or if it finds that it has no room.
+  int64_t max_tuples = 0;   // Like a Collect's.
+  Nanos expires = 0;
 };
 
-// Ends a part's run, and grants its answer.
+// Asks how a part stands, and grants its findings. A part that is not asked for is dropped.
 struct Collect {
   uint64_t id = 0;
-  int64_t max_tuples = 0;  // Of the outcome.
-  Nanos expires = 0;       // As a Pull's.
+  int64_t max_tuples = 0;
+  Nanos expires = 0;     // As a Pull's.
+  bool abridge = false;  // No larger grant will follow.
 };
 
-struct Part {
+struct PartReport {
+  enum class State : uint8_t {
+    kRunning,
+    kReady,     // Its findings need a grant of `size` tuples.
+    kDone,      // They are here. They are sent only once.
+    kReturned,  // The node declined the part, gave it up, or does not know it.
+  };
   uint64_t id = 0;
-  std::optional<dataflow::PartOutcome> outcome;  // None if the peer learned nothing.
-  std::vector<uint32_t> unheard;                 // Switches that it asked in vain.
+  State state = State::kReturned;
+  std::optional<int64_t> load;  // The node's tuples for that window. None if it can run no part.
+  int64_t spent = 0;
+  int64_t unmet = 0;      // What an exact result would still take.
+  bool divisible = true;  // Whether parts of it would each take less.
+  int64_t size = 0;
+  std::optional<dataflow::Findings> findings;
+  std::vector<uint32_t> unheard;  // Switches that it asked in vain.
 
-  int64_t Tuples() const { return 1 + (outcome ? outcome->Tuples() : 0); }
+  int64_t Tuples() const { return findings ? findings->Tuples() : 1; }
 };
+
+using PeerMessage = std::variant<Ping, Pong, Assign, Collect, PartReport>;
 
 // Stream node to every planner, after its commits for a window.
 struct UsageReport {
@@ -120,10 +135,12 @@ struct UsageReport {
   int64_t tuple_bytes = 0;
   std::map<int64_t, int64_t> tuples_by_tenth;  // The same, by tenth of a second of trace time.
   int64_t peak_tuples_per_second = 0;          // Over any one-second span.
+  int64_t request_items = 0;                   // In its messages to switches.
+  int64_t request_bytes = 0;
 };
 
 // An unpaced replay has a conductor in place of a clock. It lets switches run a window only once
-// the window two before is finished, and stream nodes only once every switch has sealed it.
+// the stream nodes' time has come to where a switch would build its tables.
 // Repeated until it is answered; a node that is already done answers again.
 struct Proceed {
   Window window = 0;
@@ -134,7 +151,6 @@ struct Proceed {
 struct Done {
   Window window = 0;
   int64_t packets = 0;  // From a switch: all that it has processed.
-  UsageReport usage;    // From a stream node.
   int64_t plans = 0;    // From a planner: as in Proceed, as far as it knows.
 };
 
@@ -177,6 +193,24 @@ struct Enroll {
   std::string site;  // Empty if the file gives none.
 };
 
+// In an unpaced replay, stream nodes keep virtual time, in steps that they all take together. Their
+// messages to each other go through the conductor, and arrive with the next step.
+struct Letter {
+  uint32_t node = 0;  // The sender in a Step, and the receiver in a Stepped.
+  PeerMessage message;
+};
+struct Step {
+  Nanos until = 0;  // Repeated until it is taken.
+  std::vector<Letter> mail;
+};
+struct Stepped {
+  Nanos until = 0;
+  std::string waits_for;  // Empty if the step is taken.
+  int64_t events = 0;     // That the node has run so far.
+  Nanos quiet_until = 0;  // It has nothing to do with its peers before then.
+  std::vector<Letter> mail;
+};
+
 // Answered by a node's process, not by its role, and so also before the role has started.
 struct Probe {};
 struct Vitals {
@@ -191,7 +225,7 @@ struct Vitals {
 };
 
 using Message =
-    std::variant<Pull, Report, Committed, Ping, Pong, UsageReport, Proceed, Done, Probe, Vitals,
-                 Delegate, Collect, Part, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll>;
+    std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
+                 Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll>;
 
 }  // namespace needlepoint::messages

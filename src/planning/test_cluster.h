@@ -94,7 +94,6 @@ class TestCluster {
                              .levers = config_.levers,
                              .window = window_,
                              .coarse = query.coarse,
-                             .reservation = query.reservation,
                              .hints = hints_[query.name]};
     for (Window window = window_; window >= window_ - kMaxLag; --window) {
       dataflow::Layout& layout = setup.layouts.emplace_back();

@@ -5,18 +5,25 @@
 
 namespace needlepoint::sim {
 
-// A real run, which takes its budget for far smaller when it decides whether to split.
+// A real run, which claims to need far more than it does, if that has it divided.
 class EagerRun : public dataflow::QueryRun {
  public:
   static std::unique_ptr<QueryRun> Create(dataflow::RunSetup setup) {
-    return std::make_unique<EagerRun>(QueryRun::Create(std::move(setup)));
+    const bool whole = setup.slices == pipeline::kAllSlices;
+    std::unique_ptr<QueryRun> run = QueryRun::Create(std::move(setup));
+    return whole && run->SliceCount() > 1 ? std::make_unique<EagerRun>(std::move(run))
+                                          : std::move(run);
   }
   explicit EagerRun(std::unique_ptr<QueryRun> run) : run_(std::move(run)) {}
 
-  std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) override {
-    return run_->Split(std::min(budget, kBudget), helpers);
+  dataflow::Demand Outlook() override {
+    dataflow::Demand demand = run_->Outlook();
+    if (demand.round > kFewestTuples) demand = {demand.round, demand.withheld + kExtraTuples, true};
+    return demand;
   }
 
+  size_t SliceCount() const override { return run_->SliceCount(); }
+  int64_t TopRows() const override { return run_->TopRows(); }
   int64_t Wanted(int64_t budget) override { return run_->Wanted(budget); }
   bool FallsShort() const override { return run_->FallsShort(); }
   dataflow::Round Next(int64_t grant) override { return run_->Next(grant); }
@@ -25,18 +32,13 @@ class EagerRun : public dataflow::QueryRun {
     run_->Absorb(switch_index, asks, sections);
   }
   void GiveUp(uint32_t switch_index) override { run_->GiveUp(switch_index); }
-  dataflow::Outcome Finish(std::optional<query::Reason> stopped, size_t max_rows) override {
-    return run_->Finish(stopped, max_rows);
-  }
-  dataflow::PartOutcome FinishPart(std::optional<query::Reason> stopped, int64_t most) override {
-    return run_->FinishPart(stopped, most);
-  }
-  void Adopt(pipeline::Slices slices, dataflow::PartOutcome part) override {
-    run_->Adopt(slices, std::move(part));
+  dataflow::Conclusion Finish(std::optional<query::Reason> stopped) override {
+    return run_->Finish(stopped);
   }
 
  private:
-  static constexpr int64_t kBudget = 12;  // Tuples.
+  static constexpr int64_t kFewestTuples = 12;
+  static constexpr int64_t kExtraTuples = 1'000;
 
   std::unique_ptr<QueryRun> run_;
 };

@@ -13,6 +13,17 @@ bool RemoteStore::Reachable() const {
   return site_.conditions.store_down == 0 && !site_.conditions.cut_from_store.contains(node_);
 }
 
+// Each is a tuple.
+void RemoteStore::NoteCursorsRead(const store::TxnResult& result) {
+  if (node_.role != Role::kStream) return;
+  int64_t cursors = 0;
+  for (const std::vector<store::Entry>& found : result.entries) {
+    cursors += std::ranges::count_if(
+        found, [](const store::Entry& entry) { return entry.key.starts_with("cursors/"); });
+  }
+  if (cursors > 0) site_.history.intake[node_.index].push_back({site_.time.Now(), cursors});
+}
+
 template <typename Done>
 void RemoteStore::Fail(Done done) {
   environment_.After(dice_.Between(kMillisecond, kLongestFailure),
@@ -32,7 +43,7 @@ void RemoteStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::T
                      [site = site_, node = node_, txn] {
                        site.writer = node;
                        site.database.Apply(txn).IgnoreError();
-                       ++site.counters["repeated transactions"];
+                       ++site.history.counters["repeated transactions"];
                      });
   }
   // It goes ahead even if its sender has died.
@@ -40,12 +51,14 @@ void RemoteStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::T
     const store::Revision before = site.database.revision();
     site.writer = node;
     *result = site.database.Apply(txn);
-    if (in_limbo && site.database.revision() > before) ++site.counters["unacknowledged writes"];
-    if (result->ok() && !(*result)->succeeded) ++site.counters["failed compare-and-swaps"];
+    if (in_limbo && site.database.revision() > before)
+      ++site.history.counters["unacknowledged writes"];
+    if (result->ok() && !(*result)->succeeded) ++site.history.counters["failed compare-and-swaps"];
   });
   if (in_limbo) return Fail(std::move(done));
   environment_.After(there + Latency(), [this, result, repeated, done = std::move(done)]() mutable {
     if (result->ok()) (*result)->repeated = repeated;
+    if (result->ok() && Reachable()) NoteCursorsRead(**result);
     Reachable() ? done(std::move(*result)) : Fail(std::move(done));
   });
 }

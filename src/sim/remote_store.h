@@ -16,7 +16,7 @@ class RemoteStore : public store::Store {
     net::VirtualTime& time;
     store::MemoryDatabase& database;
     const Conditions& conditions;
-    Counters& counters;
+    History& history;
     NodeId& writer;  // Of the transaction that is being applied.
   };
 
@@ -34,6 +34,7 @@ class RemoteStore : public store::Store {
 
  private:
   bool Reachable() const;
+  void NoteCursorsRead(const store::TxnResult& result);
   Nanos Latency() { return dice_.Between(kMillisecond, site_.conditions.one_way); }
   template <typename Done>
   void Fail(Done done);

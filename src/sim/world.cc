@@ -14,6 +14,12 @@ constexpr int kRepeatPercent = 5;
 constexpr Nanos kLossyJitter = 100 * kMillisecond;
 constexpr Nanos kSlowestTransit = 1'500 * kMillisecond;
 
+template <typename T>
+const T* PeerSays(const messages::Message& message) {
+  const auto* peer = std::get_if<messages::PeerMessage>(&message);
+  return peer != nullptr ? std::get_if<T>(peer) : nullptr;
+}
+
 }  // namespace
 
 World::World(const Workload& workload, Dice dice, Tamper tamper)
@@ -101,7 +107,7 @@ void World::Boot(NodeId node) {
       time_, std::bind_front(&World::Send, this, node), dice_.Next());
   process.environment->SetClockError(host.clock_error);
   process.store = std::make_unique<RemoteStore>(
-      RemoteStore::Site{time_, database_, conditions_, history_.counters, writer_}, node,
+      RemoteStore::Site{time_, database_, conditions_, history_, writer_}, node,
       *process.environment, dice_.Fork());
   process.node = MakeNode(node, process);
   process.node->Start();
@@ -176,7 +182,7 @@ void World::NoteIntake(NodeId to, const messages::Message& message) {
   if (const auto* report = std::get_if<messages::Report>(&message)) {
     for (const pipeline::Section& section : report->sections) tuples += section.Tuples();
   }
-  if (const auto* part = std::get_if<messages::Part>(&message)) tuples = part->Tuples();
+  if (const auto* part = PeerSays<messages::PartReport>(message)) tuples = part->Tuples();
   history_.intake[to.index].push_back({time_.Now(), tuples});
 }
 
@@ -187,9 +193,19 @@ void World::Count(NodeId from, const messages::Message& message) {
       history_.tuples[{entry.query, usage->window}] = entry.usage.tuples;
     }
   }
-  if (std::holds_alternative<messages::Delegate>(message)) ++counters["parts: handed out"];
-  if (const auto* part = std::get_if<messages::Part>(&message); part && part->outcome) {
-    ++counters["parts: answered"];
+  if (const auto* assign = PeerSays<messages::Assign>(message)) {
+    ++counters[time_.Now() < CloseOf(assign->window) ? "parts: offered before the close"
+                                                     : "parts: offered after the close"];
+    if (assign->slices == pipeline::kAllSlices) ++counters["parts: whole queries moved"];
+    if (assign->top_rows > 0) ++counters["parts: of a top list"];
+  }
+  if (const auto* part = PeerSays<messages::PartReport>(message)) {
+    using State = messages::PartReport::State;
+    if (part->state == State::kDone) ++counters["parts: answered"];
+    if (part->state == State::kReady) ++counters["parts: waited for a grant"];
+    if (part->state == State::kReturned) {
+      ++counters[part->spent > 0 ? "parts: handed back" : "parts: declined"];
+    }
   }
   if (const auto* report = std::get_if<messages::Report>(&message)) {
     for (const pipeline::Section& section : report->sections) {

@@ -114,24 +114,29 @@ absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
   return StoredResult{id->query, id->window, record.committed, entry.modified, *std::move(line)};
 }
 
-Operation CursorRead(const std::string& query) { return Get({CursorKey(query)}); }
-
-absl::StatusOr<Cursor> DecodeCursor(const Entry& entry) { return DecodeValue<Cursor>(entry); }
-
 std::vector<Operation> CursorReads(Revision known) {
   return {kFloor.Read(),
-          {.range = PrefixRange(kCursorPrefix), .modified_after = known},
-          kSettled.Read()};
+          kSettled.Read(),
+          {.range = PrefixRange(kCursorPrefix), .modified_after = known}};
+}
+
+std::vector<Operation> CursorReadsOf(std::span<const std::string> queries) {
+  std::vector<Operation> reads = {kFloor.Read(), kSettled.Read()};
+  for (const std::string& query : queries) reads.push_back(Get({CursorKey(query)}));
+  return reads;
 }
 
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
   Cursors cursors{.revision = result.revision};
   NP_ASSIGN_OR_RETURN(cursors.floor, WindowMark::Decode(result.entries.at(0)));
-  for (const Entry& entry : result.entries.at(1)) {
-    NP_ASSIGN_OR_RETURN(cursors.by_query[entry.key.substr(std::strlen(kCursorPrefix))],
-                        DecodeValue<Cursor>(entry));
+  NP_ASSIGN_OR_RETURN(cursors.settled, WindowMark::Decode(result.entries.at(1)));
+  for (const std::vector<Entry>& found : std::span(result.entries).subspan(2)) {
+    for (const Entry& entry : found) {
+      if (!entry.key.starts_with(kCursorPrefix)) return cursors;  // The caller's own reads follow.
+      NP_ASSIGN_OR_RETURN(cursors.by_query[entry.key.substr(std::strlen(kCursorPrefix))],
+                          DecodeValue<Cursor>(entry));
+    }
   }
-  NP_ASSIGN_OR_RETURN(cursors.settled, WindowMark::Decode(result.entries.at(2)));
   return cursors;
 }
 

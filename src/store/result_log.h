@@ -78,17 +78,17 @@ struct WindowMark {
   const char* key;
 };
 inline constexpr WindowMark kFloor{"floor"};
-// Spares a new stream node the search of older plans for results that are still owed.
+// Spares stream nodes the reading of all cursors, and a new one the search of older plans.
 inline constexpr WindowMark kSettled{"settled"};
 
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry);
 
-// The reads that can start a transaction's branch, and what they found there. They leave out
-// the cursors that have not moved since revision `known`.
+// The reads that can start a transaction's branch, and what they found there: the floor, the
+// settled mark, and then the cursors that have moved since revision `known`, or those of the
+// `queries`.
 std::vector<Operation> CursorReads(Revision known = 0);
+std::vector<Operation> CursorReadsOf(std::span<const std::string> queries);
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result);
-Operation CursorRead(const std::string& query);
-absl::StatusOr<Cursor> DecodeCursor(const Entry& entry);
 
 void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done);
 

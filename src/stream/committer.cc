@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -9,33 +11,30 @@ constexpr int kMaxTxnsInFlight = 4;
 constexpr size_t kMaxHeldBytes = 256'000'000;
 constexpr size_t kOverheadBytes = 1'000;  // Of a result's keys, conditions and cursor.
 static_assert(store::kMaxResultBytes + 2 * kOverheadBytes < store::kMaxTxnBytes);
-constexpr size_t kSpareOperations = 4;  // For a cursor, its conditions, the guard and the mark.
-constexpr Window kSettledMarkStride = 4;
+constexpr size_t kSpareOperations = 4;  // For a cursor, its conditions, and the guard.
 constexpr Window kFocusLag = 2;
+
+std::vector<std::string> NamesOf(const std::map<std::string, store::Cursor>& moves) {
+  std::vector<std::string> names;
+  for (const auto& [query, cursor] : moves) names.push_back(query);
+  return names;
+}
 
 }  // namespace
 
 void Committer::Add(Finished finished) {
-  // A replay has no successors to fence off, and its conductor does not wait for every commit.
-  if (context_.cluster.unpaced) NoteNews(finished);
   held_bytes_ += finished.line.bytes.size();
-  Queue& queue = held_[finished.debt.query->name];
-  const Window window = finished.debt.window;
+  Queue& queue = held_[finished.pending.query->name];
+  const Window window = finished.pending.window;
   queue.results.emplace(window, Held{std::move(finished)});
 }
 
-bool Committer::Holds(const Debt& debt) const {
-  const auto queue = held_.find(debt.query->name);
-  return queue != held_.end() && queue->second.results.contains(debt.window);
+bool Committer::Holds(const Pending& pending) const {
+  const auto queue = held_.find(pending.query->name);
+  return queue != held_.end() && queue->second.results.contains(pending.window);
 }
 
 bool Committer::Full() const { return held_bytes_ > kMaxHeldBytes; }
-
-size_t Committer::WindowsHeld() const {
-  size_t most = 0;
-  for (const auto& [query, queue] : held_) most = std::max(most, queue.results.size());
-  return most;
-}
 
 void Committer::Flush() {
   DropSpent();
@@ -50,19 +49,19 @@ void Committer::Flush() {
 }
 
 void Committer::DropSpent() {
-  const auto& cursors = book_.cursors().by_query;
+  const auto& cursors = results_.cursors().by_query;
   for (auto& [query, queue] : held_) {
     if (queue.in_flight) continue;
     for (auto entry = queue.results.begin(); entry != queue.results.end();) {
       Held& held = entry->second;
-      if (book_.Stands(held.finished.debt)) {
+      if (results_.Stands(held.finished.pending)) {
         ++entry;
         continue;
       }
       const auto cursor = cursors.find(query);
       const bool committed =
           held.maybe_committed && cursor != cursors.end() && cursor->second.last >= entry->first;
-      if (committed && !context_.cluster.unpaced) NoteNews(held.finished);
+      if (committed) NoteNews(held.finished);
       held_bytes_ -= held.finished.line.bytes.size();
       entry = queue.results.erase(entry);
     }
@@ -71,11 +70,11 @@ void Committer::DropSpent() {
 }
 
 void Committer::AddTurn(const std::string& query, Queue& queue, Batch& batch) {
-  const auto account = book_.accounts().find(query);
-  if (account == book_.accounts().end()) return;
+  const auto state = results_.queries().find(query);
+  if (state == results_.queries().end()) return;
   std::vector<store::NewResult> turn;
-  for (const Debt& debt : account->second.debts) {
-    const auto held = queue.results.find(debt.window);
+  for (const Pending& pending : state->second.open) {
+    const auto held = queue.results.find(pending.window);
     if (held == queue.results.end()) break;
     const store::PackedLine& line = held->second.finished.line;
     const size_t bytes = batch.bytes + line.bytes.size() + kOverheadBytes;
@@ -86,24 +85,21 @@ void Committer::AddTurn(const std::string& query, Queue& queue, Batch& batch) {
       break;
     }
     batch.bytes = bytes;
-    turn.push_back({debt.window, &line});
+    turn.push_back({pending.window, &line});
   }
   if (turn.empty()) return;
   queue.in_flight = true;
   batch.latest = std::max(batch.latest, turn.back().window);
-  batch.moves[query] =
-      store::AddCommit(batch.txn, book_.cursors(), query, turn, context_.environment.Now());
+  batch.moves[query] = store::AddCommit(batch.txn, results_.CursorOf(query), query, turn,
+                                        context_.environment.Now());
 }
 
 void Committer::Send(Batch batch) {
   // Every result in the batch still stands, so one guard covers the plans of all.
-  batch.txn.conditions.push_back(book_.plans().Guard(batch.latest));
-  if (book_.settled() >= book_.cursors().settled + kSettledMarkStride) {
-    batch.txn.then.push_back(store::kSettled.Put(book_.settled()));
-  }
-  batch.txn.otherwise = store::CursorReads(book_.cursors().revision);
+  batch.txn.conditions.push_back(results_.plans().Guard(batch.latest));
+  batch.txn.otherwise = store::CursorReadsOf(NamesOf(batch.moves));
   ++in_flight_;
-  book_.Run(std::move(batch.txn), [this, moves = std::move(batch.moves)](const auto& result) {
+  results_.Run(std::move(batch.txn), [this, moves = std::move(batch.moves)](const auto& result) {
     --in_flight_;
     Conclude(moves, result);
   });
@@ -112,68 +108,71 @@ void Committer::Send(Batch batch) {
 void Committer::Conclude(const std::map<std::string, store::Cursor>& moves,
                          const absl::StatusOr<store::TxnResult>& result) {
   const bool committed = result.ok() && result->succeeded;
-  if (result.ok() && !committed) book_.Merge(*result);
-  bool lost_a_race = false;
+  bool lost_a_race = result.ok() && !committed && results_.MergeNear(NamesOf(moves), *result, true);
   for (const auto& [query, cursor] : moves) {
     Queue& queue = held_.at(query);
     queue.in_flight = false;
-    if (committed) book_.NoteCommit(query, cursor);
+    if (committed) results_.NoteCommit(query, cursor);
     for (auto& [window, held] : queue.results) {
       if (window > cursor.last) break;
       held.maybe_committed |= committed || !result.ok() || result->repeated;
-      lost_a_race |= !book_.Stands(held.finished.debt);
+      lost_a_race |= !results_.Stands(held.finished.pending);
     }
   }
   if (committed || lost_a_race) return;
-  if (result.ok()) book_.Doubt();
+  if (result.ok()) results_.plans().Refresh();
   retry_at_ = context_.clock.Awake() + context_.timing.store_retry;
 }
 
 void Committer::NoteNews(Finished& finished) {
-  const Debt& debt = finished.debt;
-  News& news = news_.try_emplace(debt.window, News{context_.clock.Awake()}).first->second;
+  const Pending& pending = finished.pending;
+  News& news = news_.try_emplace(pending.window, News{context_.clock.Awake()}).first->second;
   std::ranges::move(finished.focus, std::back_inserter(news.focus));
-  news.entries.push_back({debt.query->name, debt.query->version, std::move(finished.usage),
-                          context_.clock.Trace() - context_.timing.Close(debt.window)});
+  news.entries.push_back({pending.query->name, pending.query->version, std::move(finished.usage),
+                          context_.clock.Trace() - context_.timing.Close(pending.window)});
 }
 
 void Committer::Announce(const std::set<Window>& busy) {
+  const Timing& timing = context_.timing;
   for (auto news = news_.begin(); news != news_.end();) {
     const Window window = news->first;
-    const bool paced = !context_.cluster.unpaced;
     const auto holds = [&](const auto& queue) { return queue.second.results.contains(window); };
-    const bool more_coming = busy.contains(window) || (paced && std::ranges::any_of(held_, holds));
-    const bool waited_long =
-        paced && context_.clock.Awake() - news->second.since >= context_.timing.announce_delay;
-    if (more_coming && !waited_long) {
+    const bool more_coming = busy.contains(window) || std::ranges::any_of(held_, holds);
+    // After the soft deadline, switches are about to build the tables that the focus is for.
+    const bool urgent = context_.clock.Awake() - news->second.since >= timing.announce_delay ||
+                        context_.SinceClose(window) >= timing.soft_deadline;
+    if (more_coming && !urgent) {
       ++news;
-    } else {
-      Publish(window, std::move(news->second));
-      news = news_.erase(news);
+      continue;
     }
+    if (!news->second.focus.empty()) TellSwitches(window, std::move(news->second.focus));
+    ReportUsage(window, std::move(news->second.entries));
+    news = news_.erase(news);
+  }
+  if (results_.TakeRelease()) TellSwitches(results_.settled(), {});
+}
+
+void Committer::TellSwitches(Window window, std::vector<pipeline::Focus> focus) {
+  const messages::Committed committed{window + kFocusLag, std::move(focus),
+                                      results_.OldestNeeded()};
+  int64_t items = 1;
+  for (const pipeline::Focus& one : committed.focus) items += std::ssize(one.pins);
+  const size_t bytes = wire::Encode(committed).size();
+  for (const uint32_t index : context_.roster.switches) {
+    context_.budget.NoteRequest(items, bytes);
+    context_.environment.Send({messages::Role::kSwitch, index}, committed);
   }
 }
 
-void Committer::Publish(Window window, News news) {
-  net::Environment& environment = context_.environment;
-  const messages::Committed committed{window + kFocusLag, std::move(news.focus),
-                                      book_.OldestNeeded()};
-  for (uint32_t index = 0; index < context_.switches(); ++index) {
-    environment.Send({messages::Role::kSwitch, index}, committed);
-  }
-  // Unpaced, the node's totals go to the conductor with Done.
-  messages::UsageReport report;
-  if (!context_.cluster.unpaced) report = context_.budget.TakeUsage();
+void Committer::ReportUsage(Window window, std::vector<messages::UsageReport::Entry> entries) {
+  last_report_ = context_.clock.Awake();
+  messages::UsageReport report = context_.budget.TakeUsage();
   report.window = window;
-  report.entries = std::move(news.entries);
+  report.entries = std::move(entries);
   for (uint32_t index = 0; index < context_.cluster.config.planner_nodes; ++index) {
-    environment.Send({messages::Role::kPlanner, index}, report);
+    context_.environment.Send({messages::Role::kPlanner, index}, report);
   }
-  if (context_.cluster.unpaced) {
-    std::ranges::move(report.entries, std::back_inserter(entries_));
-  } else {
-    environment.Send({messages::Role::kConductor, 0}, std::move(report));
-  }
+  context_.environment.Send({messages::Role::kConductor, 0}, std::move(report));
 }
 
 }  // namespace needlepoint::stream

@@ -13,13 +13,13 @@ namespace needlepoint::stream {
 // Results that are ready together share a transaction, but none waits for company.
 class Committer {
  public:
-  Committer(const Context& context, DebtBook& book) : context_(context), book_(book) {}
+  Committer(const Context& context, PendingResults& results)
+      : context_(context), results_(results) {}
 
   void Add(Finished finished);
-  bool Holds(const Debt& debt) const;
+  bool Holds(const Pending& pending) const;
   // Whether to compute only the results that can be committed next.
   bool Full() const;
-  size_t WindowsHeld() const;  // For any one query.
 
   // Drops the results that can no longer be committed, and sends those whose turn it is.
   void Flush();
@@ -27,10 +27,11 @@ class Committer {
   // Sends focus and usage for the windows that are not in `busy`, or that have waited long.
   void Announce(const std::set<Window>& busy);
 
-  bool Idle() const { return held_.empty() && news_.empty(); }
+  // Reports the tuples taken in, whether or not the node has committed anything.
+  void ReportUsage(Window window, std::vector<messages::UsageReport::Entry> entries = {});
+  Nanos last_report() const { return last_report_; }  // In awake time.
 
-  // Unpaced: the entries announced since the last call.
-  std::vector<messages::UsageReport::Entry> TakeEntries() { return std::exchange(entries_, {}); }
+  bool Idle() const { return held_.empty() && news_.empty(); }
 
  private:
   struct Held {
@@ -59,16 +60,16 @@ class Committer {
   void Conclude(const std::map<std::string, store::Cursor>& moves,
                 const absl::StatusOr<store::TxnResult>& result);
   void NoteNews(Finished& finished);
-  void Publish(Window window, News news);
+  void TellSwitches(Window window, std::vector<pipeline::Focus> focus);
 
   const Context& context_;
-  DebtBook& book_;
+  PendingResults& results_;
   std::map<std::string, Queue> held_;
   size_t held_bytes_ = 0;
   int in_flight_ = 0;
   Nanos retry_at_ = 0;  // In awake time.
   std::map<Window, News> news_;
-  std::vector<messages::UsageReport::Entry> entries_;
+  Nanos last_report_ = 0;
 };
 
 }  // namespace needlepoint::stream

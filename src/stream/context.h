@@ -10,6 +10,12 @@
 
 namespace needlepoint::stream {
 
+// The ids of those that serve in the latest window.
+struct Roster {
+  std::vector<uint32_t> switches;
+  std::vector<uint32_t> nodes;
+};
+
 struct Context {
   const net::Cluster& cluster;
   uint32_t index = 0;
@@ -17,14 +23,14 @@ struct Context {
   const Timing& timing;
   NodeClock& clock;
   TupleBudget& budget;
+  const Roster& roster;
   std::function<void()> wake;  // Has the node look for work soon, before its next tick.
+  // To a stream node. A message to this one arrives a moment later, and is no tuple.
+  std::function<void(uint32_t node, messages::PeerMessage)> tell;
 
-  uint32_t switches() const { return static_cast<uint32_t>(cluster.topology.switches.size()); }
-  uint32_t nodes() const { return static_cast<uint32_t>(cluster.config.stream_nodes); }
-
-  // How long an answer may take to leave, and to arrive.
-  Nanos PullLife() const { return cluster.unpaced ? timing.unpaced_pull_life : timing.pull_life; }
-  Nanos GrantLife() const { return timing.grant_life - timing.pull_life + PullLife(); }
+  int64_t switches() const { return std::ssize(roster.switches); }
+  int64_t nodes() const { return std::ssize(roster.nodes); }
+  Nanos SinceClose(Window window) const { return environment.Now() - timing.Close(window); }
 };
 
 }  // namespace needlepoint::stream

@@ -9,16 +9,16 @@ constexpr size_t kRowCutFactor = 4;
 
 }  // namespace
 
-Finished FinishRun(dataflow::QueryRun& run, const Debt& debt, Nanos window_length,
-                   std::optional<query::Reason> stopped) {
+Finished FinishResult(const dataflow::RunSetup& setup, std::span<const dataflow::Findings> parts,
+                      const Pending& pending, Nanos window_length) {
   for (size_t max_rows = kMaxRows;; max_rows = std::max<size_t>(max_rows / kRowCutFactor, 1)) {
-    dataflow::Outcome outcome = run.Finish(stopped, max_rows);
+    dataflow::Outcome outcome = dataflow::Assemble(setup, parts, max_rows);
     query::Result& result = outcome.result;
-    result.query = debt.query->name;
-    result.version = debt.query->version;
-    result.window = debt.window;
-    result.start = debt.window * window_length;
-    result.labels = debt.query->labels;
+    result.query = pending.query->name;
+    result.version = pending.query->version;
+    result.window = pending.window;
+    result.start = pending.window * window_length;
+    result.labels = pending.query->labels;
     absl::StatusOr<store::PackedLine> line = store::PackLine(query::FormatResult(result));
     if (!line.ok() && max_rows == 1) {
       // Even one row is too large: say only that nothing is known.
@@ -28,8 +28,7 @@ Finished FinishRun(dataflow::QueryRun& run, const Debt& debt, Nanos window_lengt
       NP_CHECK(line.ok());
     }
     if (!line.ok()) continue;
-    return {debt, *std::move(line), std::move(outcome.focus), std::move(outcome.usage),
-            std::move(outcome.hints)};
+    return {pending, *std::move(line), std::move(outcome.focus), std::move(outcome.usage)};
   }
 }
 

@@ -1,23 +1,22 @@
 // A run's result, in the form in which it is stored.
 #pragma once
 
-#include "dataflow/query_run.h"
-#include "stream/debt_book.h"
+#include "dataflow/assemble.h"
+#include "stream/pending_results.h"
 
 namespace needlepoint::stream {
 
 inline constexpr size_t kMaxRows = 100'000;
 
 struct Finished {
-  Debt debt;
+  Pending pending;
   store::PackedLine line;
   std::vector<pipeline::Focus> focus;
   dataflow::Usage usage;
-  std::shared_ptr<const dataflow::Hints> hints;  // For the next window's run.
 };
 
 // Cuts the result down, if need be, until it fits in the store.
-Finished FinishRun(dataflow::QueryRun& run, const Debt& debt, Nanos window_length,
-                   std::optional<query::Reason> stopped);
+Finished FinishResult(const dataflow::RunSetup& setup, std::span<const dataflow::Findings> parts,
+                      const Pending& pending, Nanos window_length);
 
 }  // namespace needlepoint::stream

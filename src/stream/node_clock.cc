@@ -12,11 +12,8 @@ constexpr Nanos kLongestWork = 60 * kSecond;
 
 }  // namespace
 
-NodeClock::NodeClock(net::Environment& environment, const Timing& timing, bool unpaced)
-    : environment_(environment),
-      timing_(timing),
-      unpaced_(unpaced),
-      now_at_tick_(environment.Now()) {}
+NodeClock::NodeClock(net::Environment& environment, const Timing& timing)
+    : environment_(environment), timing_(timing), now_at_tick_(environment.Now()) {}
 
 Nanos NodeClock::Awake() const {
   const Nanos elapsed = std::clamp<Nanos>(environment_.Now() - now_at_tick_, 0, 2 * timing_.tick);
@@ -30,7 +27,7 @@ void NodeClock::NoteWork(Nanos began) {
 
 bool NodeClock::Leaping() const {
   const Nanos elapsed = environment_.Now() - now_at_tick_;
-  return !unpaced_ && std::abs(elapsed - timing_.tick) > timing_.clock_tolerance;
+  return std::abs(elapsed - timing_.tick) > timing_.clock_tolerance;
 }
 
 bool NodeClock::Tick() {
@@ -40,7 +37,6 @@ bool NodeClock::Tick() {
   const Nanos leap = (now - now_at_tick_) - (awake_ - awake_at_tick_);
   now_at_tick_ = now;
   awake_at_tick_ = awake_;
-  if (unpaced_) return false;
 
   unconfirmed_leap_ += leap - std::clamp<Nanos>(leap, 0, std::exchange(worked_, 0));
   const bool lost = std::abs(unconfirmed_leap_) > std::max(timing_.window, kSecond);
@@ -59,7 +55,6 @@ bool NodeClock::Tick() {
 }
 
 bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading) {
-  if (unpaced_) return true;
   const Nanos now = environment_.Now();
   // Whatever transit and pauses took, the reading was made between then and now.
   const bool agrees =

@@ -10,7 +10,7 @@ namespace needlepoint::stream {
 
 class NodeClock {
  public:
-  NodeClock(net::Environment& environment, const Timing& timing, bool unpaced);
+  NodeClock(net::Environment& environment, const Timing& timing);
 
   // Call at least `timing.tick` apart. True if the node was paused or its clock stepped meanwhile.
   bool Tick();
@@ -21,18 +21,12 @@ class NodeClock {
   // The node has been computing since `began`: that casts no doubt on its clock.
   void NoteWork(Nanos began);
 
-  bool unpaced() const { return unpaced_; }
-
-  // Decides which windows have closed. Unpaced, it moves only by SkipTo.
-  Nanos Trace() const { return unpaced_ ? skipped_to_ : environment_.Now(); }
-  void SkipTo(Nanos time) { skipped_to_ = std::max(skipped_to_, time); }
+  // Decides which windows have closed.
+  Nanos Trace() const { return environment_.Now(); }
 
   // How long the node has been running, leaving out pauses and steps. It never goes back, and gains
-  // at most two ticks on real time.
+  // at most two ticks on real time. The budget is kept in this time.
   Nanos Awake() const;
-
-  // The time that the budget is kept in.
-  Nanos Metered() const { return unpaced_ ? skipped_to_ : Awake(); }
 
   // Notes another node's reading of the time, in answer to a message that left at `sent`. Returns
   // whether it agrees with this node's.
@@ -42,10 +36,10 @@ class NodeClock {
   bool Trusted() const;
 
   // Whether witnesses should be asked.
-  bool InDoubt() const { return !unpaced_ && standing_ != Standing::kConfirmed; }
+  bool InDoubt() const { return standing_ != Standing::kConfirmed; }
 
   // An agreeing witness has seen this time go by.
-  bool Witnessed(Nanos time) const { return unpaced_ || witnessed_ >= time; }
+  bool Witnessed(Nanos time) const { return witnessed_ >= time; }
 
  private:
   enum class Standing : uint8_t { kUnchecked, kConfirmed, kSuspect };
@@ -56,8 +50,6 @@ class NodeClock {
 
   net::Environment& environment_;
   const Timing& timing_;
-  const bool unpaced_;
-  Nanos skipped_to_ = 0;
 
   Nanos now_at_tick_;
   Nanos awake_at_tick_ = 0;

@@ -3,111 +3,280 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
+
+#include "dataflow/assemble.h"
 
 namespace needlepoint::stream {
 namespace {
 
-constexpr int64_t kFreshFraction = 4;  // Of the share.
-constexpr int64_t kComfortableParts = 2;
+using State = messages::PartReport::State;
+
+constexpr Window kMemoryWindows = 10;
+
+// In a node's load, a part counts for at most so many seconds of the share. One whose result is so
+// many times dearer than the one in question goes after it, and counts for no more than a usual
+// one.
+constexpr int64_t kMostLoadSeconds = 2;
+constexpr int64_t kFarDearer = 4;
+
+// A part is begun again in pieces if it needs this many times what it has spent or was expected to,
+// and this many usual parts' worth.
+constexpr int64_t kOutgrowth = 2;
+constexpr int64_t kOutgrownParts = 3;
 
 }  // namespace
 
-void PartRunner::Receive(uint32_t owner, messages::Delegate request) {
-  const auto held = parts_.find(owner);
-  if (held != parts_.end() && held->second.request.id == request.id) return;
-  if (held != parts_.end()) parts_.erase(held);
-  // Owners that ask at the same moment all see this node idle.
-  if (!request.has_others || Unfinished() < kComfortableParts) {
-    parts_[owner] = {std::move(request), context_.clock.Awake()};
-  }
+PartRunner::PartRunner(const Context& context, RunFactory make_run, PendingResults& results,
+                       Puller& puller, Standby& standby)
+    : context_(context),
+      make_run_(std::move(make_run)),
+      results_(results),
+      puller_(puller),
+      standby_(standby) {}
+
+void PartRunner::Receive(uint32_t owner, messages::Assign assign) {
+  const auto is_repeat = [&](const Part& part) { return part.terms.id == assign.id; };
+  if (std::ranges::any_of(parts_, is_repeat)) return;
+  parts_.push_back({owner, std::move(assign), context_.clock.Awake()});
+  if (!IsOwn(parts_.back())) context_.budget.Grant(kPartMessagesPerSecond);
   context_.wake();
 }
 
 void PartRunner::Receive(uint32_t owner, const messages::Collect& collect) {
-  const auto part = parts_.find(owner);
-  if (part == parts_.end() || part->second.request.id != collect.id) return;
-  part->second.collect = collect;
+  const auto part = std::ranges::find(parts_, collect.id, [](auto& one) { return one.terms.id; });
+  if (part == parts_.end() || part->owner != owner) {
+    return context_.tell(owner, messages::PartReport{.id = collect.id});
+  }
+  part->heard = context_.clock.Awake();
+  part->terms.max_tuples = collect.max_tuples;
+  part->terms.expires = collect.expires;
+  part->abridge = collect.abridge;
+  part->asked = true;
   context_.wake();
 }
 
-const Debt* PartRunner::Find(const messages::Delegate& request) const {
-  const auto account = book_.accounts().find(request.query);
-  if (account == book_.accounts().end()) return nullptr;
-  const auto debt = std::ranges::find(account->second.debts, request.window, &Debt::window);
-  return debt != account->second.debts.end() && debt->guard == request.plans ? &*debt : nullptr;
-}
-
-void PartRunner::Begin(Window closed) {
-  for (auto& [owner, part] : parts_) {
-    if (part.job || part.request.window > closed) continue;
-    if (const Debt* debt = Find(part.request)) {
-      context_.clock.SkipTo(part.request.from);
-      part.job = maker_.Make(*debt, &part.request);
+void PartRunner::Advance(Window closed, bool able) {
+  // The node's own parts count in its load before it decides on its peers'.
+  for (const bool own : {true, false}) {
+    for (Part& part : parts_) {
+      if (!part.job && IsOwn(part) == own) Consider(part, closed, able);
     }
   }
+  for (Part& part : parts_) {
+    if (part.job) Tend(part);
+  }
+  parts_.remove_if([](const Part& part) { return part.gone; });
+  if (spent_.empty() || spent_.begin()->first + kMemoryWindows >= closed) return;
+  spent_.erase(spent_.begin());
+  std::erase_if(memories_,
+                [&](const auto& entry) { return entry.second.window + kMemoryWindows < closed; });
 }
 
-// It cannot be run here, or its owner has gone.
-bool PartRunner::IsForlorn(const Part& part) const {
+const Pending* PartRunner::Find(const messages::Assign& terms) const {
+  const auto state = results_.queries().find(terms.query);
+  if (state == results_.queries().end()) return nullptr;
+  const auto found = std::ranges::find(state->second.open, terms.window, &Pending::window);
+  return found != state->second.open.end() && found->guard == terms.plans ? &*found : nullptr;
+}
+
+void PartRunner::Consider(Part& part, Window closed, bool able) {
+  const messages::Assign& terms = part.terms;
+  if (!able && !IsOwn(part)) return Return(part, false);
+  const Pending* pending = terms.window <= closed ? Find(terms) : nullptr;
+  std::optional<dataflow::RunSetup> setup;
+  if (pending != nullptr) setup = SetUpRun(context_, results_.plans(), *pending);
+  if (!setup) {
+    // The owner's clock may be a little ahead, or it may have loaded a plan sooner.
+    if (context_.clock.Awake() - part.heard > context_.timing.round_trip) Return(part, false);
+    return;
+  }
+  if (Load(terms.window, terms.price) + std::min(terms.expected, 2 * PartSize(context_)) >
+      terms.max_load) {
+    return Return(part, true);
+  }
+  setup->slices = terms.slices;
+  setup->top_rows = terms.top_rows;
+  const auto memory = memories_.find({terms.query, pending->query->version, terms.slices});
+  if (memory != memories_.end()) setup->hints = memory->second.hints;
+  std::unique_ptr<dataflow::QueryRun> run = make_run_(*std::move(setup));
+  part.slices = std::popcount(terms.slices << (pipeline::kSlices - run->SliceCount()));
+  part.job = std::make_unique<Job>(context_, puller_, *pending, terms, std::move(run));
+  part.asked = true;
+}
+
+void PartRunner::Tend(Part& part) {
+  Job& job = *part.job;
   const Timing& timing = context_.timing;
-  if (context_.clock.Trace() > part.request.deadline + timing.window) return true;
-  if (!part.job) {
-    return context_.clock.Awake() - part.received >
-           (context_.cluster.unpaced ? context_.GrantLife() : timing.round_trip);
+  // Its owner asks after it from a round trip after the close.
+  const Nanos unasked = std::min(context_.clock.Awake() - part.heard,
+                                 context_.SinceClose(part.terms.window) - timing.round_trip);
+  if (!results_.Stands(job.pending())) return Drop(part);
+  if (!IsOwn(part) && unasked > timing.pong_wait + 2 * timing.ping_interval) return Drop(part);
+  if (!part.ending) {
+    job.Advance();
+    if (!IsOwn(part) && job.CheckCutOff()) return Return(part, false);
+    if (!job.Computing() && ShouldReturn(part)) return Return(part, true);
+    if (!job.Computing() && (part.abridge || IsOver(job))) End(part);
   }
-  return !book_.Stands(part.job->debt()) || (!part.ready && part.job->CheckCutOff());
+  Answer(part);
 }
 
-void PartRunner::DeclineFresh() {
-  std::erase_if(parts_, [&](const auto& entry) {
-    const Part& part = entry.second;
-    return part.job && !part.ready && part.job->spent() < context_.budget.share() / kFreshFraction;
-  });
+bool PartRunner::ShouldReturn(const Part& part) const {
+  const Job& job = *part.job;
+  const Timing& timing = context_.timing;
+  if (job.WantsNothing() ||
+      context_.SinceClose(part.terms.window) > timing.hard_deadline - timing.least_run) {
+    return false;
+  }
+  const int64_t need = job.Need();
+  if (part.terms.may_divide && part.slices > 1 && job.divisible() &&
+      need > kOutgrownParts * PartSize(context_) &&
+      need > kOutgrowth * std::max(job.spent(), part.terms.expected)) {
+    return true;
+  }
+  return part.terms.may_move && !job.finishes() && job.spent() < need &&
+         job.spent() + need <= kMostLoadSeconds * context_.budget.share();
 }
 
-void PartRunner::Conclude() {
-  std::erase_if(parts_, [&](const auto& entry) { return IsForlorn(entry.second); });
-  const Nanos now = context_.clock.Trace();
-  for (auto& [owner, part] : parts_) {
-    if (!part.job || part.job->Occupied() || part.answered) continue;
-    const Job& job = *part.job;
-    const bool over =
-        part.collect || now >= job.deadline() || (job.WantsNothing() && !job.ExpectsAnswers());
-    if (over && !part.ready) {
-      part.ready = now;
-      context_.wake();
+// The fault may be this node's, and then a successor can do better.
+bool PartRunner::IsOverWhileCutOff(Job& job) {
+  const Timing& timing = context_.timing;
+  const Nanos since_close = context_.SinceClose(job.pending().window);
+  const bool due = context_.clock.Trace() >= job.Deadline();
+  switch (standby_.HelpFor(job.pending())) {
+    case Standby::Help::kAtHand:
+      return due && since_close >= timing.last_moment + timing.probe_interval;
+    case Standby::Help::kPerhaps:
+      return due && since_close >= timing.last_moment - timing.round_trip;
+    default:
+      return due ||
+             (job.WantsNothing() && !job.ExpectsAnswers() && since_close >= timing.soft_deadline);
+  }
+}
+
+bool PartRunner::IsOver(Job& job) {
+  if (job.CheckCutOff()) return IsOverWhileCutOff(job);
+  const Timing& timing = context_.timing;
+  const Nanos since_close = context_.SinceClose(job.pending().window);
+  if (job.WantsNothing() && !job.ExpectsAnswers()) {
+    return context_.clock.Witnessed(timing.Close(job.pending().window)) ||
+           since_close >= timing.straggler_wait;
+  }
+  // A round that has just gone out either comes back soon or shows that this node is cut off.
+  if (job.AwaitsMostSwitches() && since_close < timing.last_moment - timing.round_trip)
+    return false;
+  // A live switch is not blamed for a lost packet, or for an ask that is waiting for the budget.
+  if ((job.ExpectsFirstAnswers() || job.LacksOnlyTime()) &&
+      since_close < timing.last_moment - timing.straggler_wait) {
+    return false;
+  }
+  if (context_.clock.Trace() >= job.Deadline()) return true;
+  // Only the runs that can finish may yet leave it more.
+  return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);
+}
+
+void PartRunner::End(Part& part) {
+  part.ending = true;
+  messages::PartReport report = Describe(part, State::kDone);
+  report.unheard = part.job->Unheard();
+  part.job->Finish([this, &part, report](dataflow::Conclusion conclusion) mutable {
+    const Pending& pending = part.job->pending();
+    Memory& memory = memories_[{pending.query->name, pending.query->version, part.terms.slices}];
+    if (pending.window >= memory.window && conclusion.findings.usage.rounds > 0) {
+      memory = {pending.window, std::move(conclusion.hints)};
     }
-    if (part.collect) Answer(owner, part);
-  }
-  std::erase_if(parts_, [](const auto& entry) { return entry.second.answered; });
-}
-
-void PartRunner::Answer(uint32_t owner, Part& part) {
-  part.job->FinishPart(part.collect->max_tuples, [this, owner, &part](messages::Part answer) {
-    part.answered = true;
-    answer.id = part.request.id;
-    spdlog::debug("a part of {} in window {}: {} tuples in, {} out", part.request.query,
-                  part.request.window, part.job->spent(), answer.Tuples());
-    if (context_.environment.Now() > part.collect->expires) return;
-    context_.environment.Send({messages::Role::kStream, owner}, std::move(answer));
+    if (conclusion.findings.usage.exact) report.unmet = 0;
+    conclusion.findings.usage.tuples = report.spent;
+    report.size = conclusion.findings.Tuples();
+    report.findings = std::move(conclusion.findings);
+    part.ended = std::move(report);
+    part.asked = true;
   });
 }
 
-void PartRunner::List(std::vector<Job*>& jobs) const {
-  for (const auto& [owner, part] : parts_) {
-    if (part.job && !part.ready) jobs.push_back(part.job.get());
+void PartRunner::Answer(Part& part) {
+  if (!std::exchange(part.asked, false)) return;
+  messages::PartReport& ended = part.ended;
+  const bool granted = context_.environment.Now() <= part.terms.expires &&
+                       (part.abridge || ended.size <= part.terms.max_tuples);
+  if (!ended.findings || !(granted || IsOwn(part))) {
+    messages::PartReport report = Describe(part, ended.findings ? State::kReady : State::kRunning);
+    report.size = ended.size;
+    return context_.tell(part.owner, std::move(report));
   }
+  if (!IsOwn(part)) dataflow::Abridge(*ended.findings, part.terms.max_tuples);
+  Drop(part);
+  context_.tell(part.owner, std::move(ended));
 }
 
-int64_t PartRunner::Unfinished() const {
-  return std::ranges::count_if(parts_, [](const auto& entry) { return !entry.second.ready; });
+messages::PartReport PartRunner::Describe(const Part& part, State state) const {
+  messages::PartReport report{part.terms.id, state, Load(part.terms.window, part.terms.price)};
+  if (part.job) {
+    const Job& job = *part.job;
+    report.spent = job.spent();
+    // Once it has asked, the switches know better than its history.
+    report.unmet = job.spent() > 0 ? job.shown() : part.terms.expected;
+    report.divisible = job.divisible() || job.WantsNothing();
+  }
+  return report;
 }
 
-void PartRunner::Describe(uint32_t owner, messages::Pong& pong) const {
-  const auto part = parts_.find(owner);
-  if (part == parts_.end()) return;
-  pong.part = part->second.request.id;
-  pong.part_ready = part->second.ready;
+void PartRunner::Return(Part& part, bool able) {
+  messages::PartReport report = Describe(part, State::kReturned);
+  if (part.job) report.unmet = part.job->Need();
+  if (!able) report.load.reset();
+  Drop(part);
+  context_.tell(part.owner, std::move(report));
+}
+
+void PartRunner::Drop(Part& part) {
+  if (std::exchange(part.gone, true)) return;
+  if (!IsOwn(part)) context_.budget.Release(kPartMessagesPerSecond);
+  if (!part.job) return;
+  Spending& spending = spent_[part.terms.window];
+  spending.all += part.job->spent();
+  if (part.job->finishes() && part.job->spent() <= PartSize(context_)) {
+    spending.light += part.job->spent();
+  }
+  if (!IsOwn(part)) helped_ = std::max(helped_.value_or(part.terms.window), part.terms.window);
+}
+
+std::vector<Job*> PartRunner::Jobs() const {
+  std::vector<Job*> jobs;
+  for (const Part& part : parts_) {
+    if (part.job && !part.ending && !part.gone) jobs.push_back(part.job.get());
+  }
+  return jobs;
+}
+
+int64_t PartRunner::Load(Window window, int64_t price) const {
+  const auto gone = spent_.find(window);
+  int64_t load = gone == spent_.end() ? 0 : gone->second.all;
+  for (const Part& part : parts_) {
+    if (!part.job || part.gone || part.terms.window != window) continue;
+    const int64_t most = part.job->Price() / kFarDearer > price
+                             ? PartSize(context_)
+                             : kMostLoadSeconds * context_.budget.share();
+    load += std::min(part.job->spent() + (part.ending ? 0 : part.job->Need()), most);
+  }
+  return load;
+}
+
+int64_t PartRunner::LightTuples(Window window) const {
+  const auto found = spent_.find(window);
+  return found == spent_.end() ? 0 : found->second.light;
+}
+
+bool PartRunner::HoldsPeersParts() const {
+  return !std::ranges::all_of(parts_, std::bind_front(&PartRunner::IsOwn, this));
+}
+
+void PartRunner::MakeUpForPause() { std::ranges::for_each(Jobs(), &Job::MakeUpForPause); }
+
+void PartRunner::AbandonAll() {
+  for (Part& part : parts_) Drop(part);
+  parts_.clear();
 }
 
 }  // namespace needlepoint::stream

@@ -1,60 +1,94 @@
-// Runs parts of peers' runs, with what is left of this node's share of the budget.
+// Runs the parts that owners have placed on this node, its own among them.
 #pragma once
 
+#include <list>
 #include <map>
 #include <vector>
 
-#include "stream/job_maker.h"
+#include "stream/job.h"
+#include "stream/run_setup.h"
+#include "stream/standby.h"
 
 namespace needlepoint::stream {
 
-// It holds one part for each peer, and commits nothing. A part that it drops is missing from its
-// next pong, and the peer then finds another node.
+// The most messages about one part that either side gets in a second, apart from its findings.
+inline constexpr int64_t kPartMessagesPerSecond = 7;
+
+// It commits nothing, so whatever becomes of a part only changes how wide a result's bounds are.
 class PartRunner {
  public:
-  PartRunner(const Context& context, const DebtBook& book, JobMaker& maker)
-      : context_(context), book_(book), maker_(maker) {}
+  PartRunner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
+             Standby& standby);
 
-  void Receive(uint32_t owner, messages::Delegate request);
+  void Receive(uint32_t owner, messages::Assign assign);
   void Receive(uint32_t owner, const messages::Collect& collect);
 
-  // Begins the parts of windows up to `closed`.
-  void Begin(Window closed);
+  // Takes on or declines new parts, ends those that are over, and answers for them. Unless the node
+  // is `able`, it takes only its own.
+  void Advance(Window closed, bool able);
 
-  // Stops the parts that are over, and answers for those that are asked for.
-  void Conclude();
+  // Those that may want more rounds.
+  std::vector<Job*> Jobs() const;
 
-  // Drops those that have hardly begun, as they will do better elsewhere.
-  void DeclineFresh();
-  void AbandonAll() { parts_.clear(); }
+  // The tuples that the window's parts take here, as they matter to a result of this price.
+  int64_t Load(Window window, int64_t price) const;
 
-  // Adds those that may want more rounds.
-  void List(std::vector<Job*>& jobs) const;
+  // What the light results of a window took. The next window's will want as much at once.
+  int64_t LightTuples(Window window) const;
 
-  // Parts that are not over, whether or not they have begun.
-  int64_t Unfinished() const;
   bool Empty() const { return parts_.empty(); }
+  bool HoldsPeersParts() const;
+  // The latest window of which a peer's part has ended since the last call.
+  std::optional<Window> TakeHelped() { return std::exchange(helped_, std::nullopt); }
 
-  void Describe(uint32_t owner, messages::Pong& pong) const;
+  void MakeUpForPause();
+  void AbandonAll();
 
  private:
   struct Part {
-    messages::Delegate request;
-    Nanos received = 0;  // In awake time.
+    uint32_t owner = 0;
+    messages::Assign terms;
+    Nanos heard = 0;  // From the owner, in awake time.
     std::unique_ptr<Job> job;
-    std::optional<Nanos> ready;  // Since when it has been over.
-    std::optional<messages::Collect> collect;
-    bool answered = false;
+    size_t slices = 1;  // That hold any keys.
+    bool asked = false;
+    bool abridge = false;
+    bool ending = false;
+    messages::PartReport ended;  // Once it has findings.
+    bool gone = false;
   };
+  struct Memory {
+    Window window = 0;
+    std::shared_ptr<const dataflow::Hints> hints;
+  };
+  struct Spending {
+    int64_t all = 0;
+    int64_t light = 0;
+  };
+  using MemoryKey = std::tuple<std::string, int64_t, pipeline::Slices>;  // With the version.
 
-  const Debt* Find(const messages::Delegate& request) const;
-  bool IsForlorn(const Part& part) const;
-  void Answer(uint32_t owner, Part& part);
+  bool IsOwn(const Part& part) const { return part.owner == context_.index; }
+  const Pending* Find(const messages::Assign& terms) const;
+  void Consider(Part& part, Window closed, bool able);
+  void Tend(Part& part);
+  bool ShouldReturn(const Part& part) const;
+  bool IsOver(Job& job);
+  bool IsOverWhileCutOff(Job& job);
+  void End(Part& part);
+  void Answer(Part& part);
+  messages::PartReport Describe(const Part& part, messages::PartReport::State state) const;
+  void Return(Part& part, bool able);
+  void Drop(Part& part);
 
   const Context& context_;
-  const DebtBook& book_;
-  JobMaker& maker_;
-  std::map<uint32_t, Part> parts_;  // By owner.
+  const RunFactory make_run_;
+  PendingResults& results_;
+  Puller& puller_;
+  Standby& standby_;
+  std::list<Part> parts_;
+  std::map<MemoryKey, Memory> memories_;
+  std::map<Window, Spending> spent_;  // By parts that are gone.
+  std::optional<Window> helped_;
 };
 
 }  // namespace needlepoint::stream

@@ -6,7 +6,6 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int kLongestPingGapWindows = 2;
-constexpr int64_t kPartMessagesPerSecond = 3;  // A peer hands this node one part a second at most.
 
 }  // namespace
 
@@ -15,7 +14,7 @@ int64_t Peers::MessagesPerSecond(const Timing& timing, int64_t nodes) {
   // A node that wakes from a pause also gets the pings that piled up, whose gaps doubled.
   const auto longest_gap = static_cast<uint64_t>(kLongestPingGapWindows * timing.window);
   const auto doublings = static_cast<int64_t>(std::bit_width(longest_gap / timing.ping_interval));
-  return (nodes - 1) * (2 * pings + doublings + 2 + kPartMessagesPerSecond);
+  return (nodes - 1) * (2 * pings + doublings + 2);
 }
 
 Peers::Health Peers::Check(uint32_t node) {
@@ -32,8 +31,7 @@ Peers::Health Peers::Check(uint32_t node) {
   if (!peer.pinged || awake - *peer.pinged >= interval) {
     if (!peer.unanswered_since) peer.unanswered_since = awake;
     peer.pinged = awake;
-    context_.environment.Send({messages::Role::kStream, node},
-                              messages::Ping{context_.environment.Now()});
+    context_.tell(node, messages::Ping{context_.environment.Now()});
   }
   if (peer.unanswered_since && awake - *peer.unanswered_since >= timing.pong_wait) {
     return Health::kSilent;
@@ -41,17 +39,14 @@ Peers::Health Peers::Check(uint32_t node) {
   if (!peer.ponged || awake - *peer.ponged > timing.ping_interval + timing.pong_wait) {
     return Health::kUnknown;
   }
-  return peer.pong.able ? Health::kAble : Health::kUnable;
+  return peer.able ? Health::kAble : Health::kUnable;
 }
 
 bool Peers::Slow(uint32_t node) const {
-  const std::optional<Nanos>& since = peers_[node].unanswered_since;
+  const auto peer = peers_.find(node);
+  if (peer == peers_.end()) return false;
+  const std::optional<Nanos>& since = peer->second.unanswered_since;
   return since && context_.clock.Awake() - *since > context_.timing.round_trip;
-}
-
-const messages::Pong* Peers::PongSince(uint32_t node, Nanos time) const {
-  const Peer& peer = peers_[node];
-  return peer.ponged && peer.pong.sent >= time ? &peer.pong : nullptr;
 }
 
 void Peers::Receive(uint32_t node, const messages::Pong& pong) {
@@ -60,12 +55,12 @@ void Peers::Receive(uint32_t node, const messages::Pong& pong) {
   Peer& peer = peers_[node];
   peer.unanswered_since.reset();
   peer.ponged = context_.clock.Awake();
-  peer.pong = pong;
+  peer.able = pong.able;
   context_.wake();
 }
 
 void Peers::Reset() {
-  for (Peer& peer : peers_) peer = {.pinged = peer.pinged};
+  for (auto& [node, peer] : peers_) peer = {.pinged = peer.pinged};
 }
 
 }  // namespace needlepoint::stream

@@ -1,8 +1,8 @@
 // What this node knows of the other stream nodes, from pinging them.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <vector>
 
 #include "stream/context.h"
 
@@ -12,19 +12,16 @@ class Peers {
  public:
   enum class Health : uint8_t { kUnknown, kAble, kUnable, kSilent };
 
-  // The most messages that a node gets from its peers in a second without having granted them.
+  // The most pings and pongs that a node gets in a second.
   static int64_t MessagesPerSecond(const Timing& timing, int64_t nodes);
 
-  explicit Peers(const Context& context) : context_(context), peers_(context.nodes()) {}
+  explicit Peers(const Context& context) : context_(context) {}
 
   // Pings the node, if it is time.
   Health Check(uint32_t node);
 
   // Its answer is overdue, though it may not count as silent yet.
   bool Slow(uint32_t node) const;
-
-  // The node's answer to a ping that left at `time` or later, by this node's clock; or null.
-  const messages::Pong* PongSince(uint32_t node, Nanos time) const;
 
   void Receive(uint32_t node, const messages::Pong& pong);
 
@@ -37,11 +34,11 @@ class Peers {
     std::optional<Nanos> pinged;
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> ponged;
-    messages::Pong pong;
+    bool able = false;
   };
 
   const Context& context_;
-  std::vector<Peer> peers_;
+  std::map<uint32_t, Peer> peers_;
 };
 
 }  // namespace needlepoint::stream

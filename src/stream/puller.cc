@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/wire.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -14,42 +16,72 @@ constexpr int64_t kSafePullTuples = 512;
 // In a probe interval. When all switches are slow, probing them all would only slow them more.
 constexpr int64_t kMostVainProbes = 32;
 
+// The statistics take the size of one pull in so many, as that encodes it a second time.
+constexpr uint64_t kPullsPerSizeSample = 17;
+
 int64_t RoundUp(double tuples) { return static_cast<int64_t>(std::ceil(tuples)); }
 
-void CutDown(Errand& errand, int64_t most) {
-  if (errand.Cost() <= most) return;
-  errand.asks.resize(std::min<int64_t>(std::ssize(errand.asks), most));
-  for (pipeline::Ask& ask : errand.asks) {
-    ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(errand.asks) - 1);
+void CutDown(SwitchRequest& request, int64_t most) {
+  if (request.Cost() <= most) return;
+  request.asks.resize(std::min<int64_t>(std::ssize(request.asks), most));
+  for (pipeline::Ask& ask : request.asks) {
+    ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(request.asks) - 1);
   }
 }
 
 }  // namespace
 
-int64_t Errand::Cost() const {
+int64_t SwitchRequest::Cost() const {
   int64_t cost = 0;
   for (const pipeline::Ask& ask : asks) cost += int64_t{ask.limit} + 1;
   return cost;
 }
 
-// A summary mostly comes.
-double Errand::Booked() const {
-  const auto sure = static_cast<double>(std::ranges::count(asks, true, &pipeline::Ask::summary));
-  return std::lerp(sure, static_cast<double>(Cost()), fill);
-}
+double SwitchRequest::Booked() const { return fill * static_cast<double>(Cost()); }
 
 // Ids start at random, so that answers to an earlier process are not mistaken for this one's.
 Puller::Puller(const Context& context)
-    : context_(context),
-      links_(context.switches()),
-      next_id_(context.environment.Random() / 4 + 1) {}
+    : context_(context), next_id_(context.environment.Random() / 4 + 1) {}
 
-void Puller::Add(uint32_t switch_index, const std::shared_ptr<Errand>& errand) {
-  CutDown(*errand, std::clamp<int64_t>(context_.budget.share() - 1, 1, kMaxPullTuples));
-  links_[switch_index].errands.push_back(errand);
+void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
+  if (switch_index >= links_.size()) links_.resize(switch_index + 1);
+  CutDown(*request,
+          std::clamp<int64_t>(context_.budget.share() - 1, 1, MostTuples(links_[switch_index])));
+  links_[switch_index].requests.push_back(request);
+  has_new_ = true;
+}
+
+int64_t Puller::MostTuples(const Link& link) const {
+  const bool recent = context_.clock.Awake() - link.limited < context_.timing.window;
+  return link.most_tuples > 0 && recent ? link.most_tuples : kMaxPullTuples;
+}
+
+// After a second loss, the answer may have been too large to send.
+void Puller::NoteLoss(Link& link, SwitchRequest& request) {
+  if (++request.losses < 2 || request.Cost() <= kSafePullTuples) return;
+  link.most_tuples = std::max({request.Cost() / 4, kSafePullTuples, 2 * std::ssize(request.asks)});
+  link.limited = context_.clock.Awake();
+  CutDown(request, link.most_tuples);
+}
+
+// A pull that leaves before the close waits at the switch.
+Nanos Puller::AnswerableAt(Window window) const {
+  return context_.clock.Awake() +
+         std::clamp<Nanos>(-context_.SinceClose(window), 0, context_.timing.pull_lead);
+}
+
+bool Puller::BetweenRounds() const {
+  return round_pulls_ == 0 || context_.clock.Awake() >= round_due_;
 }
 
 void Puller::Flush() {
+  const std::vector<uint32_t>& serving = context_.roster.switches;
+  if (!serving.empty() && serving.back() >= links_.size()) links_.resize(serving.back() + 1);
+  if (links_.empty()) return;
+  if (std::exchange(has_new_, false)) {
+    ++round_;
+    round_pulls_ = 0;
+  }
   bool room = true;
   const uint32_t first = first_in_turn_;
   // Half of what nobody has booked saves a second pull where answers are larger than expected.
@@ -58,12 +90,12 @@ void Puller::Flush() {
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
-    std::erase_if(link.errands, [](const auto& weak) {
-      const auto errand = weak.lock();
-      return !errand || errand->answered;
+    std::erase_if(link.requests, [](const auto& weak) {
+      const auto request = weak.lock();
+      return !request || request->answered;
     });
     // A switch that found no room keeps its turn, or smaller pulls could pass it for ever.
-    if (room && !link.silent && !SendErrands(index, slack)) {
+    if (room && !link.silent && !SendRequests(index, slack)) {
       room = false;
       first_in_turn_ = index;
     }
@@ -73,11 +105,14 @@ void Puller::Flush() {
 
 void Puller::SendProbes() {
   const Nanos awake = context_.clock.Awake();
-  const Nanos interval = context_.cluster.unpaced ? kSecond : context_.timing.probe_interval;
+  const Nanos interval = context_.timing.probe_interval;
   const uint32_t first = first_to_probe_;
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
     const Link& link = links_[index];
+    if (link.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
+      continue;
+    }
     if (link.last_sent && awake - *link.last_sent < interval) continue;
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse_ && link.last_sent <= lapse_;
@@ -90,7 +125,7 @@ void Puller::SendProbes() {
   }
 }
 
-bool Puller::SendErrands(uint32_t switch_index, int64_t slack) {
+bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
   Sent sent{.switch_index = switch_index};
   std::vector<pipeline::Ask> asks;
   int64_t cost = 1;
@@ -101,20 +136,21 @@ bool Puller::SendErrands(uint32_t switch_index, int64_t slack) {
     Send(std::exchange(sent, {.switch_index = switch_index}), std::exchange(asks, {}));
   };
   bool all = true;
-  for (const auto& weak : links_[switch_index].errands) {
-    const auto errand = weak.lock();
-    if (errand->pull != 0) continue;
-    const int64_t most = errand->first_sent ? kSafePullTuples : kMaxPullTuples;
-    if (!sent.parts.empty() && cost + errand->Cost() > most) send();
-    all = RoundUp(booked + errand->Booked()) <= context_.budget.Available();
+  for (const auto& weak : links_[switch_index].requests) {
+    const auto request = weak.lock();
+    if (request->pull != 0) continue;
+    const int64_t most = request->first_sent ? kSafePullTuples : MostTuples(links_[switch_index]);
+    if (!sent.parts.empty() && cost + request->Cost() > most) send();
+    all = RoundUp(booked + request->Booked()) <= context_.budget.Available();
     if (!all) break;
-    cost += errand->Cost();
-    booked += errand->Booked();
-    sent.window = std::max(sent.window, errand->window);
-    sent.parts.push_back({errand, static_cast<uint32_t>(errand->asks.size())});
-    asks.insert(asks.end(), errand->asks.begin(), errand->asks.end());
-    errand->pull = next_id_;
-    if (!errand->first_sent) errand->first_sent = context_.clock.Awake();
+    cost += request->Cost();
+    booked += request->Booked();
+    sent.window = std::max(sent.window, request->window);
+    sent.parts.push_back({request, static_cast<uint32_t>(request->asks.size())});
+    asks.insert(asks.end(), request->asks.begin(), request->asks.end());
+    request->pull = next_id_;
+    request->last_sent = AnswerableAt(request->window);
+    if (!request->first_sent) request->first_sent = request->last_sent;
   }
   if (!sent.parts.empty()) send();
   return all;
@@ -122,15 +158,17 @@ bool Puller::SendErrands(uint32_t switch_index, int64_t slack) {
 
 bool Puller::NeedsProbe(const Link& link) const {
   return link.unanswered_since || context_.clock.InDoubt() ||
-         std::ranges::any_of(link.errands, [](const auto& e) { return e.lock()->pull != 0; });
+         std::ranges::any_of(link.requests, [](const auto& e) { return e.lock()->pull != 0; });
 }
 
 // A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
 // Any other names no window, and so is answered whatever this node's clock says.
 void Puller::Probe(uint32_t switch_index) {
   Sent probe{.switch_index = switch_index};
-  for (const auto& weak : links_[switch_index].errands) {
-    probe.window = std::max(probe.window, weak.lock()->window);
+  for (const auto& weak : links_[switch_index].requests) {
+    const Window window = weak.lock()->window;
+    if (probe.window == 0 || context_.SinceClose(window) >= 0)
+      probe.window = std::max(probe.window, window);
   }
   Send(std::move(probe), {});
 }
@@ -139,25 +177,36 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
   sent.clock = context_.environment.Now();
   sent.awake = context_.clock.Awake();
   Link& link = links_[sent.switch_index];
-  link.last_sent = sent.awake;
-  if (!link.unanswered_since) link.unanswered_since = sent.awake;
-  const Nanos life = context_.PullLife();
+  const Nanos answerable = AnswerableAt(sent.window);
+  // Further pulls do not put off the probe for one that is not answered.
+  if (!link.unanswered_since || sent.parts.empty()) link.last_sent = answerable;
+  if (!link.unanswered_since) link.unanswered_since = answerable;
+  if (!sent.parts.empty()) {
+    sent.round = round_;
+    ++round_pulls_;
+    round_due_ = answerable + context_.timing.round_trip / 2;
+  }
   context_.budget.Grant(sent.grant);
-  context_.environment.Send({messages::Role::kSwitch, sent.switch_index},
-                            messages::Pull{next_id_, sent.window, sent.clock, sent.clock + life,
-                                           std::move(asks), sent.grant - 1});
+  int64_t items = 1;
+  for (const pipeline::Ask& ask : asks) items += ask.Items();
+  messages::Pull pull{next_id_,        sent.window,
+                      sent.clock,      sent.clock + context_.timing.pull_life,
+                      std::move(asks), sent.grant - 1};
+  context_.budget.NoteRequest(items, pull.id % kPullsPerSizeSample == 0
+                                         ? kPullsPerSizeSample * wire::Encode(pull).size()
+                                         : 0);
+  context_.environment.Send({messages::Role::kSwitch, sent.switch_index}, std::move(pull));
   sent_.emplace(next_id_++, std::move(sent));
 }
 
 void Puller::Tick() {
   const Nanos awake = context_.clock.Awake();
-  const Nanos life = context_.GrantLife();
+  const Nanos life = context_.timing.grant_life;
   for (auto pull = sent_.begin(); pull != sent_.end() && awake - pull->second.awake > life;) {
     context_.budget.Release(std::exchange(pull->second.grant, 0));
     const bool forgotten = awake - pull->second.awake > kRememberedLives * life;
     pull = forgotten ? sent_.erase(pull) : std::next(pull);
   }
-  if (context_.cluster.unpaced) return;
   for (Link& link : links_) {
     if (Overdue(link, awake)) lapse_ = std::max(lapse_, link.unanswered_since);
     link.silent =
@@ -174,13 +223,14 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   if (found == sent_.end() || found->second.switch_index != switch_index) return;
   const Sent sent = std::move(sent_.extract(found).mapped());
   context_.budget.Release(sent.grant);
-  if (context_.budget.outstanding() == 0) context_.wake();
+  if (sent.round == round_ && !sent.parts.empty() && --round_pulls_ == 0) context_.wake();
   if (!context_.clock.Compare({messages::Role::kSwitch, switch_index}, sent.clock, report.clock)) {
     return;
   }
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
-  if (sent.window > 0 || link.errands.empty()) {
+  link.heard = report.clock;
+  if (sent.window > 0 || link.requests.empty()) {
     if (Overdue(link, context_.clock.Awake()) && !ReachesMostSwitches()) ForgiveSilence();
     // The probe has ended a silence, and others may too.
     if (sent.parts.empty() && link.unanswered_since.value_or(kNever) < sent.awake)
@@ -190,14 +240,12 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   }
   const uint64_t id = report.id;
   Deliver(sent, std::move(report));
-  for (const auto& weak : link.errands) {
-    const auto errand = weak.lock();
-    if (errand && errand->pull < id && errand->window <= sent.window && sent.parts.empty()) {
-      // The answer may have been too large to send.
-      if (errand->pull != 0 && ++errand->losses > 1)
-        CutDown(*errand,
-                std::max({errand->Cost() / 4, kSafePullTuples, 2 * std::ssize(errand->asks)}));
-      errand->pull = 0;
+  for (const auto& weak : link.requests) {
+    const auto request = weak.lock();
+    if (request && request->pull < id && request->window <= sent.window &&
+        (sent.parts.empty() || sent.awake - request->last_sent > context_.timing.probe_interval)) {
+      if (request->pull != 0) NoteLoss(link, *request);
+      request->pull = 0;
       context_.wake();
     }
   }
@@ -217,18 +265,39 @@ void Puller::Deliver(const Sent& sent, messages::Report report) {
       own.push_back(std::move(*section));
       own.back().ask -= first_ask;
     }
-    const auto errand = part.errand.lock();
-    if (!errand || errand->answered) continue;
+    const auto request = part.request.lock();
+    if (!request || request->answered) continue;
     if (end_ask <= asks_done) {
-      errand->answered = true;
-      errand->on_answer(std::move(own));
-    } else if (errand->pull == report.id) {
+      request->answered = true;
+      request->on_answer(std::move(own));
+    } else if (request->pull == report.id) {
       // The one that did not fit is booked in full, so that the next pull gets further.
-      errand->fill = first_ask <= asks_done ? 1 : std::min(2 * errand->fill, 1.0);
-      errand->pull = 0;
-      errand->first_sent.reset();
+      request->fill = first_ask <= asks_done ? 1 : std::min(2 * request->fill, 1.0);
+      request->overflowed = first_ask <= asks_done;
+      overflows_ |= request->overflowed;
+      request->pull = 0;
+      request->first_sent.reset();
       context_.wake();
     }
+  }
+}
+
+void Puller::ShrinkOverflows() {
+  if (!std::exchange(overflows_, false)) return;
+  std::vector<std::shared_ptr<SwitchRequest>> overflowed;
+  int64_t cost = 0;
+  for (const Link& link : links_) {
+    for (const auto& weak : link.requests) {
+      auto request = weak.lock();
+      if (!request || !std::exchange(request->overflowed, false)) continue;
+      cost += request->Cost();
+      overflowed.push_back(std::move(request));
+    }
+  }
+  const int64_t room = std::max<int64_t>(context_.budget.Available(), 0) / 2;
+  if (cost <= room) return;
+  for (const auto& request : overflowed) {
+    CutDown(*request, std::max(request->Cost() * room / cost, 2 * std::ssize(request->asks)));
   }
 }
 
@@ -237,9 +306,9 @@ int64_t Puller::Backlog() const {
   for (const Link& link : links_) {
     if (link.silent) continue;
     double booked = 0;
-    for (const auto& weak : link.errands) {
-      const auto errand = weak.lock();
-      if (errand && !errand->answered && errand->pull == 0) booked += errand->Booked();
+    for (const auto& weak : link.requests) {
+      const auto request = weak.lock();
+      if (request && !request->answered && request->pull == 0) booked += request->Booked();
     }
     if (booked > 0) tuples += RoundUp(booked) + 1;
   }
@@ -260,9 +329,10 @@ void Puller::ForgiveSilence() {
 
 bool Puller::ReachesMostSwitches() const {
   const Nanos awake = context_.clock.Awake();
-  const auto overdue =
-      std::ranges::count_if(links_, [&](const Link& link) { return Overdue(link, awake); });
-  return 2 * overdue <= std::ssize(links_);
+  const auto overdue = std::ranges::count_if(context_.roster.switches, [&](uint32_t index) {
+    return index < links_.size() && Overdue(links_[index], awake);
+  });
+  return 2 * overdue <= context_.switches();
 }
 
 }  // namespace needlepoint::stream

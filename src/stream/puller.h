@@ -10,16 +10,18 @@
 namespace needlepoint::stream {
 
 // One round's asks of one switch. The puller keeps trying until it is answered or destroyed.
-struct Errand {
+struct SwitchRequest {
   std::vector<pipeline::Ask> asks;
   Window window = 0;
-  // Runs once, with `ask` indexes into `asks`. Must not destroy any errand.
+  // Runs once, with `ask` indexes into `asks`. Must not destroy any request.
   std::function<void(std::vector<pipeline::Section>)> on_answer;
   double fill = 1;  // The part of its cost that the answer is expected to come to.
 
   uint64_t pull = 0;                // The latest that carried it; 0 if it is waiting to be sent.
-  std::optional<Nanos> first_sent;  // In awake time.
+  std::optional<Nanos> first_sent;  // In awake time, and not before the window's close.
+  Nanos last_sent = 0;
   int losses = 0;
+  bool overflowed = false;  // Its answer did not fit in the last pull's grant.
   bool answered = false;
 
   int64_t Cost() const;   // The most tuples that the sections can hold.
@@ -27,43 +29,64 @@ struct Errand {
 };
 
 // Asks are never repeated blindly, as that would double the load on a switch that is merely slow.
-// An overdue switch gets an empty pull, and asks are sent again once that overtakes them.
+// An overdue switch gets an empty pull, and asks are sent again once that, or any pull sent as
+// much later, overtakes them.
 //
-// A pull's grant may be less than its errands could cost. The switch then stops where the grant
-// ends, and the errands that it left go in a later pull.
+// A pull's grant may be less than its requests could cost. The switch then stops where the grant
+// ends, and the requests that it left go in a later pull.
 class Puller {
  public:
   explicit Puller(const Context& context);
 
-  // Cuts the errand down, if need be, to what one grant can cover.
-  void Add(uint32_t switch_index, const std::shared_ptr<Errand>& errand);
+  // Cuts the request down, if need be, to what one grant can cover.
+  void Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request);
 
   // Sends one pull to each switch that needs one, as far as the budget allows.
   void Flush();
+
+  // Whether the last pulls that began a round are answered, or overdue. Rounds that wait for this
+  // share their pulls, each of which costs a tuple.
+  bool BetweenRounds() const;
 
   // Frees lapsed grants, and marks silent switches.
   void Tick();
 
   void Receive(uint32_t switch_index, messages::Report report, size_t bytes);
 
-  // The tuples that errands not yet sent will need.
+  // Cuts down the requests that did not fit their pulls, so that asking them again takes at most
+  // half of what is available. Their runs then learn what was withheld, and claim that in turn.
+  void ShrinkOverflows();
+
+  // The tuples that requests not yet sent will need.
   int64_t Backlog() const;
 
   // It has not answered for so long that nobody should wait for it.
-  bool Silent(uint32_t switch_index) const { return links_[switch_index].silent; }
+  bool Silent(uint32_t switch_index) const {
+    return switch_index < links_.size() && links_[switch_index].silent;
+  }
+
+  // Whether it has answered since the window closed.
+  bool HeardAfter(uint32_t switch_index, Window window) const {
+    return switch_index < links_.size() &&
+           links_[switch_index].heard >= context_.timing.Close(window);
+  }
 
   bool ReachesMostSwitches() const;
 
  private:
   struct Link {
-    std::vector<std::weak_ptr<Errand>> errands;
+    std::vector<std::weak_ptr<SwitchRequest>> requests;
     std::optional<Nanos> unanswered_since;  // In awake time, like the next.
     std::optional<Nanos> last_sent;
+    int64_t most_tuples =
+        0;  // In a report, since a larger one did not arrive; 0 if there is no such limit.
+    Nanos limited = 0;  // When that was set, in awake time.
+    Nanos heard = 0;    // By its clock.
     bool silent = false;
   };
   struct Sent {
     struct Part {
-      std::weak_ptr<Errand> errand;
+      std::weak_ptr<SwitchRequest> request;
       uint32_t asks = 0;
     };
     uint32_t switch_index = 0;
@@ -72,11 +95,15 @@ class Puller {
     Nanos awake = 0;
     int64_t grant = 1;  // With the report itself. 0 once it has lapsed.
     std::vector<Part> parts;
+    uint64_t round = 0;
   };
 
+  int64_t MostTuples(const Link& link) const;
+  void NoteLoss(Link& link, SwitchRequest& request);
+  Nanos AnswerableAt(Window window) const;
   bool Overdue(const Link& link, Nanos awake) const;
   void ForgiveSilence();
-  bool SendErrands(uint32_t switch_index, int64_t slack);
+  bool SendRequests(uint32_t switch_index, int64_t slack);
   void SendProbes();
   bool NeedsProbe(const Link& link) const;
   void Probe(uint32_t switch_index);
@@ -88,6 +115,11 @@ class Puller {
   std::map<uint64_t, Sent> sent_;
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
   uint64_t next_id_;
+  uint64_t round_ = 0;  // Rises with each Flush that has new requests.
+  bool has_new_ = false;
+  bool overflows_ = false;
+  int64_t round_pulls_ = 0;  // That are not answered.
+  Nanos round_due_ = 0;      // In awake time.
   uint32_t first_in_turn_ = 0;
   uint32_t first_to_probe_ = 0;
   SlidingSum vain_probes_;  // Since one last ended a silence.

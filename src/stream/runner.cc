@@ -3,185 +3,151 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-
-#include "stream/rationer.h"
+#include <numeric>
 
 namespace needlepoint::stream {
 namespace {
 
 constexpr int kBacklogRunsPerQuery = 3;  // More would only starve each other.
-// Of the share: the most that is kept for one run that has not begun, and for all of them.
-constexpr int64_t kUpcomingRunFraction = 8;
-constexpr int64_t kUpcomingFraction = 2;
+
+// No round takes the room to place so many parts, or this fraction of the share if that is less.
+constexpr int64_t kPartsToPlace = 96;
+constexpr int64_t kPlacingFraction = 8;
+// Runs that cannot finish also leave this fraction, for results that turn out dearer than expected.
+constexpr int64_t kSurpriseFraction = 16;
 
 }  // namespace
 
-Runner::Runner(const Context& context, RunFactory make_run, DebtBook& book, Contacts contacts,
-               Committer& committer)
+Runner::Runner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
+               Peers& peers, Committer& committer)
     : context_(context),
-      book_(book),
-      puller_(contacts.puller),
+      make_run_(std::move(make_run)),
+      results_(results),
+      puller_(puller),
       committer_(committer),
-      standby_(context, book, contacts.peers),
-      maker_(context, std::move(make_run), book, contacts),
-      parts_(context, book, maker_) {}
+      standby_(context, results, peers),
+      partitions_(context),
+      placer_(context),
+      parts_(context, make_run_, results, puller, standby_) {}
 
 void Runner::Begin(Window closed, bool able) {
-  closed_ = closed;
   std::erase_if(slots_, [&](const auto& entry) {
     const Slot& slot = entry.second;
-    return slot.ended || entry.first.first > closed || !book_.Stands(slot.job->debt());
+    return slot.ended || entry.first.first > closed ||
+           !results_.Stands(slot.coordinator->pending());
   });
   looming_.clear();
-  for (const Account* account : book_.Watched()) BeginFor(*account, closed, able);
-  parts_.Begin(closed);
-  if (IsNearFailure()) std::ranges::for_each(OwnJobs(), &Job::NoteFailure);
+  for (const QueryState* state : results_.Watched()) BeginFor(*state, closed, able);
 }
 
-// A takeover's tuples are still in the way in the next window, and so are a restart's.
-bool Runner::IsNearFailure() {
-  const auto taken_over = [](const Job* job) { return job->debt().rank > 0; };
-  const Nanos awake = context_.clock.Awake();
-  if (std::ranges::any_of(OwnJobs(), taken_over)) last_failure_ = awake;
-  return !context_.cluster.unpaced && awake - last_failure_ < 2 * context_.timing.window;
-}
-
-void Runner::BeginFor(const Account& account, Window closed, bool able) {
+void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
   int backlog_runs = 0;
-  for (const Debt& debt : account.debts) {
-    if (debt.window > closed) return;
-    const Standby::Standing standing = standby_.StandingOf(account, debt);
-    if (standing == Standby::Standing::kNotYet || committer_.Holds(debt)) continue;
-    if (slots_.contains({debt.window, debt.query->name})) {
+  for (const Pending& pending : state.open) {
+    if (pending.window > closed) return;
+    const Standby::Standing standing = standby_.StandingOf(state, pending);
+    if (standing == Standby::Standing::kNotYet || committer_.Holds(pending)) continue;
+    if (slots_.contains({pending.window, pending.query->name})) {
       ++backlog_runs;
       continue;
     }
-    const bool has_turn = debt.window == closed || backlog_runs < kBacklogRunsPerQuery;
-    const bool has_room = !committer_.Full() || &debt == &account.debts.front();
+    const bool has_turn = pending.window == closed || backlog_runs < kBacklogRunsPerQuery;
+    const bool has_room = !committer_.Full() || &pending == &state.open.front();
     if (!has_turn || !has_room) continue;
-    if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(debt, able)) {
+    if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(pending, able)) {
       ++backlog_runs;
-      if (auto job = maker_.Make(debt)) slots_[{debt.window, debt.query->name}] = {std::move(job)};
-    } else if (debt.window == closed && standby_.Looms(debt)) {
-      looming_.push_back({.reserved = debt.query->reservation,
-                          .usual = maker_.Usual(*debt.query),
-                          .wants_more_soon = true});
+      const auto before = slots_.find({pending.window - 1, pending.query->name});
+      if (before != slots_.end()) before->second.coordinator->Remember();
+      if (auto setup = SetUpRun(context_, results_.plans(), pending)) {
+        slots_[{pending.window, pending.query->name}] = {std::make_unique<Coordinator>(
+            context_, Coordinator::Tools{make_run_, partitions_, placer_, puller_}, pending,
+            *std::move(setup))};
+      }
+    } else if (pending.window == closed && standby_.Looms(pending)) {
+      const int64_t price = std::max(partitions_.Price(*pending.query), pending.query->reservation);
+      const int64_t need = std::min(2 * price, PartSize(context_));  // It will have no hints.
+      ;
+      looming_.push_back({price, need, need, context_.budget.Capacity(context_.timing.least_run)});
     }
   }
 }
 
-std::vector<Job*> Runner::OwnJobs() const {
-  std::vector<Job*> jobs;
-  for (const auto& [key, slot] : slots_) {
-    if (!slot.ended) jobs.push_back(slot.job.get());
-  }
-  return jobs;
-}
-
-std::vector<Job*> Runner::AllJobs() const {
-  std::vector<Job*> jobs = OwnJobs();
-  parts_.List(jobs);
-  return jobs;
-}
-
-void Runner::Advance(Window closed) {
-  if (slots_.empty() && parts_.Empty()) return;
-  for (Job* job : AllJobs()) job->Advance();
-  Rationer(context_, AllJobs(), looming_, closed).Price();
+void Runner::Receive(uint32_t node, messages::PartReport report) {
   for (auto& [key, slot] : slots_) {
-    if (!slot.ended && !slot.job->Occupied() && IsOver(*slot.job)) End(slot);
+    if (slot.coordinator->Receive(node, report)) return context_.wake();
+  }
+}
+
+void Runner::Advance(Window closed, bool can_help) {
+  if (slots_.empty() && parts_.Empty()) return;
+  for (auto& [key, slot] : slots_) slot.coordinator->Advance();
+  parts_.Advance(closed, can_help);
+  for (auto& [key, slot] : slots_) {
+    slot.coordinator->Advance();
+    slot.coordinator->FinishIfComplete(std::bind_front(&Runner::Commit, this, std::ref(slot)));
   }
   std::erase_if(slots_, [](const auto& entry) { return entry.second.ended; });
-  if (AnyHungry()) parts_.DeclineFresh();
-  parts_.Conclude();
-  Rationer(context_, AllJobs(), looming_, closed).Grant(puller_.Backlog(), Upcoming(closed));
+  Grant(closed);
 }
 
-bool Runner::IsOver(Job& job) {
+void Runner::Commit(Slot& slot, Finished finished) {
+  slot.ended = true;
+  const Pending& pending = finished.pending;
+  if (spdlog::should_log(spdlog::level::debug)) {
+    spdlog::debug("{} in window {}, after {} ms: {}", pending.query->name, pending.window,
+                  context_.SinceClose(pending.window) / kMillisecond, FormatUsage(finished.usage));
+  }
+  committer_.Add(std::move(finished));
+  context_.wake();
+}
+
+// What arrives now stays in the way for a second, and the next window may close in that time.
+int64_t Runner::Kept(Window closed) const {
   const Timing& timing = context_.timing;
-  const Nanos now = context_.clock.Trace();
-  const Nanos close = timing.Close(job.debt().window);
-  if (job.CheckCutOff()) {
-    // The fault may be this node's, and then a successor can do better.
-    const Standby::Help help = standby_.HelpFor(job.debt());
-    const bool no_help = help == Standby::Help::kNone;
-    const Nanos last_resort =
-        help == Standby::Help::kAtHand ? timing.very_last_resort : timing.last_resort;
-    if (!no_help && now >= job.deadline()) {
-      job.Extend(std::min(now + timing.ping_interval, close + last_resort));
-    }
-    const bool in_vain = no_help && job.WantsNothing() && !job.ExpectsAnswers();
-    return now >= job.deadline() || (in_vain && now >= close + timing.finish);
-  }
-  // A round that has just gone out either comes back soon or shows that this node is cut off.
-  if (job.AwaitsMostSwitches() && now < close + timing.last_resort) return false;
-  // A live switch is not blamed for a lost packet, or for an ask that is waiting for the budget.
-  // Nor is a run cut short for a late start.
-  if (now + timing.shortest_run > job.deadline() && !context_.cluster.unpaced &&
-      (job.ExpectsFirstAnswers() || job.LacksOnlyTime())) {
-    job.Extend(std::min(now + timing.shortest_run, close + timing.late_finish));
-  }
-  // The same in a replay, whose clock may also skip while answers are on their way.
-  if (context_.cluster.unpaced &&
-      (job.AwaitsAnswers() || (job.ExpectsFirstAnswers() && now < close + timing.late_finish))) {
-    return false;
-  }
-  if (now >= job.LastChance()) return true;
-  return job.WantsNothing() && !job.ExpectsAnswers() &&
-         (context_.clock.Witnessed(close) || now >= close + timing.straggler_wait);
-}
-
-void Runner::End(Slot& slot) {
-  slot.job->Finish([this, &slot](Finished finished) {
-    slot.ended = true;
-    const Debt& debt = finished.debt;
-    if (spdlog::should_log(spdlog::level::debug)) {
-      spdlog::debug("{} in window {}, after {} ms: {}", debt.query->name, debt.window,
-                    (context_.clock.Trace() - context_.timing.Close(debt.window)) / kMillisecond,
-                    FormatUsage(finished.usage));
-    }
-    maker_.Remember(*slot.job, finished);
-    committer_.Add(std::move(finished));
-    context_.wake();
-  });
-}
-
-// What arrives now stays in the way for a second, and more windows may close in that time.
-int64_t Runner::Upcoming(Window closed) {
-  const Timing& timing = context_.timing;
-  const Nanos reach = context_.clock.Trace() + context_.budget.span() - timing.Close(closed);
-  if (reach < timing.window) return 0;
-  const auto plan = book_.plans().LatestLoaded(closed);
-  if (!plan) return 0;
   const int64_t share = context_.budget.share();
-  int64_t tuples = 0;
-  for (const planning::PlannedQuery& query : plan->queries) {
-    if (query.owner != context_.index && !maker_.RanSince(query, closed)) continue;
-    tuples +=
-        std::min(std::max(query.reservation, maker_.Usual(query)), share / kUpcomingRunFraction);
+  const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
+  const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
+  const int64_t light = std::max(parts_.LightTuples(closed), parts_.LightTuples(closed - 1));
+  return share / kSurpriseFraction + std::min(closes * light, share / 2);
+}
+
+void Runner::Grant(Window closed) {
+  const std::vector<Job*> jobs = parts_.Jobs();
+  const int64_t share = context_.budget.share();
+  std::vector<Claim> claims;
+  puller_.ShrinkOverflows();
+  int64_t unsent = puller_.Backlog();
+  for (const Job* job : jobs) {
+    claims.push_back(job->MakeClaim());
+    unsent += job->being_built();
   }
-  // Kept waiting for longer, those runs would miss one of their three seconds of the share.
-  const bool long_wait = reach - timing.window > timing.short_run;
-  return std::min(tuples * (reach / timing.window), long_wait ? share : share / kUpcomingFraction);
-}
+  std::vector<size_t> firsts;
+  for (const auto& [key, slot] : slots_) {
+    firsts.push_back(claims.size());
+    std::ranges::copy(slot.coordinator->MakeClaims(), std::back_inserter(claims));
+  }
+  claims.insert(claims.end(), looming_.begin(), looming_.end());
+  // Each switch's report is a tuple, whatever it holds.
+  const int64_t reports = jobs.empty() ? 0 : context_.switches();
+  const int64_t placing =
+      std::min(share / kPlacingFraction,
+               kLeastPartGrant * std::min(kPartsToPlace, 2 * (context_.nodes() - 1)));
+  std::vector<Ration> rations = Schedule(
+      claims,
+      {context_.budget.Available() - unsent - reports - placing, Kept(closed), PartSize(context_)});
 
-bool Runner::AnyHungry() const { return std::ranges::any_of(OwnJobs(), &Job::IsHungry); }
-
-std::optional<int64_t> Runner::Load() const {
-  if (AnyHungry()) return std::nullopt;
-  TupleBudget& budget = context_.budget;
-  const int64_t last_second = budget.share() - budget.outstanding() - budget.Available();
-  return last_second + Rationer(context_, OwnJobs(), looming_, closed_).Assured() +
-         parts_.Unfinished() * budget.share();
-}
-
-void Runner::Describe(uint32_t peer, messages::Pong& pong) const {
-  parts_.Describe(peer, pong);
-  pong.throttled = maker_.ThrottledSince(closed_ - 1);
-}
-
-void Runner::MakeUpForPause() {
-  for (Job* job : OwnJobs()) job->MakeUpForPause();
+  // Pulls carry their requests in the order in which they were made.
+  std::vector<size_t> order(jobs.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t i) { return claims[i].price; });
+  // A round that would never fit at once goes out switch by switch, in its turn.
+  const auto first = std::ranges::find_if(order, [&](size_t i) { return claims[i].round > 0; });
+  if (first != order.end() && unsent == 0 && claims[*first].least + reports > share / 2 &&
+      std::ranges::all_of(rations, [](const Ration& ration) { return ration.grant == 0; })) {
+    rations[*first].grant = claims[*first].least;
+  }
+  for (const size_t i : order) jobs[i]->Serve(rations[i], claims[i].round > 0);
+  auto place = firsts.begin();
+  for (auto& [key, slot] : slots_) slot.coordinator->Serve(std::span(rations).subspan(*place++));
 }
 
 void Runner::AbandonAll() {
@@ -191,18 +157,14 @@ void Runner::AbandonAll() {
 
 std::set<Window> Runner::Windows() const {
   std::set<Window> windows;
-  for (const Job* job : OwnJobs()) windows.insert(job->debt().window);
+  for (const auto& [key, slot] : slots_) windows.insert(key.first);
   return windows;
 }
 
-std::optional<Nanos> Runner::NextEvent() const {
-  Nanos next = kNever;
-  for (const Job* job : AllJobs()) {
-    const std::optional<Nanos> event = job->NextEvent();
-    if (!event) return std::nullopt;
-    next = std::min(next, *event);
-  }
-  return next == kNever ? std::nullopt : std::optional(next);
+bool Runner::InvolvesPeers() const {
+  return parts_.HoldsPeersParts() || std::ranges::any_of(slots_, [](const auto& entry) {
+           return entry.second.coordinator->InvolvesPeers();
+         });
 }
 
 }  // namespace needlepoint::stream

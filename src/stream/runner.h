@@ -1,4 +1,5 @@
-// The runs in progress: begins them, has their rounds granted and ends them.
+// The results that this node is making, and the parts that it runs: begins them, and has the
+// scheduler grant their rounds.
 #pragma once
 
 #include <map>
@@ -6,62 +7,52 @@
 #include <string>
 
 #include "stream/committer.h"
+#include "stream/coordinator.h"
 #include "stream/part_runner.h"
-#include "stream/standby.h"
 
 namespace needlepoint::stream {
 
 class Runner {
  public:
-  Runner(const Context& context, RunFactory make_run, DebtBook& book, Contacts contacts,
-         Committer& committer);
+  Runner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
+         Peers& peers, Committer& committer);
 
-  // Begins the runs that this node should make for windows up to `closed`.
+  // Begins the results that this node should make for windows up to `closed`.
   void Begin(Window closed, bool able);
 
-  // Ends the runs that are over, and grants rounds to the rest.
-  void Advance(Window closed);
+  // Ends what is over, and grants rounds to the rest. Peers' parts are declined unless `can_help`.
+  void Advance(Window closed, bool can_help);
 
-  void MakeUpForPause();
+  void Receive(uint32_t node, messages::PartReport report);
+  PartRunner& parts() { return parts_; }
+
   void AbandonAll();
 
-  PartRunner& parts() { return parts_; }
-  void Describe(uint32_t peer, messages::Pong& pong) const;
-
-  // The tuples of the share that are taken, or are about to be. None if there are none to spare.
-  std::optional<int64_t> Load() const;
-
   std::set<Window> Windows() const;
-
-  // Unpaced: how far the clock may skip. None if no run is waiting for that.
-  std::optional<Nanos> NextEvent() const;
+  bool InvolvesPeers() const;
 
  private:
   struct Slot {
-    std::unique_ptr<Job> job;
+    std::unique_ptr<Coordinator> coordinator;
     bool ended = false;
   };
 
-  void BeginFor(const Account& account, Window closed, bool able);
-  std::vector<Job*> OwnJobs() const;
-  std::vector<Job*> AllJobs() const;
-  bool AnyHungry() const;
-  bool IsNearFailure();
-  bool IsOver(Job& job);
-  void End(Slot& slot);
-  int64_t Upcoming(Window closed);
+  void BeginFor(const QueryState& state, Window closed, bool able);
+  void Commit(Slot& slot, Finished finished);
+  void Grant(Window closed);
+  int64_t Kept(Window closed) const;
 
   const Context& context_;
-  DebtBook& book_;
+  const RunFactory make_run_;
+  PendingResults& results_;
   Puller& puller_;
   Committer& committer_;
   Standby standby_;
-  JobMaker maker_;
+  Partitions partitions_;
+  Placer placer_;
   PartRunner parts_;
   std::map<std::pair<Window, std::string>, Slot> slots_;
-  std::vector<Claim> looming_;
-  Window closed_ = 0;
-  Nanos last_failure_ = 0;  // In awake time: the latest takeover, or this node's start.
+  std::vector<Claim> looming_;  // Of results that the node may be about to take over.
 };
 
 }  // namespace needlepoint::stream

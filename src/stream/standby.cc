@@ -2,55 +2,56 @@
 
 namespace needlepoint::stream {
 
-Standby::Standing Standby::StandingOf(const Account& account, const Debt& debt) const {
-  if (debt.rank == 0) return Standing::kDue;
-  if (context_.cluster.unpaced) return Standing::kNotYet;
+Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pending) const {
+  if (pending.rank == 0) return Standing::kDue;
+  if (pending.rank == kNoRank) return Standing::kNotYet;
   const Timing& timing = context_.timing;
-  const Nanos close = timing.Close(debt.window);
-  const Nanos seen_open = book_.LastSeenOpen(debt);
+  const Nanos close = timing.Close(pending.window);
+  const Nanos seen_open = state.read_at;
 
   // After an outage of the store every result is late, and the owners need time to catch up.
-  const Nanos stuck_since = std::max({close, book_.LastStoreTrouble(), account.others_moved});
+  const Nanos stuck_since = std::max({close, results_.LastStoreTrouble(), state.others_moved});
   const Nanos stuck_for = seen_open - stuck_since;
   // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
-  const int64_t reluctance = debt.rank > kNearRank ? debt.rank - kNearRank : 1;
-  const Nanos turn = timing.regardless + (debt.rank - 1) * reluctance * timing.next_in_line;
+  const int64_t reluctance = pending.rank > kNearRank ? pending.rank - kNearRank : 1;
+  const Nanos turn = timing.hard_deadline + timing.round_trip +
+                     (pending.rank - 1) * reluctance * timing.next_in_line;
   if (stuck_for >= turn) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
-  const bool overdue = debt.rank <= kNearRank
+  const bool overdue = pending.rank <= kNearRank
                            ? std::max(seen_open, context_.clock.Trace() - timing.store_patience) >=
                                  close + timing.overdue
-                           : stuck_for >= FarPatience(timing, debt.rank);
-  return overdue || account.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
+                           : stuck_for >= FarPatience(timing, pending.rank);
+  return overdue || state.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 
-bool Standby::PredecessorsYield(const Debt& debt, bool able) {
+bool Standby::PredecessorsYield(const Pending& pending, bool able) {
   const bool outrank_unable =
-      able && context_.clock.Trace() - book_.LastStoreTrouble() > context_.timing.store_patience;
+      able && context_.clock.Trace() - results_.LastStoreTrouble() > context_.timing.store_patience;
   bool yield = true;
   // All are pinged at once, so that two dead nodes take no longer than one.
-  for (uint32_t rank = 0; rank < debt.rank; ++rank) {
-    const Health health = peers_.Check(debt.succession.NodeAt(rank));
+  for (uint32_t rank = 0; rank < pending.rank; ++rank) {
+    const Health health = peers_.Check(pending.succession.NodeAt(rank));
     if (health == Health::kAble) return false;
     yield &= health == Health::kSilent || (health == Health::kUnable && outrank_unable);
   }
   return yield;
 }
 
-bool Standby::Looms(const Debt& debt) const {
-  if (debt.rank > kNearRank) return false;
-  for (uint32_t rank = 0; rank < debt.rank; ++rank) {
-    if (!peers_.Slow(debt.succession.NodeAt(rank))) return false;
+bool Standby::Looms(const Pending& pending) const {
+  if (pending.rank > kNearRank) return false;
+  for (uint32_t rank = 0; rank < pending.rank; ++rank) {
+    if (!peers_.Slow(pending.succession.NodeAt(rank))) return false;
   }
   return true;
 }
 
-Standby::Help Standby::HelpFor(const Debt& debt) {
+Standby::Help Standby::HelpFor(const Pending& pending) {
   Help help = Help::kNone;
-  for (uint32_t rank = 0; rank < std::min(kNearRank + 1, context_.nodes()); ++rank) {
-    if (rank == debt.rank) continue;
-    const Health health = peers_.Check(debt.succession.NodeAt(rank));
+  for (uint32_t rank = 0; rank < std::min(kNearRank + 1, pending.succession.size()); ++rank) {
+    if (rank == pending.rank) continue;
+    const Health health = peers_.Check(pending.succession.NodeAt(rank));
     if (health == Health::kAble) return Help::kAtHand;
     if (health != Health::kUnable) help = Help::kPerhaps;
   }

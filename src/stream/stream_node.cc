@@ -5,18 +5,11 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr messages::NodeId kConductor{messages::Role::kConductor, 0};
-constexpr int64_t kMostHeadroomFraction = 4;  // A quarter of the share.
-// In a brisk replay.
-constexpr size_t kWindowsBetweenCommits = 16;
-constexpr int kWindowsBetweenReads = 16;
-static_assert(2 * (kWindowsBetweenCommits + kWindowsBetweenReads) < kMaxOpenWindows);
-
-TupleBudget MakeBudget(const net::Cluster& cluster, NodeClock& clock, const Timing& timing) {
-  const int64_t nodes = cluster.config.stream_nodes;
-  const int64_t share = cluster.config.budget / nodes;
-  return {clock, timing, share,
-          std::min(Peers::MessagesPerSecond(timing, nodes), share / kMostHeadroomFraction)};
+// Until a plan names them.
+Roster FirstRoster(const net::Cluster& cluster) {
+  const planning::Members members =
+      planning::FirstMembers(cluster.topology, cluster.config.stream_nodes);
+  return {members.SwitchesIn(0), members.StreamsIn(0)};
 }
 
 }  // namespace
@@ -25,27 +18,35 @@ StreamNode::StreamNode(net::Cluster cluster, uint32_t index, net::Environment& e
                        store::Store& store, RunFactory make_run)
     : cluster_(std::move(cluster)),
       timing_(cluster_.config.window_length),
-      clock_(environment, timing_, cluster_.unpaced),
-      budget_(MakeBudget(cluster_, clock_, timing_)),
-      context_{cluster_, index, environment, timing_, clock_, budget_, [this] { Wake(); }},
-      book_(context_, store),
+      clock_(environment, timing_),
+      budget_(clock_, timing_, cluster_.config.budget / cluster_.config.stream_nodes),
+      roster_(FirstRoster(cluster_)),
+      context_{cluster_,
+               index,
+               environment,
+               timing_,
+               clock_,
+               budget_,
+               roster_,
+               [this] { Wake(); },
+               std::bind_front(&StreamNode::Tell, this)},
+      results_(context_, store),
       puller_(context_),
       peers_(context_),
-      crew_(context_),
-      committer_(context_, book_),
-      runner_(context_, std::move(make_run), book_, {puller_, peers_, crew_}, committer_) {}
+      committer_(context_, results_),
+      runner_(context_, std::move(make_run), results_, puller_, peers_, committer_) {}
 
 void StreamNode::Start() {
-  book_.Start();
-  if (!cluster_.unpaced) HoldForEarlierProcess();
+  results_.Start();
+  FollowMembers(Closing());
+  HoldForEarlierProcess();
   context_.environment.After(timing_.tick, [this] { Tick(); });
 }
 
 // A process that this one replaces may have used the last second's share, and answers to its pulls
 // may still arrive. Before the first window's close, it can only have sent probes.
 void StreamNode::HoldForEarlierProcess() {
-  const Window first = cluster_.timeline.AtOrAfter(0);
-  const bool early = first > WindowOf(clock_.Trace() + timing_.tick, timing_.window) - 1;
+  const bool early = cluster_.timeline.AtOrAfter(0) > Closing();
   const int64_t probes = (timing_.grant_life / timing_.probe_interval + 1) * context_.switches();
   held_for_earlier_process_ = early ? std::min(probes, budget_.share()) : budget_.share();
   budget_.Grant(held_for_earlier_process_);
@@ -54,164 +55,124 @@ void StreamNode::HoldForEarlierProcess() {
 void StreamNode::Tick() {
   context_.environment.After(timing_.tick, [this] { Tick(); });
   if (clock_.Tick()) {
-    runner_.MakeUpForPause();
+    runner_.parts().MakeUpForPause();
     peers_.Reset();
-    book_.Doubt();
+    results_.Doubt();
   }
   if (clock_.Awake() > timing_.grant_life) {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   puller_.Tick();
-  crew_.Tick();
   AnswerPings();
-  cluster_.unpaced ? StepUnpaced() : StepPaced();
+  Step();
 }
 
 void StreamNode::Wake() {
   if (std::exchange(waking_, true)) return;
   context_.environment.After(0, [this] {
     waking_ = false;
-    cluster_.unpaced ? StepUnpaced() : StepPaced();
+    Step();
   });
 }
 
 void StreamNode::Receive(messages::NodeId from, messages::Message message, size_t bytes) {
-  const bool from_switch = from.role == messages::Role::kSwitch && from.index < context_.switches();
-  const bool from_peer = from.role == messages::Role::kStream && from.index < context_.nodes();
-  if (auto* report = std::get_if<messages::Report>(&message); report && from_switch) {
-    puller_.Receive(from.index, std::move(*report), bytes);
-  } else if (from_peer) {
-    ReceiveFromPeer(from.index, std::move(message), bytes);
-  } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
-    if (cluster_.unpaced) Proceed(*proceed);
+  if (auto* report = std::get_if<messages::Report>(&message)) {
+    if (from.role == messages::Role::kSwitch)
+      puller_.Receive(from.index, std::move(*report), bytes);
+  } else if (auto* peer = std::get_if<messages::PeerMessage>(&message)) {
+    if (from.role != messages::Role::kStream) return;
+    const auto* part = std::get_if<messages::PartReport>(peer);
+    budget_.Receive(part != nullptr ? part->Tuples() : 1, bytes);
+    ReceiveFromPeer(from.index, std::move(*peer));
   }
 }
 
-void StreamNode::ReceiveFromPeer(uint32_t peer, messages::Message message, size_t bytes) {
-  if (auto* part = std::get_if<messages::Part>(&message)) {
-    return crew_.Receive(peer, std::move(*part), bytes);
-  }
-  budget_.Receive(1, bytes);
+void StreamNode::Tell(uint32_t node, messages::PeerMessage message) {
+  if (node == context_.index) return ReceiveFromPeer(node, std::move(message));
+  context_.environment.Send({messages::Role::kStream, node}, std::move(message));
+}
+
+void StreamNode::ReceiveFromPeer(uint32_t peer, messages::PeerMessage message) {
   if (const auto* ping = std::get_if<messages::Ping>(&message)) {
     pings_[peer] = *ping;
     AnswerPings();
   } else if (const auto* pong = std::get_if<messages::Pong>(&message)) {
     peers_.Receive(peer, *pong);
-  } else if (auto* request = std::get_if<messages::Delegate>(&message)) {
-    runner_.parts().Receive(peer, std::move(*request));
+  } else if (auto* assign = std::get_if<messages::Assign>(&message)) {
+    runner_.parts().Receive(peer, std::move(*assign));
   } else if (const auto* collect = std::get_if<messages::Collect>(&message)) {
     runner_.parts().Receive(peer, *collect);
+  } else {
+    runner_.Receive(peer, std::get<messages::PartReport>(std::move(message)));
   }
 }
 
 void StreamNode::AnswerPings() {
-  // Unpaced, a peer may be ahead, and the load is known only once the runs have begun.
-  if (pings_.empty() || !clock_.Trusted() || begun_ != allowed_) return;
-  const bool can_help = cluster_.unpaced || (Able() && held_for_earlier_process_ == 0);
-  const std::optional<int64_t> load = can_help ? runner_.Load() : std::nullopt;
+  if (pings_.empty() || !clock_.Trusted()) return;
   for (const auto& [peer, ping] : std::exchange(pings_, {})) {
-    messages::Pong pong{ping.sent, context_.environment.Now(), Able(), clock_.Trace(), load};
-    runner_.Describe(peer, pong);
-    context_.environment.Send({messages::Role::kStream, peer}, pong);
+    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), Able()});
   }
 }
 
-bool StreamNode::Able() const { return book_.StoreWorks() && puller_.ReachesMostSwitches(); }
+bool StreamNode::Able() const { return results_.StoreWorks() && puller_.ReachesMostSwitches(); }
 
-void StreamNode::StepPaced() {
+// The latest window that has closed, or is about to.
+Window StreamNode::Closing() const {
+  return WindowOf(clock_.Trace() + timing_.place_lead, timing_.window) - 1;
+}
+
+void StreamNode::FollowMembers(Window closing) {
+  const auto plan = results_.plans().LatestLoaded(closing);
+  const std::pair<Window, const planning::Plan*> source(closing, plan.get());
+  if (plan && std::exchange(roster_of_, source) != source) {
+    roster_ = {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing)};
+  }
+  const int64_t nodes = context_.nodes();
+  budget_.SetHeadroom(Peers::MessagesPerSecond(timing_, nodes) +
+                      Placer::OffersPerSecond(budget_.limit(), nodes) + results_.NearCount());
+}
+
+void StreamNode::Step() {
   // Between ticks, a pause or a step of the clock has not been allowed for yet.
   if (clock_.Leaping()) return;
-  // A tick early: switches hold a pull until they have sealed its window.
-  const Window closed = WindowOf(clock_.Trace() + timing_.tick, timing_.window) - 1;
-  book_.Advance(clock_.Trusted() ? closed : std::min(closed, book_.settled()));
+  const Window closing = Closing();
+  results_.Advance(clock_.Trusted() ? closing : std::min(closing, results_.settled()));
+  const Nanos began = context_.environment.Now();
   if (clock_.Trusted()) {
-    runner_.Begin(closed, Able());
+    FollowMembers(closing);
+    runner_.Begin(closing, Able());
+    runner_.Advance(closing, puller_.ReachesMostSwitches() && held_for_earlier_process_ == 0);
   } else {
     runner_.AbandonAll();
   }
-  Work(closed);
-}
-
-void StreamNode::Work(Window closed) {
-  const Nanos began = context_.environment.Now();
-  runner_.Advance(closed);
   clock_.NoteWork(began);
   puller_.Flush();
-  if (!DefersCommits()) committer_.Flush();
+  committer_.Flush();
   committer_.Announce(runner_.Windows());
+  if (clock_.Trusted()) ReportUsageIfDue(closing);
 }
 
-void StreamNode::Proceed(const messages::Proceed& proceed) {
-  const Window window = proceed.window;
-  if (done_ && window <= done_->window) {
-    return context_.environment.Send(kConductor,
-                                     window == done_->window ? *done_ : messages::Done{window});
+// A node that commits nothing has still taken in tuples.
+void StreamNode::ReportUsageIfDue(Window closing) {
+  if (cluster_.timeline.Contains(closing - 1)) last_closed_ = closing - 1;
+  if (!runner_.parts().Empty() || !committer_.Idle()) return;
+  std::optional<Window> window = runner_.parts().TakeHelped();
+  if (!window && clock_.Awake() - committer_.last_report() > timing_.window * 3 / 2) {
+    window = last_closed_;
   }
-  if (allowed_ && window <= *allowed_) return;
-  allowed_ = window;
-  const Nanos now = context_.environment.Now();
-  brisk_ = now - std::exchange(proceeded_, now) < timing_.brisk_replay &&
-           cluster_.timeline.AtOrAfter(window + 1) != kNever;
-  if (brisk_ && ++unread_windows_ < kWindowsBetweenReads && book_.plans().HasSeen(proceed.plans)) {
-    book_.Confirm(window);
-  } else {
-    unread_windows_ = 0;
-    book_.Doubt();
-  }
-  Wake();
+  if (window) committer_.ReportUsage(*window);
 }
 
-// A round trip to the store for each window would take most of a brisk replay's time.
-bool StreamNode::DefersCommits() const {
-  return brisk_ && context_.environment.Now() - proceeded_ < timing_.brisk_replay &&
-         committer_.WindowsHeld() < kWindowsBetweenCommits;
-}
-
-void StreamNode::StepUnpaced() {
-  const bool done = done_ && done_->window == allowed_;
-  if (!allowed_ || (done && runner_.parts().Empty() && committer_.Idle())) return;
-  book_.Advance(*allowed_);
-  const Window oldest = OldestOwnDebt();
-  running_ = std::min(oldest, *allowed_);
-  if (book_.Verified(running_) && book_.Listed(running_)) {
-    clock_.SkipTo(timing_.Close(running_));
-    runner_.Begin(running_, true);
-    begun_ = running_;
+Nanos StreamNode::QuietUntil() const {
+  const Nanos now = clock_.Trace();
+  const Window closing = Closing();
+  const bool unlisted = !results_.Listed(closing) && cluster_.timeline.AtOrAfter(0) <= closing;
+  if (runner_.InvolvesPeers() || !committer_.Idle() || unlisted) return now;
+  if (const std::set<Window> windows = runner_.Windows(); !windows.empty()) {
+    return std::max(now, timing_.Close(*windows.begin()));
   }
-  Work(running_);
-
-  const std::optional<Nanos> next = runner_.NextEvent();
-  if (next && budget_.outstanding() == 0 && !waking_) {
-    clock_.SkipTo(std::min(*next, budget_.NextRelease().value_or(kNever)));
-    Wake();
-  }
-  if (done) return ReportHelp();
-  if (oldest != kNever || !(committer_.Idle() || DefersCommits())) return;
-  if (!book_.Verified(*allowed_) || !book_.Listed(*allowed_)) return;
-  done_ = {.window = *allowed_, .usage = budget_.TakeUsage()};
-  done_->usage.window = *allowed_;
-  done_->usage.entries = committer_.TakeEntries();
-  context_.environment.Send(kConductor, *done_);
-}
-
-// Of those that are not yet computed.
-Window StreamNode::OldestOwnDebt() const {
-  Window oldest = kNever;
-  for (const Account* account : book_.Watched()) {
-    const auto own = std::ranges::find_if(account->debts, [&](const Debt& debt) {
-      return debt.rank == 0 && !committer_.Holds(debt);
-    });
-    if (own != account->debts.end()) oldest = std::min(oldest, own->window);
-  }
-  return oldest;
-}
-
-// What was taken in for peers, after the node's own work was done.
-void StreamNode::ReportHelp() {
-  if (runner_.parts().Unfinished() > 0) return;
-  messages::UsageReport report = budget_.TakeUsage();
-  report.window = *allowed_;
-  if (report.tuples > 0) context_.environment.Send(kConductor, std::move(report));
+  const Window next = cluster_.timeline.AtOrAfter(closing + 1);
+  return next == kNever ? kNever : timing_.Close(next) - timing_.place_lead;
 }
 
 }  // namespace needlepoint::stream

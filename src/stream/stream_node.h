@@ -17,45 +17,39 @@ class StreamNode : public net::Node {
   void Start() override;
   void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
 
+  // Unless it hears from them, it has nothing to say to its peers before this time.
+  Nanos QuietUntil() const;
+
  private:
   void Tick();
   void Wake();
-  void StepPaced();
-  void StepUnpaced();
-  void Work(Window closed);
-  void ReceiveFromPeer(uint32_t peer, messages::Message message, size_t bytes);
+  void Step();
+  Window Closing() const;
+  void FollowMembers(Window closing);
+  void ReportUsageIfDue(Window closing);
+  void Tell(uint32_t node, messages::PeerMessage message);
+  void ReceiveFromPeer(uint32_t peer, messages::PeerMessage message);
   void AnswerPings();
   bool Able() const;
-  void Proceed(const messages::Proceed& proceed);
-  bool DefersCommits() const;
-  Window OldestOwnDebt() const;
-  void ReportHelp();
   void HoldForEarlierProcess();
 
   const net::Cluster cluster_;
   const Timing timing_;
   NodeClock clock_;
   TupleBudget budget_;
+  Roster roster_;
   const Context context_;
-  DebtBook book_;
+  PendingResults results_;
   Puller puller_;
   Peers peers_;
-  Crew crew_;
   Committer committer_;
   Runner runner_;
 
+  std::pair<Window, const planning::Plan*> roster_of_;
   std::map<uint32_t, messages::Ping> pings_;  // They wait while the clock is in doubt.
   bool waking_ = false;
   int64_t held_for_earlier_process_ = 0;  // Tuples.
-
-  // Unpaced.
-  std::optional<Window> allowed_;
-  Nanos proceeded_ = 0;  // When that was set.
-  bool brisk_ = false;
-  int unread_windows_ = 0;  // Since the cursors were last read.
-  Window running_ = 0;
-  std::optional<Window> begun_;
-  std::optional<messages::Done> done_;
+  std::optional<Window> last_closed_;     // Of the timeline.
 };
 
 }  // namespace needlepoint::stream

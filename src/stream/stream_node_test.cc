@@ -17,7 +17,8 @@ TEST_F(StreamNodeTest, CalmWindowsAreRunOnceByTheirOwner) {
   Launch(4, 10);
   ExpectExact("a", 10, 300 * kMillisecond);
   ExpectExact("b", 10, 300 * kMillisecond);
-  EXPECT_EQ(hosts_[0].runs + hosts_[1].runs + hosts_[2].runs + hosts_[3].runs, 20);
+  EXPECT_EQ(hosts_[0].runs + hosts_[1].runs + hosts_[2].runs + hosts_[3].runs,
+            22);  // Two are of the window about to close.
 }
 
 TEST_F(StreamNodeTest, TwoDeathsAtAnyMomentCostNoExactResult) {
@@ -76,7 +77,7 @@ TEST_F(StreamNodeTest, AStoreOutageWakesNoSuccessorAndLosesNoWindow) {
   time_.RunFor(10 * kWindow);
   for (Host& host : hosts_) host.store_down = false;
   ExpectExact("a", 14, 10 * kWindow);
-  EXPECT_EQ(hosts_[0].runs, 14);
+  EXPECT_EQ(hosts_[0].runs, 15);
   for (uint32_t index = 1; index < 8; ++index) EXPECT_EQ(hosts_[index].runs, 0);
 }
 
@@ -263,36 +264,6 @@ TEST_F(StreamNodeTest, APartIsRunAgainWhenItsPeerDiesOrItsOwner) {
   ExpectExact("wide", 48, 2 * kWindow);
 }
 
-TEST_F(StreamNodeTest, UnpacedPeersHelpAfterTheirOwnWorkAndReportTheTuples) {
-  cluster_.unpaced = true;
-  cluster_.config.budget = 8'000;
-  Publish(kFirst, {Divisible("wide", 0)});
-  Launch(8, 4);
-  for (uint32_t index = 0; index < 8; ++index) {
-    Post({messages::Role::kConductor}, index, messages::Proceed{kFirst}, 0);
-  }
-  time_.RunFor(10 * kSecond);
-  ASSERT_EQ(dones_.size(), 8);
-  EXPECT_TRUE(Results("wide").at(0).exact);
-  EXPECT_GE(reported_tuples_, 4 * 1'280);
-}
-
-TEST_F(StreamNodeTest, ABriskReplayCommitsEveryWindowInFewTransactions) {
-  cluster_.unpaced = true;
-  constexpr int kWindows = 200;
-  Publish(kFirst, {Query("a", 0, 0)});
-  Launch(1, 1);
-  const store::Revision plans = database_.revision();
-  for (Window window = kFirst; window < kFirst + kWindows; ++window) {
-    Post({messages::Role::kConductor}, 0, messages::Proceed{window, plans}, 0);
-    time_.RunFor(kOneWay + kMillisecond);
-    ASSERT_EQ(dones_.back().window, window);
-  }
-  time_.RunFor(kSecond);
-  EXPECT_EQ(Results("a").size(), kWindows);
-  EXPECT_LT(database_.revision() - plans, kWindows / 10);
-}
-
 TEST_F(StreamNodeTest, PingsThatPileUpDuringAPauseFitInTheShare) {
   cluster_.config.budget = 8'000;
   Publish(kFirst, {Query("a", 0, 100'000), Query("b", 1, 100'000), Query("c", 2, 100'000),
@@ -306,27 +277,6 @@ TEST_F(StreamNodeTest, PingsThatPileUpDuringAPauseFitInTheShare) {
   }
   time_.RunFor(kWindow);
   EXPECT_LE(PeakIntake(0), 2'000);
-}
-
-TEST_F(StreamNodeTest, PingsWhileAReplaysClockStandsStillFitInTheShare) {
-  cluster_.unpaced = true;
-  cluster_.config.budget = 2'000'000;
-  constexpr uint32_t kNodes = 64;
-  Publish(kFirst, {Query("glutton", 0, 100'000)});
-  Launch(kNodes, 1'000);
-  // The clock waits for one slow switch, with the second's share all but spent.
-  switches_[0].deaf_until = time_.Now() + 20 * kSecond;
-  Post({messages::Role::kConductor}, 0, messages::Proceed{kFirst}, 0);
-  for (int round = 0; round < 100; ++round) {
-    time_.RunFor(Timing(kWindow).ping_interval);
-    for (uint32_t peer = 1; peer < kNodes; ++peer) {
-      Post({messages::Role::kStream, peer}, 0, messages::Ping{time_.Now()}, 1);
-    }
-  }
-  time_.RunFor(20 * kSecond);
-  ASSERT_EQ(dones_.size(), 1);
-  EXPECT_GT(dones_[0].usage.peak_tuples_per_second, 30'000);
-  EXPECT_LE(dones_[0].usage.peak_tuples_per_second, 31'250);
 }
 
 TEST_F(StreamNodeTest, AShareBelowTheNumberOfSwitchesStillMakesProgress) {
@@ -398,35 +348,61 @@ TEST_F(StreamNodeTest, ANameThatMovesGoesAndComesBackKeepsItsOrder) {
   EXPECT_THAT(windows, ElementsAre(0, 1, 6, 7, 8));
 }
 
-TEST_F(StreamNodeTest, ReportsTooLargeToSendAreAskedForInPieces) {
-  cluster_.unpaced = true;
-  largest_report_ = 8'000;
-  Publish(kFirst, {Query("a", 0, 100'000), Query("b", 0, 100'000)});
-  Launch(1, 1);
-  Post({messages::Role::kConductor}, 0, messages::Proceed{kFirst}, 0);
-  time_.RunFor(200 * kSecond);
-  ASSERT_EQ(dones_.size(), 1);
-  EXPECT_TRUE(Results("a").at(0).exact && Results("b").at(0).exact);
+TEST_F(StreamNodeTest, AHeavyQueryIsSpreadBeforeItsWindowCloses) {
+  cluster_.config.budget = 16'000;
+  Publish(kFirst, {Divisible("wide", 0)});
+  Launch(16, 4);
+  ExpectExact("wide", 6, 3 * kSecond);
+  EXPECT_LT(Results("wide").back().delay, 500 * kMillisecond);
 }
 
-TEST_F(StreamNodeTest, UnpacedRunsObeyTheBudgetAndCrossGaps) {
-  cluster_.unpaced = true;
-  cluster_.config.budget = 1'000;
-  cluster_.timeline.stretches = {{kFirst, kFirst + 1}, {9'000, 9'001}};
-  Publish(kFirst, {Query("fits", 0, 150), Query("glutton", 0, 100'000)});
-  Launch(1, 5);
-  switches_[2].deaf_until = time_.Now() + 20 * kSecond;
-  for (int repeat = 0; repeat < 2; ++repeat) {
-    Post({messages::Role::kConductor}, 0, messages::Proceed{9'001}, 0);
-    time_.RunFor(60 * kSecond);
-  }
-  ASSERT_EQ(dones_.size(), 2);
-  EXPECT_EQ(dones_[0].usage.entries.size(), 8);
-  EXPECT_LE(dones_[0].usage.peak_tuples_per_second, 1'000);
-  EXPECT_LE(dones_[0].usage.tuples, 4 * 3 * 1'000);
-  ASSERT_EQ(Results("fits").size(), 4);
-  EXPECT_TRUE(Results("fits").back().exact);
-  EXPECT_FALSE(Results("glutton").back().exact);
+TEST_F(StreamNodeTest, QueriesThatCrowdOneNodeMoveToOthers) {
+  cluster_.config.budget = 8'000;
+  std::vector<planning::PlannedQuery> queries(12);
+  for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0, 150);
+  Publish(kFirst, queries);
+  Launch(8, 4);
+  for (const auto& query : queries) ExpectExact(query.name, 5, 3 * kSecond + 300 * kMillisecond);
+  for (uint32_t index = 0; index < 8; ++index) EXPECT_LE(PeakIntake(index), 1'000);
+}
+
+TEST_F(StreamNodeTest, CursorsReadDoNotGrowWithQueriesTimesNodes) {
+  std::vector<planning::PlannedQuery> queries(200);
+  for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), i % 40, 0);
+  Publish(kFirst, queries);
+  Launch(40, 1);
+  ExpectExact("q7", 20, kSecond);
+  // Three successors and one audit read each; all nodes would read 40.
+  EXPECT_GT(reported_tuples_, 20 * 200 * 3);
+  EXPECT_LT(reported_tuples_, 20 * 200 * 6);
+}
+
+TEST_F(StreamNodeTest, ANodeFarDownTheLineTakesOverWhenAllBeforeItAreDead) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(12, 3);
+  time_.RunFor(kWindow + kSecond);
+  for (uint32_t index = 0; index < 11; ++index) hosts_[index].process.reset();
+  ExpectExact("a", 20, 10 * kWindow);
+  EXPECT_LT(Results("a").back().delay, kSecond);
+}
+
+TEST_F(StreamNodeTest, MembersComeAndGoWithThePlan) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(2, 2);
+  members_.streams[0].terms = {{0, kFirst + 2}};
+  members_.switches[0].terms = {{0, kFirst + 2}};
+  members_.streams.push_back({.terms = {{kFirst + 3}}});
+  members_.switches.push_back({.terms = {{kFirst + 3}}});
+  members_.topology.switches.emplace_back();
+  Publish(kFirst + 3, {Query("a", 2)});
+  switches_.emplace_back();
+  hosts_.emplace_back();
+  Boot(2);
+  time_.RunUntil(Close(kFirst + 2) + kSecond);
+  hosts_[0].process.reset();
+  ExpectExact("a", 8, 400 * kMillisecond);
+  EXPECT_EQ(hosts_[2].runs, 6);  // One is for the window that is about to close.
+  EXPECT_GT(switches_[2].pulls, 0);
 }
 
 }  // namespace

@@ -1,39 +1,54 @@
 // The fixed order in which nodes stand in for a query's owner.
 #pragma once
 
-#include <cstdint>
+#include <algorithm>
+#include <memory>
+#include <vector>
 
 #include "base/hash.h"
 #include "planning/plan.h"
 
 namespace needlepoint::stream {
 
+// Up to this rank, a node checks on a query in every window. The rest look only after an audit.
+inline constexpr uint32_t kNearRank = 3;
+inline constexpr uint32_t kNoRank = ~uint32_t{0};  // Of a node that does not serve in the window.
+
 // The owner has rank 0. The others follow in a ring from a place that the query's name picks, so
 // one node's queries go to many.
 class Succession {
  public:
-  Succession(const planning::PlannedQuery& query, uint32_t nodes)
-      : nodes_(nodes),
-        owner_(query.owner % nodes),
-        skip_(nodes > 1 ? HashBytes(query.name) % (nodes - 1) : 0) {}
+  // `nodes` are those that serve in the window, in order. There is at least one.
+  Succession(const planning::PlannedQuery& query,
+             std::shared_ptr<const std::vector<uint32_t>> nodes)
+      : nodes_(std::move(nodes)),
+        owner_(PlaceOf(query.owner) % size()),
+        skip_(size() > 1 ? HashBytes(query.name) % (size() - 1) : 0) {}
+
+  const std::vector<uint32_t>& nodes() const { return *nodes_; }
+  uint32_t size() const { return nodes_->size(); }
 
   uint32_t NodeAt(uint32_t rank) const {
-    return rank == 0 ? owner_ : (owner_ + 1 + (skip_ + rank - 1) % (nodes_ - 1)) % nodes_;
+    if (rank == 0) return nodes()[owner_];
+    return nodes()[(owner_ + 1 + (skip_ + rank - 1) % (size() - 1)) % size()];
   }
 
   uint32_t RankOf(uint32_t node) const {
-    if (node == owner_) return 0;
-    const uint32_t place = (node + nodes_ - owner_ - 1) % nodes_;
-    return 1 + (place + nodes_ - 1 - skip_) % (nodes_ - 1);
+    const uint32_t place = PlaceOf(node);
+    if (place == size() || nodes()[place] != node) return kNoRank;
+    if (place == owner_) return 0;
+    const uint32_t after_owner = (place + size() - owner_ - 1) % size();
+    return 1 + (after_owner + size() - 1 - skip_) % (size() - 1);
   }
 
  private:
-  uint32_t nodes_;
+  uint32_t PlaceOf(uint32_t node) const {
+    return std::ranges::lower_bound(nodes(), node) - nodes().begin();
+  }
+
+  std::shared_ptr<const std::vector<uint32_t>> nodes_;
   uint32_t owner_;
   uint32_t skip_;
 };
-
-// Up to this rank, a node checks on a query in every window. The rest look less often.
-inline constexpr uint32_t kNearRank = 3;
 
 }  // namespace needlepoint::stream

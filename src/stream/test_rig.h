@@ -6,11 +6,11 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
-#include "dataflow/parts.h"
 #include "net/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
-#include "stream/stream_node.h"
+#include "stream/replay_clock.h"
+#include "stream/replay_host.h"
 
 namespace needlepoint::stream {
 
@@ -23,9 +23,11 @@ class ScriptedRun : public dataflow::QueryRun {
   ScriptedRun(const dataflow::RunSetup& setup, std::function<void()> on_round)
       : on_round_(std::move(on_round)),
         leaf_(setup.layouts[0].query->leaves[0]),
+        slices_(setup.slices),
         round_size_((AppetiteOf(setup.slices) + 2) / 3),
         needed_(setup.topology->switches.size(), AppetiteOf(setup.slices)),
-        away_(needed_.size()) {}
+        away_(needed_.size()),
+        listed_(needed_.size()) {}
 
   int64_t Wanted(int64_t budget) override {
     int64_t wanted = 0;
@@ -38,13 +40,16 @@ class ScriptedRun : public dataflow::QueryRun {
   bool FallsShort() const override { return falls_short_; }
   dataflow::Round Next(int64_t grant) override {
     if (on_round_) on_round_();
+    ++rounds_;
     dataflow::Round round;
     round.asks.resize(needed_.size());
     int64_t askable = 0;
     for (size_t i = 0; i < needed_.size(); ++i) askable += needed_[i] > 0 && !away_[i] ? 1 : 0;
     for (size_t i = 0; i < needed_.size(); ++i) {
       const int64_t limit = std::min({needed_[i], round_size_, grant / askable - 1});
-      if (limit > 0 && !away_[i]) round.asks[i] = {{.limit = static_cast<uint32_t>(limit)}};
+      if (limit <= 0 || away_[i]) continue;
+      round.asks[i] = {{.limit = static_cast<uint32_t>(limit)}};
+      round.granted += limit + 1;
     }
     return round;
   }
@@ -52,25 +57,25 @@ class ScriptedRun : public dataflow::QueryRun {
               const std::vector<pipeline::Section>& sections) override {
     needed_[index] -= sections.empty() ? asks.at(0).limit : std::ssize(sections[0].entries);
     away_[index] = false;
+    listed_[index] = !sections.empty();
   }
   void GiveUp(uint32_t index) override { away_[index] = true; }
-  dataflow::Outcome Finish(std::optional<query::Reason> stopped, size_t /*max_rows*/) override {
-    dataflow::Outcome outcome{.usage = {.throttled = stopped == query::Reason::kThrottled}};
-    if (std::ranges::max(needed_) > 0) {
-      outcome.result.affected = {{.reason = stopped.value_or(query::Reason::kSwitchMissing)}};
+  dataflow::Demand Outlook() override {
+    const int64_t round = Wanted(dataflow::kAmpleBudget);
+    int64_t tuples = 0;
+    for (size_t i = 0; i < needed_.size(); ++i) tuples += listed_[i] && !away_[i] ? needed_[i] : 0;
+    return {round, tuples, leaf_.tap == kDivisible};
+  }
+  size_t SliceCount() const override { return leaf_.tap == kDivisible ? pipeline::kSlices : 1; }
+  int64_t TopRows() const override { return 0; }
+  dataflow::Conclusion Finish(std::optional<query::Reason> stopped) override {
+    const bool exact = std::ranges::max(needed_) <= 0;
+    dataflow::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};
+    if (!exact) {
+      findings.seen = {dataflow::AnyRow({{"n"}})};
+      findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
     }
-    return outcome;
-  }
-  std::vector<pipeline::Slices> Split(int64_t budget, size_t helpers) override {
-    if (leaf_.tap != kDivisible || needed_[0] * std::ssize(needed_) <= budget) return {};
-    return dataflow::DivideRegions(std::vector<int64_t>(pipeline::kSlices, 1), helpers);
-  }
-  dataflow::PartOutcome FinishPart(std::optional<query::Reason> stopped,
-                                   int64_t /*max_tuples*/) override {
-    return {.stopped = std::ranges::max(needed_) > 0 ? stopped : std::nullopt};
-  }
-  void Adopt(pipeline::Slices slices, dataflow::PartOutcome part) override {
-    for (int64_t& needed : needed_) needed -= part.stopped ? 0 : AppetiteOf(slices);
+    return {findings};
   }
 
  private:
@@ -80,9 +85,12 @@ class ScriptedRun : public dataflow::QueryRun {
 
   std::function<void()> on_round_;
   dataflow::Leaf leaf_;
+  pipeline::Slices slices_;
+  int rounds_ = 0;
   int64_t round_size_;
   std::vector<int64_t> needed_;
   std::vector<bool> away_;
+  std::vector<bool> listed_;
   bool falls_short_ = false;
 };
 
@@ -109,7 +117,7 @@ class Rig : public testing::Test {
   struct Process {
     std::unique_ptr<net::VirtualEnvironment> environment;
     std::unique_ptr<FallibleStore> store;
-    std::unique_ptr<StreamNode> node;
+    std::unique_ptr<net::Node> node;
   };
   struct Host {
     std::unique_ptr<Process> process;
@@ -137,7 +145,10 @@ class Rig : public testing::Test {
   static Nanos Close(Window window) { return (window + 1) * kWindow; }
 
   static planning::PlannedQuery Query(std::string name, uint32_t owner, uint64_t appetite = 3) {
-    return {.name = std::move(name), .split = {.leaves = {{.view = appetite}}}, .owner = owner};
+    return {.name = std::move(name),
+            .split = {.steps = {{.kind = query::StepKind::kLeaf, .columns = {{"n"}}}},
+                      .leaves = {{.view = appetite}}},
+            .owner = owner};
   }
 
   // It needs five seconds of a share of 1,000 tuples, at four switches.
@@ -147,21 +158,42 @@ class Rig : public testing::Test {
     return query;
   }
 
+  // Plans that come before Launch wait for it, as they name the members.
   void Publish(Window from, std::vector<planning::PlannedQuery> queries) {
-    const store::Publication publication = store::PreparePlan(
-        {.from = from, .queries = std::move(queries)}, {}, head_ ? &*head_ : nullptr, from);
-    for (const store::Txn& txn : publication.body) ASSERT_TRUE(database_.Apply(txn).ok());
-    ASSERT_TRUE(database_.Apply(publication.commit)->succeeded);
-    head_ = publication.head;
-    head_->published = database_.revision();
+    unpublished_.push_back({.from = from, .queries = std::move(queries)});
+    if (!hosts_.empty()) PublishAll();
+  }
+
+  void PublishAll() {
+    for (planning::Plan& plan : std::exchange(unpublished_, {})) {
+      plan.members = members_;
+      const store::Publication publication =
+          store::PreparePlan(plan, {}, head_ ? &*head_ : nullptr, plan.from);
+      for (const store::Txn& txn : publication.body) ASSERT_TRUE(database_.Apply(txn).ok());
+      ASSERT_TRUE(database_.Apply(publication.commit)->succeeded);
+      head_ = publication.head;
+      head_->published = database_.revision();
+    }
   }
 
   void Launch(uint32_t nodes, uint32_t switches) {
     cluster_.config.stream_nodes = nodes;
     cluster_.topology.switches.resize(switches);
+    members_ = planning::FirstMembers(cluster_.topology, nodes);
+    PublishAll();
     switches_.resize(switches);
     hosts_.resize(nodes);
     for (uint32_t index = 0; index < nodes; ++index) Boot(index);
+    conductor_.emplace(kWindow, kFirst, nodes, [this](uint32_t node, const messages::Step& step) {
+      Post({messages::Role::kConductor}, node, step, 0);
+    });
+  }
+
+  // Until the nodes have nothing left to do.
+  void Replay() {
+    conductor_->RunUntil(kNever);
+    for (int i = 0; i < 100'000 && !conductor_->Resting(); ++i) time_.RunFor(kSecond);
+    ASSERT_TRUE(conductor_->Resting());
   }
 
   void Boot(uint32_t index) {
@@ -171,21 +203,27 @@ class Rig : public testing::Test {
     environment = std::make_unique<net::VirtualEnvironment>(
         time_, std::bind_front(&Rig::Route, this, index), time_.Now());
     store = std::make_unique<FallibleStore>(*environment, database_, host.store_down);
-    node = std::make_unique<StreamNode>(cluster_, index, *environment, *store,
-                                        [this, &host](const dataflow::RunSetup& setup) {
-                                          ++host.runs;
-                                          return std::make_unique<ScriptedRun>(setup, on_round_);
-                                        });
+    const auto make_run = [this, &host](const dataflow::RunSetup& setup) {
+      ++host.runs;
+      return std::make_unique<ScriptedRun>(setup, on_round_);
+    };
+    if (cluster_.unpaced) {
+      node = std::make_unique<ReplayHost>(cluster_, index, *environment, *store, make_run);
+    } else {
+      node = std::make_unique<StreamNode>(cluster_, index, *environment, *store, make_run);
+    }
     node->Start();
   }
 
   void Route(uint32_t from, messages::NodeId to, const messages::Message& message) {
     if (to.role == messages::Role::kStream) {
       Post({messages::Role::kStream, from}, to.index, message, 1);
-    } else if (const auto* done = std::get_if<messages::Done>(&message)) {
-      dones_.push_back(*done);
+    } else if (const auto* stepped = std::get_if<messages::Stepped>(&message)) {
+      conductor_->Receive(from, *stepped);
     } else if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
-      if (to.role == messages::Role::kConductor) reported_tuples_ += usage->tuples;
+      if (to.role != messages::Role::kConductor) return;
+      reported_tuples_ += usage->tuples;
+      reported_peak_ = std::max(reported_peak_, usage->peak_tuples_per_second);
     } else if (const auto* pull = std::get_if<messages::Pull>(&message)) {
       FakeSwitch& fake = switches_[to.index];
       ++fake.pulls;
@@ -261,9 +299,12 @@ class Rig : public testing::Test {
   std::optional<store::PlanHead> head_;
   net::Cluster cluster_;
   std::vector<FakeSwitch> switches_;
-  std::vector<Host> hosts_;
-  std::vector<messages::Done> dones_;
-  int64_t reported_tuples_ = 0;  // To the conductor, apart from those.
+  std::deque<Host> hosts_;
+  planning::Members members_;
+  std::vector<planning::Plan> unpublished_;
+  std::optional<ReplayClock> conductor_;
+  int64_t reported_tuples_ = 0;  // To the conductor, like the next.
+  int64_t reported_peak_ = 0;
   std::function<void()> on_round_;
   int64_t largest_report_ = kNever;  // In tuples. Larger ones are dropped.
 };

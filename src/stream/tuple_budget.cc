@@ -1,5 +1,6 @@
 #include "stream/tuple_budget.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace needlepoint::stream {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Nanos kTenth = kSecond / 10;
 constexpr size_t kMaxTenthsHeld = 36'000;
+constexpr int64_t kMostHeadroomFraction = 4;
 
 }  // namespace
 
@@ -31,33 +33,42 @@ int64_t SlidingSum::Outlasting(Nanos time) const {
   return sum;
 }
 
-std::optional<Nanos> SlidingSum::NextEnd() const {
-  return parts_.empty() ? std::nullopt : std::optional(parts_.front().until);
+TupleBudget::TupleBudget(NodeClock& clock, const Timing& timing, int64_t limit)
+    : clock_(clock),
+      timing_(timing),
+      limit_(limit),
+      share_(limit),
+      span_(kSecond + 2 * timing.tick) {}
+
+void TupleBudget::SetHeadroom(int64_t tuples) {
+  share_ = limit_ - std::min(tuples, limit_ / kMostHeadroomFraction);
 }
 
-TupleBudget::TupleBudget(NodeClock& clock, const Timing& timing, int64_t share, int64_t headroom)
-    : clock_(clock), limit_(share), share_(share - headroom), span_(kSecond + 2 * timing.tick) {}
+int64_t TupleBudget::Available() {
+  const Nanos now = clock_.Awake();
+  return share_ - outstanding_ - lapsing_.At(now) - recent_.At(now);
+}
 
-int64_t TupleBudget::Available() { return share_ - outstanding_ - recent_.At(clock_.Metered()); }
-
+// Room that comes free can be granted only then, and is used a round trip later.
 int64_t TupleBudget::Capacity(Nanos duration) {
   duration = std::max<Nanos>(duration, 0);
-  const int64_t in_the_way = recent_.Outlasting(clock_.Metered() + duration % span_);
-  return std::max<int64_t>((duration / span_ + 1) * share_ - in_the_way, 0);
+  const Nanos cycle = span_ + 2 * timing_.one_way;
+  const int64_t in_the_way = recent_.Outlasting(clock_.Awake() + duration % cycle);
+  return std::max<int64_t>((duration / cycle + 1) * share_ - in_the_way, 0);
 }
 
-// The headroom covers a second of pings. But a replay's clock stands still while nodes compute, and
-// they ping by the wall clock, so any number can fall in one instant. There a message that does not
-// fit is taken in later, at the cost of the runs' time.
-void TupleBudget::AwaitRoom(int64_t tuples) {
-  while (last_second_.At(clock_.Metered()) + tuples > limit_ && last_second_.NextEnd()) {
-    clock_.SkipTo(*last_second_.NextEnd());
-  }
+void TupleBudget::LetLapse(int64_t tuples) {
+  Release(tuples);
+  lapsing_.Add(tuples, clock_.Awake() + timing_.grant_life);
+}
+
+void TupleBudget::NoteRequest(int64_t items, size_t bytes) {
+  usage_.request_items += items;
+  usage_.request_bytes += static_cast<int64_t>(bytes);
 }
 
 void TupleBudget::Receive(int64_t tuples, size_t bytes) {
-  if (clock_.unpaced()) AwaitRoom(tuples);
-  const Nanos whole_millisecond = (clock_.Metered() / kMillisecond + 1) * kMillisecond;
+  const Nanos whole_millisecond = (clock_.Awake() / kMillisecond + 1) * kMillisecond;
   recent_.Add(tuples, whole_millisecond + span_);
 
   usage_.tuples += tuples;
@@ -66,7 +77,7 @@ void TupleBudget::Receive(int64_t tuples, size_t bytes) {
   if (usage_.tuples_by_tenth.size() > kMaxTenthsHeld) {
     usage_.tuples_by_tenth.erase(usage_.tuples_by_tenth.begin());
   }
-  const Nanos now = clock_.Metered();
+  const Nanos now = clock_.Awake();
   last_second_.Add(tuples, now + kSecond);
   usage_.peak_tuples_per_second = std::max(usage_.peak_tuples_per_second, last_second_.At(now));
 }

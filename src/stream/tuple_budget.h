@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 
 #include "messages/messages.h"
 #include "stream/node_clock.h"
@@ -16,7 +15,6 @@ class SlidingSum {
   void Add(int64_t amount, Nanos until);
   int64_t At(Nanos now);                 // Forgets what has ended by then.
   int64_t Outlasting(Nanos time) const;  // What still counts then.
-  std::optional<Nanos> NextEnd() const;
 
  private:
   struct Part {
@@ -31,36 +29,40 @@ class SlidingSum {
 // together stay within the share.
 class TupleBudget {
  public:
-  // `headroom` is kept free for the next second's messages that nobody granted.
-  TupleBudget(NodeClock& clock, const Timing& timing, int64_t share, int64_t headroom);
+  TupleBudget(NodeClock& clock, const Timing& timing, int64_t limit);
 
+  // Keeps so much free, up to a quarter, for the next second's messages that nobody granted.
+  void SetHeadroom(int64_t tuples);
+
+  int64_t limit() const { return limit_; }  // The node's whole share.
   int64_t share() const { return share_; }  // Less the headroom.
   Nanos span() const { return span_; }
-  int64_t outstanding() const { return outstanding_; }
   int64_t Available();
 
   // The most that can arrive within `duration`, if the outstanding grants go unused.
   int64_t Capacity(Nanos duration);
 
-  // When more becomes available by itself, in metered time.
-  std::optional<Nanos> NextRelease() const { return recent_.NextEnd(); }
-
   void Grant(int64_t tuples) { outstanding_ += tuples; }
   void Release(int64_t tuples) { outstanding_ -= tuples; }
+  // Of a grant that was not answered: it is free once no answer can come any more.
+  void LetLapse(int64_t tuples);
   void Receive(int64_t tuples, size_t bytes);
+
+  // Counts a message to a switch, for the statistics.
+  void NoteRequest(int64_t items, size_t bytes);
 
   // The intake since the last call.
   messages::UsageReport TakeUsage();
 
  private:
-  void AwaitRoom(int64_t tuples);
-
   NodeClock& clock_;
-  const int64_t limit_;  // The share, with the headroom.
-  const int64_t share_;
+  const Timing& timing_;
+  const int64_t limit_;
+  int64_t share_;
   const Nanos span_;
   int64_t outstanding_ = 0;
   SlidingSum recent_;
+  SlidingSum lapsing_;
 
   SlidingSum last_second_;
   messages::UsageReport usage_;

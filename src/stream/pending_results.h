@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,7 @@ namespace needlepoint::stream {
 inline constexpr int64_t kMaxOpenWindows = 100;
 
 // One result that is not known to be committed.
-struct Debt {
+struct Pending {
   Window window = 0;
   std::shared_ptr<const planning::Plan> plan;
   const planning::PlannedQuery* query = nullptr;  // In `plan`.
@@ -29,50 +30,51 @@ struct Debt {
   uint32_t rank = 0;  // This node's.
 };
 
-// A node beyond kNearRank leaves a debt alone until it has seen it open for this long.
+// A node beyond kNearRank leaves a result alone until it has seen it open for this long.
 inline Nanos FarPatience(const Timing& timing, uint32_t rank) {
   return timing.overdue + (rank - kNearRank) * timing.next_in_line;
 }
 
-struct Account {
-  std::deque<Debt> debts;      // In window order, with none left out.
+struct QueryState {
+  std::deque<Pending> open;  // In window order, with none left out.
+  // When its cursor was last read: the first of `open` was still open then.
+  Nanos read_at = 0;
+  store::Revision read_revision = 0;
   Nanos others_moved = 0;      // When another node was last seen to move the cursor.
   bool last_was_ours = false;  // This node committed the latest result.
 };
 
-class DebtBook {
+// A node reads only the cursors of the queries for which it is among the first in line. In each
+// window one node, in turn, reads them all and stores how far everything is committed: an audit.
+class PendingResults {
  public:
-  DebtBook(const Context& context, store::Store& store);
+  PendingResults(const Context& context, store::Store& store);
 
   void Start() { plans_.Start(); }
 
-  // Adds the debts of the windows up to `closed`, as far as plans are loaded, and reads cursors
+  // Adds the results of the windows up to `closed`, as far as plans are loaded, and reads cursors
   // when that is due.
   void Advance(Window closed);
 
-  // Reads all cursors, and checks the plans, as soon as possible.
+  // Reads this node's cursors, and checks the plans, as soon as possible.
   void Doubt() { doubted_ = true; }
 
-  // Takes a conductor's word that the plans are current.
-  void Confirm(Window window) { verified_ = std::max(verified_, window); }
-
-  // Whether the plans up to `window` were found current since the last Doubt.
-  bool Verified(Window window) const { return !doubted_ && verified_ >= window; }
   bool Listed(Window window) const { return next_ > window; }
 
-  const std::map<std::string, Account>& accounts() const { return accounts_; }
+  // The cursors that it reads in a window.
+  int64_t NearCount() const { return std::ssize(Watched()); }
+
+  // Whether an audit has let OldestNeeded rise since the last call.
+  bool TakeRelease() { return std::exchange(released_, false); }
+
+  const std::map<std::string, QueryState>& queries() const { return queries_; }
   // Those in which this node may have something to do: as a rule a few in a hundred. In order.
-  const std::vector<const Account*>& Watched() const;
+  const std::vector<const QueryState*>& Watched() const;
   const store::Cursors& cursors() const { return cursors_; }
   store::PlanFollower& plans() { return plans_; }
 
-  // Whether a result that was begun for this debt can still be committed.
-  bool Stands(const Debt& debt) const;
-
-  // The debt was still open at this time.
-  Nanos LastSeenOpen(const Debt& debt) const {
-    return debt.rank <= kNearRank ? std::max(near_read_, all_read_) : all_read_;
-  }
+  // Whether a result that was begun for this can still be committed.
+  bool Stands(const Pending& pending) const;
 
   // Every result before this window is committed.
   Window settled() const { return settled_; }
@@ -84,8 +86,11 @@ class DebtBook {
   bool StoreWorks() const { return store_works_; }
   Nanos LastStoreTrouble() const { return last_trouble_; }
 
-  // Takes in a reading of all the cursors that have moved; returns whether it was readable.
-  bool Merge(const store::TxnResult& reading);
+  // What this node knows of one query's cursor, for a commit to rest on.
+  store::Cursors CursorOf(const std::string& query) const;
+
+  // Takes in the answer to store::CursorReadsOf(names). Returns whether it told anything new.
+  bool MergeNear(std::span<const std::string> names, const store::TxnResult& reading, bool whole);
   void NoteCommit(const std::string& query, const store::Cursor& cursor);
 
  private:
@@ -93,27 +98,35 @@ class DebtBook {
   void List(Window closed);
   Window OldestOpen() const;
   void Move(const std::string& query, const store::Cursor& cursor, bool ours);
-  void PollIfDue(Window closed);
-  void ReadAll(Window closed);
-  void ReadNear(const std::vector<std::string>& queries);
+  void Settle(Window floor, Window settled);
+  bool AuditIsDue(Window closed) const;
+  bool Stalled(size_t open) const;
+  void AuditIfRoom(Window closed);
+  void Audit(Window closed);
+  void TakeAudit(const store::TxnResult& reading, Window closed, bool plans_hold, Nanos asked);
+  void ReadNearIfDue(Window closed);
+  void ReadNear(std::vector<std::string> names, Window closed);
+  void Forget();
 
   const Context& context_;
   store::Store& store_;
   store::PlanFollower plans_;
   store::Cursors cursors_;
-  std::map<std::string, Account> accounts_;
-  mutable std::optional<std::vector<const Account*>> watched_;  // Unset when out of date.
+  std::map<std::string, QueryState> queries_;
+  mutable std::optional<std::vector<const QueryState*>> watched_;  // Unset when out of date.
 
   Window settled_ = 0;
-  Window next_ = 0;       // The first window whose debts are not listed.
-  Window verified_ = -1;  // The plans up to here were current when last checked.
+  Window next_ = 0;  // The first window whose results are not listed.
   int longest_lookback_ = 0;
 
-  bool doubted_ = true;
-  bool reading_ = false;
+  bool doubted_ = false;
+  int reads_ = 0;              // Under way.
   Nanos read_not_before_ = 0;  // In awake time.
   Nanos near_read_ = 0;
-  Nanos all_read_ = 0;
+  Nanos audited_ = 0;
+  int64_t audit_grant_ = 0;  // Tuples set aside for one that is due or under way.
+  bool auditing_ = false;
+  bool released_ = false;
 
   std::multiset<Nanos> running_since_;  // Transactions, in awake time.
   bool last_failed_ = false;

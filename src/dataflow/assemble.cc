@@ -1,0 +1,260 @@
+#include "dataflow/assemble.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "dataflow/operators.h"
+#include "dataflow/parts.h"
+#include "dataflow/reader_set.h"
+#include "dataflow/render.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+using query::Reason;
+
+constexpr int64_t kTopRowsGrowth = 3;
+
+// Certain rows are kept first.
+void MergeExcess(std::vector<Row>& rows, size_t most) {
+  if (rows.size() <= most) return;
+  std::stable_partition(rows.begin(), rows.end(), [](const Row& row) { return row.fewest > 0; });
+  std::vector<const Row*> excess;
+  for (const Row& row : std::span(rows).subspan(most - 1)) excess.push_back(&row);
+  Row hull = Hull(excess);
+  hull.doubts = {hull.doubts.begin(), hull.doubts.begin() + (hull.doubts.empty() ? 0 : 1)};
+  rows.resize(most - 1);
+  rows.push_back(std::move(hull));
+}
+
+// Takes from each list in turn, as each has its most important keys first.
+std::vector<pipeline::Key> Interleave(const std::vector<const pipeline::Focus*>& lists,
+                                      size_t most) {
+  std::vector<pipeline::Key> pins;
+  std::set<pipeline::Key> present;
+  for (size_t i = 0, left = lists.size(); left > 0; ++i) {
+    left = 0;
+    for (const pipeline::Focus* list : lists) {
+      if (i >= list->pins.size() || pins.size() == most) continue;
+      ++left;
+      if (present.insert(list->pins[i]).second) pins.push_back(list->pins[i]);
+    }
+  }
+  return pins;
+}
+
+// What the parts want pinned, as far as the program's quotas go.
+std::vector<pipeline::Focus> MergeFocus(std::span<const Findings* const> parts,
+                                        const pipeline::Program& program) {
+  if (parts.size() == 1) return parts[0]->focus;
+  std::map<uint64_t, std::vector<const pipeline::Focus*>> by_tap;
+  for (const Findings* part : parts) {
+    for (const pipeline::Focus& focus : part->focus) by_tap[focus.tap].push_back(&focus);
+  }
+  std::vector<pipeline::Focus> all;
+  for (const auto& [tap, lists] : by_tap) {
+    const auto view = std::ranges::find(program.views, tap, &pipeline::View::tap);
+    if (view != program.views.end()) all.push_back({tap, Interleave(lists, view->pin_quota)});
+  }
+  return all;
+}
+
+Usage MergeUsage(std::span<const Findings* const> parts) {
+  Usage all = parts[0]->usage;
+  for (const Findings* part : parts.subspan(1)) {
+    all.tuples += part->usage.tuples;
+    all.rounds = std::max(all.rounds, part->usage.rounds);
+    for (size_t i = 0; i < std::min(all.leaves.size(), part->usage.leaves.size()); ++i) {
+      all.leaves[i].AddDoubts(part->usage.leaves[i]);
+      if (i == part->divided_leaf) all.leaves[i].AddLoad(part->usage.leaves[i]);
+    }
+  }
+  return all;
+}
+
+uint32_t RankColumn(const query::Step& top) {
+  return std::ranges::find(top.columns, top.on[0], &query::Column::name) - top.columns.begin();
+}
+
+// The largest rank among the rows that a part's own `top` left out; none if it cannot matter.
+std::optional<int64_t> BestLeftOut(const std::vector<Row>& rows, int64_t top_rows,
+                                   const query::Step& top) {
+  const uint32_t rank = RankColumn(top);
+  int64_t room = 0;
+  int64_t of_any = kLowest;
+  int64_t of_certain = kHighest;
+  for (const Row& row : rows) {
+    room = AddCounts(room, row.most);
+    of_any = std::max(of_any, row.cells[rank].high());
+    if (row.fewest > 0) of_certain = std::min(of_certain, row.cells[rank].high());
+  }
+  if (top_rows == 0 || top_rows >= top.limit || room < top_rows) return std::nullopt;
+  return std::min(of_any, of_certain);
+}
+
+class Assembly {
+ public:
+  Assembly(const RunSetup& setup, std::span<const Findings> parts)
+      : setup_(setup), query_(*setup.layouts[0].query) {
+    pipeline::Slices covered = 0;
+    for (const Findings& part : parts) {
+      if ((covered & part.slices) != 0) continue;
+      covered |= part.slices;
+      parts_.push_back(&part);
+    }
+    if (covered != pipeline::kAllSlices) {
+      RunSetup rest = setup;
+      rest.slices = ~covered;
+      unknown_ = QueryRun::Create(std::move(rest))->Finish(Reason::kThrottled).findings;
+      parts_.push_back(&unknown_);
+    }
+    if (parts_[0]->slices != pipeline::kAllSlices) {
+      division_ = DivideSteps(query_, parts_[0]->divided_leaf);
+    }
+    for (const Findings* part : parts_) {
+      missing_.insert(part->missing.begin(), part->missing.end());
+      if (!stopped_) stopped_ = part->stopped;
+    }
+  }
+
+  Outcome Conclude(size_t max_rows) const {
+    const Relation seen = Answer(false);
+    Outcome outcome{.result = Describe(seen, max_rows), .usage = MergeUsage(parts_)};
+    if (const auto& program = setup_.layouts[0].program) {
+      outcome.focus = MergeFocus(parts_, *program);
+    }
+    outcome.usage.exact = std::ranges::all_of(seen.rows, &Row::IsExact);
+    outcome.usage.throttled = !outcome.usage.exact && stopped_ == Reason::kThrottled;
+    outcome.result.window = setup_.window;
+    for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
+      if (setup_.drained[s]) outcome.result.drained.push_back(setup_.topology->switches[s].name);
+    }
+    return outcome;
+  }
+
+ private:
+  // `bounded`: whatever the missing switches saw. Otherwise as if they had no traffic.
+  Relation Answer(bool bounded) const {
+    Relation all{.columns = (division_ ? division_->part : query_.steps).back().columns,
+                 .key = parts_[0]->key};
+    const query::Step* top = division_ ? division_->Top() : nullptr;
+    for (const Findings* part : parts_) {
+      const std::vector<Row>& rows = bounded && !part->missing.empty() ? part->bounded : part->seen;
+      all.rows.insert(all.rows.end(), rows.begin(), rows.end());
+      if (all.key != part->key) all.key.reset();
+      if (top == nullptr) continue;
+      if (const std::optional<int64_t> best = BestLeftOut(rows, part->top_rows, *top)) {
+        all.rows.push_back(AnyRow(all.columns));
+        all.rows.back().cells[RankColumn(*top)] = Bound::Between(kLowest, *best);
+      }
+    }
+    if (!division_) return all;
+    std::vector<Relation> leaves;
+    leaves.push_back(std::move(all));
+    return Evaluate(division_->owner, std::move(leaves));
+  }
+
+  Reason Why(const Row& row) const {
+    if (stopped_) return *stopped_;
+    if (setup_.coarse) return Reason::kCoarse;
+    return ReaderSet::HasOverflow(row) ? Reason::kOverflow : Reason::kRefining;
+  }
+
+  query::Result Describe(const Relation& answer, size_t max_rows) const {
+    query::Result seen = Render(answer, std::bind_front(&Assembly::Why, this), max_rows);
+    if (setup_.strategy == Strategy::kSampling) {
+      return {.columns = seen.columns,
+              .affected = {{.reason = Reason::kCoarse}},
+              .suspects = std::move(seen.rows)};
+    }
+    if (missing_.empty()) return seen;
+    query::Result result = Render(
+        Answer(true), [](const Row&) { return Reason::kSwitchMissing; }, max_rows);
+    std::vector<std::string> names;
+    for (const uint32_t s : missing_) names.push_back(setup_.topology->switches[s].name);
+    for (query::Affected& entry : result.affected) entry.switches = names;
+    if (!result.affected.empty()) result.suspects = std::move(seen.rows);
+    return result;
+  }
+
+  const RunSetup& setup_;
+  const SplitQuery& query_;
+  Findings unknown_;
+  std::vector<const Findings*> parts_;
+  std::optional<Division> division_;
+  std::set<uint32_t> missing_;
+  std::optional<Reason> stopped_;
+};
+
+}  // namespace
+
+Outcome Assemble(const RunSetup& setup, std::span<const Findings> parts, size_t max_rows) {
+  return Assembly(setup, parts).Conclude(max_rows);
+}
+
+std::vector<int64_t> TopRowsNeeded(const RunSetup& setup, std::span<const Findings> parts) {
+  std::vector<int64_t> needed(parts.size());
+  if (parts.empty() || parts[0].top_rows == 0) return needed;
+  const std::optional<Division> division =
+      DivideSteps(*setup.layouts[0].query, parts[0].divided_leaf);
+  const query::Step* top = division ? division->Top() : nullptr;
+  if (top == nullptr) return needed;
+  const uint32_t rank = RankColumn(*top);
+  std::vector<int64_t> certain;
+  for (const Findings& part : parts) {
+    for (const Row& row : part.seen) {
+      if (row.fewest > 0) certain.push_back(row.cells[rank].low());
+    }
+  }
+  std::ranges::sort(certain, std::greater());
+  const int64_t last_place = std::ssize(certain) < top->limit ? kLowest : certain[top->limit - 1];
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const Findings& part = parts[i];
+    const auto places = [&](const Row& row) { return row.cells[rank].low() >= last_place; };
+    const std::optional<int64_t> best = BestLeftOut(part.seen, part.top_rows, *top);
+    needed[i] = best >= last_place
+                    ? kTopRowsGrowth * part.top_rows
+                    : std::min(1 + std::ranges::count_if(part.seen, places), part.top_rows);
+    needed[i] = std::min(needed[i], top->limit);
+  }
+  return needed;
+}
+
+int64_t Findings::Tuples() const {
+  size_t tuples = 1 + seen.size() + bounded.size();
+  for (const pipeline::Focus& one : focus) tuples += one.pins.size();
+  return static_cast<int64_t>(tuples);
+}
+
+void Abridge(Findings& part, int64_t max_tuples) {
+  const int64_t relations = part.missing.empty() ? 1 : 2;
+  const auto rows = static_cast<size_t>(std::max<int64_t>(1, (max_tuples - 1) / relations));
+  if (std::max(part.seen.size(), part.bounded.size()) > rows) part.stopped = Reason::kThrottled;
+  MergeExcess(part.seen, rows);
+  MergeExcess(part.bounded, rows);
+  const int64_t left = max_tuples - 1 - std::ssize(part.seen) - std::ssize(part.bounded);
+  for (pipeline::Focus& focus : part.focus) {
+    const int64_t share = std::max<int64_t>(left, 0) / std::ssize(part.focus);
+    focus.pins.resize(std::min(std::ssize(focus.pins), share));
+  }
+}
+
+bool Fits(const Findings& part, const RunSetup& setup) {
+  const SplitQuery& query = *setup.layouts[0].query;
+  size_t columns = query.steps.back().columns.size();
+  if (part.slices != pipeline::kAllSlices) {
+    if (part.divided_leaf >= query.leaves.size()) return false;
+    const std::optional<Division> division = DivideSteps(query, part.divided_leaf);
+    if (!division) return false;
+    columns = division->part.back().columns.size();
+  }
+  const auto fits = [&](const Row& row) { return row.cells.size() == columns; };
+  const auto under = [](size_t count) { return [count](uint32_t index) { return index < count; }; };
+  return part.slices == setup.slices && std::ranges::all_of(part.seen, fits) &&
+         std::ranges::all_of(part.bounded, fits) &&
+         std::ranges::all_of(part.key.value_or(ColumnSet{}), under(columns)) &&
+         std::ranges::all_of(part.missing, under(setup.topology->switches.size()));
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,26 @@
+// Makes a query's result out of what its runs found.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "dataflow/query_run.h"
+
+namespace needlepoint::dataflow {
+
+// `parts` is one whole run, or parts of one. A slice that no part covers is unknown, and a part
+// whose slices are already covered is left out. The result has at most `max_rows` rows and as many
+// affected entries; past that it is degraded.
+Outcome Assemble(const RunSetup& setup, std::span<const Findings> parts, size_t max_rows);
+
+// For a query whose owner applies `top`: the `top_rows` that each part had to find. That is more
+// than it did find if its other rows may be in the answer. All 0 for any other query.
+std::vector<int64_t> TopRowsNeeded(const RunSetup& setup, std::span<const Findings> parts);
+
+// Cuts the findings down to `max_tuples`, or three: pins go first, then rows are merged into one.
+void Abridge(Findings& part, int64_t max_tuples);
+
+// Whether the findings have the shape that a run of this setup gives, as another node's need not.
+bool Fits(const Findings& part, const RunSetup& setup);
+
+}  // namespace needlepoint::dataflow

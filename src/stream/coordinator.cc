@@ -1,0 +1,346 @@
+#include "stream/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace needlepoint::stream {
+namespace {
+
+using State = messages::PartReport::State;
+
+constexpr int64_t kMostFindings = 100'000;  // They must fit in a message.
+// Of the share: so much may be granted to one result's parts before they have asked for it.
+constexpr int64_t kAdvanceFraction = 16;
+constexpr int64_t kMarginFraction = 4;
+constexpr int kMostRestarts = 2;
+constexpr size_t kRowsWorthAThread = 500;
+
+}  // namespace
+
+Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
+                         dataflow::RunSetup setup)
+    : context_(context), tools_(tools), pending_(std::move(pending)), setup_(std::move(setup)) {
+  // Peers would have no time for a result that is late already.
+  const Timing& timing = context.timing;
+  if (context.SinceClose(pending_.window) > timing.last_moment - timing.least_run) {
+    parts_.push_back({{.tuples = tools.partitions.Price(*pending_.query)}, kMostRestarts});
+    return;
+  }
+  for (const Piece& piece : tools.partitions.Divide(pending_, [this] { return shape(); })) {
+    parts_.push_back({piece});
+  }
+}
+
+Coordinator::~Coordinator() {
+  for (Part& part : parts_) Dismiss(part, true);
+}
+
+const Shape& Coordinator::shape() {
+  if (!shape_) {
+    const std::unique_ptr<dataflow::QueryRun> run = tools_.make_run(setup_);
+    shape_ = {run->SliceCount(), run->TopRows()};
+  }
+  return *shape_;
+}
+
+bool Coordinator::Receive(uint32_t node, messages::PartReport& report) {
+  for (Part& part : parts_) {
+    if (!part.holder || part.holder->id != report.id || part.holder->node != node) continue;
+    part.reports.push_back(std::move(report));
+    return true;
+  }
+  return false;
+}
+
+void Coordinator::Advance() {
+  for (Part& part : parts_) {
+    for (messages::PartReport& report : std::exchange(part.reports, {})) {
+      if (part.holder) Take(part, std::move(report));
+    }
+    if (IsRemote(part)) Watch(part);
+    if (!part.holder && !part.done) Place(part);
+  }
+}
+
+void Coordinator::Take(Part& part, messages::PartReport report) {
+  Holder& holder = *part.holder;
+  holder.unanswered_since.reset();
+  if (report.state != State::kRunning)
+    spdlog::trace(
+        "node {}: {} w{} t{} report {:x} from {} state {} spent {} unmet {} size {} load {}",
+        context_.index, pending_.query->name, pending_.window % 1000,
+        context_.SinceClose(pending_.window) / kMillisecond, part.piece.slices, holder.node,
+        int(report.state), report.spent, report.unmet, report.size, report.load.value_or(-1));
+  if (report.load) {
+    tools_.placer.NoteLoad(holder.node, pending_.window, *report.load);
+  } else if (holder.node != context_.index) {
+    tools_.placer.NoteFailure(holder.node);
+  }
+  if (report.state == State::kDone) return TakeFindings(part, std::move(report));
+  if (report.state == State::kReturned) return TakeBack(part, report);
+  part.piece.node = holder.node;
+  if (report.state != State::kReady) return;
+  part.piece.findings = report.size;
+  const bool is_news = !holder.ready_since;
+  if (is_news) holder.ready_since = context_.clock.Awake();
+  // The grant was enough, but had lapsed.
+  if (is_news && !AwaitsGrant(part)) Ask(holder);
+}
+
+void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
+  const bool remote = IsRemote(part);
+  const uint32_t node = part.holder->node;
+  Dismiss(part, false);
+  dataflow::RunSetup setup = setup_;
+  setup.slices = part.piece.slices;
+  const bool fits = report.findings && dataflow::Fits(*report.findings, setup);
+  NP_CHECK(fits || remote);
+  if (remote) other_tuples_ += report.Tuples();
+  // A peer that could not reach a switch must not have the result blame it.
+  const auto reachable = [&](uint32_t s) { return tools_.puller.HeardAfter(s, pending_.window); };
+  const bool peers_fault = remote && std::ranges::any_of(report.unheard, reachable);
+  if (!fits || peers_fault) tools_.placer.NoteFailure(node);
+  if (!fits) return;
+  if (part.findings) other_tuples_ += part.findings->usage.tuples;
+  part.findings = std::move(report.findings);
+  part.done = !peers_fault || ++part.restarts > kMostRestarts;
+
+  // A price falls by steps, and one that was never tried fades, so that it will be.
+  Piece& piece = part.piece;
+  const int64_t took = report.spent + report.unmet;
+  const bool tried = part.findings->usage.rounds > 0;
+  piece.tuples = !tried ? took - took / (2 * kMarginFraction)
+                        : std::max(took, std::min((piece.tuples + took) / 2, 2 * took));
+  piece.findings = report.size;
+  if (tried) piece.divisible = report.divisible;
+  piece.node = node;
+}
+
+void Coordinator::TakeBack(Part& part, const messages::PartReport& report) {
+  Dismiss(part, false);
+  other_tuples_ += report.spent;
+  if (!report.load || report.unmet == 0) return;
+  // It had begun, and has proved too large, or too much for that node.
+  ++part.restarts;
+  part.piece.tuples = report.spent + report.unmet;
+  part.piece.divisible = report.divisible;
+  if (part.piece.tuples <= PartSize(context_) || part.findings) return;
+  const std::vector<Piece> pieces =
+      tools_.partitions.Subdivide(part.piece, shape(), pending_.succession.size());
+  if (pieces.size() == 1) return;
+  spdlog::debug("{} in window {}: a part of {} tuples is divided in {}", pending_.query->name,
+                pending_.window, part.piece.tuples, pieces.size());
+  part = {pieces[0], part.restarts};
+  for (const Piece& piece : std::span(pieces).subspan(1)) parts_.push_back({piece, part.restarts});
+}
+
+void Coordinator::Place(Part& part) {
+  const Timing& timing = context_.timing;
+  const Nanos since_close = context_.SinceClose(pending_.window);
+  const bool no_time_for_peers = since_close > timing.last_moment - timing.least_run;
+  // Once the result is late in any case, it may as well be exact.
+  const bool no_time = since_close > timing.last_moment - 2 * timing.round_trip &&
+                       since_close < 2 * timing.window && !part.tried.empty();
+  if (no_time || (no_time_for_peers && part.findings)) {
+    part.done = true;
+    return;
+  }
+  const int64_t advance =
+      std::min(context_.budget.share() / kAdvanceFraction, context_.budget.Available() / 2) /
+      std::ssize(parts_);
+  const int64_t grant =
+      std::max(kLeastFindings,
+               std::min(part.piece.findings + part.piece.findings / kMarginFraction, advance));
+  const bool room = context_.budget.Available() >= grant + kPartMessagesPerSecond;
+  // A whole query needs no peer, and so does not wait for room for a peer's answers.
+  if (!room && !no_time_for_peers && (parts_.size() > 1 || !part.tried.empty())) return;
+  const Placer::Offer offer =
+      room && !no_time_for_peers
+          ? tools_.placer.Choose(pending_, part.piece, part.tried)
+          : Placer::Offer{context_.index, std::numeric_limits<int64_t>::max()};
+  part.tried.push_back(offer.node);
+  spdlog::trace("node {}: {} w{} t{} place {:x} of {} on {} max {} restarts {}", context_.index,
+                pending_.query->name, pending_.window % 1000, since_close / kMillisecond,
+                part.piece.slices, part.piece.tuples, offer.node, offer.max_load, part.restarts);
+  const Nanos awake = context_.clock.Awake();
+  part.holder = {offer.node, context_.environment.Random(), grant, awake, awake};
+  if (IsRemote(part)) context_.budget.Grant(grant + kPartMessagesPerSecond);
+
+  int64_t price = 0;
+  for (const Part& other : parts_) price += other.piece.tuples;
+  const double share =
+      static_cast<double>(part.piece.tuples + 1) / static_cast<double>(price + std::ssize(parts_));
+  context_.tell(
+      offer.node,
+      messages::Assign{
+          .id = part.holder->id,
+          .query = pending_.query->name,
+          .window = pending_.window,
+          .plans = pending_.guard,
+          .slices = part.piece.slices,
+          .top_rows = part.piece.top_rows,
+          .expected = part.piece.tuples,
+          .reserved =
+              static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
+          // A guess must not put it ahead of the queries that are known to be light.
+          .price = price + (tools_.partitions.Knows(*pending_.query) ? 0 : PartSize(context_)),
+          .max_load = offer.max_load,
+          .may_divide = part.restarts < kMostRestarts && parts_.size() < pipeline::kSlices &&
+                        pending_.succession.size() > 1,
+          .may_move = part.restarts == 0 && tools_.placer.ClusterHasRoom(pending_.window),
+          .max_tuples = grant,
+          .expires = context_.environment.Now() + timing.pull_life});
+}
+
+void Coordinator::Watch(Part& part) {
+  const Timing& timing = context_.timing;
+  Holder& holder = *part.holder;
+  const Nanos awake = context_.clock.Awake();
+  const Nanos since_close = context_.SinceClose(pending_.window);
+  if (holder.unanswered_since && awake - *holder.unanswered_since >= timing.pong_wait) {
+    tools_.placer.NoteFailure(holder.node);
+    return Dismiss(part, true);
+  }
+  // Findings are taken as far as they fit, once waiting for more room would make them late.
+  const bool overdue = holder.ready_since && since_close >= timing.hard_deadline &&
+                       awake - *holder.ready_since >= timing.round_trip;
+  if (!holder.abridged && (overdue || since_close >= timing.last_moment - timing.round_trip)) {
+    const int64_t more = std::min(part.piece.findings - holder.grant,
+                                  context_.budget.Available() / std::ssize(parts_));
+    holder.grant += std::max<int64_t>(more, 0);
+    context_.budget.Grant(std::max<int64_t>(more, 0));
+    holder.abridged = true;
+    return Ask(holder);
+  }
+  if (since_close >= timing.round_trip && awake - holder.asked >= timing.ping_interval) Ask(holder);
+}
+
+void Coordinator::Ask(Holder& holder) {
+  holder.asked = context_.clock.Awake();
+  if (!holder.unanswered_since) holder.unanswered_since = holder.asked;
+  context_.tell(
+      holder.node,
+      messages::Collect{holder.id, holder.grant,
+                        context_.environment.Now() + context_.timing.pull_life, holder.abridged});
+}
+
+void Coordinator::Dismiss(Part& part, bool may_still_answer) {
+  if (IsRemote(part)) {
+    const int64_t grant = part.holder->grant + kPartMessagesPerSecond;
+    may_still_answer ? context_.budget.LetLapse(grant) : context_.budget.Release(grant);
+  }
+  part.holder.reset();
+}
+
+bool Coordinator::AwaitsGrant(const Part& part) const {
+  return IsRemote(part) && part.holder->ready_since && !part.holder->abridged &&
+         part.holder->grant < part.piece.findings;
+}
+
+std::vector<Claim> Coordinator::MakeClaims() const {
+  if (!InvolvesPeers()) return {};
+  const Timing& timing = context_.timing;
+  TupleBudget& budget = context_.budget;
+  const Nanos left = timing.hard_deadline - context_.SinceClose(pending_.window);
+  const int64_t capacity = std::max(budget.Capacity(left), budget.share());
+  const int64_t most = std::min(budget.share() / 2, kMostFindings);
+  int64_t price = 0;
+  for (const Part& part : parts_) price += part.piece.findings;
+  std::vector<Claim> claims;
+  Claim coming{.price = price, .capacity = capacity};
+  for (const Part& part : parts_) {
+    if (AwaitsGrant(part)) {
+      const int64_t more =
+          std::max<int64_t>(std::min(part.piece.findings, most) - part.holder->grant, 1);
+      claims.push_back({price, more, more, capacity, more, more});
+    } else if (!part.holder && !part.done) {
+      coming.need += kLeastPartGrant;
+    } else if (IsRemote(part) && left < budget.span() + timing.least_run / 2) {
+      // Only what is taken in during the last second can be in their way.
+      coming.need += std::max<int64_t>(part.piece.findings - part.holder->grant, 0);
+    }
+  }
+  coming.reserved = coming.need;
+  claims.push_back(coming);
+  return claims;
+}
+
+void Coordinator::Serve(std::span<const Ration> rations) {
+  auto ration = rations.begin();
+  for (Part& part : parts_) {
+    if (!AwaitsGrant(part)) continue;
+    const int64_t more = (ration++)->grant;
+    if (more == 0) continue;
+    context_.budget.Grant(more);
+    part.holder->grant += more;
+    part.holder->abridged = true;
+    Ask(*part.holder);
+  }
+}
+
+bool Coordinator::InvolvesPeers() const {
+  return std::ranges::any_of(
+      parts_, [this](const Part& part) { return !part.done && (!part.holder || IsRemote(part)); });
+}
+
+// Also leaves each piece with the rows to ask for in the next window.
+bool Coordinator::AskForMoreTopRows() {
+  const auto lacks_findings = [](const Part& part) { return !part.findings; };
+  if (parts_.front().piece.top_rows == 0 || std::ranges::any_of(parts_, lacks_findings))
+    return false;
+  std::vector<dataflow::Findings> all;
+  for (const Part& part : parts_) all.push_back(*part.findings);
+  const std::vector<int64_t> needed = dataflow::TopRowsNeeded(setup_, all);
+  const Timing& timing = context_.timing;
+  const bool in_time =
+      context_.SinceClose(pending_.window) < timing.hard_deadline - timing.least_run;
+  bool again = false;
+  auto rows = needed.begin();
+  for (Part& part : parts_) {
+    const bool too_few = *rows > part.findings->top_rows;
+    const bool exact = part.findings->usage.exact;
+    if (exact)
+      part.piece.top_rows = std::min(*rows + *rows / kMarginFraction + 2, shape().top_rows);
+    ++rows;
+    if (!too_few || !exact || !in_time) continue;
+    part.done = false;
+    part.tried.clear();
+    again = true;
+  }
+  return again;
+}
+
+void Coordinator::Remember() {
+  std::vector<Piece> pieces;
+  for (const Part& part : parts_) pieces.push_back(part.piece);
+  const size_t slices = pieces.size() > 1 ? shape().slices : 1;
+  tools_.partitions.Remember(pending_, std::move(pieces), slices);
+}
+
+void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
+  if (finishing_ || !std::ranges::all_of(parts_, &Part::done)) return;
+  if (AskForMoreTopRows()) return context_.wake();
+  finishing_ = true;
+  Remember();
+  auto all = std::make_shared<std::vector<dataflow::Findings>>();
+  size_t rows = 0;
+  for (Part& part : parts_) {
+    if (!part.findings) continue;
+    rows += part.findings->seen.size();
+    all->push_back(*std::move(part.findings));
+  }
+  auto finished = std::make_shared<std::optional<Finished>>();
+  const auto work = [=, setup = setup_, pending = pending_, length = context_.timing.window,
+                     tuples = other_tuples_] {
+    finished->emplace(FinishResult(setup, *all, pending, length)).usage.tuples += tuples;
+  };
+  const auto hand_over = [finished, done = std::move(done), alive = std::weak_ptr(alive_)] {
+    if (!alive.expired()) done(std::move(**finished));
+  };
+  if (rows >= kRowsWorthAThread) return context_.environment.Offload(work, hand_over);
+  work();
+  hand_over();
+}
+
+}  // namespace needlepoint::stream

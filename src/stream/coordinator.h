@@ -1,0 +1,99 @@
+// The owner's side of one pending result: places its parts, watches them, and gathers what they
+// find.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "stream/finished.h"
+#include "stream/part_runner.h"
+#include "stream/placer.h"
+#include "stream/puller.h"
+#include "stream/scheduler.h"
+
+namespace needlepoint::stream {
+
+inline constexpr int64_t kLeastFindings = 3;  // See dataflow::Abridge.
+inline constexpr int64_t kLeastPartGrant = kLeastFindings + kPartMessagesPerSecond;
+
+// A light query is one part, on the owner's own node. A part that is declined, handed back or lost
+// is placed again, and one that is still missing at the last moment is unknown in the result.
+class Coordinator {
+ public:
+  struct Tools {
+    const RunFactory& make_run;
+    Partitions& partitions;
+    Placer& placer;
+    const Puller& puller;
+  };
+
+  Coordinator(const Context& context, Tools tools, Pending pending, dataflow::RunSetup setup);
+  Coordinator(const Coordinator&) = delete;
+  ~Coordinator();
+
+  const Pending& pending() const { return pending_; }
+
+  // Whether the report is about one of its parts. If so it is taken.
+  bool Receive(uint32_t node, messages::PartReport& report);
+
+  void Advance();
+
+  // For the findings that peers hold ready, or will. Serve takes a ration for each.
+  std::vector<Claim> MakeClaims() const;
+  void Serve(std::span<const Ration> rations);
+
+  bool InvolvesPeers() const;
+
+  // Leaves the parts as they are now for the next window's result.
+  void Remember();
+
+  // Once, when every part has its findings or is given up: makes the result. `done` may run at
+  // once.
+  void FinishIfComplete(std::function<void(Finished)> done);
+
+ private:
+  struct Holder {
+    uint32_t node = 0;
+    uint64_t id = 0;
+    int64_t grant = 0;  // For its findings.
+    Nanos asked = 0;    // In awake time, like the next two.
+    std::optional<Nanos> unanswered_since;
+    std::optional<Nanos> ready_since;
+    bool abridged = false;
+  };
+  struct Part {
+    Piece piece;
+    int restarts = 0;
+    std::vector<uint32_t> tried;
+    std::optional<Holder> holder;
+    std::vector<messages::PartReport> reports;
+    std::optional<dataflow::Findings> findings;
+    bool done = false;
+  };
+
+  const Shape& shape();
+  bool IsRemote(const Part& part) const {
+    return part.holder && part.holder->node != context_.index;
+  }
+  bool AwaitsGrant(const Part& part) const;
+  void Take(Part& part, messages::PartReport report);
+  void TakeFindings(Part& part, messages::PartReport report);
+  void TakeBack(Part& part, const messages::PartReport& report);
+  void Place(Part& part);
+  void Watch(Part& part);
+  void Ask(Holder& holder);
+  void Dismiss(Part& part, bool may_still_answer);
+  bool AskForMoreTopRows();
+
+  const Context& context_;
+  const Tools tools_;
+  const Pending pending_;
+  const dataflow::RunSetup setup_;
+  std::optional<Shape> shape_;
+  std::list<Part> parts_;
+  int64_t other_tuples_ = 0;  // Of findings, and of parts that were begun again.
+  bool finishing_ = false;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace needlepoint::stream

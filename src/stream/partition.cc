@@ -1,0 +1,142 @@
+#include "stream/partition.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "dataflow/parts.h"
+
+namespace needlepoint::stream {
+namespace {
+
+constexpr Window kMemoryWindows = 10;
+
+// How far a piece's size, or their number, may be off before the query is divided anew.
+constexpr int64_t kTolerance = 2;
+
+int64_t Sum(const std::vector<Piece>& pieces, int64_t Piece::*field) {
+  int64_t sum = 0;
+  for (const Piece& piece : pieces) sum += piece.*field;
+  return sum;
+}
+
+// Those of its slices that hold any keys.
+int Used(pipeline::Slices slices, size_t count) {
+  return std::popcount(slices << (pipeline::kSlices - count));
+}
+
+// What dividing can do something about.
+int64_t DivisibleTuples(const Piece& piece, int64_t part_size) {
+  return piece.divisible ? piece.tuples : std::min(piece.tuples, part_size);
+}
+
+std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size_t count,
+                       const Shape& shape) {
+  const auto weigh = [&](pipeline::Slices slices) {
+    double sum = 0;
+    for (size_t i = 0; i < weights.size(); ++i) {
+      if ((slices & pipeline::SliceOf(i)) != 0) sum += weights[i];
+    }
+    return sum;
+  };
+  std::vector<Piece> pieces;
+  for (const pipeline::Slices slices : dataflow::DivideSlices(whole.slices, weights, count)) {
+    const double share = weigh(slices) / weigh(whole.slices);
+    const auto part_of = [share](int64_t all) {
+      return static_cast<int64_t>(share * static_cast<double>(all));
+    };
+    const int64_t top_rows = whole.top_rows > 0 ? whole.top_rows : shape.top_rows;
+    pieces.push_back({slices, part_of(whole.tuples), dataflow::FirstTopRows(top_rows, share),
+                      part_of(whole.findings)});
+  }
+  return pieces;
+}
+
+}  // namespace
+
+const Partitions::Memory* Partitions::Recall(const planning::PlannedQuery& query) const {
+  const auto found = memories_.find(query.name);
+  return found != memories_.end() && found->second.version == query.version ? &found->second
+                                                                            : nullptr;
+}
+
+int64_t Partitions::Price(const planning::PlannedQuery& query) const {
+  const Memory* memory = Recall(query);
+  return memory != nullptr ? Sum(memory->pieces, &Piece::tuples) : query.expected_tuples;
+}
+
+// A run a little over the size stays whole.
+size_t Partitions::CountFor(int64_t tuples, size_t most) const {
+  const int64_t size = PartSize(context_);
+  return std::clamp<size_t>((tuples + size / 2) / size, 1, std::max<size_t>(most, 1));
+}
+
+bool Partitions::StillSuits(const Memory& memory, size_t count) const {
+  const int64_t size = PartSize(context_);
+  const int64_t mean = Sum(memory.pieces, &Piece::tuples) / static_cast<int64_t>(count);
+  const auto too_large = [&](const Piece& piece) {
+    return Used(piece.slices, memory.slices) > 1 &&
+           DivisibleTuples(piece, size) > kTolerance * std::max(size, mean);
+  };
+  const size_t now = memory.pieces.size();
+  return now <= kTolerance * count && count < kTolerance * now &&
+         std::ranges::none_of(memory.pieces, too_large);
+}
+
+std::vector<Piece> Partitions::Divide(const Pending& pending,
+                                      const std::function<Shape()>& find_shape) const {
+  const Memory* memory = Recall(*pending.query);
+  const std::vector<Piece> before =
+      memory != nullptr ? memory->pieces
+                        : std::vector<Piece>{{.tuples = pending.query->expected_tuples}};
+  int64_t tuples = 0;
+  for (const Piece& piece : before) tuples += DivisibleTuples(piece, PartSize(context_));
+  // Pieces that dividing does not help would only keep each other apart.
+  if (std::ranges::none_of(before, &Piece::divisible)) tuples = 0;
+  size_t count = CountFor(tuples, pending.succession.size());
+  if (before.size() == 1 && count == 1) return before;
+
+  const Shape shape = find_shape();
+  count = std::min(count, shape.slices);
+  const bool known = memory != nullptr && memory->slices == shape.slices;
+  if (known && tuples > PartSize(context_) && StillSuits(*memory, count)) return before;
+  const Piece whole{.tuples = Sum(before, &Piece::tuples),
+                    .findings = Sum(before, &Piece::findings),
+                    .divisible = tuples > 0,
+                    .node = before[0].node};
+  if (count == 1) return {whole};
+  std::vector<double> weights(shape.slices, 1);
+  if (known) std::copy_n(memory->by_slice.begin(), shape.slices, weights.begin());
+  return Cut(whole, weights, count, shape);
+}
+
+std::vector<Piece> Partitions::Subdivide(const Piece& piece, const Shape& shape,
+                                         size_t nodes) const {
+  const size_t most = std::min<size_t>(nodes, Used(piece.slices, shape.slices));
+  const size_t count = piece.divisible ? CountFor(piece.tuples, most) : 1;
+  if (count == 1) return {piece};
+  return Cut(piece, std::vector<double>(shape.slices, 1), count, shape);
+}
+
+void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices) {
+  std::erase_if(memories_, [&](const auto& entry) {
+    return entry.second.window + kMemoryWindows < pending.window;
+  });
+  Memory& memory = memories_[pending.query->name];
+  if (pending.window < memory.window) return;
+  // Within a piece, slices keep the proportions that they were last seen to have.
+  SliceTuples by_slice = memory.by_slice;
+  if (memory.slices != slices || memory.version != pending.query->version) by_slice.fill(0);
+  for (const Piece& piece : pieces) {
+    const auto in_piece = [&](size_t i) { return (piece.slices & pipeline::SliceOf(i)) != 0; };
+    double before = 0;
+    for (size_t i = 0; i < slices; ++i) before += in_piece(i) ? by_slice[i] + 1 : 0;
+    for (size_t i = 0; i < slices; ++i) {
+      if (!in_piece(i)) continue;
+      by_slice[i] = 1 + (by_slice[i] + 1) / before * static_cast<double>(piece.tuples);
+    }
+  }
+  memory = {pending.query->version, pending.window, slices, std::move(pieces), by_slice};
+}
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,67 @@
+// Into which parts each query is divided, from what its parts took in earlier windows.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "stream/run_setup.h"
+
+namespace needlepoint::stream {
+
+struct Piece {
+  pipeline::Slices slices = pipeline::kAllSlices;
+  int64_t tuples = 0;  // That an exact run of it takes.
+  int64_t top_rows = 0;
+  int64_t findings = 0;          // Their size, in tuples.
+  bool divisible = true;         // Smaller pieces of it would each take less.
+  std::optional<uint32_t> node;  // That ran it last, and has its hints.
+};
+
+// What a query's layout allows.
+struct Shape {
+  size_t slices = 1;
+  int64_t top_rows = 0;
+};
+
+// Pieces stay as they are while they are of about the right size, so that their hints stay of use.
+class Partitions {
+ public:
+  explicit Partitions(const Context& context) : context_(context) {}
+
+  // The tuples that the query's result is expected to take.
+  int64_t Price(const planning::PlannedQuery& query) const;
+
+  // Whether that is from its own runs here, and not from the plan.
+  bool Knows(const planning::PlannedQuery& query) const { return Recall(query) != nullptr; }
+
+  // `shape` is asked only about a query that may need dividing.
+  std::vector<Piece> Divide(const Pending& pending, const std::function<Shape()>& shape) const;
+
+  // One piece, or more if it is too large and can be divided among so many nodes.
+  std::vector<Piece> Subdivide(const Piece& piece, const Shape& shape, size_t nodes) const;
+
+  // `pieces` say what they took, or would have taken to be exact.
+  void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices);
+
+ private:
+  using SliceTuples = std::array<double, pipeline::kSlices>;
+  struct Memory {
+    int64_t version = 0;
+    Window window = 0;
+    size_t slices = 1;
+    std::vector<Piece> pieces;
+    SliceTuples by_slice{};
+  };
+
+  const Memory* Recall(const planning::PlannedQuery& query) const;
+  size_t CountFor(int64_t tuples, size_t most) const;
+  bool StillSuits(const Memory& memory, size_t count) const;
+
+  const Context& context_;
+  std::map<std::string, Memory> memories_;
+};
+
+}  // namespace needlepoint::stream

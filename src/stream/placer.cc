@@ -1,0 +1,135 @@
+#include "stream/placer.h"
+
+#include <algorithm>
+
+namespace needlepoint::stream {
+namespace {
+
+constexpr int64_t kAnyLoad = std::numeric_limits<int64_t>::max();
+constexpr size_t kMostDeclines = 3;
+constexpr size_t kChoices = 4;  // Few, so that owners who choose at once pick different nodes.
+constexpr int64_t kOverMeanFraction = 8;
+constexpr int64_t kRoomySeconds = 2;  // Of the share, in a window of three.
+constexpr int64_t kShunnedWindows = 2;
+
+// Offers may take this fraction of a node's share, within these limits for each peer.
+constexpr int64_t kOffersFraction = 64;
+constexpr int64_t kFewestOffers = 3;
+constexpr int64_t kMostOffers = 24;
+
+int64_t OffersPerPeer(int64_t share, int64_t nodes) {
+  return std::clamp(share / kOffersFraction / std::max<int64_t>(nodes - 1, 1), kFewestOffers,
+                    kMostOffers);
+}
+
+}  // namespace
+
+int64_t Placer::OffersPerSecond(int64_t share, int64_t nodes) {
+  return (nodes - 1) * OffersPerPeer(share, nodes);
+}
+
+bool Placer::MayOffer(uint32_t index) {
+  if (index == context_.index) return true;
+  Node& node = nodes_[index];
+  const Nanos awake = context_.clock.Awake();
+  while (!node.offers.empty() && awake - node.offers.front() > context_.budget.span()) {
+    node.offers.pop_front();
+  }
+  return std::ssize(node.offers) < OffersPerPeer(context_.budget.limit(), context_.nodes()) &&
+         !(node.failed && awake - *node.failed < kShunnedWindows * context_.timing.window);
+}
+
+// A node that has said nothing lately is worth a try.
+int64_t Placer::LoadOf(uint32_t index, Window window) const {
+  const auto node = nodes_.find(index);
+  if (node == nodes_.end()) return 0;
+  for (const Window when : {window, window - 1}) {
+    const auto load = node->second.loads.find(when);
+    if (load != node->second.loads.end()) return node->second.offered + load->second;
+  }
+  return node->second.offered;
+}
+
+// This window's loads are still growing, so the last one's count if they were higher.
+int64_t Placer::MeanLoad(Window window) const {
+  int64_t mean = 0;
+  for (const Window when : {window, window - 1}) {
+    int64_t sum = 0;
+    int64_t count = 0;
+    for (const auto& [index, node] : nodes_) {
+      const auto load = node.loads.find(when);
+      if (index == context_.index || load == node.loads.end()) continue;
+      sum += load->second;
+      ++count;
+    }
+    // One busy node says little about the others.
+    const int64_t sample = std::clamp<int64_t>(context_.nodes() - 1, 1, kChoices);
+    mean = std::max(mean, sum / std::max(count, sample));
+  }
+  return mean;
+}
+
+bool Placer::ClusterHasRoom(Window window) const {
+  const int64_t capacity = context_.budget.share() * context_.timing.window / kSecond;
+  return context_.nodes() > 1 &&
+         MeanLoad(window) < std::max(capacity * kRoomySeconds / 3, context_.budget.share() / 2);
+}
+
+Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece,
+                             std::span<const uint32_t> tried) {
+  const std::vector<uint32_t>& nodes = pending.succession.nodes();
+  const uint32_t self = context_.index;
+  const int64_t size = PartSize(context_);
+  const bool whole = piece.slices == pipeline::kAllSlices;
+  const bool light = whole && piece.tuples <= size;
+  if (nodes.size() == 1 || (tried.empty() && light && piece.node.value_or(self) == self)) {
+    return Make(self, piece, kAnyLoad);
+  }
+
+  // A node that can take all its parts in the first second is never too busy.
+  const int64_t mean = MeanLoad(pending.window);
+  const int64_t ceiling =
+      std::max(context_.budget.share() - size,
+               mean + mean / kOverMeanFraction + std::min(piece.tuples, 2 * size));
+  const std::optional<uint32_t> usual = light   ? self
+                                        : whole ? piece.node.value_or(self)
+                                                : piece.node;
+  if (tried.empty() && usual && std::ranges::binary_search(nodes, *usual) && MayOffer(*usual)) {
+    return Make(*usual, piece, ceiling);
+  }
+
+  std::vector<uint32_t> choices;
+  const size_t first = context_.environment.Random() % nodes.size();
+  for (size_t i = 0; i < nodes.size() && choices.size() < kChoices; ++i) {
+    const uint32_t node = nodes[(first + i) % nodes.size()];
+    if (std::ranges::count(tried, node) == 0 && MayOffer(node)) choices.push_back(node);
+  }
+  const bool last = choices.empty() || tried.size() >= kMostDeclines;
+  if (last) {
+    choices.push_back(self);
+    std::ranges::copy_if(tried, std::back_inserter(choices),
+                         std::bind_front(&Placer::MayOffer, this));
+  }
+  const auto load = [&](uint32_t node) { return LoadOf(node, pending.window); };
+  return Make(std::ranges::min(choices, {}, load), piece, last ? kAnyLoad : ceiling);
+}
+
+Placer::Offer Placer::Make(uint32_t node, const Piece& piece, int64_t max_load) {
+  if (node != context_.index) nodes_[node].offers.push_back(context_.clock.Awake());
+  nodes_[node].offered += std::min(piece.tuples, context_.budget.share());
+  return {node, max_load};
+}
+
+void Placer::NoteLoad(uint32_t index, Window window, int64_t load) {
+  std::map<Window, int64_t>& loads = nodes_[index].loads;
+  nodes_[index].offered = 0;
+  loads[window] = load;
+  std::erase_if(loads, [&](const auto& entry) { return std::abs(entry.first - window) > 1; });
+}
+
+void Placer::NoteFailure(uint32_t node) {
+  nodes_[node].failed = context_.clock.Awake();
+  nodes_[node].offered = 0;
+}
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,78 @@
+// Runs a stream node on virtual time, for an unpaced replay.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "stream/stream_node.h"
+
+namespace needlepoint::stream {
+
+// The node cannot tell this from a clock. A switch is always `Timing::one_way` away, computing
+// takes no time, and the store answers at once: time stands still until the real answer has come.
+//
+// All the cluster's hosts keep time together, in the conductor's messages::Step.
+class ReplayHost : public net::Node, private net::Environment, private store::Store {
+ public:
+  // `real` and `store` outlive it.
+  ReplayHost(const net::Cluster& cluster, uint32_t index, net::Environment& real,
+             store::Store& store, RunFactory make_run = dataflow::QueryRun::Create);
+
+  void Start() override;
+  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
+
+ private:
+  struct Event {
+    std::function<void()> run;
+    std::string waits_for;  // Empty once it can run.
+  };
+  using SharedEvent = std::shared_ptr<Event>;
+  struct Flight {
+    messages::NodeId to;
+    messages::Pull pull;  // Kept, as the real network may lose it.
+    Nanos answered = 0;   // In virtual time.
+    SharedEvent arrival;
+    Nanos sent = 0;  // In real time.
+    int losses = 0;
+  };
+
+  Nanos Now() override { return elapsed_ + skipped_; }
+  void After(Nanos delay, std::function<void()> callback) override;
+  void Send(messages::NodeId to, messages::Message message) override;
+  void Offload(std::function<void()> work, std::function<void()> done) override;
+  uint64_t Random() override { return real_.Random(); }
+
+  void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override;
+  void Wait(store::KeyRange range, store::Revision after,
+            std::function<void(absl::StatusOr<store::Changes>)> done) override;
+  void Compact(store::Revision revision, std::function<void(absl::Status)> done) override;
+
+  SharedEvent Schedule(Nanos delay, std::string waits_for);
+  void Allow(const SharedEvent& event, std::function<void()> run);
+  void Transact(store::Txn txn, bool repeated, const SharedEvent& event,
+                std::function<void(absl::StatusOr<store::TxnResult>)> done);
+  void Launch(Flight& flight);
+  void Land(messages::NodeId from, messages::Report report, size_t bytes);
+  void ProbeLateSwitches();
+  void Take(messages::NodeId conductor, messages::Step step);
+  void Proceed();
+
+  const Timing timing_;
+  const Topology topology_;
+  net::Environment& real_;
+  store::Store& store_;
+  Nanos elapsed_ = 0;  // Timers go by this.
+  Nanos skipped_;      // What the clock is ahead of that.
+  std::multimap<Nanos, SharedEvent> events_;
+  std::map<uint64_t, Flight> flights_;                     // By the pull's id.
+  std::map<uint32_t, std::pair<uint64_t, Nanos>> probes_;  // By switch: the id, and when it left.
+
+  messages::NodeId conductor_;
+  messages::Stepped stepped_;  // The answer to the latest step, once it is taken.
+  bool stepping_ = false;
+  Nanos idle_until_ = 0;  // The clock then skips most of the step; 0 if it does not.
+  StreamNode node_;
+};
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,22 @@
+// What a run of a pending result needs to know.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "dataflow/query_run.h"
+#include "stream/pending_results.h"
+
+namespace needlepoint::stream {
+
+using RunFactory = std::function<std::unique_ptr<dataflow::QueryRun>(dataflow::RunSetup)>;
+
+// For the whole query, without hints. None while a plan is being loaded.
+std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
+                                           const Pending& pending);
+
+// A run of more tuples than this is worth dividing. Each part costs some at every switch.
+int64_t PartSize(const Context& context);
+
+}  // namespace needlepoint::stream

@@ -1,0 +1,52 @@
+#include "stream/scheduler.h"
+
+#include <gmock/gmock.h>
+
+namespace needlepoint::stream {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int64_t kCapacity = 3'000;
+constexpr Supply kSupply{.available = 1'000, .kept = 100, .most_held = 250};
+
+Claim Ready(int64_t need, int64_t reserved = 0) {
+  return {need, need, reserved, kCapacity, need, 10};
+}
+
+template <typename T>
+std::vector<T> Each(T Ration::*field, const std::vector<Claim>& claims) {
+  std::vector<T> values;
+  for (const Ration& ration : Schedule(claims, kSupply)) values.push_back(ration.*field);
+  return values;
+}
+
+TEST(Schedule, TheCheapestWholeResultsAreFinished) {
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(2'000), Ready(900), Ready(1'500), Ready(100)}),
+              ElementsAre(false, true, true, true));
+}
+
+TEST(Schedule, AReservationGoesBeforeCheaperResults) {
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(2'000, 2'000), Ready(900), Ready(1'500)}),
+              ElementsAre(true, true, false));
+}
+
+TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
+  const std::vector claims = {Ready(90'000, 2'000), Ready(90'000, 2'000), Ready(1'000)};
+  EXPECT_THAT(Each(&Ration::finishes, claims), ElementsAre(false, false, true));
+  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(1'750, 250, 1'500));
+}
+
+TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
+  Claim waiting = Ready(200);
+  waiting.round = waiting.least = 0;
+  waiting.in_flight = 50;
+  EXPECT_THAT(Each(&Ration::grant, {Ready(2'000), waiting}), ElementsAre(850, 0));
+}
+
+TEST(Schedule, ARunThatCannotFinishGetsOnlyWhatIsLeft) {
+  EXPECT_THAT(Each(&Ration::grant, {Ready(90'000), Ready(300)}), ElementsAre(600, 300));
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

@@ -184,4 +184,28 @@ Truth Expression::Test(const Row& row) const {
   return Needing(a, Needing(b, Compare(op, a, b)));
 }
 
+bool Expression::Narrow(Row& row, const ColumnSet& kept) const {
+  const Op op = expr_->op;
+  if (op == Op::kAnd) {
+    const bool first = args_[0].Narrow(row, kept);
+    return args_[1].Narrow(row, kept) || first;
+  }
+  if (op < Op::kLess || op > Op::kGreaterEqual) return false;
+  const bool ascending = op == Op::kLess || op == Op::kLessEqual;
+  const Expression& lesser = args_[ascending ? 0 : 1];
+  const Expression& greater = args_[ascending ? 1 : 0];
+  const Bound a = lesser.Evaluate(row);
+  const Bound b = greater.Evaluate(row);
+  const int gap = op == Op::kLess || op == Op::kGreater ? 1 : 0;
+  if (!a.MayBePresent() || !b.MayBePresent() || Wide{a.low()} + gap > b.high()) return false;
+  const auto cut = [&](const Expression& side, int64_t low, int64_t high) {
+    if (side.column_ && std::ranges::count(kept, *side.column_) == 0) {
+      row.cells[*side.column_] = Bound::Between(low, high);
+    }
+  };
+  cut(lesser, a.low(), std::min(a.high(), b.high() - gap));
+  cut(greater, std::max(b.low(), a.low() + gap), b.high());
+  return true;
+}
+
 }  // namespace needlepoint::dataflow

@@ -17,6 +17,10 @@ class Expression {
   Bound Evaluate(const Row& row) const { return column_ ? row.cells[*column_] : Compute(row); }
   Truth Test(const Row& row) const;
 
+  // Cuts the row's numbers, but for those in `kept`, to what they can be if this condition holds.
+  // Returns whether it may have cut any.
+  bool Narrow(Row& row, const ColumnSet& kept) const;
+
   // The input column, if that is all that the expression is.
   std::optional<uint32_t> column() const { return column_; }
 

@@ -57,11 +57,15 @@ void RequireOne(std::span<Bound> cells, Row& row) {
 
 Relation Filter(const query::Step& step, Relation input) {
   const Expression condition(step.condition, input);
+  const ColumnSet key = input.key.value_or(ColumnSet{});
   for (Row& row : input.rows) {
     if (row.most == 0) continue;
     const Truth truth = condition.Test(row);
     if (truth != Truth::kTrue) row.fewest = 0;
     if (truth == Truth::kFalse) row.most = 0;
+    if (truth != Truth::kMaybe) continue;
+    // Whichever of its rows pass have narrower values, and one test may then rule out another.
+    if (condition.Narrow(row, key) && condition.Test(row) == Truth::kFalse) row.most = 0;
   }
   return input;
 }

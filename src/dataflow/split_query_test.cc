@@ -29,6 +29,11 @@ TEST(QuietBound, SeesThroughDifferencesAndRatios) {
   EXPECT_EQ(Quiet("a | left join b on ip.dst | filter n - m > 700", 1), std::nullopt);
 }
 
+TEST(QuietBound, OfAShareFollowsFromTheFloorOnItsWhole) {
+  EXPECT_EQ(Quiet("a | join b on ip.dst | filter 100 * m / n >= 20 and n >= 1_000", 1), 199);
+  EXPECT_EQ(Quiet("a | filter n > 1_000 | left join b on ip.dst | filter m > 3 * n", 1), 3'003);
+}
+
 TEST(QuietBound, DoesNotExistWhereSmallValuesMatter) {
   EXPECT_EQ(Quiet("a | filter n < 100"), std::nullopt);
   EXPECT_EQ(Quiet("a | reduce total = sum(n) | filter total > 100"), std::nullopt);

@@ -27,7 +27,8 @@ Bound AnyValueOf(const pipeline::Operand& operand) {
   const FieldInfo& info = Info(operand.field);
   if (info.type != Type::kNumber) return Bound::Any(info.type);
   // Never a point, which would claim to be a key's own row.
-  return Bound::Between(0, std::max(1U, operand.mask & (~0U >> (32 - info.width))));
+  return Bound::Between(0,
+                        std::max(1U, (operand.mask & (~0U >> (32 - info.width))) >> operand.shift));
 }
 
 ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,

@@ -2,6 +2,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "pipeline/key.h"
 #include "pipeline/match.h"
@@ -56,8 +57,14 @@ absl::Status CheckMeasures(const Table& table) {
 }
 
 absl::Status CheckOperands(const Table& table) {
-  for (const Operand& operand : table.keys) NP_RETURN_IF_ERROR(CheckReadable(operand.field));
-  for (const Operand& operand : table.elements) NP_RETURN_IF_ERROR(CheckReadable(operand.field));
+  for (const auto* operands : {&table.keys, &table.elements}) {
+    for (const Operand& operand : *operands) {
+      NP_RETURN_IF_ERROR(CheckReadable(operand.field));
+      if (operand.shift > std::min(std::countr_zero(operand.mask), 31)) {
+        return BadInput("a key is shifted by more bits than its mask clears");
+      }
+    }
+  }
   if (WordsOf(table.keys) + WordsOf(table.elements) > kMaxKeyWords) {
     return BadInput("its keys and elements take more than {} words", kMaxKeyWords);
   }

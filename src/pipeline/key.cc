@@ -51,7 +51,7 @@ KeyValues UnpackKey(std::span<const Operand> operands, std::span<const uint32_t>
     } else if (operand.field == Field::kSite && *words < topology.sites.size()) {
       values.emplace_back(topology.sites[*words]);
     } else {
-      values.emplace_back(int64_t{*words});
+      values.emplace_back(int64_t{*words} >> operand.shift);
     }
     words += WordsOf(operand);
   }

@@ -42,6 +42,8 @@ struct Operand {
   uint32_t mask = ~0U;
   uint8_t v4_bits = 32;
   uint8_t v6_bits = 128;
+  // Keys and elements only. `mask` clears at least so many low bits, and readers shift them out.
+  uint8_t shift = 0;
   auto operator<=>(const Operand&) const = default;
 };
 

@@ -8,9 +8,6 @@ namespace {
 using query::Expr;
 using query::StepKind;
 
-// Each map can double an expression, so inlining has to stop somewhere.
-constexpr size_t kMaxInlinedNodes = 128;
-
 bool IsAlwaysPresent(const Expr& expr) {
   return expr.op == query::Op::kLiteral || IsCondition(expr);
 }
@@ -57,23 +54,13 @@ std::vector<query::Aggregate> Chain::Use(std::vector<query::Aggregate> aggregate
   return aggregates;
 }
 
-void Chain::Map(const std::vector<query::Item>& items) {
-  Bindings mapped;
-  for (query::Item& item : Use(items)) mapped[item.name] = std::move(item.expr);
-  columns = std::move(mapped);
-}
+void Chain::Map(const std::vector<query::Item>& items) { columns = BindingsOf(Use(items)); }
 
-std::vector<std::optional<Chain>> ChainsOf(const std::vector<query::Step>& steps) {
-  std::vector<std::optional<Chain>> chains;
-  for (const query::Step& step : steps) {
-    if (step.kind == StepKind::kPackets) {
-      chains.emplace_back(Chain{});
-    } else {
-      const std::optional<Chain>& input = chains[step.inputs[0]];
-      chains.push_back(input ? Extend(*input, step) : std::nullopt);
-    }
-  }
-  return chains;
+std::optional<Chain> NextChain(const query::Step& step,
+                               const std::vector<std::optional<Chain>>& earlier) {
+  if (step.kind == StepKind::kPackets) return Chain{};
+  const std::optional<Chain>& input = earlier[step.inputs[0]];
+  return input ? Extend(*input, step) : std::nullopt;
 }
 
 }  // namespace needlepoint::planning

@@ -8,6 +8,9 @@
 
 namespace needlepoint::planning {
 
+// Each map can double an expression, so inlining has to stop somewhere.
+inline constexpr size_t kMaxInlinedNodes = 128;
+
 struct Chain {
   std::vector<query::Expr> conjuncts;
   Bindings columns;  // Empty before the first map, while the columns are the fields.
@@ -20,7 +23,8 @@ struct Chain {
   void Map(const std::vector<query::Item>& items);
 };
 
-// For each step, its chain if its rows are still packets.
-std::vector<std::optional<Chain>> ChainsOf(const std::vector<query::Step>& steps);
+// The step's chain if its rows are still packets, given those of the steps before it.
+std::optional<Chain> NextChain(const query::Step& step,
+                               const std::vector<std::optional<Chain>>& earlier);
 
 }  // namespace needlepoint::planning

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace needlepoint::planning {
 namespace {
@@ -25,11 +26,42 @@ Linear AddScaled(Linear sum, const Linear& term, int64_t scale) {
   return sum;
 }
 
-std::optional<Operand> AsMasked(const Expr& value, const Expr& mask) {
-  if (mask.op != Op::kLiteral) return std::nullopt;
-  std::optional<Operand> operand = AsOperand(value);
-  if (operand) operand->mask &= static_cast<uint32_t>(std::get<int64_t>(mask.literals[0]));
+std::optional<int64_t> NumberIn(const Expr& expr) {
+  const auto* number = expr.op == Op::kLiteral ? std::get_if<int64_t>(&expr.literals[0]) : nullptr;
+  return number != nullptr ? std::optional(*number) : std::nullopt;
+}
+
+std::optional<Operand> AsMasked(const Expr& value, std::optional<int64_t> mask) {
+  std::optional<Operand> operand = mask ? AsOperand(value) : std::nullopt;
+  if (operand) operand->mask &= static_cast<uint32_t>(*mask) << operand->shift;
   return operand;
+}
+
+// Fields are never negative, so dividing by a power of two is a shift, and the rest a mask.
+std::optional<Operand> AsDivided(const Expr& expr) {
+  const int64_t divisor = NumberIn(expr.args[1]).value_or(0);
+  if (divisor <= 0 || !std::has_single_bit<uint64_t>(divisor)) return std::nullopt;
+  if (expr.op == Op::kModulo) return AsMasked(expr.args[0], divisor - 1);
+  std::optional<Operand> operand = AsMasked(expr.args[0], -divisor);
+  if (!operand) return std::nullopt;
+  operand->shift = std::min(operand->shift + std::countr_zero<uint64_t>(divisor), 31);
+  return operand;
+}
+
+// `x / 96` is `x / 32 / 3`, and `x > 1023` is `x / 1024 >= 1`.
+std::optional<Expr> WithoutLowBits(const Expr& expr) {
+  const bool ordered = expr.op >= Op::kLess && expr.op <= Op::kGreaterEqual;
+  if ((!ordered && expr.op != Op::kDivide) || !AsOperand(expr.args[0])) return std::nullopt;
+  int64_t number = NumberIn(expr.args[1]).value_or(-1);
+  if (number < 0 || number >= UINT32_MAX) return std::nullopt;
+  Op op = expr.op;
+  if (op == Op::kGreater || op == Op::kLessEqual) {
+    op = op == Op::kGreater ? Op::kGreaterEqual : Op::kLess;
+    ++number;
+  }
+  const int64_t unit = number & -number;
+  if (unit < 2) return std::nullopt;
+  return Apply(op, Apply(Op::kDivide, expr.args[0], NumberExpr(unit)), NumberExpr(number / unit));
 }
 
 std::optional<Operand> AsTruncated(const Expr& expr) {
@@ -80,6 +112,24 @@ void CollectConjuncts(const Expr& expr, std::vector<Expr>& conjuncts) {
   }
 }
 
+bool ReadsOnly(const Expr& expr, const std::vector<std::string>& columns) {
+  if (expr.op == Op::kColumn) return std::ranges::count(columns, expr.column) > 0;
+  return std::ranges::all_of(expr.args, [&](const Expr& arg) { return ReadsOnly(arg, columns); });
+}
+
+bool MayGiveNothing(const Expr& expr) {
+  if (IsCondition(expr)) return false;
+  const bool divides = expr.op == Op::kDivide || expr.op == Op::kModulo;
+  return (divides && NumberIn(expr.args[1]).value_or(0) == 0) ||
+         std::ranges::any_of(expr.args, MayGiveNothing);
+}
+
+Bindings BindingsOf(const std::vector<query::Item>& items) {
+  Bindings bindings;
+  for (const query::Item& item : items) bindings[item.name] = item.expr;
+  return bindings;
+}
+
 Expr Substitute(const Expr& expr, const Bindings& bindings) {
   if (expr.op == Op::kColumn) {
     const auto bound = bindings.find(expr.column);
@@ -100,12 +150,28 @@ std::optional<Operand> AsOperand(const Expr& expr) {
   if (expr.op == Op::kPrefix) return AsTruncated(expr);
   if (expr.op == Op::kBitAnd) {
     const bool mask_first = expr.args[0].op == Op::kLiteral;
-    return AsMasked(expr.args[mask_first ? 1 : 0], expr.args[mask_first ? 0 : 1]);
+    return AsMasked(expr.args[mask_first ? 1 : 0], NumberIn(expr.args[mask_first ? 0 : 1]));
   }
+  if (expr.op == Op::kDivide || expr.op == Op::kModulo) return AsDivided(expr);
   if (expr.op != Op::kColumn) return std::nullopt;
   const Field field = *FindField(expr.column);
   if (Info(field).storage == Storage::kDeep) return std::nullopt;
   return Operand{.field = field};
+}
+
+std::optional<Expr> OverOperands(const Expr& expr, std::set<Operand>& operands) {
+  if (const std::optional<Operand> operand = AsOperand(expr)) {
+    operands.insert(*operand);
+    return ColumnExpr(NameOf(*operand), expr.type);
+  }
+  if (expr.op == Op::kColumn) return std::nullopt;
+  Expr result = WithoutLowBits(expr).value_or(expr);
+  for (Expr& arg : result.args) {
+    std::optional<Expr> over = OverOperands(arg, operands);
+    if (!over) return std::nullopt;
+    arg = *std::move(over);
+  }
+  return result;
 }
 
 std::optional<Linear> AsLinear(const Expr& expr) {
@@ -142,6 +208,12 @@ Type TypeOf(const Operand& operand) {
 
 std::string NameOf(const Operand& operand) {
   const FieldInfo& info = Info(operand.field);
+  if (operand.shift > 0) {
+    Operand unshifted = operand;
+    unshifted.shift = 0;
+    if (operand.mask == ~0U << operand.shift) unshifted.mask = ~0U;
+    return fmt::format("{} / {}", NameOf(unshifted), 1U << operand.shift);
+  }
   if (operand.mask != ~0U) return fmt::format("{} & {:#x}", info.name, operand.mask);
   if (TypeOf(operand) != Type::kPrefix) return std::string(info.name);
   if (info.present == kHasIp) {

@@ -34,14 +34,26 @@ bool IsCondition(const query::Expr& expr);
 void CollectColumns(const query::Expr& expr, Names& names);
 void CollectConjuncts(const query::Expr& expr, std::vector<query::Expr>& conjuncts);
 
+bool ReadsOnly(const query::Expr& expr, const std::vector<std::string>& columns);
+
+// Whether it can be absent though all its columns are present.
+bool MayGiveNothing(const query::Expr& expr);
+
+Bindings BindingsOf(const std::vector<query::Item>& items);
+
 // Columns without a binding stay as they are.
 query::Expr Substitute(const query::Expr& expr, const Bindings& bindings);
 size_t CountNodes(const query::Expr& expr);
 
 // The rest need an expression whose columns are all fields.
 
-// A shallow field, masked or cut to a prefix.
+// A shallow field, masked, shifted or cut to a prefix.
 std::optional<pipeline::Operand> AsOperand(const query::Expr& expr);
+
+// The same expression over columns that are named after operands, which it adds to `operands`. They
+// keep as few bits as it can tell will do. None if it reads a deep field.
+std::optional<query::Expr> OverOperands(const query::Expr& expr,
+                                        std::set<pipeline::Operand>& operands);
 
 struct Linear {
   std::map<pipeline::Operand, int64_t> factors;

@@ -183,18 +183,13 @@ Cover FieldPresence(Field field) {
   return Either(has(Field::kTcpFlags), has(Field::kUdpLength));
 }
 
-bool MayDivideByZero(const Expr& expr) {
-  return (expr.op == Op::kDivide || expr.op == Op::kModulo) &&
-         (expr.args[1].op != Op::kLiteral || expr.args[1] == NumberExpr(0));
-}
-
 // The packets for which `expr` has a value.
 Cover Presence(const Expr& expr) {
   if (IsCondition(expr)) return {};
   if (expr.op == Op::kColumn) return FieldPresence(*FindField(expr.column));
   Cover cover;
   for (const Expr& arg : expr.args) cover = Both(cover, Presence(arg));
-  cover.exact &= !MayDivideByZero(expr);
+  cover.exact &= !MayGiveNothing(expr);
   return cover;
 }
 
@@ -205,8 +200,8 @@ Op Mirrored(Op op) {
   return op == Op::kGreaterEqual ? Op::kLessEqual : op;
 }
 
-void AddNumbers(Op op, int64_t literal, Test& test) {
-  const int64_t largest = LargestValue(test.field);
+void AddNumbers(Op op, int64_t literal, int shift, Test& test) {
+  const int64_t largest = LargestValue(test.field) >> shift;
   const int64_t value = std::clamp<int64_t>(literal, -1, largest + 1);
   int64_t low = value;
   int64_t high = value;
@@ -214,7 +209,10 @@ void AddNumbers(Op op, int64_t literal, Test& test) {
   if (op == Op::kGreater || op == Op::kGreaterEqual) high = largest;
   low = std::max<int64_t>(low + (op == Op::kGreater ? 1 : 0), 0);
   high = std::min(high - (op == Op::kLess ? 1 : 0), largest);
-  if (low <= high) test.ranges.push_back({static_cast<uint32_t>(low), static_cast<uint32_t>(high)});
+  if (low > high) return;
+  test.ranges.push_back(
+      {static_cast<uint32_t>(low << shift),
+       static_cast<uint32_t>(((high + 1) << shift) - 1) & LargestValue(test.field)});
 }
 
 void AddAddresses(Op op, const Operand& operand, const Prefix& literal, Test& test) {
@@ -244,7 +242,8 @@ Cover Compare(const Operand& operand, Op op, const std::vector<Value>& literals,
   }
   Test test{.field = operand.field, .mask = operand.mask};
   for (const Value& literal : literals) {
-    if (const auto* number = std::get_if<int64_t>(&literal)) AddNumbers(op, *number, test);
+    if (const auto* number = std::get_if<int64_t>(&literal))
+      AddNumbers(op, *number, operand.shift, test);
     if (const auto* prefix = std::get_if<Prefix>(&literal))
       AddAddresses(op, operand, *prefix, test);
     if (const auto* text = std::get_if<std::string>(&literal))
@@ -315,7 +314,7 @@ bool Guarantees(const Match& match, const Expr& expr) {
     const Field field = *FindField(expr.column);
     return Info(field).storage != Storage::kDeep && Guarantees(match, field);
   }
-  return !MayDivideByZero(expr) &&
+  return !MayGiveNothing(expr) &&
          std::ranges::all_of(expr.args, [&](const Expr& arg) { return Guarantees(match, arg); });
 }
 

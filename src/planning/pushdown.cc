@@ -17,22 +17,12 @@ using query::Op;
 
 constexpr uint8_t kSumBits = 48;
 
-// Adds to `operands`, whose order makes the keys of different leaves comparable.
-std::optional<std::vector<query::Item>> AsOperands(const std::vector<query::Item>& items,
-                                                   std::set<Operand>& operands) {
-  std::vector<query::Item> renamed;
-  for (const query::Item& item : items) {
-    const std::optional<Operand> operand = AsOperand(item.expr);
-    if (!operand) return std::nullopt;
-    operands.insert(*operand);
-    renamed.push_back({item.name, ColumnExpr(NameOf(*operand), item.expr.type)});
-  }
-  return renamed;
-}
-
-Expr ReadMeasure(const Measure& measure, std::set<Measure>& measures) {
+// A counter takes a shifted operand's bits where they lie.
+Expr ReadMeasure(Measure measure, std::set<Measure>& measures) {
+  const int shift = std::exchange(measure.operand.shift, 0);
   measures.insert(measure);
-  return ColumnExpr(NameOf(measure), Type::kNumber);
+  const Expr counter = ColumnExpr(NameOf(measure), Type::kNumber);
+  return shift == 0 ? counter : Apply(Op::kDivide, counter, NumberExpr(int64_t{1} << shift));
 }
 
 // Registers only add what is not negative, so each term of a sum gets its own.
@@ -64,19 +54,33 @@ std::optional<Expr> FromMeasures(const query::Aggregate& aggregate, std::set<Mea
 }  // namespace
 
 std::optional<Pushdown> PushReduce(const std::vector<query::Item>& keys,
-                                   const std::vector<query::Aggregate>& aggregates) {
+                                   const std::vector<query::Aggregate>& aggregates,
+                                   const std::vector<Expr>& tests) {
+  Pushdown pushdown;
   std::set<Operand> operands;
-  std::optional<std::vector<query::Item>> items = AsOperands(keys, operands);
-  if (!items) return std::nullopt;
+  for (const query::Item& key : keys) {
+    std::optional<Expr> over = OverOperands(key.expr, operands);
+    if (!over) return std::nullopt;
+    pushdown.regroups |= over->op != Op::kColumn;
+    pushdown.keys.push_back({key.name, *std::move(over)});
+  }
+  for (const Expr& test : tests) {
+    const size_t before = operands.size();
+    std::optional<Expr> over = OverOperands(test, operands);
+    if (!over) return std::nullopt;
+    pushdown.regroups |= operands.size() > before;
+    pushdown.tests.push_back(*std::move(over));
+  }
   std::set<Measure> measures = {kCountMeasure};
   for (const query::Aggregate& aggregate : aggregates) {
     std::optional<Expr> value = FromMeasures(aggregate, measures);
     if (!value) return std::nullopt;
-    items->push_back({aggregate.name, *std::move(value)});
+    pushdown.values.push_back(
+        {aggregate.name, std::max(aggregate.fold, Fold::kSum), *std::move(value)});
   }
-  return Pushdown{.shape = {.keys = {operands.begin(), operands.end()},
-                            .measures = {measures.begin(), measures.end()}},
-                  .items = *std::move(items)};
+  pushdown.shape = {.keys = {operands.begin(), operands.end()},
+                    .measures = {measures.begin(), measures.end()}};
+  return pushdown;
 }
 
 std::optional<Pushdown> PushDistinctCount(const std::vector<query::Item>& columns,
@@ -84,11 +88,15 @@ std::optional<Pushdown> PushDistinctCount(const std::vector<query::Item>& column
                                           const std::vector<query::Aggregate>& aggregates) {
   const auto counts = [](const query::Aggregate& one) { return one.fold == Fold::kCount; };
   std::set<Operand> elements;
-  if (!std::ranges::all_of(aggregates, counts) || !AsOperands(columns, elements)) {
+  for (const query::Item& column : columns) {
+    const std::optional<Operand> operand = AsOperand(column.expr);
+    if (!operand) return std::nullopt;
+    elements.insert(*operand);
+  }
+  std::optional<Pushdown> pushdown = PushReduce(keys, aggregates, {});
+  if (!pushdown || pushdown->regroups || !std::ranges::all_of(aggregates, counts)) {
     return std::nullopt;
   }
-  std::optional<Pushdown> pushdown = PushReduce(keys, aggregates);
-  if (!pushdown) return std::nullopt;
   for (const Operand& key : pushdown->shape.keys) elements.erase(key);
   if (elements.empty()) return std::nullopt;
   pushdown->shape.kind = TableKind::kDistinct;

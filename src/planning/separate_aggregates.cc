@@ -106,7 +106,7 @@ uint32_t JoinGroups(const Step& reduce, std::vector<Group> groups, StepList& lis
 std::vector<Step> SeparateAggregates(const std::vector<Step>& steps, const Topology& topology) {
   return RewriteEach(steps, [&](const Step& step, StepList& list) -> std::optional<uint32_t> {
     if (step.aggregates.size() < 2) return std::nullopt;
-    const std::optional<Chain> chain = ChainsOf(list.steps())[step.inputs[0]];
+    const std::optional<Chain> chain = list.ChainAt(step.inputs[0]);
     if (!chain) return std::nullopt;
     std::vector<Group> groups = GroupByPresence(step, *chain, topology);
     if (groups.size() == 1) return std::nullopt;

@@ -4,9 +4,13 @@
 
 #include "base/wire.h"
 #include "planning/chain.h"
+#include "planning/lineage.h"
 #include "planning/match.h"
+#include "planning/merge_groups.h"
+#include "planning/push_filters.h"
 #include "planning/pushdown.h"
 #include "planning/separate_aggregates.h"
+#include "planning/step_list.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -19,13 +23,6 @@ using query::Item;
 using query::Step;
 using query::StepKind;
 
-bool IsAggregate(const Step& step) {
-  return step.kind == StepKind::kReduce || step.kind == StepKind::kDistinct;
-}
-
-// Whether the step's columns come from its own expressions, and not from its inputs.
-bool DefinesColumns(const Step& step) { return step.kind == StepKind::kMap || IsAggregate(step); }
-
 Names NamesOf(const std::vector<Column>& columns) {
   Names names;
   for (const Column& column : columns) names.insert(column.name);
@@ -37,11 +34,8 @@ class Splitter {
   // Every mirror carries at least `carried`.
   Splitter(Depth depth, const std::vector<Step>& steps, const Topology& topology,
            std::set<Field> carried)
-      : depth_(depth),
-        steps_(steps),
-        topology_(topology),
-        carried_(std::move(carried)),
-        chains_(ChainsOf(steps)) {
+      : depth_(depth), steps_(steps), topology_(topology), carried_(std::move(carried)) {
+    for (const Step& step : steps_) chains_.push_back(NextChain(step, chains_));
     needed_.resize(steps_.size());
     needed_.back() = NamesOf(steps_.back().columns);
     for (size_t i = steps_.size(); i-- > 0;) {
@@ -118,18 +112,40 @@ class Splitter {
     }
     const std::vector<Item> keys = chain->Use(step.items);
     const std::vector<query::Aggregate> aggregates = chain->Use(step.aggregates);
+    Filter filter = MakeFilter(chain->conjuncts, topology_);
+    if (counts_distinct && !filter.residual.empty()) return std::nullopt;
     std::optional<Pushdown> pushdown = counts_distinct
                                            ? PushDistinctCount(columns, keys, aggregates)
-                                           : PushReduce(keys, aggregates);
-    Filter filter = MakeFilter(chain->conjuncts, topology_);
-    if (!pushdown || !filter.residual.empty()) return std::nullopt;
+                                           : PushReduce(keys, aggregates, filter.residual);
+    // A condition has a value also for a packet that lacks its fields, which a table would skip.
+    const auto is_there = [&](const pipeline::Operand& key) {
+      return Guarantees(filter.match, key.field);
+    };
+    if (!pushdown || !std::ranges::all_of(pushdown->shape.keys, is_there)) return std::nullopt;
 
     pushdown->shape.match = std::move(filter.match);
     const uint32_t leaf = AddLeaf(std::move(pushdown->shape), false, lag + chain->lag);
-    return Add({.kind = StepKind::kMap,
-                .inputs = {leaf},
-                .columns = step.columns,
-                .items = std::move(pushdown->items)});
+    Step last{.kind = step.kind,
+              .inputs = {AddFilters(leaf, std::move(pushdown->tests))},
+              .columns = step.columns,
+              .items = std::move(pushdown->keys),
+              .aggregates = std::move(pushdown->values)};
+    if (!pushdown->regroups) {
+      last.kind = StepKind::kMap;
+      last.items = ColumnsComputed(last);
+      last.aggregates.clear();
+    }
+    return Add(std::move(last));
+  }
+
+  uint32_t AddFilters(uint32_t input, std::vector<Expr> conditions) {
+    for (Expr& condition : conditions) {
+      input = Add({.kind = StepKind::kFilter,
+                   .inputs = {input},
+                   .columns = split_.query.steps[input].columns,
+                   .condition = std::move(condition)});
+    }
+    return input;
   }
 
   // Brings a chain's packets to the stream side, with those of its `columns` that are needed.
@@ -150,13 +166,8 @@ class Splitter {
 
     Table shape = ShapeToCarry(std::move(filter.match), fields);
     const bool bag = shape.kind == TableKind::kReduce;
-    uint32_t last = AddLeaf(std::move(shape), bag, lag + chain.lag);
-    for (Expr& conjunct : filter.residual) {
-      last = Add({.kind = StepKind::kFilter,
-                  .inputs = {last},
-                  .columns = split_.query.steps[last].columns,
-                  .condition = std::move(conjunct)});
-    }
+    const uint32_t last =
+        AddFilters(AddLeaf(std::move(shape), bag, lag + chain.lag), std::move(filter.residual));
     if (chain.columns.empty() || map.items.empty()) return last;
     map.inputs = {last};
     return Add(std::move(map));
@@ -202,19 +213,43 @@ class Splitter {
   const std::vector<Step>& steps_;
   const Topology& topology_;
   const std::set<Field> carried_;
-  const std::vector<std::optional<Chain>> chains_;  // By step.
-  std::vector<Names> needed_;                       // By step: the columns that later steps read.
+  std::vector<std::optional<Chain>> chains_;  // By step.
+  std::vector<Names> needed_;                 // By step: the columns that later steps read.
   std::map<std::pair<uint32_t, int>, uint32_t> built_;
   std::map<std::string, uint32_t> leaf_steps_;
   Split split_;
 };
 
+// Whether a threshold or a `top` lets the switches keep quiet about most of some table's keys.
+bool HasLeader(Split split) {
+  split.query.ceilings = dataflow::Ceilings::For(kSecond);
+  for (uint32_t leaf = 0; leaf < split.sources.size(); ++leaf) {
+    const Table& shape = split.sources[leaf].shape;
+    if (shape.kind == TableKind::kMirror || split.query.leaves[leaf].bag) continue;
+    for (size_t i = 0; i < std::min<size_t>(shape.measures.size(), UINT8_MAX); ++i) {
+      if (!pipeline::Adds(shape.measures[i])) continue;
+      if (dataflow::QuietBound(split.query, leaf, i) || TraceMeasure(split.query, leaf, i).top) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+Split SplitAtAggregates(const query::Query& query, const Topology& topology) {
+  const std::vector<Step> steps = SeparateAggregates(PushFilters(query.steps, topology), topology);
+  const std::vector<Step> merged = MergeGroups(steps, Merge::kWhole);
+  Split plain = Splitter(Depth::kAggregates, merged, topology, {}).Run();
+  const std::vector<Step> further = MergeGroups(merged, Merge::kPartly);
+  if (wire::Encode(further) == wire::Encode(merged) || HasLeader(plain)) return plain;
+  Split led = Splitter(Depth::kAggregates, further, topology, {}).Run();
+  return HasLeader(led) ? led : plain;
+}
+
 }  // namespace
 
 Split SplitAt(Depth depth, const query::Query& query, const Topology& topology) {
-  if (depth == Depth::kAggregates) {
-    return Splitter(depth, SeparateAggregates(query.steps, topology), topology, {}).Run();
-  }
+  if (depth == Depth::kAggregates) return SplitAtAggregates(query, topology);
   Split split = Splitter(depth, query.steps, topology, {}).Run();
   if (depth != Depth::kNothing) return split;
   // Unfiltered mirrors that carry the same fields are one mirror.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/wire.h"
+#include "planning/expressions.h"
 #include "planning/test_inputs.h"
 
 namespace needlepoint::planning {
@@ -86,9 +87,49 @@ TEST(Split, MirrorsOnlyTheFieldsThatADeepFilterNeeds) {
 }
 
 TEST(Split, CountsABagOnlyOfFieldsThatAreCertainlyThere) {
-  EXPECT_TRUE(SplitOf("packets | reduce n = count() by size = ip.len / 100").query.leaves[0].bag);
+  EXPECT_TRUE(SplitOf("packets | reduce n = sum(ip.len / 100)").query.leaves[0].bag);
   EXPECT_EQ(OnlySource("packets | filter not (ip.len < ip.ttl) | reduce n = count()").shape.kind,
             TableKind::kMirror);
+}
+
+TEST(Split, KeepsOnlyTheBitsOfAFieldThatAKeyDependsOn) {
+  const auto key = [](const std::string& expr) {
+    const Source source = OnlySource(
+        "packets | filter tcp.flags.syn | reduce n = count(), b = sum(frame.len) by k = " + expr);
+    EXPECT_EQ(source.shape.keys.size(), 1);
+    return NameOf(source.shape.keys.at(0));
+  };
+  EXPECT_EQ(key("frame.len / 128"), "frame.len / 128");
+  EXPECT_EQ(key("tcp.srcport % 16"), "tcp.srcport & 0xf");
+  EXPECT_EQ(key("tcp.flags / 4 % 2"), "tcp.flags & 0x4 / 4");
+  EXPECT_EQ(key("frame.len / 100 * 100"), "frame.len / 4");
+  EXPECT_EQ(key("tcp.dstport > 1023"), "tcp.dstport / 1024");
+}
+
+TEST(Split, CountsARegroupedTotalByItsOwnKeys) {
+  EXPECT_EQ(wire::Encode(OnlySource(R"(
+              packets | reduce n = count(), b = sum(ip.len), t = max(ip.ttl) by ip.src, ip.dst
+                | reduce pkts = sum(n), bits = sum(8 * b), ttl = max(t) by ip.dst)")),
+            wire::Encode(OnlySource(
+                "packets | reduce n = count(), b = sum(ip.len), t = max(ip.ttl) by ip.dst")));
+}
+
+TEST(Split, CountsFinerGroupsAsDistinctElementsOnlyUnderAThreshold) {
+  const std::string body =
+      "packets | reduce n = count() by ip.src, ip.dst | reduce sources = count() by ip.dst";
+  EXPECT_EQ(OnlySource(body).shape.kind, TableKind::kReduce);
+  EXPECT_EQ(OnlySource(body + " | filter sources > 100").shape.kind, TableKind::kDistinct);
+}
+
+TEST(Split, TestsKeysBeforeCountingThem) {
+  const Split split = SplitOf(R"(
+    let a = packets | reduce n = count() by ip.dst;
+    let b = packets | distinct ip.dst, ip.src | reduce m = count() by ip.dst;
+    a | join b on ip.dst | filter n > m and ip.dst in 10.0.0.0/8)");
+  ASSERT_EQ(split.sources.size(), 2);
+  for (const Source& source : split.sources) {
+    EXPECT_THAT(source.scope, ElementsAre(*ParsePrefix("10.0.0.0/8")));
+  }
 }
 
 TEST(Split, TurnsPreviousIntoLagsOfOneSource) {

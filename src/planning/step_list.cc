@@ -11,6 +11,7 @@ using query::Step;
 using query::StepKind;
 
 uint32_t StepList::Add(Step step) {
+  chains_.push_back(NextChain(step, chains_));
   steps_.push_back(std::move(step));
   return steps_.size() - 1;
 }
@@ -66,6 +67,12 @@ std::vector<Item> Copies(const std::vector<Item>& items) {
 std::vector<std::string> ItemNames(const std::vector<Item>& items) {
   std::vector<std::string> names;
   std::ranges::transform(items, std::back_inserter(names), &Item::name);
+  return names;
+}
+
+std::vector<std::string> ColumnNames(const std::vector<query::Column>& columns) {
+  std::vector<std::string> names;
+  std::ranges::transform(columns, std::back_inserter(names), &query::Column::name);
   return names;
 }
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "query/query.h"
+#include "planning/chain.h"
 
 namespace needlepoint::planning {
 
@@ -15,6 +15,7 @@ class StepList {
  public:
   const query::Step& operator[](uint32_t index) const { return steps_[index]; }
   const std::vector<query::Step>& steps() const { return steps_; }
+  const std::optional<Chain>& ChainAt(uint32_t index) const { return chains_[index]; }
 
   uint32_t Add(query::Step step);
   uint32_t Filter(uint32_t input, query::Expr condition);
@@ -25,6 +26,7 @@ class StepList {
 
  private:
   std::vector<query::Step> steps_;
+  std::vector<std::optional<Chain>> chains_;
 };
 
 // Given a step whose inputs are in the list, may add steps that give the same rows, and return the
@@ -38,5 +40,15 @@ std::vector<query::Step> RewriteEach(const std::vector<query::Step>& steps, cons
 std::vector<query::Item> Copies(const std::vector<query::Item>& items);
 
 std::vector<std::string> ItemNames(const std::vector<query::Item>& items);
+std::vector<std::string> ColumnNames(const std::vector<query::Column>& columns);
+
+inline bool IsAggregate(const query::Step& step) {
+  return step.kind == query::StepKind::kReduce || step.kind == query::StepKind::kDistinct;
+}
+
+// Whether the step's columns come from its own expressions, and not from its inputs.
+inline bool DefinesColumns(const query::Step& step) {
+  return step.kind == query::StepKind::kMap || IsAggregate(step);
+}
 
 }  // namespace needlepoint::planning

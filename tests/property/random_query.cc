@@ -30,7 +30,10 @@ class Writer {
     if (dice_.Percent(12)) return fmt::format("query {} = {};", name, Stock());
     const std::string scope = dice_.Percent(50) ? fmt::format(" | filter {}", ScopeTest()) : "";
     inbound_ = Let("packets" + scope);
-    std::string output = unusual_ ? Unusual() : dice_.Percent(12) ? Unreduced() : Reduced(Keys());
+    std::string output = unusual_            ? Unusual()
+                         : dice_.Percent(12) ? Unreduced()
+                         : dice_.Percent(12) ? TwoLevels(Keys())
+                                             : Reduced(Keys());
     for (int64_t steps = dice_.Magnitude(3); steps > 0; --steps) output += Later(output);
     return fmt::format("query {} {{\n{}  {}\n}}", name, lets_, output);
   }
@@ -97,7 +100,8 @@ class Writer {
     if (dice_.Percent(10)) return ScopeTest();
     if (dice_.Percent(15)) {
       const char* field = dice_.Pick({"net.len", "ip.ttl", "tcp.len", "udp.length", "tcp.dstport",
-                                      "in_port", "vlan.id", "tcp.flags & 0x13", "frame.len"});
+                                      "in_port", "vlan.id", "tcp.flags & 0x13", "frame.len",
+                                      "frame.len / 64", "ip.ttl % 4", "tcp.flags / 8 & 3"});
       const char* comparison = dice_.Pick({"==", "!=", "<", "<=", ">", ">="});
       const int64_t number = dice_.Pick<int64_t>({-1, 0, 1, 2, 53, 64, 100, 65'535, 1L << 32});
       return dice_.Percent(80) ? fmt::format("{} {} {}", field, comparison, number)
@@ -156,7 +160,8 @@ class Writer {
     }
     if (dice_.Percent(80)) {
       return dice_.Pick({"tcp.dstport", "tcp.srcport", "udp.srcport", "net.proto", "ip.ttl",
-                         "switch", "site", "in_port", "vlan.id", "flags = tcp.flags & 0x12"});
+                         "switch", "site", "in_port", "vlan.id", "flags = tcp.flags & 0x12",
+                         "bucket = frame.len / 32", "lane = tcp.srcport % 4"});
     }
     return dice_.Pick({"dns.qry.name", "zone = suffix(dns.qry.name, 2)", "dns.a", "payload",
                        "size = net.len / 100", "high = tcp.dstport > 1023", "one = 1"});
@@ -184,9 +189,10 @@ class Writer {
     if (dice_.Percent(55)) return Fresh("n") + " = count()";
     const char* fold = dice_.Pick({"sum", "sum", "sum", "min", "max"});
     const char* argument =
-        dice_.Percent(80) ? dice_.Pick({"net.len", "net.len", "frame.len", "tcp.len", "ip.ttl"})
-                          : dice_.Pick({"net.len - 100", "net.len * 8", "-tcp.len", "len(payload)",
-                                        "tcp.flags.syn - tcp.flags.fin", "tcp.flags & 2", "3"});
+        dice_.Percent(80)
+            ? dice_.Pick({"net.len", "net.len", "frame.len", "tcp.len", "ip.ttl"})
+            : dice_.Pick({"net.len - 100", "net.len * 8", "-tcp.len", "len(payload)",
+                          "tcp.flags.syn - tcp.flags.fin", "tcp.flags & 2", "3", "frame.len / 16"});
     return fmt::format("{} = {}({})", Fresh("b"), fold, argument);
   }
 
@@ -220,6 +226,23 @@ class Writer {
       if (dice_.Percent(60)) pipeline += ValueFilter(pipeline);
     }
     return pipeline;
+  }
+
+  // Packets reduced by more keys first.
+  std::string TwoLevels(const Names& keys) {
+    std::string pipeline = Counted(With(keys, 2));
+    const Names numbers = Numbers(pipeline);
+    Names aggregates;
+    for (int64_t n = dice_.Pick({1, 1, 2, 3}); n > 0; --n) {
+      const char* fold = dice_.Pick({"count", "sum", "sum", "min", "max"});
+      const std::string argument = dice_.Percent(80) ? dice_.Pick(numbers) : Formula(numbers);
+      aggregates.push_back(
+          fmt::format("{} = {}({})", Fresh("n"), fold, *fold == 'c' ? "" : argument));
+    }
+    pipeline += fmt::format(" | reduce {}{}", Listed(aggregates), By(Bare(keys)));
+    if (dice_.Percent(30)) return pipeline;
+    return fmt::format("{} | filter {} > {}", pipeline, NameOf(dice_.Pick(aggregates)),
+                       Threshold("n"));
   }
 
   std::string JoinWith(const std::string& right, const Names& on) {

@@ -170,6 +170,8 @@ bool Differs(double before, double after, double noticeable) {
 bool DiffersMuch(const PlannedQuery& before, const PlannedQuery& after) {
   const auto moved = [](const Tap& a, const Tap& b) {
     const auto differs = [&](int64_t Room::*part) {
+      // Spills come and go with single flows, so one quiet window is no reason for a plan.
+      if (part == &Room::spills && b.want.spills < a.want.spills) return false;
       return Differs(static_cast<double>(a.want.*part), static_cast<double>(b.want.*part),
                      kNoticeableCells);
     };

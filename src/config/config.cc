@@ -55,6 +55,8 @@ std::vector<Setting> Settings(Config& c) {
        Count{&s.register_read_bytes_per_second, 1, 1'000 * kBillion}},
       {"switch", "mirrors_per_second", Count{&s.mirrors_per_second, 0, 10 * kBillion}},
       {"switch", "agent_memory_bytes", Count{&s.agent_memory_bytes, 1, 1'000 * kBillion}},
+      {"switch", "cell_has_halves", &s.cell_has_halves},
+      {"switch", "meter_takes_unit", &s.meter_takes_unit},
       {"stream", "nodes", Count{&c.stream_nodes, 1, 1'024}},
       {"stream", "budget", Count{&c.budget, 1, 1'000 * kBillion}},
       {"planner", "nodes", Count{&c.planner_nodes, 1, 9}},
@@ -81,12 +83,16 @@ const std::map<std::string_view, SwitchLimits>& Profiles() {
        {.stages = 12,
         .stateful_per_stage = 4,
         .register_bits_per_stage = 6'291'456,
-        .cell_bits = 64}},
+        .cell_bits = 64,
+        .cell_has_halves = true,
+        .meter_takes_unit = true}},
       {"tofino2",
        {.stages = 20,
         .stateful_per_stage = 4,
         .register_bits_per_stage = 6'291'456,
-        .metadata_bits = 5'120}}};
+        .metadata_bits = 5'120,
+        .cell_has_halves = true,
+        .meter_takes_unit = true}}};
   return profiles;
 }
 

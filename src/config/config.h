@@ -26,6 +26,9 @@ struct SwitchLimits {
   int64_t register_read_bytes_per_second = 32'000'000;
   int64_t mirrors_per_second = 250'000;  // From the data plane to the agent.
   int64_t agent_memory_bytes = 256'000'000;
+  // Two rules of the Tofino chips, which the default switch does not have.
+  bool cell_has_halves = false;   // A unit updates two fields at most, each in half of its cell.
+  bool meter_takes_unit = false;  // A table's spill meter takes a stateful unit.
 };
 
 // The default, then the baselines, which are restrictions of the same planner.

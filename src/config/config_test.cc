@@ -38,6 +38,7 @@ TEST(Config, KeysOverrideTheProfileWhereverTheyStand) {
   const Config config = Parsed(kFull);
   EXPECT_EQ(config.limits.stages, 5);
   EXPECT_EQ(config.limits.cell_bits, 64);
+  EXPECT_TRUE(config.limits.cell_has_halves && config.limits.meter_takes_unit);
   EXPECT_EQ(config.window_length, 1'500 * kMillisecond);
   EXPECT_EQ(config.strategy, Strategy::kSonata);
 }

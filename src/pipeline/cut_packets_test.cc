@@ -28,8 +28,8 @@ std::string Counts(DataPlane& plane, size_t tables, Window window,
   std::string counts;
   for (uint64_t view = 0; view < tables; ++view) {
     const Section section = snapshot->Answer({.view = view, .summary = true}).value_or(Section());
-    counts +=
-        fmt::format("{}{} ", section.packets, section.state == Section::State::kPartial ? "+" : "");
+    counts += fmt::format("{}{} ", section.summary.value_or(Summary()).packets,
+                          section.state == Section::State::kPartial ? "+" : "");
   }
   return counts;
 }

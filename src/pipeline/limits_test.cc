@@ -36,6 +36,29 @@ TEST(ArraysTest, PacksWhatFitsInACell) {
   EXPECT_THAT(Widths(CountBy({{Field::kIpv6Dst}}), {.cell_bits = 64}), ElementsAre(64, 64, 64, 32));
 }
 
+TEST(ArraysTest, ACellWithHalvesHoldsTwoFieldsOrOneWideOne) {
+  const SwitchLimits wide = {.cell_has_halves = true};
+  const SwitchLimits narrow = {.cell_bits = 64, .cell_has_halves = true};
+  Table table = CountBy({{Field::kIpDst}});
+  EXPECT_THAT(Widths(table, wide), ElementsAre(32, 2 * 24, 2 * 32));
+  EXPECT_THAT(Widths(table, narrow), ElementsAre(32, 2 * 24, 2 * 32));
+  table.measures.push_back({Fold::kSum, {Field::kIpLen}, 48});
+  EXPECT_THAT(Widths(table, wide), ElementsAre(2 * 48, 2 * 32, 32, 2 * 48));
+  EXPECT_THAT(Widths(table, narrow), ElementsAre(32, 48, 2 * 32, 32, 32, 48));
+}
+
+TEST(ArraysTest, AMeterCanTakeAUnitAfterAllTheOthers) {
+  const Table table = CountBy({{Field::kIpDst}}, {.spill_quota = 1});
+  const SwitchLimits limits = {.stages = 3, .stateful_per_stage = 1, .meter_takes_unit = true};
+  const auto placed = Placed(ProgramOf({table}), limits);
+  EXPECT_EQ(Check(*placed, limits, kTestWindow), absl::OkStatus());
+  EXPECT_EQ(UsageOf(*placed, limits).stages.at(2).units, 1);
+
+  Program one_more = ProgramOf({table, CountBy({})});
+  EXPECT_THAT(Place(one_more, limits), IsOver("stateful_per_stage"));
+  EXPECT_EQ(Place(one_more, {.stages = 3, .stateful_per_stage = 1}), absl::OkStatus());
+}
+
 TEST(ArraysTest, ACacheHasTwoWaysOfWholePairs) {
   const Region cached{.cache_slots = 10};
   EXPECT_THAT(Widths(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, cached)),

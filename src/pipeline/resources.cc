@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <numeric>
 #include <set>
+#include <span>
 
 #include "pipeline/key.h"
 #include "pipeline/match.h"
@@ -18,6 +20,7 @@ constexpr int64_t kVoteBits = 24;
 constexpr int64_t kWeightedVoteBits = 32;
 constexpr int64_t kFewestVoteBits = 16;
 constexpr int64_t kClassBits = 16;
+constexpr int64_t kMeterBits = 32;
 constexpr int64_t kSpillHeaderBytes = 16;
 
 int64_t CeilDiv(int64_t a, int64_t b) { return (a + b - 1) / b; }
@@ -26,10 +29,28 @@ int64_t CounterBits(const Measure& measure) {
   return Adds(measure) ? measure.bits : std::max(measure.bits, Info(measure.operand.field).width);
 }
 
-int64_t MeasureBits(const Table& table) {
-  int64_t bits = 0;
-  for (const Measure& measure : table.measures) bits += CounterBits(measure);
-  return bits;
+using Widths = std::vector<int64_t>;  // Of fields, in bits.
+
+Widths CounterWidths(const Table& table) {
+  Widths widths;
+  for (const Measure& measure : table.measures) widths.push_back(CounterBits(measure));
+  return widths;
+}
+
+Widths Joined(Widths first, const Widths& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+// The width of a cell with these fields. Halves are equal, and a field may have both to itself.
+int64_t CellBits(std::span<const int64_t> fields, const SwitchLimits& limits) {
+  if (!limits.cell_has_halves || fields.size() < 2)
+    return std::reduce(fields.begin(), fields.end());
+  return fields.size() == 2 ? 2 * std::ranges::max(fields) : kNever;
+}
+
+bool FitInACell(std::span<const int64_t> fields, const SwitchLimits& limits) {
+  return CellBits(fields, limits) <= limits.cell_bits;
 }
 
 // Builds a table's arrays, step by step.
@@ -39,13 +60,14 @@ class ArrayList {
 
   explicit ArrayList(const SwitchLimits& limits) : limits_(limits) {}
 
-  // Packs the items, in order, into as few cells as hold them. An item is never split.
-  Group Pack(Array::Holds holds, const std::vector<int64_t>& items, int64_t cells,
-             const Group& after) {
+  // Packs the fields, in order, into as few cells as hold them. A field is never split.
+  Group Pack(Array::Holds holds, const Widths& fields, int64_t cells, const Group& after) {
     Group group;
-    for (size_t i = 0; i < items.size();) {
-      int64_t bits = items[i++];
-      while (i < items.size() && bits + items[i] <= limits_.cell_bits) bits += items[i++];
+    for (std::span rest(fields); !rest.empty();) {
+      size_t count = 1;
+      while (count < rest.size() && FitInACell(rest.first(count + 1), limits_)) ++count;
+      const int64_t bits = CellBits(rest.first(count), limits_);
+      rest = rest.subspan(count);
       const int64_t longest = std::max<int64_t>(1, limits_.register_bits_per_stage / kBanks / bits);
       // More parts than stages cannot be placed in any case.
       const int64_t parts = std::min(CeilDiv(cells, longest), std::max<int64_t>(1, limits_.stages));
@@ -58,9 +80,9 @@ class ArrayList {
   }
 
   // Cuts a key into pieces that fit a cell.
-  std::vector<int64_t> Pieces(int64_t bits) const {
+  Widths Pieces(int64_t bits) const {
     const int64_t cell_bits = std::max<int64_t>(1, limits_.cell_bits);
-    std::vector<int64_t> pieces(bits / cell_bits, cell_bits);
+    Widths pieces(bits / cell_bits, cell_bits);
     if (bits % cell_bits != 0) pieces.push_back(bits % cell_bits);
     return pieces;
   }
@@ -69,21 +91,19 @@ class ArrayList {
   Group AddCache(int64_t pair_bits, int64_t slots) {
     const int64_t bits = pair_bits + 1;  // One more says that the slot is in use.
     const int64_t sets = CeilDiv(slots, 2);
-    if (2 * bits <= limits_.cell_bits) return Pack(Array::Holds::kCache, {2 * bits}, sets, {});
+    if (2 * bits <= limits_.cell_bits) return Pack(Array::Holds::kCache, {bits, bits}, sets, {});
     // Each piece of the first way has such a bit, so that all of them can fill in the same stage.
     const int64_t spare = CeilDiv(pair_bits, std::max<int64_t>(1, limits_.cell_bits - 1));
     const Group kept = Pack(Array::Holds::kCache, Pieces(pair_bits + spare), sets, {});
     return Pack(Array::Holds::kCache, Pieces(bits), sets, kept);
   }
 
-  void AddIncumbent(int64_t key_bits, std::vector<int64_t> counters, int64_t cells,
-                    const Group& elector) {
-    std::vector<int64_t> pieces = Pieces(key_bits);
-    int64_t last_and_counters = pieces.back();
-    for (const int64_t bits : counters) last_and_counters += bits;
-    const bool together = last_and_counters <= limits_.cell_bits;
+  void AddIncumbent(int64_t key_bits, Widths counters, int64_t cells, const Group& elector) {
+    Widths pieces = Pieces(key_bits);
+    const Widths last_and_counters = Joined({pieces.back()}, counters);
+    const bool together = FitInACell(last_and_counters, limits_);
     if (together) {
-      counters = {last_and_counters};
+      counters = last_and_counters;
       pieces.pop_back();
     }
     const Group compared = Pack(Array::Holds::kKey, pieces, cells, elector);
@@ -105,20 +125,18 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
   ArrayList::Group is_new;
   if (cache_slots > 0) is_new = list.AddCache(key_bits + BitsOf(table.elements), cache_slots);
 
-  std::vector<int64_t> counters;
-  for (const Measure& measure : table.measures) counters.push_back(CounterBits(measure));
+  const Widths counters = CounterWidths(table);
   if (key_bits == 0 || table.anonymous) {
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
     return list.Take();
   }
-  const int64_t elector_bits = kFingerprintBits + VoteBits(table, limits);
+  const Widths electing = {kFingerprintBits, VoteBits(table, limits)};
   ArrayList::Group elector;
-  if (MeasureBits(table) + elector_bits <= limits.cell_bits) {
-    elector =
-        list.Pack(Array::Holds::kTotals, {MeasureBits(table) + elector_bits}, cells + pins, is_new);
+  if (const Widths all = Joined(counters, electing); FitInACell(all, limits)) {
+    elector = list.Pack(Array::Holds::kTotals, all, cells + pins, is_new);
   } else {
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
-    elector = list.Pack(Array::Holds::kElector, {elector_bits}, cells, is_new);
+    elector = list.Pack(Array::Holds::kElector, electing, cells, is_new);
   }
   list.AddIncumbent(key_bits, counters, cells, elector);
   return list.Take();
@@ -219,8 +237,8 @@ void Add(const Lookup& lookup, StageUsage& stage) {
 }
 
 std::string_view NameOf(Array::Holds holds) {
-  constexpr std::array<std::string_view, 5> kNames = {"cache", "totals", "elector", "incumbent",
-                                                      "incumbent counts"};
+  constexpr std::array<std::string_view, 6> kNames = {"cache",     "totals",           "elector",
+                                                      "incumbent", "incumbent counts", "meter"};
   return kNames[static_cast<size_t>(holds)];
 }
 
@@ -252,8 +270,9 @@ uint32_t VotingMeasure(const Table& table) {
 int64_t VoteBits(const Table& table, const SwitchLimits& limits) {
   if (BitsOf(table.keys) == 0 || table.anonymous) return 0;
   const int64_t wanted = VotingMeasure(table) == 0 ? kVoteBits : kWeightedVoteBits;
+  if (limits.cell_has_halves) return std::clamp(limits.cell_bits / 2, kFewestVoteBits, wanted);
   // A narrower counter is worth a saved unit.
-  const int64_t room = limits.cell_bits - MeasureBits(table) - kFingerprintBits;
+  const int64_t room = limits.cell_bits - CellBits(CounterWidths(table), limits) - kFingerprintBits;
   return room >= kFewestVoteBits ? std::min(wanted, room) : wanted;
 }
 
@@ -286,8 +305,17 @@ int64_t SpillBytes(const Table& table) {
 }
 
 std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {
-  return ArraysWith(table, SumOver(table, &Region::cells), SumOver(table, &Region::pins),
-                    SumOver(table, &Region::cache_slots), limits);
+  std::vector<Array> arrays =
+      ArraysWith(table, SumOver(table, &Region::cells), SumOver(table, &Region::pins),
+                 SumOver(table, &Region::cache_slots), limits);
+  if (limits.meter_takes_unit && MostSpills(table) > 0) {
+    std::vector<uint32_t> all(arrays.size());
+    std::iota(all.begin(), all.end(), 0);
+    // A cell for each region, and one for the pool.
+    arrays.push_back(
+        {Array::Holds::kMeter, kMeterBits, std::ssize(table.regions) + 1, std::move(all)});
+  }
+  return arrays;
 }
 
 Prices PricesOf(const Table& table, const SwitchLimits& limits) {
@@ -339,7 +367,8 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
     if (const int64_t pins = SumOver(table, &Region::pins); pins > 0) {
       own.lookups.push_back({.exact_entries = pins});
     }
-    if (MostSpills(table) > 0) own.lookups.push_back({.is_meter = true});
+    if (MostSpills(table) > 0 && !limits.meter_takes_unit)
+      own.lookups.push_back({.is_meter = true});
   }
   return needs;
 }

@@ -18,8 +18,9 @@ void Add(const Lookup& lookup, StageUsage& stage);
 
 struct TableNeeds {
   std::vector<Array> arrays;
-  std::vector<Lookup> lookups;  // The region's, then any for zooms and pins, then any meter.
-  int64_t first_stage = 0;      // After the field lookups that it reads.
+  std::vector<Lookup>
+      lookups;  // The region's, then any for zooms and pins, then any meter that takes no unit.
+  int64_t first_stage = 0;  // After the field lookups that it reads.
   int64_t fixed_entries = 0;
 };
 

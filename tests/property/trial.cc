@@ -115,6 +115,8 @@ Trial HarshTrial(uint64_t seed) {
   if (dice.Percent(75)) limits.register_bits_per_stage = 2'000 * (1 + dice.Magnitude(100));
   if (dice.Percent(20)) limits.stateful_per_stage = dice.Between(1, 4);
   if (dice.Percent(20)) limits.cell_bits = 64;
+  // As on a Tofino. No dice are thrown for it, so that each seed keeps its other choices.
+  limits.cell_has_halves = limits.meter_takes_unit = limits.stateful_per_stage == 4;
   if (dice.Percent(65)) limits.mirrors_per_second = dice.Magnitude(1'000);
   if (dice.Percent(10)) limits.entry_writes_per_second = 1 + dice.Magnitude(1'000);
   if (dice.Percent(10)) limits.register_read_bytes_per_second = 100 + dice.Magnitude(100'000);

@@ -74,6 +74,8 @@ struct Addition {
 
   void PassOver(const absl::Status& why) {
     if (draft.first++ == 0) draft.why = std::string(why.message());
+    if (Refused() && draft.why != why.message())
+      draft.why += "; even at its coarsest, " + std::string(why.message());
   }
 };
 

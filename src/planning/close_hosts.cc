@@ -53,7 +53,7 @@ Tap ForCloseHost(const Tap& tap, bool dense, const Network& network) {
       kMostThresholds * std::ldexp(static_cast<double>(tap.threshold), -alone.sample_shift);
   const double pairs = alone.load.busiest_share * samples;
   alone.need = {.cache_slots = std::llround(pairs), .burst = tap.need.burst};
-  alone.want = alone.need;
+  alone.kept = alone.want = alone.need;
   alone.want.spills = std::llround(kSpillsPerPair * pairs);
   alone.want.burst = std::llround(samples);  // An attack on it may enter at one switch.
   return alone;

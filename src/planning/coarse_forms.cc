@@ -34,12 +34,6 @@ Tap* ChooseLeader(std::vector<Tap>& taps, const PlannedQuery& query) {
   return dearest;
 }
 
-dataflow::Leaf& LeafOf(const Tap& tap, PlannedQuery& query) {
-  return *std::ranges::min_element(query.split.leaves, {}, [&](const dataflow::Leaf& leaf) {
-    return std::tuple(leaf.tap != tap.id, !leaf.threshold, leaf.bag, leaf.lag);
-  });
-}
-
 void Raise(Tap& tap, int64_t own_bound, uint8_t coarseness, const Network& network) {
   Load& load = tap.load;
   const bool led = tap.role == Role::kLeader;
@@ -74,10 +68,9 @@ bool Saves(int64_t before, int64_t after) {
 std::vector<Tap> SetQuietBound(PlannedQuery& query, const Network& network) {
   std::vector<Tap> taps = query.taps;
   Tap* leader = ChooseLeader(taps, query);
-  dataflow::Leaf* leaf = leader != nullptr ? &LeafOf(*leader, query) : nullptr;
-  for (dataflow::Leaf& other : query.split.leaves) other.threshold.reset();
-  if (leaf == nullptr) return taps;
-  const auto index = static_cast<uint32_t>(leaf - query.split.leaves.data());
+  const uint32_t index = leader != nullptr ? MainLeafOf(*leader, query) : 0;
+  for (dataflow::Leaf& leaf : query.split.leaves) leaf.threshold.reset();
+  if (leader == nullptr) return taps;
   std::optional<int64_t> bound = dataflow::QuietBound(query.split, index, leader->measure);
   if (query.coarse) {
     for (Tap& tap : taps) {
@@ -89,7 +82,7 @@ std::vector<Tap> SetQuietBound(PlannedQuery& query, const Network& network) {
     Raise(*leader, bound.value_or(0), query.coarseness, network);
     bound = leader->threshold;
   }
-  if (bound) leaf->threshold = {leader->measure, *bound};
+  if (bound) query.split.leaves[index].threshold = {leader->measure, *bound};
   return taps;
 }
 

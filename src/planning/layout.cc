@@ -11,6 +11,7 @@
 #include "planning/close_hosts.h"
 #include "planning/sharing.h"
 #include "planning/spill_quotas.h"
+#include "planning/surge_room.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -26,19 +27,14 @@ constexpr double kPinPriority = 16;  // A pin does far more for exactness than a
 constexpr double kSurgePriority = 8;
 constexpr double kCloseCachePriority = 8;
 constexpr uint8_t kDeepestCutForDenseSamples = 12;
+// A running query keeps what it has, less one step of cut, which makes room for newcomers. What it
+// has beyond this cut does little for it.
+constexpr uint8_t kShallowestKeptCut = 8;
+constexpr double kRoundingError = 1e-6;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
-// A surge's victim needs some 20 spills at each switch that sees much of it. Each sampled region
-// has a reserve for a few, and more by its share of the live networks.
-constexpr int64_t kRegionReserve = 256;
-constexpr int64_t kSurgeReserve = 80'000;
-constexpr int64_t kScopedReserves = 3;  // A narrow scope can get well over its share by chance.
-
-// A region that counts the hosts of a flooded network needs a spill for each.
-constexpr int64_t kNewcomerReserve = 64;
-constexpr int64_t kSlotsPerNewcomer = 4;
-
 constexpr int64_t kMostSteadySpills = 4'096;
+constexpr int64_t kMostSteadyCollisions = 512;
 
 // A cache with this part of its want lets few repeats through, and the smallest this many times the
 // pairs.
@@ -47,26 +43,28 @@ constexpr double kMostLeak = 3;
 
 // Whole spills make a key exact before it is pinned. That matters most where rows come and go.
 constexpr double kWorthWithRows = 8;
+constexpr double kWorthIfKept = 1'000;
 constexpr double kWorthToFollower = 0.25;
 
 double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 * cut); }
 
+// How far a tap gets from its need towards its want, from 0 to 1.
+double Satisfaction(const Tap& tap, int64_t Room::*part, double spare) {
+  // Each repeat that a cache lets through lifts an upper bound. A hot table has the most repeats,
+  // and they matter near the threshold.
+  const bool close = tap.role == Role::kLeader && tap.load.hot && tap.load.rows > 0;
+  if (part == &Room::cache_slots && close) spare *= kCloseCachePriority;
+  if (part == &Room::pins) spare *= kPinPriority;
+  // Modest wants are cut last, so that a few great ones cannot take everything from the rest.
+  const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
+  const double kept = static_cast<double>(tap.kept.*part - tap.need.*part) / lack;
+  return std::clamp(kept, std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack))), 1.0);
+}
+
 double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, double spare) {
   const double need = reader.share * static_cast<double>(tap.need.*part);
   const double want = reader.spare_share * static_cast<double>(tap.want.*part);
-
-  // Modest wants are cut last, so that a few great ones cannot take everything from the rest.
-  const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
-  const double kept = std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack)));
-  return std::lerp(need, std::max(need, want), kept);
-}
-
-// Each repeat that a cache lets through lifts an upper bound. A hot table has the most repeats, and
-// they matter near the threshold.
-double CacheSlots(const Tap& tap, const Atom::Reader& reader, double spare) {
-  const double priority =
-      tap.role == Role::kLeader && tap.load.hot && tap.load.rows > 0 ? kCloseCachePriority : 1;
-  return Granted(tap, reader, &Room::cache_slots, priority * spare);
+  return std::lerp(need, std::max(need, want), Satisfaction(tap, part, spare));
 }
 
 // Rounds up coarsely, so that a small change of plan leaves most regions as they are.
@@ -77,19 +75,17 @@ uint32_t Quantize(double amount) {
 }
 
 uint32_t PinQuota(const Tap& tap, double spare) {
-  return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, kPinPriority * spare));
+  return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, spare));
 }
 
 // The pins that a table has beyond its readers' own: for its share of a surge's victims.
 uint32_t PooledPins(const SharedTable& shared, double spare, const Network& network) {
-  double victims = 0;
-  for (const Tap* tap : shared.taps) {
-    if (tap->want.pins > 0) victims = std::max(victims, VictimsOf(*tap, network));
-  }
+  double pins = 0;
+  for (const Tap* tap : shared.taps) pins = std::max(pins, SurgePins(*tap, network));
   double nets = 0;
   for (const Atom& atom : shared.atoms) nets += atom.net_share;
   // A narrow scope can get well over its share by chance.
-  return Quantize(std::min(1.0, kPinPriority * spare) * std::sqrt(nets) * victims);
+  return Quantize(std::min(1.0, kPinPriority * spare) * std::sqrt(nets) * pins);
 }
 
 // Calls `visit` with each tap that has demands on the atom, and the atom's shares of them.
@@ -106,15 +102,15 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const
   const double spare = SpareShare(cut);
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = pipeline::kMaxSampleShift, .thinning = ~0U};
+  const auto for_surge = [&](double amount) {
+    return Quantize(std::min(1.0, kSurgePriority * spare) * atom.net_share * amount);
+  };
   ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
     region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
-    const auto for_surge = [&](int64_t amount) {
-      return Quantize(std::min(1.0, kSurgePriority * spare) * atom.net_share *
-                      static_cast<double>(amount));
-    };
-    region.cells = std::max(region.cells, for_surge(SurgeCells(tap)));
-    region.cache_slots = std::max({region.cache_slots, Quantize(CacheSlots(tap, reader, spare)),
-                                   for_surge(SurgeCacheSlots(tap))});
+    region.cells = std::max(region.cells, for_surge(SurgeCells(tap, network)));
+    region.cache_slots =
+        std::max({region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)),
+                  for_surge(SurgeCacheSlots(tap, network))});
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {
@@ -125,22 +121,12 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const
   return region;
 }
 
-// How many times a pair is spilled, given how far the cache was cut.
+// How many times a pair is spilled, given how far the cache was cut. Measured spills include that.
 double LeakOf(const Tap& tap, double spare) {
-  if (tap.want.cache_slots == 0 || OnlyOpens(tap.source.shape)) return 1;
-  const double kept = CacheSlots(tap, {}, spare) / static_cast<double>(tap.want.cache_slots);
+  if (tap.want.cache_slots == 0 || OnlyOpens(tap.source.shape) || tap.load.IsLive()) return 1;
+  const double kept =
+      Granted(tap, {}, &Room::cache_slots, spare) / static_cast<double>(tap.want.cache_slots);
   return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
-}
-
-int64_t ReserveFor(const Tap& tap, double net_share) {
-  const auto part = [&](int64_t spills) {
-    return std::llround(net_share * static_cast<double>(spills));
-  };
-  if (SurgeCacheSlots(tap) > 0)
-    return kNewcomerReserve + part(SurgeCacheSlots(tap) / kSlotsPerNewcomer);
-  if (tap.sample_shift == 0 || tap.source.shape.keys.size() != 1 || OnlyOpens(tap.source.shape))
-    return 0;
-  return kRegionReserve + part(kSurgeReserve * (IsNetworkWide(tap.source) ? 1 : kScopedReserves));
 }
 
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
@@ -164,14 +150,17 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
     claim.measured |= tap.load.struggled;
-    // A follower of a query with rows is read every window, and a surge can empty its table's pool.
-    if (tap.role == Role::kFollower && !reduces && tap.load.rows > 0) {
-      claim.steady = std::max<int64_t>(
-          claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
+    // A query with rows reads spills in most windows, and a surge can empty its table's pool.
+    if (tap.load.rows > 0 && (tap.role == Role::kFollower) != reduces) {
+      const int64_t most = reduces ? kMostSteadyCollisions : kMostSteadySpills;
+      claim.steady =
+          std::max<int64_t>(claim.steady, part(std::min(tap.want.spills, most), reader.share));
     }
-    claim.reserve = std::max(claim.reserve, ReserveFor(tap, atom.net_share));
+    claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
     if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
-    if (tap.load.struggled || tap.load.rows > 0) claim.worth = kWorthWithRows;
+    if (tap.load.struggled || tap.load.rows > 0)
+      claim.worth = std::max(claim.worth, kWorthWithRows);
+    if (tap.kept.spills > 0 && tap.load.rows > 0) claim.worth = kWorthIfKept;
     if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
   });
   return claim;
@@ -266,11 +255,28 @@ absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t 
   return program;
 }
 
+// Notes what the tap has now, so that later plans leave it that.
+void Keep(const pipeline::View& view, const Table& table, uint8_t cut, Tap& tap) {
+  const double spare = SpareShare(std::max<uint8_t>(kShallowestKeptCut, cut + 1));
+  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
+    tap.kept.*part = static_cast<int64_t>(Granted(tap, {}, part, spare) + kRoundingError);
+  const auto draws = [&](uint32_t region) { return table.regions[region].pool_draw > 0; };
+  if (!std::ranges::all_of(view.regions, draws)) {
+    tap.kept.spills = 0;
+  } else if (tap.kept.spills == 0 && tap.want.spills <= table.spill_pool) {
+    tap.kept.spills = tap.want.spills;
+  }
+}
+
 void Adopt(Program program, uint8_t cut, Plan& plan) {
-  absl::flat_hash_map<uint64_t, uint64_t> views;
-  for (const pipeline::View& view : program.views) views[view.tap] = view.id;
+  absl::flat_hash_map<uint64_t, const pipeline::View*> views;
+  for (const pipeline::View& view : program.views) views[view.tap] = &view;
   for (PlannedQuery& query : plan.queries) {
-    for (dataflow::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap);
+    for (dataflow::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap)->id;
+    for (Tap& tap : query.taps) {
+      const pipeline::View& view = *views.at(tap.id);
+      Keep(view, program.tables[view.table], cut, tap);
+    }
   }
   program.secret = plan.program.secret;
   plan.program = std::move(program);

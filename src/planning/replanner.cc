@@ -43,6 +43,13 @@ PlannedQuery WithinNeeds(PlannedQuery revised, const PlannedQuery& before) {
   return revised;
 }
 
+std::vector<PlannedQuery> WithBareNeeds(std::vector<PlannedQuery> queries) {
+  for (PlannedQuery& query : queries) {
+    for (Tap& tap : query.taps) tap.kept = {};
+  }
+  return queries;
+}
+
 // A tap that was sized without measurements may grow freely.
 void Temper(const PlannedQuery& before, PlannedQuery& revised) {
   for (size_t i = 0; i < revised.taps.size(); ++i) {
@@ -208,7 +215,8 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
     return queries;
   };
   std::vector<PlannedQuery> queries = growing(MostThatFit(revisions.size(), [&](size_t count) {
-    return CheckRoom(growing(count), kDeepestCut, training_, with_headroom_).ok();
+    return CheckRoom(WithBareNeeds(growing(count)), kDeepestCut, training_, with_headroom_).ok() &&
+           CheckRoom(growing(count), FairCut(plan), training_, network_).ok();
   }));
   if (!CheckRoom(queries, kDeepestCut, training_, network_).ok()) return false;
   plan.queries = std::move(queries);

@@ -62,12 +62,13 @@ bool IsStruggling(const PlannedQuery& query, const History& history) {
                   [](const dataflow::Usage&) { return true; });
 }
 
+// Of the tap's leaves, only the one that leads counts in the tap's measure.
 const LeafUsage* LastMeasured(const PlannedQuery& query, const History& history, const Tap& tap) {
+  const size_t leaf = MainLeafOf(tap, query);
   for (const Observation& seen : boost::adaptors::reverse(history.recent)) {
     if (seen.window < query.revised_for) break;
-    for (const LeafUsage& leaf : seen.usage.leaves) {
-      if (leaf.tap == tap.id && leaf.measured) return &leaf;
-    }
+    if (leaf < seen.usage.leaves.size() && seen.usage.leaves[leaf].measured)
+      return &seen.usage.leaves[leaf];
   }
   return nullptr;
 }

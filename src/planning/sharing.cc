@@ -6,6 +6,7 @@
 
 #include "base/wire.h"
 #include "planning/close_hosts.h"
+#include "planning/surge_room.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -29,8 +30,9 @@ bool SpansRegions(const Source& source) {
 // Cuts the address space by the taps' scopes, and wide scopes further by traffic.
 class Cutter {
  public:
-  Cutter(const Taps& taps, const Training& training)
+  Cutter(const Taps& taps, const Training& training, const Network& network)
       : taps_(taps),
+        network_(network),
         source_(taps.front()->source),
         trained_(!training.empty()),
         selection_(training.index().Select(source_.shape, source_.scope_field)),
@@ -113,7 +115,8 @@ class Cutter {
   bool Overfills(const Weight& weight, const std::vector<uint32_t>& readers) const {
     return std::ranges::any_of(readers, [&](uint32_t tap) {
       const uint32_t parts = taps_[tap]->parts;
-      const bool by_nets = weight.nets * kNetParts > all_nets_ && SurgeCells(*taps_[tap]) > 0;
+      const bool by_nets =
+          weight.nets * kNetParts > all_nets_ && SurgeCells(*taps_[tap], network_) > 0;
       return parts > 1 && (weight.all * parts > totals_[tap].all || by_nets);
     });
   }
@@ -205,6 +208,7 @@ class Cutter {
   }
 
   const Taps& taps_;
+  const Network& network_;
   const Source& source_;
   const bool trained_;
   const SampleIndex::Selection selection_;
@@ -265,7 +269,7 @@ std::vector<SharedTable> Share(const std::vector<PlannedQuery>& queries, const T
   std::vector<SharedTable> tables;
   for (const auto& [key, taps] : groups) {
     if (SpansRegions(taps.front()->source)) {
-      tables.push_back({taps, Cutter(taps, training).Run()});
+      tables.push_back({taps, Cutter(taps, training, network).Run()});
     } else {
       AddLayers(taps, tables);
     }

@@ -42,19 +42,6 @@ constexpr int64_t kFewestWantedPins = 24;
 constexpr double kNeededPins = 64;  // For a query that has rows: its next ones are among these.
 constexpr double kNeededWidePins = 1'024;
 constexpr int64_t kMostPins = 4'096;
-constexpr int64_t kSurgeKeys =
-    4'096;  // Heavy keys that a network-wide leader should have room for.
-
-// A flood reaches the tables that count opens or most packets. One that is behind a narrower filter
-// starts with room for a part of the victims, and grows if it is hit.
-constexpr double kTablesReadInSurge = 3;
-constexpr double kMostVictims = 8'192;
-constexpr double kShelteredVictimShare = 0.2;
-
-// Floods of opens are the usual attack on many hosts. Victims that share a cell split its seat.
-constexpr int64_t kCellsPerVictim = 5;
-constexpr int64_t kLightCellsPerVictim = 2;  // For a follower with little traffic.
-constexpr int64_t kCacheSlotsPerVictim = 8;  // Two victims in one set shut all other pairs out.
 
 constexpr double kFewestSamples = 256;
 constexpr double kVerdictsPerNode = 10;  // In a window.
@@ -63,8 +50,9 @@ constexpr double kSpillsPerElement = 8;
 constexpr double kFewestFollowerSpills = 256;
 // A follower is not thinned if this many like it could spill every packet at their busiest switch.
 constexpr double kUnthinnedFollowers = 16;
-constexpr double kPairsPerPin = 32;  // At one switch. Pinned keys are not thinned.
-constexpr double kSpillMargin = 3;   // Over what was measured, as one large flow can double it.
+constexpr double kPairsPerPin = 32;    // At one switch. Pinned keys are not thinned.
+constexpr double kSpillMargin = 1.25;  // Over what was measured.
+constexpr double kLargeFlowsAtOnce = 6;
 constexpr double kSpillsPerKey = 1.5;
 constexpr double kLargeFlowSpills = 2'048;
 constexpr int64_t kFewestSpills = 32;
@@ -78,10 +66,6 @@ constexpr double kSmallSharesOfMirrors = 8;
 constexpr double kLargestAmount = 1 << 28;
 
 int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
-
-bool IsDestination(const std::vector<pipeline::Operand>& operands) {
-  return operands.size() == 1 && Info(operands[0].field).word == kDstWord;
-}
 
 double Thresholds(const Tap& tap) {
   return tap.load.volume * tap.load.cell_share /
@@ -207,6 +191,7 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
   // through.
   tap.want.spills = Whole((tap.role == Role::kFollower ? 3 : 1.25) * pairs);
+  if (load.spills) tap.want.spills = std::min(tap.want.spills, Whole(2 * *load.spills));
   // An attack of another kind can crowd a leader's cells, and only their spills can clear them.
   tap.want.burst =
       Whole(tap.role == Role::kLeader ? 2 * kSampledThreshold : attack) + 4 * kFewestSpills;
@@ -242,8 +227,10 @@ void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
       tap.role == Role::kWhole ? kLargestAmount : kSpillsPerKey * tap.load.busiest_keys;
   const double unseated = std::min(1.5 * busiest, most);
   tap.want.spills = Whole(unseated * std::min(1.0, collided));
-  if (tap.load.spills)
-    tap.want.spills = Whole(std::min(1.5 * busiest, kSpillMargin * *tap.load.spills));
+  if (const std::optional<double> seen = tap.load.spills) {
+    const double large_flows = std::min(2 * *seen, kLargeFlowsAtOnce * kLargeFlowSpills);
+    tap.want.spills = Whole(std::min(1.5 * busiest, kSpillMargin * *seen + large_flows));
+  }
   tap.want.burst = 2 * kFewestSpills;
   // One large flow can make a row, and all of it spills if a larger one has its seat.
   if (tap.load.rows > 0 && !OnlyOpens(tap.source.shape)) {
@@ -301,7 +288,7 @@ void CutRoom(Tap& tap, uint8_t coarseness) {
   for (const auto part : {&Room::pins, &Room::cache_slots, &Room::spills, &Room::burst})
     cut(part, 0);
   // It may still use a little of what is spare, but no arrays and lookups that it did not reserve.
-  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
+  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots, &Room::spills})
     tap.want.*part = std::min(tap.want.*part, 16 * tap.need.*part);
 }
 
@@ -374,37 +361,12 @@ uint32_t PartsFor(const Tap& tap, const PlannedQuery& query, const Network& netw
   return std::bit_floor(static_cast<uint32_t>(std::clamp<int64_t>(parts, 1, kMostParts)));
 }
 
-double VictimsOf(const Tap& tap, const Network& network) {
-  const pipeline::Table& shape = tap.source.shape;
-  const std::optional<uint32_t> key = ScopedKey(tap.source);
-  if (network.IsBaseline() || !key || !IsDestination({shape.keys[*key]})) return 0;
-  // The budget could not read many more at every switch.
-  const double readable = static_cast<double>(CapacityOf(network.config).cluster) /
-                          network.Switches() / kTablesReadInSurge;
-  const bool counts_for_leader = tap.role == Role::kFollower && shape.kind == TableKind::kReduce;
-  const bool exposed =
-      shape.keys.size() == 1 && (tap.load.hot || OnlyOpens(shape) || counts_for_leader);
-  return std::min(readable, kMostVictims) * (exposed ? 1 : kShelteredVictimShare);
-}
-
-int64_t SurgeCacheSlots(const Tap& tap) {
-  const pipeline::Table& shape = tap.source.shape;
-  const bool counts_hosts = IsDestination(shape.keys) && IsDestination(shape.elements);
-  return tap.thinning > 1 && counts_hosts ? kCacheSlotsPerVictim * kSurgeKeys : 0;
-}
-
-int64_t SurgeCells(const Tap& tap) {
-  const pipeline::Table& shape = tap.source.shape;
-  if (!IsDestination(shape.keys) || !IsNetworkWide(tap.source) || tap.load.small ||
-      !shape.zoom_levels.empty()) {
-    return 0;
-  }
-  const bool counts = shape.kind == TableKind::kReduce && shape.measures.size() == 1;
-  // A follower's cells must hold little, to show that a victim has little.
-  if (tap.role == Role::kFollower && counts)
-    return (tap.load.hot ? kCellsPerVictim : kLightCellsPerVictim) * kSurgeKeys;
-  if (tap.role != Role::kLeader) return 0;
-  return counts && OnlyOpens(shape) ? kCellsPerVictim * kSurgeKeys : kSurgeKeys / 2;
+uint32_t MainLeafOf(const Tap& tap, const PlannedQuery& query) {
+  const std::vector<dataflow::Leaf>& leaves = query.split.leaves;
+  const auto rank = [&](const dataflow::Leaf& leaf) {
+    return std::tuple(leaf.tap != tap.id, !leaf.threshold, leaf.bag, leaf.lag);
+  };
+  return std::ranges::min_element(leaves, {}, rank) - leaves.begin();
 }
 
 const Tap* LeaderOf(const PlannedQuery& query) {

@@ -35,14 +35,7 @@ uint32_t PartsFor(const Tap& tap, const PlannedQuery& query, const Network& netw
 // Null if there is none.
 const Tap* LeaderOf(const PlannedQuery& query);
 
-// The heavy keys that a surge on the whole network may bring the tap's table at once.
-double VictimsOf(const Tap& tap, const Network& network);
-
-// Cells that it wants spread over all live networks, whatever their traffic: a surge
-// may aim at any of them.
-int64_t SurgeCells(const Tap& tap);
-
-// The same for its cache, which must then hold every victim of a flood at once.
-int64_t SurgeCacheSlots(const Tap& tap);
+// Of the leaves that read the tap, the one that leads, or else the one of the latest window.
+uint32_t MainLeafOf(const Tap& tap, const PlannedQuery& query);
 
 }  // namespace needlepoint::planning

@@ -62,6 +62,7 @@ struct Tap {
   Load load;
 
   Room need;  // Reserved: no later query takes from it.
+  Room kept;  // What it has had while running. Later queries leave it that too.
   Room want;  // Given as far as there is room to spare.
 
   bool isolated = false;  // It wants several cells for each key.

@@ -41,6 +41,16 @@ class TestCluster {
   const Plan& latest_plan() const { return *plans_.rbegin()->second; }
   size_t plan_count() const { return plans_.size(); }
 
+  // They run from the first window that no plan is made for yet.
+  std::vector<Verdict> Add(const std::vector<query::Query>& queries) {
+    std::vector<Change> changes;
+    for (const query::Query& query : queries) changes.push_back({query.name, query});
+    const Window from = std::max(window_, plans_.rbegin()->first + 1);
+    Decision decision = planner_->Admit(latest_plan(), changes, from);
+    plans_[from] = std::make_shared<const Plan>(std::move(decision.plan));
+    return decision.verdicts;
+  }
+
   // Counts and answers the next window, and replans.
   std::vector<Answer> RunWindow() {
     snapshots_[window_].resize(planes_.size());
@@ -99,8 +109,8 @@ class TestCluster {
       dataflow::Layout& layout = setup.layouts.emplace_back();
       if (!snapshots_.contains(window)) continue;
       const std::shared_ptr<const Plan>& plan = PlanAt(window);
-      layout = {{plan, &plan->program},
-                {plan, &std::ranges::find(plan->queries, query.name, &PlannedQuery::name)->split}};
+      const auto then = std::ranges::find(plan->queries, query.name, &PlannedQuery::name);
+      if (then != plan->queries.end()) layout = {{plan, &plan->program}, {plan, &then->split}};
     }
     const auto snapshot_at = [&](uint32_t s, Window at) { return snapshots_.at(at)[s].get(); };
     const int64_t budget = CapacityOf(config_).node;

@@ -1,0 +1,100 @@
+// What later queries may and may not take from those that are running.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "planning/test_cluster.h"
+#include "planning/test_inputs.h"
+
+namespace needlepoint::planning {
+namespace {
+
+constexpr int kWindows = 8;
+
+std::shared_ptr<const traffic::Scenario> Storm() {
+  return Must(traffic::Scenario::Parse(fmt::format(R"(
+    windows = {}
+    training_windows = 1
+    [network]
+    switches = 12
+    sites = 4
+    packets_per_second = 300_000
+    rare_packets_per_second = 100
+    destinations = 400_000
+    sources = 2_000_000
+    customers = 12
+    nested_customers = 1
+    [queries]
+    count = 64
+    network_wide = 16
+    [attacks]
+    per_minute = 6
+    [switch]
+    register_bits_per_stage = 1_200_000
+    mirrors_per_second = 100_000
+    [stream]
+    nodes = 8
+    budget = 30_000)",
+                                                   kWindows),
+                                       "storm.toml"));
+}
+
+// Each wants a table of its own, and much of the registers, the spills or the budget.
+std::vector<query::Query> GreedyQueries() {
+  constexpr std::array kSteps = {
+      "reduce n = count() by ip.src | filter n > 200",
+      "reduce bytes = sum(ip.len) by ip.src, ip.dst | top 30 by bytes",
+      "distinct ip.dst, ip.src | reduce n = count() by ip.dst | filter n > 100",
+      "reduce n = count() by ip.dst", "filter icmp.type == 8"};
+  std::vector<query::Query> queries;
+  for (size_t i = 0; i < 50; ++i) {
+    queries.push_back(
+        CompileBody(fmt::format("packets | filter frame.len > {} | {}", 60 + i, kSteps[i % 5]),
+                    fmt::format("greedy_{}", i)));
+  }
+  return queries;
+}
+
+struct Record {
+  std::map<std::string, int> inexact;
+  int64_t tuples = 0;
+};
+
+Record RunRest(TestCluster& cluster) {
+  Record record;
+  for (int window = 1; window < kWindows; ++window) {
+    for (const auto& [query, outcome] : cluster.RunWindow()) {
+      if (query->name.starts_with("greedy_")) continue;
+      record.inexact[query->name] += outcome.usage.exact ? 0 : 1;
+      record.tuples += outcome.usage.tuples;
+    }
+  }
+  return record;
+}
+
+TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
+  const auto storm = Storm();
+  const auto start = [&] {
+    return TestCluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
+                       Must(query::Compile({storm->Queries()})));
+  };
+  TestCluster twin = start();
+  TestCluster crowded = start();
+  twin.RunWindow();
+  crowded.RunWindow();
+  const Plan before = crowded.latest_plan();
+  const std::vector<Verdict> verdicts = crowded.Add(GreedyQueries());
+  for (const auto kind :
+       {Verdict::Kind::kAdmitted, Verdict::Kind::kCoarse, Verdict::Kind::kRefused})
+    EXPECT_GT(std::ranges::count(verdicts, kind, &Verdict::kind), 0);
+  for (size_t i = 0; i < before.queries.size(); ++i)
+    EXPECT_EQ(crowded.latest_plan().queries[i].reservation, before.queries[i].reservation);
+
+  const Record alone = RunRest(twin);
+  const Record beside = RunRest(crowded);
+  for (const auto& [name, inexact] : beside.inexact)
+    EXPECT_LE(inexact, alone.inexact.at(name)) << name;
+  EXPECT_LE(beside.tuples, alone.tuples * 3 / 2);
+}
+
+}  // namespace
+}  // namespace needlepoint::planning

@@ -1,0 +1,87 @@
+#include "planning/surge_room.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "planning/layout.h"
+
+namespace needlepoint::planning {
+namespace {
+
+using pipeline::TableKind;
+
+// A victim takes about a fifth of this, over all the tables that a flood reaches.
+constexpr double kRegisterBitsPerVictim = 28'000;
+constexpr double kMostVictims = 16'384;
+
+constexpr double kCellsPerVictim = 5;
+constexpr double kLightCellsPerVictim = 2;  // For a follower with little traffic.
+constexpr double kCacheSlotsPerVictim = 8;  // Two victims in one set shut all other pairs out.
+constexpr double kPinsPerVictim = 2;        // Victims come and go.
+// A table behind a narrow filter starts with room for this part, and grows if it is hit.
+constexpr double kShelteredShare = 0.2;
+
+// A victim needs some spills at each switch that sees much of it, and a count of hosts one for each
+// host. Every region has a reserve for a few, and a narrow scope can get well over its share.
+constexpr double kSamplesPerVictim = 20;
+constexpr double kHostsPerVictim = 2;
+constexpr double kLeastSampleReserve = 256;
+constexpr double kLeastHostReserve = 64;
+constexpr double kScopedReserves = 3;
+
+double Victims(const Network& network) {
+  const auto bits = static_cast<double>(UsableRegisterBits(network.config.limits));
+  return std::min(bits / kRegisterBitsPerVictim, kMostVictims);
+}
+
+bool IsDestination(const std::vector<pipeline::Operand>& operands) {
+  return operands.size() == 1 && Info(operands[0].field).word == kDstWord;
+}
+
+bool CountsHosts(const Tap& tap) {
+  const pipeline::Table& shape = tap.source.shape;
+  return tap.thinning > 1 && IsDestination(shape.keys) && IsDestination(shape.elements);
+}
+
+}  // namespace
+
+double SurgeCells(const Tap& tap, const Network& network) {
+  const pipeline::Table& shape = tap.source.shape;
+  if (!IsDestination(shape.keys) || !IsNetworkWide(tap.source) || tap.load.small ||
+      !shape.zoom_levels.empty()) {
+    return 0;
+  }
+  const bool counts = shape.kind == TableKind::kReduce && shape.measures.size() == 1;
+  // A follower's cells must hold little, to show that a victim has little.
+  if (tap.role == Role::kFollower && counts)
+    return (tap.load.hot ? kCellsPerVictim : kLightCellsPerVictim) * Victims(network);
+  if (tap.role != Role::kLeader) return 0;
+  // Floods of opens are the usual attack on many hosts.
+  return (counts && OnlyOpens(shape) ? kCellsPerVictim : 0.5) * Victims(network);
+}
+
+double SurgeCacheSlots(const Tap& tap, const Network& network) {
+  return CountsHosts(tap) ? kCacheSlotsPerVictim * Victims(network) : 0;
+}
+
+double SurgePins(const Tap& tap, const Network& network) {
+  const pipeline::Table& shape = tap.source.shape;
+  const std::optional<uint32_t> key = ScopedKey(tap.source);
+  if (network.IsBaseline() || tap.want.pins == 0 || !key || !IsDestination({shape.keys[*key]}))
+    return 0;
+  const bool counts_for_leader = tap.role == Role::kFollower && shape.kind == TableKind::kReduce;
+  const bool exposed =
+      shape.keys.size() == 1 && (tap.load.hot || OnlyOpens(shape) || counts_for_leader);
+  return kPinsPerVictim * Victims(network) * (exposed ? 1 : kShelteredShare);
+}
+
+int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network) {
+  const double victims = net_share * Victims(network);
+  if (CountsHosts(tap)) return std::llround(kLeastHostReserve + kHostsPerVictim * victims);
+  if (tap.sample_shift == 0 || tap.source.shape.keys.size() != 1 || OnlyOpens(tap.source.shape))
+    return 0;
+  const double slack = IsNetworkWide(tap.source) ? 1 : kScopedReserves;
+  return std::llround(kLeastSampleReserve + kSamplesPerVictim * slack * victims);
+}
+
+}  // namespace needlepoint::planning

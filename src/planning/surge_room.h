@@ -1,0 +1,21 @@
+// Room that tables keyed by destination keep for a surge, which may aim at any live network,
+// whatever its usual traffic. Each amount is for the whole network.
+#pragma once
+
+#include "planning/sizing.h"
+
+namespace needlepoint::planning {
+
+// Cells, so that few victims share one before they are pinned.
+double SurgeCells(const Tap& tap, const Network& network);
+
+// Cache slots, for a count of hosts that must hold every victim of a flood at once.
+double SurgeCacheSlots(const Tap& tap, const Network& network);
+
+// Pins, in the table's pool.
+double SurgePins(const Tap& tap, const Network& network);
+
+// The spills that one region keeps in reserve, if it has that share of the live networks.
+int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network);
+
+}  // namespace needlepoint::planning

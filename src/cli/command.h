@@ -33,6 +33,7 @@ void AddHostCommand(CLI::App& program);
 void AddCollectCommand(CLI::App& program);
 void AddRoleCommands(CLI::App& program);
 void AddDrainCommands(CLI::App& program);
+void AddNodeCommand(CLI::App& program);
 void AddQueryCommand(CLI::App& program);
 void AddWatchCommand(CLI::App& program);
 void AddCheckCommand(CLI::App& program);

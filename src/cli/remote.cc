@@ -25,12 +25,16 @@ absl::StatusOr<net::Address> ParseApiAddress(absl::string_view text) {
   return net::Address::Parse(std::string(absl::StripSuffix(text, "/")));
 }
 
-absl::StatusOr<api::Endpoint> FindEndpoint(Remote remote) {
+Remote WithEnvironment(Remote remote) {
   if (remote.dir.empty() && remote.file.empty() && remote.addresses.empty()) {
     remote.dir = Variable(kDirVariable);
     remote.file = Variable(kClusterVariable);
     remote.addresses = Variable("NEEDLEPOINT_API");
   }
+  return remote;
+}
+
+absl::StatusOr<api::Endpoint> FindEndpoint(const Remote& remote) {
   api::Endpoint endpoint{.credentials = Variable("NEEDLEPOINT_CREDENTIALS")};
   if (remote.addresses.empty()) {
     ClusterChoice choice{.file = remote.file};
@@ -69,8 +73,14 @@ void AddRemoteOptions(CLI::App& command, Remote& remote) {
   command.add_flag("--json", remote.json, "Print JSON");
 }
 
+std::optional<std::string> Remote::LocalDir() const {
+  const Remote named = WithEnvironment(*this);
+  if (!named.file.empty() || !named.addresses.empty()) return std::nullopt;
+  return named.dir.empty() ? ClusterChoice().dir : named.dir;
+}
+
 absl::StatusOr<std::unique_ptr<api::Client>> Remote::Connect() const {
-  NP_ASSIGN_OR_RETURN(api::Endpoint endpoint, FindEndpoint(*this));
+  NP_ASSIGN_OR_RETURN(api::Endpoint endpoint, FindEndpoint(WithEnvironment(*this)));
   endpoint.timeout = static_cast<Nanos>(timeout_seconds * kSecond);
   endpoint.token = Variable("NEEDLEPOINT_TOKEN");
   if (!token_file.empty()) {

@@ -23,6 +23,9 @@ struct Remote {
 
   absl::StatusOr<std::unique_ptr<api::Client>> Connect() const;
 
+  // The folder, if this names a local cluster.
+  std::optional<std::string> LocalDir() const;
+
   // A name or a window that the cluster does not know is bad input.
   absl::StatusOr<api::Json> Get(const std::vector<std::string>& path,
                                 const api::QueryString& query = {}) const;

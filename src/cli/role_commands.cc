@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <malloc.h>
@@ -7,6 +8,7 @@
 #include "cli/inputs.h"
 #include "launch/node_name.h"
 #include "launch/roles.h"
+#include "launch/seat.h"
 #include "store/etcd_store.h"
 
 namespace needlepoint::cli {
@@ -26,13 +28,21 @@ absl::Status RunOnce(const std::string& role, const Options& options, const Runn
   for (const launch::NodeName& node : launch::ListNodes(cluster)) {
     if (node.role == role && node.id == options.id) return run(std::move(cluster), node.index);
   }
+  // One that was added later finds its address in the plans.
+  if (uint32_t id = 0; role == "stream" && absl::SimpleAtoi(options.id, &id)) {
+    return run(std::move(cluster), id);
+  }
   return BadInput("{} has no {} {}", options.cluster.Path().string(), role, options.id);
 }
 
 absl::Status RunRole(const std::string& role, const Options& options, const Runner& run) {
   while (true) {
     absl::Status ended = RunOnce(role, options, run);
-    if (!store::IsRestoredStore(ended)) return ended;
+    if (launch::IsRetired(ended)) {
+      spdlog::info("{}", std::string(ended.message()));
+      return absl::OkStatus();
+    }
+    if (!store::IsRestoredStore(ended) && !launch::IsReseated(ended)) return ended;
     spdlog::warn("{}: starting again", std::string(ended.message()));
   }
 }

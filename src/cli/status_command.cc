@@ -68,10 +68,11 @@ absl::Status Status(const Options& options) {
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
   NP_ASSIGN_OR_RETURN(const auto self, launch::Participant::Observe(cluster));
   const Nanos timeout = cluster.credentials.empty() ? kProbeTimeout : kRemoteProbeTimeout;
+  self->FollowPlans(timeout).IgnoreError();  // Without the store, the file's nodes are shown.
   NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
   ordered_json processes = ordered_json::array();
   bool store_serves = false;
-  for (const launch::NodeName& node : launch::ListNodes(cluster)) {
+  for (const launch::NodeName& node : launch::ListNodes(self->cluster())) {
     processes.push_back(DescribeProcess(*self, {options.cluster.dir}, node));
     store_serves |= node.role == launch::kEtcdRole && processes.back()["state"] == "up";
   }

@@ -1,17 +1,11 @@
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include "cli/local_cluster.h"
+#include "cli/standing_cluster.h"
 #include "launch/layout.h"
-#include "launch/supervisor.h"
 
 namespace needlepoint::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Nanos kReadyTimeout = 300 * kSecond;  // The first plan of a large cluster takes minutes.
-constexpr Nanos kRoundTimeout = 200 * kMillisecond;
 
 struct Options {
   ClusterOptions wanted{.speed = 1};
@@ -41,7 +35,9 @@ absl::Status CheckSameInputs(const Options& options, const launch::ClusterFile& 
     }
   } else {
     NP_ASSIGN_OR_RETURN(const auto wanted, PrepareCluster(options.wanted, /*standing=*/true));
-    if (FixedInputs(wanted) == FixedInputs(existing)) return absl::OkStatus();
+    std::vector<std::string> had = FixedInputs(existing);
+    had.resize(FixedInputs(wanted).size());  // `node add` may have listed more switches since.
+    if (FixedInputs(wanted) == had) return absl::OkStatus();
   }
   return BadInput(
       "{} holds a cluster with other traffic or settings: leave out the inputs to start that one, "
@@ -49,50 +45,18 @@ absl::Status CheckSameInputs(const Options& options, const launch::ClusterFile& 
       options.cluster.dir);
 }
 
-// Starts whatever is down, until every node runs. Gives how many it started.
-absl::StatusOr<size_t> Raise(launch::Participant& self, launch::Supervisor& supervisor,
-                             const launch::StateFolder& folder) {
-  ProgressLine progress;
-  size_t started = 0;
-  std::string awaited;
-  for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < kReadyTimeout;) {
-    for (const launch::NodeName& node : launch::ListNodes(self.cluster())) {
-      if (LockHolder(folder.Lock(node))) continue;
-      NP_RETURN_IF_ERROR(supervisor.Start(node));
-      ++started;
-    }
-    NP_ASSIGN_OR_RETURN(const auto behind,
-                        self.AwaitStage(launch::Participant::Stage::kRunning, kRoundTimeout));
-    awaited = launch::Enumerate(self.cluster(), behind);
-    for (size_t member = 0; awaited.empty() && member < self.cluster().etcd.size(); ++member) {
-      if (!self.store_admin().HasQuorum(member)) awaited = fmt::format("etcd {}", member);
-    }
-    if (awaited.empty()) return started;
-    progress.Show("Waiting for " + awaited);
-    if (behind.empty()) NP_RETURN_IF_ERROR(self.loop().Sleep(kRoundTimeout));
-  }
-  return absl::DeadlineExceededError(fmt::format("gave up waiting for {}", awaited));
-}
-
-absl::Status Start(const launch::ClusterFile& cluster, const launch::StateFolder& folder,
-                   bool is_new) {
-  NP_ASSIGN_OR_RETURN(const auto self, launch::Participant::Observe(cluster));
-  self->loop().StopOnSignals();
-  launch::Supervisor supervisor(self->loop(),
-                                {.cluster_file = folder.path / launch::kClusterFileName,
-                                 .folder = folder,
-                                 .detached = true,
-                                 .may_restart = [](auto&, int) { return false; }});
-  const absl::StatusOr<size_t> started = Raise(*self, supervisor, folder);
-  if (started.ok() || !is_new) supervisor.Release();
-  NP_RETURN_IF_ERROR(started.status());
-  NP_RETURN_IF_ERROR(self->AwaitCluster().status());
+absl::Status Start(const launch::StateFolder& folder, bool is_new) {
+  NP_ASSIGN_OR_RETURN(const auto standing, StandingCluster::Open(folder));
+  NP_ASSIGN_OR_RETURN(const size_t started, standing->Raise(is_new));
+  launch::Participant& self = standing->self();
+  NP_RETURN_IF_ERROR(self.AwaitCluster().status());
+  const launch::ClusterFile& cluster = self.cluster();
   const bool secure = !cluster.credentials.empty();
   fmt::print("The cluster in {} is ready; nodes started: {}. Its web page is {}://{}/\n",
-             folder.path.string(), *started, secure ? "https" : "http",
+             folder.path.string(), started, secure ? "https" : "http",
              cluster.planners[0].api.ToString());
   if (secure) fmt::print("Its authority and tokens are in {}.\n", cluster.credentials);
-  return is_new ? ReportAdmission(self->start().refusals, self->start().coarse) : absl::OkStatus();
+  return is_new ? ReportAdmission(self.start().refusals, self.start().coarse) : absl::OkStatus();
 }
 
 absl::Status Up(const Options& options) {
@@ -104,21 +68,20 @@ absl::Status Up(const Options& options) {
   };
   if (!fs::exists(options.cluster.Path())) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(MakeFolder(folder.path));
-  const Descriptor turn(open(folder.path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (flock(turn.number(), LOCK_EX) != 0) return SystemError("cannot lock " + options.cluster.dir);
+  NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn(folder));
 
   if (fs::exists(options.cluster.Path())) {
     NP_ASSIGN_OR_RETURN(const launch::ClusterFile existing, options.cluster.Read());
     if (!existing.scratch) {
       NP_RETURN_IF_ERROR(CheckSameInputs(options, existing));
-      return Start(existing, folder, /*is_new=*/false);
+      return Start(folder, /*is_new=*/false);
     }
     NP_RETURN_IF_ERROR(prepare());
   }
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(*fresh, folder.path, ports));
-  absl::Status started = Start(*fresh, folder, /*is_new=*/true);
+  absl::Status started = Start(folder, /*is_new=*/true);
   // A cluster that never ran must not stand in the way of corrected inputs.
   if (!started.ok() && !folder.InUse()) folder.Clear();
   return started;

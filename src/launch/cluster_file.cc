@@ -2,7 +2,6 @@
 
 #include <toml++/toml.h>
 
-#include <set>
 #include <sstream>
 
 #include "base/file.h"
@@ -44,6 +43,7 @@ void Fields(auto& field, SwitchEntry& node) {
   field("threads", node.threads);
   field("capture", Path{node.capture});
   field("interface", node.interface);
+  field("site", node.site);
 }
 void Fields(auto& field, PlannerEntry& node) {
   field("address", node.address);
@@ -209,7 +209,8 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
     if (node.threads < 1 || node.threads > kMaxThreadsPerSwitch) {
       return BadInput("switch {} must have 1 to {} threads", node.name, kMaxThreadsPerSwitch);
     }
-    if (!node.capture.empty() + !node.interface.empty() + !cluster.inputs.scenario.empty() != 1) {
+    const int sources = !node.capture.empty() + !node.interface.empty();
+    if (sources > 1 || (sources == 0 && cluster.inputs.scenario.empty())) {
       return BadInput("switch {} needs one source: a capture, an interface or the scenario",
                       node.name);
     }
@@ -264,9 +265,53 @@ absl::Status ClusterFile::Validate() const {
 }
 
 Topology ClusterFile::MakeTopology() const {
+  Config sited{.core_ports = config.core_ports};
   std::vector<std::string> names;
-  for (const SwitchEntry& node : switches) names.push_back(node.name);
-  return needlepoint::MakeTopology(config, names);
+  for (const SwitchEntry& node : switches) {
+    names.push_back(node.name);
+    if (std::string site = SiteOf(node); !site.empty()) sited.sites[site].push_back(node.name);
+  }
+  return needlepoint::MakeTopology(sited, names);
+}
+
+std::string ClusterFile::SiteOf(const SwitchEntry& node) const {
+  if (!node.site.empty()) return node.site;
+  for (const auto& [site, names] : config.sites) {
+    if (std::ranges::count(names, node.name) > 0) return site;
+  }
+  return "";
+}
+
+void ClusterFile::Follow(const planning::Members& members) {
+  using messages::Role;
+  const auto address_of = [](const planning::Member& member) {
+    return net::Address::Parse(member.address).value_or(net::Address{});
+  };
+  removed.clear();
+  for (uint32_t id = 0; id < members.streams.size(); ++id) {
+    const planning::Member& member = members.streams[id];
+    const bool listed = id < streams.size() && streams[id].port != 0;
+    streams.resize(std::max<size_t>(streams.size(), id + 1));
+    if (!listed) streams[id] = address_of(member);
+    if (member.IsRemoved() && !(listed && member.address.empty()))
+      removed.insert({Role::kStream, id});
+  }
+  for (uint32_t id = 0; id < members.switches.size(); ++id) {
+    const std::string& name = members.topology.switches[id].name;
+    if (planning::FindSwitch(members.topology, name) != id) continue;
+    const planning::Member& member = members.switches[id];
+    const auto index = static_cast<uint32_t>(std::ranges::find(switches, name, &SwitchEntry::name) -
+                                             switches.begin());
+    if (index == switches.size()) {
+      switches.push_back({.name = name});
+    } else if (!members.FindSwitchAt(name, switches[index].address.ToString(), "")) {
+      continue;  // The file has moved it, and it will ask to join from there.
+    }
+    if (member.IsRemoved()) removed.insert({Role::kSwitch, index});
+    if (std::exchange(switches[index].address, address_of(member)) != address_of(member)) {
+      unlisted.insert({Role::kSwitch, index});
+    }
+  }
 }
 
 planning::Members ClusterFile::MakeMembers() const {
@@ -337,6 +382,11 @@ absl::StatusOr<ClusterFile> ReadClusterFile(const fs::path& path) {
 
 absl::Status WriteClusterFile(ClusterFile cluster, const fs::path& path) {
   NP_RETURN_IF_ERROR(cluster.Validate());
+  // Its folder can then be moved.
+  for (std::string* folder : {&cluster.credentials, &cluster.store_credentials}) {
+    const fs::path own(*folder);
+    if (own.parent_path() == fs::absolute(path).parent_path()) *folder = own.filename();
+  }
   const toml::table root{{"cluster", Writer::ToToml(cluster)}};
   std::ostringstream text;
   text << FormatConfig(cluster.config) << '\n'

@@ -3,11 +3,13 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "config/config.h"
 #include "launch/inputs.h"
+#include "messages/messages.h"
 #include "net/address.h"
 #include "planning/members.h"
 #include "store/etcd_server.h"
@@ -24,6 +26,9 @@ struct SwitchEntry {
   // Where its packets come from. With neither, the scenario makes them.
   std::string capture;
   std::string interface;
+  std::string site;  // In place of the config's [sites].
+
+  bool operator==(const SwitchEntry&) const = default;
 };
 
 struct PlannerEntry {
@@ -53,7 +58,15 @@ struct ClusterFile {
   std::vector<PlannerEntry> planners;
   std::vector<store::EtcdMember> etcd;
 
+  // These are not in the file; Follow sets them.
+  std::set<messages::NodeId> removed;
+  std::set<messages::NodeId> unlisted;  // Switches that the file cannot start.
+
+  // Brings the lists of nodes up to date with a plan's. Each node keeps its index.
+  void Follow(const planning::Members& members);
+
   absl::Status Validate() const;
+  std::string SiteOf(const SwitchEntry& node) const;  // Empty if the file gives none.
   Topology MakeTopology() const;
   planning::Members MakeMembers() const;
   std::vector<net::Address> ApiAddresses() const;

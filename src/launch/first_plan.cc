@@ -57,6 +57,10 @@ absl::Status Commit(Participant& self, planning::Decision decision) {
     publication.commit.then.push_back(PutStart(start));
     const auto published = loop.Await<absl::StatusOr<store::TxnResult>>(
         [&](auto done) { store::Publish(self.store(), std::move(publication), done); });
+    if (published.ok() && published->succeeded && self.cluster().speed > 0) {
+      spdlog::info("published the first plan; its window begins in {} ms",
+                   (start.wall - net::WallNow()) / kMillisecond);
+    }
     if (!absl::IsUnavailable(published.status())) return published.status();
     NP_RETURN_IF_ERROR(loop.Sleep(kRetryDelay));
   }

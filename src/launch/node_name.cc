@@ -6,10 +6,10 @@ using messages::Role;
 
 NodeName NameOf(const ClusterFile& cluster, messages::NodeId node) {
   NodeName name{std::string(RoleName(node.role)), node.index, std::to_string(node.index)};
-  if (node.role == Role::kSwitch) {
+  if (node.role == Role::kSwitch && node.index < cluster.switches.size()) {
     name.id = cluster.switches[node.index].name;
     name.address = cluster.switches[node.index].address;
-  } else if (node.role == Role::kStream) {
+  } else if (node.role == Role::kStream && node.index < cluster.streams.size()) {
     name.address = cluster.streams[node.index];
   } else if (node.role == Role::kPlanner) {
     name.address = cluster.planners[node.index].address;
@@ -25,7 +25,9 @@ std::vector<NodeName> ListNodes(const ClusterFile& cluster) {
   for (const auto& [role, count] : {std::pair{Role::kPlanner, cluster.planners.size()},
                                     {Role::kStream, cluster.streams.size()},
                                     {Role::kSwitch, cluster.switches.size()}}) {
-    for (uint32_t i = 0; i < count; ++i) nodes.push_back(NameOf(cluster, {role, i}));
+    for (uint32_t i = 0; i < count; ++i) {
+      if (!cluster.removed.contains({role, i})) nodes.push_back(NameOf(cluster, {role, i}));
+    }
   }
   return nodes;
 }

@@ -24,7 +24,7 @@ struct NodeName {
 
 NodeName NameOf(const ClusterFile& cluster, messages::NodeId node);
 
-// etcd, planners, stream nodes, switches.
+// etcd, planners, stream nodes, switches; not those that were removed.
 std::vector<NodeName> ListNodes(const ClusterFile& cluster);
 
 // "a, b, c and 4 more".

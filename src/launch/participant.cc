@@ -28,6 +28,7 @@ std::map<NodeId, net::Address> NodeAddresses(const ClusterFile& cluster) {
   for (uint32_t i = 0; i < cluster.planners.size(); ++i) {
     addresses[{Role::kPlanner, i}] = cluster.planners[i].address;
   }
+  std::erase_if(addresses, [](const auto& node) { return node.second.port == 0; });
   return addresses;
 }
 
@@ -61,7 +62,8 @@ Participant::Participant(ClusterFile cluster, NodeId self, size_t pool_threads, 
       store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
       vitals_{.incarnation = loop_.Random(), .pid = getpid()} {
   if (self.role != Role::kStream && self.role != Role::kPlanner) return;
-  relay_.emplace(store_, loop_, std::bind_front(&Participant::Learn, this));
+  relay_ =
+      std::make_unique<store::PlanRelay>(store_, loop_, std::bind_front(&Participant::Learn, this));
   relay_->Start();
 }
 
@@ -84,6 +86,27 @@ void Participant::Learn(const planning::Members& members) {
       nodes_[node] = *address;
       if (connected_roles_.contains(role) && !before.contains(node)) transport_.Connect(node);
     }
+  }
+}
+
+absl::Status Participant::FollowPlans(Nanos timeout) {
+  const Nanos began = net::SteadyNow();
+  while (true) {
+    const auto read = std::make_shared<std::optional<absl::StatusOr<store::Catalog>>>();
+    store::LoadLatestCatalog(store_, [read](auto catalog) { read->emplace(std::move(catalog)); });
+    const Nanos left = std::max<Nanos>(0, timeout - (net::SteadyNow() - began));
+    NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return read->has_value(); }, left));
+    const absl::StatusOr<store::Catalog> catalog = read->value_or(absl::UnknownError(""));
+    if (absl::IsUnavailable(catalog.status()) || absl::IsNotFound(catalog.status())) {
+      NP_RETURN_IF_ERROR(loop_.Sleep(kFirstProbeGap));
+      continue;
+    }
+    NP_RETURN_IF_ERROR(catalog.status());
+    if (const auto& members = catalog->members) cluster_.Follow(*members);
+    nodes_ = NodeAddresses(cluster_);
+    for (const NodeId node : cluster_.removed) nodes_.erase(node);
+    for (const auto& [node, address] : nodes_) transport_.SetAddress(node, address);
+    return absl::OkStatus();
   }
 }
 

@@ -32,12 +32,17 @@ class Participant {
   const ClusterFile& cluster() const { return cluster_; }
   net::EventLoop& loop() { return loop_; }
   store::Store& store() { return store_; }
+  const store::PlanRelay& relay() const { return *relay_; }  // Of a planner or a stream node.
   store::EtcdAdmin& store_admin() { return store_admin_; }
 
   void Identify(messages::NodeId self);
 
   // Takes the nodes and their addresses from a plan, in place of those in the cluster file.
   void Learn(const planning::Members& members);
+
+  // For an observer: brings cluster() up to date with the latest plan, if there is one. Runs the
+  // loop. kDeadlineExceeded if the store does not answer in time.
+  absl::Status FollowPlans(Nanos timeout);
 
   // Also to those that join later.
   void ConnectToAll(messages::Role role);
@@ -79,7 +84,7 @@ class Participant {
               const net::Tls& store_tls);
   void Receive(messages::NodeId from, messages::Message message, size_t bytes);
 
-  const ClusterFile cluster_;
+  ClusterFile cluster_;
   messages::NodeId self_;
   std::map<messages::NodeId, net::Address> nodes_;  // Without those that were removed.
   std::set<messages::Role> connected_roles_;
@@ -87,7 +92,7 @@ class Participant {
   net::Transport transport_;
   store::EtcdStore store_;
   store::EtcdAdmin store_admin_;
-  std::optional<store::PlanRelay> relay_;
+  std::unique_ptr<store::PlanRelay> relay_;
   net::Transport::Receiver receiver_;
   StartRecord start_;
   messages::Vitals vitals_;

@@ -103,12 +103,17 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
       if (!node.status().ok()) self->loop().Stop(node.status());
     });
   }
+  WatchSeat(*self, entry, seat.id, plans);
   return Serve(*self, node, [&](messages::Vitals& vitals) { vitals.packets = node.packets(); });
 }
 
 absl::Status RunStream(ClusterFile file, uint32_t index) {
+  if (index >= file.streams.size()) {
+    NP_ASSIGN_OR_RETURN(file, AwaitStreamEntry(file, index));
+  }
   NP_ASSIGN_OR_RETURN(const auto self,
                       Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
+  WatchStreamSeat(*self, index);
   self->ConnectToAll(Role::kSwitch);
   NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
   self->ConnectToAll(Role::kSwitch);  // Those that were not up then are due another try now.

@@ -7,7 +7,12 @@
 namespace needlepoint::launch {
 namespace {
 
+using messages::Role;
+
 constexpr Nanos kNoticeGap = 15 * kSecond;
+constexpr Nanos kCheckPeriod = 500 * kMillisecond;
+constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
+constexpr char kReseated[] = "the plans have given this switch a new id";
 
 // Runs the loop until `obstacle` gives nothing, and logs what it gives now and then.
 absl::Status AwaitClear(net::EventLoop& loop, const std::function<std::string()>& obstacle) {
@@ -18,10 +23,44 @@ absl::Status AwaitClear(net::EventLoop& loop, const std::function<std::string()>
   }
 }
 
+void SendToAnyPlanner(Participant& self, const messages::Enroll& enroll) {
+  const auto index = static_cast<uint32_t>(self.loop().Random() % self.cluster().planners.size());
+  self.loop().Send({Role::kPlanner, index}, enroll);
+}
+
+// None until the latest plan is loaded, as an earlier one may give an id that is about to end.
+std::optional<uint32_t> FindSeat(const ClusterFile& file, const SwitchEntry& entry,
+                                 const switches::PlanSubscriber& plans) {
+  const auto plan = plans.At(kNever);
+  if (!plan) return std::nullopt;
+  return plan->members.FindSwitchAt(entry.name, entry.address.ToString(), file.SiteOf(entry));
+}
+
+// A node that starts after its removal stays, or its supervisor would start it for ever.
+class Retirement {
+ public:
+  // Planners delete a plan only when no result can need its windows.
+  void Check(net::EventLoop& loop, const planning::Member& member, Window oldest_plan) {
+    const bool needed = !member.terms.empty() && member.terms.back().last >= oldest_plan;
+    if (!member.IsRemoved() || needed) {
+      was_needed_ = true;
+    } else if (was_needed_) {
+      loop.Stop(absl::NotFoundError(kRetired));
+    } else if (!std::exchange(warned_, true)) {
+      spdlog::warn("this node was removed from the cluster; `needlepoint node add` brings it back");
+    }
+  }
+
+ private:
+  bool was_needed_ = false;
+  bool warned_ = false;
+};
+
 }  // namespace
 
 absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
                                switches::PlanSubscriber& plans) {
+  const ClusterFile& file = self.cluster();
   self.OnMessage([&plans](messages::NodeId from, messages::Message message, size_t /*bytes*/) {
     plans.Receive(from, message);
   });
@@ -33,19 +72,72 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
   }));
   const messages::Origin origin = plans.origin().value_or(messages::Origin{});
   Seat seat{.cluster = self.TakeStart({origin.first_window, origin.wall})};
-  const Window now = WindowOf(self.loop().Now(), seat.cluster.config.window_length);
-  plans.NeedFrom(seat.cluster.unpaced ? 0 : now);
+  plans.NeedFrom(seat.cluster.unpaced ? 0 : WindowOf(self.loop().Now(), file.config.window_length));
+  self.loop().Every(kCheckPeriod, [&self, &entry, &plans] {
+    if (!plans.At(kNever) || FindSeat(self.cluster(), entry, plans)) return;
+    SendToAnyPlanner(
+        self, {Role::kSwitch, entry.name, entry.address.ToString(), self.cluster().SiteOf(entry)});
+  });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
-    const auto plan = plans.LatestLoaded(kNever);
-    if (!plan) return "waiting for a plan";
-    const std::optional<uint32_t> id = planning::FindSwitch(plan->members.topology, entry.name);
-    if (!id) return "this switch is not a member of the cluster: see `needlepoint node add`";
+    const std::optional<uint32_t> id = FindSeat(file, entry, plans);
+    if (!id) return "waiting for a plan that lists this switch; the planners' logs may say why";
     seat.id = *id;
-    seat.cluster.topology = plan->members.topology;
+    seat.cluster.topology = plans.At(kNever)->members.topology;
     return "";
   }));
-  self.Identify({messages::Role::kSwitch, seat.id});
+  const auto ports = file.config.core_ports.find(entry.name);
+  seat.cluster.topology.switches[seat.id].core_ports =
+      ports == file.config.core_ports.end() ? std::vector<uint32_t>{} : ports->second;
+  self.Identify({Role::kSwitch, seat.id});
   return seat;
 }
+
+absl::StatusOr<ClusterFile> AwaitStreamEntry(ClusterFile file, uint32_t id) {
+  NP_ASSIGN_OR_RETURN(const auto observer, Participant::Observe(std::move(file)));
+  while (true) {
+    const absl::Status followed = observer->FollowPlans(kNoticeGap);
+    if (followed.ok()) break;
+    if (!absl::IsDeadlineExceeded(followed)) return followed;
+    spdlog::warn("waiting for the store to give this node's address");
+  }
+  const ClusterFile& current = observer->cluster();
+  if (id >= current.streams.size() || current.streams[id].port == 0) {
+    return BadInput("the cluster has no stream {}: see `needlepoint node add`", id);
+  }
+  if (current.credentials.empty() && !current.streams[id].IsLoopback()) {
+    return BadInput("stream {} is not on loopback, so the cluster file needs credentials", id);
+  }
+  return current;
+}
+
+void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
+               const switches::PlanSubscriber& plans) {
+  self.loop().Every(
+      kCheckPeriod, [&self, &entry, id, &plans, retirement = std::make_shared<Retirement>()] {
+        const std::optional<uint32_t> seat = FindSeat(self.cluster(), entry, plans);
+        if (!plans.At(kNever)) return;
+        if (seat != id) return self.loop().Stop(absl::AbortedError(kReseated));
+        retirement->Check(self.loop(), plans.At(kNever)->members.switches[id], plans.FirstFrom());
+      });
+}
+
+void WatchStreamSeat(Participant& self, uint32_t id) {
+  const messages::Enroll enroll{Role::kStream, std::to_string(id),
+                                self.cluster().streams[id].ToString()};
+  self.loop().Every(kCheckPeriod, [&self, id, enroll, seated = std::make_shared<bool>(),
+                                   retirement = std::make_shared<Retirement>()] {
+    const store::PlanRelay& relay = self.relay();
+    if (!relay.latest()) return;
+    const std::vector<planning::Member>& streams = relay.latest()->members.streams;
+    if (id < streams.size() && !streams[id].address.empty()) {
+      *seated |= streams[id].address == enroll.address || streams[id].IsRemoved();
+      retirement->Check(self.loop(), streams[id], relay.FirstFrom());
+    }
+    if (!*seated) SendToAnyPlanner(self, enroll);
+  });
+}
+
+bool IsRetired(const absl::Status& stopped) { return stopped.message() == kRetired; }
+bool IsReseated(const absl::Status& stopped) { return stopped.message() == kReseated; }
 
 }  // namespace needlepoint::launch

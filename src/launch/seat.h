@@ -1,4 +1,5 @@
-// How a switch finds its place in a cluster, without the store.
+// How a switch or a stream node finds its place among a cluster's members, and leaves it. One whose
+// own cluster file lists it, while no plan ever has, asks the planners to add it.
 #pragma once
 
 #include "launch/participant.h"
@@ -7,12 +8,24 @@
 namespace needlepoint::launch {
 
 struct Seat {
-  uint32_t id = 0;       // The plans' id for its name. Cluster files may list switches differently.
+  uint32_t id = 0;       // The plans' id for it. Cluster files may list switches differently.
   net::Cluster cluster;  // With the plans' topology.
 };
 
 // Starts `plans`, and runs the loop until the cluster has started and a plan lists the switch.
 absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
                                switches::PlanSubscriber& plans);
+
+// The file with the plans' stream nodes, once they include this one.
+absl::StatusOr<ClusterFile> AwaitStreamEntry(ClusterFile file, uint32_t id);
+
+// These stop the loop once the node has been removed and no result can need it, or a switch has
+// been given a new id.
+void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
+               const switches::PlanSubscriber& plans);
+void WatchStreamSeat(Participant& self, uint32_t id);
+
+bool IsRetired(const absl::Status& stopped);
+bool IsReseated(const absl::Status& stopped);
 
 }  // namespace needlepoint::launch

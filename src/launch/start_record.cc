@@ -14,7 +14,8 @@ namespace {
 
 constexpr char kStartKey[] = "start";
 constexpr Nanos kLeastLead = kSecond;
-constexpr Nanos kLeadPerNode = 20 * kMillisecond;  // They may all share one machine.
+constexpr Nanos kLeadPerNode = 4 * kMillisecond;        // Each is sent a whole plan.
+constexpr Nanos kLeadPerNeighbour = 16 * kMillisecond;  // Nodes on one host share its cores.
 constexpr Nanos kRetryDelay = 20 * kMillisecond;
 constexpr Nanos kNoticeGap = 15 * kSecond;
 
@@ -47,8 +48,12 @@ net::TraceClock StartRecord::ClockOf(const ClusterFile& cluster) const {
 }
 
 StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now) {
-  const Nanos lead =
-      kLeastLead + kLeadPerNode * (std::ssize(cluster.switches) + std::ssize(cluster.streams));
+  std::map<std::string, int64_t> by_host;
+  int64_t most = 0;
+  for (const SwitchEntry& node : cluster.switches) most = std::max(most, ++by_host[node.address.host]);
+  for (const net::Address& address : cluster.streams) most = std::max(most, ++by_host[address.host]);
+  const int64_t nodes = std::ssize(cluster.switches) + std::ssize(cluster.streams);
+  const Nanos lead = kLeastLead + kLeadPerNode * nodes + kLeadPerNeighbour * most;
   const Nanos earliest = std::max(wall_now + lead, cluster.start.value_or(0));
   if (!cluster.timeline.stretches.empty()) return {cluster.timeline.AtOrAfter(0), earliest};
   const Window first = WindowOf(earliest - 1, cluster.config.window_length) + 1;

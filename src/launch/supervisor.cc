@@ -69,6 +69,14 @@ void StateFolder::Clear() const {
     fs::remove(Log(node));
     fs::remove(Lock(node));
   }
+  // Stream nodes that were added later are not in the file.
+  std::error_code missing;
+  for (const fs::path& lock :
+       std::vector<fs::path>(fs::directory_iterator(path / "locks", missing), {})) {
+    if (!lock.filename().string().starts_with("stream-")) continue;
+    fs::remove(path / "logs" / (lock.filename().string() + ".log"));
+    fs::remove(lock);
+  }
   fs::remove(path / kClusterFileName);
 }
 

@@ -170,6 +170,7 @@ struct PlanList {
   bool fresh = false;            // The sender reaches the store.
   std::optional<Origin> origin;  // None until the cluster has started.
   int64_t revision = 0;          // The store's, of the plan that was published last.
+  Window oldest = 0;             // Where the oldest plan that the store keeps starts.
   // The first window and the body's name of each. Empty if the switch has this revision.
   std::vector<std::pair<Window, std::string>> plans;
 };

@@ -187,6 +187,15 @@ void LoadCatalog(Store& store, const PlanHead& head,
             });
 }
 
+void LoadLatestCatalog(Store& store, std::function<void(absl::StatusOr<Catalog>)> done) {
+  store.Run({.then = {GetLast(PlanHeads())}}, [&store, done](absl::StatusOr<TxnResult> result) {
+    if (!result.ok()) return done(result.status());
+    if (result->entries[0].empty()) return done(Catalog{});
+    const absl::StatusOr<PlanHead> head = ParsePlanHead(result->entries[0][0]);
+    head.ok() ? LoadCatalog(store, *head, done) : done(head.status());
+  });
+}
+
 Condition StillLatest(const PlanHead* base) {
   return base ? UnchangedSince(PlanHeads(), base->published) : NoKeyIn(PlanHeads());
 }

@@ -85,6 +85,9 @@ void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store
 void LoadCatalog(Store& store, const PlanHead& head,
                  std::function<void(absl::StatusOr<Catalog>)> done);
 
+// Empty if there is no plan yet.
+void LoadLatestCatalog(Store& store, std::function<void(absl::StatusOr<Catalog>)> done);
+
 // The writes that publish one plan.
 struct Publication {
   PlanHead head;

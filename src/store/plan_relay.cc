@@ -9,6 +9,7 @@ namespace needlepoint::store {
 namespace {
 
 constexpr int kPeriodsToExpire = 4;
+constexpr int kPeriodsBetweenListings = 10;  // Only a listing shows which plans were deleted.
 constexpr size_t kPlansKept = 4;
 constexpr size_t kProgramsKept = 8;
 
@@ -22,7 +23,7 @@ PlanRelay::PlanRelay(Store& store, net::Environment& environment,
 
 void PlanRelay::Start() {
   plans_.Start();
-  Expire();
+  Tidy();
 }
 
 void PlanRelay::SetOrigin(messages::Origin origin) {
@@ -42,11 +43,12 @@ bool PlanRelay::Receive(messages::NodeId from, const messages::Message& message)
   return true;
 }
 
-void PlanRelay::Expire() {
+void PlanRelay::Tidy() {
   std::erase_if(subscribers_,
                 [](auto& entry) { return entry.second.silent_periods >= kPeriodsToExpire; });
   for (auto& [id, subscriber] : subscribers_) ++subscriber.silent_periods;
-  environment_.After(messages::kWatchPeriod, [this] { Expire(); });
+  if (++periods_ % kPeriodsBetweenListings == 0 && plans_.Heads().size() > 1) plans_.Refresh();
+  environment_.After(messages::kWatchPeriod, [this] { Tidy(); });
 }
 
 void PlanRelay::Changed() {
@@ -68,7 +70,8 @@ void PlanRelay::Announce() {
 }
 
 messages::PlanList PlanRelay::List(bool with_plans) const {
-  messages::PlanList list{.fresh = plans_.InTouch(), .origin = origin_, .revision = revision_};
+  messages::PlanList list{
+      .fresh = plans_.InTouch(), .origin = origin_, .revision = revision_, .oldest = FirstFrom()};
   if (!with_plans) return list;
   for (const PlanHead& head : plans_.Heads()) list.plans.push_back({head.from, head.body});
   return list;

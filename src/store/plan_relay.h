@@ -18,6 +18,10 @@ class PlanRelay {
   void Start();
   void SetOrigin(messages::Origin origin);
 
+  // With only its program and members. Null until one is loaded.
+  const std::shared_ptr<const planning::Plan>& latest() const { return latest_; }
+  Window FirstFrom() const { return plans_.FirstFrom(); }
+
   // False if the message is for someone else.
   bool Receive(messages::NodeId from, const messages::Message& message);
 
@@ -35,7 +39,7 @@ class PlanRelay {
   };
 
   void Changed();
-  void Expire();
+  void Tidy();
   void Announce();
   messages::PlanList List(bool with_plans) const;
   void Serve(messages::NodeId to, Subscriber& subscriber);
@@ -47,6 +51,7 @@ class PlanRelay {
   std::optional<messages::Origin> origin_;
   Revision revision_ = 0;  // Of the plan that was published last.
   std::shared_ptr<const planning::Plan> latest_;
+  int64_t periods_ = 0;
   std::map<messages::NodeId, Subscriber> subscribers_;
   std::deque<std::shared_ptr<Program>> programs_;  // Recent ones, also of replaced plans.
 };

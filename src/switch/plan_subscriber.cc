@@ -88,6 +88,10 @@ void PlanSubscriber::Note(messages::NodeId from, const messages::PlanList& list)
   // Revisions count only within one origin: a restored store goes back to lower ones.
   const bool moved = std::exchange(origin_, list.origin) != list.origin;
   if (moved) revision_ = 0;
+  if (list.revision == revision_ && listed_.contains(list.oldest)) {
+    listed_.erase(listed_.begin(), listed_.find(list.oldest));
+    FetchNext();
+  }
   if (list.revision > revision_ && !list.plans.empty()) {
     revision_ = list.revision;
     listed_ = {list.plans.begin(), list.plans.end()};

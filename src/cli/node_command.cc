@@ -1,0 +1,142 @@
+#include "cli/local_nodes.h"
+#include "cli/remote.h"
+
+namespace needlepoint::cli {
+namespace {
+
+using messages::Role;
+using planning::Verdict;
+
+constexpr int64_t kMaxCount = 1'024;
+
+struct Options {
+  Remote remote;
+  std::string role;
+  std::vector<std::string> words;
+  launch::SwitchEntry entry;
+  int64_t count = 1;
+};
+
+Role RoleOf(const Options& options) {
+  return options.role == RoleName(Role::kSwitch) ? Role::kSwitch : Role::kStream;
+}
+
+std::string Describe(const std::string& role, const Verdict& verdict) {
+  if (verdict.kind == Verdict::Kind::kRemoved) {
+    return fmt::format("{} {}: removed from window {}; it stops once no result needs it\n", role,
+                       verdict.name, verdict.first_window);
+  }
+  if (verdict.first_window == 0) return fmt::format("{} {}: already serves\n", role, verdict.name);
+  return fmt::format("{} {}: serves from window {}\n", role, verdict.name, verdict.first_window);
+}
+
+// Fails if a node was refused or not found; the others take effect.
+absl::Status Report(const Options& options, const planner::Answer& answer) {
+  absl::Status status;
+  std::string text;
+  for (const Verdict& verdict : answer.verdicts) {
+    if (verdict.kind == Verdict::Kind::kNotFound) {
+      status.Update(BadInput("the cluster has no {} {}", options.role, verdict.name));
+    } else if (verdict.kind == Verdict::Kind::kRefused) {
+      status.Update(BadInput("{} {}: {}", options.role, verdict.name, verdict.why));
+    } else {
+      text += Describe(options.role, verdict);
+    }
+  }
+  NP_RETURN_IF_ERROR(Print(options.remote.json ? api::Dump(api::AnswerJson(answer)) + '\n' : text));
+  return status;
+}
+
+absl::StatusOr<planner::Answer> AddHere(const Options& options, const SubmitNodes& submit) {
+  const std::optional<std::string> dir = options.remote.LocalDir();
+  if (!dir) return BadInput("give the new node's address, as HOST:PORT");
+  if (RoleOf(options) == Role::kStream) return AddLocalStreams(*dir, options.count, submit);
+  launch::SwitchEntry entry = options.entry;
+  entry.name = options.words[0];
+  return AddLocalSwitch(*dir, entry, submit);
+}
+
+absl::Status Add(const Options& options) {
+  const bool is_switch = RoleOf(options) == Role::kSwitch;
+  const std::vector<std::string>& words = options.words;
+  const bool here = words.size() == (is_switch ? 1 : 0);
+  if (is_switch && (words.empty() || words.size() > 2)) {
+    return BadInput("give the switch's name, then its address unless it is to start here");
+  }
+  if (!(is_switch && here) && !(options.entry.capture + options.entry.interface).empty()) {
+    return BadInput("--capture and --interface are for a switch that starts here, with no address");
+  }
+  if (!is_switch && !options.entry.site.empty()) return BadInput("--site is for a switch");
+  if ((is_switch || !here) && options.count != 1) {
+    return BadInput("--count is for stream nodes that start here, with no address");
+  }
+  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  const SubmitNodes submit = [&client](std::vector<planner::NodeChange> nodes) {
+    return client->Change({.nodes = std::move(nodes)});
+  };
+  std::vector<planner::NodeChange> nodes;
+  for (size_t i = is_switch ? 1 : 0; i < words.size(); ++i) {
+    nodes.push_back({RoleOf(options), is_switch ? words[0] : "", words[i], options.entry.site});
+  }
+  NP_ASSIGN_OR_RETURN(const auto answer, here ? AddHere(options, submit) : submit(nodes));
+  return Report(options, answer);
+}
+
+absl::Status Remove(const Options& options) {
+  api::ChangeRequest request;
+  for (const std::string& id : options.words) {
+    request.nodes.push_back({.role = RoleOf(options), .id = id, .remove = true});
+  }
+  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  NP_ASSIGN_OR_RETURN(const planner::Answer answer, client->Change(request));
+  return Report(options, answer);
+}
+
+void AddRoleWord(CLI::App& command, Options& options) {
+  command.add_option("role", options.role, "switch or stream")
+      ->type_name("ROLE")
+      ->check(CLI::IsMember({"switch", "stream"}).description(""))
+      ->required();
+}
+
+}  // namespace
+
+void AddNodeCommand(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& node = *program.add_subcommand("node", "Add or remove a switch or a stream node");
+  node.require_subcommand(1);
+  node.footer("Examples:\n  needlepoint node add stream\n  needlepoint node rm switch ams-3");
+
+  CLI::App& add = AddCommand(
+      node, "add", "Add a node at a window boundary. Without an address it starts here, in --dir",
+      "needlepoint node add stream\n"
+      "needlepoint node add switch ams-3 --capture ams-3.pcap\n"
+      "needlepoint node add stream c9:7000 c9:7001 --cluster cluster.toml\n"
+      "needlepoint node add switch ams-3 s3:7000 --site ams --cluster cluster.toml",
+      [options] { return Add(*options); });
+  AddRoleWord(add, *options);
+  add.add_option("words", options->words, "A switch's name and address, or stream nodes' addresses")
+      ->type_name("[NAME] HOST:PORT");
+  add.add_option("--site", options->entry.site, "The switch's site; by default it is its own")
+      ->type_name("SITE");
+  auto* capture = add.add_option("--capture", options->entry.capture, "The switch's packets")
+                      ->type_name("FILE");
+  add.add_option("--interface", options->entry.interface, "Or the interface that it reads")
+      ->type_name("NAME")
+      ->excludes(capture);
+  add.add_option("--count", options->count, "How many stream nodes to start")
+      ->type_name("N")
+      ->check(CLI::Range(int64_t{1}, kMaxCount).description(""));
+  AddRemoteOptions(add, options->remote);
+
+  CLI::App& remove = AddCommand(node, "rm", "Remove nodes at a window boundary",
+                                "needlepoint node rm stream 4 5\nneedlepoint node rm switch ams-3",
+                                [options] { return Remove(*options); });
+  AddRoleWord(remove, *options);
+  remove.add_option("ids", options->words, "Switch names, or stream nodes' numbers")
+      ->type_name("ID")
+      ->required();
+  AddRemoteOptions(remove, options->remote);
+}
+
+}  // namespace needlepoint::cli

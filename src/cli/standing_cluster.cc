@@ -1,0 +1,109 @@
+#include "cli/standing_cluster.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "cli/terminal.h"
+
+namespace needlepoint::cli {
+namespace {
+
+using launch::NodeName;
+using messages::Role;
+
+constexpr Nanos kReadyTimeout = 300 * kSecond;  // The first plan of a large cluster takes minutes.
+constexpr Nanos kRoundTimeout = 200 * kMillisecond;
+constexpr Nanos kStoreTimeout = 15 * kSecond;
+
+}  // namespace
+
+absl::StatusOr<Descriptor> TakeTurn(const launch::StateFolder& folder) {
+  Descriptor turn(open(folder.path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(turn.number(), LOCK_EX) != 0) return SystemError("cannot lock " + folder.path.string());
+  return turn;
+}
+
+absl::StatusOr<std::unique_ptr<StandingCluster>> StandingCluster::Open(
+    const launch::StateFolder& folder) {
+  NP_ASSIGN_OR_RETURN(auto file, launch::ReadClusterFile(folder.path / launch::kClusterFileName));
+  NP_ASSIGN_OR_RETURN(auto self, launch::Participant::Observe(std::move(file)));
+  return std::unique_ptr<StandingCluster>(new StandingCluster(folder, std::move(self)));
+}
+
+StandingCluster::StandingCluster(launch::StateFolder folder,
+                                 std::unique_ptr<launch::Participant> self)
+    : folder_(std::move(folder)),
+      self_(std::move(self)),
+      supervisor_(self_->loop(), {.cluster_file = folder_.path / launch::kClusterFileName,
+                                  .folder = folder_,
+                                  .detached = true,
+                                  .may_restart = [](auto&, int) { return false; }}) {}
+
+absl::Status StandingCluster::FollowPlans() {
+  const absl::Status followed = self_->FollowPlans(kStoreTimeout);
+  if (!absl::IsDeadlineExceeded(followed)) return followed;
+  return absl::UnavailableError("the cluster's store does not answer: see `needlepoint status`");
+}
+
+bool StandingCluster::RunsSwitch(const std::string& name) const {
+  const auto& all = cluster().switches;
+  const auto index =
+      static_cast<uint32_t>(std::ranges::find(all, name, &launch::SwitchEntry::name) - all.begin());
+  return LockHolder(folder_.Lock(NameOf(cluster(), {Role::kSwitch, index}))).has_value();
+}
+
+absl::StatusOr<size_t> StandingCluster::Raise(bool is_new) {
+  self_->loop().StopOnSignals();
+  absl::Status status;
+  if (!is_new) {
+    // Only the store knows which nodes were added and removed. If it is away, the file must do.
+    status = StartChosen([](const NodeName& node) { return node.role == launch::kEtcdRole; });
+    if (status.ok()) FollowPlans().IgnoreError();
+  }
+  const auto starts_here = [this](const NodeName& node) {
+    return node.role != RoleName(Role::kSwitch) ||
+           !cluster().unlisted.contains({Role::kSwitch, node.index});
+  };
+  if (status.ok()) status = AwaitChosen(starts_here);
+  if (status.ok() || !is_new) supervisor_.Release();
+  NP_RETURN_IF_ERROR(status);
+  return started_;
+}
+
+absl::Status StandingCluster::Start(Role role, const std::set<std::string>& ids) {
+  const absl::Cleanup release = [this] { supervisor_.Release(); };
+  return AwaitChosen(
+      [&](const NodeName& node) { return node.role == RoleName(role) && ids.contains(node.id); });
+}
+
+absl::Status StandingCluster::StartChosen(const Choice& chosen) {
+  for (const NodeName& node : launch::ListNodes(cluster())) {
+    if (!chosen(node) || LockHolder(folder_.Lock(node))) continue;
+    NP_RETURN_IF_ERROR(supervisor_.Start(node));
+    ++started_;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StandingCluster::AwaitChosen(const Choice& chosen) {
+  ProgressLine progress;
+  std::string awaited;
+  for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < kReadyTimeout;) {
+    NP_RETURN_IF_ERROR(StartChosen(chosen));
+    NP_ASSIGN_OR_RETURN(auto behind,
+                        self_->AwaitStage(launch::Participant::Stage::kRunning, kRoundTimeout));
+    std::erase_if(behind, [&](messages::NodeId node) { return !chosen(NameOf(cluster(), node)); });
+    awaited = launch::Enumerate(cluster(), behind);
+    for (const NodeName& node : launch::ListNodes(cluster())) {
+      if (!awaited.empty() || node.role != launch::kEtcdRole || !chosen(node)) continue;
+      if (!self_->store_admin().HasQuorum(node.index)) awaited = node.ToString();
+    }
+    if (awaited.empty()) return absl::OkStatus();
+    progress.Show("Waiting for " + awaited);
+    if (behind.empty()) NP_RETURN_IF_ERROR(self_->loop().Sleep(kRoundTimeout));
+  }
+  return absl::DeadlineExceededError(fmt::format("gave up waiting for {}", awaited));
+}
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,49 @@
+// Starts the processes of a local cluster that outlives the command.
+#pragma once
+
+#include <set>
+
+#include "base/file.h"
+#include "launch/participant.h"
+#include "launch/supervisor.h"
+
+namespace needlepoint::cli {
+
+// Waits until no other command is starting processes in the folder, which must exist.
+absl::StatusOr<Descriptor> TakeTurn(const launch::StateFolder& folder);
+
+class StandingCluster {
+ public:
+  // The caller has taken its turn.
+  static absl::StatusOr<std::unique_ptr<StandingCluster>> Open(const launch::StateFolder& folder);
+
+  launch::Participant& self() { return *self_; }
+  const launch::ClusterFile& cluster() const { return self_->cluster(); }
+
+  // From now on its nodes are the latest plan's.
+  absl::Status FollowPlans();
+
+  bool RunsSwitch(const std::string& name) const;  // Even one that was removed.
+
+  // Starts whatever is down, until every node runs. Gives how many it started. If a new cluster
+  // fails to start, its processes end with this object.
+  absl::StatusOr<size_t> Raise(bool is_new);
+
+  // The same for these nodes alone.
+  absl::Status Start(messages::Role role, const std::set<std::string>& ids);
+
+ private:
+  using Choice = std::function<bool(const launch::NodeName&)>;
+
+  StandingCluster(launch::StateFolder folder, std::unique_ptr<launch::Participant> self);
+
+  absl::Status StartChosen(const Choice& chosen);
+  absl::Status AwaitChosen(const Choice& chosen);
+
+  const launch::StateFolder folder_;
+  const std::unique_ptr<launch::Participant> self_;
+  launch::Supervisor supervisor_;
+  size_t started_ = 0;
+};
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,217 @@
+"""A cluster of real processes grows and shrinks while it runs, with its answers checked."""
+
+import json
+import re
+import unittest
+from pathlib import Path
+from typing import Any
+
+from local_cluster import ClusterTestCase, eventually, fetch, needlepoint, processes_using
+
+SCENARIOS = Path(__file__).parent.parent / "scenarios"
+Json = dict[str, Any]
+
+CANARIES = """
+query canary_switches { packets | reduce n = count() by switch }
+query canary_named { packets | filter switch contains "switch" | reduce n = count() }
+query canary_before { let now = packets | reduce n = count(); previous(now) }
+"""
+
+
+def json_lines(text: str) -> list[Json]:
+    return [json.loads(line) for line in text.splitlines()]
+
+
+class MembershipTestCase(ClusterTestCase):
+    """Runs a scenario with some of its switches, and knows when each of them serves."""
+
+    scenario_text = ""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.scenario = self.write("scenario.toml", self.scenario_text)
+        self.file = self.dir / "cluster.toml"
+        self.terms: dict[str, range] = {}
+
+    def start_without(self, count: int) -> list[str]:
+        """Gives the names of the switches that the cluster file leaves out: its first ones."""
+        self.succeed("up", "--scenario", self.scenario, "--threads", 1)
+        names = [process["id"] for process in self.processes("switch")]
+        self.whole_file = self.file.read_text()
+        self.succeed("down", "--purge")
+        entry = r"\[\[cluster\.nodes\.switch\]\][^[]*"
+        self.file.write_text(re.sub(entry, "", self.whole_file, count=count))
+        self.succeed("up")
+        self.terms = dict.fromkeys(names[count:], range(2**62))
+        self.first = self.results("--from", "oldest", "--count", 1)[0]["window"]
+        added = self.ask("query", "add", self.write("canaries.npq", CANARIES))
+        self.watched_from = max(verdict["first_window"] for verdict in added["verdicts"])
+        self.await_window(self.watched_from)
+        return names[:count]
+
+    def ask(self, *arguments: object) -> Json:
+        return dict(json.loads(self.succeed(*arguments, "--json")))
+
+    def results(self, *arguments: object) -> list[Json]:
+        return json_lines(self.succeed("watch", *arguments, "--json"))
+
+    def await_window(self, window: int) -> Json:
+        return self.results("canary_switches", "--from", window, "--count", 1)[0]
+
+    def add_switch(self, name: str) -> int:
+        first = int(self.ask("node", "add", "switch", name)["verdicts"][0]["first_window"])
+        self.terms[name] = range(first, 2**62)
+        return first
+
+    def remove_switches(self, names: list[str]) -> int:
+        end = int(self.ask("node", "rm", "switch", *names)["from"])
+        for name in names:
+            self.terms[name] = range(self.terms[name].start, end)
+        return end
+
+    def placed_scenario(self, last: int) -> list[object]:
+        windows = last - self.first + 1
+        return ["--scenario", self.scenario, "--first-window", self.first, "--windows", windows]
+
+    def assert_canaries(self, last: int) -> None:
+        """Each window counts every packet of the switches that serve in it, and no other."""
+        queries = self.write("truth.npq", CANARIES.splitlines()[1])
+        reference = needlepoint("reference", *self.placed_scenario(last), "--queries", queries)
+        counts = {
+            truth["window"]: {
+                row["switch"]: row["n"]
+                for row in truth["rows"]
+                if truth["window"] in self.terms.get(row["switch"], ())
+            }
+            for truth in json_lines(reference.stdout)
+        }
+        windows = range(self.watched_from, last + 1)
+        for name, lag in ("canary_switches", 0), ("canary_named", 0), ("canary_before", 1):
+            results = self.results(name, "--from", windows.start, "--count", len(windows))
+            self.assertEqual([result["window"] for result in results], list(windows))
+            for result in results:
+                self.assertEqual(result["status"], "exact", result)
+                true = counts[result["window"] - lag]
+                if name == "canary_switches":
+                    self.assertEqual({row["switch"]: row["n"] for row in result["rows"]}, true)
+                else:
+                    self.assertEqual(result["rows"], [{"n": sum(true.values())}], result)
+
+
+class GrowAndShrinkTest(MembershipTestCase):
+    scenario_text = f"""
+    base = "{SCENARIOS / "small-storm.toml"}"
+    [network]
+    packets_per_second = 100_000
+    """
+    more_switches = 2
+    more_streams = 2
+
+    def assert_scenario_right(self, windows: range) -> None:
+        """Rows are checked in `windows`, where every switch serves, as in the window before."""
+        out = self.folder / "results.jsonl"
+        stats = self.folder / "stats.json"
+        self.succeed(
+            "collect", "--windows", windows.stop - self.first, "--out", out, "--stats", stats
+        )
+        self.assertEqual(json.loads(stats.read_text())["late"], 0)
+        results = json_lines(out.read_text())
+        reasons = {entry["reason"] for result in results for entry in result["affected"]}
+        self.assertFalse(reasons & {"switch_missing", "deadline"})
+
+        results = [result for result in results if not result["query"].startswith("canary")]
+        unknown = {"keys": {}, "reason": "deadline", "bounds": {}}
+        for result in results:
+            if result["window"] not in windows:
+                result.update(status="degraded", rows=[], affected=[unknown])
+        out.write_text("".join(json.dumps(result) + "\n" for result in results))
+        checked = needlepoint("check", out, *self.placed_scenario(windows[-1]))
+        self.assertEqual(checked.returncode, 0, checked.stdout + checked.stderr)
+        self.assertTrue(any(result["rows"] for result in results))
+
+    def api_status(self) -> Json:
+        planner = next(p for p in self.processes("planner") if p["state"] == "up")
+        return dict(json.loads(fetch(planner["api"], "/v1/status")))
+
+    def test_under_storm_with_a_planner_killed(self) -> None:
+        names = self.start_without(self.more_switches)
+        founders = {process["id"]: process["pid"] for process in self.processes("stream")}
+        budget = self.api_status()["budget_tuples_per_second"]
+
+        added = self.ask("node", "add", "stream", "--count", self.more_streams)["verdicts"]
+        self.add_switch(names[0])
+        self.kill("planner", 0)
+        grown = max(self.add_switch(name) for name in names[1:])
+        self.assertEqual(
+            self.api_status()["budget_tuples_per_second"],
+            budget // len(founders) * (len(founders) + self.more_streams),
+        )
+        owners = {str(query["owner"]) for query in self.ask("query", "ls")["queries"]}
+        self.assertLessEqual({verdict["name"] for verdict in added}, owners)
+        self.await_window(grown + 2)
+
+        leaving = ["0", *(verdict["name"] for verdict in added[1:])]
+        self.ask("node", "rm", "stream", *leaving)
+        shrunk = self.remove_switches(names)
+        self.await_window(shrunk + 2)
+        self.assertEqual(self.api_status()["budget_tuples_per_second"], budget)
+        streams = {process["id"]: process["pid"] for process in self.processes("stream")}
+        del founders["0"]
+        self.assertEqual(streams, {**founders, added[0]["name"]: streams[added[0]["name"]]})
+
+        self.assert_canaries(shrunk + 2)
+        self.assert_scenario_right(range(grown + 1, shrunk))
+
+
+class ClusterFileTest(MembershipTestCase):
+    scenario_text = f"""
+    base = "{SCENARIOS / "demo.toml"}"
+    """
+
+    def test_a_switch_that_only_its_own_file_lists_joins(self) -> None:
+        """That file also numbers every other switch differently."""
+        (name,) = self.start_without(1)
+        own_file = self.dir / "edited.toml"
+        own_file.write_text(self.whole_file)
+        self.background("switch", "--cluster", own_file, "--id", name, "--dir", self.dir)
+        window = self.watched_from
+        while name not in {row["switch"] for row in self.await_window(window)["rows"]}:
+            window += 1
+            self.assertLess(window, self.watched_from + 10)
+        self.terms[name] = range(window, 2**62)
+        self.await_window(window + 1)
+        self.assert_canaries(window + 1)
+
+        restarted = self.processes("switch")[0]["id"]
+        self.kill("switch", 0)
+        self.background("switch", "--cluster", own_file, "--id", restarted, "--dir", self.dir)
+        eventually(lambda: self.processes("switch")[0]["state"] == "up")
+        self.watched_from = self.ask("status")["window"] + 2
+        self.await_window(self.watched_from)
+        self.assert_canaries(self.watched_from)
+
+    def test_changes_outlast_a_restart_with_the_old_file(self) -> None:
+        (name,) = self.start_without(1)
+        self.add_switch(name)
+        gone = self.processes("switch")[0]
+        self.remove_switches([gone["id"]])
+        self.ask("node", "add", "stream")
+        self.ask("node", "rm", "stream", 0)
+        for wrong in ("rm", "stream", 0), ("rm", "switch", "nowhere"), ("add", "switch", "nowhere"):
+            self.assertEqual(needlepoint("node", *wrong, "--dir", self.dir).returncode, 2)
+        nodes = [(p["role"], p["id"]) for p in self.ask("status")["processes"]]
+        self.assertNotIn(("stream", "0"), nodes)
+        eventually(lambda: gone["pid"] not in processes_using(self.dir))
+
+        self.succeed("down")
+        self.succeed("up")
+        status = self.ask("status")
+        self.assertEqual([(p["role"], p["id"]) for p in status["processes"]], nodes)
+        self.assertEqual({process["state"] for process in status["processes"]}, {"up"})
+        self.watched_from = status["window"] + 2
+        self.await_window(self.watched_from)
+        self.assert_canaries(self.watched_from)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -50,8 +50,10 @@ net::TraceClock StartRecord::ClockOf(const ClusterFile& cluster) const {
 StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now) {
   std::map<std::string, int64_t> by_host;
   int64_t most = 0;
-  for (const SwitchEntry& node : cluster.switches) most = std::max(most, ++by_host[node.address.host]);
-  for (const net::Address& address : cluster.streams) most = std::max(most, ++by_host[address.host]);
+  for (const SwitchEntry& node : cluster.switches)
+    most = std::max(most, ++by_host[node.address.host]);
+  for (const net::Address& address : cluster.streams)
+    most = std::max(most, ++by_host[address.host]);
   const int64_t nodes = std::ssize(cluster.switches) + std::ssize(cluster.streams);
   const Nanos lead = kLeastLead + kLeadPerNode * nodes + kLeadPerNeighbour * most;
   const Nanos earliest = std::max(wall_now + lead, cluster.start.value_or(0));

@@ -36,6 +36,7 @@ inline constexpr int kSurgeWindows = 2;
 
 struct Workload {
   net::Cluster cluster;
+  std::optional<net::Cluster> founders;  // If only the first of its nodes are members at the start.
   bool tight = false;  // Registers and budget are so small that the surge overruns them.
   bool eager = false;  // Runs are divided sooner than they need be.
   Window surge = 0;    // Its first.

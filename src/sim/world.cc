@@ -20,7 +20,23 @@ const T* PeerSays(const messages::Message& message) {
   return peer != nullptr ? std::get_if<T>(peer) : nullptr;
 }
 
+planning::Members FoundersOf(const Workload& workload) {
+  const net::Cluster cluster = workload.founders.value_or(workload.cluster);
+  planning::Members members = planning::FirstMembers(cluster.topology, cluster.config.stream_nodes);
+  for (uint32_t id = 0; id < members.switches.size(); ++id) {
+    members.switches[id].address = AddressOf({Role::kSwitch, id});
+  }
+  for (uint32_t id = 0; id < members.streams.size(); ++id) {
+    members.streams[id].address = AddressOf({Role::kStream, id});
+  }
+  return members;
+}
+
 }  // namespace
+
+std::string AddressOf(NodeId node) {
+  return fmt::format("{}-{}:7400", RoleName(node.role), node.index);
+}
 
 World::World(const Workload& workload, Dice dice, Tamper tamper)
     : workload_(workload),
@@ -59,8 +75,8 @@ std::shared_ptr<planning::Planner> World::MakePlanner() const {
 }
 
 void World::PublishFirstPlan() {
-  const planning::Decision decision =
-      MakePlanner()->Start(workload_.first_queries, kFirstWindow, dice_.Next());
+  const planning::Decision decision = MakePlanner()->StartWith(
+      FoundersOf(workload_), workload_.first_queries, kFirstWindow, dice_.Next());
   const store::Publication publication =
       store::PreparePlan(decision.plan, store::MakeCatalog(decision.plan), nullptr, 0);
   for (const store::Txn& txn : publication.body) NP_CHECK(database_.Apply(txn).ok());
@@ -128,7 +144,7 @@ std::unique_ptr<net::Node> World::MakeNode(NodeId id, Process& process) const {
   process.relay->Start();
   if (id.role == Role::kStream) {
     return std::make_unique<stream::StreamNode>(
-        cluster, id.index, environment, *process.store,
+        workload_.founders.value_or(cluster), id.index, environment, *process.store,
         workload_.eager ? EagerRun::Create : dataflow::QueryRun::Create);
   }
   return std::make_unique<planner::PlannerNode>(cluster, id.index, environment, *process.store,

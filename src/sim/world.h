@@ -15,6 +15,8 @@ namespace needlepoint::sim {
 // Changes a message on its way, to plant a bug.
 using Tamper = std::function<void(const History& so_far, Nanos now, messages::Message& message)>;
 
+std::string AddressOf(NodeId node);
+
 class World {
  public:
   struct Process {

@@ -119,7 +119,7 @@ class BadDiskTest(ClusterTestCase):
         for pid in slow:
             os.kill(pid, signal.SIGSTOP)
         try:
-            # The notice comes after 10 s, well past a guard's patience with a lost quorum.
+            # The notice comes after 10 s.
             self.assertIn(b"waiting for all three members", self.guard(2).stderr.readline())
         finally:
             for pid in slow:
@@ -151,6 +151,59 @@ class BadDiskTest(ClusterTestCase):
         eventually(lambda: self.states()[0] == "up")
         self.assert_results_come("precious")
         self.assertNotIn("forgotten", self.succeed("query", "ls"))
+
+    def lose_member_2(self):
+        def removals():
+            return (self.log(0) + self.log(1)).count("member 2 is lost")
+
+        before = removals()
+        self.kill("etcd", 2)
+        eventually(lambda: removals() > before)
+
+    def restart_and_expect_a_quorum(self, *members):
+        for member in members:
+            self.guard(member)
+        eventually(lambda: self.states() == ["up", "up", "down"])
+        self.add_query("later")
+        self.assert_runs("precious")
+
+    def test_a_restart_while_a_host_is_gone_for_good(self):
+        self.lose_member_2()
+        self.add_query("precious")
+        self.kill("etcd", 1)
+        self.restart_and_expect_a_quorum(1)
+        self.kill("etcd", 0, 1)
+        self.restart_and_expect_a_quorum(0, 1)
+        shutil.rmtree(self.data(2).parent)
+        self.guard(2)
+        eventually(lambda: self.states() == ["up"] * 3)
+
+    def test_a_restart_on_an_old_disk_while_a_host_is_silent(self):
+        self.back_up(1)
+        server = self.processes("etcd")[2]["pid"]
+        guard = int(Path(f"/proc/{server}/stat").read_text().split()[3])
+        for pid in guard, server:
+            os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: "member 2 is lost" in self.log(0) + self.log(1))
+        self.add_query("precious")
+        self.kill("etcd", 1)
+        self.restore(1)
+        self.guard(1)
+        eventually(lambda: self.states()[:2] == ["up", "up"])
+        for pid in guard, server:
+            os.kill(pid, signal.SIGCONT)
+        eventually(lambda: self.states() == ["up"] * 3)
+        self.assert_runs("precious")
+
+    def test_a_restart_on_an_empty_disk_while_a_host_is_gone_for_good(self):
+        self.kill("etcd", 2)
+        self.succeed("up")  # So that the log has a learner's arrival in it.
+        self.lose_member_2()
+        self.add_query("precious")
+        self.kill("etcd", 1)
+        shutil.rmtree(self.data(1).parent)
+        self.restart_and_expect_a_quorum(1)
+        self.assertIn("copying it to member 1", self.log(0))
 
     def test_another_clusters_disk_is_refused(self):
         self.kill("etcd", 1)

@@ -1,5 +1,6 @@
 #include "net/socket.h"
 
+#include <absl/strings/match.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
@@ -258,6 +259,10 @@ bool Socket::IsClosedByPeer() {
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
           std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done) {
   std::make_shared<Dialer>(io, address, tls, std::move(done))->Start(timeout);
+}
+
+bool IsRefused(const absl::Status& status) {
+  return absl::EndsWith(status.message(), ErrorCode(asio::error::connection_refused).message());
 }
 
 absl::StatusOr<std::shared_ptr<Listener>> Listener::Open(asio::io_context& io,

@@ -96,6 +96,9 @@ class Socket {
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
           std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done);
 
+// Whether a Dial failed because the host said that nothing listens there.
+bool IsRefused(const absl::Status& status);
+
 // Accepts connections until it is destroyed, and passes on those that finish their handshake.
 class Listener {
  public:

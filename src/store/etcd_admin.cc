@@ -1,7 +1,6 @@
 #include "store/etcd_admin.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -31,6 +30,7 @@ EtcdAdmin::EtcdAdmin(net::EventLoop& loop, const EtcdOptions& options, const net
     : loop_(loop),
       options_(options),
       client_(loop, EndpointsOf(options, tls)),
+      peer_port_(loop.io(), options.members[options.self].peer, tls),
       health_(loop, options, tls) {}
 
 absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json& body,
@@ -62,47 +62,68 @@ std::vector<MemberHealth> EtcdAdmin::Health() {
 }
 
 bool EtcdAdmin::IsAt(const json& listed, size_t member) const {
-  return Child(listed, "peerURLs") == json::array({options_.Url(options_.members[member].peer)});
+  return Child(listed, "peerURLs") == json::array({options_.PeerUrl(member)});
 }
 
-absl::StatusOr<json> EtcdAdmin::FindSelf() {
+absl::StatusOr<json> EtcdAdmin::Find(size_t member) {
   NP_ASSIGN_OR_RETURN(const json list, Call(healthy_, "/v3/cluster/member/list"));
   for (const json& listed : Child(list, "members")) {
-    if (IsAt(listed, options_.self)) return listed;
+    if (IsAt(listed, member)) return listed;
   }
   return json();
 }
 
-absl::Status EtcdAdmin::RemoveSelf() {
-  NP_ASSIGN_OR_RETURN(const json self, FindSelf());
-  if (self.is_null()) return absl::OkStatus();
-  return Call(healthy_, "/v3/cluster/member/remove", {{"ID", Child(self, "ID")}}).status();
+bool EtcdAdmin::IsLeader() {
+  const json status = Call(options_.self, "/v3/maintenance/status").value_or(json());
+  return status.contains("leader") &&
+         status["leader"] == Child(Child(status, "header"), "member_id");
 }
 
-absl::StatusOr<std::vector<size_t>> EtcdAdmin::AddSelfAsLearner() {
-  const json urls = json::array({options_.Url(options_.members[options_.self].peer)});
+bool EtcdAdmin::TellsPeersOf(uint64_t id) {
+  const auto response = loop_.Await<absl::StatusOr<net::HttpResponse>>(
+      [&](auto done) { peer_port_.Send({.method = "GET", .target = "/members"}, kSecond, done); });
+  if (!response.ok()) return false;
+  const json members = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  return std::ranges::any_of(members,
+                             [&](const json& member) { return NumberField(member, "id") == id; });
+}
+
+absl::StatusOr<size_t> EtcdAdmin::CountVoters() {
+  NP_ASSIGN_OR_RETURN(const json list, Call(healthy_, "/v3/cluster/member/list"));
+  return std::ranges::count_if(Child(list, "members"), [](const json& listed) {
+    return Child(listed, "isLearner") != true;
+  });
+}
+
+absl::Status EtcdAdmin::Remove(size_t member) {
+  NP_ASSIGN_OR_RETURN(const json listed, Find(member));
+  if (listed.is_null()) return absl::OkStatus();
+  NP_RETURN_IF_ERROR(
+      Call(healthy_, "/v3/cluster/member/remove", {{"ID", Child(listed, "ID")}}).status());
+  // A log records that an entry was committed only with the next one. This deletes nothing.
+  return Call(healthy_, "/v3/kv/deleterange", {{"key", "AA=="}}).status();
+}
+
+absl::StatusOr<std::vector<size_t>> EtcdAdmin::Add(size_t member, bool as_learner) {
+  const json urls = json::array({options_.PeerUrl(member)});
   NP_ASSIGN_OR_RETURN(const json added, Call(healthy_, "/v3/cluster/member/add",
-                                             {{"peerURLs", urls}, {"isLearner", true}}));
+                                             {{"peerURLs", urls}, {"isLearner", as_learner}}));
   std::vector<size_t> members;
   for (const json& listed : Child(added, "members")) {
-    for (size_t member = 0; member < options_.members.size(); ++member) {
-      if (IsAt(listed, member)) members.push_back(member);
+    for (size_t index = 0; index < options_.members.size(); ++index) {
+      if (IsAt(listed, index)) members.push_back(index);
     }
   }
   return members;
 }
 
-bool EtcdAdmin::IsLeaderless() {
-  const absl::StatusOr<json> status = Call(options_.self, "/v3/maintenance/status");
-  // Every request demands a leader, so a member without one refuses at once.
-  return absl::StrContains(status.status().message(), "no leader");
-}
-
-bool EtcdAdmin::PromoteSelf() {
-  const absl::StatusOr<json> self = FindSelf();
+absl::Status EtcdAdmin::PromoteSelf() {
+  NP_ASSIGN_OR_RETURN(const json self, Find(options_.self));
   // It has a name once it has started and applied the log as far as its own arrival.
-  return self.ok() && Child(*self, "isLearner") == true && self->contains("name") &&
-         Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(*self, "ID")}}).ok();
+  if (Child(self, "isLearner") != true || !self.contains("name")) {
+    return absl::FailedPreconditionError("it is no learner that has started");
+  }
+  return Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(self, "ID")}}).status();
 }
 
 absl::Status EtcdAdmin::BeginEpoch() {

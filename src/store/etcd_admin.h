@@ -14,17 +14,20 @@ class EtcdAdmin {
   // Whether the member can serve a linearizable read.
   bool HasQuorum(size_t member);
 
-  // Whether this member says that it has no leader. One that is too slow to answer does not.
-  bool IsLeaderless();
-
   // Every member's guard, in order.
   GuardStates AskGuards();
   std::vector<MemberHealth> Health();
 
-  // These three go through the member that last had a quorum.
-  absl::Status RemoveSelf();
-  absl::StatusOr<std::vector<size_t>> AddSelfAsLearner();  // Gives the members.
-  bool PromoteSelf();                                      // False until it has caught up.
+  bool WasRefusedBy(size_t member) const { return health_.WasRefusedBy(member); }
+  bool IsLeader();
+  // Whether this member would list that one to a peer that joins. It needs no quorum.
+  bool TellsPeersOf(uint64_t id);
+
+  // These go through the member that last had a quorum.
+  absl::StatusOr<size_t> CountVoters();
+  absl::Status Remove(size_t member);
+  absl::StatusOr<std::vector<size_t>> Add(size_t member, bool as_learner);  // Gives the members.
+  absl::Status PromoteSelf();  // Fails until it has caught up.
 
   // Makes every node that knew the store before start again.
   absl::Status BeginEpoch();
@@ -39,11 +42,12 @@ class EtcdAdmin {
                                       Nanos patience = 0);
   bool IsAt(const nlohmann::json& listed, size_t member) const;
   // Null if it is not a member.
-  absl::StatusOr<nlohmann::json> FindSelf();
+  absl::StatusOr<nlohmann::json> Find(size_t member);
 
   net::EventLoop& loop_;
   const EtcdOptions options_;
   EtcdClient client_;
+  net::HttpClient peer_port_;
   EtcdHealth health_;
   size_t healthy_ = 0;
   uint64_t defragmented_at_ = 0;  // A revision.

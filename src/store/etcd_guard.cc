@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/file.h"
 #include "base/wire.h"
 #include "net/connection.h"
 #include "store/etcd_admin.h"
+#include "store/etcd_alone.h"
 
 namespace needlepoint::store {
 namespace {
@@ -19,22 +19,50 @@ constexpr Nanos kPollPeriod = 100 * kMillisecond;
 constexpr Nanos kTendPeriod = kSecond;
 constexpr Nanos kRestartDelay = kSecond;
 constexpr Nanos kNoticeGap = 10 * kSecond;
-constexpr int kElectionsBeforeStopping = 16;
-constexpr int kPatiencesIfSlow = 16;
+// A member that is removed must copy the whole store again, so a pause or a cut gets this long.
+constexpr int kElectionsBeforeRemoval = 60;
+// For voters that run and still form no quorum. Being slow is no reason to stop.
+constexpr int kElectionsBeforeStopping = 256;
 constexpr int kMaxStopDoublings = 5;
-constexpr uint64_t kMaxFailedStarts = 4;  // More than the other members, which may each be tried.
+constexpr uint64_t kAttemptsBeforeRebuilding = 2;
+constexpr uint64_t kMaxFailedStarts = 4;
+static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
 constexpr Nanos kScratchStartTimeout = 60 * kSecond;
 constexpr size_t kMaxMarkBytes = 4'096;
+constexpr size_t kQuorum = 2;
 
 bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
+
+// Whether some guard has decided that this stop may end.
+bool IsCalled(uint64_t stop_id, const GuardStates& states) {
+  return std::ranges::any_of(states, [&](const std::optional<GuardState>& state) {
+    return state && (state->admitted == stop_id || std::ranges::count(state->invited, stop_id) > 0);
+  });
+}
+
+// Two rounds that agree show that there was an instant when all of those were stopped.
+Disks StoppedDisks(const GuardStates& now, const GuardStates& earlier) {
+  Disks disks(now.size());
+  for (size_t i = 0; i < earlier.size(); ++i) {
+    if (!IsStopped(now[i]) || !earlier[i] || earlier[i]->stop_id != now[i]->stop_id) continue;
+    if (!IsCalled(now[i]->stop_id, now)) disks[i] = now[i]->disk;
+  }
+  return disks;
+}
 
 class Guard {
  public:
   Guard(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
-      : loop_(loop), options_(options), tls_(tls), admin_(loop, options, tls) {
+      : loop_(loop),
+        options_(options),
+        tls_(tls),
+        admin_(loop, options, tls),
+        alone_(loop, options, tls) {
     state_.cluster_id = options.cluster_id;
-    everyone_.resize(options.members.size());
-    std::iota(everyone_.begin(), everyone_.end(), 0);
+    for (size_t member = 0; member < options.members.size(); ++member) {
+      everyone_.push_back(member);
+      peer_urls_.push_back(options.PeerUrl(member));
+    }
   }
 
   absl::Status Run(Override override) {
@@ -43,137 +71,196 @@ class Guard {
                                             [this](auto socket) { Answer(std::move(socket)); }));
     while (true) {
       NP_ASSIGN_OR_RETURN(Process etcd, Start(std::exchange(override, Override::kNone)));
-      state_.stop_id = 0;
       NP_RETURN_IF_ERROR(Tend(etcd));
-      state_.serving = false;
+      state_.serving = state_.voting = false;
     }
   }
 
  private:
+  // Exists from when the guard wipes the disk until the member votes again.
+  fs::path RejoiningMark() const { return options_.folder / "rejoining"; }
+
+  void NoteStarted(bool voting) {
+    state_.stop_id = 0;
+    state_.voting = voting;
+  }
+
   absl::StatusOr<Process> Start(Override override) {
+    // An etcd whose guard was killed may take a moment to follow it.
+    while (LockHolder(EtcdLock(options_.folder))) NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
     if (override == Override::kNone && everyone_.size() > 1) return StartSafely();
     while (!HasRoom()) NP_RETURN_IF_ERROR(loop_.Sleep(kRestartDelay));
-    if (override != Override::kNone && !ReadLogEnd(options_.DataFolder()).HasData()) {
+    if (override != Override::kNone && !ReadLog(options_.DataFolder()).end.HasData()) {
       return BadInput("{} holds no data to start from", options_.DataFolder().string());
     }
-    needs_epoch_ |= override != Override::kNone;
-    const bool alone = override == Override::kStartAlone;
-    return StartEtcd(options_, alone ? EtcdStart::kAlone : EtcdStart::kAsIs, everyone_);
+    NoteStarted(/*voting=*/true);
+    needs_epoch_ |= override == Override::kTrustDisk;
+    if (override == Override::kStartAlone) NP_RETURN_IF_ERROR(alone_.Supersede());
+    return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
   absl::StatusOr<Process> StartSafely() {
-    // An etcd whose guard was killed may take a moment to follow it.
-    while (LockHolder(EtcdLock(options_.folder))) NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
     NoteStopped();
     last_notice_ = net::SteadyNow();
     for (GuardStates earlier;;) {
-      const GuardStates states = admin_.AskGuards();
-      if (std::ranges::all_of(states, IsStopped) && SameStops(states, earlier)) Decide(states);
-      if (IsInvited(states) && HasRoom()) {
-        spdlog::info("starting on this disk, whose log ends at term {}, index {}", state_.log.term,
-                     state_.log.index);
-        if (!state_.log.HasData()) fs::remove_all(options_.DataFolder());
-        return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
+      GuardStates states = admin_.AskGuards();
+      const Recovery recovery = PlanRecovery(StoppedDisks(states, earlier), peer_urls_,
+                                             failed_attempts_ >= kAttemptsBeforeRebuilding);
+      if (!recovery.members.empty() && recovery.members.front() == options_.self && HasRoom()) {
+        if (recovery.rebuild) return Rebuild(recovery.members[1], *states[recovery.members[1]]);
+        for (const size_t member : recovery.members)
+          state_.invited.push_back(states[member]->stop_id);
       }
-      if (OthersHaveQuorum()) {
+      states[options_.self] = state_;
+      if (IsCalled(state_.stop_id, states) && HasRoom()) return StartAsCalled(states);
+      if (OthersHaveQuorum(states)) {
         const absl::StatusOr<std::vector<size_t>> members = Enlist();
         if (members.ok()) return StartEtcd(options_, EtcdStart::kJoin, *members);
         Notice(fmt::format("cannot rejoin yet: {}", std::string(members.status().message())));
-      } else {
-        Notice("there is no quorum: waiting for all three members, to compare their disks");
+      } else if (!recovery.obstacle.empty()) {
+        Notice("there is no quorum: " + recovery.obstacle);
       }
-      earlier = states;
+      earlier = std::move(states);
       NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
     }
   }
 
   void NoteStopped() {
-    state_.log = ReadLogEnd(options_.DataFolder());
+    state_.disk = {ReadLog(options_.DataFolder()), fs::exists(RejoiningMark())};
     state_.stop_id = loop_.Random() | 1;
     state_.invited.clear();
+    state_.admitted = 0;
   }
 
-  // Two rounds that agree show that there was an instant when all were stopped.
-  static bool SameStops(const GuardStates& now, const GuardStates& earlier) {
-    return std::ranges::equal(now, earlier, [](const auto& a, const auto& b) {
-      return a && b && a->stop_id == b->stop_id;
-    });
-  }
-
-  // Only the first of those with the furthest log decides, and only once for these stops.
-  void Decide(const GuardStates& states) {
-    std::vector<LogEnd> logs;
-    for (const auto& state : states) logs.push_back(state->log);
-    const std::vector<size_t> starters = ChooseStarters(logs, failed_attempts_);
-    if (starters.front() != options_.self || !state_.invited.empty()) return;
-    if (starters.size() == 1) {
-      return Notice(
-          "only this member has data, so it may lack acknowledged writes: "
-          "--start-alone accepts that");
+  absl::StatusOr<Process> StartAsCalled(const GuardStates& states) {
+    const uint64_t stop_id = state_.stop_id;
+    NoteStarted(/*voting=*/true);
+    for (const size_t other : everyone_) {
+      if (!states[other] || states[other]->admitted != stop_id) continue;
+      spdlog::info("joining member {}, whose disk has every acknowledged write", other);
+      if (state_.disk.log.end.HasData()) NP_RETURN_IF_ERROR(ReplaceFile(RejoiningMark(), ""));
+      fs::remove_all(options_.DataFolder());
+      return StartEtcd(options_, EtcdStart::kJoin, {other, options_.self});
     }
-    for (const size_t starter : starters) state_.invited.push_back(states[starter]->stop_id);
+    const LogEnd end = state_.disk.log.end;
+    spdlog::info("starting on this disk, whose log ends at term {}, index {}", end.term, end.index);
+    if (!end.HasData()) fs::remove_all(options_.DataFolder());
+    return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
-  bool IsInvited(const GuardStates& states) const {
-    const auto invites = [&](const std::optional<GuardState>& state) {
-      return state && std::ranges::count(state->invited, state_.stop_id) > 0;
-    };
-    return invites(state_) || std::ranges::any_of(states, invites);
+  absl::StatusOr<Process> Rebuild(size_t partner, const GuardState& partner_state) {
+    spdlog::warn("no other disk can vote beside this one: copying it to member {}", partner);
+    NoteStarted(/*voting=*/true);
+    NP_RETURN_IF_ERROR(alone_.PairWith(partner));
+    NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(options_, EtcdStart::kAsIs, everyone_));
+    const LogState log = ReadLog(options_.DataFolder());
+    // The partner would fail if it asked before etcd has replayed its log.
+    while (!etcd.Poll() && !log.members.empty() && !admin_.TellsPeersOf(log.members.back().id)) {
+      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+    }
+    if (!etcd.Poll()) state_.admitted = partner_state.stop_id;
+    return etcd;
   }
 
-  bool OthersHaveQuorum() {
-    return std::ranges::any_of(
-        everyone_, [&](size_t other) { return other != options_.self && admin_.HasQuorum(other); });
+  // A guard of another release cannot be understood, so a silent one's member may serve.
+  bool OthersHaveQuorum(const GuardStates& states) {
+    const auto stopped =
+        std::ranges::count_if(states, IsStopped) - IsStopped(states[options_.self]);
+    return std::ranges::any_of(everyone_, [&](size_t other) {
+      const bool may_serve = states[other] ? states[other]->serving : stopped == 0;
+      return other != options_.self && may_serve && admin_.HasQuorum(other);
+    });
   }
 
   // The disk is wiped only after the others have committed the removal, and so all before it.
   absl::StatusOr<std::vector<size_t>> Enlist() {
-    NP_RETURN_IF_ERROR(admin_.RemoveSelf());
+    NP_RETURN_IF_ERROR(admin_.Remove(options_.self));
+    NP_RETURN_IF_ERROR(ReplaceFile(RejoiningMark(), ""));
     fs::remove_all(options_.DataFolder());
     NoteStopped();
     if (!HasRoom()) return absl::ResourceExhaustedError("the disk is full");
     spdlog::info("the others have a quorum: rejoining as a learner");
-    return admin_.AddSelfAsLearner();
+    NP_ASSIGN_OR_RETURN(auto members, admin_.Add(options_.self, /*as_learner=*/true));
+    NoteStarted(/*voting=*/false);
+    return members;
   }
 
   // Returns OK when etcd has to be started over.
   absl::Status Tend(Process& etcd) {
-    Nanos last_quorum = net::SteadyNow();
-    Nanos last_led = last_quorum;
-    while (true) {
+    for (Nanos last_quorum = net::SteadyNow();;) {
       NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
-      if (const std::optional<Exit> exit = etcd.Poll()) {
-        if (exit->signal != 0) return absl::AbortedError("etcd " + exit->ToString());
-        if (!state_.serving && ++failed_starts_ == kMaxFailedStarts) {
-          return absl::AbortedError(
-              fmt::format("etcd cannot start: it {}, as above", exit->ToString()));
-        }
-        spdlog::error("etcd {}; starting over", exit->ToString());
-        ++failed_attempts_;
-        return loop_.Sleep(kRestartDelay);
-      }
+      if (const std::optional<Exit> exit = etcd.Poll()) return NoteExit(*exit);
       if (state_.serving && net::SteadyNow() - last_quorum < kTendPeriod) continue;
       if (admin_.HasQuorum(options_.self)) {
-        last_quorum = last_led = net::SteadyNow();
-        failed_attempts_ = failed_starts_ = 0;
-        if (needs_epoch_) needs_epoch_ = !admin_.BeginEpoch().ok();
-        state_.serving = true;
-        admin_.ClearSpaceAlarm();
-      } else if (!state_.serving && everyone_.size() > 1 && OthersHaveQuorum()) {
+        if (!state_.serving) last_whole_ = net::SteadyNow();
+        TendInQuorum();
         last_quorum = net::SteadyNow();
-        if (admin_.PromoteSelf()) spdlog::info("caught up, and promoted to a voter");
-      } else if (!state_.serving && options_.scratch &&
-                 net::SteadyNow() - last_quorum > kScratchStartTimeout) {
+        continue;
+      }
+      const Nanos without = net::SteadyNow() - last_quorum;
+      if (options_.scratch && !state_.serving && without > kScratchStartTimeout) {
         return absl::DeadlineExceededError("etcd has started, but does not answer");
-      } else {
-        // A member that has not voted since it started answers nothing, so it cannot be asked.
-        if (state_.serving && !admin_.IsLeaderless()) last_led = net::SteadyNow();
-        if (!LostQuorum(last_quorum, last_led) || !OthersAwaitComparison()) continue;
+      }
+      if (everyone_.size() == 1) continue;
+      const GuardStates states = admin_.AskGuards();
+      if (!state_.serving && OthersHaveQuorum(states)) {
+        last_quorum = net::SteadyNow();
+        Promote();
+      } else if (const bool stuck = without > QuorumPatience(); MustStop(states, stuck)) {
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
-        // Losing a quorum is no failed start. Counting it would pass over the best partner.
-        if (!state_.serving) ++failed_attempts_;
+        if (stuck && !state_.serving) ++failed_attempts_;
         return absl::OkStatus();
       }
+    }
+  }
+
+  absl::Status NoteExit(const Exit& exit) {
+    if (exit.signal != 0) return absl::AbortedError("etcd " + exit.ToString());
+    if (!state_.serving && ++failed_starts_ == kMaxFailedStarts) {
+      return absl::AbortedError(fmt::format("etcd cannot start: it {}, as above", exit.ToString()));
+    }
+    spdlog::error("etcd {}; starting over", exit.ToString());
+    if (!state_.serving) ++failed_attempts_;
+    state_.serving = state_.voting = false;
+    return loop_.Sleep(kRestartDelay);
+  }
+
+  void Promote() {
+    // Said first: the others must never take a voter for less.
+    const bool voted = std::exchange(state_.voting, true);
+    const absl::Status promoted = admin_.PromoteSelf();
+    if (promoted.ok()) spdlog::info("caught up, and promoted to a voter");
+    if (absl::IsFailedPrecondition(promoted)) state_.voting = voted;
+  }
+
+  void TendInQuorum() {
+    if (!state_.serving) fs::remove(RejoiningMark());
+    state_.serving = state_.voting = true;
+    failed_attempts_ = failed_starts_ = 0;
+    if (needs_epoch_) needs_epoch_ = !admin_.BeginEpoch().ok();
+    admin_.ClearSpaceAlarm();
+    if (everyone_.size() > kQuorum) RemoveLostMember();
+  }
+
+  // Only at the leader, or two members that cannot see each other would remove each other.
+  void RemoveLostMember() {
+    const auto may_remove = [this] {
+      return admin_.IsLeader() && admin_.CountVoters().value_or(0) > kQuorum;
+    };
+    std::vector<MemberHealth> health;
+    if (may_remove()) health = admin_.Health();
+    const auto lost = std::ranges::find(health, MemberHealth::kDown);
+    if (lost == health.end() || std::ranges::count(health, MemberHealth::kUp) != kQuorum) {
+      last_whole_ = net::SteadyNow();
+      return;
+    }
+    const size_t member = lost - health.begin();
+    // One whose guard has ended has to rejoin anyway.
+    const bool due =
+        admin_.WasRefusedBy(member) ||
+        net::SteadyNow() - last_whole_ > kElectionsBeforeRemoval * options_.election_timeout;
+    if (due && may_remove() && admin_.Remove(member).ok()) {
+      spdlog::warn("member {} is lost: removed it until it returns", member);
     }
   }
 
@@ -183,18 +270,21 @@ class Guard {
            << std::min<uint64_t>(failed_attempts_, kMaxStopDoublings);
   }
 
-  // Stopping a store that is only slow would turn a delay into an outage. So would taking the
-  // election that may follow a slow spell for a lost quorum.
-  bool LostQuorum(Nanos last_quorum, Nanos last_led) const {
-    const Nanos now = net::SteadyNow();
-    return now - std::max(last_quorum, last_led) > QuorumPatience() ||
-           now - last_quorum > kPatiencesIfSlow * QuorumPatience();
-  }
-
-  bool OthersAwaitComparison() {
-    const GuardStates states = admin_.AskGuards();
-    return std::ranges::any_of(states, IsStopped) &&
-           std::ranges::all_of(states, &std::optional<GuardState>::has_value);
+  // Only if another guard waits, too few members run to form a quorum, and a comparison of disks
+  // can follow. A learner lets the voters go first.
+  bool MustStop(const GuardStates& states, bool stuck) const {
+    size_t voters = 0;
+    bool awaited = false;
+    std::vector<bool> present;
+    for (const std::optional<GuardState>& state : states) {
+      present.push_back(state.has_value());
+      const bool called = IsStopped(state) && IsCalled(state->stop_id, states);
+      awaited |= IsStopped(state) && !called;
+      voters += called || (state && state->voting) ? 1 : 0;
+    }
+    if (!awaited || (!stuck && voters >= (state_.voting ? kQuorum : 1))) return false;
+    const LogState log = ReadLog(options_.DataFolder());
+    return (stuck || !IsSoleVoter(log)) && HoldEveryWrite(present, log, peer_urls_);
   }
 
   bool HasRoom() {
@@ -225,16 +315,21 @@ class Guard {
   const EtcdOptions options_;
   const net::Tls tls_;
   EtcdAdmin admin_;
+  LoneEtcd alone_;
   std::vector<size_t> everyone_;
+  std::vector<std::string> peer_urls_;
   GuardState state_;
   uint64_t failed_attempts_ = 0;
   uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
   bool needs_epoch_ = false;
+  Nanos last_whole_ = net::SteadyNow();  // When no member was last found to be lost.
   Nanos last_notice_ = 0;
 };
 
+}  // namespace
+
 // Another cluster's log would count as this one's, and could even be the furthest.
-absl::Status ClaimFolder(const EtcdOptions& options) {
+absl::Status ClaimEtcdFolder(const EtcdOptions& options) {
   NP_RETURN_IF_ERROR(MakeFolder(options.folder));
   const fs::path mark = options.folder / "cluster-id";
   const absl::StatusOr<std::string> owner = ReadFile(mark, kMaxMarkBytes);
@@ -246,29 +341,8 @@ absl::Status ClaimFolder(const EtcdOptions& options) {
   return ReplaceFile(mark, options.cluster_id);
 }
 
-}  // namespace
-
-std::vector<size_t> ChooseStarters(const std::vector<LogEnd>& logs, uint64_t attempt) {
-  const LogEnd furthest = std::ranges::max(logs);
-  std::vector<size_t> starters;
-  std::vector<size_t> behind;
-  for (size_t member = 0; member < logs.size(); ++member) {
-    if (logs[member] == furthest || !furthest.HasData()) {
-      starters.push_back(member);
-    } else if (logs[member].HasData()) {
-      behind.push_back(member);
-    }
-  }
-  std::ranges::stable_sort(behind, std::greater(), [&](size_t member) { return logs[member]; });
-  // One that is behind starts only where it may be needed for a quorum.
-  if (!behind.empty() && (starters.size() == 1 || attempt > 0)) {
-    starters.push_back(behind[attempt % behind.size()]);
-  }
-  return starters;
-}
-
 absl::Status GuardEtcd(net::EventLoop& loop, const EtcdOptions& options, Override override) {
-  NP_RETURN_IF_ERROR(ClaimFolder(options));
+  NP_RETURN_IF_ERROR(ClaimEtcdFolder(options));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, net::LoadTls(options.credentials, net::TlsUse::kMutual));
   return Guard(loop, options, tls).Run(override);
 }

@@ -2,16 +2,11 @@
 //
 // A disk cannot tell whether it is current, so a member never just starts on it:
 //   - If the others form a quorum, it is removed, rejoins empty as a learner, and is promoted.
-//   - If not, all three members stop and compare their logs. An acknowledged write is on two disks,
-//     so with one bad disk the furthest log has them all. The members with that log start, and at
-//     most one other, which cannot be elected without a vote that they would refuse.
+//   - If not, the members stop and compare their logs, as etcd_recovery.h describes.
+// The leader's guard also removes a member that is lost, so that the other two no longer need it.
 #pragma once
 
-#include <optional>
-#include <vector>
-
 #include "net/event_loop.h"
-#include "store/etcd_log.h"
 #include "store/etcd_server.h"
 
 namespace needlepoint::store {
@@ -26,12 +21,11 @@ enum class Override : uint8_t {
   kStartAlone,  // Make this disk the whole cluster, for the others to join.
 };
 
-// The members that may start after all have stopped; the first has the furthest log. `attempt`
-// counts earlier choices that formed no quorum, as a member may hold an identity that was removed.
-std::vector<size_t> ChooseStarters(const std::vector<LogEnd>& logs, uint64_t attempt);
+// The folder then belongs to this cluster. Bad input if it holds another's store.
+absl::Status ClaimEtcdFolder(const EtcdOptions& options);
 
-// Returns when the loop is stopped or a signal kills etcd. After etcd's own failures, such as a
-// full disk, it starts over.
+// Returns when the loop is stopped, a signal kills etcd, or etcd cannot start. After etcd's other
+// failures, such as a full disk, it starts over.
 absl::Status GuardEtcd(net::EventLoop& loop, const EtcdOptions& options,
                        Override override = Override::kNone);
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kElectionsOfPatience = 4;
 constexpr Nanos kAskTimeout = 2 * kSecond;
-constexpr size_t kMaxStateBytes = 4'096;
+constexpr size_t kMaxStateBytes = 16'384;
 
 // Calls `ask(member, answer)` for each member, and `done` once all have answered.
 template <typename T, typename Ask>
@@ -41,7 +41,7 @@ std::string_view HealthName(MemberHealth health) {
 EtcdHealth::EtcdHealth(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
     : loop_(loop), options_(options), tls_(tls) {
   for (const EtcdMember& member : options.members) {
-    members_.emplace_back(loop.io(), member.address, tls);
+    members_.push_back({{loop.io(), member.address, tls}});
   }
 }
 
@@ -50,12 +50,18 @@ void EtcdHealth::Check(std::function<void(std::vector<MemberHealth>)> done) {
 }
 
 void EtcdHealth::AskGuards(std::function<void(GuardStates)> done) {
-  Gather(members_.size(), std::bind_front(&EtcdHealth::AskGuard, this), std::move(done));
+  const auto ask = [this](size_t member,
+                          const std::function<void(std::optional<GuardState>)>& answer) {
+    if (!members_[member].silent) return AskGuard(member, answer);
+    if (!members_[member].asking) AskGuard(member, [](const auto&) {});
+    loop_.AfterWall(0, [answer] { answer(std::nullopt); });
+  };
+  Gather(members_.size(), ask, std::move(done));
 }
 
 void EtcdHealth::CheckMember(size_t member, std::function<void(MemberHealth)> done) {
   const Nanos patience = std::max(kSecond, kElectionsOfPatience * options_.election_timeout);
-  members_[member].Send(
+  members_[member].http.Send(
       QuorumProbe(), patience,
       [this, member, done = std::move(done)](const absl::StatusOr<net::HttpResponse>& response) {
         if (GatewayAnswer(response).ok()) return done(MemberHealth::kUp);
@@ -80,7 +86,14 @@ void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardS
     std::function<void(std::optional<GuardState>)> done;
     std::weak_ptr<net::Connection> connection;
   };
-  const auto question = std::make_shared<Question>(Question{std::move(done)});
+  Member& asked = members_[member];
+  asked.asking = true;
+  const auto question = std::make_shared<Question>(
+      Question{[&asked, done = std::move(done)](std::optional<GuardState> state) {
+        asked.asking = false;
+        asked.silent = !state && !asked.refused;
+        done(std::move(state));
+      }});
   const net::Connection::Handlers handlers = {
       [question, id = options_.cluster_id](net::Connection&, std::string_view payload) {
         const auto state = wire::Decode<GuardState>(payload);
@@ -89,7 +102,8 @@ void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardS
       },
       [question](net::Connection&) { question->Answer(std::nullopt); }};
   net::Dial(loop_.io(), options_.members[member].guard, tls_, kAskTimeout,
-            [question, handlers](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+            [question, handlers, &asked](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+              asked.refused = net::IsRefused(socket.status());
               if (!socket.ok() || !question->done) return question->Answer(std::nullopt);
               const auto connection =
                   std::make_shared<net::Connection>(*socket, handlers, kMaxStateBytes);

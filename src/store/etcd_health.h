@@ -7,7 +7,7 @@
 
 #include "net/event_loop.h"
 #include "net/http_client.h"
-#include "store/etcd_log.h"
+#include "store/etcd_recovery.h"
 #include "store/etcd_server.h"
 
 namespace needlepoint::store {
@@ -17,10 +17,12 @@ struct GuardState {
   std::string cluster_id;
   // Not 0 while etcd is stopped. It differs each time, and the log stays as it is meanwhile.
   uint64_t stop_id = 0;
-  LogEnd log;
+  Disk disk;
   std::vector<uint64_t> invited;  // The stops that this guard has decided may end.
-  ResourceUse use;                // Of the etcd process.
-  bool serving = false;           // That process has been part of a quorum.
+  uint64_t admitted = 0;  // The stop of the member that is to join this one, with an empty disk.
+  ResourceUse use;        // Of the etcd process.
+  bool voting = false;    // That process votes, or will once it has a leader.
+  bool serving = false;   // That process has been part of a quorum.
 };
 
 using GuardStates = std::vector<std::optional<GuardState>>;  // None for a guard that is silent.
@@ -41,16 +43,27 @@ class EtcdHealth {
   EtcdHealth(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls);
 
   void Check(std::function<void(std::vector<MemberHealth>)> done);
+  // Does not wait for a guard that was silent the last time, but asks it for the next.
   void AskGuards(std::function<void(GuardStates)> done);
 
+  // Whether the member's host said, when it was last asked, that no guard runs there.
+  bool WasRefusedBy(size_t member) const { return members_[member].refused; }
+
  private:
+  struct Member {
+    net::HttpClient http;
+    bool silent = false;
+    bool refused = false;
+    bool asking = false;
+  };
+
   void CheckMember(size_t member, std::function<void(MemberHealth)> done);
   void AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done);
 
   net::EventLoop& loop_;
   const EtcdOptions options_;
   const net::Tls tls_;
-  std::vector<net::HttpClient> members_;
+  std::vector<Member> members_;
 };
 
 }  // namespace needlepoint::store

@@ -1,9 +1,13 @@
-// How far a stopped etcd member's Raft log reaches, read from its disk.
+// An etcd member's Raft log, on its disk.
 #pragma once
 
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
 
 namespace needlepoint::store {
 
@@ -17,7 +21,33 @@ struct LogEnd {
   bool HasData() const { return term > 1; }
 };
 
-// The end of what is intact. Zeros if the folder holds no log.
-LogEnd ReadLogEnd(const std::filesystem::path& data_folder);
+struct LoggedMember {
+  enum class Standing : uint8_t {
+    kLearner,
+    kJoining,  // The log makes it a voter, but does not say that this was committed.
+    kVoter,
+    kLeaving,  // Likewise, for a voter's removal.
+  };
+
+  uint64_t id = 0;
+  std::string peer_url;
+  Standing standing = Standing::kVoter;
+};
+
+struct LogState {
+  LogEnd end;                         // Of what is intact.
+  uint64_t id = 0;                    // Whose log it is.
+  std::vector<LoggedMember> members;  // None if they cannot be read.
+
+  // Null if that is not a member.
+  const LoggedMember* Find(uint64_t member) const;
+};
+
+// Zeros if the folder holds no log. etcd may be running.
+LogState ReadLog(const std::filesystem::path& data_folder);
+
+// For a stopped member that is about to start alone, and would then drop the entries that it does
+// not know to be committed. Marks them all so, and raises its term to `least_term`.
+absl::Status CommitWholeLog(const std::filesystem::path& data_folder, uint64_t least_term = 0);
 
 }  // namespace needlepoint::store

@@ -80,8 +80,7 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
   };
   std::vector<std::string> peers;
   for (const size_t index : members) {
-    peers.push_back(EtcdOptions::MemberName(index) + "=" +
-                    options.Url(options.members[index].peer));
+    peers.push_back(EtcdOptions::MemberName(index) + "=" + options.PeerUrl(index));
   }
   const Nanos heartbeat = options.members.size() == 1
                               ? kLoneHeartbeat

@@ -28,6 +28,7 @@ struct EtcdOptions {
 
   std::filesystem::path DataFolder() const { return folder / "data"; }
   std::string Url(const net::Address& address) const;
+  std::string PeerUrl(size_t member) const { return Url(members[member].peer); }
   static std::string MemberName(size_t index) { return fmt::format("etcd-{}", index); }
 };
 

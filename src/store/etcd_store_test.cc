@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <set>
 
 #include "store/etcd_admin.h"
+#include "store/etcd_alone.h"
 #include "store/keys.h"
 #include "store/test_etcd.h"
 
@@ -201,14 +203,14 @@ TEST_F(EtcdStoreTest, TheSpaceAlarmLiftsOnceThereIsRoom) {
 
 TEST_F(EtcdStoreTest, TheLogsEndIsReadFromDiskAcrossSegments) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(1));
-  EXPECT_FALSE(ReadLogEnd(etcd_.folder.path() / "absent").HasData());
+  EXPECT_FALSE(ReadLog(etcd_.folder.path() / "absent").end.HasData());
   Create("first");
-  const LogEnd before = ReadLogEnd(etcd_.options.DataFolder());
+  const LogEnd before = ReadLog(etcd_.options.DataFolder()).end;
   EXPECT_TRUE(before.HasData());
   constexpr int kPuts = 70;  // A segment holds 64 MB.
   for (int i = 0; i < kPuts; ++i) Create(Padded(i), std::string(1'000'000, 'x'));
   etcd_.members.clear();
-  const LogEnd after = ReadLogEnd(etcd_.options.DataFolder());
+  const LogEnd after = ReadLog(etcd_.options.DataFolder()).end;
   EXPECT_EQ(after.term, before.term);
   EXPECT_GE(after.index, before.index + kPuts);
 
@@ -221,7 +223,56 @@ TEST_F(EtcdStoreTest, TheLogsEndIsReadFromDiskAcrossSegments) {
   std::string segment = *ReadFile(last, 1 << 30);
   segment[segment.rfind("xxxxxxxxxxxxxxxx")] = '\0';
   ASSERT_TRUE(ReplaceFile(last, segment).ok());
-  EXPECT_LT(ReadLogEnd(etcd_.options.DataFolder()), after);
+  EXPECT_LT(ReadLog(etcd_.options.DataFolder()).end, after);
+}
+
+TEST_F(EtcdStoreTest, TheMembersAreReadFromASnapshotAndTheLogAfterIt) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  const std::filesystem::path data = etcd_.options.DataFolder();
+  const auto peers = [&] {
+    std::set<std::string> urls;
+    for (const LoggedMember& member : ReadLog(data).members) urls.insert(member.peer_url);
+    return urls;
+  };
+  const auto url = [&](size_t member) { return etcd_.options.PeerUrl(member); };
+  EXPECT_EQ(peers(), (std::set{url(0), url(1), url(2)}));
+  const auto has_snapshot = [&] {
+    return std::ranges::any_of(std::filesystem::directory_iterator(data / "member" / "snap"),
+                               [](const auto& file) { return file.path().extension() == ".snap"; });
+  };
+  for (int pending = 0; !has_snapshot();) {
+    for (; pending < 100; ++pending)
+      store_->Run({.then = {Put("k", "")}}, [&](auto) { --pending; });
+    ASSERT_TRUE(loop_.RunUntil([&] { return pending == 0; }).ok());
+  }
+  EXPECT_TRUE(Eventually([&] { return peers().size() == 3; }));
+  EXPECT_TRUE(Eventually([&] { return admin_->Remove(0).ok(); }));
+  EXPECT_TRUE(Eventually([&] { return peers() == std::set{url(1), url(2)}; }));
+  const LogState log = ReadLog(data);
+  ASSERT_NE(log.Find(log.id), nullptr);
+  EXPECT_EQ(log.Find(log.id)->peer_url, url(2));
+}
+
+TEST_F(EtcdStoreTest, ADiskThatStartsAloneKeepsItsLastWriteAndFencesEarlierClients) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  Create("last");
+  // It has the entry once it can read, but only the next would tell its disk of the commit.
+  ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(2); }));
+  etcd_.members.clear();
+  LoneEtcd alone(loop_, etcd_.options, etcd_.endpoints.tls);
+  ASSERT_EQ(alone.Supersede(), absl::OkStatus());
+  const auto member = StartEtcd(etcd_.options, EtcdStart::kAsIs, {2});
+  ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(2); }));
+  EXPECT_TRUE(
+      Eventually([&] { return IsRestoredStore(Run({.then = {Put("stale", "")}}).status()); }));
+
+  net::EventLoop loop;
+  EtcdStore fresh(loop, {{etcd_.endpoints.members[2]}, etcd_.endpoints.tls});
+  const auto read = loop.Await<absl::StatusOr<TxnResult>>([&](auto done) {
+    fresh.Run({.then = {Get({"last"}), Get({"stale"})}}, done);
+  });
+  EXPECT_EQ(read.value().entries.at(0).size(), 1);
+  EXPECT_EQ(read.value().entries.at(1).size(), 0);
 }
 
 }  // namespace

@@ -1,0 +1,51 @@
+#include "store/etcd_alone.h"
+
+#include "net/credentials.h"
+#include "net/port_reservations.h"
+
+namespace needlepoint::store {
+namespace {
+
+constexpr Nanos kPollPeriod = 20 * kMillisecond;
+constexpr size_t kTokenBytes = 8;
+
+}  // namespace
+
+absl::Status LoneEtcd::PairWith(size_t partner) {
+  NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder()));
+  return Run(EtcdStart::kAlone,
+             [&](EtcdAdmin& admin) { return admin.Add(partner, /*as_learner=*/false).status(); });
+}
+
+absl::Status LoneEtcd::Supersede() {
+  // A term rises by one for an election, so it never catches up with the clock.
+  NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder(), net::WallNow() / kMillisecond));
+  return Run(EtcdStart::kAlone, [](EtcdAdmin& admin) { return admin.BeginEpoch(); });
+}
+
+absl::Status LoneEtcd::Found() {
+  return Run(EtcdStart::kAsIs, [](EtcdAdmin&) { return absl::OkStatus(); });
+}
+
+absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work) {
+  net::PortReservations ports;
+  NP_ASSIGN_OR_RETURN(const uint16_t port, ports.Reserve());
+  EtcdOptions hidden = options_;
+  hidden.members[hidden.self].address = {"127.0.0.1", port};
+  hidden.cluster_id = net::RandomHex(kTokenBytes);  // A founder's identity comes from it.
+  NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(hidden, how, {hidden.self}));
+  EtcdAdmin& admin = admins_.emplace_back(loop_, hidden, tls_);
+  while (!admin.HasQuorum(hidden.self)) {
+    if (const std::optional<Exit> exit = etcd.Poll()) {
+      return absl::AbortedError(fmt::format("etcd cannot start alone: it {}", exit->ToString()));
+    }
+    NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+  }
+  // etcd has removed only the voters.
+  for (size_t member = 0; member < hidden.members.size(); ++member) {
+    if (member != hidden.self) NP_RETURN_IF_ERROR(admin.Remove(member));
+  }
+  return work(admin);
+}
+
+}  // namespace needlepoint::store

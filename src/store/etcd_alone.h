@@ -1,0 +1,35 @@
+// Makes one stopped member's disk the whole store.
+#pragma once
+
+#include <list>
+
+#include "store/etcd_admin.h"
+
+namespace needlepoint::store {
+
+// Each call runs etcd for a moment on a port that no node knows, so that no write is acknowledged
+// meanwhile. It must outlive the running of its loop.
+class LoneEtcd {
+ public:
+  LoneEtcd(net::EventLoop& loop, EtcdOptions options, net::Tls tls)
+      : loop_(loop), options_(std::move(options)), tls_(std::move(tls)) {}
+
+  // For a disk that has every acknowledged write. There is a quorum once the partner has joined.
+  absl::Status PairWith(size_t partner);
+
+  // For a disk that may not. It begins an epoch, and its log then counts as further than any other.
+  absl::Status Supersede();
+
+  // Gives an identity and a log to a folder that has only a database.
+  absl::Status Found();
+
+ private:
+  absl::Status Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work);
+
+  net::EventLoop& loop_;
+  const EtcdOptions options_;
+  const net::Tls tls_;
+  std::list<EtcdAdmin> admins_;
+};
+
+}  // namespace needlepoint::store

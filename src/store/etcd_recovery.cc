@@ -1,0 +1,103 @@
+#include "store/etcd_recovery.h"
+
+#include <algorithm>
+
+namespace needlepoint::store {
+namespace {
+
+using Standing = LoggedMember::Standing;
+
+bool MayVote(const LoggedMember& member) { return member.standing != Standing::kLearner; }
+
+// None for one that was removed. A log whose members cannot be read is given the benefit.
+std::optional<Standing> StandingIn(const LogState& log, uint64_t id) {
+  if (log.members.empty()) return Standing::kVoter;
+  const LoggedMember* member = log.Find(id);
+  return member != nullptr ? std::optional(member->standing) : std::nullopt;
+}
+
+// The members with data, the furthest first, and among equals those that are surely voters.
+// No write was acknowledged for being on a learner's disk.
+std::vector<size_t> RankLogs(const Disks& disks) {
+  std::vector<size_t> ranked;
+  for (size_t member = 0; member < disks.size(); ++member) {
+    if (!disks[member]) continue;
+    const LogState& log = disks[member]->log;
+    if (log.end.HasData() && StandingIn(log, log.id) != Standing::kLearner)
+      ranked.push_back(member);
+  }
+  std::ranges::stable_sort(ranked, std::greater(), [&](size_t member) {
+    const LogState& log = disks[member]->log;
+    return std::pair(log.end, StandingIn(log, log.id) == Standing::kVoter);
+  });
+  return ranked;
+}
+
+std::vector<size_t> ChooseStarters(const Disks& disks, const std::vector<size_t>& ranked) {
+  const LogState& furthest = disks[ranked.front()]->log;
+  std::vector<size_t> starters;
+  for (const size_t member : ranked) {
+    const LogState& log = disks[member]->log;
+    if (StandingIn(furthest, log.id) != Standing::kVoter) continue;
+    // One that is behind starts only where it is needed for a quorum.
+    if (log.end == furthest.end || starters.size() == 1) starters.push_back(member);
+  }
+  return starters;
+}
+
+// The one with the least to lose, as it is wiped.
+size_t ChoosePartner(const Disks& disks, size_t source) {
+  std::optional<size_t> partner;
+  for (size_t member = 0; member < disks.size(); ++member) {
+    if (member == source || !disks[member]) continue;
+    if (!partner || disks[member]->log.end < disks[*partner]->log.end) partner = member;
+  }
+  return partner.value();
+}
+
+}  // namespace
+
+bool IsSoleVoter(const LogState& log) { return std::ranges::count_if(log.members, MayVote) == 1; }
+
+bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
+                    const std::vector<std::string>& peer_urls) {
+  if (std::ranges::count(present, false) == 0) return true;
+  // A sole voter's disk may be old, and then no other would show it.
+  if (std::ranges::count_if(log.members, MayVote) < 2) return false;
+  return std::ranges::all_of(log.members, [&](const LoggedMember& member) {
+    const auto url = std::ranges::find(peer_urls, member.peer_url);
+    return !MayVote(member) || (url != peer_urls.end() && present[url - peer_urls.begin()]);
+  });
+}
+
+Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_urls, bool rebuild) {
+  std::vector<bool> present;
+  size_t with_data = 0;
+  size_t rejoining = 0;
+  size_t lost = 0;
+  for (const std::optional<Disk>& disk : disks) {
+    present.push_back(disk.has_value());
+    if (!disk) continue;
+    with_data += disk->log.end.HasData() ? 1 : 0;
+    rejoining += disk->rejoining ? 1 : 0;
+    lost += !disk->rejoining && !disk->log.end.HasData() ? 1 : 0;
+  }
+  const std::vector<size_t> ranked = RankLogs(disks);
+  const LogState none;
+  const LogState& furthest = ranked.empty() ? none : disks[ranked.front()]->log;
+  // A disk that was wiped no longer shows that the other's members are out of date.
+  if (!HoldEveryWrite(present, rejoining > 0 ? none : furthest, peer_urls)) {
+    return {.obstacle = "waiting for all three members, to compare their disks"};
+  }
+  if (with_data == 0) return {.members = {0, 1, 2}};
+  const std::optional<Standing> own = StandingIn(furthest, furthest.id);
+  if (ranked.empty() || !own || own == Standing::kLeaving || (lost > 1 && !IsSoleVoter(furthest))) {
+    return {.obstacle =
+                "no disk is sure to have every acknowledged write: --start-alone accepts that"};
+  }
+  std::vector<size_t> starters = ChooseStarters(disks, ranked);
+  if (!rebuild && own == Standing::kVoter && starters.size() > 1) return {std::move(starters)};
+  return {.members = {ranked.front(), ChoosePartner(disks, ranked.front())}, .rebuild = true};
+}
+
+}  // namespace needlepoint::store

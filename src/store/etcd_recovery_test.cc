@@ -1,0 +1,100 @@
+// The guards' rule. tests/store_test.py tries it on real disks.
+#include "store/etcd_recovery.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace needlepoint::store {
+namespace {
+
+using Members = std::vector<size_t>;
+using Standing = LoggedMember::Standing;
+
+const std::vector<LoggedMember> kThree = {{10, "a"}, {11, "b"}, {12, "c"}};
+const std::vector<LoggedMember> kTwo = {{10, "a"}, {11, "b"}};
+const Disk kEmpty;
+
+Disk DiskOf(uint64_t id, LogEnd end, const std::vector<LoggedMember>& members = kThree) {
+  return {{end, id, members}};
+}
+
+Recovery Plan(const Disks& disks, bool rebuild = false) {
+  return PlanRecovery(disks, {"a", "b", "c"}, rebuild);
+}
+
+TEST(RecoveryTest, AllStartWhenTheyAgreeOrAreNew) {
+  EXPECT_EQ(Plan({DiskOf(10, {3, 9}), DiskOf(11, {3, 9}), DiskOf(12, {3, 9})}).members,
+            (Members{0, 1, 2}));
+  EXPECT_EQ(Plan({kEmpty, DiskOf(11, {1, 3}), kEmpty}).members, (Members{0, 1, 2}));
+  EXPECT_EQ(Plan({kEmpty, kEmpty, std::nullopt}).members, Members{});
+}
+
+TEST(RecoveryTest, ALaterTermBeatsALongerLog) {
+  EXPECT_EQ(Plan({DiskOf(10, {2, 90}), DiskOf(11, {3, 9}), DiskOf(12, {2, 5})}).members,
+            (Members{1, 0}));
+}
+
+TEST(RecoveryTest, AnIdentityThatWasRemovedDoesNotStart) {
+  EXPECT_EQ(Plan({DiskOf(7, {2, 90}, {{7, "a"}}), DiskOf(11, {3, 9}), DiskOf(12, {2, 5})}).members,
+            (Members{1, 2}));
+}
+
+TEST(RecoveryTest, NoQuorumCanFormWithoutTheFurthestLog) {
+  const std::vector<LogEnd> ends = {{}, {2, 5}, {2, 6}, {3, 6}};
+  for (size_t code = 1; code < 4 * 4 * 4; ++code) {
+    const std::vector<LogEnd> logs = {ends[code % 4], ends[code / 4 % 4], ends[code / 16]};
+    const Recovery recovery = Plan({DiskOf(10, logs[0]), DiskOf(11, logs[1]), DiskOf(12, logs[2])});
+    ASSERT_EQ(recovery.members.empty(), std::ranges::count(logs, LogEnd{}) == 2);
+    if (recovery.members.empty()) continue;
+    const LogEnd furthest = std::ranges::max(logs);
+    EXPECT_FALSE(recovery.rebuild);
+    EXPECT_EQ(logs[recovery.members[0]], furthest);
+    EXPECT_LE(std::ranges::count_if(recovery.members, [&](size_t i) { return logs[i] < furthest; }),
+              1);
+    for (const size_t starter : recovery.members) EXPECT_TRUE(logs[starter].HasData());
+  }
+}
+
+TEST(RecoveryTest, TwoSufficeOnlyOnceTheThirdsRemovalIsCommitted) {
+  const auto with_third = [](Standing standing) {
+    std::vector<LoggedMember> members = kThree;
+    members[2].standing = standing;
+    return Plan({DiskOf(10, {3, 9}, members), DiskOf(11, {3, 5}, kTwo), std::nullopt}).members;
+  };
+  EXPECT_EQ(Plan({DiskOf(10, {3, 9}, kTwo), DiskOf(11, {2, 5}), std::nullopt}).members,
+            (Members{0, 1}));
+  EXPECT_EQ(with_third(Standing::kLearner), (Members{0, 1}));
+  for (const Standing standing : {Standing::kJoining, Standing::kVoter, Standing::kLeaving}) {
+    EXPECT_EQ(with_third(standing), Members{});
+  }
+  EXPECT_EQ(Plan({DiskOf(10, {3, 9}, kTwo), std::nullopt, DiskOf(12, {2, 5})}).members, Members{});
+}
+
+TEST(RecoveryTest, TheEmptyDiskOfAPairTakesACopy) {
+  const Recovery recovery = Plan({kEmpty, DiskOf(11, {3, 9}, kTwo), std::nullopt});
+  EXPECT_EQ(recovery.members, (Members{1, 0}));
+  EXPECT_TRUE(recovery.rebuild);
+}
+
+// The pair may since have become the first and the third, and the first's disk may be old.
+TEST(RecoveryTest, ADiskThatItsGuardWipedVouchesForNothing) {
+  EXPECT_EQ(Plan({DiskOf(10, {3, 9}, kTwo), Disk{.rejoining = true}, std::nullopt}).members,
+            Members{});
+}
+
+TEST(RecoveryTest, ASoleVoterWaitsForBothOthersAndThenForACopy) {
+  const Disk sole = DiskOf(10, {3, 9}, {{10, "a"}});
+  EXPECT_EQ(Plan({sole, kEmpty, std::nullopt}).members, Members{});
+  EXPECT_TRUE(Plan({sole, kEmpty, kEmpty}).rebuild);
+}
+
+TEST(RecoveryTest, ALearnersDiskNeitherLeadsNorIsTakenForANewStore) {
+  const Disk learner = DiskOf(12, {3, 9}, {{10, "a"}, {11, "b"}, {12, "c", Standing::kLearner}});
+  EXPECT_EQ(Plan({DiskOf(10, {3, 8}, kTwo), DiskOf(11, {3, 8}, kTwo), learner}).members,
+            (Members{0, 1}));
+  EXPECT_EQ(Plan({kEmpty, kEmpty, learner}).members, Members{});
+}
+
+}  // namespace
+}  // namespace needlepoint::store

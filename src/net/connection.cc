@@ -3,6 +3,8 @@
 #include <boost/asio/write.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "net/trace_clock.h"
+
 namespace needlepoint::net {
 namespace {
 
@@ -55,10 +57,15 @@ void Connection::Flush() {
   std::exchange(queued_, {}).swap(writing_);
   if (writing_.empty()) return;
   unconfirmed_ = true;
-  asio::async_write(*socket_, asio::buffer(writing_),
-                    [self = shared_from_this()](ErrorCode error, size_t) {
-                      error ? self->Lose() : self->Flush();
-                    });
+  asio::async_write(
+      *socket_, asio::buffer(writing_),
+      [this](ErrorCode error, size_t written) {
+        last_progress_ = SteadyNow();
+        return asio::transfer_all()(error, written);
+      },
+      [self = shared_from_this()](ErrorCode error, size_t) {
+        error ? self->Lose() : self->Flush();
+      });
 }
 
 void Connection::CheckPath() {

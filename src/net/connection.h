@@ -34,6 +34,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Whole frames. They are dropped if kMaxQueuedBytes are already waiting.
   void Write(std::string frames);
 
+  // What the kernel has not taken yet, and when it last took any or there was none.
+  size_t queued_bytes() const { return closed_ ? 0 : writing_.size() + queued_.size(); }
+  Nanos last_progress() const { return last_progress_; }
+
   // Gives up on a path that has stopped delivering, rather than wait out TCP's back-off.
   void CheckPath();
   bool NeedsCheck() const { return unconfirmed_ && !closed_; }
@@ -56,6 +60,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t input_bytes_ = 0;
   std::string writing_;
   std::string queued_;
+  Nanos last_progress_ = 0;
 };
 
 }  // namespace needlepoint::net

@@ -14,6 +14,7 @@ using messages::NodeId;
 constexpr Nanos kSweepPeriod = 100 * kMillisecond;
 constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
 constexpr Nanos kHelloTimeout = Socket::kSilenceLimit;
+constexpr Nanos kStallLimit = kSecond;
 constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr size_t kMaxHelloBytes = 1'024;
 
@@ -91,6 +92,21 @@ void Transport::Connect(NodeId to) {
   DialIfDue(to, peer);
 }
 
+void Transport::Release(NodeId node) {
+  if (peers_.contains(node)) Watch(node).wanted = false;
+}
+
+// A peer with anything queued is watched.
+size_t Transport::QueuedBytes() const {
+  size_t bytes = 0;
+  for (const NodeId id : watched_) {
+    const Peer& peer = peers_.at(id);
+    bytes += peer.waiting.size() + (peer.dialed ? peer.dialed->queued_bytes() : 0) +
+             (peer.accepted ? peer.accepted->queued_bytes() : 0);
+  }
+  return bytes;
+}
+
 void Transport::Send(NodeId to, messages::Message message) {
   const std::string payload = wire::Encode(message);
   if (payload.size() > kMaxMessageBytes) {
@@ -102,6 +118,11 @@ void Transport::Send(NodeId to, messages::Message message) {
       receiver_(options_.self, message, bytes);
     });
   }
+  if (queued_at_most_ + payload.size() > kMaxTotalQueuedBytes) queued_at_most_ = QueuedBytes();
+  if (queued_at_most_ + payload.size() > kMaxTotalQueuedBytes) {
+    return Complain("dropped a message: the queues to other nodes are full");
+  }
+  queued_at_most_ += payload.size();
   Peer& peer = Watch(to);
   if (Connection* connection = peer.Current()) return connection->Write(Frame(payload));
   peer.wanted = options_.addresses.contains(to);
@@ -114,6 +135,7 @@ void Transport::DialIfDue(NodeId to, Peer& peer) {
   const Nanos now = SteadyNow();
   if (now < peer.next_dial) return;
   peer.dialing = true;
+  peer.last_dial = now;
   peer.next_dial = now + peer.backoff.Next(now, loop_.Random());
   Dial(loop_.io(), options_.addresses.at(to), options_.tls, kDialTimeout,
        [this, to](absl::StatusOr<std::shared_ptr<Socket>> socket) {
@@ -144,11 +166,18 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket
 
 void Transport::Accepted(std::shared_ptr<Socket> socket) {
   if (IsFromAnotherUser(*socket)) return;
+  if (!HasRoom(unnamed_))
+    return Complain("dropped a connection: too many have not said who they are");
   const auto from = std::make_shared<std::optional<NodeId>>();
-  const auto on_frame = [this, from](Connection& via, std::string_view payload) {
+  const auto kind = std::make_shared<std::shared_ptr<bool>>(unnamed_);
+  const auto on_frame = [this, from, kind](Connection& via, std::string_view payload) {
     if (*from) return Deliver(**from, via, payload);
     const absl::StatusOr<NodeId> sender = ReadHello(payload);
     if (!sender.ok()) return Refuse(via, sender.status());
+    const bool observes = sender->role == messages::Role::kConductor;
+    if (observes && !HasRoom(observers_))
+      return Refuse(via, OverLimit("there are too many observers"));
+    *kind = observes ? observers_ : nullptr;
     *from = *sender;
     via.set_max_frame_bytes(kMaxMessageBytes);
     Peer& peer = Watch(*sender);
@@ -200,17 +229,39 @@ void Transport::Forget(NodeId id, const Connection& connection) {
   if (peer.accepted.get() == &connection) peer.accepted.reset();
 }
 
+bool Transport::HasRoom(const std::shared_ptr<bool>& kind) const {
+  return std::cmp_less_equal(kind.use_count(), options_.addresses.size() + kSpareConnections);
+}
+
 void Transport::Refuse(Connection& connection, const absl::Status& why) {
   connection.Close();
+  Complain("dropped a connection: " + std::string(why.message()));
+}
+
+void Transport::Complain(std::string_view text) {
   if (SteadyNow() - last_complaint_ < kComplaintGap) return;
   last_complaint_ = SteadyNow();
-  spdlog::warn("dropped a connection: {}", std::string(why.message()));
+  spdlog::warn("{}", text);
+}
+
+void Transport::DropStalled(NodeId id, Peer& peer) {
+  const Nanos now = SteadyNow();
+  if (peer.dialing && now - peer.last_dial > kStallLimit) std::string().swap(peer.waiting);
+  for (const auto& connection : {peer.dialed, peer.accepted}) {
+    if (!connection || connection->queued_bytes() == 0) continue;
+    if (now - connection->last_progress() <= kStallLimit) continue;
+    Refuse(*connection, OverLimit("its peer has stopped reading, and the queues are filling"));
+    Forget(id, *connection);
+  }
 }
 
 // Visits only the peers with something afoot: a node may have a thousand, most of them idle.
 void Transport::Sweep() {
+  queued_at_most_ = QueuedBytes();
+  const bool crowded = queued_at_most_ > kMaxTotalQueuedBytes / 2;
   for (const NodeId id : std::exchange(watched_, {})) {
     Peer& peer = peers_.at(id);
+    if (crowded) DropStalled(id, peer);
     bool in_flight = false;
     for (const auto& connection : {peer.dialed, peer.accepted}) {
       if (!connection) continue;

@@ -13,6 +13,15 @@
 
 namespace needlepoint::net {
 
+inline constexpr size_t kMaxTotalQueuedBytes = 128 << 20;  // For all peers together.
+inline constexpr size_t kSpareConnections = 256;
+
+// Once half of the total is queued, peers that have stopped reading lose their connections, so
+// that they do not crowd out the others. Beyond the total, messages are dropped.
+//
+// Each listed node has one accepted connection. Observers, and callers that have not said who they
+// are, each get as many again and kSpareConnections.
+//
 // It must outlive the running of its loop.
 class Transport {
  public:
@@ -46,7 +55,12 @@ class Transport {
   // Ahead of the first message, so that it is not late. Dials now, whatever failed before.
   void Connect(messages::NodeId to);
 
+  // Stops dialing the node, until the next Connect or Send.
+  void Release(messages::NodeId node);
+
   void Send(messages::NodeId to, messages::Message message);
+
+  size_t QueuedBytes() const;
 
  private:
   static constexpr Nanos kMaxDialDelay = 640 * kMillisecond;
@@ -60,6 +74,7 @@ class Transport {
     bool wanted = false;  // This side keeps the connection up.
     bool dialing = false;
     bool watched = false;  // It is due a sweep.
+    Nanos last_dial = 0;
     Nanos next_dial = 0;
     Backoff backoff{kMaxDialDelay};  // Only a message shows that a dial was of any use.
     std::string waiting;             // Frames for the dial in progress, or the next.
@@ -77,7 +92,10 @@ class Transport {
   absl::StatusOr<messages::NodeId> ReadHello(std::string_view payload) const;
   void Deliver(messages::NodeId from, Connection& connection, std::string_view payload);
   void Forget(messages::NodeId id, const Connection& connection);
+  bool HasRoom(const std::shared_ptr<bool>& kind) const;
+  void Complain(std::string_view text);
   void Refuse(Connection& connection, const absl::Status& why);
+  void DropStalled(messages::NodeId id, Peer& peer);
   void Sweep();
 
   EventLoop& loop_;
@@ -86,6 +104,10 @@ class Transport {
   std::shared_ptr<Listener> listener_;
   std::map<messages::NodeId, Peer> peers_;
   std::vector<messages::NodeId> watched_;
+  size_t queued_at_most_ = 0;  // At the last count, and all that was sent since.
+  // Each such connection holds a copy.
+  const std::shared_ptr<bool> unnamed_ = std::make_shared<bool>();
+  const std::shared_ptr<bool> observers_ = std::make_shared<bool>();
   Nanos last_complaint_ = 0;
 };
 

@@ -121,6 +121,57 @@ TEST_F(TransportTest, DropsMessagesForAPeerThatDoesNotRead) {
   EXPECT_LE(bulky, kFit + 1);
 }
 
+TEST_F(TransportTest, PeersThatDoNotReadNeitherFillMemoryNorCrowdOutOneThatDoes) {
+  constexpr uint32_t kStalled = 3 * kMaxTotalQueuedBytes / kMaxQueuedBytes / 2;
+  for (uint32_t i = 1; i <= kStalled; ++i)
+    addresses_[{Role::kSwitch, i}] = {"127.0.0.1", *ports_.Reserve()};
+  const auto sender = Start(kStream);
+  const auto reader = Start(kSwitch);
+  std::vector<std::unique_ptr<Endpoint>> stalled;
+  for (uint32_t i = 1; i <= kStalled; ++i) {
+    stalled.push_back(Start({Role::kSwitch, i}));
+    ASSERT_TRUE(Reaches(*sender, *stalled.back(), {Role::kSwitch, i}));
+  }
+  for (uint32_t i = 1; i <= kStalled; ++i)
+    sender->loop.Send({Role::kSwitch, i}, Bulky(kMaxQueuedBytes));
+  EXPECT_GT(sender->transport.QueuedBytes(), kMaxTotalQueuedBytes / 2);
+  EXPECT_LE(sender->transport.QueuedBytes(), kMaxTotalQueuedBytes);
+  ASSERT_TRUE(RunUntil(*sender, *reader, [&] {
+    return sender->transport.QueuedBytes() <= kMaxTotalQueuedBytes / 2;
+  }));
+  sender->loop.Send(kSwitch, Bulky(kMaxQueuedBytes));
+  EXPECT_TRUE(RunUntil(*sender, *reader, [&] { return !reader->received.empty(); }));
+}
+
+TEST_F(TransportTest, TakesOnlySoManyCallersThatSayNothing) {
+  const auto node = Start(kSwitch);
+  EventLoop callers;
+  const size_t limit = addresses_.size() + kSpareConnections;
+  std::vector<std::shared_ptr<Socket>> sockets;
+  for (size_t i = 0; i < limit + 10; ++i) {
+    sockets.push_back(*callers.Await<absl::StatusOr<std::shared_ptr<Socket>>>(
+        [&](auto done) { Dial(callers.io(), addresses_[kSwitch], nullptr, 60 * kSecond, done); }));
+  }
+  const auto open = [&] { return std::ranges::count(sockets, false, &Socket::IsClosedByPeer); };
+  RunUntil(*node, *node, [&] { return std::cmp_less_equal(open(), limit); });
+  EXPECT_EQ(open(), limit);
+  sockets.clear();
+  EXPECT_TRUE(Reaches(*Start(kStream), *node, kSwitch));
+}
+
+TEST_F(TransportTest, SendingDoesNotHastenTheDialing) {
+  const auto sender = Start(kStream);
+  int dials = 0;
+  const auto hangs_up =
+      Listener::Open(sender->loop.io(), addresses_[kSwitch], nullptr, [&](auto) { ++dials; });
+  for (const Nanos began = SteadyNow(); SteadyNow() - began < 3 * kSecond;) {
+    sender->loop.Send(kSwitch, messages::Proceed{});
+    sender->loop.Sleep(kSlice).IgnoreError();
+  }
+  EXPECT_GT(dials, 1);
+  EXPECT_LT(dials, 70);  // One every 20 ms would make 150.
+}
+
 TEST_F(TransportTest, RefusesAnotherCluster) {
   const auto target = Start(kSwitch);
   EXPECT_FALSE(Reaches(*Start(kStream, nullptr, "theirs"), *target, kSwitch, kTriesOfStranger));

@@ -69,6 +69,15 @@ void Scheduler::Enqueue(Job job) {
 void Scheduler::Begin() {
   busy_ = !queue_.empty();
   if (!busy_) return;
+  turn_.Take([this](const absl::Status& taken) { taken.ok() ? ReadBase() : FailAll(taken); });
+}
+
+void Scheduler::EndTurn() {
+  least_lead_ = 0;
+  turn_.Give([this] { Begin(); });
+}
+
+void Scheduler::ReadBase() {
   latest_.Read([this](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return FailAll(base.status());
     TakeBatch();
@@ -242,20 +251,18 @@ void Scheduler::Retry() {
                 std::make_move_iterator(batch_.end()));
   batch_.clear();
   const auto backoff = static_cast<Nanos>(context_.environment.Random() % kMaxBackoff);
-  context_.environment.After(backoff, [this] { Begin(); });
+  context_.environment.After(backoff, [this] { ReadBase(); });
 }
 
 void Scheduler::Finish(const std::vector<Answer>& answers) {
   const std::vector<Job> jobs = std::exchange(batch_, {});
-  least_lead_ = 0;
-  Begin();
+  EndTurn();
   for (size_t i = 0; i < jobs.size(); ++i) jobs[i].done(answers[i]);
 }
 
 void Scheduler::FailBatch(const absl::Status& status) {
   const std::vector<Job> jobs = std::exchange(batch_, {});
-  least_lead_ = 0;
-  Begin();
+  EndTurn();
   for (const Job& job : jobs) job.done(status);
 }
 

@@ -1,5 +1,6 @@
-// Turns requests and new layouts into published plans. Any number of planners may run one at once:
-// each revision commits by compare-and-swap, and the loser of a race starts again from its drafts.
+// Turns requests and new layouts into published plans. Any number of planners may run one at once.
+// They take turns, but each revision commits by compare-and-swap, and one that loses a race starts
+// again from its drafts.
 #pragma once
 
 #include <deque>
@@ -8,6 +9,7 @@
 #include "planner/calendar.h"
 #include "planner/clock_witness.h"
 #include "planner/rehearsals.h"
+#include "planner/turn.h"
 
 namespace needlepoint::planner {
 
@@ -44,6 +46,8 @@ class Scheduler {
   void Route(Request request, Callback<Answer> done);
   void Enqueue(Job job);
   void Begin();
+  void ReadBase();
+  void EndTurn();
   void TakeBatch();
   void ReadReceipts(const SharedSnapshot& base);
   void CheckClock(const SharedSnapshot& base);
@@ -65,6 +69,7 @@ class Scheduler {
   const Calendar& calendar_;
   ClockWitness& witness_;
   Rehearsals rehearsals_{context_, latest_, calendar_};
+  Turn turn_{context_};
   std::deque<Job> queue_;
   std::vector<Job> batch_;
   bool busy_ = false;

@@ -175,6 +175,31 @@ TEST_F(SchedulerTest, ABurstAtThreePlannersIsCoalescedAndLosesNothing) {
   EXPECT_LE(Latest()->head.sequence, 4);
 }
 
+TEST_F(SchedulerTest, PlannersTakeTurnsSoNoPlanIsWrittenInVain) {
+  Start();
+  for (int i = 0; i < 3; ++i) {
+    const std::string name = fmt::format("q{}", i);
+    Node(i).Submit({name, {TestChange(TestSource(name))}}, [](auto answer) { answer.value(); });
+  }
+  time_.RunFor(2 * kSecond);
+  EXPECT_EQ(Standing().size(), 3);
+  std::set<std::string> bodies;
+  for (const store::Entry& entry : Stored(store::PlanBodies())) {
+    bodies.insert(entry.key.substr(0, entry.key.find('/', store::PlanBodies().first.size())));
+  }
+  EXPECT_EQ(bodies.size(), Stored(store::PlanHeads()).size());
+}
+
+TEST_F(SchedulerTest, APlannerThatDiesInItsTurnIsPassedOver) {
+  Start();
+  Node(0).Submit({"lost", {TestChange(TestSource("lost"))}}, [](auto) {});
+  time_.RunFor(100 * kMillisecond);
+  planners_[0].reset();
+  ASSERT_EQ(Stored(store::PrefixRange("planners/turns/")).size(), 1);
+  EXPECT_EQ(Change(TestChange(TestSource("q")), 1).kind, Kind::kAdmitted);
+  EXPECT_TRUE(Stored(store::PrefixRange("planners/turns/")).empty());
+}
+
 TEST_F(SchedulerTest, NothingIsAcknowledgedWithoutTheStore) {
   Start();
   planners_[0]->store.cut_off = true;

@@ -51,14 +51,6 @@ def change(cluster: Cluster, planner: int, text: str, clock_offset: float) -> Ou
     return Outcome(status, time.time() - began, wait, kinds)
 
 
-def trace_clock_offset(cluster: Cluster) -> float:
-    """What to add to the wall clock for the cluster's, found at a window's boundary."""
-    first = cluster.call(0, "/v1/status")[1]["window"]
-    while (window := cluster.call(0, "/v1/status")[1]["window"]) == first:
-        time.sleep(0.02)
-    return float(window * WINDOW_SECONDS - time.time())
-
-
 def draw_queries(scenario: Scenario, count: int, folder: Path) -> str:
     """More queries of the scenario's own mix, under other names."""
     file = folder / "more.toml"
@@ -69,7 +61,7 @@ def draw_queries(scenario: Scenario, count: int, folder: Path) -> str:
 
 
 def measure(cluster: Cluster, large_text: str, planner: int) -> None:
-    offset = trace_clock_offset(cluster)
+    offset = cluster.clock_offset()
     with ThreadPoolExecutor(128) as pool:
         large = pool.submit(change, cluster, planner, large_text, offset)
         small = []

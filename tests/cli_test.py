@@ -313,7 +313,7 @@ class DeploymentTest(ClusterTestCase):
         self.assertIn("syn_flood", self.succeed("query", "ls", "--cluster", file))
 
         def last_process():
-            return json.loads(self.succeed("status", "--cluster", file, "--json"))["processes"][-1]
+            return self.status("--cluster", file)["processes"][-1]
 
         killed = last_process()["pid"]
         os.kill(killed, signal.SIGKILL)

@@ -78,9 +78,15 @@ class ClusterTestCase(unittest.TestCase):
         self.addCleanup(process.kill)
         return process
 
+    def status(self, *arguments: object) -> dict[str, Any]:
+        done = needlepoint("status", "--json", "--dir", self.dir, *arguments)
+        self.assertTrue(done.stdout, done.stderr)
+        status: dict[str, Any] = json.loads(done.stdout)
+        self.assertEqual(done.returncode, 1 if status["problems"] else 0, done.stderr)
+        return status
+
     def processes(self, role: str) -> list[dict[str, Any]]:
-        status = json.loads(self.succeed("status", "--json"))
-        return [process for process in status["processes"] if process["role"] == role]
+        return [process for process in self.status()["processes"] if process["role"] == role]
 
     def kill(self, role: str, *indexes: int) -> None:
         processes = self.processes(role)

@@ -200,7 +200,7 @@ class OperatorWeekTest(ClusterTestCase):
         drained_from = self.ask("drain", switch["id"])["from"]
         self.assertNotIn("drained", self.result(drained_from - 1))
         self.kill("switch", 0)
-        without = self.result(self.ask("status")["window"] + 1)
+        without = self.result(self.status()["window"] + 1)
         self.assertEqual((without["status"], without["drained"]), ("exact", [switch["id"]]))
 
         # Back in service too soon: now it is missed.
@@ -208,7 +208,7 @@ class OperatorWeekTest(ClusterTestCase):
         self.assertEqual(self.result(back_from)["affected"][0]["switches"], [switch["id"]])
         self.assertEqual(self.why(VICTIM, back_from)["answer"], "unknown")
         self.succeed("up")
-        self.assertEqual(self.result(self.ask("status")["window"] + 2)["status"], "exact")
+        self.assertEqual(self.result(self.status()["window"] + 2)["status"], "exact")
 
     def check_monitoring(self):
         planners = [planner["api"] for planner in self.processes("planner")]
@@ -233,11 +233,13 @@ class OperatorWeekTest(ClusterTestCase):
             "prometheus.log", ["prometheus", f"--web.listen-address={address}", *options]
         )
         eventually(lambda: "ready to receive web requests" in log.read_text())
+        self.kill("stream", 0)  # So that there is a node to repair.
         for panel in json.loads(DASHBOARD.read_text())["panels"]:
             for target in panel["targets"]:
                 query = urllib.parse.quote(target["expr"].replace("$query", ".*"))
                 path = f"/api/v1/query?query={query}"
                 eventually(lambda p=path: json.loads(fetch(address, p))["data"]["result"])
+        self.succeed("up")
 
     def check_stream(self, results, first_window, past_window):
         windows = {}

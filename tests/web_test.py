@@ -3,13 +3,14 @@
 With NEEDLEPOINT_SCREENSHOTS set to a folder, the tests leave pictures there.
 """
 
+import json
 import os
 import shutil
 import socket
 import tomllib
 from pathlib import Path
 
-from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+from local_cluster import DEMO, ClusterTestCase, eventually, fetch, needlepoint
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
@@ -144,6 +145,56 @@ class LiveViewTest(PageTestCase):
         self.succeed("up")
         eventually(lambda: not self.find("#trouble").is_displayed())
 
+    def test_a_firing_alert_shows_its_latest_count_and_history_outlasts_a_restart(self) -> None:
+        self.start_quiet()
+        text = "query total { packets | reduce bytes = sum(ip.len) }"
+        self.succeed("query", "add", self.write("total.npq", text))
+        self.see("#alerts", "total")
+        seen: set[str] = set()
+
+        def counts() -> int:
+            seen.update(self.texts("#alerts td:last-child"))
+            return len(seen)
+
+        eventually(lambda: counts() > 4)
+        self.kill("planner", 0)
+        self.succeed("up")
+        started = json.loads(fetch(self.processes("planner")[0]["api"], "/v1/status"))["planner"]
+        self.see("#load", "when this planner started")
+        timeline = json.loads(fetch(self.processes("planner")[0]["api"], "/v1/timeline"))
+        results = len(timeline["queries"][0]["marks"].replace(".", ""))
+        self.assertGreater(results, timeline["last_window"] - started["started_window"] + 4)
+
+    def test_an_old_window_is_not_shown_with_a_newer_source(self) -> None:
+        self.start_quiet()
+        self.add_query("total")
+        self.see("#detail", "Source")
+        self.follow("‹ Earlier")
+        self.see("#detail", "Follow live")
+        self.follow("Later ›")
+        text = "query total { packets | reduce bytes = sum(ip.len) }"
+        self.succeed("query", "add", self.write("total.npq", text))
+        self.see("#detail", "This result is of version 1")
+        self.assertNotIn("sum(ip.len)", self.texts("#detail")[0])
+
+    def test_rows_in_doubt_are_marked_however_many_entries_there_are(self) -> None:
+        self.start_quiet()
+        hosts = [{"keys": {"a": f"10.0.{i}.1"}, "reason": "refining"} for i in range(250)]
+        wide = {"keys": {"a": "192.0.0.0/8"}, "reason": "throttled"}
+        rows = [{"a": a, "n": n} for a, n in [("10.0.249.1", 3), ("192.0.2.1", 2), ("10.1.0.1", 1)]]
+        result = {"window": 1, "version": 1, "start": "2027-01-05T10:40:00Z", "keys": ["a"]}
+        result |= {"status": "degraded", "rows": rows, "affected": [*hosts, wide]}
+        script = """
+            const [result, done] = arguments;
+            import("./query_detail.js").then(({ showDetail }) => {
+              showDetail({ name: "q", window: 1, result }, { strip: () => "" });
+              done([...document.querySelectorAll("#result :is(td, p)")].map((e) => e.textContent));
+            });"""
+        texts = self.browser.execute_async_script(script, result)
+        self.assertEqual(texts[1:6:2], ["≥ 3", "≥ 2", "1"])
+        self.assertIn("refining250 entries. The switches did not yet count", texts[6])
+        self.assertEqual(texts[8], "a 192.0.0.0/8")
+
     def test_500_queries_can_be_filtered_sorted_and_paged(self):
         self.start_quiet("[queries]\ncount = 500\n")
         self.see("#query-count", "500 of 500")
@@ -162,6 +213,48 @@ class LiveViewTest(PageTestCase):
         self.screenshot("many.png")
 
 
+class TroubleTest(PageTestCase):
+    """The page, `status` and the metrics must agree."""
+
+    def assert_all_say(self, *sentences: str) -> str:
+        for sentence in sentences:
+            self.see("#trouble", sentence)
+            eventually(lambda text=sentence: text in " ".join(self.status()["problems"]))
+        return fetch(self.processes("planner")[0]["api"], "/metrics")
+
+    def test_dead_stream_nodes_are_named_and_nothing_looks_well(self) -> None:
+        self.start_quiet()
+        never = "query never { packets | reduce n = count() | filter n > 1_000_000_000 }"
+        self.succeed("query", "add", self.write("never.npq", never))
+        self.see("#alerts", "No alert is firing")
+        self.see("#detail .badge", "exact")
+        self.assertEqual(self.status()["problems"], [])
+        self.kill("stream", 0, 1)
+        metrics = self.assert_all_say("Results have stopped", "repaired: stream 0 at", "stream 1 at")
+        self.assertRegex(metrics, r"needlepoint_results_stopped 1")
+        self.assertRegex(metrics, r'needlepoint_node_up{role="stream",node="1",[^}]*} 0')
+        self.see("#tiles", "Stopped")
+        self.assertNotIn("No alert", self.texts("#alerts")[0])
+        self.screenshot("stopped.png")
+        self.succeed("up")
+        eventually(lambda: not self.find("#trouble").is_displayed())
+        eventually(lambda: not self.status()["problems"])
+
+    def test_a_dead_member_of_the_store_is_told_from_one_without_a_quorum(self) -> None:
+        scenario = QUIET_SCENARIO.replace("[store]\nnodes = 1", "[store]\nnodes = 3")
+        self.start(self.write("scenario.toml", scenario))
+        self.add_query("total")
+        self.see("#alerts", "total")
+        self.kill("etcd", 0, 2)
+        metrics = self.assert_all_say(
+            "the store has no quorum", "repaired: etcd 0 at", "waiting for a quorum: etcd 1 at"
+        )
+        self.assertRegex(metrics, r'needlepoint_node_up{role="etcd",node="0",[^}]*} 0')
+        self.assertRegex(metrics, r'needlepoint_node_up{role="etcd",node="1",[^}]*} 1')
+        self.assertRegex(metrics, r'needlepoint_node_serving{role="etcd",node="1",[^}]*} 0')
+        self.screenshot("no-quorum.png")
+
+
 class EditorTest(PageTestCase):
     def test_a_query_is_corrected_added_edited_and_removed(self):
         self.start_quiet()
@@ -171,6 +264,8 @@ class EditorTest(PageTestCase):
         self.type("#source", "query wide {\n  packets | reduce n = count() by ip.dts }")
         self.see("#outcome", "did you mean `ip.dst`?")
         self.screenshot("error.png")
+        self.browser.refresh()
+        self.see("#outcome", "did you mean `ip.dst`?")
         self.find("#outcome button").click()
         caret = self.find("#source").get_property("selectionStart")
         self.assertEqual(self.find("#source").get_property("value")[caret:], "ip.dts }")
@@ -231,3 +326,4 @@ class TokenTest(PageTestCase):
         self.find("#add").click()
         self.follow("syn_targets")
         self.see("#result", "syns")
+        self.see("#alerts", "No alert is firing")

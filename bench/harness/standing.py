@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.process import execute, find_program
+from harness.scenario import WINDOW_SECONDS
 
 PATIENCE_SECONDS = 300
 
@@ -30,6 +32,13 @@ class Cluster:
             return response.status, json.load(response)
         finally:
             connection.close()
+
+    def clock_offset(self) -> float:
+        """What to add to the wall clock for the cluster's, found at a window's boundary."""
+        first = self.call(0, "/v1/status")[1]["window"]
+        while (window := self.call(0, "/v1/status")[1]["window"]) == first:
+            time.sleep(0.01)
+        return float(window * WINDOW_SECONDS - time.time())
 
     def leader(self) -> int:
         states = (self.call(i, "/v1/status")[1]["planner"] for i in range(len(self.planners)))

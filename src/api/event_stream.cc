@@ -81,7 +81,7 @@ void OpenEventStream(planner::PlannerNode& node, planner::Feed& feed, const std:
         if (resumes && !node.leadership().StoreReachable() && !(*subscription)->HasPageInMemory()) {
           return respond(Reply::Error(absl::UnavailableError("this planner has lost the store")));
         }
-        respond({.content_type = "text/event-stream",
+        respond({.content_type = kEventStreamType,
                  .stream = std::make_shared<EventStream>(node.leadership(), *subscription, name)});
       });
 }

@@ -10,6 +10,8 @@
 
 namespace needlepoint::api {
 
+inline constexpr const char* kEventStreamType = "text/event-stream";
+
 struct Call {
   std::string peer;                // An IP address.
   bool from_another_user = false;  // Of this machine; known only without TLS.

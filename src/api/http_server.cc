@@ -63,6 +63,12 @@ http::response<http::string_body> MakeResponse(Reply& reply, bool keep_alive) {
   return response;
 }
 
+// A browser's EventSource opens a stream again when it ends, but gives up after any other status.
+void AskToRetryStream(Reply& reply) {
+  if (reply.status != 429 && reply.status != 503) return;
+  reply = {.content_type = kEventStreamType, .body = ": " + reply.body + "retry: 1000\n\n"};
+}
+
 }  // namespace
 
 struct HttpServer::Shared {
@@ -169,6 +175,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       reply = Reply::Error(
           429, absl::UnavailableError(fmt::format("{} streams are open already", kMaxStreams)));
     }
+    if (parser_->get()[http::field::accept] == kEventStreamType) AskToRetryStream(reply);
     const bool keep_alive = parser_->is_done() && parser_->keep_alive() && !reply.stream;
     serializer_.reset();
     response_ = MakeResponse(reply, keep_alive);

@@ -40,7 +40,21 @@ class Families {
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
-void AddHealth(Families& out, const planner::PlannerNode& node, const ResultBoard& results) {
+void AddHealth(Families& out, const Health& health) {
+  out.Add("results_stopped", "1 if no result comes by its deadline, or none can.",
+          health.results_stopped);
+  out.Add("overdue_queries", "Queries whose result is past its deadline.", health.overdue_queries);
+  for (const NodeHealth& node : health.nodes) {
+    if (node.role == "switch") continue;  // They have `switch_missing`.
+    const Labels labels = {{"role", node.role}, {"node", node.id}, {"address", node.address}};
+    out.Add("node_up", "0 if the node does not answer, and needs repair.",
+            node.state != "down" && node.state != "unresponsive", labels);
+    out.Add("node_serving", "0 also if the node is starting, or lacks a quorum.",
+            node.state == "up", labels);
+  }
+}
+
+void AddPlanner(Families& out, const planner::PlannerNode& node, const ResultBoard& results) {
   out.Add("planner_leading", "1 on the planner that leads.", node.leadership().Leading());
   out.Add("store_reachable", "1 if this planner reaches a quorum of the store.",
           node.leadership().StoreReachable());
@@ -153,9 +167,11 @@ void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoa
 }  // namespace
 
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
-                          const planner::Snapshot* snapshot, const planner::OpenAlerts* alerts) {
+                          const Health& health, const planner::Snapshot* snapshot,
+                          const planner::OpenAlerts* alerts) {
   Families out;
-  AddHealth(out, node, results);
+  AddHealth(out, health);
+  AddPlanner(out, node, results);
   if (snapshot != nullptr) {
     AddBudget(out, planning::ConfigFor(node.context().cluster.config, snapshot->plan->members));
     AddSwitches(out, node.context().cluster, results, *snapshot);

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "api/health.h"
 #include "api/result_board.h"
 #include "planner/planner_node.h"
 
@@ -10,6 +11,7 @@ namespace needlepoint::api {
 
 // `snapshot` and `alerts` are null if the store could not give them.
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
-                          const planner::Snapshot* snapshot, const planner::OpenAlerts* alerts);
+                          const Health& health, const planner::Snapshot* snapshot,
+                          const planner::OpenAlerts* alerts);
 
 }  // namespace needlepoint::api

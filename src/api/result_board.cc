@@ -26,33 +26,57 @@ std::vector<ResultBoard::Row> LargestRows(const planner::ResultView& result) {
   return largest;
 }
 
-}  // namespace
-
-void ResultBoard::Note(const planner::Record& record, Nanos window_length) {
-  const absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(record.lines[0]);
-  if (!result.ok()) return;
-  if (record.window > window) {
-    window = record.window;
-    std::erase_if(queries, [this](const auto& query) {
-      return query.second.recent.back().window < window - planner::kUsageHistoryWindows;
+// None if the result is damaged.
+std::optional<ResultBoard::Summary> Enter(const planner::SharedRecord& record, Nanos window_length,
+                                          ResultBoard& board) {
+  const absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(record->lines[0]);
+  if (!result.ok()) return std::nullopt;
+  if (record->window > board.window) {
+    board.window = record->window;
+    std::erase_if(board.queries, [&](const auto& query) {
+      return query.second.recent.back().window < board.window - planner::kUsageHistoryWindows;
     });
   }
-  const Nanos delay = record.committed - (record.window + 1) * window_length;
-  ++(result->exact() ? exact : degraded);
-  late += delay > kDeadlineWindows * window_length ? 1 : 0;
-
-  Query& query = queries[record.query];
-  query.recent.push_back({record.window, result->exact(), result->rows().size(), delay});
+  const ResultBoard::Summary summary{record->window, result->exact(), result->rows().size(),
+                                     record->committed - (record->window + 1) * window_length};
+  ResultBoard::Query& query = board.queries[record->query];
+  const auto place =
+      std::ranges::lower_bound(query.recent, summary.window, {}, &ResultBoard::Summary::window);
+  const bool newest = place == query.recent.end();
+  if (newest || place->window != summary.window) query.recent.insert(place, summary);
   if (std::ssize(query.recent) > planner::kUsageHistoryWindows) query.recent.pop_front();
+  if (!newest) return summary;
+
+  query.latest = record;
   query.largest = LargestRows(*result);
   query.affected = result->json()["affected"].size();
   query.reasons.clear();
   for (const Json& entry : result->json()["affected"]) {
     query.reasons.insert(entry.value("reason", ""));
     for (const std::string name : entry.value("switches", Json::array())) {
-      last_missed[name] = std::max(last_missed[name], record.window);
+      board.last_missed[name] = std::max(board.last_missed[name], record->window);
     }
   }
+  return summary;
+}
+
+}  // namespace
+
+void ResultBoard::Note(const planner::SharedRecord& record, Nanos window_length) {
+  const std::optional<Summary> summary = Enter(record, window_length, *this);
+  if (!summary) return;
+  ++(summary->exact ? exact : degraded);
+  late += summary->delay > kDeadlineWindows * window_length ? 1 : 0;
+}
+
+void ResultBoard::NoteEarlier(const planner::SharedRecord& record, Nanos window_length) {
+  Enter(record, window_length, *this);
+}
+
+std::map<std::string, Window> ResultBoard::LatestWindows() const {
+  std::map<std::string, Window> windows;
+  for (const auto& [name, query] : queries) windows[name] = query.recent.back().window;
+  return windows;
 }
 
 std::vector<std::string> ResultBoard::MissingSwitches() const {

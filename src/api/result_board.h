@@ -6,11 +6,10 @@
 #include <set>
 
 #include "api/protocol.h"
-#include "planner/log.h"
+#include "planner/feed.h"
 
 namespace needlepoint::api {
 
-// Counts only what this planner has seen since it started.
 struct ResultBoard {
   struct Summary {
     Window window = 0;
@@ -25,12 +24,18 @@ struct ResultBoard {
   struct Query {
     std::deque<Summary> recent;  // Never empty.
     // The rest is of the latest result.
+    planner::SharedRecord latest;
     size_t affected = 0;
     std::set<std::string> reasons;
     std::vector<Row> largest;  // By their first value.
   };
 
-  void Note(const planner::Record& record, Nanos window_length);
+  void Note(const planner::SharedRecord& record, Nanos window_length);
+
+  // Fills in history from the store, in any order. The totals leave it out.
+  void NoteEarlier(const planner::SharedRecord& record, Nanos window_length);
+
+  std::map<std::string, Window> LatestWindows() const;
 
   // The switches that results of the last two windows lack.
   std::vector<std::string> MissingSwitches() const;
@@ -41,6 +46,7 @@ struct ResultBoard {
   std::map<std::string, Query> queries;
   std::map<std::string, Window> last_missed;  // By switch.
   Window window = 0;                          // The latest with a result.
+  // Since this planner started.
   int64_t exact = 0;
   int64_t degraded = 0;
   int64_t late = 0;

@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "api/event_stream.h"
+#include "api/firing.h"
 #include "api/limits.h"
 #include "api/metrics.h"
 #include "api/views.h"
@@ -81,9 +82,13 @@ const std::vector<Routes::Route>& Routes::All() {
   return kRoutes;
 }
 
-Routes::Routes(planner::PlannerNode& node, Gate gate) : node_(node), gate_(std::move(gate)) {
+Routes::Routes(planner::PlannerNode& node, Gate gate, NodeSource nodes)
+    : node_(node),
+      gate_(std::move(gate)),
+      nodes_(std::move(nodes)),
+      started_(node.calendar().Current()) {
   node.results().Observe([this](const planner::SharedRecord& record) {
-    results_.Note(*record, node_.context().WindowLength());
+    results_.Note(record, node_.context().WindowLength());
   });
 }
 
@@ -110,10 +115,53 @@ void Routes::Answer(Call call, const Respond& respond) {
   (this->*FindRoute(call.path)->handler)(call, respond);
 }
 
+Health Routes::JudgeCluster(const planner::Snapshot* snapshot) const {
+  std::vector<NodeHealth> nodes = nodes_ ? nodes_() : std::vector<NodeHealth>{};
+  if (snapshot == nullptr) return JudgeHealth(nodes, {}, {}, std::nullopt);
+  const planning::Members& members = snapshot->plan->members;
+  for (const std::string& name : results_.MissingSwitches()) {
+    const std::optional<uint32_t> id = planning::FindSwitch(members.topology, name);
+    if (!id || members.switches[*id].IsRemoved()) continue;
+    nodes.push_back({"switch", name, members.switches[*id].address, "missing"});
+  }
+  std::optional<Window> due = DueWindow(node_.context().cluster, node_.calendar().Current());
+  if (due < started_) due.reset();
+  return JudgeHealth(nodes, snapshot->catalog, results_.LatestWindows(), due);
+}
+
+// Only once someone looks, as it reads a hundred windows of every query.
+void Routes::RecallHistory() {
+  if (std::exchange(recalled_, true)) return;
+  const Window latest = results_.window > 0 ? results_.window : started_;
+  planner::Subscription::Open(
+      node_.results(), {.from = latest - planner::kUsageHistoryWindows + 1, .from_oldest = true},
+      [this](absl::StatusOr<std::shared_ptr<planner::Subscription>> subscription) {
+        recalled_ = subscription.ok();
+        if (!recalled_) return;
+        history_ = *std::move(subscription);
+        RecallPage();
+      });
+}
+
+void Routes::RecallPage() {
+  history_->Next([this](absl::StatusOr<planner::Subscription::Page> page) {
+    recalled_ = page.ok();
+    if (!recalled_) return history_.reset();
+    for (const planner::Delivery& delivery : *page) {
+      results_.NoteEarlier(delivery.record, node_.context().WindowLength());
+    }
+    const planner::Position& at = history_->position();
+    at.done > 0 && at.done == at.through ? history_.reset() : RecallPage();
+  });
+}
+
 // From memory, so that it answers when the store does not.
 void Routes::Status(const Call& /*call*/, const Respond& respond) {
   const auto answer = OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
-    respond(Reply::Of(Views(node_, results_, *snapshot).Status()));
+    Json status = Views(node_, results_, *snapshot).Status();
+    status["planner"]["started_window"] = started_;
+    status["health"] = HealthJson(JudgeCluster(snapshot.get()));
+    respond(Reply::Of(status));
   });
   node_.latest().Cached() ? answer(node_.latest().Cached()) : node_.latest().Read(answer);
 }
@@ -125,6 +173,7 @@ void Routes::Switches(const Call& /*call*/, const Respond& respond) {
 }
 
 void Routes::Timeline(const Call& /*call*/, const Respond& respond) {
+  RecallHistory();
   respond(Reply::Of(TimelineJson(results_)));
 }
 
@@ -218,22 +267,25 @@ void Routes::Events(const Call& call, const Respond& respond) {
 
 void Routes::Alerts(const Call& /*call*/, const Respond& respond) {
   const auto answer = [this, respond](const planner::OpenAlerts& open) {
-    Json list = Json::array();
+    std::map<std::string, planner::SharedRecord> latest;
     for (const auto& [query, alerts] : open) {
-      for (const auto& [key, alert] : alerts.by_key) {
-        if (!alert.started) continue;
-        list.push_back(DescribeAlert(node_.context().cluster.config, query, alerts, key, alert));
-      }
+      const auto seen = results_.queries.find(query);
+      if (seen != results_.queries.end()) latest[query] = seen->second.latest;
     }
-    respond(Reply::Of({{"alerts", std::move(list)}}));
+    node_.context().Compute(
+        [config = node_.context().cluster.config, open, latest = std::move(latest)] {
+          return Reply::Of(FiringJson(config, open, latest));
+        },
+        respond);
   };
   planner::ReadOpenAlerts(node_.context().store, OrFail<planner::OpenAlerts>(respond, answer));
 }
 
 void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
   const auto answer = [this, respond](const absl::StatusOr<planner::OpenAlerts>& alerts) {
+    const planner::Snapshot* snapshot = node_.latest().Cached().get();
     respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-             .body = FormatMetrics(node_, results_, node_.latest().Cached().get(),
+             .body = FormatMetrics(node_, results_, JudgeCluster(snapshot), snapshot,
                                    alerts.ok() ? &*alerts : nullptr)});
   };
   if (!node_.leadership().StoreReachable()) return answer(absl::UnavailableError(""));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "api/gate.h"
+#include "api/health.h"
 #include "api/result_board.h"
 #include "planner/planner_node.h"
 
@@ -21,7 +22,7 @@ class Routes {
   };
   static const std::vector<Route>& All();
 
-  Routes(planner::PlannerNode& node, Gate gate);
+  Routes(planner::PlannerNode& node, Gate gate, NodeSource nodes);
 
   // See HttpServer::Handlers.
   std::optional<Reply> Screen(Call& call);
@@ -43,14 +44,21 @@ class Routes {
   void Metrics(const Call& call, const Respond& respond);
   void File(const Call& call, const Respond& respond);
 
+  Health JudgeCluster(const planner::Snapshot* snapshot) const;
+  void RecallHistory();
+  void RecallPage();
   void Submit(const Call& call, bool dry_run, const Respond& respond);
   void WithResult(const Call& call, const Respond& respond,
                   std::function<void(const std::string& line)> then);
 
   planner::PlannerNode& node_;
   Gate gate_;
+  const NodeSource nodes_;
+  const Window started_;  // This planner has seen every result from this window on.
   ResultBoard results_;
-  int plans_ = 0;  // Dry runs under way.
+  bool recalled_ = false;
+  std::shared_ptr<planner::Subscription> history_;  // While earlier results are being read.
+  int plans_ = 0;                                   // Dry runs under way.
 };
 
 }  // namespace needlepoint::api

@@ -8,7 +8,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
                                                      planner::PlannerNode& node,
                                                      const net::Address& address,
                                                      const std::filesystem::path& credentials,
-                                                     const std::filesystem::path& local_tokens) {
+                                                     const std::filesystem::path& local_tokens,
+                                                     NodeSource nodes) {
   NP_ASSIGN_OR_RETURN(net::Tls tls, net::LoadTls(credentials, net::TlsUse::kApiServer));
   std::optional<Tokens> tokens;
   if (tls ||
@@ -28,7 +29,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
   NP_ASSIGN_OR_RETURN(server->http_,
                       HttpServer::Open(io, address, std::move(tls), std::move(handlers)));
   // Nothing may fail from here on, as the node keeps callbacks into these.
-  server->routes_ = std::make_unique<Routes>(node, std::move(gate));
+  server->routes_ = std::make_unique<Routes>(node, std::move(gate), std::move(nodes));
   for (const auto& webhook : server->webhooks_) webhook->Start();
   return server;
 }

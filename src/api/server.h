@@ -20,7 +20,8 @@ class Server {
                                                       planner::PlannerNode& node,
                                                       const net::Address& address,
                                                       const std::filesystem::path& credentials,
-                                                      const std::filesystem::path& local_tokens);
+                                                      const std::filesystem::path& local_tokens,
+                                                      NodeSource nodes = nullptr);
 
   uint16_t port() const { return http_->port(); }
 

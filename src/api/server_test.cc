@@ -229,6 +229,60 @@ TEST_F(ServerTest, AWebhookGetsEachEventInOrderDespiteFailures) {
   EXPECT_FALSE(Webhook::Create(loop_.io(), planners_[0]->node, "file:///tmp/events").ok());
 }
 
+TEST_F(ServerTest, ABatchThatIsRejectedLosesOnlyTheEventAtFault) {
+  std::vector<std::string> taken;
+  std::promise<void> ended;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    if (call.body.find("192.0.2.3") != std::string::npos) return respond({.status = 422});
+    for (const Json& event : Json::parse(call.body)) taken.push_back(event["key"]["ip.dst"]);
+    respond({});
+    if (taken.back() == "192.0.2.5") ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  std::map<std::string, int64_t> rows;
+  for (int i = 1; i <= 5; ++i) rows[fmt::format("192.0.2.{}", i)] = 500;
+  Commit({TestResult("q", first_, rows)});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_THAT(taken, ElementsAre("192.0.2.1", "192.0.2.2", "192.0.2.4", "192.0.2.5"));
+}
+
+TEST_F(ServerTest, ASuccessorRepeatsAtMostTheUnsavedEventsAndLosesNone) {
+  std::vector<std::string> taken;
+  std::set<std::string> different;
+  std::promise<void> ended;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    taken.push_back(call.body);
+    if (taken.size() == 100) planners_[0]->store.cut_off = true;
+    respond({});
+    if (different.insert(call.body).second && different.size() == 1'800) ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  std::map<std::string, int64_t> rows;
+  for (int i = 0; i < 900; ++i) rows[fmt::format("10.0.{}.{}", i / 256, i % 256)] = 500;
+  Commit({TestResult("q", first_, rows), TestResult("r", first_, rows)});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_GT(taken.size(), 1'800);
+  EXPECT_LE(taken.size(), 1'800 + kMaxUnsavedEvents);
+}
+
+TEST_F(ServerTest, AnEventSourceIsToldToRetryWhileTheStoreIsAway) {
+  Start();
+  OnLoop([&] { planners_[0]->store.cut_off = true; });
+  EXPECT_THAT(Http("GET /v1/results"), Status(503));
+  EXPECT_THAT(Http("GET /v1/results", "Accept: text/event-stream\r\n"),
+              testing::AllOf(Status(200), HasSubstr("text/event-stream"), HasSubstr("\nretry: ")));
+}
+
 TEST(OpenApiTest, DescribesExactlyTheRoutes) {
   using Operations = std::map<std::string, std::pair<std::set<std::string>, std::string>>;
   Operations served;

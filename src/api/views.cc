@@ -70,6 +70,18 @@ Json FailedJson(const std::string& name, const store::Catalog::Failed& query) {
   return {{"name", name}, {"version", query.version}, {"failure", query.why}, {"text", query.text}};
 }
 
+Json HealthJson(const Health& health) {
+  Json nodes = Json::array();
+  for (const NodeHealth& node : health.nodes) {
+    nodes.push_back(
+        {{"role", node.role}, {"id", node.id}, {"address", node.address}, {"state", node.state}});
+  }
+  return {{"results_stopped", health.results_stopped},
+          {"overdue_queries", health.overdue_queries},
+          {"problems", health.problems},
+          {"nodes", std::move(nodes)}};
+}
+
 Json TimelineJson(const ResultBoard& results) {
   const Window first = results.window - planner::kUsageHistoryWindows + 1;
   Json list = Json::array();

@@ -1,6 +1,7 @@
 // The JSON that the API's read routes give.
 #pragma once
 
+#include "api/health.h"
 #include "api/result_board.h"
 #include "planner/planner_node.h"
 
@@ -11,6 +12,8 @@ std::map<std::string, const planning::PlannedQuery*> LiveQueries(const planning:
                                                                  Window now);
 
 Json FailedJson(const std::string& name, const store::Catalog::Failed& query);
+
+Json HealthJson(const Health& health);
 
 // A letter for each recent window of each query, so that thousands of queries stay cheap to poll.
 Json TimelineJson(const ResultBoard& results);

@@ -1,3 +1,6 @@
+#include <absl/strings/str_join.h>
+
+#include "api/health.h"
 #include "cli/inputs.h"
 #include "cli/result_text.h"
 #include "cli/terminal.h"
@@ -5,6 +8,9 @@
 #include "launch/participant.h"
 #include "launch/supervisor.h"
 #include "packet/timeline.h"
+#include "store/keys.h"
+#include "store/plan_log.h"
+#include "store/result_log.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -14,7 +20,7 @@ using Stage = launch::Participant::Stage;
 
 constexpr Nanos kProbeTimeout = 600 * kMillisecond;
 constexpr Nanos kRemoteProbeTimeout = 2 * kSecond;
-constexpr Nanos kStoreTimeout = 2 * kSecond;
+constexpr Nanos kStoreTimeout = 4 * kSecond;
 
 struct Options {
   ClusterChoice cluster;
@@ -22,12 +28,12 @@ struct Options {
 };
 
 ordered_json DescribeProcess(launch::Participant& self, const launch::StateFolder& folder,
-                             const launch::NodeName& node) {
+                             const launch::NodeName& node,
+                             const std::vector<store::MemberHealth>& members) {
   std::optional<int64_t> pid = folder.Worker(node);
   std::string state = pid ? "unresponsive" : "down";
-  if (node.role == launch::kEtcdRole) {
-    const bool guarded = LockHolder(folder.Lock(node)).has_value();
-    state = self.store_admin().HasQuorum(node.index) ? "up" : pid || guarded ? "no quorum" : state;
+  if (node.role == launch::kEtcdRole && members[node.index] != store::MemberHealth::kDown) {
+    state = store::HealthName(members[node.index]);
   }
   for (const auto& [incarnation, answer] : self.answers()) {
     if (RoleName(answer.node.role) != node.role || answer.node.index != node.index) continue;
@@ -45,15 +51,53 @@ ordered_json DescribeProcess(launch::Participant& self, const launch::StateFolde
   return process;
 }
 
-// Null if the cluster has no clock, has not started, or cannot say.
-ordered_json CurrentWindow(launch::Participant& self) {
+// What the store says of the results. With no clock, or before the start, it has no window.
+struct Progress {
+  std::optional<Window> window;
+  std::optional<Window> due;
+  store::Catalog catalog;
+  std::map<std::string, Window> latest_results;
+};
+
+absl::StatusOr<store::Catalog> ReadCatalog(launch::Participant& self, const store::Entry& entry) {
+  NP_ASSIGN_OR_RETURN(const store::PlanHead head, store::ParsePlanHead(entry));
+  return self.loop().Await<absl::StatusOr<store::Catalog>>(
+      [&](auto done) { store::LoadCatalog(self.store(), head, done); });
+}
+
+absl::Status ReadProgress(launch::Participant& self, Progress& progress) {
   const launch::ClusterFile& cluster = self.cluster();
   net::EventLoop& loop = self.loop();
   loop.AfterWall(kStoreTimeout, [&loop] { loop.Stop(absl::DeadlineExceededError("no answer")); });
-  const auto start = launch::ReadStart(loop, self.store()).value_or(std::nullopt);
-  if (!start || cluster.speed == 0) return nullptr;
+  NP_ASSIGN_OR_RETURN(const auto start, launch::ReadStart(loop, self.store()));
+  if (!start || cluster.speed == 0) return absl::OkStatus();
   const Nanos now = start->ClockOf(cluster).At(net::WallNow());
-  return std::max(start->first_window, WindowOf(now, cluster.config.window_length));
+  progress.window = std::max(start->first_window, WindowOf(now, cluster.config.window_length));
+  store::Txn txn{.then = store::CursorReads()};
+  txn.then.push_back(store::GetLast(store::PlanHeads()));
+  // A change can replace the plan as it is read.
+  for (absl::Status read = absl::NotFoundError(""); absl::IsNotFound(read);) {
+    NP_ASSIGN_OR_RETURN(const store::TxnResult result,
+                        loop.Await<absl::StatusOr<store::TxnResult>>(
+                            [&](auto done) { self.store().Run(txn, done); }));
+    if (result.entries.back().empty()) return absl::OkStatus();
+    NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(result));
+    for (const auto& [name, cursor] : cursors.by_query) progress.latest_results[name] = cursor.last;
+    absl::StatusOr<store::Catalog> catalog = ReadCatalog(self, result.entries.back()[0]);
+    read = catalog.status();
+    if (!absl::IsNotFound(read)) NP_RETURN_IF_ERROR(read);
+    if (read.ok()) progress.catalog = *std::move(catalog);
+  }
+  progress.due = api::DueWindow({.timeline = start->TimelineOf(cluster)}, *progress.window);
+  return absl::OkStatus();
+}
+
+api::Health Judge(const ordered_json& processes, const Progress& progress) {
+  std::vector<api::NodeHealth> nodes;
+  for (const ordered_json& process : processes) {
+    nodes.push_back({process["role"], process["id"], process["address"], process["state"]});
+  }
+  return api::JudgeHealth(nodes, progress.catalog, progress.latest_results, progress.due);
 }
 
 std::string Describe(const ordered_json& status) {
@@ -70,15 +114,27 @@ absl::Status Status(const Options& options) {
   const Nanos timeout = cluster.credentials.empty() ? kProbeTimeout : kRemoteProbeTimeout;
   self->FollowPlans(timeout).IgnoreError();  // Without the store, the file's nodes are shown.
   NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
+  const std::vector<store::MemberHealth> members = self->store_admin().Health();
   ordered_json processes = ordered_json::array();
   bool store_serves = false;
   for (const launch::NodeName& node : launch::ListNodes(self->cluster())) {
-    processes.push_back(DescribeProcess(*self, {options.cluster.dir}, node));
+    processes.push_back(DescribeProcess(*self, {options.cluster.dir}, node, members));
     store_serves |= node.role == launch::kEtcdRole && processes.back()["state"] == "up";
   }
-  const ordered_json status = {{"window", store_serves ? CurrentWindow(*self) : nullptr},
-                               {"processes", processes}};
-  return Print(options.json ? status.dump() + "\n" : Describe(status));
+  Progress progress;
+  const absl::Status read = store_serves ? ReadProgress(*self, progress) : absl::OkStatus();
+  api::Health health = Judge(processes, progress);
+  if (!read.ok()) {
+    health.problems.push_back("Cannot read the store: " + std::string(read.message()) + '.');
+  }
+  const ordered_json status = {
+      {"window", progress.window ? ordered_json(*progress.window) : ordered_json()},
+      {"processes", processes},
+      {"results_stopped", health.results_stopped},
+      {"problems", health.problems}};
+  NP_RETURN_IF_ERROR(Print(options.json ? status.dump() + "\n" : Describe(status)));
+  if (health.problems.empty()) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrJoin(health.problems, "\n"));
 }
 
 }  // namespace
@@ -86,7 +142,7 @@ absl::Status Status(const Options& options) {
 void AddStatusCommand(CLI::App& program) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
-      AddCommand(program, "status", "Show a cluster's window and its processes",
+      AddCommand(program, "status", "Show a cluster's processes; exits with 1 if any need repair",
                  "needlepoint status\nneedlepoint status --cluster cluster.toml --json",
                  [options] { return Status(*options); });
   AddClusterOptions(command, options->cluster);

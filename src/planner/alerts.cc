@@ -13,6 +13,15 @@ std::string StartOf(const Config& config, Window window) {
   return FormatInstant(window * config.window_length);
 }
 
+// Keys, values and labels are JSON text already, and a surge has thousands of events.
+std::string MembersOf(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                      const std::string& key, const Alert& alert) {
+  return fmt::format(R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
+                     R"("since_window":{},"since":"{}")",
+                     wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
+                     alerts.labels, key, alert.values, alert.since, StartOf(config, alert.since));
+}
+
 bool Doubled(const std::string& before, const Json& now) {
   const Json old = Json::parse(before, nullptr, false);
   for (const auto& [column, value] : now.items()) {
@@ -24,7 +33,7 @@ bool Doubled(const std::string& before, const Json& now) {
 }
 
 bool InDoubt(const ResultView& result, const std::string& key) {
-  if (key == kOverflowKey) return !result.exact();
+  if (key == kOverflowKey || result.exact()) return !result.exact();
   // A key from an earlier version, with other columns, can be in none of this one's rows.
   const Json columns = Json::parse(key);
   return result.KeyOf(columns) == columns && result.Covering(columns) != nullptr;
@@ -79,14 +88,14 @@ class Step {
   }
 
   void See(const std::string& key, const Json& values) {
-    Alert& alert = alerts_.by_key.try_emplace(key, Alert{.since = window_, .values = values.dump()})
-                       .first->second;
+    const auto [entry, added] = alerts_.by_key.try_emplace(key, Alert{.since = window_});
+    Alert& alert = entry->second;
     alert.absent_since = kNever;
     const bool due = alert.started ? Doubled(alert.values, values) ||
                                          Span(alert.announced) > kAlertReminderInterval
                                    : Span(alert.since) >= config_.alert_start_hold;
+    if (due || added) alert.values = values.dump();
     if (!due) return;
-    alert.values = values.dump();
     Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
   }
 
@@ -109,15 +118,16 @@ class Step {
   void Emit(std::string_view type, const std::string& key, Alert& alert,
             std::string_view reason = {}) {
     alert.announced = window_;
-    Json event = {{"event", type}, {"window", window_}, {"start", StartOf(config_, window_)}};
-    event.update(DescribeAlert(config_, query_, alerts_, key, alert));
-    if (!reason.empty()) event["reason"] = reason;
-    events.push_back(event.dump());
+    std::string& event = events.emplace_back(
+        fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_, start_,
+                    MembersOf(config_, query_, alerts_, key, alert)));
+    event += reason.empty() ? "}" : fmt::format(R"(,"reason":"{}"}})", reason);
   }
 
   const Config& config_;
   const std::string& query_;
   const Window window_;
+  const std::string start_ = StartOf(config_, window_);
   QueryAlerts& alerts_;
 };
 
@@ -125,14 +135,7 @@ class Step {
 
 Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
                    const std::string& key, const Alert& alert) {
-  return {{"id", fmt::format("{:016x}", wire::Fingerprint(query, key, alert.since))},
-          {"query", query},
-          {"version", alerts.version},
-          {"labels", Json::parse(alerts.labels)},
-          {"key", Json::parse(key)},
-          {"values", Json::parse(alert.values)},
-          {"since_window", alert.since},
-          {"since", StartOf(config, alert.since)}};
+  return Json::parse('{' + MembersOf(config, query, alerts, key, alert) + '}');
 }
 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,

@@ -4,36 +4,54 @@
 #include <set>
 #include <thread>
 
+#include "base/parallel.h"
 #include "base/wire.h"
 #include "pipeline/match.h"
 
 namespace needlepoint::planning {
 
 constexpr uint32_t kBatch = PacketBatch::kCapacity;
+constexpr size_t kMaxRanges = 1 << 14;  // Remembered for one selection.
 
-std::pair<uint32_t, uint32_t> SampleIndex::Selection::PlacesOf(const Prefix& prefix) const {
+SampleIndex::Range SampleIndex::Selection::Search(const Prefix& prefix) const {
   const uint32_t version = prefix.v6 ? kHasIpv6 : kHasIpv4;
   const uint64_t last = prefix.high | (prefix.length >= 64 ? 0 : ~0ULL >> prefix.length);
   const auto order = [](const Entry& entry) { return std::pair(entry.version, entry.address); };
-  return {
-      std::ranges::lower_bound(entries_, std::pair(version, prefix.high), {}, order) -
-          entries_.begin(),
-      std::ranges::upper_bound(entries_, std::pair(version, last), {}, order) - entries_.begin()};
+  Range range;
+  range.begin = std::ranges::lower_bound(entries_, std::pair(version, prefix.high), {}, order) -
+                entries_.begin();
+  range.end =
+      std::ranges::upper_bound(entries_, std::pair(version, last), {}, order) - entries_.begin();
+  const auto before = [](std::span<const uint32_t> places, uint32_t place) {
+    return static_cast<uint32_t>(std::ranges::lower_bound(places, place) - places.begin());
+  };
+  range.first_selected = before(All(), range.begin);
+  range.selected = before(All(), range.end) - range.first_selected;
+  range.nets = before(net_starts_, range.end) - before(net_starts_, range.begin);
+  return range;
+}
+
+SampleIndex::Range SampleIndex::Selection::RangeOf(const Prefix& prefix) const {
+  const auto lock = LockEagerly(selected_->mutex);
+  if (selected_->ranges.size() == kMaxRanges) selected_->ranges.clear();
+  const auto [entry, added] =
+      selected_->ranges.try_emplace({prefix.v6, prefix.high, prefix.length});
+  if (added) entry->second = Search(prefix);
+  return entry->second;
 }
 
 std::span<const uint32_t> SampleIndex::Selection::In(const Prefix& prefix) const {
-  const auto [begin, end] = PlacesOf(prefix);
-  return {std::ranges::lower_bound(*places_, begin), std::ranges::lower_bound(*places_, end)};
+  const Range range = RangeOf(prefix);
+  return All().subspan(range.first_selected, range.selected);
 }
 
 size_t SampleIndex::Selection::CountAllIn(const Prefix& prefix) const {
-  const auto [begin, end] = PlacesOf(prefix);
-  return end - begin;
+  const Range range = RangeOf(prefix);
+  return range.end - range.begin;
 }
 
 size_t SampleIndex::Selection::CountNetsIn(const Prefix& prefix) const {
-  const auto [begin, end] = PlacesOf(prefix);
-  return std::ranges::lower_bound(net_starts_, end) - std::ranges::lower_bound(net_starts_, begin);
+  return RangeOf(prefix).nets;
 }
 
 std::pair<const PacketBatch&, uint32_t> SampleIndex::Selection::At(uint32_t place) const {
@@ -80,9 +98,12 @@ SampleIndex::Selection SampleIndex::Select(const pipeline::Table& shape,
   selection.sample_ = &sample_;
   selection.entries_ = orders_[order];
   selection.net_starts_ = net_starts_[order];
-  selection.places_ =
-      selections_.Get(wire::Encode(shape.match, std::vector(headers.begin(), headers.end()), order),
-                      [&] { return Classify(shape.match, fields, orders_[order]); });
+  selection.selected_ = *selections_.Get(
+      wire::Encode(shape.match, std::vector(headers.begin(), headers.end()), order), [&] {
+        auto selected = std::make_shared<Selected>();
+        selected->places = Classify(shape.match, fields, orders_[order]);
+        return selected;
+      });
   return selection;
 }
 

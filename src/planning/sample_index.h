@@ -1,6 +1,8 @@
 // The training sample, ordered by address, so that the packets of a prefix are found at once.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <memory>
 #include <span>
@@ -24,12 +26,26 @@ class SampleIndex {
     uint32_t version;  // Presence bits; 0 if it is not IP.
   };
 
+  // Every layout asks for the same few thousand prefixes, and a search of the sample is slow.
+  struct Range {
+    uint32_t begin = 0;  // Places.
+    uint32_t end = 0;
+    uint32_t first_selected = 0;
+    uint32_t selected = 0;
+    uint32_t nets = 0;
+  };
+  struct Selected {
+    std::vector<uint32_t> places;
+    mutable std::mutex mutex;
+    mutable absl::flat_hash_map<std::tuple<bool, uint64_t, uint8_t>, Range> ranges;
+  };
+
  public:
   // The packets that reach a table, whatever its routes, by one of their addresses.
   class Selection {
    public:
     // Places in the order of addresses.
-    std::span<const uint32_t> All() const { return *places_; }
+    std::span<const uint32_t> All() const { return selected_->places; }
     std::span<const uint32_t> In(const Prefix& prefix) const;
 
     // Of all the sample's packets, selected or not.
@@ -41,12 +57,13 @@ class SampleIndex {
 
    private:
     friend class SampleIndex;
-    std::pair<uint32_t, uint32_t> PlacesOf(const Prefix& prefix) const;
+    Range RangeOf(const Prefix& prefix) const;
+    Range Search(const Prefix& prefix) const;
 
     const TrafficSample* sample_ = nullptr;
     std::span<const Entry> entries_;
     std::span<const uint32_t> net_starts_;
-    std::shared_ptr<const std::vector<uint32_t>> places_;
+    std::shared_ptr<const Selected> selected_;
   };
 
   explicit SampleIndex(TrafficSample sample);
@@ -67,7 +84,7 @@ class SampleIndex {
   const TrafficSample sample_;
   std::array<std::vector<Entry>, 2> orders_;         // By destination, and by source.
   std::array<std::vector<uint32_t>, 2> net_starts_;  // Places in those.
-  mutable Memo<std::vector<uint32_t>> selections_{kMaxSelections};
+  mutable Memo<std::shared_ptr<Selected>> selections_{kMaxSelections};
 };
 
 }  // namespace needlepoint::planning

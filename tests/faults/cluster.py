@@ -118,7 +118,8 @@ class Cluster:
             for node, process in self._processes.items():
                 if process.poll() is not None:
                     raise RuntimeError(f"{node} ended by itself, with status {process.returncode}")
-            status = subprocess.check_output([self._program, "status", "--json", *self._place])
+            command = [self._program, "status", "--json", *self._place]
+            status = subprocess.run(command, capture_output=True, check=False).stdout
             listed = {f"{p['role']}/{p['id']}": p for p in json.loads(status)["processes"]}
             behind = [node for node, process in listed.items() if process["state"] != "up"]
             if not behind:

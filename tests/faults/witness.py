@@ -101,6 +101,7 @@ class Witness:
             faults.write(json.dumps(fault) + "\n")
 
     def _runs(self, host):
-        processes = json.loads(subprocess.check_output(self._status))["processes"]
+        status = subprocess.run(self._status, capture_output=True, check=False).stdout
+        processes = json.loads(status)["processes"]
         ours = [p for p in processes if self._node_hosts[f"{p['role']}/{p['id']}"] == host]
         return all(process["state"] == "up" for process in ours)

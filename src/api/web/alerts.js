@@ -1,10 +1,14 @@
 // The alerts now firing, and the latest alert events.
 
 import { stream } from "./api.js";
-import { keyText, pairsText, timeOfDay } from "./format.js";
-import { badge, code, queryLink, table } from "./widgets.js";
+import { html } from "./dom.js";
+import {
+  atLeastText, keyText, pairsText, timeOfDay, valueText, whole, windowStart,
+} from "./format.js";
+import { badge, code, note, queryLink, table } from "./widgets.js";
 
 const MAX_EVENTS = 100;
+const MAX_ALERTS_OF_QUERY = 3;
 const WINDOWS_BACK = 100;
 const GONE = 410;
 const EVENT_TONES = { start: "alarm", update: "degraded", end: "exact" };
@@ -15,15 +19,43 @@ const KEY = {
 };
 const VALUES = { title: "Values", cell: (alert) => pairsText(alert.values) };
 
-export function alertsView(alerts) {
+// An event has the values of its own window, but a firing alert should show the latest.
+function latestValues({ latest, values, values_window }, status) {
+  if (latest?.answer === "present" && !status.health.results_stopped) {
+    return pairsText(latest.values, latest.exact ? valueText : atLeastText);
+  }
+  const [known, window] = latest?.values ? [latest.values, latest.window] : [values, values_window];
+  const now = { absent: badge("plain", "ending"), unknown: badge("degraded", "in doubt") };
+  const before = known && Object.keys(known).length > 0;
+  return [
+    now[latest?.answer],
+    before && html("small", {}, `${pairsText(known)} at ${windowStart(window, status)}`),
+  ];
+}
+
+// A query with many alerts must not bury another's.
+function fewOfEach(alerts) {
+  return [...Map.groupBy(alerts, (alert) => alert.query).values()].flatMap((ofQuery) => {
+    const more = ofQuery.length - MAX_ALERTS_OF_QUERY;
+    const shown = ofQuery.slice(0, MAX_ALERTS_OF_QUERY);
+    return more > 1 ? [...shown, { query: ofQuery[0].query, more }] : ofQuery;
+  });
+}
+
+export function alertsView(alerts, status) {
   const columns = [
-    { title: "Since", cell: (alert) => badge("alarm", timeOfDay(alert.since)) },
+    { title: "Since", cell: ({ since }) => since && badge("alarm", timeOfDay(since)) },
     { title: "Query", cell: (alert) => queryLink(alert.query) },
-    KEY,
-    VALUES,
+    { ...KEY, cell: (alert) => (alert.more ? `and ${whole(alert.more)} more` : KEY.cell(alert)) },
+    { title: "Latest values", cell: (alert) => !alert.more && latestValues(alert, status) },
   ];
   const newestFirst = alerts.toSorted((a, b) => b.since_window - a.since_window);
-  return table(columns, newestFirst, { empty: "No alert is firing." });
+  const { results_stopped, overdue_queries } = status.health;
+  const isBlind = results_stopped || overdue_queries > 0 || !status.planner.store_reachable;
+  return [
+    isBlind && note("Results are missing, so alerts may neither start nor end."),
+    table(columns, fewOfEach(newestFirst), { empty: !isBlind && "No alert is firing." }),
+  ];
 }
 
 export class EventLog {

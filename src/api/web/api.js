@@ -32,12 +32,12 @@ async function send(path, options) {
   return response;
 }
 
-async function call(path, options) {
-  const response = await send(path, { ...options, signal: AbortSignal.timeout(TIMEOUT_MS) });
+async function call(path, options, timeout = TIMEOUT_MS) {
+  const response = await send(path, { ...options, signal: AbortSignal.timeout(timeout) });
   return parse(await response.text());
 }
 
-export const get = (path) => call(path, {});
+export const get = (path, timeout) => call(path, {}, timeout);
 export const post = (path, body) => call(path, { method: "POST", body: JSON.stringify(body) });
 
 // Yields server-sent events as {id, event, data}. EventSource cannot send a token.

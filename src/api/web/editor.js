@@ -6,6 +6,7 @@ import { linkTo, queryPath } from "./place.js";
 import { badge, note, queryLink } from "./widgets.js";
 
 const PATH = "editor";
+const DRAFT_KEY = "draft";
 const PAUSE_MS = 500;
 const BAD_INPUT = 400;
 const VERDICT_TONES = { admitted: "exact", coarse: "degraded", refused: "alarm" };
@@ -37,7 +38,9 @@ export class EditorView {
   isChecked = false;
 
   constructor() {
+    this.source.value = sessionStorage.getItem(DRAFT_KEY) ?? this.source.value;
     this.source.addEventListener("input", () => {
+      sessionStorage.setItem(DRAFT_KEY, this.source.value);
       clearTimeout(this.pause);
       this.pause = setTimeout(() => this.check(), PAUSE_MS);
     });
@@ -54,6 +57,7 @@ export class EditorView {
   show(query) {
     if (query) {
       this.source.value = query.text;
+      sessionStorage.setItem(DRAFT_KEY, query.text);
       history.replaceState(null, "", linkTo({ view: "editor" }));
     }
     if (query || !this.isChecked) this.check();

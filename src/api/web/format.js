@@ -21,6 +21,8 @@ export const windowStart = (window, status) => timeOfDay(window * status.window_
 
 export const valueText = (value) => (isNumber(value) ? whole(value) : (value ?? "unknown"));
 
+export const atLeastText = (value) => (isNumber(value) ? `≥ ${whole(value)}` : valueText(value));
+
 export function boundsText([low, high]) {
   if (high === null) return low === null ? "unknown" : `${valueText(low)} or more`;
   return low === null ? `${valueText(high)} or less` : `${valueText(low)} to ${valueText(high)}`;

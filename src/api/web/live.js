@@ -3,7 +3,7 @@
 import { alertsView, EventLog } from "./alerts.js";
 import { get } from "./api.js";
 import { byId, render } from "./dom.js";
-import { counted, duration, percent, short, whole } from "./format.js";
+import { counted, duration, percent, short, whole, windowStart } from "./format.js";
 import { loadByWindow, loadView } from "./load.js";
 import { followRemoveClick, loadDetail, showDetail } from "./query_detail.js";
 import { QueryList } from "./query_list.js";
@@ -18,6 +18,13 @@ function tiles(status, timeline, alerts) {
   // Nodes may still be reporting on the latest window.
   const load = loads.get(timeline.last - 1) ?? loads.get(timeline.last) ?? 0;
   const firing = new Set(alerts.map((alert) => alert.query)).size;
+  if (status.health.results_stopped) {
+    const latest = results.window > 0 ? `the latest is of ${windowStart(results.window, status)}` : "";
+    return [
+      tile("Results", "Stopped", latest, "alarm"),
+      tile("Alerts firing", "Unknown", `${whole(alerts.length)} when results stopped`, "alarm"),
+    ];
+  }
   return [
     tile("Alerts firing", whole(alerts.length),
       `in ${whole(firing)} of ${counted(queries.running, "query", "queries")}`,
@@ -36,6 +43,8 @@ export class LiveView {
   list = new QueryList();
   events = new EventLog();
   chosen = null;
+  status = null;
+  shown = null;
 
   constructor() {
     byId("live").addEventListener("click", followStripClick);
@@ -44,19 +53,28 @@ export class LiveView {
 
   async load(status, place) {
     this.events.follow(status.window);
-    const [{ queries }, marks, { alerts }] = await Promise.all(
-      ["queries", "timeline", "alerts"].map(get));
+    const [{ queries, failed }, marks, { alerts }] = await Promise.all(
+      ["queries", "timeline", "alerts"].map((path) => get(path)));
     this.chosen = place.query ?? this.chosen ?? alerts[0]?.query ?? queries[0]?.name;
     const detail = this.chosen && (await loadDetail(this.chosen, place.window));
-    return { status, queries, timeline: new Timeline(marks), alerts, detail };
+    return { queries, failed, timeline: new Timeline(marks), alerts, detail };
   }
 
-  show({ status, queries, timeline, alerts, detail }) {
+  showStatus(status) {
+    this.status = status;
+    if (!this.shown) return;
+    const { timeline, alerts } = this.shown;
     render(byId("tiles"), tiles(status, timeline, alerts));
     render(byId("load"), loadView(status, timeline));
-    render(byId("alerts"), alertsView(alerts));
+    render(byId("alerts"), alertsView(alerts, status));
+  }
+
+  show(shown) {
+    this.shown = shown;
+    const { queries, failed, timeline, detail } = shown;
+    this.showStatus(this.status);
     render(byId("events"), this.events.view());
-    this.list.show({ queries, timeline, chosen: detail?.name });
+    this.list.show({ queries, failed, timeline, chosen: detail?.name });
     showDetail(detail, timeline);
   }
 }

@@ -2,7 +2,7 @@
 
 import { html, svg } from "./dom.js";
 import { short, whole, windowStart } from "./format.js";
-import { bar, toneOfUse } from "./widgets.js";
+import { badge, bar, note, toneOfUse } from "./widgets.js";
 
 const PLOT = { left: 40, width: 690, top: 16, height: 104, below: 18 };
 
@@ -47,7 +47,9 @@ function chart(status, timeline) {
     loads.map(column));
 }
 
-function nodeBar(node) {
+function nodeBar(node, { nodes }) {
+  const state = nodes.find(({ role, id }) => role === "stream" && id === `${node.id}`)?.state ?? "up";
+  if (state !== "up") return html("div", {}, badge("alarm", `node ${node.id} ${state}`));
   const [peak, share] = [node.peak_tuples_per_second, node.budget_tuples_per_second];
   const title = `${node.queries} queries; peak ${whole(peak)} of ${whole(share)} tuples a second`;
   return html("div", { title }, html("small", {}, `node ${node.id}`), bar(peak, share));
@@ -55,5 +57,7 @@ function nodeBar(node) {
 
 export const loadView = (status, timeline) => [
   chart(status, timeline),
-  html("div", { class: "nodes" }, status.stream_nodes.map(nodeBar)),
+  html("div", { class: "nodes" }, status.stream_nodes.map((node) => nodeBar(node, status.health))),
+  status.planner.started_window > timeline.first &&
+    note(`Load is known from ${windowStart(status.planner.started_window, status)}, when this planner started.`),
 ];

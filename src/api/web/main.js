@@ -1,8 +1,8 @@
 // Polls the planner, and shows the view that the URL names. A view has `load(status, place)`,
-// which fetches, and `show(loaded)`, which draws.
+// which fetches, and `show(loaded)`, which draws. Its `showStatus(status)` is called at each poll.
 
 import { get, hasToken, setToken } from "./api.js";
-import { byId, render } from "./dom.js";
+import { byId, html, render } from "./dom.js";
 import { EditorView } from "./editor.js";
 import { windowStart } from "./format.js";
 import { LiveView } from "./live.js";
@@ -10,15 +10,25 @@ import { currentPlace } from "./place.js";
 import { SwitchesView } from "./switches.js";
 
 const POLL_MS = 1_000;
+const STATUS_TIMEOUT_MS = 3_000;
 const NO_TOKEN = 401;
 
 const views = { live: new LiveView(), switches: new SwitchesView(), editor: new EditorView() };
 let turn = 0; // A refresh that a later one has overtaken shows nothing.
 let nextPoll = null;
+let loading = null; // The view's load that is under way.
+let viewFailure = null;
 
-function showTrouble(text) {
-  byId("trouble").hidden = !text;
-  render(byId("trouble"), text);
+// While the page is stale, its figures are greyed out.
+function showTrouble(sentences, isStale) {
+  byId("trouble").hidden = sentences.length === 0;
+  render(byId("trouble"), sentences.map((text) => html("p", {}, text)));
+  document.body.classList.toggle("stale", isStale);
+}
+
+function troubleOf({ planner, health }) {
+  const cutOff = "This planner cannot reach the store, so the page is stale.";
+  return [...health.problems, ...(planner.store_reachable ? [] : [cutOff])];
 }
 
 function showStatus(status) {
@@ -26,13 +36,32 @@ function showStatus(status) {
   render(byId("clock"),
     `${windowStart(status.window, status)} UTC · window ${status.window} · `,
     `planner ${id}${leading ? ", leading" : ""}`);
-  showTrouble(!store_reachable && "This planner cannot reach the store, so the page is stale.");
+  const trouble = troubleOf(status);
+  if (viewFailure && store_reachable) trouble.push(`Not up to date: ${viewFailure.message}`);
+  showTrouble(trouble, status.health.results_stopped || !store_reachable || viewFailure !== null);
 }
 
 function showFailure(error) {
-  if (error.status !== NO_TOKEN) return showTrouble(`Not up to date: ${error.message}`);
+  if (error.status !== NO_TOKEN) return showTrouble([`Not up to date: ${error.message}`], true);
   byId("token-form").hidden = false;
-  showTrouble(hasToken() ? "The token is not valid." : "Enter the cluster's read or write token.");
+  const ask = hasToken() ? "The token is not valid." : "Enter the cluster's read or write token.";
+  showTrouble([ask], true);
+}
+
+// A view's calls can hang while the store is away, so the status does not wait for them.
+async function loadView(status, place) {
+  const load = { place: JSON.stringify(place) };
+  if (loading?.place === load.place) return;
+  loading = load;
+  try {
+    const loaded = await views[place.view].load(status, place);
+    if (loading !== load) return;
+    viewFailure = null;
+    views[place.view].show(loaded);
+  } catch (error) {
+    if (loading === load) viewFailure = error;
+  }
+  if (loading === load) loading = null;
 }
 
 async function refresh() {
@@ -40,11 +69,11 @@ async function refresh() {
   const mine = ++turn;
   const place = currentPlace();
   try {
-    const status = await get("status");
-    const loaded = await views[place.view].load(status, place);
+    const status = await get("status", STATUS_TIMEOUT_MS);
     if (mine !== turn) return;
     showStatus(status);
-    views[place.view].show(loaded);
+    views[place.view].showStatus?.(status);
+    loadView(status, place);
   } catch (error) {
     if (mine !== turn) return;
     showFailure(error);

@@ -2,7 +2,10 @@
 
 import { get, post } from "./api.js";
 import { byId, html, render } from "./dom.js";
-import { boundsText, isNumber, keyText, pairsText, timeOfDay, valueText } from "./format.js";
+import { doubtOf, REASONS, widestFirst } from "./doubt.js";
+import {
+  atLeastText, boundsText, counted, isNumber, keyText, pairsText, timeOfDay, valueText,
+} from "./format.js";
 import { linkTo, queryPath } from "./place.js";
 import { badge, code, note, table } from "./widgets.js";
 import { zoomTree } from "./zoom_tree.js";
@@ -28,17 +31,28 @@ export async function loadDetail(name, window) {
 }
 
 // Largest first, by the first value.
-function rowsTable(rows, keys) {
+function rowsTable(rows, { keys, status }, isInDoubt = () => false) {
   const names = Object.keys(rows[0] ?? {});
   const first = names.find((name) => !keys.includes(name));
+  const doubts = new Map();
+  const doubted = (row) => doubts.get(row) ?? doubts.set(row, isInDoubt(row)).get(row);
+  const value = (row, name) => (doubted(row) ? atLeastText : valueText)(row[name]);
   const columns = names.map((name) => ({
     title: name,
     number: !keys.includes(name) && rows.some((row) => isNumber(row[name])),
-    cell: (row) => (keys.includes(name) ? code(keyText(row[name])) : valueText(row[name])),
+    cell: (row) => (keys.includes(name) ? code(keyText(row[name])) : value(row, name)),
   }));
   const sorted = rows.toSorted((a, b) => Number(b[first]) - Number(a[first]));
-  return html("div", { class: "scroll" }, table(columns, sorted, { empty: "No rows." }));
+  return html("div", { class: "scroll" }, table(columns, sorted, {
+    empty: status === "exact" ? "No rows." : "No row is certain. Some may be among the keys below.",
+    rowClass: (row) => (doubted(row) ? "in-doubt" : undefined),
+  }));
 }
+
+const reasonsView = (entries) =>
+  [...Map.groupBy(entries, (entry) => entry.reason)].map(([reason, some]) =>
+    html("p", { class: "quiet" },
+      badge("degraded", reason), `${counted(some.length, "entry", "entries")}. `, REASONS[reason]));
 
 function affectedTable(entries) {
   const reason = (entry) => [badge("degraded", entry.reason), entry.switches?.join(", ")];
@@ -47,20 +61,21 @@ function affectedTable(entries) {
     { title: "Reason", cell: reason },
     { title: "Bounds", cell: (entry) => pairsText(entry.bounds, boundsText) },
   ];
-  return html("div", { class: "scroll" }, table(columns, entries));
+  return html("div", { class: "scroll" }, table(columns, widestFirst(entries)));
 }
 
 function resultView(result) {
   const heading = (text, remark) => html("h3", {}, text, " ", html("small", {}, remark));
   return [
-    rowsTable(result.rows, result.keys),
+    rowsTable(result.rows, result, doubtOf(result)),
     result.affected.length > 0 && [
-      heading("Affected keys", "their values above are lower bounds"),
+      heading("Affected keys", "widest first; rows may be missing here, and ≥ marks a lower bound"),
+      reasonsView(result.affected),
       affectedTable(result.affected),
     ],
     result.suspects?.length > 0 && [
       heading("Suspects", "the answer on the data seen"),
-      rowsTable(result.suspects, result.keys),
+      rowsTable(result.suspects, result),
     ],
     result.drained?.length > 0 && note(`Drained: ${result.drained.join(", ")}`),
   ];
@@ -84,6 +99,7 @@ function titleView({ name, query }) {
   return html("div", { class: "controls" },
     html("h2", { class: "grow" }, name, " ",
       labels.map((label) => badge("plain", label.join(": "))),
+      query?.failure && badge("alarm", "failed"),
       !query && badge("alarm", "not running")),
     query && [
       html("a", { href: linkTo({ view: "editor", query: name }) }, "Edit"),
@@ -91,23 +107,36 @@ function titleView({ name, query }) {
     ]);
 }
 
+const folded = (title, text) =>
+  html("details", {}, html("summary", {}, title), html("pre", {}, text));
+
+// Only the running version's plan and source are kept.
+function planView(query, result) {
+  if (query.failure) {
+    return [html("pre", { class: "alarm" }, query.failure), folded("Source", query.text)];
+  }
+  if (result && result.version !== query.version) {
+    return note(`This result is of version ${result.version}, whose plan and source are not kept. `
+      + `The query is now at version ${query.version}.`);
+  }
+  return [
+    html("h3", {}, "Zoom tree"),
+    html("div", { class: "scroll tall" }, zoomTree(query.leaves, result)),
+    folded("Plan", query.explanation),
+    folded("Source", query.text),
+  ];
+}
+
 export function showDetail(detail, timeline) {
   byId("detail").hidden = !detail;
   if (!detail) return;
   const { name, window, query, result, absent } = detail;
-  const folded = (title, text) =>
-    html("details", {}, html("summary", {}, title), html("pre", {}, text));
   render(byId("detail"),
     titleView(detail),
     timeline.strip(name, window),
     windowControls(detail),
     html("div", { id: "result" }, result ? resultView(result) : note(absent)),
-    query && [
-      html("h3", {}, "Zoom tree"),
-      html("div", { class: "scroll tall" }, zoomTree(query.leaves, result)),
-      folded("Plan", query.explanation),
-      folded("Source", query.text),
-    ]);
+    query && planView(query, result));
 }
 
 export function followRemoveClick(event) {

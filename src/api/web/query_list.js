@@ -1,6 +1,6 @@
 // The running queries, each with its timeline, filtered and sorted.
 
-import { byId, render } from "./dom.js";
+import { byId, html, render } from "./dom.js";
 import { percent, short, whole } from "./format.js";
 import { badge, queryLink, table } from "./widgets.js";
 
@@ -44,7 +44,7 @@ export class QueryList {
 
   show(shown) {
     this.shown = shown;
-    const { queries, timeline, chosen } = shown;
+    const { queries, failed, timeline, chosen } = shown;
     const words = byId("query-filter").value.toLowerCase().split(/\s+/);
     const rank = RANKS[byId("query-order").value];
     const listed = queries
@@ -60,7 +60,8 @@ export class QueryList {
       { title: "Rows", number: true, cell: (query) => whole(rowsOf(query)) },
       { title: "Tuples", number: true, cell: (query) => short(query.tuples ?? 0) },
     ];
-    render(byId("queries"), table(columns, listed, {
+    const failure = (query) => html("p", {}, badge("alarm", "failed"), queryLink(query.name));
+    render(byId("queries"), failed.map(failure), table(columns, listed, {
       empty: queries.length ? "No query matches." : "No query is running. Add one in the editor.",
       limit: this.limit,
       rowClass: (query) => (query.name === chosen ? "chosen" : undefined),

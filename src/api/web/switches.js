@@ -13,7 +13,10 @@ const RESOURCES = {
   exact_entries: "Exact entries",
 };
 
-export function switchTile({ switches: { count, missing, drained } }) {
+export function switchTile({ switches: { count, missing, drained }, health }) {
+  if (health.results_stopped) {
+    return tile("Switches in service", "Unknown", "results have stopped", "alarm");
+  }
   const reporting = count - new Set([...missing, ...drained]).size;
   return tile("Switches in service", `${whole(reporting)} of ${whole(count)}`,
     `${whole(missing.length)} missing, ${whole(drained.length)} drained`,

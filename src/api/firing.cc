@@ -1,0 +1,53 @@
+#include "api/firing.h"
+
+namespace needlepoint::api {
+namespace {
+
+class LatestResult {
+ public:
+  explicit LatestResult(planner::ResultView result) : result_(std::move(result)) {
+    for (const Json& row : result_.rows()) rows_.emplace(result_.KeyOf(row).dump(), &row);
+  }
+
+  Json Of(const std::string& key, const planner::Alert& alert) const {
+    const Window window = result_.json().value("window", Window{0});
+    const Json columns = Json::parse(key);
+    if (columns.is_null() || window < alert.announced) return nullptr;
+    const auto row = rows_.find(key);
+    const bool found = row != rows_.end();
+    const bool exact = result_.Covering(columns) == nullptr;
+    return {{"window", window},
+            {"answer", found   ? "present"
+                       : exact ? "absent"
+                               : "unknown"},
+            {"exact", exact},
+            {"values", found ? result_.ValuesOf(*row->second) : Json()}};
+  }
+
+ private:
+  const planner::ResultView result_;
+  std::map<std::string, const Json*> rows_;  // By key.
+};
+
+}  // namespace
+
+Json FiringJson(const Config& config, const planner::OpenAlerts& open,
+                const std::map<std::string, planner::SharedRecord>& latest) {
+  Json list = Json::array();
+  for (const auto& [query, alerts] : open) {
+    std::optional<LatestResult> result;
+    if (const auto record = latest.find(query); record != latest.end()) {
+      auto parsed = planner::ResultView::Parse(record->second->lines[0]);
+      if (parsed.ok()) result.emplace(*std::move(parsed));
+    }
+    for (const auto& [key, alert] : alerts.by_key) {
+      if (!alert.started) continue;
+      Json& entry = list.emplace_back(DescribeAlert(config, query, alerts, key, alert));
+      entry["values_window"] = alert.announced;
+      entry["latest"] = result ? result->Of(key, alert) : Json();
+    }
+  }
+  return {{"alerts", std::move(list)}};
+}
+
+}  // namespace needlepoint::api

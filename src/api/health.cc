@@ -1,0 +1,84 @@
+#include "api/health.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "api/limits.h"
+
+namespace needlepoint::api {
+namespace {
+
+constexpr size_t kMaxNamed = 8;  // In one sentence.
+
+std::string List(std::vector<std::string> names) {
+  const size_t more = names.size() - std::min(names.size(), kMaxNamed);
+  names.resize(names.size() - more);
+  return absl::StrJoin(names, ", ") + (more > 0 ? fmt::format(" and {} more", more) : "");
+}
+
+bool NoneUp(const std::vector<NodeHealth>& nodes, std::string_view role) {
+  const auto up = [&](const NodeHealth& node) { return node.role == role && node.state == "up"; };
+  return std::ranges::count(nodes, role, &NodeHealth::role) > 0 && std::ranges::none_of(nodes, up);
+}
+
+// Nobody needs to repair a drained switch, nor an etcd member that only waits for the others.
+void AddNodeProblems(const std::vector<NodeHealth>& nodes, const std::vector<std::string>& drained,
+                     std::vector<std::string>& problems) {
+  constexpr std::pair<std::string_view, std::string_view> kSentences[] = {
+      {"down", "Down, to be repaired"},
+      {"unresponsive", "Running but silent, to be repaired"},
+      {"missing", "Missing from results, to be repaired or drained"},
+      {"no quorum", "Alive, and waiting for a quorum"},
+      {"starting", "Still starting"}};
+  for (const auto& [state, sentence] : kSentences) {
+    std::vector<std::string> names;
+    for (const NodeHealth& node : nodes) {
+      if (node.state != state) continue;
+      if (node.role == "switch" && std::ranges::count(drained, node.id) > 0) continue;
+      names.push_back(fmt::format("{} {} at {}", node.role, node.id, node.address));
+    }
+    if (!names.empty()) problems.push_back(fmt::format("{}: {}.", sentence, List(names)));
+  }
+}
+
+}  // namespace
+
+std::optional<Window> DueWindow(const net::Cluster& cluster, Window current) {
+  const Window due = current - 1 - kDeadlineWindows;
+  return cluster.unpaced || !cluster.timeline.Contains(due) ? std::nullopt : std::optional(due);
+}
+
+Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
+                   const std::map<std::string, Window>& latest_results, std::optional<Window> due) {
+  size_t owed = 0;
+  std::vector<std::string> overdue;
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (!due || *due < query.first_window || *due > query.last_window) continue;
+    ++owed;
+    const auto latest = latest_results.find(query.name);
+    if (latest == latest_results.end() || latest->second < *due) overdue.push_back(query.name);
+  }
+  Health health{.nodes = nodes, .results_stopped = true, .overdue_queries = std::ssize(overdue)};
+  std::vector<std::string>& problems = health.problems;
+  if (NoneUp(nodes, "etcd")) {
+    problems.emplace_back("Results have stopped: the store has no quorum.");
+  } else if (NoneUp(nodes, "stream")) {
+    problems.emplace_back("Results have stopped: no stream node is up.");
+  } else if (owed > 0 && overdue.size() == owed) {
+    problems.emplace_back("Results have stopped: every query's are overdue.");
+  } else {
+    health.results_stopped = false;
+    if (!overdue.empty())
+      problems.push_back(fmt::format("Results are overdue: {}.", List(overdue)));
+  }
+  AddNodeProblems(nodes, catalog.drained, problems);
+  std::vector<std::string> failed;
+  for (const auto& [name, query] : catalog.failed) failed.push_back(name);
+  if (!failed.empty()) {
+    problems.push_back(fmt::format("Failed queries, to be mended or removed: {}.", List(failed)));
+  }
+  return health;
+}
+
+}  // namespace needlepoint::api

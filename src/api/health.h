@@ -1,0 +1,40 @@
+// Whether results still come, and which nodes to repair. The page, `status` and the metrics all say
+// what this says.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/environment.h"
+#include "store/catalog.h"
+
+namespace needlepoint::api {
+
+struct NodeHealth {
+  std::string role;  // "etcd", "planner", "stream" or "switch".
+  std::string id;
+  std::string address;
+  // "up", "starting", "no quorum", "unresponsive" or "down"; or "missing" from results.
+  std::string state;
+};
+
+using NodeSource = std::function<std::vector<NodeHealth>()>;
+
+struct Health {
+  std::vector<NodeHealth> nodes;
+  bool results_stopped = false;
+  int64_t overdue_queries = 0;
+  std::vector<std::string> problems;  // Sentences, the gravest first. None if all is well.
+};
+
+// The latest window whose results are past their deadline, while `current` is being counted.
+std::optional<Window> DueWindow(const net::Cluster& cluster, Window current);
+
+// Results have stopped once none has come by its deadline, or as soon as none can.
+Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
+                   const std::map<std::string, Window>& latest_results, std::optional<Window> due);
+
+}  // namespace needlepoint::api

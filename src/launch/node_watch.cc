@@ -1,0 +1,83 @@
+#include "launch/node_watch.h"
+
+#include "launch/node_name.h"
+
+namespace needlepoint::launch {
+namespace {
+
+using messages::NodeId;
+using messages::Role;
+
+constexpr int kProbesPerWindow = 4;
+constexpr size_t kMissedProbes = 4;  // Until a node counts as down.
+constexpr Nanos kLeastGap = 250 * kMillisecond;
+constexpr Nanos kMostGap = kSecond;
+
+}  // namespace
+
+NodeWatch::NodeWatch(Participant& self, uint32_t index, const planner::LatestPlan& latest,
+                     const net::Tls& store_tls)
+    : self_(self),
+      index_(index),
+      latest_(latest),
+      gap_(std::clamp(self.cluster().config.window_length / kProbesPerWindow, kLeastGap, kMostGap)),
+      store_(self.loop(), self.cluster().EtcdOptionsOf(0, {}), store_tls) {
+  self.loop().Every(gap_, [this] { Probe(); });
+  CheckStore();
+}
+
+std::map<NodeId, std::string> NodeWatch::Addresses() const {
+  std::map<NodeId, std::string> addresses;
+  for (uint32_t i = 0; i < self_.cluster().planners.size(); ++i) {
+    addresses[{Role::kPlanner, i}] = self_.cluster().planners[i].address.ToString();
+  }
+  if (const planner::SharedSnapshot& snapshot = latest_.Cached()) {
+    const planning::Members& members = snapshot->plan->members;
+    for (const uint32_t i : members.StreamsIn(kNever)) {
+      addresses[{Role::kStream, i}] = members.streams[i].address;
+    }
+  }
+  return addresses;
+}
+
+void NodeWatch::Probe() {
+  probed_.push_back(net::SteadyNow());
+  if (probed_.size() > kMissedProbes + 1) probed_.pop_front();
+  for (const auto& [node, address] : Addresses()) {
+    if (node == NodeId{Role::kPlanner, index_}) continue;
+    first_probed_.try_emplace(node, probed_.back());
+    self_.loop().Send(node, messages::Probe{});
+  }
+}
+
+void NodeWatch::CheckStore() {
+  store_.Check([this](std::vector<store::MemberHealth> members) {
+    members_ = std::move(members);
+    self_.loop().AfterWall(gap_, [this] { CheckStore(); });
+  });
+}
+
+std::vector<api::NodeHealth> NodeWatch::Nodes() const {
+  std::vector<api::NodeHealth> nodes;
+  const std::vector<net::Address> members = self_.cluster().StoreAddresses();
+  for (size_t i = 0; i < members_.size(); ++i) {
+    nodes.push_back({std::string(kEtcdRole), std::to_string(i), members[i].ToString(),
+                     std::string(store::HealthName(members_[i]))});
+  }
+  std::map<NodeId, std::string> states = {{{Role::kPlanner, index_}, "up"}};
+  for (const auto& [node, first] : first_probed_) {
+    if (probed_.size() > kMissedProbes && first <= probed_.front()) states[node] = "down";
+  }
+  for (const auto& [incarnation, answer] : self_.answers()) {
+    if (probed_.empty() || answer.received < probed_.front()) continue;
+    states[answer.node] = answer.vitals.stage == Participant::Stage::kRunning ? "up" : "starting";
+  }
+  for (const auto& [node, address] : Addresses()) {
+    if (!states.contains(node)) continue;
+    nodes.push_back(
+        {std::string(RoleName(node.role)), std::to_string(node.index), address, states[node]});
+  }
+  return nodes;
+}
+
+}  // namespace needlepoint::launch

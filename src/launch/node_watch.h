@@ -1,0 +1,39 @@
+// Keeps a planner informed of how etcd's members, the planners and the stream nodes are.
+// Switches are too many to ask, and results name those that are missing.
+#pragma once
+
+#include <deque>
+
+#include "api/health.h"
+#include "launch/participant.h"
+#include "planner/latest_plan.h"
+#include "store/etcd_health.h"
+
+namespace needlepoint::launch {
+
+class NodeWatch {
+ public:
+  // `index` is this planner's. It must outlive the running of the loop.
+  NodeWatch(Participant& self, uint32_t index, const planner::LatestPlan& latest,
+            const net::Tls& store_tls);
+
+  // Leaves out the nodes that have not had time to answer yet.
+  std::vector<api::NodeHealth> Nodes() const;
+
+ private:
+  std::map<messages::NodeId, std::string> Addresses() const;
+  void Probe();
+  void CheckStore();
+
+  Participant& self_;
+  const uint32_t index_;
+  const planner::LatestPlan& latest_;
+  const Nanos gap_;  // On the wall clock.
+  store::EtcdHealth store_;
+  std::vector<store::MemberHealth> members_;
+  // When the latest probes went out. A planner that stood still itself has sent none meanwhile.
+  std::deque<Nanos> probed_;
+  std::map<messages::NodeId, Nanos> first_probed_;
+};
+
+}  // namespace needlepoint::launch

@@ -186,7 +186,7 @@ class ClusterFileTest(MembershipTestCase):
         self.kill("switch", 0)
         self.background("switch", "--cluster", own_file, "--id", restarted, "--dir", self.dir)
         eventually(lambda: self.processes("switch")[0]["state"] == "up")
-        self.watched_from = self.ask("status")["window"] + 2
+        self.watched_from = self.status()["window"] + 2
         self.await_window(self.watched_from)
         self.assert_canaries(self.watched_from)
 
@@ -199,13 +199,13 @@ class ClusterFileTest(MembershipTestCase):
         self.ask("node", "rm", "stream", 0)
         for wrong in ("rm", "stream", 0), ("rm", "switch", "nowhere"), ("add", "switch", "nowhere"):
             self.assertEqual(needlepoint("node", *wrong, "--dir", self.dir).returncode, 2)
-        nodes = [(p["role"], p["id"]) for p in self.ask("status")["processes"]]
+        nodes = [(p["role"], p["id"]) for p in self.status()["processes"]]
         self.assertNotIn(("stream", "0"), nodes)
         eventually(lambda: gone["pid"] not in processes_using(self.dir))
 
         self.succeed("down")
         self.succeed("up")
-        status = self.ask("status")
+        status = self.status()
         self.assertEqual([(p["role"], p["id"]) for p in status["processes"]], nodes)
         self.assertEqual({process["state"] for process in status["processes"]}, {"up"})
         self.watched_from = status["window"] + 2

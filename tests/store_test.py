@@ -41,7 +41,7 @@ class BadDiskTest(ClusterTestCase):
         return [process["state"] for process in self.processes("etcd")]
 
     def assert_results_come(self, name):
-        window = json.loads(self.succeed("status", "--json"))["window"] + 1
+        window = self.status()["window"] + 1
         line = self.succeed("watch", name, "--json", "--from", window, "--count", 1)
         self.assertGreaterEqual(json.loads(line)["window"], window)
 

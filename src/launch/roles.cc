@@ -6,6 +6,7 @@
 #include "api/server.h"
 #include "launch/change_player.h"
 #include "launch/first_plan.h"
+#include "launch/node_watch.h"
 #include "launch/participant.h"
 #include "launch/seat.h"
 #include "packet/captures.h"
@@ -137,9 +138,13 @@ absl::Status RunPlanner(ClusterFile file, uint32_t index) {
   planner::PlannerNode node(
       cluster, index, self->loop(), self->store(), trained,
       std::min<size_t>(planner::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte));
-  NP_ASSIGN_OR_RETURN(const auto server,
-                      api::Server::Open(self->loop().io(), node, own.planners[index].api,
-                                        own.credentials, own.store_credentials));
+  NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
+                      net::LoadTls(own.StoreCredentials(), net::TlsUse::kMutual));
+  NodeWatch watch(*self, index, node.latest(), store_tls);
+  NP_ASSIGN_OR_RETURN(
+      const auto server,
+      api::Server::Open(self->loop().io(), node, own.planners[index].api, own.credentials,
+                        own.store_credentials, [&watch] { return watch.Nodes(); }));
   const Window first = self->start().first_window;
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](messages::Vitals& vitals) { vitals.refusals = player.refusals(); };

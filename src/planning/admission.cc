@@ -175,7 +175,8 @@ class Fitter {
         continue;
       std::optional<int64_t>& left = lefts[one->change->windows > 0 ? 1 : 0];
       if (!left) left = TuplesLeft(plan_.queries, one->Planned(), network_.config);
-      while (!one->Refused() && !IsModest(one->Candidate(), *left, among)) ++one->draft.first;
+      while (!one->Refused() && !IsModest(one->Candidate(), *left, among, network_.config))
+        ++one->draft.first;
     }
   }
 

@@ -6,6 +6,8 @@
 #include <span>
 
 #include "base/wire.h"
+#include "dataflow/parts.h"
+#include "planning/sizing.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -14,7 +16,6 @@ constexpr double kNodeBusyShare = 2.0 / 3;  // Of a window, for one query.
 constexpr double kSurgeShare = 0.1;
 constexpr double kExpiringShare = 0.02;
 constexpr double kCoarseShare = 0.05;
-constexpr int64_t kPartsPerNode = 2;        // Half of a query's regions may well hold all its cost.
 constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
 constexpr double kImbalance = 1.25;
 
@@ -46,13 +47,17 @@ Capacity CapacityOf(const Config& config) {
 }
 
 int64_t MostTuplesOf(const PlannedQuery& query, const Config& config) {
-  int64_t parts = 1;
-  for (const Tap& tap : query.taps) {
-    if (tap.role != Role::kFollower) parts = std::max<int64_t>(parts, tap.parts);
-  }
-  const auto node = static_cast<double>(CapacityOf(config).node);
-  const double busy = config.strategy == Strategy::kNeedlepoint ? node / kNodeBusyShare : node;
-  return std::llround(busy) * std::clamp<int64_t>(parts / kPartsPerNode, 1, config.stream_nodes);
+  const int64_t node = CapacityOf(config).node;
+  if (config.strategy != Strategy::kNeedlepoint) return node;
+  const auto divides = [&](const Tap& tap) {
+    return tap.role != Role::kFollower && !tap.source.shape.keys.empty() &&
+           dataflow::DivideSteps(query.split, MainLeafOf(tap, query));
+  };
+  // Half of a query's slices may well hold all its cost.
+  const int64_t nodes = std::ranges::any_of(query.taps, divides)
+                            ? std::min<int64_t>(pipeline::kSlices / 2, config.stream_nodes)
+                            : 1;
+  return nodes * std::llround(static_cast<double>(node) / kNodeBusyShare);
 }
 
 int64_t TuplesLeft(const std::vector<PlannedQuery>& queries, const PlannedQuery& newcomer,
@@ -77,6 +82,7 @@ absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, size_t first_
                          const Config& config, int64_t promised) {
   if (first_new == queries.size()) return absl::OkStatus();
   for (const PlannedQuery& query : std::span(queries).subspan(first_new)) {
+    if (query.reservation <= CapacityOf(config).node) continue;
     if (const int64_t most = MostTuplesOf(query, config); query.reservation > most) {
       return OverLimit(
           "it needs {} tuples a window, and the stream nodes that can divide it have {} of budget",

@@ -17,7 +17,7 @@ struct Capacity {
 };
 Capacity CapacityOf(const Config& config);
 
-// The most that the query may reserve: what the nodes take that its regions can be divided among.
+// The most that the query may reserve: what the nodes take that it can be divided among.
 int64_t MostTuplesOf(const PlannedQuery& query, const Config& config);
 
 // What queries like `newcomer` may still reserve beside `queries`; below 0 if those have too much.

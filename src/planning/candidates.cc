@@ -229,7 +229,7 @@ PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method met
     planned.split.leaves[leader->leaf].threshold = {leader->measure, *leader->bound};
   }
   Size(planned, network);
-  for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, planned, network);
+  for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
   return planned;
 }
 

@@ -19,6 +19,7 @@ constexpr double kFirstUnitsPerUnit = 2;  // Arrays that no packet touches toget
 constexpr double kWorthWithRows = 3;
 constexpr double kMirrorWorth = 0.7;
 constexpr double kCoarseWorth = 0.3;
+constexpr double kMostCoarseRegisters = 0.02;
 constexpr double kShrink = 0.75;
 // Past this, queries are left so near their bare needs that many results are inexact.
 constexpr uint8_t kFairCut = 12;
@@ -57,9 +58,11 @@ double RegisterBitsOf(const PlannedQuery& candidate, const Config& config) {
 
 }  // namespace
 
-bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among) {
-  return !candidate.coarse || candidate.coarseness == kCoarsest ||
-         candidate.reservation <= left / among;
+bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among, const Config& config) {
+  if (!candidate.coarse || candidate.coarseness == kCoarsest) return true;
+  return candidate.reservation <= left / among &&
+         RegisterBitsOf(candidate, config) <=
+             kMostCoarseRegisters * static_cast<double>(UsableRegisterBits(config.limits));
 }
 
 uint8_t FairCut(const Plan& plan) { return std::max(plan.spare_cut, kFairCut); }
@@ -96,7 +99,7 @@ std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
     if (wishes.empty()) return std::move(progress.choices);
     const int64_t left = TuplesLeft(running, {.coarse = true}, network_.config);
     std::erase_if(wishes, [&, waiting = std::ssize(wishes)](const Wish& wish) {
-      return !IsModest(queries[wish.query][candidate], left, waiting);
+      return !IsModest(queries[wish.query][candidate], left, waiting, network_.config);
     });
     std::vector<double> costs(queries.size());
     for (const Wish& wish : wishes)

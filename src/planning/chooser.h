@@ -25,7 +25,7 @@ struct Choice {
 uint8_t FairCut(const Plan& plan);
 
 // Whether it takes no more than a fair share of what is left for so many coarse queries.
-bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among);
+bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among, const Config& config);
 
 // Its parts of the budget and of the registers, as either may run out first, for what it is worth.
 double CostOf(const PlannedQuery& candidate, const Network& network);

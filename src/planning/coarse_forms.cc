@@ -91,7 +91,7 @@ std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& networ
   query.live_tuples.reset();
   while (query.coarseness++ < kCoarsest) {
     Size(query, network);
-    for (Tap& tap : query.taps) tap.parts = std::min(tap.parts, PartsFor(tap, query, network));
+    for (Tap& tap : query.taps) tap.parts = std::min(tap.parts, PartsFor(tap, network));
     const PlannedQuery& finer = forms.back();
     if (query.coarseness == kCoarsest || Saves(finer.expected_tuples, query.expected_tuples) ||
         Saves(NeededCells(finer), NeededCells(query))) {

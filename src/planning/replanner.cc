@@ -232,7 +232,7 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, Plan& plan) co
   };
   std::ranges::stable_sort(revisions, {}, lack);
   int64_t left = TuplesLeft(plan.queries, {}, network_.config);
-  auto waiting = std::ssize(revisions);
+  auto waiting = std::ssize(revisions) + 1;  // One share stays free for newcomers.
   for (const Revised& one : revisions) {
     const int64_t more = std::max<int64_t>(0, std::min(lack(one), left / waiting--));
     plan.queries[one.index].reservation += more;
@@ -254,7 +254,7 @@ bool Replanner::Refine(Plan& plan) const {
     query.live_tuples.reset();
     query.revised_for = std::max(query.revised_for, plan.from);
     Size(query, network_);
-    for (Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, query, network_));
+    for (Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, network_));
     coarse.emplace_back(i, CoarserForms(query, network_));
   }
   std::ranges::stable_sort(coarse, {},
@@ -266,10 +266,11 @@ bool Replanner::Refine(Plan& plan) const {
   auto waiting = std::ssize(coarse);
   for (const auto& [index, forms] : coarse) {
     const PlannedQuery& now = plan.queries[index];
-    const int64_t share = (for_coarse + now.reservation) / kCoarseNewcomers / waiting--;
+    const int64_t among = kCoarseNewcomers * waiting--;
     const auto form = std::ranges::find_if(forms, [&](const PlannedQuery& one) {
-      const int64_t most = one.coarse ? share : for_whole;
-      return one.reservation <= std::min(most, MostTuplesOf(one, config));
+      return one.reservation <= MostTuplesOf(one, config) &&
+             (one.coarse ? IsModest(one, for_coarse + now.reservation, among, config)
+                         : one.reservation <= for_whole);
     });
     if (form == forms.end() || form->coarseness >= now.coarseness) continue;
     finer.emplace_back(index, &*form);

@@ -204,14 +204,17 @@ bool GainsRoom(const Tap& before, const Tap& after) {
          (after.load.struggled && !before.load.struggled) || after.parts < before.parts;
 }
 
-int64_t MedianTuples(const History& history) {
+int64_t UsualTuples(const PlannedQuery& query, const History& history) {
   std::vector<int64_t> tuples;
+  bool helped = query.coarse;  // By more tuples; an overflow takes any number, and stays one.
   for (const Observation& seen : history.recent) {
     // A throttled run shows only that it wanted more.
     tuples.push_back(seen.usage.tuples * (seen.usage.throttled ? 2 : 1));
+    helped |= seen.usage.exact || seen.usage.throttled;
   }
   std::ranges::sort(tuples);
-  return tuples[(tuples.size() - 1) / 2];
+  const int64_t median = tuples[(tuples.size() - 1) / 2];
+  return helped ? median : std::min(median, query.live_tuples.value_or(query.expected_tuples));
 }
 
 bool HasFixedThreshold(const PlannedQuery& query) {
@@ -260,13 +263,12 @@ std::optional<Revision> Revise(const PlannedQuery& query, const History& history
     tap.load.small &= !outgrown;
     watches |= NoteCloseHosts(HoveringHosts(history, tap), network, tap);
   }
-  revised.live_tuples = MedianTuples(history);
+  revised.live_tuples = UsualTuples(query, history);
   revised.revised_for = history.recent.back().window + kPlanDelayWindows;
   Size(revised, network);
   for (size_t i = 0; i < query.taps.size(); ++i) {
     Tap& tap = revised.taps[i];
-    if (outgrown || tap.isolated != query.taps[i].isolated)
-      tap.parts = PartsFor(tap, revised, network);
+    if (outgrown || tap.isolated != query.taps[i].isolated) tap.parts = PartsFor(tap, network);
   }
 
   const bool changed = DiffersMuch(query, revised);

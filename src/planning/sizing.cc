@@ -32,7 +32,6 @@ constexpr int64_t kFewestWantedCells = 64;
 constexpr int64_t kMostNeededFollowerCells = 128;  // Its pins settle the keys that stay in doubt.
 constexpr int64_t kMostSpareCells = 16'384;
 constexpr int64_t kCellsPerPart = 96;
-constexpr int64_t kPartsPerNode = 8;
 constexpr uint32_t kFewestWideParts = 8;
 constexpr uint32_t kMostParts = 64;
 constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills of its own.
@@ -50,8 +49,9 @@ constexpr double kSpillsPerElement = 8;
 constexpr double kFewestFollowerSpills = 256;
 // A follower is not thinned if this many like it could spill every packet at their busiest switch.
 constexpr double kUnthinnedFollowers = 16;
-constexpr double kPairsPerPin = 32;    // At one switch. Pinned keys are not thinned.
-constexpr double kSpillMargin = 1.25;  // Over what was measured.
+constexpr double kSpillingLeaders = 64;  // None needs more than its share among so many.
+constexpr double kPairsPerPin = 32;      // At one switch. Pinned keys are not thinned.
+constexpr double kSpillMargin = 1.25;    // Over what was measured.
 constexpr double kLargeFlowsAtOnce = 6;
 constexpr double kSpillsPerKey = 1.5;
 constexpr double kLargeFlowSpills = 2'048;
@@ -185,7 +185,8 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   const double attack = std::min(std::ldexp(sampled, -tap.sample_shift), 2 * kSampledThreshold);
   // Where most keys stay quiet, a lost spill only weakens a lower bound that is seldom asked for.
   const bool all_read = tap.role == Role::kWhole;
-  tap.need.spills = Whole(all_read ? pairs : pairs / 16);
+  const double fair = network.SpillsPerWindow() / kSpillingLeaders;
+  tap.need.spills = Whole(all_read ? pairs : std::min(pairs / 16, fair));
   if (tap.role == Role::kFollower) tap.load.rows = leader->load.rows;
   tap.need.burst = kFewestSpills;
   // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
@@ -346,19 +347,14 @@ void Size(PlannedQuery& query, const Network& network) {
   }
 }
 
-uint32_t PartsFor(const Tap& tap, const PlannedQuery& query, const Network& network) {
-  if (network.IsBaseline() || !ScopedKey(tap.source)) return 1;
-  // Stream nodes divide a query by regions, so a dear one needs many.
-  const int64_t node = std::max<int64_t>(CapacityOf(network.config).node, 1);
-  int64_t parts = tap.role == Role::kFollower ? 0 : kPartsPerNode * query.expected_tuples / node;
-  // Otherwise one region is best: it pools its cells and spills, wherever the traffic falls.
-  if (!tap.load.small) {
-    const bool spills = tap.source.shape.kind == TableKind::kDistinct;
-    const int64_t by_cells = tap.isolated ? 0 : tap.need.cells / kCellsPerPart / (spills ? 4 : 1);
-    parts = std::max({parts, std::min<int64_t>(by_cells, spills ? kMostSpillingParts : kMostParts),
-                      IsNetworkWide(tap.source) ? int64_t{kFewestWideParts} : 1});
-  }
-  return std::bit_floor(static_cast<uint32_t>(std::clamp<int64_t>(parts, 1, kMostParts)));
+uint32_t PartsFor(const Tap& tap, const Network& network) {
+  // One region pools its cells and spills, wherever the traffic falls.
+  if (tap.load.small || network.IsBaseline() || !ScopedKey(tap.source)) return 1;
+  if (tap.isolated) return IsNetworkWide(tap.source) ? kFewestWideParts : 1;
+  const bool spills = tap.source.shape.kind == TableKind::kDistinct;
+  const auto parts = static_cast<uint32_t>(tap.need.cells / kCellsPerPart / (spills ? 4 : 1));
+  return std::clamp(std::bit_floor(parts), IsNetworkWide(tap.source) ? kFewestWideParts : 1,
+                    spills ? kMostSpillingParts : kMostParts);
 }
 
 uint32_t MainLeafOf(const Tap& tap, const PlannedQuery& query) {

@@ -30,7 +30,7 @@ struct Network {
 void Size(PlannedQuery& query, const Network& network);
 
 // The regions that a sized tap's scope should be cut into.
-uint32_t PartsFor(const Tap& tap, const PlannedQuery& query, const Network& network);
+uint32_t PartsFor(const Tap& tap, const Network& network);
 
 // Null if there is none.
 const Tap* LeaderOf(const PlannedQuery& query);

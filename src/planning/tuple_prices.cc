@@ -8,9 +8,7 @@ namespace {
 
 using pipeline::TableKind;
 
-// At each switch: the marks of its replies, and now and then a summary for each leaf.
-constexpr double kQuietTuplesPerSwitch = 0.15;
-constexpr double kLeastTuplesPerSwitch = 0.1;
+constexpr double kLeastTuplesPerSwitch = 0.05;  // Now and then, a summary.
 constexpr int64_t kFewestTuples = 32;
 constexpr double kPacketsPerSighting = 8;  // Where they come in flows.
 constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter at any switch.
@@ -19,8 +17,9 @@ constexpr double kStrayShare = 0.4;  // Of a key's packets, those that may enter
 // lift a count or a sum over any cutoff under kLargeFlowPackets. Pairs come one at a time.
 constexpr double kListedLumpyShare = 0.12;
 constexpr double kListedSmoothShare = 0.03;
-constexpr double kListedPairShare = 0.005;
+constexpr double kListedPairShare = 0.03;
 constexpr double kListedChanceShare = 0.08;  // More, where chance can break a cutoff.
+constexpr double kMostListedPackets = 0.3;   // Rare packets come in short flows.
 constexpr double kChanceCutoff = 8;
 constexpr double kLargeFlowPackets = 2'000;
 constexpr double kLightSwitchLoad = 0.35;  // Times the mean, at the first to get a cutoff of 0.
@@ -74,30 +73,26 @@ double NoiseTuples(const Tap& leader, const Network& network) {
   const double cutoffs = load.volume * load.cell_share * switches /
                          std::max(static_cast<double>(leader.threshold), switches);
   const double unbounded = std::max(0.0, 1 - cutoff);  // Of the switches, those that list all.
+  const double most = std::min(static_cast<double>(leader.need.cells) * switches,
+                               std::max(keys, kMostListedPackets * load.key_sightings));
   return std::min(
-      entries, share * cutoffs + unbounded * std::lerp(kLightSwitchLoad, 1.0, unbounded) * entries);
+      most, share * cutoffs + unbounded * std::lerp(kLightSwitchLoad, 1.0, unbounded) * entries);
 }
 
 double ExpectedTuples(const PlannedQuery& query, const Network& network) {
   const Tap* leader = LeaderOf(query);
   const bool bounded = leader != nullptr && !network.IsBaseline();
   double rows = 0;
-  double quiet = kQuietTuplesPerSwitch;
   for (const Tap& tap : query.taps) {
     const TableKind kind = tap.source.shape.kind;
     const bool glanced = bounded && tap.role == Role::kFollower && kind == TableKind::kReduce;
     const double least = LeastTuples(tap, query, network) * (glanced ? kFollowedCountShare : 1);
     // No bound makes a whole leaf cheaper, so a coarse query reads only a part of one.
     rows += std::ldexp(least, tap.role == Role::kWhole ? -2 * query.coarseness : 0);
-    quiet += kQuietTuplesPerSwitch;
-    // Each switch that has a mirrored packet says how many.
-    if (kind == TableKind::kMirror) quiet += std::min(1.0, tap.load.packets / network.Switches());
   }
-  if (!bounded) return rows + (network.IsBaseline() ? 0 : quiet * network.Switches());
+  if (!bounded) return rows;
   if (leader->source.shape.kind == TableKind::kDistinct) rows *= kPassingDistinctShare;
-  const double records = rows + NoiseTuples(*leader, network);
-  // A switch that has any record to send also sends the section that holds it.
-  return records + quiet * network.Switches() + Sightings(records, network);
+  return rows + NoiseTuples(*leader, network);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "cli/query_changes.h"
 #include "cli/result_text.h"
 #include "cli/text_table.h"
+#include "planning/warnings.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -62,16 +63,21 @@ absl::Status Why(const ReadOptions& options) {
 absl::Status Check(const ChangeOptions& options) {
   NP_ASSIGN_OR_RETURN(const LoadedQueries loaded, LoadQueryFiles(options.paths));
   Json list = Json::array();
+  std::string warnings;
   for (const query::Query& query : loaded.queries) {
     Json& entry = list.emplace_back(Json{{"name", query.name}, {"labels", query.labels}});
-    entry["keys"] = entry["values"] = Json::array();
+    entry["keys"] = entry["values"] = entry["warnings"] = Json::array();
+    for (const std::string& warning : planning::WarningsFor(query)) {
+      entry["warnings"].push_back(warning);
+      warnings += fmt::format("warning: {}: {}\n", query.name, warning);
+    }
     for (const query::Column& column : query.steps.back().columns) {
       entry[column.is_value ? "values" : "keys"].push_back(column.name);
     }
   }
   return Show(options.remote, Json{{"queries", list}}, [&](const Json&) {
-    return list.size() == 1 ? "1 query is valid.\n"
-                            : fmt::format("{} queries are valid.\n", list.size());
+    return warnings + (list.size() == 1 ? "1 query is valid.\n"
+                                        : fmt::format("{} queries are valid.\n", list.size()));
   });
 }
 

@@ -1,5 +1,7 @@
 #include "dataflow/expression.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 
@@ -86,6 +88,7 @@ Bound Unary(const query::Expr& expr, const Bound& a) {
   }
   const std::string& text = a.text();
   if (expr.op == Op::kLen) return Bound::Of(static_cast<int64_t>(text.size()));
+  if (expr.op == Op::kLower) return Bound::Of(absl::AsciiStrToLower(text));
   return Bound::Of(LastLabels(text, literal(0)));
 }
 

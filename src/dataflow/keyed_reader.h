@@ -68,7 +68,8 @@ class KeyedReader : public Reader {
   // The least that the key's row can have, if it is to matter.
   int64_t LeastOf(const Doubt& key) const;
   // Starts to track another reader's key.
-  void Follow(const KeyedReader& leader, const Doubt& key, const Aim& aim);
+  void Follow(const KeyedReader& leader, const Doubt& key, const pipeline::Key& own,
+              const Aim& aim);
   void NoteUnsettled(const Doubt& doubt, bool named) { unsettled_[doubt.Pack()] |= named; }
 
   bool IsPinned(uint32_t key) const;  // At any switch, as far as is known.

@@ -34,13 +34,15 @@ int64_t KeyedReader::LeastOf(const Doubt& key) const {
   return std::max(static_cast<int64_t>(record.weight) << record.shift, quiet_.value_or(0) + 1);
 }
 
-void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const Aim& aim) {
+void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const pipeline::Key& own,
+                         const Aim& aim) {
   const KeyRecord& led = leader.ledger_.keys()[key.index];
-  KeyRecord& record = ledger_.Track(led.key);
+  KeyRecord& record = ledger_.Track(own);
   enough_ = aim.enough;
   if (switches() <= 2 * kGlancedSwitches) return;
   record.likely_under = aim.under > 0 ? SampledProvingAtMost(aim.under, record.shift) : 0;
-  if (ledger_.IsDistinct() && enough_ == 0) return;
+  if ((ledger_.IsDistinct() && enough_ == 0) || own != led.key || switches() != leader.switches())
+    return;
   std::vector<std::pair<uint64_t, uint32_t>> sightings;
   for (const auto& [s, at] : led.at) {
     if (!at.counted.empty()) sightings.emplace_back(at.counted[leader.style_.measure], s);

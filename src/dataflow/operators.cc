@@ -44,6 +44,15 @@ std::optional<ColumnSet> KeyAfter(const Relation& input, std::span<const Express
   return key;
 }
 
+Relation Listed(const query::Step& step) {
+  Relation relation{.columns = step.columns, .key = FirstColumns(step.columns.size())};
+  for (const std::vector<Value>& values : query::ListedRows(step)) {
+    std::ranges::transform(values, std::back_inserter(relation.rows.emplace_back().cells),
+                           Bound::Of);
+  }
+  return relation;
+}
+
 // Keeps the row only where at least one of the cells is present.
 void RequireOne(std::span<Bound> cells, Row& row) {
   if (!std::ranges::all_of(cells, &Bound::MayBeAbsent)) return;
@@ -112,6 +121,9 @@ Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> l
       case StepKind::kLeaf:
         output = std::move(leaves[step.limit]);
         output.columns = step.columns;
+        break;
+      case StepKind::kRows:
+        output = Listed(step);
         break;
       case StepKind::kFilter:
         output = Filter(step, take(step.inputs[0]));

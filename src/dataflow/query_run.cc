@@ -239,21 +239,22 @@ class Run : public QueryRun {
     RoundBuilder round(asked_.size(), grant, rehearsal);
     // A struggling query most needs the planner to hear of it, so summaries go first if they are a
     // small part of the grant.
-    const auto summaries = static_cast<int64_t>(readers_.all().size() * asked_.size());
+    const auto summaries = static_cast<int64_t>(query_.leaves.size() * asked_.size());
     if (rounds_ == 0 && !proposals_.empty() && grant >= 4 * summaries) Summarize(round);
     for (const Proposal& proposal : proposals_) {
       if (round.room() <= 0) {
         round.Forgo();
         break;
       }
-      readers_.all()[proposal.doubt.reader]->Pursue(proposal, round);
+      Reader& reader = *readers_.all()[proposal.doubt.reader];
+      reader.Pursue(proposal, round.Among(reader.switch_ids()));
     }
     if (rounds_ == 0 && round.granted() > 0) Summarize(round);
     return round;
   }
 
   void Summarize(RoundBuilder& round) {
-    for (const auto& reader : readers_.all()) reader->Summarize(round);
+    for (const auto& reader : readers_.all()) reader->Summarize(round.Among(reader->switch_ids()));
   }
 
   const RunSetup setup_;

@@ -10,7 +10,7 @@ Reader::Reader(const ReaderSetup& setup)
     : setup_(setup),
       map_(*setup.program, *setup.view, *setup.run->topology),
       blank_{.view = setup.view->id, .window = setup.window},
-      absent_(setup.run->topology->switches.size()),
+      absent_(setup.switches.size()),
       summaries_(absent_.size()),
       states_(absent_.size()),
       lost_(absent_.size()) {}
@@ -21,6 +21,9 @@ bool Reader::Reads(const pipeline::Ask& ask) const {
 
 void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
                     const pipeline::Section* section) {
+  const auto place = std::ranges::lower_bound(switch_ids(), switch_index);
+  if (place == switch_ids().end() || *place != switch_index) return;
+  switch_index = place - switch_ids().begin();
   const pipeline::Section silence;
   const pipeline::Section& answer = section != nullptr ? *section : silence;
   std::optional<State>& first = states_[switch_index];
@@ -35,7 +38,9 @@ void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
 }
 
 bool Reader::IsLeftOut(uint32_t s) const {
-  const auto lists = [s](const std::vector<bool>& some) { return s < some.size() && some[s]; };
+  const auto lists = [id = switch_ids()[s]](const std::vector<bool>& some) {
+    return id < some.size() && some[id];
+  };
   const RunSetup& run = *setup_.run;
   return lists(run.drained) || lists(run.layouts[run.window - setup_.window].outsiders);
 }
@@ -43,16 +48,16 @@ bool Reader::IsLeftOut(uint32_t s) const {
 void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable) {
   askable_.clear();
   for (uint32_t s = 0; s < switches(); ++s) {
-    absent_[s] =
-        silent[s] || states_[s] == State::kUnknown || states_[s] == State::kPartial || IsLeftOut(s);
-    if (!absent_[s] && !unreachable[s] && !lost_[s]) askable_.push_back(s);
+    absent_[s] = silent[switch_ids()[s]] || states_[s] == State::kUnknown ||
+                 states_[s] == State::kPartial || IsLeftOut(s);
+    if (!absent_[s] && !unreachable[switch_ids()[s]] && !lost_[s]) askable_.push_back(s);
   }
 }
 
 std::vector<uint32_t> Reader::Missing() const {
   std::vector<uint32_t> missing;
   for (uint32_t s = 0; s < switches(); ++s) {
-    if (absent_[s] && !IsLeftOut(s)) missing.push_back(s);
+    if (absent_[s] && !IsLeftOut(s)) missing.push_back(switch_ids()[s]);
   }
   return missing;
 }

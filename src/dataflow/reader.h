@@ -18,7 +18,7 @@ struct Doubt {
     kRemainder,  // Whatever no switch has mentioned.
     kFullPin,    // A key that stayed in doubt though it was pinned. Only in a finished run's rows.
   };
-  uint16_t reader = 0;
+  uint32_t reader = 0;  // Of 24 bits.
   About about = About::kRemainder;
   uint32_t index = 0;
 
@@ -26,7 +26,7 @@ struct Doubt {
     return uint64_t{reader} << 40 | static_cast<uint64_t>(about) << 32 | index;
   }
   static Doubt Unpack(uint64_t bits) {
-    return {static_cast<uint16_t>(bits >> 40), static_cast<About>(static_cast<uint8_t>(bits >> 32)),
+    return {static_cast<uint32_t>(bits >> 40), static_cast<About>(static_cast<uint8_t>(bits >> 32)),
             static_cast<uint32_t>(bits)};
   }
 };
@@ -92,12 +92,14 @@ struct ReaderSetup {
   const RunSetup* run = nullptr;
   const pipeline::Program* program = nullptr;
   const pipeline::View* view = nullptr;
-  uint16_t index = 0;
+  std::vector<uint32_t> switches;  // Those that it reads, in order.
+  uint32_t index = 0;
   Window window = 0;
   bool summarize = false;
   const ReaderHints* hints = nullptr;
 };
 
+// Its public calls name switches as the run does. Within, each is its place in `switch_ids`.
 class Reader {
  public:
   explicit Reader(const ReaderSetup& setup);
@@ -124,7 +126,9 @@ class Reader {
   // Asks for summaries where the round does not already.
   void Summarize(RoundBuilder& round);
 
+  uint32_t index() const { return setup_.index; }
   const ViewMap& map() const { return map_; }
+  const std::vector<uint32_t>& switch_ids() const { return setup_.switches; }
 
  protected:
   virtual void Take(uint32_t switch_index, const pipeline::Ask& ask,

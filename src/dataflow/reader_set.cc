@@ -5,6 +5,7 @@
 #include <set>
 
 #include "dataflow/mirror_reader.h"
+#include "dataflow/origins.h"
 #include "dataflow/parts.h"
 
 namespace needlepoint::dataflow {
@@ -27,7 +28,9 @@ std::optional<Lead> RankedLeaf(const SplitQuery& query, const query::Step& top) 
   std::string column = top.on[0];
   const query::Step* step = &query.steps[top.inputs[0]];
   for (; step->kind != StepKind::kLeaf; step = &query.steps[step->inputs[0]]) {
-    if (step->kind == StepKind::kReduce || step->kind == StepKind::kDistinct) return std::nullopt;
+    if (step->kind == StepKind::kReduce || step->kind == StepKind::kDistinct ||
+        step->inputs.empty())
+      return std::nullopt;
     if (step->kind != StepKind::kMap) continue;
     const auto item = std::ranges::find(step->items, column, &query::Item::name);
     if (item == step->items.end() || item->expr.op != query::Op::kColumn) return std::nullopt;
@@ -67,7 +70,7 @@ void Append(std::vector<T>& list, const std::vector<T>& more, size_t limit) {
 ReaderSet::ReaderSet(const RunSetup& setup)
     : setup_(setup),
       query_(*setup.layouts[0].query),
-      reader_of_(query_.leaves.size()),
+      readers_of_(query_.leaves.size()),
       unplanned_(query_.leaves.size()) {
   const bool local_bounds = setup.strategy == Strategy::kNeedlepoint && setup.levers.local_bounds;
   std::optional<Lead> lead = FindLead(query_, local_bounds);
@@ -81,12 +84,12 @@ ReaderSet::ReaderSet(const RunSetup& setup)
     if (lead && leaf == lead->leaf) continue;
     Open(leaf, {.scans = !follows}, follows);
   }
-  if (lead && local_bounds) leader_ = dynamic_cast<KeyedReader*>(reader_of_[lead->leaf]);
+  if (lead && local_bounds) leader_ = OnlyReader(lead->leaf);
   if (!local_bounds || (!lead && query_.leaves.size() != 1)) return;
   const uint32_t leaf = lead ? lead->leaf : 0;
-  auto* divided = dynamic_cast<KeyedReader*>(reader_of_[leaf]);
+  KeyedReader* divided = OnlyReader(leaf);
   if (divided != nullptr && divided->map().IsDivisible() &&
-      std::ranges::count(reader_of_, divided) == 1 && DivideSteps(query_, leaf)) {
+      std::ranges::count(readers_of_, readers_of_[leaf]) == 1 && DivideSteps(query_, leaf)) {
     divided_leaf_ = leaf;
     divided->Confine(setup.slices);
   }
@@ -94,7 +97,11 @@ ReaderSet::ReaderSet(const RunSetup& setup)
 
 size_t ReaderSet::SliceCount() const {
   if (!divided_leaf_) return 1;
-  return reader_of_[*divided_leaf_]->map().SliceCount();
+  return OnlyReader(*divided_leaf_)->map().SliceCount();
+}
+
+KeyedReader* ReaderSet::OnlyReader(uint32_t leaf) const {
+  return readers_of_[leaf].size() == 1 ? Keyed(readers_of_[leaf][0]->index()) : nullptr;
 }
 
 void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
@@ -111,27 +118,36 @@ void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
   unplanned_[leaf] = view == views.end();
   if (unplanned_[leaf]) return;
   for (const auto& reader : readers_) {
-    if (reader->Reads({.view = view->id, .window = setup_.window - lag}))
-      reader_of_[leaf] = reader.get();
+    if (!reader->Reads({.view = view->id, .window = setup_.window - lag})) continue;
+    unplanned_[leaf] = query_.leaves[LeafOf(*reader)].origins != query_.leaves[leaf].origins;
+    if (!unplanned_[leaf]) readers_of_[leaf] = readers_of_[LeafOf(*reader)];
+    return;
   }
-  if (reader_of_[leaf] != nullptr) return;
+  for (std::vector<uint32_t>& switches : SwitchesByOrigin(query_.leaves[leaf], *setup_.topology)) {
+    OpenReader(leaf,
+               {.run = &setup_,
+                .program = layout.program.get(),
+                .view = &*view,
+                .switches = std::move(switches),
+                .index = static_cast<uint32_t>(readers_.size()),
+                .window = setup_.window - lag},
+               style, follows);
+  }
+}
 
+void ReaderSet::OpenReader(uint32_t leaf, ReaderSetup reader, const ReadingStyle& style,
+                           bool follows) {
   const Hints* hints = setup_.hints.get();
-  const auto index = static_cast<uint16_t>(readers_.size());
+  const uint32_t index = reader.index;
   const bool hinted =
       hints != nullptr && index < hints->readers.size() && !hints->readers[index].switches.empty();
   // Where summaries can throttle a node, being throttled must not call for more of them.
   const bool wants_summary =
       hinted ? !hints->exact && !(setup_.sparing && hints->throttled) : !setup_.sparing;
-  const ReaderSetup reader{
-      .run = &setup_,
-      .program = layout.program.get(),
-      .view = &*view,
-      .index = index,
-      .window = setup_.window - lag,
-      .summarize = wants_summary || (view->tap + setup_.window) % kSummaryPeriodWindows == 0,
-      .hints = hinted ? &hints->readers[index] : nullptr};
-  const pipeline::Table& table = layout.program->tables[view->table];
+  reader.summarize =
+      wants_summary || (reader.view->tap + setup_.window) % kSummaryPeriodWindows == 0;
+  reader.hints = hinted ? &hints->readers[index] : nullptr;
+  const pipeline::Table& table = reader.program->tables[reader.view->table];
   if (table.kind == pipeline::TableKind::kMirror) {
     readers_.push_back(std::make_unique<MirrorReader>(reader, follows));
   } else {
@@ -140,7 +156,8 @@ void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
     readers_.push_back(
         std::make_unique<KeyedReader>(reader, adds ? style : ReadingStyle{.scans = true}));
   }
-  reader_of_[leaf] = readers_.back().get();
+  readers_of_[leaf].push_back(readers_.back().get());
+  leaf_of_.push_back(leaf);
 }
 
 void ReaderSet::SetTriage(bool triage) {
@@ -154,8 +171,10 @@ std::vector<Relation> ReaderSet::Leaves(Assume assume) {
   for (const query::Step& step : query_.steps) {
     if (step.kind != StepKind::kLeaf) continue;
     const auto leaf = static_cast<size_t>(step.limit);
-    if (reader_of_[leaf] != nullptr)
-      leaves[leaf] = reader_of_[leaf]->Rows(query_.leaves[leaf], assume);
+    for (Reader* reader : readers_of_[leaf]) {
+      AddRowsOfOrigin(query_.leaves[leaf], *setup_.topology, reader->switch_ids(),
+                      reader->Rows(query_.leaves[leaf], assume), leaves[leaf]);
+    }
     if (unplanned_[leaf]) leaves[leaf].rows = {AnyRow(step.columns)};
   }
   return leaves;
@@ -163,8 +182,8 @@ std::vector<Relation> ReaderSet::Leaves(Assume assume) {
 
 std::vector<Relation> ReaderSet::Extrapolated() const {
   std::vector<Relation> leaves;
-  for (const Reader* reader : reader_of_) {
-    const auto* mirror = dynamic_cast<const MirrorReader*>(reader);
+  for (const std::vector<Reader*>& readers : readers_of_) {
+    const auto* mirror = readers.empty() ? nullptr : dynamic_cast<const MirrorReader*>(readers[0]);
     leaves.push_back(mirror != nullptr ? mirror->Extrapolate() : Relation{});
   }
   return leaves;
@@ -178,8 +197,14 @@ std::vector<uint32_t> ReaderSet::Missing() const {
   return {missing.begin(), missing.end()};
 }
 
-uint32_t ReaderSet::LeafOf(const Reader& reader) const {
-  return std::ranges::find(reader_of_, &reader) - reader_of_.begin();
+std::optional<pipeline::Key> ReaderSet::KeyFor(const KeyedReader& to, const KeyedReader& from,
+                                               const pipeline::Key& key) const {
+  const std::vector<pipeline::Operand>& own = to.map().table().keys;
+  const std::optional<Following>& follows = query_.leaves[LeafOf(to)].follows;
+  if (follows && follows->leaf == LeafOf(from)) {
+    return pipeline::ConvertKey(from.map().table().keys, key, own, follows->keys);
+  }
+  return from.map().table().keys == own ? std::optional(key) : std::nullopt;
 }
 
 // Each of these takes dozens of evaluations, so they are made only once a key is followed, and
@@ -209,9 +234,9 @@ bool ReaderSet::ShareKeys(const Row& row) {
       const Doubt known = Doubt::Unpack(other);
       if (known.about != Doubt::About::kKey || known.reader == unknown.reader) continue;
       const KeyedReader& from = *Keyed(known.reader);
-      if (from.map().table().keys != to->map().table().keys || to->Tracks(from.KeyOf(known)))
-        continue;
-      to->Follow(from, known, AimFor(*to, from, known));
+      const std::optional<pipeline::Key> key = KeyFor(*to, from, from.KeyOf(known));
+      if (!key || to->Tracks(*key)) continue;
+      to->Follow(from, known, *key, AimFor(*to, from, known));
       shared = true;
     }
   }
@@ -247,14 +272,20 @@ bool ReaderSet::HasOverflow(const Row& row) {
 // Followers take the leader's pins and zooms, so that they are exact wherever it is.
 void ReaderSet::AddFocus(std::vector<pipeline::Focus>& all) const {
   const KeyedReader* first = readers_.empty() ? nullptr : Keyed(0);
+  if (first != nullptr && !first->Leads()) first = nullptr;
   const pipeline::Focus led =
-      first != nullptr && first->Leads() ? first->Focus() : pipeline::Focus{};
-  for (size_t i = 0; i < readers_.size(); ++i) {
+      first != nullptr ? FocusOf(readers_of_[leaf_of_[0]]) : pipeline::Focus{};
+  for (uint32_t i = 0; i < readers_.size(); i += readers_of_[leaf_of_[i]].size()) {
     const KeyedReader* reader = Keyed(i);
     if (reader == nullptr || reader->map().view().pin_quota == 0) continue;
-    const bool follows = first != nullptr && first->Leads() &&
-                         first->map().table().keys == reader->map().table().keys;
-    const pipeline::Focus wanted = follows ? led : reader->Focus();
+    const bool same_keys =
+        first != nullptr && first->map().table().keys == reader->map().table().keys;
+    const bool follows = same_keys || (first != nullptr && query_.leaves[leaf_of_[i]].follows);
+    pipeline::Focus wanted = follows ? pipeline::Focus{} : FocusOf(readers_of_[leaf_of_[i]]);
+    if (same_keys) wanted.zooms = led.zooms;
+    for (size_t k = 0; follows && k < led.pins.size(); ++k) {
+      if (auto key = KeyFor(*reader, *first, led.pins[k])) wanted.pins.push_back(*std::move(key));
+    }
     auto focus = std::ranges::find(all, reader->map().view().tap, &pipeline::Focus::tap);
     if (focus == all.end()) focus = all.insert(all.end(), {reader->map().view().tap});
     Append(focus->pins, wanted.pins, reader->map().view().pin_quota);
@@ -273,9 +304,9 @@ void ReaderSet::Conclude(const Relation& answer, Outcome& outcome) {
     }
   }
   AddFocus(outcome.focus);
-  for (size_t leaf = 0; leaf < reader_of_.size(); ++leaf) {
+  for (size_t leaf = 0; leaf < readers_of_.size(); ++leaf) {
     LeafUsage& usage = outcome.usage.leaves.emplace_back(LeafUsage{.tap = query_.leaves[leaf].tap});
-    if (reader_of_[leaf] != nullptr) reader_of_[leaf]->Report(usage);
+    ReportAll(readers_of_[leaf], usage);
   }
   auto hints = std::make_shared<Hints>();
   hints->exact = outcome.usage.exact;

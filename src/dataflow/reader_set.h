@@ -53,16 +53,24 @@ class ReaderSet {
   KeyedReader* Keyed(size_t reader) const {
     return dynamic_cast<KeyedReader*>(readers_[reader].get());
   }
-  uint32_t LeafOf(const Reader& reader) const;
+  void OpenReader(uint32_t leaf, ReaderSetup reader, const ReadingStyle& style, bool follows);
+  // Null if the leaf has none, or several.
+  KeyedReader* OnlyReader(uint32_t leaf) const;
+  uint32_t LeafOf(const Reader& reader) const { return leaf_of_[reader.index()]; }
+  // The key of `to` that a join pairs with this key of `from`, if that is known.
+  std::optional<pipeline::Key> KeyFor(const KeyedReader& to, const KeyedReader& from,
+                                      const pipeline::Key& key) const;
   Aim AimFor(const KeyedReader& follower, const KeyedReader& from, const Doubt& key);
   void AddFocus(std::vector<pipeline::Focus>& all) const;
 
   const RunSetup& setup_;
   const SplitQuery& query_;
   std::vector<std::unique_ptr<Reader>> readers_;
-  // By leaf. None if its window had no packets. Leaves of one view and window share a reader.
-  std::vector<Reader*> reader_of_;
-  std::vector<bool> unplanned_;  // By leaf: its window ran without its view.
+  // By leaf: one for each of its origins, or none if its window had no packets. Leaves of one view
+  // and window share their readers.
+  std::vector<std::vector<Reader*>> readers_of_;
+  std::vector<uint32_t> leaf_of_;  // By reader: the one that it was opened for.
+  std::vector<bool> unplanned_;    // By leaf: its window ran without its view.
   KeyedReader* leader_ = nullptr;
   std::optional<uint32_t> divided_leaf_;
   std::map<std::pair<uint32_t, int64_t>, int64_t> follower_bounds_;  // By leaf and leader's count.

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cmath>
+#include <span>
 #include <vector>
 
 #include "dataflow/query_run.h"
@@ -24,11 +25,17 @@ class RoundBuilder {
     round_.asks.resize(switches);
   }
 
+  // Later calls give switches by their place in this list.
+  RoundBuilder& Among(std::span<const uint32_t> switches) {
+    among_ = switches;
+    return *this;
+  }
+
   // The switch's ask for the view and window of `blank`, with room for `records` more. Null if the
   // grant does not stretch to it.
   pipeline::Ask* Buy(uint32_t switch_index, const pipeline::Ask& blank, int64_t records) {
     const size_t place = PlaceOf(switch_index, blank);
-    std::vector<pipeline::Ask>& asks = round_.asks[switch_index];
+    std::vector<pipeline::Ask>& asks = round_.asks[among_[switch_index]];
     const int64_t price = records + (place == asks.size() ? 1 : 0);
     if (price > room()) {
       Forgo();
@@ -44,7 +51,7 @@ class RoundBuilder {
   // once there are many, for one in `rarity`.
   pipeline::Ask* BuyChance(uint32_t switch_index, const pipeline::Ask& blank, int64_t rarity) {
     const size_t place = PlaceOf(switch_index, blank);
-    auto& chances = chances_[switch_index];
+    auto& chances = chances_[among_[switch_index]];
     if (chances.size() <= place) chances.resize(place + 1);
     pipeline::Ask* ask = Buy(switch_index, blank, Price(chances[place], rarity));
     if (ask != nullptr) ++chances[place];
@@ -64,7 +71,7 @@ class RoundBuilder {
   // Among the switch's asks; past the last if it has none for that view and window.
   size_t PlaceOf(uint32_t switch_index, const pipeline::Ask& blank) const {
     size_t place = 0;
-    for (const pipeline::Ask& ask : round_.asks[switch_index]) {
+    for (const pipeline::Ask& ask : round_.asks[among_[switch_index]]) {
       if (ask.view == blank.view && ask.window == blank.window) break;
       ++place;
     }
@@ -80,6 +87,7 @@ class RoundBuilder {
   bool rehearsal_;
   bool forgone_ = false;
   Round round_;
+  std::span<const uint32_t> among_;
   std::vector<absl::InlinedVector<int64_t, 2>> chances_;  // Of each ask.
 };
 

@@ -27,15 +27,6 @@ Relation UnknownLeaf(const Leaf& leaf, const std::vector<query::Column>& columns
   return relation;
 }
 
-std::vector<Relation> UnknownLeaves(const SplitQuery& query) {
-  std::vector<Relation> leaves(query.leaves.size());
-  for (const query::Step& step : query.steps) {
-    if (step.kind != query::StepKind::kLeaf) continue;
-    leaves[step.limit] = UnknownLeaf(query.leaves[step.limit], step.columns, query.ceilings);
-  }
-  return leaves;
-}
-
 // The last number from 1 up to `high` that passes, if those before it all do.
 std::optional<int64_t> LastPassing(int64_t high, const auto& passes) {
   int64_t low = 1;
@@ -48,6 +39,15 @@ std::optional<int64_t> LastPassing(int64_t high, const auto& passes) {
 }
 
 }  // namespace
+
+std::vector<Relation> UnknownLeaves(const SplitQuery& query) {
+  std::vector<Relation> leaves(query.leaves.size());
+  for (const query::Step& step : query.steps) {
+    if (step.kind != query::StepKind::kLeaf) continue;
+    leaves[step.limit] = UnknownLeaf(query.leaves[step.limit], step.columns, query.ceilings);
+  }
+  return leaves;
+}
 
 int64_t FollowerBound(const SplitQuery& query, uint32_t leader, int64_t least, uint32_t follower) {
   std::vector<Relation> leaves = UnknownLeaves(query);

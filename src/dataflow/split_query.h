@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "dataflow/bound.h"
+#include "dataflow/relation.h"
 #include "pipeline/program.h"
 #include "query/query.h"
 
@@ -17,6 +17,12 @@ struct Threshold {
   int64_t value = 0;
 };
 
+// A join ties each key of a leaf's table to a key of another's, or to a prefix of it.
+struct Following {
+  uint32_t leaf = 0;
+  std::vector<uint32_t> keys;  // For each key operand, the other table's.
+};
+
 // The network-wide rows of one view. Its step's columns are, by the table's kind:
 //   kReduce: the keys, then every measure; or with `bag`, only the keys, a row for each packet.
 //   kDistinct: the keys, then the number of distinct elements.
@@ -26,6 +32,12 @@ struct Leaf {
   uint32_t key_count = 0;
   bool bag = false;
   int lag = 0;  // Read from this many windows back.
+
+  // Its first keys, if they are `switch` or `site`. The table lacks them, and is read apart for
+  // each of their values: a key then has the whole threshold at its own switches, and none
+  // elsewhere.
+  std::vector<Field> origins;
+  std::optional<Following> follows;
 
   uint64_t view = 0;
   uint64_t tap = 0;
@@ -40,6 +52,9 @@ struct SplitQuery {
   std::vector<Leaf> leaves;
   Ceilings ceilings = {kMaxPacketsPerWindow, kHighest};  // Tighter ones decide more.
 };
+
+// Each stands for whatever its leaf could hold.
+std::vector<Relation> UnknownLeaves(const SplitQuery& query);
 
 // The largest value that proves the query empty when no row of the leaf exceeds it in `measure`
 // (0 for kDistinct), whatever the other leaves hold. Found by evaluation, so it holds for any

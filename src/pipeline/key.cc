@@ -72,6 +72,26 @@ Key PackKey(std::span<const Operand> operands, const PacketBatch& batch, uint32_
   return key;
 }
 
+std::optional<Key> ConvertKey(std::span<const Operand> from, const Key& key,
+                              std::span<const Operand> to, std::span<const uint32_t> sources) {
+  if (key.size() != WordsOf(from)) return std::nullopt;
+  Key converted;
+  for (size_t i = 0; i < to.size(); ++i) {
+    if (Info(to[i].field).type == Type::kAddress) {
+      const Prefix address = AddressIn(from, key, sources[i]);
+      if ((Info(to[i].field).present & (address.v6 ? kHasIpv6 : kHasIpv4)) == 0)
+        return std::nullopt;
+      PackAddress(to[i], address, converted);
+      continue;
+    }
+    const uint64_t bits = uint64_t{key[WordsOf(from.first(sources[i]))]} >> from[sources[i]].shift
+                                                                                << to[i].shift;
+    if ((bits & to[i].mask) != bits) return std::nullopt;
+    converted.push_back(bits);
+  }
+  return converted;
+}
+
 Key MakeCellName(const Table& table, CellName name) {
   Key key = {name.position, name.cell};
   key.resize(WordsOf(table.keys) + 2);

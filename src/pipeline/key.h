@@ -30,6 +30,11 @@ Prefix AddressIn(std::span<const Operand> operands, std::span<const uint32_t> ke
 // The key of a packet that has all the fields.
 Key PackKey(std::span<const Operand> operands, const PacketBatch& batch, uint32_t i);
 
+// The key whose operand i has the value of operand sources[i] of `key`, cut to fit. None if it
+// cannot hold that value.
+std::optional<Key> ConvertKey(std::span<const Operand> from, const Key& key,
+                              std::span<const Operand> to, std::span<const uint32_t> sources);
+
 // The low half picks the cell; the high half is free for other uses.
 inline uint64_t HashKey(std::span<const uint32_t> key, uint64_t secret) {
   return HashWords(key, secret);

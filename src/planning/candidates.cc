@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "base/wire.h"
+#include "pipeline/key.h"
 #include "planning/coarse_forms.h"
 #include "planning/lineage.h"
 #include "planning/split.h"
@@ -160,6 +162,27 @@ void TrimForVerdicts(Tap& tap, const Training& training, const Network& network)
   if (shape.anonymous) shape.measures[0].bits = kAnonymousCountBits;
 }
 
+void ChooseFollowers(Split& split, uint32_t leader, const Training& training) {
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    const Source& source = split.sources[i];
+    dataflow::Leaf& leaf = split.query.leaves[i];
+    if (i == leader || leaf.kind == TableKind::kMirror || leaf.bag) continue;
+    // A small table of other keys is exact from the start if it is read whole.
+    if (source.shape.keys != split.sources[leader].shape.keys &&
+        source.shape.kind == TableKind::kReduce && !training.empty() &&
+        training.ProfileOf(source, 0)->keys <= kFewKeys) {
+      continue;
+    }
+    leaf.follows = TraceKeys(split.query, leader, i);
+  }
+}
+
+double CountOrigins(const dataflow::Leaf& leaf, const Topology& topology) {
+  if (leaf.origins.empty()) return 1;
+  return static_cast<double>(leaf.origins[0] == Field::kSwitch ? topology.switches.size()
+                                                               : topology.sites.size());
+}
+
 // Leaves that differ only in lag read one tap. Returns each leaf's.
 std::vector<size_t> MakeTaps(const Split& split, const std::optional<Leader>& leader,
                              std::vector<Tap>& taps) {
@@ -170,10 +193,7 @@ std::vector<size_t> MakeTaps(const Split& split, const std::optional<Leader>& le
     const auto [entry, added] = known.try_emplace(wire::Encode(source), taps.size());
     tap_of.push_back(entry->second);
     if (added) taps.push_back({.source = source});
-    if (leader && source.shape.kind != TableKind::kMirror && !split.query.leaves[i].bag &&
-        source.shape.keys == split.sources[leader->leaf].shape.keys) {
-      taps[tap_of.back()].role = Role::kFollower;
-    }
+    if (split.query.leaves[i].follows) taps[tap_of.back()].role = Role::kFollower;
   }
   if (leader) {
     Tap& tap = taps[tap_of[leader->leaf]];
@@ -204,18 +224,31 @@ void PriceZooms(PlannedQuery& planned, const Training& training, const Network& 
   }
 }
 
+const dataflow::Following& FollowingOf(const PlannedQuery& query, const Tap& follower) {
+  return *std::ranges::find_if(query.split.leaves, [&](const dataflow::Leaf& leaf) {
+            return leaf.tap == follower.id && leaf.follows;
+          })->follows;
+}
+
 // Fills in the split, the taps and their sizes.
 PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method method,
                      const Training& training, const Network& network) {
   Split split = SplitAt(method.depth, query, network.topology);
   split.query.ceilings = dataflow::Ceilings::For(network.config.window_length);
   const std::optional<Leader> leader = ChooseLeader(split, training);
+  if (leader) ChooseFollowers(split, leader->leaf, training);
   planned.taps.clear();
   const std::vector<size_t> tap_of = MakeTaps(split, leader, planned.taps);
+  for (size_t i = 0; i < tap_of.size(); ++i) {
+    planned.taps[tap_of[i]].origins = CountOrigins(split.query.leaves[i], network.topology);
+  }
   for (Tap& tap : planned.taps) {
     TrimForVerdicts(tap, training, network);
     tap.load = LoadOf(tap, training, network);
-    if (method.zoom_step_bits > 0 && tap.role != Role::kWhole) {
+    const auto has_leaders_keys = [&] {
+      return tap.source.shape.keys == split.sources[leader->leaf].shape.keys;
+    };
+    if (method.zoom_step_bits > 0 && tap.role != Role::kWhole && has_leaders_keys()) {
       AddZoomLevels(tap.source, method.zoom_step_bits);
     }
     tap.id = wire::Fingerprint(query.name, tap.source, SharingClass(tap));
@@ -273,8 +306,14 @@ void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_
       std::min<size_t>({whole ? max_pins : static_cast<size_t>(leader.load.heavy_keys), max_pins,
                         view.pin_quota - view.pooled_pins});
   const std::shared_ptr<const Profile> profile = training.ProfileOf(leader.source, leader.measure);
+  std::set<pipeline::Key> known;
   for (size_t i = 0; i < std::min(count, profile->heaviest.size()); ++i) {
-    view.first_pins.push_back(profile->heaviest[i].key);
+    std::optional<pipeline::Key> key = profile->heaviest[i].key;
+    if (tap.role == Role::kFollower) {
+      key = pipeline::ConvertKey(leader.source.shape.keys, *key, tap.source.shape.keys,
+                                 FollowingOf(query, tap).keys);
+    }
+    if (key && known.insert(*key).second) view.first_pins.push_back(*std::move(key));
   }
 }
 

@@ -59,6 +59,7 @@ void Chain::Map(const std::vector<query::Item>& items) { columns = BindingsOf(Us
 std::optional<Chain> NextChain(const query::Step& step,
                                const std::vector<std::optional<Chain>>& earlier) {
   if (step.kind == StepKind::kPackets) return Chain{};
+  if (step.inputs.empty()) return std::nullopt;
   const std::optional<Chain>& input = earlier[step.inputs[0]];
   return input ? Extend(*input, step) : std::nullopt;
 }

@@ -136,6 +136,8 @@ std::string DescribeLeaf(const Plan& plan, const PlannedQuery& query, size_t ind
     line("scope", fmt::format("{} in {{{}}}", Info(*tap.source.scope_field).name,
                               Join(tap.source.scope, ", ", FormatPrefix)));
   }
+  if (!leaf.origins.empty())
+    line("read", fmt::format("apart for each {}", Info(leaf.origins[0]).name));
   if (leaf.lag > 0) line("lag", fmt::format("{} windows", leaf.lag));
   line("role", FormatRole(leaf, tap));
   line("levels", FormatLevels(table, *view));

@@ -4,6 +4,7 @@
 
 #include "planning/expressions.h"
 #include "planning/split.h"
+#include "planning/step_list.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -53,7 +54,52 @@ Names Follow(const query::Step& step, Names derived, MeasureUse& use) {
   return derived;
 }
 
+// The key operands that a column holds.
+struct HeldKeys {
+  std::optional<uint32_t> leader;    // Or a prefix of it.
+  std::optional<uint32_t> follower;  // As it is.
+};
+using KeysByColumn = std::map<std::string, HeldKeys>;
+
+HeldKeys HeldBy(const Expr& expr, KeysByColumn& input) {
+  if (expr.op == Op::kPrefix) return {.leader = HeldBy(expr.args[0], input).leader};
+  return expr.op == Op::kColumn ? input[expr.column] : HeldKeys{};
+}
+
 }  // namespace
+
+std::optional<dataflow::Following> TraceKeys(const dataflow::SplitQuery& query, uint32_t leader,
+                                             uint32_t follower) {
+  std::map<uint32_t, uint32_t> sources;
+  std::vector<KeysByColumn> held;
+  for (const query::Step& step : query.steps) {
+    KeysByColumn input = step.inputs.empty() ? KeysByColumn{} : held[step.inputs[0]];
+    KeysByColumn columns = DefinesColumns(step) ? KeysByColumn{} : input;
+    for (const query::Item& item : step.items) columns[item.name] = HeldBy(item.expr, input);
+    if (step.kind == StepKind::kLeaf && (step.limit == leader || step.limit == follower)) {
+      const dataflow::Leaf& leaf = query.leaves[step.limit];
+      for (uint32_t i = leaf.origins.size(); i < leaf.key_count; ++i) {
+        HeldKeys& keys = columns[step.columns[i].name];
+        (step.limit == leader ? keys.leader : keys.follower) = i - leaf.origins.size();
+      }
+    } else if (step.inputs.size() == 2) {
+      KeysByColumn right = held[step.inputs[1]];
+      for (const std::string& name : step.on) {
+        HeldKeys& both = columns[name];
+        if (!both.leader) both.leader = right[name].leader;
+        if (!both.follower) both.follower = right[name].follower;
+        if (both.leader && both.follower) sources.emplace(*both.follower, *both.leader);
+      }
+      if (step.kind != StepKind::kAntiJoin) columns.merge(right);
+    }
+    held.push_back(std::move(columns));
+  }
+  const dataflow::Leaf& leaf = query.leaves[follower];
+  if (sources.empty() || sources.size() + leaf.origins.size() < leaf.key_count) return std::nullopt;
+  dataflow::Following following{leader};
+  for (const auto& [key, source] : sources) following.keys.push_back(source);
+  return following;
+}
 
 MeasureUse TraceMeasure(const dataflow::SplitQuery& query, uint32_t leaf, uint8_t measure) {
   MeasureUse use;

@@ -16,4 +16,8 @@ struct MeasureUse {
 // Not for mirrors and bags, which have no measure columns.
 MeasureUse TraceMeasure(const dataflow::SplitQuery& query, uint32_t leaf, uint8_t measure);
 
+// How a key of leaf `leader` names the one key of leaf `follower` that joins can pair it with.
+std::optional<dataflow::Following> TraceKeys(const dataflow::SplitQuery& query, uint32_t leader,
+                                             uint32_t follower);
+
 }  // namespace needlepoint::planning

@@ -209,7 +209,7 @@ void AddNumbers(Op op, int64_t literal, int shift, Test& test) {
   if (op == Op::kGreater || op == Op::kGreaterEqual) high = largest;
   low = std::max<int64_t>(low + (op == Op::kGreater ? 1 : 0), 0);
   high = std::min(high - (op == Op::kLess ? 1 : 0), largest);
-  if (low > high) return;
+  if (low > high || (low == high && ((low << shift) & ~test.mask) != 0)) return;
   test.ranges.push_back(
       {static_cast<uint32_t>(low << shift),
        static_cast<uint32_t>(((high + 1) << shift) - 1) & LargestValue(test.field)});

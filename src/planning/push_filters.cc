@@ -46,7 +46,7 @@ class Pusher {
       return list.Filter(index, std::move(test));
     }
     Step step = list[index];
-    if (step.kind == StepKind::kTop) return std::nullopt;
+    if (step.kind == StepKind::kTop || step.kind == StepKind::kRows) return std::nullopt;
     if (DefinesColumns(step)) {
       if (!ReadsOnly(test, ItemNames(step.items))) return std::nullopt;
       test = Substitute(test, BindingsOf(step.items));

@@ -68,7 +68,8 @@ constexpr double kLargestAmount = 1 << 28;
 int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
 
 double Thresholds(const Tap& tap) {
-  return tap.load.volume * tap.load.cell_share /
+  const double busiest_origin = std::min(1.0, tap.load.busiest_share + 1 / tap.origins);
+  return tap.load.volume * tap.load.cell_share * busiest_origin /
          static_cast<double>(std::max<int64_t>(tap.threshold, 1));
 }
 
@@ -120,6 +121,7 @@ void SizeWhole(Tap& tap) {
   tap.want.pins = kFewestWantedPins;
   // Without these, newcomers could take all that tells apart two keys in one cell.
   if (tap.source.shape.keys.empty()) return;
+  if (tap.load.busiest_keys <= kFewKeys) tap.want.pins += Whole(1.5 * tap.load.busiest_keys);
   tap.need.pins = kFewestPins;
   tap.need.burst = kFewestSpills;
 }

@@ -7,6 +7,7 @@
 #include "planning/lineage.h"
 #include "planning/match.h"
 #include "planning/merge_groups.h"
+#include "planning/origins.h"
 #include "planning/push_filters.h"
 #include "planning/pushdown.h"
 #include "planning/separate_aggregates.h"
@@ -68,6 +69,7 @@ class Splitter {
   uint32_t Build(uint32_t index, int lag, const Names& needed) {
     const Step& step = steps_[index];
     if (chains_[index]) return Materialize(*chains_[index], step.columns, lag, needed);
+    if (step.kind == StepKind::kRows) return Add(step);
     if (step.kind == StepKind::kPrevious) return Build(step.inputs[0], lag + 1, needed);
     if (const auto known = built_.find({index, lag}); known != built_.end()) return known->second;
     const std::optional<uint32_t> pushed = PushDown(step, lag);
@@ -249,7 +251,11 @@ Split SplitAtAggregates(const query::Query& query, const Topology& topology) {
 }  // namespace
 
 Split SplitAt(Depth depth, const query::Query& query, const Topology& topology) {
-  if (depth == Depth::kAggregates) return SplitAtAggregates(query, topology);
+  if (depth == Depth::kAggregates) {
+    Split split = SplitAtAggregates(query, topology);
+    LeaveOriginsToReaders(split);
+    return split;
+  }
   Split split = Splitter(depth, query.steps, topology, {}).Run();
   if (depth != Depth::kNothing) return split;
   // Unfiltered mirrors that carry the same fields are one mirror.

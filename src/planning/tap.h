@@ -46,6 +46,9 @@ struct Room {
 inline constexpr std::array kRoomParts = {&Room::cells, &Room::pins, &Room::cache_slots,
                                           &Room::spills, &Room::burst};
 
+// A table of at most so many keys can give each a pin.
+inline constexpr double kFewKeys = 1'024;
+
 enum class Role : uint8_t {
   kLeader,    // Switches keep quiet below their share of its threshold.
   kFollower,  // Read only for the keys that the leader leaves in doubt.
@@ -59,6 +62,7 @@ struct Tap {
   uint8_t measure = 0;
   int64_t threshold = 0;      // The lowest value that the query tells its keys apart at, if known.
   bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
+  double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
   Load load;
 
   Room need;  // Reserved: no later query takes from it.

@@ -62,7 +62,8 @@ double NoiseTuples(const Tap& leader, const Network& network) {
                           : std::min(load.key_sightings, load.packets / PacketsPerSighting(shape));
   const double entries = std::min(keys, static_cast<double>(leader.need.cells) * switches);
   if (!network.config.levers.local_bounds) return entries;
-  const double cutoff = std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / switches;
+  const double sharers = switches / leader.origins;  // Of one threshold.
+  const double cutoff = std::ldexp(PacketsAtThreshold(leader), -leader.sample_shift) / sharers;
   double share =
       std::lerp(kListedSmoothShare, kListedLumpyShare, std::exp(-cutoff / kLargeFlowPackets));
   if (distinct) {
@@ -70,8 +71,8 @@ double NoiseTuples(const Tap& leader, const Network& network) {
   } else if (OnlyOpens(shape)) {
     share = kListedSmoothShare + kListedChanceShare * std::exp(-cutoff / kChanceCutoff);
   }
-  const double cutoffs = load.volume * load.cell_share * switches /
-                         std::max(static_cast<double>(leader.threshold), switches);
+  const double cutoffs = load.volume * load.cell_share * sharers /
+                         std::max(static_cast<double>(leader.threshold), sharers);
   const double unbounded = std::max(0.0, 1 - cutoff);  // Of the switches, those that list all.
   const double most = std::min(static_cast<double>(leader.need.cells) * switches,
                                std::max(keys, kMostListedPackets * load.key_sightings));

@@ -56,6 +56,12 @@ std::string FormatItem(const Item& item) {
   return fmt::format("{} = {}", item.name, FormatExpr(item.expr));
 }
 
+std::string FormatValues(const Item& item) {
+  return fmt::format("{} = {{{}}}", item.name, Listed(item.expr.literals, [&](const Value& value) {
+                       return FormatLiteral(value, item.expr.type);
+                     }));
+}
+
 std::string FormatAggregate(const Aggregate& aggregate) {
   return fmt::format("{} = {}({})", aggregate.name, kFoldNames[static_cast<size_t>(aggregate.fold)],
                      aggregate.fold == Fold::kCount ? "" : FormatExpr(aggregate.argument));
@@ -107,6 +113,8 @@ std::string FormatStep(const Step& step) {
       return FormatJoin("anti join", step);
     case StepKind::kTop:
       return fmt::format("top {} by {}", step.limit, step.on[0]);
+    case StepKind::kRows:
+      return fmt::format("rows({})", Listed(step.items, FormatValues));
     case StepKind::kLeaf:
       break;
   }

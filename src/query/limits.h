@@ -17,6 +17,7 @@ inline constexpr size_t kMaxLabels = 16;
 inline constexpr size_t kMaxSteps = 64;
 inline constexpr size_t kMaxListItems = 64;  // Columns, aggregates or parameters in one list.
 inline constexpr size_t kMaxSetMembers = 4'096;
+inline constexpr size_t kMaxListedRows = 10'000;
 inline constexpr int kMaxExpressionDepth = 100;
 inline constexpr int kMaxConstantDepth = 8;  // Constants defined by other constants.
 inline constexpr int kMaxLookbackWindows = 8;

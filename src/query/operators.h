@@ -42,6 +42,7 @@ inline constexpr auto kSpellings = std::to_array<Spelling>({
     {Op::kNegate, "-", Binding::kNegate},
     {Op::kPrefix, "prefix", Binding::kPrimary},
     {Op::kLen, "len", Binding::kPrimary},
+    {Op::kLower, "lower", Binding::kPrimary},
     {Op::kSuffix, "suffix", Binding::kPrimary},
 });
 

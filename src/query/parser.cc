@@ -180,6 +180,13 @@ class Parser {
 
   absl::StatusOr<syntax::Source> Source() {
     syntax::Source source;
+    if (tokens_.At("rows") && tokens_.At("(", 1)) {
+      source.name = tokens_.Take().span;
+      tokens_.Take();
+      NP_ASSIGN_OR_RETURN(source.listed, List(&Parser::Item));
+      NP_RETURN_IF_ERROR(tokens_.Expect(")", "write `rows(in_port = {1, 2})`"));
+      return source;
+    }
     source.previous = tokens_.At("previous") && tokens_.At("(", 1);
     if (source.previous) {
       tokens_.Take();

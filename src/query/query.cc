@@ -8,6 +8,18 @@ std::vector<Item> ColumnsComputed(const Step& step) {
   return items;
 }
 
+std::vector<std::vector<Value>> ListedRows(const Step& step) {
+  std::vector<std::vector<Value>> rows = {{}};
+  for (const Item& item : step.items) {
+    std::vector<std::vector<Value>> longer;
+    for (const std::vector<Value>& row : rows) {
+      for (const Value& value : item.expr.literals) longer.emplace_back(row).push_back(value);
+    }
+    rows = std::move(longer);
+  }
+  return rows;
+}
+
 std::vector<Step> StepsLeadingTo(uint32_t output, std::vector<Step> steps) {
   std::vector<bool> needed(output + 1);
   needed[output] = true;

@@ -35,6 +35,7 @@ enum class Op : uint8_t {
   kPrefix,  // args[0] cut to literals[0] bits if IPv4, literals[1] if IPv6.
   kLen,
   kSuffix,  // The last literals[0] dot-separated labels of args[0]; all of it if it has fewer.
+  kLower,   // With A to Z made small.
 };
 
 struct Expr {
@@ -82,6 +83,7 @@ enum class StepKind : uint8_t {
   // smaller as a vector of Values.
   kTop,
   kLeaf,  // Only in what is left of a query after splitting: the rows of leaf number `limit`.
+  kRows,  // No input. A row for each way to take one of every item's literals.
 };
 
 struct Step {
@@ -97,6 +99,9 @@ struct Step {
 
 // The items, then each aggregate's argument under its name.
 std::vector<Item> ColumnsComputed(const Step& step);
+
+// Of a kRows step.
+std::vector<std::vector<Value>> ListedRows(const Step& step);
 
 // Without the steps that `output` does not depend on.
 std::vector<Step> StepsLeadingTo(uint32_t output, std::vector<Step> steps);

@@ -27,6 +27,11 @@ bool ReadsValue(const Expr& expr, const Columns& columns) {
   return std::ranges::any_of(expr.args, [&](const Expr& arg) { return ReadsValue(arg, columns); });
 }
 
+bool IsNetwork(const Value& value) {
+  const auto* prefix = std::get_if<Prefix>(&value);
+  return prefix != nullptr && !prefix->IsAddress();
+}
+
 absl::StatusOr<Column> FindColumn(const Span& name, const Columns& columns) {
   const auto column = std::ranges::find(columns, name.Text(), &Column::name);
   if (column == columns.end()) return UnknownColumn(name, columns);
@@ -55,7 +60,10 @@ class StepChecker {
       }
     }
     NP_ASSIGN_OR_RETURN(const uint32_t output, Pipeline(body.output));
-    return StepsLeadingTo(output, std::move(query_.steps));
+    std::vector<Step> steps = StepsLeadingTo(output, std::move(query_.steps));
+    if (steps[0].kind == StepKind::kPackets) return steps;
+    return ErrorAt(body.output.source.name, "this query reads no packets",
+                   "join its rows with a `let` that starts from `packets`");
   }
 
  private:
@@ -69,7 +77,26 @@ class StepChecker {
     return query_.steps.size() - 1;
   }
 
+  absl::StatusOr<uint32_t> Listed(const syntax::Source& source) {
+    Step step{StepKind::kRows};
+    size_t rows = 1;
+    for (const syntax::Item& item : source.listed) {
+      NP_ASSIGN_OR_RETURN(Operand values, CheckConstant(item.term, scope_));
+      Expr& expr = values.expr;
+      rows *= expr.literals.size();
+      if (rows == 0 || rows > kMaxListedRows) {
+        return ErrorAt(item.term.span, fmt::format("`rows` gives 1 to {} rows", kMaxListedRows),
+                       "it has a row for each combination of its values");
+      }
+      if (std::ranges::any_of(expr.literals, IsNetwork)) expr.type = Type::kPrefix;
+      NP_RETURN_IF_ERROR(AddColumn(item.name, expr.type, false, step.columns));
+      step.items.push_back({std::string(item.name.Text()), std::move(expr)});
+    }
+    return Add(source.name, std::move(step));
+  }
+
   absl::StatusOr<uint32_t> Source(const syntax::Source& source) {
+    if (!source.listed.empty()) return Listed(source);
     const auto found = sources_.find(source.name.Text());
     if (found == sources_.end()) {
       return ErrorAt(source.name, fmt::format("unknown source `{}`", source.name.Text()),

@@ -33,6 +33,7 @@ struct Aggregate {
 struct Source {
   Span name;
   bool previous = false;
+  std::vector<Item> listed;  // Of `rows(...)`.
 };
 
 struct Step {

@@ -87,11 +87,11 @@ class TermChecker {
   absl::StatusOr<Expr> Typed(const Term& term, Type type) {
     NP_ASSIGN_OR_RETURN(Expr expr, Single(term));
     if (AreAlike(expr.type, type)) return expr;
-    return ErrorAt(term.span,
-                   fmt::format("expected {}, but this is {}", Describe(type), Describe(expr.type)),
-                   expr.type == Type::kText ? "text takes ==, !=, in, contains, len and suffix"
-                   : IsIp(expr.type)        ? "addresses take ==, !=, in and prefix"
-                                            : "use a column or a literal of that type");
+    return ErrorAt(
+        term.span, fmt::format("expected {}, but this is {}", Describe(type), Describe(expr.type)),
+        expr.type == Type::kText ? "text takes ==, !=, in, contains, len, lower and suffix"
+        : IsIp(expr.type)        ? "addresses take ==, !=, in and prefix"
+                                 : "use a column or a literal of that type");
   }
 
  private:
@@ -157,6 +157,8 @@ class TermChecker {
       case Op::kLen:
         if (term.args.size() != 1) return WrongArguments(term, "len(payload)");
         return Uniform(term, Type::kText);
+      case Op::kLower:
+        return LowerOf(term);
       case Op::kPrefix:
         return PrefixOf(term);
       case Op::kSuffix:
@@ -244,6 +246,12 @@ class TermChecker {
     NP_ASSIGN_OR_RETURN(const int64_t labels,
                         CheckConstantBetween(term.args[1], 1, kMaxDnsLabels, scope_));
     return Expr{Op::kSuffix, Type::kText, "", {labels}, {std::move(name)}};
+  }
+
+  absl::StatusOr<Expr> LowerOf(const Term& term) {
+    if (term.args.size() != 1) return WrongArguments(term, "lower(dns.qry.name)");
+    NP_ASSIGN_OR_RETURN(Expr text, Typed(term.args[0], Type::kText));
+    return Expr{Op::kLower, Type::kText, "", {}, {std::move(text)}};
   }
 
   const std::vector<Column>& columns_;

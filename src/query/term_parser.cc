@@ -112,7 +112,7 @@ class TermParser {
                      "name it first, as in `reduce n = count() by ip.dst`, then use that column");
     }
     return ErrorAt(name, fmt::format("unknown function `{}`", name.Text()),
-                   Suggest(name, functions, "the functions are prefix, suffix and len"));
+                   Suggest(name, functions, "the functions are prefix, suffix, lower and len"));
   }
 
   absl::StatusOr<Term> List(Term list, std::string_view close, int depth) {

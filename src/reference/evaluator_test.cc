@@ -87,6 +87,17 @@ TEST_F(EvaluatorTest, EachAggregateSkipsOnlyTheRowsThatLackItsOwnValue) {
   EXPECT_EQ(Run("packets | reduce s = sum(icmp.type), m = max(vlan.id)"), "");
 }
 
+TEST_F(EvaluatorTest, ListedRowsAreThereWithOrWithoutPackets) {
+  Tcp(2, 0, "10.0.0.1", 80, 5);
+  EXPECT_EQ(Run(R"(let heard = packets | reduce n = count() by switch;
+                   rows(switch = {"a", "b"}) | left join heard on switch | filter n < 1)"),
+            " | a 0, b 0 | b 0");
+}
+
+TEST_F(EvaluatorTest, LowerMakesCapitalsSmall) {
+  EXPECT_EQ(Run(R"(packets | distinct name = lower("WwW.Ex-1\xc3\x89"))"), "www.ex-1\xc3\x89");
+}
+
 TEST_F(EvaluatorTest, MapKeepsDuplicatesAndDistinctDoesNot) {
   EXPECT_EQ(Run("packets | map tcp.dstport"), "22, 80, 80");
   EXPECT_EQ(Run("packets | distinct net = prefix(net.dst, 24, 32)"),

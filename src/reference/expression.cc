@@ -1,6 +1,7 @@
 #include "reference/expression.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <bitset>
@@ -107,6 +108,12 @@ ExpressionPtr Unary(const Expr& expr, const ExpressionPtr& arg) {
       out.numbers[row] = std::ssize(a.texts[row]);
     };
     return Compute(expr.type, length, arg);
+  }
+  if (expr.op == Op::kLower) {
+    const auto lower = [](const Cells& a, size_t row, Cells& out) {
+      out.texts[row] = absl::AsciiStrToLower(a.texts[row]);
+    };
+    return Compute(expr.type, lower, arg);
   }
   if (expr.op == Op::kSuffix) {
     const auto suffix = [labels = literal(0)](const Cells& a, size_t row, Cells& out) {
@@ -352,6 +359,7 @@ ExpressionPtr Bind(const Expr& expr, const Scope& scope) {
     case Op::kPrefix:
     case Op::kLen:
     case Op::kSuffix:
+    case Op::kLower:
       return Unary(expr, args[0]);
   }
   NP_CHECK(false);

@@ -62,6 +62,13 @@ NodePtr Graph::Resolve(const query::Query& query, uint32_t index, Window window)
   const query::Step& step = query.steps[index];
   if (step.kind == StepKind::kPrevious) return Resolve(query, step.inputs[0], window - 1);
   if (step.kind == StepKind::kPackets) return Intern("packets", step, window, {});
+  if (step.kind == StepKind::kRows) {
+    return Intern("listed", step, window, {}, [&](Node& node) {
+      auto rows = std::make_unique<RowList>(step.columns, nullptr);
+      rows->Append(query::ListedRows(step));
+      node.table = std::move(rows);
+    });
+  }
   if (const auto found = resolved_.find({index, window}); found != resolved_.end()) {
     return found->second;
   }

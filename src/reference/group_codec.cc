@@ -17,6 +17,7 @@ std::optional<Field> CopiedField(const query::Query& query, uint32_t index,
   if (expr.op != query::Op::kColumn) return std::nullopt;
   const query::Step& step = query.steps[index];
   if (step.kind == StepKind::kPackets) return FindField(expr.column);
+  if (step.kind == StepKind::kRows) return std::nullopt;
   if (step.kind == StepKind::kFilter || step.kind == StepKind::kPrevious) {
     return CopiedField(query, step.inputs[0], expr);
   }

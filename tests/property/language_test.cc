@@ -31,8 +31,8 @@ TEST(RandomQueries, UseEveryStepAndOperator) {
       CollectOperators(step.condition, operators);
     }
   }
-  EXPECT_EQ(kinds.size(), static_cast<size_t>(query::StepKind::kTop) + 1);
-  EXPECT_EQ(operators.size(), static_cast<size_t>(query::Op::kSuffix) + 1);
+  EXPECT_EQ(kinds.size(), static_cast<size_t>(query::StepKind::kRows));  // All but kLeaf.
+  EXPECT_EQ(operators.size(), static_cast<size_t>(query::Op::kLower) + 1);
 }
 
 TEST(RandomQueries, FormattedStepsCompileToThemselves) {

@@ -41,6 +41,10 @@ class Writer {
  private:
   std::string Stock() {
     const std::string path = dice_.Pick(query::StockSources()).path;
+    if (path.ends_with("silent_port.npq")) {
+      return fmt::format(R"(silent_port({{"s0", "s1", "nowhere"}}, {{0, 1, 7}}, {}))",
+                         tuning_.Magnitude(30));
+    }
     return fmt::format("{}{}({}, {})", std::filesystem::path(path).stem().string(),
                        ip_ == "ipv6" ? "_v6" : "", Scope(), tuning_.Magnitude(30));
   }
@@ -135,7 +139,7 @@ class Writer {
                        "dns.qry.type == 1", "dns.a in 10.0.0.2/31", "net.len % 3 == 0",
                        "tcp.srcport < tcp.dstport", "net.src == net.dst", "100 / tcp.len < 30",
                        "net.len - tcp.len > 40", "net.src in prefix(net.dst, 16, 40)",
-                       "suffix(dns.qry.name, 1) == \"example\"", "switch contains \"1\""});
+                       "suffix(lower(dns.qry.name), 1) == \"example\"", "switch contains \"1\""});
   }
 
   std::string PacketTest() {
@@ -176,7 +180,10 @@ class Writer {
     return keys;
   }
 
-  Names Keys() { return With({}, dice_.Pick({0, 1, 1, 1, 1, 1, 1, 2, 2, 3})); }
+  Names Keys() {
+    const Names origin = dice_.Percent(12) ? Names{dice_.Pick({"switch", "site"})} : Names{};
+    return With(origin, dice_.Pick({0, 1, 1, 1, 1, 1, 1, 2, 2, 3}));
+  }
 
   static std::string By(const Names& keys) { return keys.empty() ? "" : " by " + Listed(keys); }
 
@@ -221,7 +228,7 @@ class Writer {
     std::string pipeline = Thresholded(keys, 70);
     for (int64_t joins = keys.empty() ? 0 : dice_.Pick({0, 0, 0, 1, 1, 2}); joins > 0; --joins) {
       Names on = dice_.Percent(80) ? keys : Names{dice_.Pick(keys)};
-      if (dice_.Percent(10) && on == Names{Dst()}) on = {Dst() + " = " + Src()};
+      if (dice_.Percent(20) && on == Names{Dst()}) on = {Dst() + " = " + Src()};
       pipeline += JoinWith(Let(Thresholded(on, 30)), Bare(on));
       if (dice_.Percent(60)) pipeline += ValueFilter(pipeline);
     }
@@ -266,7 +273,7 @@ class Writer {
     const std::string source = Filtered();
     const Names keys = With({}, dice_.Between(1, 2));
     const std::string by = By(Bare(keys));
-    switch (dice_.Below(7)) {
+    switch (dice_.Below(8)) {
       case 0:  // Packets of the window before.
         inbound_ = Let("previous(" + Let(source) + ")");
         return Reduced(keys);
@@ -285,6 +292,12 @@ class Writer {
         const std::string bag = Let(source + " | map " + Listed(keys));
         const std::string left = Thresholded(keys, 90);
         return left + JoinWith(bag, Bare(keys));
+      }
+      case 6: {  // Listed rows, on either side of a join.
+        const std::string listed = Let(R"(rows(site = {"west", "east"}, in_port = {0, 1, 9}))");
+        const std::string counted = Thresholded({"site", "in_port"}, 50);
+        return dice_.Percent(50) ? listed + JoinWith(Let(counted), {"site", "in_port"})
+                                 : counted + JoinWith(listed, {"in_port", "site"});
       }
       default: {  // One aggregate, read with two thresholds.
         const std::string counted = Let(source + " | reduce n = count()" + By(keys));

@@ -157,11 +157,13 @@ class Runner {
     const auto snapshot_at = [&](uint32_t index, Window w) {
       return ++reads > kMaxReads ? nullptr : snapshots_[{index, w}].get();
     };
-    dataflow::LocalOutcome local = dataflow::RunLocally(
+    const bool in_parts = trial_.helpers > 0 && window % 2 == 0;
+    dataflow::LocalOutcome local = (in_parts ? dataflow::RunInParts : dataflow::RunLocally)(
         SetUp(planned, window), snapshot_at, budget, trial_.grant, trial_.max_rows, trial_.helpers);
     dataflow::Outcome& outcome = local.outcome;
     tally_["parts"] += static_cast<int64_t>(local.parts);
     if (reads > kMaxReads) return Broken("{} never ends in window {}", planned.name, window);
+    NoteShapes(planned);
     hints_[planned.name] = outcome.hints;
     planner_->Observe(planned.name, planned.version, window, outcome.usage);
     for (pipeline::Focus& focus : outcome.focus) {
@@ -178,6 +180,23 @@ class Runner {
         "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,
         std::string(verdict.message()), FormatResult(outcome.result).substr(0, kMaxShownBytes),
         FormatResult(truth).substr(0, kMaxShownBytes), planner_->Explain(*plans_[window], planned));
+  }
+
+  void NoteShapes(const PlannedQuery& planned) {
+    const auto keys_of = [&](const dataflow::Leaf& leaf) {
+      return std::ranges::find(planned.taps, leaf.tap, &planning::Tap::id)->source.shape.keys;
+    };
+    for (const dataflow::Leaf& leaf : planned.split.leaves) {
+      if (!leaf.origins.empty()) ++tally_[leaf.threshold ? "leads by origin" : "read by origin"];
+      if (std::ranges::any_of(keys_of(leaf), &pipeline::Operand::shift)) ++tally_["shifted key"];
+      if (leaf.follows && keys_of(leaf) != keys_of(planned.split.leaves[leaf.follows->leaf])) {
+        ++tally_["follows other keys"];
+      }
+    }
+    for (const query::Step& step : planned.split.steps) {
+      if (step.kind == query::StepKind::kRows) ++tally_["listed rows"];
+      if (step.kind == query::StepKind::kMap && !step.aggregates.empty()) ++tally_["absent values"];
+    }
   }
 
   // Judges what a client would read.

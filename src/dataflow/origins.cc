@@ -1,0 +1,93 @@
+#include "dataflow/origins.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "dataflow/keyed_reader.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+const std::string& NameOf(Field origin, const Topology& topology, uint32_t s) {
+  const Topology::Switch& one = topology.switches[s];
+  return origin == Field::kSwitch ? one.name : topology.sites[one.site];
+}
+
+}  // namespace
+
+std::vector<std::vector<uint32_t>> SwitchesByOrigin(const Leaf& leaf, const Topology& topology) {
+  if (leaf.origins.empty()) return {FirstColumns(topology.switches.size())};
+  // In the order of their first switches, so that readers keep their hints when a switch joins.
+  std::vector<std::vector<uint32_t>> groups;
+  std::map<std::vector<std::string_view>, size_t> group_of;
+  for (uint32_t s = 0; s < topology.switches.size(); ++s) {
+    std::vector<std::string_view> names;
+    names.reserve(leaf.origins.size());
+    for (const Field origin : leaf.origins) names.emplace_back(NameOf(origin, topology, s));
+    const auto [group, is_new] = group_of.try_emplace(std::move(names), groups.size());
+    if (is_new) groups.emplace_back();
+    groups[group->second].push_back(s);
+  }
+  return groups;
+}
+
+void AddRowsOfOrigin(const Leaf& leaf, const Topology& topology, std::span<const uint32_t> switches,
+                     Relation own, Relation& all) {
+  if (leaf.origins.empty()) {
+    all = std::move(own);
+    return;
+  }
+  Cells names;
+  for (const Field origin : leaf.origins) {
+    names.push_back(Bound::Of(NameOf(origin, topology, switches[0])));
+  }
+  for (Row& row : own.rows) {
+    row.cells.insert(row.cells.begin(), names.begin(), names.end());
+    all.rows.push_back(std::move(row));
+  }
+  all.key = FirstColumns(leaf.key_count);
+}
+
+// A pin holds at every switch, so each reader's most important ones go first.
+pipeline::Focus FocusOf(std::span<Reader* const> readers) {
+  std::vector<pipeline::Focus> each;
+  size_t longest = 0;
+  for (const Reader* reader : readers) {
+    each.push_back(dynamic_cast<const KeyedReader&>(*reader).Focus());
+    longest = std::max(longest, each.back().pins.size());
+  }
+  if (each.size() == 1) return std::move(each[0]);
+  pipeline::Focus all;
+  std::set<pipeline::Key> known;
+  for (size_t i = 0; i < longest; ++i) {
+    for (const pipeline::Focus& focus : each) {
+      if (i < focus.pins.size() && known.insert(focus.pins[i]).second) {
+        all.pins.push_back(focus.pins[i]);
+      }
+    }
+  }
+  for (const pipeline::Focus& focus : each) {
+    all.zooms.insert(all.zooms.end(), focus.zooms.begin(), focus.zooms.end());
+  }
+  return all;
+}
+
+void ReportAll(std::span<Reader* const> readers, LeafUsage& usage) {
+  for (Reader* reader : readers) {
+    LeafUsage own;
+    reader->Report(own);
+    // Readers mostly want the same pins.
+    usage.pins_wanted = std::max(usage.pins_wanted, std::exchange(own.pins_wanted, 0));
+    usage.AddDoubts(own);
+    usage.measured |= own.measured;
+    usage.packets += own.packets;
+    usage.cell_volume += own.cell_volume;
+    usage.busiest_packets = std::max(usage.busiest_packets, own.busiest_packets);
+    usage.busiest_spills_wanted = std::max(usage.busiest_spills_wanted, own.busiest_spills_wanted);
+    usage.busiest_entries_used = std::max(usage.busiest_entries_used, own.busiest_entries_used);
+    usage.threshold = std::max(usage.threshold, own.threshold);
+  }
+}
+
+}  // namespace needlepoint::dataflow

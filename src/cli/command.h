@@ -22,6 +22,7 @@ struct CommandFailure {
 CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
                      const std::string& examples, std::function<absl::Status()> action);
 
+void AddBackupCommands(CLI::App& program);
 void AddCertsCommand(CLI::App& program);
 void AddDemoCommand(CLI::App& program);
 void AddRunCommand(CLI::App& program);

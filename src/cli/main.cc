@@ -14,10 +14,10 @@ enum ExitStatus { kDone = 0, kFailed = 1, kBadInput = 2, kRefused = 3 };
 
 // In the order of --help.
 constexpr std::array kCommands = {
-    AddDemoCommand,      AddRunCommand,   AddUpCommand,   AddDownCommand,  AddStatusCommand,
-    AddReferenceCommand, AddCheckCommand, AddGenCommand,  AddQueryCommand, AddWatchCommand,
-    AddDrainCommands,    AddNodeCommand,  AddInitCommand, AddHostCommand,  AddCollectCommand,
-    AddCertsCommand,     AddRoleCommands,
+    AddDemoCommand,      AddRunCommand,     AddUpCommand,    AddDownCommand,  AddStatusCommand,
+    AddReferenceCommand, AddCheckCommand,   AddGenCommand,   AddQueryCommand, AddWatchCommand,
+    AddDrainCommands,    AddNodeCommand,    AddInitCommand,  AddHostCommand,  AddCollectCommand,
+    AddCertsCommand,     AddBackupCommands, AddRoleCommands,
 };
 
 ExitStatus Report(const absl::Status& status) {

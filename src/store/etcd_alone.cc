@@ -24,7 +24,14 @@ absl::Status LoneEtcd::Supersede() {
 }
 
 absl::Status LoneEtcd::Found() {
-  return Run(EtcdStart::kAsIs, [](EtcdAdmin&) { return absl::OkStatus(); });
+  // A member that joined by replaying the new log would lack all that the database had before it.
+  const int usual = std::exchange(options_.entries_between_snapshots, 1);
+  absl::Status founded = Run(EtcdStart::kAsIs, [this](EtcdAdmin& admin) {
+    while (!ReadLog(options_.DataFolder()).has_snapshot) NP_RETURN_IF_ERROR(admin.BeginEpoch());
+    return absl::OkStatus();
+  });
+  options_.entries_between_snapshots = usual;
+  return founded;
 }
 
 absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work) {

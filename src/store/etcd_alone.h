@@ -27,7 +27,7 @@ class LoneEtcd {
   absl::Status Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work);
 
   net::EventLoop& loop_;
-  const EtcdOptions options_;
+  EtcdOptions options_;
   const net::Tls tls_;
   std::list<EtcdAdmin> admins_;
 };

@@ -73,6 +73,7 @@ struct Replay {
   uint64_t term = 0;
   uint64_t vote = 0;
   uint64_t committed = 0;
+  bool has_snapshot = false;
   std::map<uint64_t, std::string> changes;  // Of the members, by index.
 
   fs::path segment;  // The last one,
@@ -91,6 +92,7 @@ struct Replay {
     } else if (type == kProgress) {
       std::tie(term, vote, committed) = std::tie(numbers[1], numbers[2], numbers[3]);
     } else if (type == kSnapshot) {
+      has_snapshot |= numbers[1] > 0;
       end = std::max(end, {.term = numbers[2], .index = numbers[1]});
     }
   }
@@ -231,7 +233,7 @@ LogState ReadLog(const fs::path& data_folder) {
   const auto snapshots = FilesByIndex(data_folder / "member" / "snap", ".snap");
   const uint64_t snapshot = snapshots.empty() ? 0 : snapshots.rbegin()->first;
   const Replay replay = ReplayAfter(data_folder, snapshot);
-  LogState log{replay.end, replay.id};
+  LogState log{.end = replay.end, .id = replay.id, .has_snapshot = replay.has_snapshot};
   try {
     if (snapshot > 0) log.members = ReadMembers(snapshots.at(snapshot));
     for (const auto& [index, change] : replay.changes) {

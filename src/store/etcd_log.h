@@ -38,6 +38,7 @@ struct LogState {
   LogEnd end;                         // Of what is intact.
   uint64_t id = 0;                    // Whose log it is.
   std::vector<LoggedMember> members;  // None if they cannot be read.
+  bool has_snapshot = false;          // A new member is then sent the database, not the whole log.
 
   // Null if that is not a member.
   const LoggedMember* Find(uint64_t member) const;

@@ -14,7 +14,6 @@ namespace {
 
 constexpr int kHeartbeatsPerElection = 5;            // etcd's least.
 constexpr Nanos kLoneHeartbeat = 10 * kMillisecond;  // A lone member waits for its own election.
-constexpr int kEntriesBetweenSnapshots = 10'000;     // Held in memory, and replayed on a start.
 constexpr Nanos kHelpTimeout = 30 * kSecond;
 constexpr size_t kMaxHelpBytes = 1 << 20;
 
@@ -100,7 +99,7 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
       fmt::format("--heartbeat-interval={}", heartbeat / kMillisecond),
       fmt::format("--election-timeout={}", heartbeat / kMillisecond * kHeartbeatsPerElection),
       fmt::format("--quota-backend-bytes={}", options.quota_bytes),
-      fmt::format("--snapshot-count={}", kEntriesBetweenSnapshots),
+      fmt::format("--snapshot-count={}", options.entries_between_snapshots),
       fmt::format("--unsafe-no-fsync={}", options.scratch),
       fmt::format("--max-txn-ops={}", kMaxTxnOperations + 1),  // One is the epoch's.
       fmt::format("{}={}ms", program.Flag("watch-progress-notify-interval"),

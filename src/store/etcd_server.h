@@ -24,7 +24,8 @@ struct EtcdOptions {
   std::string credentials;       // Empty is plain TCP.
   Nanos election_timeout = 250 * kMillisecond;
   int64_t quota_bytes = int64_t{8} << 30;
-  bool scratch = false;  // Writes are not synced.
+  bool scratch = false;                    // Writes are not synced.
+  int entries_between_snapshots = 10'000;  // Held in memory, and replayed on a start.
 
   std::filesystem::path DataFolder() const { return folder / "data"; }
   std::string Url(const net::Address& address) const;

@@ -1,0 +1,138 @@
+#include <unistd.h>
+
+#include "base/file.h"
+#include "base/time_format.h"
+#include "cli/inputs.h"
+#include "cli/standing_cluster.h"
+#include "launch/roles.h"
+#include "launch/supervisor.h"
+#include "net/credentials.h"
+#include "store/etcd_admin.h"
+#include "store/etcd_backup.h"
+
+namespace needlepoint::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  ClusterChoice cluster;
+  std::string file;
+  std::optional<size_t> member;
+};
+
+absl::StatusOr<net::Tls> StoreTls(const launch::ClusterFile& cluster) {
+  return net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual);
+}
+
+absl::Status Backup(const Options& options) {
+  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+  if (fs::exists(options.file) && (!fs::is_regular_file(options.file) ||
+                                   fs::equivalent(options.file, options.cluster.Path()))) {
+    return BadInput("{} cannot be replaced by a backup: name another file", options.file);
+  }
+  NP_ASSIGN_OR_RETURN(std::string text, ReadFile(options.cluster.Path(), kMaxConfigBytes));
+  NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
+  const store::BackupHeader header{cluster.id, std::move(text), options.cluster.file.empty(),
+                                   FormatInstant(net::WallNow() / kSecond * kSecond)};
+  net::EventLoop loop;
+  loop.StopOnSignals();
+  NP_ASSIGN_OR_RETURN(const uint64_t bytes, store::SaveBackup(loop, cluster.EtcdOptionsOf(0, {}),
+                                                              tls, header, options.file));
+  fmt::print("Saved the store and the cluster file to {}: {:.1f} MB.\n", options.file,
+             static_cast<double>(bytes) / 1e6);
+  return absl::OkStatus();
+}
+
+absl::Status RestoreMember(const Options& options, const launch::ClusterFile& cluster,
+                           size_t member) {
+  NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
+  const store::EtcdOptions etcd =
+      cluster.EtcdOptionsOf(member, launch::EtcdFolder(options.cluster.dir, member));
+  net::EventLoop loop;
+  store::EtcdAdmin admin(loop, etcd, tls);
+  const std::vector<store::MemberHealth> health = admin.Health();
+  for (size_t other = 0; other < health.size(); ++other) {
+    if (health[other] == store::MemberHealth::kDown) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("etcd {} is running: stop every member before a restore", other));
+  }
+  return store::RestoreBackup(loop, etcd, tls, options.file);
+}
+
+absl::Status RestoreDeployment(const Options& options, const store::BackupHeader& header) {
+  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+  if (cluster.id != header.cluster_id) {
+    return BadInput("{} is of another cluster; its first line holds that cluster's file",
+                    options.file);
+  }
+  const size_t member = options.member.value_or(0);
+  if (member >= cluster.etcd.size() || (!options.member && !cluster.etcd[0].address.IsLoopback())) {
+    return BadInput("give this host's etcd member with --id, from 0 to {}",
+                    cluster.etcd.size() - 1);
+  }
+  NP_RETURN_IF_ERROR(RestoreMember(options, cluster, member));
+  fmt::print("Restored etcd {} to {}. Start it first, and then the other members.\n", member,
+             header.time);
+  return absl::OkStatus();
+}
+
+absl::Status RestoreLocal(const Options& options, const store::BackupHeader& header) {
+  const launch::StateFolder folder{options.cluster.dir};
+  const absl::StatusOr<launch::ClusterFile> earlier = options.cluster.Read();
+  if (earlier.ok() && earlier->id != header.cluster_id) {
+    return BadInput(
+        "{} holds another cluster: choose another --dir, or discard it with "
+        "`needlepoint down --purge`",
+        options.cluster.dir);
+  }
+  if (!earlier.ok() && !header.local) {
+    return BadInput("{} is of a deployment: give its cluster file with --cluster", options.file);
+  }
+  NP_RETURN_IF_ERROR(MakeFolder(folder.path));
+  NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn(folder));
+  NP_RETURN_IF_ERROR(folder.StopAll().status());
+  // The file lists the nodes that the plans of that time name.
+  if (header.local) {
+    NP_RETURN_IF_ERROR(ReplaceFile(options.cluster.Path(), header.cluster_file, Readers::kOwner));
+  }
+  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+  if (!fs::exists(cluster.StoreCredentials())) {
+    NP_RETURN_IF_ERROR(net::IssueCredentials(cluster.StoreCredentials(), {}));
+  }
+  NP_RETURN_IF_ERROR(RestoreMember(options, cluster, 0));
+  fmt::print("Restored the store to {}.\n", header.time);
+  std::fflush(stdout);
+  execl(ThisProgram().c_str(), ThisProgram().c_str(), "up", "--dir", folder.path.c_str(), nullptr);
+  return SystemError("cannot run `needlepoint up`");
+}
+
+absl::Status Restore(const Options& options) {
+  NP_ASSIGN_OR_RETURN(const store::BackupHeader header, store::CheckBackup(options.file));
+  return options.cluster.file.empty() ? RestoreLocal(options, header)
+                                      : RestoreDeployment(options, header);
+}
+
+}  // namespace
+
+void AddBackupCommands(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& backup = AddCommand(
+      program, "backup", "Save a running cluster's queries, results and alerts to a file",
+      "needlepoint backup monday.backup\nneedlepoint backup monday.backup --cluster cluster.toml",
+      [options] { return Backup(*options); });
+  CLI::App& restore = AddCommand(
+      program, "restore", "Bring a cluster back from a backup, dropping what it has stored since",
+      "needlepoint restore monday.backup\n"
+      "needlepoint restore monday.backup --cluster cluster.toml --id 0 --dir /var/lib/needlepoint",
+      [options] { return Restore(*options); });
+  for (CLI::App* command : {&backup, &restore}) {
+    command->add_option("file", options->file, "The backup")->type_name("FILE")->required();
+    AddClusterOptions(*command, options->cluster);
+  }
+  restore.add_option("--id", options->member, "In a deployment, this host's etcd member")
+      ->type_name("N")
+      ->needs("--cluster");
+}
+
+}  // namespace needlepoint::cli

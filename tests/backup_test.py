@@ -1,0 +1,87 @@
+"""`backup` and `restore` bring back the queries and results of one moment."""
+
+import json
+import shutil
+import stat
+from pathlib import Path
+
+from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+
+
+class BackupTest(ClusterTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.succeed("up", "--scenario", DEMO)
+        self.add_query("precious")
+        self.first_result = self.oldest_result()
+        self.file = self.folder / "saved.backup"
+        self.succeed("backup", self.file)
+        self.add_query("forgotten")
+
+    def oldest_result(self) -> str:
+        return self.succeed("watch", "precious", "--json", "--from=oldest", "--count=1")
+
+    def assert_restored(self) -> None:
+        self.assert_runs("precious")
+        self.assertNotIn("forgotten", self.succeed("query", "ls"))
+        self.assertEqual(self.oldest_result(), self.first_result)
+        first = json.loads(self.first_result)["window"]
+        count = self.status()["window"] + 4 - first
+        lines = self.succeed("watch", "precious", "--json", "--from=oldest", "--count", count)
+        results = [json.loads(line) for line in lines.splitlines()]
+        self.assertEqual([r["window"] for r in results], list(range(first, first + count)))
+        self.assertEqual(results[-1]["status"], "exact")
+        self.add_query("later")
+
+    def assert_refused(self, file: Path, status: int, words: str, *options: object) -> None:
+        done = needlepoint("restore", file, "--dir", self.dir, *options)
+        self.assertEqual(done.returncode, status, done.stderr)
+        self.assertIn(words, done.stderr)
+
+    def test_a_cluster_comes_back_from_the_file_alone(self) -> None:
+        self.assertEqual(stat.S_IMODE(self.file.stat().st_mode), 0o600)
+        self.succeed("down")
+        shutil.rmtree(self.dir)
+        self.succeed("restore", self.file)
+        self.kill("etcd", 0)  # The other two have only what they copied from it.
+        self.assert_restored()
+
+    def test_a_restore_outranks_the_newer_disks_of_a_running_cluster(self) -> None:
+        self.succeed("restore", self.file)
+        self.assert_restored()
+        self.succeed("down")
+        self.succeed("up")
+        self.assert_runs("later")
+
+    def test_the_other_nodes_of_a_deployment_need_no_restart(self) -> None:
+        cluster = "--cluster", self.dir / "cluster.toml", "--id", 1
+        self.assert_refused(self.file, 1, "stop every member", *cluster)
+        self.succeed("watch", "forgotten", "--count=1")
+        nodes = self.processes("stream") + self.processes("switch") + self.processes("planner")
+        self.kill("etcd", 0, 1, 2)
+        self.succeed("restore", self.file, *cluster)
+        for member in 1, 0, 2:
+            self.background("etcd", "--id", member, "--dir", self.dir)
+        eventually(lambda: all(p["state"] == "up" for p in self.processes("etcd")))
+        self.assert_restored()
+        after = self.processes("stream") + self.processes("switch") + self.processes("planner")
+        self.assertEqual([p["pid"] for p in after], [p["pid"] for p in nodes])
+
+    def test_a_bad_file_changes_nothing(self) -> None:
+        whole = self.file.read_bytes()
+        middle = len(whole) // 2
+        flipped = whole[:middle] + bytes([whole[middle] ^ 1]) + whole[middle + 1 :]
+        bad = self.folder / "bad.backup"
+        self.assert_refused(bad, 2, "cannot read")
+        for content, words in (b"", "is not from"), (whole[:-1], "damaged"), (flipped, "damaged"):
+            bad.write_bytes(content)
+            self.assert_refused(bad, 2, words)
+        self.assert_runs("forgotten")
+
+        self.kill("etcd", 1, 2)
+        self.assertEqual(needlepoint("backup", self.file, "--dir", self.dir).returncode, 1)
+        self.assertEqual(self.file.read_bytes(), whole)
+
+        self.succeed("down", "--purge")
+        self.succeed("up", "--scenario", DEMO)
+        self.assert_refused(self.file, 2, "another cluster")

@@ -85,6 +85,7 @@ struct Assign {
   int64_t reserved = 0;
   int64_t price = 0;        // Of the whole result. The cheapest goes first.
   int64_t max_load = 0;     // The node declines if the part would take its load over this.
+  bool steady = false;      // The query's last result was not throttled.
   bool may_divide = false;  // It hands the part back if that proves to be worth dividing.
   bool may_move = false;    // Or if it finds that it has no room.
   int64_t max_tuples = 0;   // Like a Collect's.
@@ -96,6 +97,7 @@ struct Collect {
   uint64_t id = 0;
   int64_t max_tuples = 0;
   Nanos expires = 0;     // As a Pull's.
+  bool stop = false;     // The result cannot be exact, so the part is to end with what it has.
   bool abridge = false;  // No larger grant will follow.
 };
 

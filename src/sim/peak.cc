@@ -57,7 +57,8 @@ Workload WithoutSurge(Workload workload) {
 }  // namespace
 
 std::vector<Violation> CheckPeak(Workload workload, Dice dice, Counters& counters) {
-  workload.eager = false;  // That would cost exactness by itself.
+  std::erase_if(workload.first_queries,
+                [](const query::Query& query) { return query.name.starts_with(kMerged); });
   const Config& config = workload.cluster.config;
   const Window window = workload.surge + dice.Below(kSurgeWindows);
   const Failure failure{{Role::kStream, static_cast<uint32_t>(dice.Below(config.stream_nodes))},

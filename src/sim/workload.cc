@@ -93,6 +93,19 @@ void AddDivisibleQueries(Dice& dice, std::vector<query::Query>& queries) {
   }
 }
 
+// The owner has more to do for these than to put their parts' rows side by side.
+void AddMergedQueries(Dice& dice, std::vector<query::Query>& queries) {
+  const std::string name = kMerged;
+  const std::string hosts = "packets | filter tcp.flags == 2 | reduce syns = count() by ip.dst";
+  queries.push_back(query::CompileBody(
+      fmt::format("{} | top {} by syns", hosts, dice.Between(2, 30)), name + "_top"));
+  queries.push_back(query::CompileBody(
+      fmt::format("{} | filter syns > {} | reduce hosts = count(), all = sum(syns)"
+                  " by net = prefix(ip.dst, 16)",
+                  hosts, dice.Between(1, 4)),
+      name + "_networks"));
+}
+
 void AddBystanders(Dice& dice, std::vector<query::Query>& queries) {
   const std::string name = kBystander;
   queries.push_back(BusyHosts(name + "_ntp", "udp.dstport == 123", dice.Between(1, 6)));
@@ -145,7 +158,7 @@ Workload MakeWorkload(Dice dice) {
   }
   AddBystanders(dice, workload.first_queries);
   if (workload.tight) AddDivisibleQueries(dice, workload.first_queries);
-  workload.eager = workload.tight && dice.Percent(50);
+  if (workload.tight && dice.Percent(50)) AddMergedQueries(dice, workload.first_queries);
   return workload;
 }
 

@@ -32,13 +32,13 @@ inline constexpr const char* kCanary = "canary";
 
 // Queries with names that start so read no packet of the surge.
 inline constexpr const char* kBystander = "bystander";
+inline constexpr const char* kMerged = "merged";
 inline constexpr int kSurgeWindows = 2;
 
 struct Workload {
   net::Cluster cluster;
   std::optional<net::Cluster> founders;  // If only the first of its nodes are members at the start.
   bool tight = false;  // Registers and budget are so small that the surge overruns them.
-  bool eager = false;  // Runs are divided sooner than they need be.
   Window surge = 0;    // Its first.
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.

@@ -1,6 +1,5 @@
 #include "sim/world.h"
 
-#include "sim/eager_run.h"
 #include "store/keys.h"
 #include "store/plan_log.h"
 #include "stream/stream_node.h"
@@ -143,9 +142,7 @@ std::unique_ptr<net::Node> World::MakeNode(NodeId id, Process& process) const {
   process.relay = std::make_unique<store::PlanRelay>(*process.store, environment);
   process.relay->Start();
   if (id.role == Role::kStream) {
-    return std::make_unique<stream::StreamNode>(
-        workload_.founders.value_or(cluster), id.index, environment, *process.store,
-        workload_.eager ? EagerRun::Create : dataflow::QueryRun::Create);
+    return std::make_unique<stream::StreamNode>(cluster, id.index, environment, *process.store);
   }
   return std::make_unique<planner::PlannerNode>(cluster, id.index, environment, *process.store,
                                                 MakePlanner());

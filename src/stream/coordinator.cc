@@ -58,6 +58,7 @@ void Coordinator::Advance() {
     for (messages::PartReport& report : std::exchange(part.reports, {})) {
       if (part.holder) Take(part, std::move(report));
     }
+    if (part.holder && !part.holder->stopped) StopIfInVain(part);
     if (IsRemote(part)) Watch(part);
     if (!part.holder && !part.done) Place(part);
   }
@@ -164,7 +165,7 @@ void Coordinator::Place(Part& part) {
                 pending_.query->name, pending_.window % 1000, since_close / kMillisecond,
                 part.piece.slices, part.piece.tuples, offer.node, offer.max_load, part.restarts);
   const Nanos awake = context_.clock.Awake();
-  part.holder = {offer.node, context_.environment.Random(), grant, awake, awake};
+  part.holder = {offer.node, context_.environment.Random(), grant, since_close, awake, awake};
   if (IsRemote(part)) context_.budget.Grant(grant + kPartMessagesPerSecond);
 
   int64_t price = 0;
@@ -186,6 +187,7 @@ void Coordinator::Place(Part& part) {
           // A guess must not put it ahead of the queries that are known to be light.
           .price = price + (tools_.partitions.Knows(*pending_.query) ? 0 : PartSize(context_)),
           .max_load = offer.max_load,
+          .steady = part.restarts == 0 && tools_.partitions.IsSteady(*pending_.query),
           .may_divide = part.restarts < kMostRestarts && parts_.size() < pipeline::kSlices &&
                         pending_.succession.size() > 1,
           .may_move = part.restarts == 0 && tools_.placer.ClusterHasRoom(pending_.window),
@@ -216,13 +218,29 @@ void Coordinator::Watch(Part& part) {
   if (since_close >= timing.round_trip && awake - holder.asked >= timing.ping_interval) Ask(holder);
 }
 
+// Parts that could be exact do not run past the soft deadline if another has ended short.
+void Coordinator::StopIfInVain(Part& part) {
+  const Timing& timing = context_.timing;
+  const Nanos since_close = context_.SinceClose(pending_.window);
+  const auto fell_short = [](const Part& other) {
+    return other.done && other.findings && other.findings->usage.throttled;
+  };
+  if (since_close < timing.soft_deadline ||
+      part.holder->placed > timing.soft_deadline - timing.least_run ||
+      std::ranges::none_of(parts_, fell_short)) {
+    return;
+  }
+  part.holder->stopped = true;
+  Ask(*part.holder);
+}
+
 void Coordinator::Ask(Holder& holder) {
   holder.asked = context_.clock.Awake();
   if (!holder.unanswered_since) holder.unanswered_since = holder.asked;
-  context_.tell(
-      holder.node,
-      messages::Collect{holder.id, holder.grant,
-                        context_.environment.Now() + context_.timing.pull_life, holder.abridged});
+  context_.tell(holder.node,
+                messages::Collect{holder.id, holder.grant,
+                                  context_.environment.Now() + context_.timing.pull_life,
+                                  holder.stopped, holder.abridged});
 }
 
 void Coordinator::Dismiss(Part& part, bool may_still_answer) {
@@ -314,8 +332,12 @@ bool Coordinator::AskForMoreTopRows() {
 void Coordinator::Remember() {
   std::vector<Piece> pieces;
   for (const Part& part : parts_) pieces.push_back(part.piece);
+  const auto unthrottled = [](const Part& part) {
+    return part.findings && !part.findings->usage.throttled;
+  };
+  const bool steady = std::ranges::all_of(parts_, unthrottled);
   const size_t slices = pieces.size() > 1 ? shape().slices : 1;
-  tools_.partitions.Remember(pending_, std::move(pieces), slices);
+  tools_.partitions.Remember(pending_, std::move(pieces), slices, steady);
 }
 
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {

@@ -56,9 +56,11 @@ class Coordinator {
     uint32_t node = 0;
     uint64_t id = 0;
     int64_t grant = 0;  // For its findings.
+    Nanos placed = 0;   // After the close.
     Nanos asked = 0;    // In awake time, like the next two.
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> ready_since;
+    bool stopped = false;
     bool abridged = false;
   };
   struct Part {
@@ -81,6 +83,7 @@ class Coordinator {
   void TakeBack(Part& part, const messages::PartReport& report);
   void Place(Part& part);
   void Watch(Part& part);
+  void StopIfInVain(Part& part);
   void Ask(Holder& holder);
   void Dismiss(Part& part, bool may_still_answer);
   bool AskForMoreTopRows();

@@ -18,8 +18,10 @@ constexpr int64_t kSmallestGrant = 2;
 // A round's limits mostly leave room for answers that do not come, so they may exceed what is
 // booked for it: so many times, or more while they are under so many tuples a switch.
 constexpr int64_t kOverbooking = 2;
+constexpr int64_t kMostOverbooking = 4;
 constexpr int64_t kThinRound = 16;
 
+constexpr int64_t kNamingFraction = 2;  // Of what an exact result takes.
 constexpr int64_t kMarginFraction = 4;  // Of what a run is expected to take.
 
 int64_t WorthwhileGrant(const Context& context) {
@@ -47,11 +49,13 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
       expected_(terms.expected),
       reserved_(terms.reserved),
       price_(terms.price),
+      steady_(terms.steady),
       worker_(context, std::move(run)),
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
       began_(context.clock.Trace()),
-      late_(IsTooLate(context, pending_.window)) {}
+      late_(IsTooLate(context, pending_.window)),
+      overbooking_(kOverbooking) {}
 
 Nanos Job::DeadlineIf(bool finishes) const {
   const Timing& timing = context_.timing;
@@ -84,7 +88,9 @@ int64_t Job::Estimate(const dataflow::Demand& demand) const {
   const int64_t round = demand.round > ThinRound(context_)
                             ? demand.round / kOverbooking
                             : std::min(demand.round, std::max(spent_, context_.switches() / 2));
-  return std::max(round, demand.withheld);
+  // Limits say little while a steady run has not passed its usual needs.
+  const bool usual = steady_ && spent_ < expected_;
+  return std::max(usual ? std::min(round, expected_ - spent_) : round, demand.withheld);
 }
 
 void Job::Advance() {
@@ -95,6 +101,10 @@ void Job::Advance() {
       IsHeavy(), [](dataflow::QueryRun& run) { return run.Outlook(); },
       [this](dataflow::Demand demand) {
         demand_ = demand;
+        const int64_t came = spent_ - spent_when_priced_;
+        if (limits_ > 0)
+          overbooking_ =
+              std::clamp<int64_t>(std::exchange(limits_, 0) / (2 * came + 1), 1, kMostOverbooking);
         shown_ = Estimate(demand);
         spent_when_priced_ = spent_;
         priced_ = true;
@@ -153,6 +163,13 @@ Claim Job::MakeClaim() const {
               .reserved = late_ ? 0 : std::max<int64_t>(reserved_ - spent_, 0),
               .capacity = context_.budget.Capacity(left),
               .in_flight = InFlight() + being_built_};
+  // A reservation has no margin of its own.
+  if (claim.reserved > 0) claim.reserved += reserved_ / kMarginFraction;
+  if (steady_ && !late_) claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
+  if (!late_ && !Futile())
+    claim.naming = std::max<int64_t>(
+        std::min(spent_ + need, claim.capacity * kNamingFraction) / kNamingFraction - spent_, 0);
+  if (parked_at_) claim.reserved = claim.naming = 0;
   const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ &&
                      context_.SinceClose(pending_.window) >= -timing.pull_lead;
   if (!ready || !puller_.BetweenRounds()) return claim;
@@ -163,6 +180,7 @@ Claim Job::MakeClaim() const {
 
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
   finishes_ = ration.finishes;
+  assured_ = ration.assured;
   throttled_ |= !finishes_;
   if (parked_at_ && (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kMarginFraction)) {
     parked_at_.reset();
@@ -174,12 +192,13 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   }
   const bool whole = ration.grant >= Booking();
   throttled_ |= !whole;
+  const int64_t stretched =
+      whole ? std::max({kOverbooking * ration.grant, ThinRound(context_), ration.spare}) : 0;
   const int64_t limit =
-      whole ? std::min(demand_.round,
-                       std::max({kOverbooking * ration.grant, ThinRound(context_), ration.spare}))
-            : ration.grant;
+      std::min(demand_.round, std::max(stretched, (rounds_ > 0 ? overbooking_ : 1) * ration.grant));
   // A run that cannot finish plans for what it has.
-  const int64_t budget = finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance, limit);
+  const int64_t budget =
+      finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance, whole ? limit : ration.grant);
   being_built_ = ration.grant;
   spdlog::trace(
       "node {}: {} w{} t{} price {} exp {} spent {} need {} round {} fin {} allow {} grant {} "
@@ -194,6 +213,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   worker_.Compute(IsHeavy(), build, [=, this](std::optional<dataflow::Round> round) {
     being_built_ = 0;
     if (round) {
+      limits_ = round->granted;
       const auto limits = static_cast<double>(std::max(round->granted, ration.grant));
       Ask(*std::move(round), static_cast<double>(ration.grant) / limits);
     }
@@ -201,6 +221,10 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
     if (awaited_ > 0 || (round && limit < demand_.round)) return;
     // Asking has bought nothing, so this is as far as the run gets with its allowance.
     finishes_ ? void(demand_.round = 0) : void(parked_at_ = ration.allowance);
+    if (!finishes_)
+      spdlog::trace("node {}: {} w{} t{} parks at {}", context_.index, pending_.query->name,
+                    pending_.window % 1000, context_.SinceClose(pending_.window) / kMillisecond,
+                    ration.allowance);
     context_.wake();
   });
 }
@@ -213,7 +237,8 @@ void Job::Ask(dataflow::Round round, double fill) {
         SwitchRequest{.asks = std::move(round.asks[index]),
                       .window = pending_.window,
                       .on_answer = std::bind_front(&Job::Absorb, this, index),
-                      .fill = fill});
+                      .fill = fill,
+                      .assured = assured_});
     puller_.Add(index, request);
     questions_[index] = {std::move(request)};
   }

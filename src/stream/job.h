@@ -23,7 +23,9 @@ class Job {
   // The tuples that it still takes to be exact, as far as is known.
   int64_t Need() const;
   // Of its whole result, with what this run has shown beyond what was expected.
-  int64_t Price() const { return price_ + std::max<int64_t>(spent_ + Need() - expected_, 0); }
+  int64_t Price() const {
+    return price_ + std::max<int64_t>(std::max(spent_, spent_when_priced_ + shown_) - expected_, 0);
+  }
   // What the switches' answers have shown it to need, when it was last priced.
   int64_t shown() const { return shown_; }
   bool divisible() const { return demand_.divisible; }
@@ -44,6 +46,8 @@ class Job {
   bool WantsNothing() const { return awaited_ == 0 && priced_ && demand_.round == 0; }
   // Its allowance buys nothing, though a larger one would.
   bool Parked() const { return awaited_ == 0 && parked_at_; }
+  // Its cells are full of small keys, which no budget would clear.
+  bool Futile() const { return demand_.withheld > 0 && !demand_.divisible; }
   // A switch has yet to answer that is not known to be silent.
   bool ExpectsAnswers() const;
   // One of those has told this run nothing yet, so the result would name it.
@@ -87,6 +91,7 @@ class Job {
   const int64_t expected_;
   const int64_t reserved_;
   const int64_t price_;
+  const bool steady_;
   Worker worker_;
 
   std::vector<Question> questions_;  // By switch, like the next.
@@ -101,11 +106,14 @@ class Job {
   int64_t shown_ = 0;
   bool priced_ = false;  // No answer has come since `demand_` was found.
   bool finishes_ = true;
+  bool assured_ = false;
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
   int rounds_ = 0;
   int64_t spent_ = 0;
   int64_t spent_when_priced_ = 0;
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
+  int64_t limits_ = 0;        // Of the last round's asks.
+  int64_t overbooking_;       // How many times its grant the next round's limits may be.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.
   std::optional<int64_t> parked_at_;
 };

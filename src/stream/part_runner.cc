@@ -51,6 +51,7 @@ void PartRunner::Receive(uint32_t owner, const messages::Collect& collect) {
   part->heard = context_.clock.Awake();
   part->terms.max_tuples = collect.max_tuples;
   part->terms.expires = collect.expires;
+  part->stop = collect.stop;
   part->abridge = collect.abridge;
   part->asked = true;
   context_.wake();
@@ -117,7 +118,9 @@ void PartRunner::Tend(Part& part) {
     job.Advance();
     if (!IsOwn(part) && job.CheckCutOff()) return Return(part, false);
     if (!job.Computing() && ShouldReturn(part)) return Return(part, true);
-    if (!job.Computing() && (part.abridge || IsOver(job))) End(part);
+    if (!job.Computing() &&
+        (part.abridge || (part.stop && !job.ExpectsFirstAnswers()) || IsOver(job)))
+      End(part);
   }
   Answer(part);
 }
@@ -173,7 +176,7 @@ bool PartRunner::IsOver(Job& job) {
   }
   if (context_.clock.Trace() >= job.Deadline()) return true;
   // Only the runs that can finish may yet leave it more.
-  return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);
+  return job.Parked() && (job.Futile() || std::ranges::none_of(Jobs(), &Job::finishes));
 }
 
 void PartRunner::End(Part& part) {

@@ -52,6 +52,7 @@ class PartRunner {
     std::unique_ptr<Job> job;
     size_t slices = 1;  // That hold any keys.
     bool asked = false;
+    bool stop = false;
     bool abridge = false;
     bool ending = false;
     messages::PartReport ended;  // Once it has findings.

@@ -118,7 +118,8 @@ std::vector<Piece> Partitions::Subdivide(const Piece& piece, const Shape& shape,
   return Cut(piece, std::vector<double>(shape.slices, 1), count, shape);
 }
 
-void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices) {
+void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices,
+                          bool steady) {
   std::erase_if(memories_, [&](const auto& entry) {
     return entry.second.window + kMemoryWindows < pending.window;
   });
@@ -136,7 +137,7 @@ void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, siz
       by_slice[i] = 1 + (by_slice[i] + 1) / before * static_cast<double>(piece.tuples);
     }
   }
-  memory = {pending.query->version, pending.window, slices, std::move(pieces), by_slice};
+  memory = {pending.query->version, pending.window, slices, std::move(pieces), by_slice, steady};
 }
 
 }  // namespace needlepoint::stream

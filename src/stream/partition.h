@@ -37,6 +37,11 @@ class Partitions {
   // Whether that is from its own runs here, and not from the plan.
   bool Knows(const planning::PlannedQuery& query) const { return Recall(query) != nullptr; }
 
+  // Whether its last result here had all the tuples that it wanted.
+  bool IsSteady(const planning::PlannedQuery& query) const {
+    return Knows(query) && Recall(query)->steady;
+  }
+
   // `shape` is asked only about a query that may need dividing.
   std::vector<Piece> Divide(const Pending& pending, const std::function<Shape()>& shape) const;
 
@@ -44,7 +49,7 @@ class Partitions {
   std::vector<Piece> Subdivide(const Piece& piece, const Shape& shape, size_t nodes) const;
 
   // `pieces` say what they took, or would have taken to be exact.
-  void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices);
+  void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, bool steady);
 
  private:
   using SliceTuples = std::array<double, pipeline::kSlices>;
@@ -54,6 +59,7 @@ class Partitions {
     size_t slices = 1;
     std::vector<Piece> pieces;
     SliceTuples by_slice{};
+    bool steady = false;
   };
 
   const Memory* Recall(const planning::PlannedQuery& query) const;

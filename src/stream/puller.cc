@@ -21,6 +21,8 @@ constexpr uint64_t kPullsPerSizeSample = 17;
 
 int64_t RoundUp(double tuples) { return static_cast<int64_t>(std::ceil(tuples)); }
 
+bool Yields(const SwitchRequest& request) { return request.retried && !request.assured; }
+
 void CutDown(SwitchRequest& request, int64_t most) {
   if (request.Cost() <= most) return;
   request.asks.resize(std::min<int64_t>(std::ssize(request.asks), most));
@@ -85,8 +87,8 @@ void Puller::Flush() {
   bool room = true;
   const uint32_t first = first_in_turn_;
   // Half of what nobody has booked saves a second pull where answers are larger than expected.
-  const int64_t slack =
-      std::max<int64_t>(context_.budget.Available() - Backlog(), 0) / 2 / std::ssize(links_);
+  const int64_t slack = std::max<int64_t>(context_.budget.Available() - Backlog() - held_, 0) / 2 /
+                        std::ssize(links_);
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
@@ -141,7 +143,9 @@ bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
     if (request->pull != 0) continue;
     const int64_t most = request->first_sent ? kSafePullTuples : MostTuples(links_[switch_index]);
     if (!sent.parts.empty() && cost + request->Cost() > most) send();
-    all = RoundUp(booked + request->Booked()) <= context_.budget.Available();
+    const int64_t left = context_.budget.Available() - RoundUp(booked + request->Booked());
+    if (Yields(*request) && left < held_) continue;
+    all = left >= 0;
     if (!all) break;
     cost += request->Cost();
     booked += request->Booked();
@@ -273,6 +277,7 @@ void Puller::Deliver(const Sent& sent, messages::Report report) {
     } else if (request->pull == report.id) {
       // The one that did not fit is booked in full, so that the next pull gets further.
       request->fill = first_ask <= asks_done ? 1 : std::min(2 * request->fill, 1.0);
+      request->retried = true;
       request->overflowed = first_ask <= asks_done;
       overflows_ |= request->overflowed;
       request->pull = 0;
@@ -294,7 +299,7 @@ void Puller::ShrinkOverflows() {
       overflowed.push_back(std::move(request));
     }
   }
-  const int64_t room = std::max<int64_t>(context_.budget.Available(), 0) / 2;
+  const int64_t room = std::max<int64_t>(context_.budget.Available() - held_, 0) / 2;
   if (cost <= room) return;
   for (const auto& request : overflowed) {
     CutDown(*request, std::max(request->Cost() * room / cost, 2 * std::ssize(request->asks)));
@@ -302,17 +307,19 @@ void Puller::ShrinkOverflows() {
 }
 
 int64_t Puller::Backlog() const {
-  int64_t tuples = 0;
+  double firm = 0;
+  double yielding = 0;
   for (const Link& link : links_) {
     if (link.silent) continue;
-    double booked = 0;
+    double report = 1;
     for (const auto& weak : link.requests) {
       const auto request = weak.lock();
-      if (request && !request->answered && request->pull == 0) booked += request->Booked();
+      if (!request || request->answered || request->pull != 0) continue;
+      (Yields(*request) ? yielding : firm) += request->Booked() + std::exchange(report, 0);
     }
-    if (booked > 0) tuples += RoundUp(booked) + 1;
   }
-  return tuples;
+  const int64_t unheld = context_.budget.Available() - RoundUp(firm) - held_;
+  return RoundUp(firm) + std::clamp<int64_t>(unheld, 0, RoundUp(yielding));
 }
 
 bool Puller::Overdue(const Link& link, Nanos awake) const {

@@ -17,10 +17,13 @@ struct SwitchRequest {
   std::function<void(std::vector<pipeline::Section>)> on_answer;
   double fill = 1;  // The part of its cost that the answer is expected to come to.
 
+  bool assured = false;  // Its run is within its reservation or its usual needs.
+
   uint64_t pull = 0;                // The latest that carried it; 0 if it is waiting to be sent.
   std::optional<Nanos> first_sent;  // In awake time, and not before the window's close.
   Nanos last_sent = 0;
   int losses = 0;
+  bool retried = false;     // A pull's grant ended before it.
   bool overflowed = false;  // Its answer did not fit in the last pull's grant.
   bool answered = false;
 
@@ -57,7 +60,11 @@ class Puller {
   // half of what is available. Their runs then learn what was withheld, and claim that in turn.
   void ShrinkOverflows();
 
-  // The tuples that requests not yet sent will need.
+  // So many tuples are held for the later rounds of assured runs. Answers that turn out larger than
+  // was booked for them do not get those, unless they are assured too.
+  void Hold(int64_t tuples) { held_ = tuples; }
+
+  // The tuples that requests not yet sent will take.
   int64_t Backlog() const;
 
   // It has not answered for so long that nobody should wait for it.
@@ -116,6 +123,7 @@ class Puller {
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
   uint64_t next_id_;
   uint64_t round_ = 0;  // Rises with each Flush that has new requests.
+  int64_t held_ = 0;
   bool has_new_ = false;
   bool overflows_ = false;
   int64_t round_pulls_ = 0;  // That are not answered.

@@ -135,10 +135,15 @@ void Runner::Grant(Window closed) {
       claims,
       {context_.budget.Available() - unsent - reports - placing, Kept(closed), PartSize(context_)});
 
+  int64_t held = placing;
+  for (const Ration& ration : rations) held += ration.assured ? ration.held : 0;
+  puller_.Hold(std::min(held, share / 2));
+
   // Pulls carry their requests in the order in which they were made.
   std::vector<size_t> order(jobs.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](size_t i) { return claims[i].price; });
+  std::ranges::stable_sort(
+      order, {}, [&](size_t i) { return std::pair(!rations[i].assured, claims[i].price); });
   // A round that would never fit at once goes out switch by switch, in its turn.
   const auto first = std::ranges::find_if(order, [&](size_t i) { return claims[i].round > 0; });
   if (first != order.end() && unsent == 0 && claims[*first].least + reports > share / 2 &&

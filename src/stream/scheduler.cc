@@ -6,42 +6,90 @@
 namespace needlepoint::stream {
 namespace {
 
-// A reservation that cannot finish its run goes after whole results of so many times `most_held`.
-constexpr int64_t kLightRuns = 2;
+// Naming a result's keys ranks like a whole result of this fraction of its price, but after the
+// results that take no more than so many times `most_held`.
+constexpr int64_t kNamingFraction = 16;
+constexpr int64_t kLightRuns = 4;
 
-// Returns what is firmly each claim's: its need if it finishes, and otherwise its reservation.
-std::vector<int64_t> Allot(std::span<const Claim> claims, std::span<const size_t> cheapest_first,
-                           std::vector<Ration>& rations) {
-  std::vector<int64_t> firm(claims.size());
-  int64_t taken = 0;
-  const auto finish_if_room = [&](size_t i) {
-    const int64_t more = claims[i].need - firm[i];
-    if (rations[i].finishes || (more > 0 && taken + more > claims[i].capacity)) return;
-    taken += more;
-    firm[i] += more;
-    rations[i].finishes = true;
-  };
-  for (const size_t i : cheapest_first) {
-    if (claims[i].need <= claims[i].reserved) finish_if_room(i);
-  }
-  // With a failed node's work, reservations can add up to more than a node can take. Those that
-  // do not finish their runs then leave half of the rest to whole results.
-  const int64_t finishing = taken;
-  for (const size_t i : cheapest_first) {
-    if (rations[i].finishes) continue;
-    const int64_t room = (claims[i].capacity - finishing) / 2 - (taken - finishing);
-    firm[i] = std::max<int64_t>(std::min({claims[i].reserved, claims[i].need, room}), 0);
-    taken += firm[i];
-  }
-  std::ranges::for_each(cheapest_first, finish_if_room);
-
-  const int64_t unfinished = std::ranges::count(rations, false, &Ration::finishes);
-  for (size_t i = 0; i < claims.size(); ++i) {
-    const int64_t left = std::max<int64_t>(claims[i].capacity - taken, 0);
-    rations[i].allowance = firm[i] + (rations[i].finishes ? left : left / unfinished);
-  }
-  return firm;
+int64_t NamingRank(const Claim& claim, const Supply& supply) {
+  return claim.price / kNamingFraction + kLightRuns * supply.most_held;
 }
+
+// Shares out what the node can take in, in one pass after another.
+class Allotment {
+ public:
+  Allotment(std::span<const Claim> claims, const Supply& supply, std::vector<Ration>& rations)
+      : claims_(claims), supply_(supply), rations_(rations), firm_(claims.size()) {}
+
+  // Returns what is firmly each claim's.
+  std::vector<int64_t> Run(std::span<const size_t> cheapest_first) && {
+    for (const auto assured : {&Claim::reserved, &Claim::usual}) {
+      for (const size_t i : cheapest_first) {
+        if (claims_[i].need <= claims_[i].*assured) FinishIfRoom(i);
+        rations_[i].assured = rations_[i].finishes;
+      }
+    }
+    ReserveForTheRest();
+    FinishOrName(cheapest_first);
+    const int64_t unfinished = std::ranges::count(rations_, false, &Ration::finishes);
+    for (size_t i = 0; i < claims_.size(); ++i) {
+      rations_[i].allowance = firm_[i] + Left(i) / (rations_[i].finishes ? 1 : unfinished);
+    }
+    return std::move(firm_);
+  }
+
+ private:
+  int64_t Left(size_t i) const { return std::max<int64_t>(claims_[i].capacity - taken_, 0); }
+
+  void Give(size_t i, int64_t tuples) {
+    firm_[i] += tuples;
+    taken_ += tuples;
+  }
+
+  void FinishIfRoom(size_t i) {
+    if (claims_[i].need - firm_[i] > Left(i)) return;
+    Give(i, claims_[i].need - firm_[i]);
+    rations_[i].finishes = true;
+  }
+
+  // With a surge or a failed node's work, reservations can add up to more than a node can take.
+  // Those that do not finish their runs then leave half of the rest to whole results.
+  void ReserveForTheRest() {
+    std::vector<int64_t> parts(claims_.size());
+    int64_t all = 1;
+    for (size_t i = 0; i < claims_.size(); ++i)
+      all += rations_[i].finishes ? 0 : claims_[i].reserved;
+    for (size_t i = 0; i < claims_.size(); ++i) {
+      if (rations_[i].finishes) continue;
+      const double fits =
+          std::min(static_cast<double>(Left(i)) / 2 / static_cast<double>(all), 1.0);
+      parts[i] = static_cast<int64_t>(fits * static_cast<double>(claims_[i].reserved));
+    }
+    for (size_t i = 0; i < claims_.size(); ++i)
+      Give(i, std::min(parts[i], claims_[i].need - firm_[i]));
+  }
+
+  void FinishOrName(std::span<const size_t> cheapest_first) {
+    std::vector<size_t> unnamed;
+    std::ranges::copy_if(cheapest_first, std::back_inserter(unnamed),
+                         [&](size_t i) { return claims_[i].naming > firm_[i]; });
+    auto next = unnamed.begin();
+    for (const size_t i : cheapest_first) {
+      for (; next != unnamed.end() && NamingRank(claims_[*next], supply_) <= claims_[i].price;
+           ++next) {
+        const int64_t wanted = std::min(claims_[*next].naming, claims_[*next].need) - firm_[*next];
+        Give(*next, std::clamp<int64_t>(wanted, 0, Left(*next) / (unnamed.end() - next)));
+      }
+      FinishIfRoom(i);
+    }
+  }
+
+  const std::span<const Claim> claims_;
+  const Supply& supply_;
+  std::vector<Ration>& rations_;
+  std::vector<int64_t> firm_;
+  int64_t taken_ = 0;
+};
 
 }  // namespace
 
@@ -50,11 +98,13 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t i) { return claims[i].price; });
   std::vector<Ration> rations(claims.size());
-  const std::vector<int64_t> firm = Allot(claims, order, rations);
+  const std::vector<int64_t> firm = Allotment(claims, supply, rations).Run(order);
 
   // In time too the lightest goes first, and room is held for its later rounds.
   std::ranges::stable_sort(order, {}, [&](size_t i) {
-    return rations[i].finishes ? claims[i].price : firm[i] + kLightRuns * supply.most_held;
+    const Claim& claim = claims[i];
+    if (!rations[i].finishes) return std::pair(true, NamingRank(claim, supply));
+    return std::pair(!rations[i].assured && claim.price > supply.most_held, claim.price);
   });
   int64_t available = supply.available;
   for (const size_t i : order) {
@@ -65,7 +115,9 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
                              : std::min(std::max(firm[i], claim.least), available - supply.kept);
     const int64_t grant = std::min({claim.round, most, available});
     if (grant >= claim.least) rations[i].grant = grant;
-    const int64_t held = std::min(firm[i], supply.most_held) - claim.in_flight;
+    const int64_t held =
+        rations[i].finishes ? std::min(firm[i], supply.most_held) - claim.in_flight : 0;
+    rations[i].held = std::max<int64_t>(held - rations[i].grant, 0);
     available -= std::max({rations[i].grant, claim.least, held});
   }
 

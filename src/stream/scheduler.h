@@ -17,6 +17,8 @@ struct Claim {
   int64_t round = 0;  // What its next round books; 0 if it is not ready for one.
   int64_t least = 0;  // A smaller grant is not worth a round.
   int64_t in_flight = 0;
+  int64_t usual = 0;   // What is left of enough for a run like the last, if that was exact.
+  int64_t naming = 0;  // What is likely to name its keys, if it cannot be exact.
 };
 
 struct Supply {
@@ -27,13 +29,15 @@ struct Supply {
 
 struct Ration {
   bool finishes = false;  // Its whole need is met.
+  bool assured = false;   // That is within its reservation or its usual needs.
+  int64_t held = 0;       // For its later rounds.
   int64_t allowance = 0;  // All that it may still spend.
   int64_t grant = 0;      // For now: 0, or from its `least` up to its `round`.
   int64_t spare = 0;      // Its part of half of what is available and not granted.
 };
 
-// Reservations come first. The rest finishes whole results, the cheapest first, and what is then
-// left is shared by the runs that cannot finish, so that they name what they can.
+// Reservations come first, and then the runs that need no more than they usually do. The rest goes
+// to the cheapest first: to finish a whole result, or to name the keys of one that is far dearer.
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply);
 
 }  // namespace needlepoint::stream

@@ -34,7 +34,7 @@ TEST(Schedule, AReservationGoesBeforeCheaperResults) {
 TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
   const std::vector claims = {Ready(90'000, 2'000), Ready(90'000, 2'000), Ready(1'000)};
   EXPECT_THAT(Each(&Ration::finishes, claims), ElementsAre(false, false, true));
-  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(1'750, 250, 1'500));
+  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(1'000, 1'000, 1'502));
 }
 
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {

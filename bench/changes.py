@@ -91,12 +91,12 @@ def measure(cluster: Cluster, large_text: str, planner: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--queries", type=int, default=1_000, metavar="N")
-    parser.add_argument("--budget", type=int, default=2_000_000, metavar="N")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=N", help="a setting")
     parser.add_argument("--follower", action="store_true", help="send the large change to one")
     parser.add_argument("--dir", type=Path, help="keep the cluster's logs there")
     given = parser.parse_args()
-    scenario = Scenario("kestrel-storm", SMALL_CLUSTER | {"stream.budget": given.budget})
-    scenario = scenario.at_rate(1e6)
+    settings = {key: int(value) for key, value in (each.split("=") for each in given.set)}
+    scenario = Scenario("kestrel-storm", SMALL_CLUSTER | settings).at_rate(1e6)
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         large_text = draw_queries(scenario, given.queries, folder)

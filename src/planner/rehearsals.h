@@ -15,7 +15,7 @@ namespace needlepoint::planner {
 
 class Rehearsals {
  public:
-  // So many additions are quick enough without a rehearsal.
+  // So many additions need only a Pricer.
   static constexpr size_t kSmallChanges = 8;
 
   Rehearsals(const Context& context, LatestPlan& latest, const Calendar& calendar)

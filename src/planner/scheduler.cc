@@ -39,14 +39,18 @@ void Scheduler::Submit(Request request, Callback<Answer> done) {
 }
 
 void Scheduler::Route(Request request, Callback<Answer> done) {
-  if (queue_.size() + rehearsals_.waiting() >= kMaxQueuedRequests) {
+  if (Waiting() >= kMaxQueuedRequests) {
     return context_.environment.After(0, [done] {
       done(absl::UnavailableError(fmt::format("{} changes are waiting", kMaxQueuedRequests)));
     });
   }
   if (request.dry_run) return rehearsals_.DryRun(std::move(request), std::move(done));
-  if (Additions(request) <= Rehearsals::kSmallChanges) {
+  if (Additions(request) == 0) {
     return Enqueue({.request = std::move(request), .done = done});
+  }
+  if (Additions(request) <= Rehearsals::kSmallChanges) {
+    return pricer_.Price(request,
+                         [this, request, done] { Enqueue({.request = request, .done = done}); });
   }
   rehearsals_.Rehearse(std::move(request), [this, done](Request drafted) {
     Enqueue({.request = std::move(drafted), .done = done});

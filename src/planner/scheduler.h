@@ -8,6 +8,7 @@
 
 #include "planner/calendar.h"
 #include "planner/clock_witness.h"
+#include "planner/pricer.h"
 #include "planner/rehearsals.h"
 #include "planner/turn.h"
 
@@ -28,7 +29,7 @@ class Scheduler {
   // Publishes a new layout of a recent plan's queries, unless later changes make it useless.
   void Relayout(planning::Plan layout, std::function<void(bool published)> done);
 
-  bool Idle() const { return !busy_ && rehearsals_.waiting() == 0; }
+  bool Idle() const { return !busy_ && Waiting() == 0; }
 
  private:
   struct Job {
@@ -43,6 +44,7 @@ class Scheduler {
     Nanos began = 0;
   };
 
+  size_t Waiting() const { return queue_.size() + pricer_.waiting() + rehearsals_.waiting(); }
   void Route(Request request, Callback<Answer> done);
   void Enqueue(Job job);
   void Begin();
@@ -68,6 +70,7 @@ class Scheduler {
   LatestPlan& latest_;
   const Calendar& calendar_;
   ClockWitness& witness_;
+  Pricer pricer_{context_, latest_};
   Rehearsals rehearsals_{context_, latest_, calendar_};
   Turn turn_{context_};
   std::deque<Job> queue_;

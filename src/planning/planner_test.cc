@@ -90,6 +90,33 @@ class PlannerTest : public testing::Test {
   }
 };
 
+TEST_F(PlannerTest, ABatchFaresNoWorseThanOneByOneAndTheSameFromItsDrafts) {
+  LimitBudgetTo(5.5);
+  Start({});
+  std::vector<Change> changes;
+  for (int i = 0; i < 40; ++i) {
+    const std::string name = fmt::format("q{}", i);
+    changes.push_back({name, i % 2 == 0 ? EveryHost(name) : Syns(name, "192.0.2.0/24")});
+  }
+  const auto whole = [](const std::vector<Verdict>& verdicts) {
+    std::vector<std::string> names;
+    for (const Verdict& one : verdicts) {
+      if (one.kind == Kind::kAdmitted) names.push_back(one.name);
+    }
+    return names;
+  };
+  const Decision batch = planner_->Admit(plan_, changes, 11);
+  EXPECT_TRUE(pipeline::Check(batch.plan.program, config_.limits, config_.window_length).ok());
+  EXPECT_GE(TuplesLeft(batch.plan.queries, {.coarse = true}, config_), 0);
+  for (size_t i = 0; i < changes.size(); ++i) changes[i].draft = batch.drafts[i];
+  EXPECT_EQ(wire::Encode(planner_->Admit(plan_, changes, 11).plan), wire::Encode(batch.plan));
+
+  std::vector<Verdict> singly;
+  for (const Change& change : changes) singly.push_back(Add(*change.query, 11));
+  EXPECT_LT(whole(singly).size(), changes.size());
+  EXPECT_THAT(whole(batch.verdicts), testing::IsSupersetOf(whole(singly)));
+}
+
 TEST_F(PlannerTest, NestedAndWideScopesShareOneTable) {
   const std::vector queries = {Syns("all", "0.0.0.0/0"), Syns("outer", "10.0.0.0/8"),
                                Syns("inner", "10.1.0.0/16")};

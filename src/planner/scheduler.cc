@@ -91,6 +91,10 @@ void Scheduler::ReadBase() {
 }
 
 void Scheduler::TakeBatch() {
+  // Someone waits for each ordinary request. The others have time, so each lets them pass once.
+  std::ranges::stable_partition(
+      queue_, [](const Job& job) { return job.yielded || !(job.layout || job.request.window); });
+  for (Job& job : queue_) job.yielded = true;
   std::set<std::string> ids;
   std::set<std::string> names;
   while (!queue_.empty() && batch_.size() < kMaxBatchRequests) {
@@ -255,7 +259,7 @@ void Scheduler::Retry() {
                 std::make_move_iterator(batch_.end()));
   batch_.clear();
   const auto backoff = static_cast<Nanos>(context_.environment.Random() % kMaxBackoff);
-  context_.environment.After(backoff, [this] { ReadBase(); });
+  context_.environment.After(backoff, [this] { Begin(); });
 }
 
 void Scheduler::Finish(const std::vector<Answer>& answers) {

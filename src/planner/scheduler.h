@@ -37,6 +37,7 @@ class Scheduler {
     std::shared_ptr<const planning::Plan> layout;  // In place of a request.
     Callback<Answer> done;
     int attempts = 0;
+    bool yielded = false;
   };
   struct Prepared {
     Revision revision;

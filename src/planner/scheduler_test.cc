@@ -118,12 +118,15 @@ TEST_F(SchedulerTest, ASmallChangePassesALargeOneWhichIsPricedOnlyOnce) {
       answered.push_back(id);
     });
   };
+  time_.RunFor(kBeat);
+  planners_[0]->environment.next_work_takes = 5 * kSecond;
   submit(0, large);
+  time_.RunFor(100 * kMillisecond);
   submit(0, {"here", {TestChange(TestSource("here"))}});
   submit(1, {"there", {TestChange(TestSource("there"))}});
-  time_.RunFor(2 * kSecond);
-  ASSERT_EQ(answered.size(), 3);
-  EXPECT_LT(std::ranges::find(answered, "here"), std::ranges::find(answered, "large"));
+  time_.RunFor(kSecond);
+  EXPECT_THAT(answered, testing::UnorderedElementsAre("here", "there"));
+  time_.RunFor(5 * kSecond);
   EXPECT_EQ(Standing().size(), 202);
   EXPECT_EQ(*priced, 200);
 }
@@ -189,6 +192,17 @@ TEST_F(SchedulerTest, PlannersTakeTurnsSoNoPlanIsWrittenInVain) {
     bodies.insert(entry.key.substr(0, entry.key.find('/', store::PlanBodies().first.size())));
   }
   EXPECT_EQ(bodies.size(), Stored(store::PlanHeads()).size());
+}
+
+TEST_F(SchedulerTest, APlannerThatIsOnlySlowKeepsItsTurn) {
+  Start();
+  Change(TestChange(TestSource("old")));
+  time_.RunFor(2 * kBeat);
+  planners_[0]->environment.next_work_takes = 2 * kSecond;
+  Node(0).Submit({"slow", {{"old"}}}, [](auto) {});
+  time_.RunFor(100 * kMillisecond);
+  Change(TestChange(TestSource("q")), 1);
+  EXPECT_THAT(Standing(), ElementsAre("q@1"));
 }
 
 TEST_F(SchedulerTest, APlannerThatDiesInItsTurnIsPassedOver) {

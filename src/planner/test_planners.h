@@ -34,6 +34,19 @@ class FaultyStore : public store::MemoryStore {
   net::Environment& environment_;
 };
 
+class SlowEnvironment : public net::VirtualEnvironment {
+ public:
+  using VirtualEnvironment::VirtualEnvironment;
+
+  void Offload(std::function<void()> work, std::function<void()> done) override {
+    if (next_work_takes == 0) return VirtualEnvironment::Offload(std::move(work), std::move(done));
+    After(std::exchange(next_work_takes, 0),
+          [=, this] { VirtualEnvironment::Offload(work, done); });
+  }
+
+  Nanos next_work_takes = 0;
+};
+
 class PlannersTest : public testing::Test {
  protected:
   static constexpr Window kFirst = 1'000;
@@ -49,7 +62,7 @@ class PlannersTest : public testing::Test {
                test.max_bytes_) {
       node.Start();
     }
-    net::VirtualEnvironment environment;
+    SlowEnvironment environment;
     FaultyStore store;
     PlannerNode node;
   };

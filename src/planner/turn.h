@@ -1,9 +1,10 @@
 // Lets planners that have changes go one after another, in the order they asked, instead of racing.
 //
 //   planners/turns/<index>   that planner waits for its turn, or has it
+//   planners/working         rewritten by the one that has it, to show that it is alive
 //
 // This only saves work and keeps the order fair. Compare-and-swap still decides what is published,
-// so a planner that keeps the others waiting is simply passed over.
+// so a planner that falls silent in its turn is simply passed over.
 #pragma once
 
 #include "planner/context.h"
@@ -14,19 +15,22 @@ class Turn {
  public:
   explicit Turn(const Context& context);
 
-  // Calls `done` once the planners that asked earlier have had their turns.
+  // Calls `done` once the planners that asked earlier have had their turns. A planner that
+  // has the turn keeps it.
   void Take(std::function<void(absl::Status)> done);
 
   // Calls `done` once the others can go on.
   void Give(std::function<void()> done);
 
  private:
-  void Ask(store::Txn txn, std::function<void(absl::Status)> done);
+  void Ask(std::vector<store::Operation> first_steps, std::function<void(absl::Status)> done);
+  void ShowWork(int64_t turn);
 
   const Context& context_;
   const std::string key_;
-  store::Revision first_ = 0;  // Of the key that was first in line at the last look.
-  int looks_ = 0;              // For which it has been first.
+  int64_t turns_ = 0;         // Rises as each begins or ends.
+  store::Revision sign_ = 0;  // The latest sign of life from whoever is first in line.
+  int looks_ = 0;             // Since then.
 };
 
 }  // namespace needlepoint::planner

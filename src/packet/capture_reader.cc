@@ -91,10 +91,6 @@ inline uint32_t CaptureReader::Read16(std::string_view bytes, size_t at) const {
   return section_->big_endian ? big : endian_reverse(big);
 }
 
-inline uint32_t CaptureReader::Read32(std::string_view bytes, size_t at) const {
-  return section_->big_endian ? Load32(bytes, at) : endian_reverse(Load32(bytes, at));
-}
-
 uint64_t CaptureReader::Read64(std::string_view bytes, size_t at) const {
   const size_t high = section_->big_endian ? 0 : 4;
   return uint64_t{Read32(bytes, at + high)} << 32 | Read32(bytes, at + 4 - high);
@@ -108,11 +104,6 @@ void CaptureReader::Notify(Note note) {
 bool CaptureReader::Fail(std::string_view problem) {
   status_.Update(file_.Damaged(problem));
   return false;
-}
-
-inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
-  bytes = file_.Peek(count);
-  return bytes.size() >= count || EndPiece(/*inside_record=*/!bytes.empty());
 }
 
 bool CaptureReader::EndPiece(bool inside_record) {
@@ -167,35 +158,13 @@ bool CaptureReader::ReadFileHeader() {
   return true;
 }
 
-// The record has its time and bytes.
-inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
-  const Interface& interface = section_->interfaces[number];
-  record.frame.link = interface.link;
-  record.frame.in_port = number;
-  if (interface.link != Link::kUnknown || TakePseudoHeader(interface.link_type, record))
-      [[likely]] {
-    return true;
-  }
-  return Fail(fmt::format("link type {} is not supported", interface.link_type));
+bool CaptureReader::FailTooLarge(uint32_t captured) {
+  return Fail(fmt::format("a packet of {} bytes; the limit is {}", captured, kMaxFrameBytes));
 }
 
-bool CaptureReader::PeekPcap(Record& record) {
-  std::string_view bytes;
-  const size_t header_bytes = section_->pcap_record_bytes;
-  if (!Need(header_bytes, bytes)) return false;
-  const uint32_t captured = Read32(bytes, 8);
-  if (captured > kMaxFrameBytes) {
-    return Fail(fmt::format("a packet of {} bytes; the limit is {}", captured, kMaxFrameBytes));
-  }
-  record_bytes_ = header_bytes + captured;
-  if (!Need(record_bytes_, bytes)) return false;
-  const Nanos tick = section_->interfaces[0].ticks_per_second == kSecond ? 1 : 1'000;
-  record.time = Read32(bytes, 0) * kSecond + Read32(bytes, 4) * tick;
-  record.frame.bytes = {bytes.data() + header_bytes, captured};
-  record.frame.wire_length = Read32(bytes, 12);
-  record.direction = Direction::kUnknown;
-  record.follows_drops = false;
-  return SetInterface(0, record);
+bool CaptureReader::ReadPseudoHeader(uint32_t link_type, Record& record) {
+  return TakePseudoHeader(link_type, record) ||
+         Fail(fmt::format("link type {} is not supported", link_type));
 }
 
 bool CaptureReader::PeekBlock(Record& record) {

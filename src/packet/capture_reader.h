@@ -70,7 +70,9 @@ class CaptureReader {
   static bool StartsLikeCapture(const std::filesystem::path& path);
 
   // Shows the next record, and stays before it. False at the end, and after an error.
-  bool Peek(Record& record) { return PeekInPiece(record) || PeekInLaterPiece(record); }
+  [[gnu::always_inline]] bool Peek(Record& record) {
+    return PeekInPiece(record) || PeekInLaterPiece(record);
+  }
   // Moves past the record that Peek showed.
   void Advance() {
     file_.Consume(record_bytes_);
@@ -97,11 +99,12 @@ class CaptureReader {
 
   // These return false at the end or after Fail.
   bool Fail(std::string_view problem);
+  bool FailTooLarge(uint32_t captured);
   bool Need(size_t count, std::string_view& bytes);
   bool EndPiece(bool inside_record);
   bool OpenPiece(size_t piece);
   bool ReadFileHeader();
-  bool PeekInPiece(Record& record) {
+  [[gnu::always_inline]] bool PeekInPiece(Record& record) {
     return section_->pcapng ? PeekBlock(record) : PeekPcap(record);
   }
   bool PeekInLaterPiece(Record& record);
@@ -114,6 +117,7 @@ class CaptureReader {
   bool ReadStatistics(std::string_view body);
   bool ReadPacketBlock(uint32_t type, std::string_view body, Record& record);
   bool ReadPacketOptions(std::string_view options, Record& record);
+  bool ReadPseudoHeader(uint32_t link_type, Record& record);
   bool SetInterface(uint32_t number, Record& record);
 
   std::vector<std::filesystem::path> pieces_;
@@ -125,5 +129,42 @@ class CaptureReader {
   size_t record_bytes_ = 0;
   absl::Status status_;
 };
+
+// What each packet of a pcap file passes through is in line.
+
+inline uint32_t CaptureReader::Read32(std::string_view bytes, size_t at) const {
+  return section_->big_endian ? Load32(bytes, at)
+                              : boost::endian::endian_reverse(Load32(bytes, at));
+}
+
+inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
+  bytes = file_.Peek(count);
+  return bytes.size() >= count || EndPiece(/*inside_record=*/!bytes.empty());
+}
+
+// The record has its time and bytes.
+inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
+  const Interface& interface = section_->interfaces[number];
+  record.frame.link = interface.link;
+  record.frame.in_port = number;
+  return interface.link != Link::kUnknown || ReadPseudoHeader(interface.link_type, record);
+}
+
+[[gnu::always_inline]] inline bool CaptureReader::PeekPcap(Record& record) {
+  std::string_view bytes;
+  const size_t header_bytes = section_->pcap_record_bytes;
+  if (!Need(header_bytes, bytes)) return false;
+  const uint32_t captured = Read32(bytes, 8);
+  if (captured > kMaxFrameBytes) return FailTooLarge(captured);
+  record_bytes_ = header_bytes + captured;
+  if (!Need(record_bytes_, bytes)) return false;
+  const Nanos tick = section_->interfaces[0].ticks_per_second == kSecond ? 1 : 1'000;
+  record.time = Read32(bytes, 0) * kSecond + Read32(bytes, 4) * tick;
+  record.frame.bytes = {bytes.data() + header_bytes, captured};
+  record.frame.wire_length = Read32(bytes, 12);
+  record.direction = Direction::kUnknown;
+  record.follows_drops = false;
+  return SetInterface(0, record);
+}
 
 }  // namespace needlepoint

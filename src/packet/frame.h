@@ -44,8 +44,10 @@ struct Frame {
 
 // What is left of a frame, from the next header on.
 struct FrameRest {
+  // The view is copied by its parts: one wide load would wait for the two stores that just made it.
   explicit FrameRest(const Frame& frame)
-      : bytes(frame.bytes), length(std::max<size_t>(frame.wire_length, frame.bytes.size())) {}
+      : bytes(frame.bytes.data(), frame.bytes.size()),
+        length(std::max<size_t>(frame.wire_length, frame.bytes.size())) {}
 
   bool Captured(size_t count) const { return bytes.size() >= count; }
   // The wire had that many bytes, and the capture does not.

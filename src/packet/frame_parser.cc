@@ -138,6 +138,7 @@ class Parser {
   bool Ipv6() {
     if (!Need(kIpv6HeaderBytes, kHasIpv6 | kAnyTransport)) return false;
     Add(kHasIpv6);
+#pragma GCC unroll 8
     for (size_t i = 0; i < 8; ++i) packet_.words[kSrcWord + i] = Load32(rest_.bytes, 8 + 4 * i);
     const uint32_t stated = Load16(rest_.bytes, 4);
     const uint32_t next = Load8(rest_.bytes, 6);

@@ -5,7 +5,7 @@ BUILD ?= build
 JOBS ?= $(shell awk -v cores=$$(nproc) \
   '/MemTotal/ { fit = int($$2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 SANITIZERS ?= address,undefined
-FUZZ_SECONDS ?= 60
+FUZZ_SECONDS ?= 30
 
 comma := ,
 SANITIZED := $(BUILD)-$(subst $(comma),-,$(SANITIZERS))
@@ -40,12 +40,9 @@ sanitize: configure
 
 fuzz: configure
 	@packaging/install-packages fuzz
-	CXX=clang++ cmake -B $(BUILD)-fuzz -G Ninja -DNEEDLEPOINT_SANITIZE=fuzzer-no-link,address,undefined
+	CXX=clang++-22 cmake -B $(BUILD)-fuzz -G Ninja -DNEEDLEPOINT_SANITIZE=fuzzer-no-link,address,undefined
 	cmake --build $(BUILD)-fuzz --target fuzzers
-	cd $(BUILD)-fuzz && for fuzzer in *_fuzz; do \
-	  mkdir -p corpus/$$fuzzer && \
-	  ./$$fuzzer -entropic=0 -max_total_time=$(FUZZ_SECONDS) corpus/$$fuzzer ../queries || exit 1; \
-	done
+	.ci/fuzz $(BUILD)-fuzz $(FUZZ_SECONDS) $(JOBS)
 
 lint: configure
 	@packaging/install-packages test lint

@@ -24,3 +24,16 @@ for against the cell's count. That is exact, and costs the packet path nothing.
 
 **Pins and spills were first kept apart by region.** Both became pools for the table once real plans
 existed: one query can span a hundred regions, and it cannot tell in advance which will need them.
+
+**Two rules of the Tofino chips were missing.** A unit there has two halves, where ours updated a count,
+a fingerprint and votes at once, and a meter takes a unit. The meter became one more array, after all of
+its table's others, so the placer and the checker needed no new case. `planner_bench` on `kestrel-storm`:
+
+| profile | rules | whole | coarse | refused | units |
+|---|---|---|---|---|---|
+| `tofino2` | without | 500 | 0 | 0 | 68 of 80 |
+| `tofino2` | with | 500 | 0 | 0 | 75 of 80 |
+| `tofino1` | without | 480 | 2 | 18 | 43 of 48 |
+| `tofino1` | with | 381 | 36 | 83 | 44 of 48 |
+
+The solver's first estimate of units leaves meters out; the layouts that it then tries count them.

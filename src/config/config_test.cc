@@ -59,6 +59,8 @@ TEST(Config, SuggestsTheRightKey) {
   EXPECT_THAT(Error("[steam]"), HasSubstr("did you mean `stream`?"));
   EXPECT_THAT(Error("budget = 3"), HasSubstr("put it under [stream]"));
   EXPECT_THAT(Error("[stream]\nwindow = \"3s\""), HasSubstr("put it at the top"));
+  EXPECT_THAT(Error("[="), HasSubstr("key"));
+  EXPECT_THAT(Error("é = 1"), HasSubstr("expected"));
   EXPECT_THAT(Error("switch.profile = \"tofino\""), HasSubstr("did you mean `tofino1`?"));
   EXPECT_THAT(Error("strategy = \"all_stream\""), HasSubstr("did you mean `all-stream`?"));
 }

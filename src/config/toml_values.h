@@ -1,13 +1,12 @@
 // Reading TOML values, with errors that name their place in the file.
 #pragma once
 
-#include <toml++/toml.h>
-
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
+#include "config/toml.h"
 
 namespace needlepoint {
 

@@ -1,7 +1,5 @@
 #include "launch/cluster_file.h"
 
-#include <toml++/toml.h>
-
 #include <sstream>
 
 #include "base/file.h"

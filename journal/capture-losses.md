@@ -1,0 +1,32 @@
+# What a capture lacks, or has twice
+
+Results said `exact` over captures that recorded drops, were cut by a snap length, or showed each
+forwarded packet twice, and over live links that were down. Small hand-made captures showed each fault.
+
+**A snap length.** Marking the whole window is simplest, but operators often keep 64 or 96 bytes, and
+then one long IPv6 packet would degrade every query. The parser instead notes which headers the wire had
+and the capture lacks. A table is partial only if such a packet might match it and it reads a cut field.
+The packet is then kept out of that table: under `not tcp.flags.syn` it would otherwise count, and the
+reading would be no lower bound. The flag is for a table, not a region, so queries that share a table
+share it. A fuzzer checks that every field of a cut frame is either flagged or right.
+
+**Copies.** Dropping all outgoing packets needs no state, but loses half of a host's own capture, which
+tshark counts. So an outgoing packet is dropped only if it was seen coming in. That needs order, and a
+replay seeks, so the first pass decides and keeps a bit for each record. Translation of both addresses,
+and fragmentation by the router, still count twice.
+
+**Merged frames.** A test against the MTU misses small ones, such as ten short datagrams under UDP
+segmentation. The kernel says which frames are merged only in the offload header, which libpcap does not
+ask for, so the switch reads the packet ring itself. Splitting merged frames was not tried: they are left
+out, and the window is partial.
+
+**Cost.** The first pass now looks at every frame, to count those that cannot be read. That was expected
+to be free, and cost 11% on bare headers. Reading a pcap record in line, and removing a wide load of two
+fresh stores from the parser, won it back. A prefetch gained nothing. `capture_bench`, million packets a
+second for both passes, medians of three on an idle machine:
+
+| payload bytes kept | before | after |
+|---|---|---|
+| 0 | 19.1 | 19.4 |
+| 64 | 13.5 | 14.1 |
+| 700 | 3.6 | 3.7 |

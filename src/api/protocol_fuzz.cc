@@ -1,0 +1,50 @@
+// Takes the input as each kind of text that the API's server or client reads.
+#include "api/protocol.h"
+#include "api/sse_parser.h"
+#include "base/time_format.h"
+#include "net/address.h"
+#include "planner/log.h"
+#include "planner/result_view.h"
+#include "store/catalog.h"
+
+namespace needlepoint::api {
+namespace {
+
+void AsChange(const std::string& text) {
+  const auto change = ParseChangeRequest(text);
+  if (!change.ok()) return;
+  CompileChangeRequest(*change).IgnoreError();
+  const std::string written = FormatChangeRequest(*change);
+  const auto again = ParseChangeRequest(written);
+  NP_CHECK(again.ok() && FormatChangeRequest(*again) == written);
+}
+
+void AsReply(const std::string& text) {
+  ParseError(400, text).IgnoreError();
+  ParseAnswer(Json::parse(text, nullptr, /*allow_exceptions=*/false)).IgnoreError();
+  SseParser().Feed(text);
+}
+
+void AsRecord(const std::string& text) {
+  planner::ResultView::Parse(text).IgnoreError();
+  store::ParseCatalog(text).IgnoreError();
+}
+
+void AsParameter(const std::string& text) {
+  planner::Position::Parse(text).IgnoreError();
+  net::Address::Parse(text).IgnoreError();
+  ParseDuration(text);
+  ParseInstant(text);
+}
+
+}  // namespace
+}  // namespace needlepoint::api
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+  const std::string text(data, size);
+  needlepoint::api::AsChange(text);
+  needlepoint::api::AsReply(text);
+  needlepoint::api::AsRecord(text);
+  needlepoint::api::AsParameter(text);
+  return 0;
+}

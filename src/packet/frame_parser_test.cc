@@ -76,28 +76,27 @@ std::vector<std::pair<uint32_t, std::string>> WrappedSyns() {
       {1, "01000c000000 020000000002 0050 aaaa03 00000c 000a 0000 0000" + ethernet},
       {1, kMacs + "0800 4500 0036 0000 0000 4033 0000" + kV4Addresses +
               "0601 0000 00000001 00000001" + kSyn + "6869"}};
-  for (const std::string& rest : {
-           "8847 00010040" + label + kIpv6Syn,
-           "8100 0005 8847" + label + kIpv4Syn,
-           "8847" + label + "00000001" + ethernet,
-           "8847" + label + ethernet,
-           "8847" + label + "44a842000001 020000000002 0800" + kIpv4Syn,
-           "0032 aaaa03 000000 0800" + kIpv4Syn,
-           "88a8 0005 8100 0006 8864 1100 0007 002c 0021" + kIpv4Syn,
-           "8926 00010002 0800" + kIpv4Syn,
-           "893f 000000000000 0800" + kIpv4Syn,
-           "8909 0101 0001 0005 86dd" + kIpv6Syn,
-           "d28b 0001 0010 0000000000000000 0800" + kIpv4Syn,
-           "d28b 0001 0120 000000000000 0800" + kIpv4Syn,
-           "88e7 00000001" + ethernet,
-           "8903 0060" + ethernet,
-           "22f3 003f 0001 0002" + ethernet,
-           "88e5 2000 00000001 0000000000000001 0800" + kIpv4Syn + std::string(32, '0'),
-           "894f 0fc2 0201 00000101" + kIpv4Syn,
-           "0800" + kIpv6Syn,
-       }) {
-    frames.emplace_back(1, kMacs + rest);
-  }
+  const std::vector<std::string> after_macs = {
+      "8847 00010040" + label + kIpv6Syn,
+      "8100 0005 8847" + label + kIpv4Syn,
+      "8847" + label + "00000001" + ethernet,
+      "8847" + label + ethernet,
+      "8847" + label + "44a842000001 020000000002 0800" + kIpv4Syn,
+      "0032 aaaa03 000000 0800" + kIpv4Syn,
+      "88a8 0005 8100 0006 8864 1100 0007 002c 0021" + kIpv4Syn,
+      "8926 00010002 0800" + kIpv4Syn,
+      "893f 000000000000 0800" + kIpv4Syn,
+      "8909 0101 0001 0005 86dd" + kIpv6Syn,
+      "d28b 0001 0010 0000000000000000 0800" + kIpv4Syn,
+      "d28b 0001 0120 000000000000 0800" + kIpv4Syn,
+      "88e7 00000001" + ethernet,
+      "8903 0060" + ethernet,
+      "22f3 003f 0001 0002" + ethernet,
+      "88e5 2000 00000001 0000000000000001 0800" + kIpv4Syn + std::string(32, '0'),
+      "894f 0fc2 0201 00000101" + kIpv4Syn,
+      "0800" + kIpv6Syn,
+  };
+  for (const std::string& rest : after_macs) frames.emplace_back(1, kMacs + rest);
   return frames;
 }
 

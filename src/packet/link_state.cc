@@ -24,7 +24,7 @@ constexpr size_t kReplyBytes = 32 << 10;
 template <typename T>
 T Take(std::string_view bytes) {
   T value = {};
-  std::memcpy(&value, bytes.data(), std::min(sizeof(value), bytes.size()));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(value));
   return value;
 }
 

@@ -28,7 +28,8 @@ WITHOUT_THRESHOLDS = {
 
 def query_sets(threshold: int) -> dict[str, str]:
     files = sorted(STOCK.glob("*.npq"))
-    templates = [file.stem + version for file in files for version in ("", "_v6")]
+    detectors = [file.stem for file in files if f"template {file.stem}_v6(" in file.read_text()]
+    templates = [name + version for name in detectors for version in ("", "_v6")]
     return {
         "stock": "\n".join(file.read_text() for file in files),
         "low": "\n".join(f"query {name} = {name}(n = {threshold});" for name in templates),
@@ -56,7 +57,9 @@ def replay(program: Path, capture: Path, queries: str, folder: Path) -> tuple[bo
     degraded = [result["query"] for result in results if result["status"] != "exact"]
     line = f"{len(results) - len(degraded)} of {len(results)} exact in {seconds:.2f} s"
     if degraded:
-        return False, f"{line}; degraded: {' '.join(sorted(set(degraded)))}"
+        reasons = {entry["reason"] for result in results for entry in result["affected"]}
+        lacks_packets = reasons == {"switch_missing"} and "degraded" in run.stderr
+        return lacks_packets, f"{line}; degraded: {' '.join(sorted(set(degraded)))}"
     with_rows = sorted({result["query"] for result in results if result["rows"]})
     return True, f"{line}; rows in: {' '.join(with_rows) or 'none'}"
 

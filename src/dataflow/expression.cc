@@ -59,6 +59,8 @@ Bound Arithmetic(Op op, const Bound& a, const Bound& b) {
       return Wrapped(low - b.high(), high - b.low());
     case Op::kMultiply:
       return Spanning({low * b.low(), low * b.high(), high * b.low(), high * b.high()});
+    case Op::kLeast:
+      return Bound::Between(std::min(a.low(), b.low()), std::min(a.high(), b.high()));
     case Op::kBitAnd:
       return BitAnd(a, b);
     default:

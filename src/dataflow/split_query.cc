@@ -74,11 +74,16 @@ int64_t FollowerBound(const SplitQuery& query, uint32_t leader, int64_t least, u
   return LastPassing(query.ceilings.packets, gives_row).value_or(0);
 }
 
-std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure) {
+std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure,
+                                  std::optional<uint8_t> lowest) {
   std::vector<Relation> leaves = UnknownLeaves(query);
   const size_t column = query.leaves[leaf].key_count + measure;
   if (!leaves[leaf].key || column >= leaves[leaf].columns.size()) return std::nullopt;
 
+  if (lowest) {
+    leaves[leaf].rows[0].cells[query.leaves[leaf].key_count + *lowest] =
+        Bound::Of(int64_t{*lowest == 0 ? 1 : 0});
+  }
   Bound& cell = leaves[leaf].rows[0].cells[column];
   const int64_t floor = std::max<int64_t>(cell.low(), 0);
   return LastPassing(cell.high(), [&](int64_t bound) {

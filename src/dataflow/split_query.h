@@ -58,8 +58,9 @@ std::vector<Relation> UnknownLeaves(const SplitQuery& query);
 
 // The largest value that proves the query empty when no row of the leaf exceeds it in `measure`
 // (0 for kDistinct), whatever the other leaves hold. Found by evaluation, so it holds for any
-// steps.
-std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure);
+// steps. With `lowest`, it holds only while that other measure is as low as it can be.
+std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure,
+                                  std::optional<uint8_t> lowest = std::nullopt);
 
 // The largest count that a key can have in leaf `follower` and still certainly give a row, if it
 // has at least `least` in the leaf that leads; 0 if there is none. It only steers what is asked.

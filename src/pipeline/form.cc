@@ -49,6 +49,8 @@ absl::Status CheckMeasures(const Table& table) {
     if (measure.bits == 0 || measure.bits > kMaxMeasureBits) {
       return BadInput("a counter must have 1 to {} bits", kMaxMeasureBits);
     }
+    if (measure.floor > 0 && measure.fold != query::Fold::kSum)
+      return BadInput("only a sum has a floor");
     if (measure.fold == query::Fold::kCount) continue;
     NP_RETURN_IF_ERROR(CheckReadable(measure.operand.field));
     if (Info(measure.operand.field).type != Type::kNumber) return BadInput("it measures no number");

@@ -60,6 +60,7 @@ TableLayout::TableLayout(const Table& table, const Classifier& classifier, const
       sources.push_back({.constant = 1});
     } else {
       AddSources(measure.operand, origin, sources);
+      sources.back().constant = measure.floor;
     }
   }
   for (const Region& region : table.regions) {

@@ -22,7 +22,7 @@ struct WordSource {
   uint8_t word = 0;
   uint8_t shift = 0;
   std::array<uint32_t, 2> masks{};  // For IPv4 and for IPv6.
-  uint32_t constant = 0;
+  uint32_t constant = 0;            // The word is at least this.
 };
 
 inline constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.

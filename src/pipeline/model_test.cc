@@ -100,6 +100,8 @@ class Dice {
       table.measures.push_back({Of({Fold::kSum, Fold::kSum, Fold::kMin, Fold::kMax}),
                                 {Of({Field::kTcpLen, Field::kFrameLen})},
                                 Of<uint8_t>({12, 48, 48})});
+      Measure& measure = table.measures.back();
+      if (measure.fold == Fold::kSum && n == 2) measure.floor = 70;
     }
     table.anonymous = table.kind == TableKind::kDistinct && OneIn(2);
     table.spill_pool = Of({0, 0, 30});
@@ -170,7 +172,7 @@ std::map<Key, KeyTruth> TruthOf(const Program& program, const View& view, Window
       if (!IsSampled(hash, table.regions[region].sample_shift)) continue;
       Counts one = {1};
       for (const Measure& measure : std::span(table.measures).subspan(1)) {
-        one.push_back(packet.Bits(measure.operand.field));
+        one.push_back(std::max<uint32_t>(packet.Bits(measure.operand.field), measure.floor));
       }
       FoldInto(truth[key].counts, one, table);
       truth[key].elements.insert(element);

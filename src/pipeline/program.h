@@ -52,8 +52,9 @@ using Key = absl::InlinedVector<uint32_t, 6>;  // Holds an address of either ver
 
 struct Measure {
   query::Fold fold = query::Fold::kCount;
-  Operand operand;    // Unused by kCount.
-  uint8_t bits = 32;  // Up to 62. The counter saturates, and says so.
+  Operand operand;     // Unused by kCount.
+  uint8_t bits = 32;   // Up to 62. The counter saturates, and says so.
+  uint16_t floor = 0;  // kSum: each packet adds at least this.
   auto operator<=>(const Measure&) const = default;
 };
 

@@ -137,13 +137,13 @@ class Picker {
 // Cuts a word that was picked down to the operand.
 void CutOperand(const WordSource& source, Picker& picker, Column& scratch, Column& to) {
   const auto [v4_mask, v6_mask] = source.masks;
-  if ((v4_mask & v6_mask) == ~0U) return;
+  if ((v4_mask & v6_mask) == ~0U && source.constant == 0) return;
   if (v4_mask != v6_mask) picker.FromPackets(kPresentWord, scratch);
   for (uint32_t i = 0; i < picker.count(); i += kLanes) {
     const Mask is_v6 = hn::TestBit(Load(&scratch[i]), Broadcast(kHasIpv6));
     const Vector kept = hn::IfThenElse(is_v6, Broadcast(v6_mask), Broadcast(v4_mask));
     const Vector field = hn::And(hn::ShiftRightSame(Load(&to[i]), source.shift), kept);
-    Store(hn::Or(field, Broadcast(source.constant)), &to[i]);
+    Store(hn::Max(field, Broadcast(source.constant)), &to[i]);
   }
 }
 

@@ -225,6 +225,8 @@ std::string NameOf(const Operand& operand) {
 
 std::string NameOf(const pipeline::Measure& measure) {
   if (measure.fold == query::Fold::kCount) return "count()";
+  if (measure.floor > 0)
+    return fmt::format("sum({}, at least {})", NameOf(measure.operand), measure.floor);
   constexpr auto kFolds = std::to_array({"count", "sum", "min", "max"});
   return fmt::format("{}({})", kFolds[static_cast<size_t>(measure.fold)], NameOf(measure.operand));
 }

@@ -4,6 +4,7 @@
 
 #include "base/wire.h"
 #include "planning/chain.h"
+#include "planning/either_threshold.h"
 #include "planning/lineage.h"
 #include "planning/match.h"
 #include "planning/merge_groups.h"
@@ -242,10 +243,12 @@ Split SplitAtAggregates(const query::Query& query, const Topology& topology) {
   const std::vector<Step> steps = SeparateAggregates(PushFilters(query.steps, topology), topology);
   const std::vector<Step> merged = MergeGroups(steps, Merge::kWhole);
   Split plain = Splitter(Depth::kAggregates, merged, topology, {}).Run();
-  const std::vector<Step> further = MergeGroups(merged, Merge::kPartly);
-  if (wire::Encode(further) == wire::Encode(merged) || HasLeader(plain)) return plain;
-  Split led = Splitter(Depth::kAggregates, further, topology, {}).Run();
-  return HasLeader(led) ? led : plain;
+  if (HasLeader(plain)) return plain;
+  Split further =
+      Splitter(Depth::kAggregates, MergeGroups(merged, Merge::kPartly), topology, {}).Run();
+  if (HasLeader(further)) return further;
+  const std::optional<Split> either = WithOneCounterForBoth(plain);
+  return either && HasLeader(*either) ? *either : plain;
 }
 
 }  // namespace

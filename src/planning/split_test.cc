@@ -5,6 +5,7 @@
 
 #include "base/wire.h"
 #include "planning/expressions.h"
+#include "planning/lineage.h"
 #include "planning/test_inputs.h"
 
 namespace needlepoint::planning {
@@ -119,6 +120,31 @@ TEST(Split, CountsFinerGroupsAsDistinctElementsOnlyUnderAThreshold) {
       "packets | reduce n = count() by ip.src, ip.dst | reduce sources = count() by ip.dst";
   EXPECT_EQ(OnlySource(body).shape.kind, TableKind::kReduce);
   EXPECT_EQ(OnlySource(body + " | filter sources > 100").shape.kind, TableKind::kDistinct);
+}
+
+TEST(Split, HasOneCounterToLeadForPacketsOrBytes) {
+  const Split split = SplitOf(
+      "packets | reduce n = count(), b = sum(ip.len) by ip.dst | filter n > 1_000 or b > 500_000");
+  EXPECT_EQ(split.sources.at(0).shape.measures.at(2).floor, 500);
+  EXPECT_EQ(dataflow::QuietBound(split.query, 0, 2), 500'000);
+}
+
+TEST(Split, LeavesSwitchAndSiteOutOfATableUnlessItIsAlsoReadAsAWhole) {
+  const Split split = SplitOf("packets | reduce n = count() by site, ip.dst");
+  EXPECT_THAT(split.query.leaves.at(0).origins, ElementsAre(Field::kSite));
+  EXPECT_EQ(split.sources.at(0).shape.keys.size(), 1);
+  const Split both = SplitOf(R"(let all = packets | reduce m = count() by ip.dst;
+                                packets | reduce n = count() by site, ip.dst | join all on ip.dst)");
+  EXPECT_EQ(both.sources.at(0).shape.keys.size(), 2);
+}
+
+TEST(Split, TracesAFollowersKeyThroughRenamingAndPrefixes) {
+  const Split split = SplitOf(R"(
+    let sent = packets | reduce m = count() by net = prefix(ip.src, 24);
+    packets | reduce n = count() by ip.src, ip.dst
+      | map net = prefix(ip.dst, 24), n | join sent on net)");
+  EXPECT_THAT(TraceKeys(split.query, 0, 1).value_or(dataflow::Following{}).keys, ElementsAre(1));
+  EXPECT_FALSE(TraceKeys(split.query, 1, 0));
 }
 
 TEST(Split, TestsKeysBeforeCountingThem) {

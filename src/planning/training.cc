@@ -63,7 +63,8 @@ double Reconcile(double count, double prior) {
 
 double ValueOf(const pipeline::Measure& measure, const Packet& packet) {
   if (measure.fold != query::Fold::kSum) return 1;
-  return packet.Bits(measure.operand.field) & measure.operand.mask;
+  return std::max<uint32_t>(packet.Bits(measure.operand.field) & measure.operand.mask,
+                            measure.floor);
 }
 
 std::vector<std::span<const uint32_t>> InScope(const Source& source,

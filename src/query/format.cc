@@ -47,6 +47,7 @@ std::string FormatCall(const Expr& expr) {
     numbers.erase(numbers.begin());
   }
   std::string text = fmt::format("{}({}", Spell(expr.op).text, FormatExpr(expr.args[0]));
+  if (expr.args.size() == 2) text += ", " + FormatExpr(expr.args[1]);
   for (const Value& number : numbers) text += ", " + FormatValue(number, Type::kNumber);
   return text + ")";
 }

@@ -47,6 +47,7 @@ inline constexpr auto kSpellings = std::to_array<Spelling>({
 });
 
 constexpr Spelling Spell(Op op) {
+  if (op == Op::kLeast) return {op, "least", Binding::kPrimary};
   for (const Spelling& spelling : kSpellings) {
     if (spelling.op == op) return spelling;
   }

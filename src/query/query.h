@@ -36,6 +36,7 @@ enum class Op : uint8_t {
   kLen,
   kSuffix,  // The last literals[0] dot-separated labels of args[0]; all of it if it has fewer.
   kLower,   // With A to Z made small.
+  kLeast,   // The smaller of two numbers. Only after splitting.
 };
 
 struct Expr {

@@ -361,6 +361,8 @@ ExpressionPtr Bind(const Expr& expr, const Scope& scope) {
     case Op::kSuffix:
     case Op::kLower:
       return Unary(expr, args[0]);
+    case Op::kLeast:  // No query can be written with it.
+      break;
   }
   NP_CHECK(false);
 }

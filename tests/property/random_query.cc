@@ -217,7 +217,18 @@ class Writer {
     return fmt::format("{} | reduce {}{}", source, Listed(aggregates), By(keys));
   }
 
+  std::string PacketsOrBytes(const Names& keys) {
+    const std::string source = Filtered();
+    const std::string n = Fresh("n");
+    const std::string b = Fresh("b");
+    const int64_t packets = Threshold(n);
+    return fmt::format(
+        "{0} | reduce {1} = count(), {2} = sum({3}){4} | filter {1} > {5} or {2} > {6}", source, n,
+        b, dice_.Pick({"frame.len", "net.len"}), By(keys), packets, Threshold(b));
+  }
+
   std::string Thresholded(const Names& keys, int64_t percent) {
+    if (dice_.Percent(6)) return PacketsOrBytes(keys);
     std::string pipeline = Counted(keys);
     if (!dice_.Percent(percent)) return pipeline;
     const std::string value = ColumnsOf(pipeline).back().name;

@@ -193,6 +193,9 @@ class Runner {
         ++tally_["follows other keys"];
       }
     }
+    for (const planning::Tap& tap : planned.taps) {
+      if (tap.source.shape.measures[tap.measure].floor > 0) ++tally_["one counter for two"];
+    }
     for (const query::Step& step : planned.split.steps) {
       if (step.kind == query::StepKind::kRows) ++tally_["listed rows"];
       if (step.kind == query::StepKind::kMap && !step.aggregates.empty()) ++tally_["absent values"];

@@ -36,9 +36,10 @@ void RunSeeds(Trial (*make)(uint64_t), uint64_t usual_count,
 TEST(Results, AreExactWithAmpleLimits) { RunSeeds(AmpleTrial, 100, {"exact, with rows"}); }
 
 TEST(Results, HoldTheTruthInCrowdedCells) {
-  RunSeeds(CrowdedTrial, 150,
-           {"exact, with rows", "overflow", "refining", "leads by origin", "read by origin",
-            "shifted key", "follows other keys", "listed rows", "absent values"});
+  RunSeeds(
+      CrowdedTrial, 150,
+      {"exact, with rows", "overflow", "refining", "leads by origin", "read by origin",
+       "shifted key", "follows other keys", "listed rows", "absent values", "one counter for two"});
 }
 
 TEST(Results, HoldTheTruthWhenRunsAreDivided) {

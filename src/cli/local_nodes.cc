@@ -3,8 +3,6 @@
 #include "cli/inputs.h"
 #include "cli/standing_cluster.h"
 #include "net/port_reservations.h"
-#include "packet/captures.h"
-#include "packet/live_source.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -12,6 +10,7 @@ namespace {
 using launch::ClusterFile;
 using launch::SwitchEntry;
 using messages::Role;
+using planning::Verdict;
 
 // A node that is down or removed keeps its address, though its port is free.
 absl::StatusOr<net::Address> FreeAddress(const ClusterFile& cluster, net::PortReservations& ports) {
@@ -21,17 +20,6 @@ absl::StatusOr<net::Address> FreeAddress(const ClusterFile& cluster, net::PortRe
     NP_ASSIGN_OR_RETURN(address.port, ports.Reserve());
   }
   return address;
-}
-
-// A switch that joins and then cannot read its packets would degrade every result.
-absl::Status CheckSource(const ClusterFile& cluster, const SwitchEntry& entry) {
-  if (!entry.capture.empty()) {
-    return OpenCapture(entry.capture, cluster.config.window_length, 0, 0).status();
-  }
-  if (!entry.interface.empty()) return OpenInterface({entry.interface}).status();
-  NP_ASSIGN_OR_RETURN(const auto scenario, launch::LoadScenario(cluster.inputs));
-  if (planning::FindSwitch(scenario->traffic().topology, entry.name)) return absl::OkStatus();
-  return BadInput("the scenario has no switch named {}: give it a --capture", entry.name);
 }
 
 // Puts the switch into the file, and gives its entry there.
@@ -47,8 +35,17 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
     listed->interface = entry.interface;
   }
   NP_RETURN_IF_ERROR(file.Validate());
-  NP_RETURN_IF_ERROR(CheckSource(file, *listed));
   return *listed;
+}
+
+// The process comes first, so that it is ready for its first window. If it is new it joins by
+// itself, and the request then only learns the outcome.
+absl::StatusOr<planner::Answer> StartAndJoin(StandingCluster& standing, const SwitchEntry& entry,
+                                             const SubmitNodes& submit) {
+  const absl::Status started = standing.Start(Role::kSwitch, {entry.name});
+  if (!absl::IsDeadlineExceeded(started)) NP_RETURN_IF_ERROR(started);
+  return submit(
+      {{Role::kSwitch, entry.name, entry.address.ToString(), standing.cluster().SiteOf(entry)}});
 }
 
 }  // namespace
@@ -66,9 +63,11 @@ absl::StatusOr<planner::Answer> AddLocalStreams(const std::string& dir, int64_t 
   }
   NP_ASSIGN_OR_RETURN(planner::Answer answer, submit(nodes));
   std::set<std::string> added;
-  for (const planning::Verdict& verdict : answer.verdicts) added.insert(verdict.name);
+  for (const Verdict& verdict : answer.verdicts) added.insert(verdict.name);
   NP_RETURN_IF_ERROR(standing->FollowPlans());
-  NP_RETURN_IF_ERROR(standing->Start(Role::kStream, added));
+  const absl::Status started = standing->Start(Role::kStream, added);
+  standing->Keep();
+  NP_RETURN_IF_ERROR(started);
   return answer;
 }
 
@@ -78,24 +77,28 @@ absl::StatusOr<planner::Answer> AddLocalSwitch(const std::string& dir, SwitchEnt
   NP_ASSIGN_OR_RETURN(const auto standing, StandingCluster::Open({dir}));
   NP_RETURN_IF_ERROR(standing->FollowPlans());
   const ClusterChoice choice{dir};
-  NP_ASSIGN_OR_RETURN(ClusterFile file, choice.Read());
+  NP_ASSIGN_OR_RETURN(const ClusterFile before, choice.Read());
   if (!entry.capture.empty()) entry.capture = std::filesystem::absolute(entry.capture);
   net::PortReservations ports;
   NP_ASSIGN_OR_RETURN(const net::Address address, FreeAddress(standing->cluster(), ports));
-  const std::vector<SwitchEntry> before = file.switches;
+  ClusterFile file = before;
   NP_ASSIGN_OR_RETURN(entry, List(file, entry, address));
-  const bool changed = std::ranges::count(before, entry) == 0;
+  const bool changed = file.switches != before.switches;
   if (changed && standing->RunsSwitch(entry.name)) {
     return BadInput("switch {} is running with other settings: remove it, and let it stop",
                     entry.name);
   }
-  NP_ASSIGN_OR_RETURN(
-      planner::Answer answer,
-      submit({{Role::kSwitch, entry.name, entry.address.ToString(), file.SiteOf(entry)}}));
-  if (answer.verdicts.at(0).kind == planning::Verdict::Kind::kRefused) return answer;
   if (changed) NP_RETURN_IF_ERROR(launch::WriteClusterFile(file, choice.Path()));
   NP_ASSIGN_OR_RETURN(const auto grown, StandingCluster::Open({dir}));
-  NP_RETURN_IF_ERROR(grown->Start(Role::kSwitch, {entry.name}));
+  absl::StatusOr<planner::Answer> answer = StartAndJoin(*grown, entry, submit);
+  // Without an answer from the planners, it may have joined.
+  if (answer.ok() ? answer->verdicts.at(0).kind == Verdict::Kind::kRefused
+                  : !absl::IsUnavailable(answer.status())) {
+    if (changed) NP_RETURN_IF_ERROR(launch::WriteClusterFile(before, choice.Path()));
+    return answer;
+  }
+  grown->Keep();
+  if (answer.ok() && changed) answer->verdicts[0].kind = Verdict::Kind::kAdmitted;
   return answer;
 }
 

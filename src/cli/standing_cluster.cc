@@ -1,6 +1,5 @@
 #include "cli/standing_cluster.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -13,6 +12,7 @@ using launch::NodeName;
 using messages::Role;
 
 constexpr Nanos kReadyTimeout = 300 * kSecond;  // The first plan of a large cluster takes minutes.
+constexpr Nanos kJoinTimeout = 60 * kSecond;
 constexpr Nanos kRoundTimeout = 200 * kMillisecond;
 constexpr Nanos kStoreTimeout = 15 * kSecond;
 
@@ -65,16 +65,16 @@ absl::StatusOr<size_t> StandingCluster::Raise(bool is_new) {
     return node.role != RoleName(Role::kSwitch) ||
            !cluster().unlisted.contains({Role::kSwitch, node.index});
   };
-  if (status.ok()) status = AwaitChosen(starts_here);
+  if (status.ok()) status = AwaitChosen(starts_here, kReadyTimeout);
   if (status.ok() || !is_new) supervisor_.Release();
   NP_RETURN_IF_ERROR(status);
   return started_;
 }
 
 absl::Status StandingCluster::Start(Role role, const std::set<std::string>& ids) {
-  const absl::Cleanup release = [this] { supervisor_.Release(); };
   return AwaitChosen(
-      [&](const NodeName& node) { return node.role == RoleName(role) && ids.contains(node.id); });
+      [&](const NodeName& node) { return node.role == RoleName(role) && ids.contains(node.id); },
+      kJoinTimeout);
 }
 
 absl::Status StandingCluster::StartChosen(const Choice& chosen) {
@@ -86,10 +86,10 @@ absl::Status StandingCluster::StartChosen(const Choice& chosen) {
   return absl::OkStatus();
 }
 
-absl::Status StandingCluster::AwaitChosen(const Choice& chosen) {
+absl::Status StandingCluster::AwaitChosen(const Choice& chosen, Nanos timeout) {
   ProgressLine progress;
   std::string awaited;
-  for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < kReadyTimeout;) {
+  for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < timeout;) {
     NP_RETURN_IF_ERROR(StartChosen(chosen));
     NP_ASSIGN_OR_RETURN(auto behind,
                         self_->AwaitStage(launch::Participant::Stage::kRunning, kRoundTimeout));

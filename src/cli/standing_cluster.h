@@ -29,8 +29,9 @@ class StandingCluster {
   // fails to start, its processes end with this object.
   absl::StatusOr<size_t> Raise(bool is_new);
 
-  // The same for these nodes alone.
+  // The same for these nodes alone. They end with this object, unless they are kept.
   absl::Status Start(messages::Role role, const std::set<std::string>& ids);
+  void Keep() { supervisor_.Release(); }
 
  private:
   using Choice = std::function<bool(const launch::NodeName&)>;
@@ -38,7 +39,7 @@ class StandingCluster {
   StandingCluster(launch::StateFolder folder, std::unique_ptr<launch::Participant> self);
 
   absl::Status StartChosen(const Choice& chosen);
-  absl::Status AwaitChosen(const Choice& chosen);
+  absl::Status AwaitChosen(const Choice& chosen, Nanos timeout);
 
   const launch::StateFolder folder_;
   const std::unique_ptr<launch::Participant> self_;

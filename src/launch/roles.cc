@@ -34,17 +34,16 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
   return LoadScenario(inputs);
 }
 
-// `id` is the switch's in the plans.
+// The batches' switch and site do not matter: the data plane knows its own.
 absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const SwitchEntry& node,
-                                 const net::Cluster& cluster, uint32_t id) {
-  const uint32_t site = cluster.topology.switches[id].site;
-  if (!node.capture.empty()) return OpenCapture(node.capture, file.config.window_length, id, site);
+                                 const Timeline& timeline) {
+  if (!node.capture.empty()) return OpenCapture(node.capture, file.config.window_length, 0, 0);
   if (!node.interface.empty()) {
     Lanes lanes(1);
-    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface, 0, id, site}));
+    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface}));
     return lanes;
   }
-  NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, cluster.timeline));
+  NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, timeline));
   const Traffic traffic = scenario->traffic();
   const std::optional<uint32_t> index = planning::FindSwitch(traffic.topology, node.name);
   if (!index) return BadInput("{} has no switch named {}", file.inputs.scenario, node.name);
@@ -92,10 +91,12 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
                                                          threads + kSpareThreads));
   const SwitchEntry& entry = self->cluster().switches[index];
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
-  NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
-  const net::Cluster& cluster = seat.cluster;
-  const auto open = [&] { return OpenSource(self->cluster(), entry, cluster, seat.id); };
+  NP_ASSIGN_OR_RETURN(net::Cluster cluster, AwaitOrigin(*self, plans));
+  // This can be slow, or fail, so a new switch does it before it asks to join.
+  const auto open = [&] { return OpenSource(self->cluster(), entry, cluster.timeline); };
   NP_ASSIGN_OR_RETURN(Lanes lanes, open());
+  NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
+  cluster.topology = seat.topology;
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), open);
   // On a clock the switch recovers by itself, and results name the windows that it missed.

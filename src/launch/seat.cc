@@ -58,9 +58,7 @@ class Retirement {
 
 }  // namespace
 
-absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
-                               switches::PlanSubscriber& plans) {
-  const ClusterFile& file = self.cluster();
+absl::StatusOr<net::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscriber& plans) {
   self.OnMessage([&plans](messages::NodeId from, messages::Message message, size_t /*bytes*/) {
     plans.Receive(from, message);
   });
@@ -71,8 +69,15 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
     return plans.origin() ? "" : "waiting for a planner or a stream node to start the cluster";
   }));
   const messages::Origin origin = plans.origin().value_or(messages::Origin{});
-  Seat seat{.cluster = self.TakeStart({origin.first_window, origin.wall})};
-  plans.NeedFrom(seat.cluster.unpaced ? 0 : WindowOf(self.loop().Now(), file.config.window_length));
+  net::Cluster cluster = self.TakeStart({origin.first_window, origin.wall});
+  plans.NeedFrom(cluster.unpaced ? 0 : WindowOf(self.loop().Now(), cluster.config.window_length));
+  return cluster;
+}
+
+absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
+                               const switches::PlanSubscriber& plans) {
+  const ClusterFile& file = self.cluster();
+  Seat seat;
   self.loop().Every(kCheckPeriod, [&self, &entry, &plans] {
     if (!plans.At(kNever) || FindSeat(self.cluster(), entry, plans)) return;
     SendToAnyPlanner(
@@ -82,11 +87,11 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
     const std::optional<uint32_t> id = FindSeat(file, entry, plans);
     if (!id) return "waiting for a plan that lists this switch; the planners' logs may say why";
     seat.id = *id;
-    seat.cluster.topology = plans.At(kNever)->members.topology;
+    seat.topology = plans.At(kNever)->members.topology;
     return "";
   }));
   const auto ports = file.config.core_ports.find(entry.name);
-  seat.cluster.topology.switches[seat.id].core_ports =
+  seat.topology.switches[seat.id].core_ports =
       ports == file.config.core_ports.end() ? std::vector<uint32_t>{} : ports->second;
   self.Identify({Role::kSwitch, seat.id});
   return seat;

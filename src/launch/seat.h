@@ -8,13 +8,16 @@
 namespace needlepoint::launch {
 
 struct Seat {
-  uint32_t id = 0;       // The plans' id for it. Cluster files may list switches differently.
-  net::Cluster cluster;  // With the plans' topology.
+  uint32_t id = 0;  // The plans' id for it. Cluster files may list switches differently.
+  Topology topology;
 };
 
-// Starts `plans`, and runs the loop until the cluster has started and a plan lists the switch.
+// Starts `plans`, and runs the loop until the cluster has started.
+absl::StatusOr<net::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscriber& plans);
+
+// Then runs it until a plan lists the switch.
 absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
-                               switches::PlanSubscriber& plans);
+                               const switches::PlanSubscriber& plans);
 
 // The file with the plans' stream nodes, once they include this one.
 absl::StatusOr<ClusterFile> AwaitStreamEntry(ClusterFile file, uint32_t id);

@@ -272,7 +272,10 @@ absl::Status Conductor::AwaitLastResults() {
   const Nanos deadline = api::kDeadlineWindows * cluster_.config.window_length;
   const Nanos timeout = loop_.clock().WallDuration(deadline) + kStallLimit;
   last_plans_.Start();
-  NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return last_plans_.At(last_) != nullptr; }, timeout));
+  // A plan is deleted only once all its results are committed.
+  const auto deleted = [&] { return last_plans_.Ready() && last_plans_.FirstFrom() > last_; };
+  NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return last_plans_.At(last_) || deleted(); }, timeout));
+  if (deleted()) return absl::OkStatus();
   std::map<std::string, Window> owed;
   for (const planning::PlannedQuery& query : last_plans_.At(last_)->queries) {
     const Window last = std::min(query.last_window, last_);

@@ -155,6 +155,8 @@ void PlanSubscriber::Fetch(int attempt) {
 void PlanSubscriber::Unpack(messages::PlanProgram program) {
   const bool applies = program.base == 0 || program.base == base_hash_;
   if (unpacking_ || fetching_.empty() || program.body != fetching_ || !applies) return;
+  spdlog::debug("got the plan for window {}: {} bytes, {}", NextWanted()->first,
+                program.packed.size(), program.base == 0 ? "whole" : "as a patch");
   unpacking_ = true;
   ++fetches_;
   const auto stored = std::make_shared<absl::StatusOr<store::StoredPlan>>();

@@ -118,7 +118,7 @@ void Participant::ConnectToAll(Role role) {
 }
 
 void Participant::Receive(NodeId from, messages::Message message, size_t bytes) {
-  if (relay_ && relay_->Receive(from, message)) return;
+  if (relay_) relay_->Receive(from, message);
   if (std::holds_alternative<messages::Probe>(message)) {
     const ResourceUse use = ResourceUseOf(getpid());
     vitals_.cpu = use.cpu;

@@ -47,7 +47,7 @@ class Participant {
   // Also to those that join later.
   void ConnectToAll(messages::Role role);
 
-  // Gets every message but Probe, Vitals and those for the plan relay. Those that come earlier are
+  // Gets every message but Probe and Vitals. Those that come earlier are
   // dropped.
   void OnMessage(net::Transport::Receiver receiver) { receiver_ = std::move(receiver); }
 

@@ -84,6 +84,9 @@ void StreamNode::Receive(messages::NodeId from, messages::Message message, size_
     const auto* part = std::get_if<messages::PartReport>(peer);
     budget_.Receive(part != nullptr ? part->Tuples() : 1, bytes);
     ReceiveFromPeer(from.index, std::move(*peer));
+  } else if (std::holds_alternative<messages::WatchPlans>(message) ||
+             std::holds_alternative<messages::FetchPlan>(message)) {
+    budget_.Receive(1, bytes);  // The process's plan relay answers it.
   }
 }
 
@@ -128,7 +131,9 @@ void StreamNode::FollowMembers(Window closing) {
     roster_ = {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing)};
   }
   const int64_t nodes = context_.nodes();
-  budget_.SetHeadroom(Peers::MessagesPerSecond(timing_, nodes) +
+  // Without planners, each switch watches and fetches plans at one of the nodes.
+  const int64_t relayed = 2 * (context_.switches() / nodes + 1);
+  budget_.SetHeadroom(relayed + Peers::MessagesPerSecond(timing_, nodes) +
                       Placer::OffersPerSecond(budget_.limit(), nodes) + results_.NearCount());
 }
 

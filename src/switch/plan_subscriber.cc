@@ -14,6 +14,7 @@ namespace {
 using messages::kWatchPeriod;
 using messages::Role;
 
+constexpr int64_t kPlannersHeard = 3;
 constexpr Nanos kFirstRetry = 20 * kMillisecond;  // Nodes that start together find each other soon.
 constexpr Nanos kLongestSilence = 2 * kWatchPeriod;
 // Over a round trip to a far relay, and well under the lead that planners give a plan.
@@ -47,21 +48,35 @@ absl::StatusOr<store::StoredPlan> Decode(const messages::PlanProgram& program, W
 }  // namespace
 
 PlanSubscriber::PlanSubscriber(net::Environment& environment, const Config& config, uint32_t seat)
-    : environment_(environment),
-      sources_{Source{Role::kStream, Indexes(config.stream_nodes), seat},
-               Source{Role::kPlanner, Indexes(config.planner_nodes), seat}} {}
+    : environment_(environment) {
+  for (uint32_t i = 0; i < std::min(kPlannersHeard, config.planner_nodes); ++i) {
+    sources_.push_back({Role::kPlanner, Indexes(config.planner_nodes), seat + i});
+  }
+  sources_.push_back({Role::kStream, Indexes(config.stream_nodes), seat});
+}
 
 void PlanSubscriber::Start() {
   for (Source& source : sources_) Watch(source);
 }
 
+bool PlanSubscriber::HasPlanner() const {
+  return std::ranges::any_of(sources_, [](const Source& source) {
+    return source.role == Role::kPlanner && source.silence < kWatchPeriod / 2;
+  });
+}
+
 void PlanSubscriber::Watch(Source& source) {
+  const bool is_planner = source.role == Role::kPlanner;
+  if (!is_planner && HasPlanner()) {
+    source.revision = 0;
+    return environment_.After(kWatchPeriod, [this, &source] { Watch(source); });
+  }
   if (source.silence >= kLongestSilence) {
-    ++source.turn;
+    source.turn += is_planner ? sources_.size() - 1 : 1;
     source.silence = kWatchPeriod / 2;
   }
   environment_.Send(source.id(), messages::WatchPlans{revision_});
-  const Nanos gap = listed_.empty() && !source.in_touch
+  const Nanos gap = is_planner && listed_.empty() && !source.in_touch
                         ? std::clamp(source.silence, kFirstRetry, kWatchPeriod)
                         : kWatchPeriod;
   source.in_touch = false;
@@ -83,7 +98,11 @@ bool PlanSubscriber::Receive(messages::NodeId from, messages::Message& message) 
 }
 
 void PlanSubscriber::Note(messages::NodeId from, const messages::PlanList& list) {
-  for (Source& source : sources_) source.in_touch |= source.id() == from && list.fresh;
+  for (Source& source : sources_) {
+    if (source.id() != from) continue;
+    source.in_touch |= list.fresh;
+    source.revision = list.revision;
+  }
   if (origin_ && (!list.origin || (list.origin != origin_ && !list.fresh))) return;
   // Revisions count only within one origin: a restored store goes back to lower ones.
   const bool moved = std::exchange(origin_, list.origin) != list.origin;
@@ -141,11 +160,18 @@ void PlanSubscriber::FetchNext() {
   if (!body.empty()) Fetch(0);
 }
 
-// There are more stream nodes than planners to bear the load, so they are asked first.
+// A switch's first planner is asked first even if another was quicker to list the plan, which
+// spreads the load.
 void PlanSubscriber::Fetch(int attempt) {
-  const int first = sources_[0].silence > sources_[1].silence ? 1 : 0;
-  environment_.Send(sources_[(first + attempt) % sources_.size()].id(),
-                    messages::FetchPlan{fetching_, base_hash_});
+  std::vector<messages::NodeId> holders;
+  for (const Source& source : sources_) {
+    const bool is_first = &source == sources_.data() && source.silence == 0;
+    if (is_first || source.revision == revision_) holders.push_back(source.id());
+  }
+  if (!holders.empty()) {
+    environment_.Send(holders[attempt % holders.size()],
+                      messages::FetchPlan{fetching_, base_hash_});
+  }
   environment_.After(kFetchPatience << std::min(attempt, kMostFetchDoublings),
                      [this, attempt, fetch = fetches_] {
                        if (fetch == fetches_) Fetch(attempt + 1);
@@ -186,7 +212,7 @@ void PlanSubscriber::Keep(const std::string& body, store::StoredPlan stored) {
   loaded_[stored.plan->from] = {body, stored.plan};
   if (At(kNever) != stored.plan) return;
   std::vector<uint32_t> streams = stored.plan->members.StreamsIn(kNever);
-  if (!streams.empty()) sources_[0].choices = std::move(streams);
+  if (!streams.empty()) sources_.back().choices = std::move(streams);
   on_members_(stored.plan->members);
 }
 

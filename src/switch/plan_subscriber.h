@@ -1,7 +1,6 @@
-// A switch's view of the plans, which it gets from the relays of stream nodes and planners.
+// A switch's view of the plans, which it gets from the relays of planners and stream nodes.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -11,8 +10,9 @@
 
 namespace needlepoint::switches {
 
-// It listens to a stream node and a planner at once, so that losing one of them delays no plan, and
-// replaces any that falls silent or loses the store. Lives as long as its process.
+// It listens to up to three planners at once, so that losing one delays no plan. While none of them
+// answers and reaches the store, it also tries the stream nodes in turn, whose budgets that costs.
+// Lives as long as its process.
 class PlanSubscriber {
  public:
   // Switches with consecutive `seat`s spread evenly over the relays.
@@ -54,6 +54,7 @@ class PlanSubscriber {
     uint32_t turn = 0;
     bool in_touch = false;  // It has said that it reaches the store, since it was last asked.
     Nanos silence = 0;
+    store::Revision revision = 0;  // That it listed last.
 
     messages::NodeId id() const { return {role, choices[turn % choices.size()]}; }
   };
@@ -63,6 +64,7 @@ class PlanSubscriber {
   };
 
   void Watch(Source& source);
+  bool HasPlanner() const;
   void Note(messages::NodeId from, const messages::PlanList& list);
   std::map<Window, std::string>::const_iterator NextWanted() const;
   void FetchNext();
@@ -71,7 +73,7 @@ class PlanSubscriber {
   void Keep(const std::string& body, store::StoredPlan stored);
 
   net::Environment& environment_;
-  std::array<Source, 2> sources_;
+  std::vector<Source> sources_;  // The planners, then a stream node.
   std::function<void()> on_change_ = [] {};
   std::function<void(const planning::Members&)> on_members_ = [](const planning::Members&) {};
 

@@ -91,6 +91,7 @@ class PlanSubscriberTest : public testing::Test {
   }
 
   void Send(NodeId from, NodeId to, messages::Message message) {
+    to_streams_ += to.role == Role::kStream ? 1 : 0;
     if (const auto* program = std::get_if<messages::PlanProgram>(&message)) {
       program_bytes_ += program->packed.size();
     }
@@ -125,12 +126,13 @@ class PlanSubscriberTest : public testing::Test {
   planning::Plan plan_;
   std::optional<store::PlanHead> head_;
   size_t program_bytes_ = 0;
+  int to_streams_ = 0;
 };
 
 TEST_F(PlanSubscriberTest, TheStoresLoadDoesNotGrowWithSwitches) {
   const auto reads = [&] {
     time_.RunFor(kSecond);
-    return std::exchange(hosts_[{Role::kStream, 0}].store->reads, 0);
+    return std::exchange(hosts_[{Role::kPlanner, 0}].store->reads, 0);
   };
   reads();
   Publish(11);
@@ -156,12 +158,12 @@ TEST_F(PlanSubscriberTest, ABurstOfChangesComesAsPatches) {
   EXPECT_LT(program_bytes_, whole / 10);
 }
 
-TEST_F(PlanSubscriberTest, APlanIsInTimeThoughEitherRelayHasJustDied) {
-  for (const Role role : {Role::kStream, Role::kPlanner}) {
+TEST_F(PlanSubscriberTest, APlanIsInTimeThoughEitherPlannerHasJustDied) {
+  for (uint32_t planner = 0; planner < kRelays; ++planner) {
     StartRelays("");
     const PlanSubscriber& plans = StartSwitch();
     time_.RunFor(kSecond);
-    hosts_.erase({role, 0});
+    hosts_.erase({Role::kPlanner, planner});
     Publish(plan_.from + 1);
     time_.RunFor(kSecond / 2);
     EXPECT_TRUE(HasLatest(plans));
@@ -170,12 +172,13 @@ TEST_F(PlanSubscriberTest, APlanIsInTimeThoughEitherRelayHasJustDied) {
 
 TEST_F(PlanSubscriberTest, LeavesRelaysThatAreDeadOrCutFromTheStore) {
   const PlanSubscriber& plans = StartSwitch();
-  time_.RunFor(kSecond);
+  time_.RunFor(5 * kSecond);
+  EXPECT_EQ(to_streams_, 0);
   hosts_[{Role::kStream, 0}].store->cut = true;
   hosts_.erase({Role::kPlanner, 0});
   hosts_.erase({Role::kPlanner, 1});
   Publish(11);
-  time_.RunFor(6 * kSecond);
+  time_.RunFor(8 * kSecond);
   EXPECT_TRUE(HasLatest(plans));
 }
 

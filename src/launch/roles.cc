@@ -20,8 +20,8 @@ namespace {
 
 using messages::Role;
 
-constexpr size_t kPlannerThreads = 6;
-constexpr size_t kSpareThreads = 1;  // Plans are decoded off the role's thread.
+constexpr size_t kPlannerThreads = 12;  // Planning can hold eight at once.
+constexpr size_t kSpareThreads = 1;     // Plans are decoded off the role's thread.
 // A store at its quota refuses any transaction with a put, and deleting results takes one.
 constexpr int64_t kQuotaPerRetainedByte = 4;
 constexpr Nanos kHealthPeriod = 100 * kMillisecond;

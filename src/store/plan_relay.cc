@@ -12,6 +12,9 @@ constexpr int kPeriodsToExpire = 4;
 constexpr int kPeriodsBetweenListings = 10;  // Only a listing shows which plans were deleted.
 constexpr size_t kPlansKept = 4;
 constexpr size_t kProgramsKept = 8;
+// When all switches start at once, their whole programs would overflow the queues.
+constexpr size_t kBurstBytes = 2 << 20;
+constexpr Nanos kBurstGap = 20 * kMillisecond;
 
 }  // namespace
 
@@ -60,7 +63,7 @@ void PlanRelay::Changed() {
     if (on_members_) on_members_(plan->members);
     Find(heads.back().body);  // A switch may get it elsewhere, and then ask here for a patch.
   }
-  for (auto& [id, subscriber] : subscribers_) Serve(id, subscriber);
+  ServeAll();
   if (heads.size() > kPlansKept) plans_.ForgetBefore(heads[heads.size() - kPlansKept].from);
 }
 
@@ -89,6 +92,14 @@ std::shared_ptr<PlanRelay::Program> PlanRelay::Find(const std::string& body) {
       std::make_shared<Program>(Program{body, bytes, HashBytes(bytes->program)}));
 }
 
+void PlanRelay::EndBurst() {
+  if (std::exchange(burst_bytes_, 0) >= kBurstBytes) ServeAll();
+}
+
+void PlanRelay::ServeAll() {
+  for (auto& [id, subscriber] : subscribers_) Serve(id, subscriber);
+}
+
 void PlanRelay::Serve(messages::NodeId to, Subscriber& subscriber) {
   if (!subscriber.fetch) return;
   const std::shared_ptr<Program> program = Find(subscriber.fetch->body);
@@ -99,6 +110,9 @@ void PlanRelay::Serve(messages::NodeId to, Subscriber& subscriber) {
   const uint64_t base_hash = base ? subscriber.fetch->base : 0;
   const auto [packed, is_new] = program->packed.try_emplace(base_hash);
   if (!packed->second.empty()) {
+    if (burst_bytes_ >= kBurstBytes) return;
+    if (burst_bytes_ == 0) environment_.After(kBurstGap, [this] { EndBurst(); });
+    burst_bytes_ += packed->second.size();
     subscriber.fetch.reset();
     return environment_.Send(
         to, messages::PlanProgram{program->body, base_hash, program->bytes->program.size(),
@@ -112,7 +126,7 @@ void PlanRelay::Serve(messages::NodeId to, Subscriber& subscriber) {
       },
       [this, made, program, base_hash] {
         program->packed[base_hash] = std::move(*made);
-        for (auto& [id, waiting] : subscribers_) Serve(id, waiting);
+        ServeAll();
       });
 }
 

@@ -42,6 +42,8 @@ class PlanRelay {
   void Tidy();
   void Announce();
   messages::PlanList List(bool with_plans) const;
+  void EndBurst();
+  void ServeAll();
   void Serve(messages::NodeId to, Subscriber& subscriber);
   std::shared_ptr<Program> Find(const std::string& body);
 
@@ -52,6 +54,7 @@ class PlanRelay {
   Revision revision_ = 0;  // Of the plan that was published last.
   std::shared_ptr<const planning::Plan> latest_;
   int64_t periods_ = 0;
+  size_t burst_bytes_ = 0;
   std::map<messages::NodeId, Subscriber> subscribers_;
   std::deque<std::shared_ptr<Program>> programs_;  // Recent ones, also of replaced plans.
 };

@@ -5,6 +5,8 @@
 namespace needlepoint::stream {
 namespace {
 
+constexpr int kRelayPeriods = 3;  // Without a word, after which switches have planners again.
+
 // Until a plan names them.
 Roster FirstRoster(const net::Cluster& cluster) {
   const planning::Members members =
@@ -87,6 +89,7 @@ void StreamNode::Receive(messages::NodeId from, messages::Message message, size_
   } else if (std::holds_alternative<messages::WatchPlans>(message) ||
              std::holds_alternative<messages::FetchPlan>(message)) {
     budget_.Receive(1, bytes);  // The process's plan relay answers it.
+    relays_until_ = clock_.Awake() + kRelayPeriods * messages::kWatchPeriod;
   }
 }
 
@@ -132,7 +135,8 @@ void StreamNode::FollowMembers(Window closing) {
   }
   const int64_t nodes = context_.nodes();
   // Without planners, each switch watches and fetches plans at one of the nodes.
-  const int64_t relayed = 2 * (context_.switches() / nodes + 1);
+  const int64_t relayed =
+      clock_.Awake() < relays_until_ ? 2 * (context_.switches() / nodes + 1) : 0;
   budget_.SetHeadroom(relayed + Peers::MessagesPerSecond(timing_, nodes) +
                       Placer::OffersPerSecond(budget_.limit(), nodes) + results_.NearCount());
 }

@@ -47,6 +47,7 @@ class StreamNode : public net::Node {
 
   std::pair<Window, const planning::Plan*> roster_of_;
   std::map<uint32_t, messages::Ping> pings_;  // They wait while the clock is in doubt.
+  Nanos relays_until_ = 0;
   bool waking_ = false;
   int64_t held_for_earlier_process_ = 0;  // Tuples.
   std::optional<Window> last_closed_;     // Of the timeline.

@@ -19,6 +19,7 @@ constexpr Nanos kFirstRetry = 20 * kMillisecond;  // Nodes that start together f
 constexpr Nanos kLongestSilence = 2 * kWatchPeriod;
 // Over a round trip to a far relay, and well under the lead that planners give a plan.
 constexpr Nanos kFetchPatience = 300 * kMillisecond;
+constexpr Nanos kFirstFetchPatience = 1'500 * kMillisecond;  // Every switch may want it whole.
 constexpr int kMostFetchDoublings = 3;
 
 std::vector<uint32_t> Indexes(int64_t count) {
@@ -172,7 +173,8 @@ void PlanSubscriber::Fetch(int attempt) {
     environment_.Send(holders[attempt % holders.size()],
                       messages::FetchPlan{fetching_, base_hash_});
   }
-  environment_.After(kFetchPatience << std::min(attempt, kMostFetchDoublings),
+  const Nanos patience = base_ ? kFetchPatience : kFirstFetchPatience;
+  environment_.After(patience << std::min(attempt, kMostFetchDoublings),
                      [this, attempt, fetch = fetches_] {
                        if (fetch == fetches_) Fetch(attempt + 1);
                      });

@@ -1,0 +1,48 @@
+# Members in the plan, and switches off the store
+
+## The problem
+
+Every switch held watches on etcd. With 1,000 of them the store never kept a leader. And the lists of nodes were
+indexes into each process's own cluster file: nothing could join without a restart of everything, and a file that
+listed one more switch gave exact results that left its traffic out.
+
+## Plans through relays
+
+Planners and stream nodes follow the plan log anyway, so they hand it on. The relay makes patches itself, against
+whichever of its last eight programs a switch has. The store's patches would not do: a burst of changes replaces
+plans faster than a switch 80 ms away can fetch them, and each miss would cost a whole program.
+
+| a switch listens to | result |
+|---|---|
+| one stream node and one planner ("Give switches their plans through stream nodes and planners") | Both can be at fault at once, within what the promises allow: a plan was late in about 1 simulated run in 500. Stream nodes took in a message a second from each switch, outside their budget. |
+| three planners, and stream nodes only while none serves | Chosen. No late plan in 1,500 runs. |
+
+Stream nodes came first on the guess that three planners could not send a plan to 1,000 switches in time. That was
+wrong. With 2,000 queries under churn (on 10 switches), a whole program was 219 KB and its 12 patches 73 bytes to 13 KB.
+Only the start is heavy, so a relay sends at most 100 MB a second.
+
+## Ids
+
+A member's id is its index in lists that only grow, with the windows in which it serves. One plan thus also answers
+for the windows that `previous` reads. A switch that changes its address or site gets a new id. Changing its entry
+in place would let the old and the new process both answer under one id, and questions name tables by content, so
+nothing would show which had.
+
+A switch that only its own file lists could wait to be added, or ask. Waiting leaves its traffic out of exact
+results until someone reads its log, so it asks. It first opens its source: when it joined first, 2 of 20 new
+switches missed their first window on a busy machine, and afterwards none of 20.
+
+Planning still numbers the serving stream nodes from 0; one layer converts ids to ranks and back. Filters on `switch` and
+`site` are compiled to ids, so a new switch has them compiled again.
+
+## Drained switches
+
+A drained switch that saw part of a window gave exact counts that were too low. Counting it only when its window is whole
+would need every round, reader and part of a query to agree on that, and to start again if it died in between.
+It is now never counted, which the plan alone decides. The price: a drained switch that still carries traffic is not watched.
+
+## Stored plans
+
+Fields with tags, or a reader for each old layout, would need care for every field. The layout's hash already
+changes with any type, and a planner then compiles the stored texts again, so only the JSON catalog had to learn the members.
+Its price is that switches count nothing from their upgrade until a new planner leads.

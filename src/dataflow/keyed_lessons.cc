@@ -15,14 +15,23 @@ constexpr int64_t kPinDivisor = 8;
 // A standing bound is this many times what the cell held, so that drift seldom breaks it.
 constexpr double kStandingMargin = 2;
 constexpr double kLeastStandingMargin = 1.25;
+constexpr double kStandingShare = 0.5;  // Of what cutoffs leave; the rest is for surprises.
 constexpr Window kShortestStandingWindows = 10;  // Up to thrice this, so that they expire apart.
 constexpr size_t kMaxStandingPerSwitch = 2'000;
+
+// The part of the quiet bound that goes into cutoffs rises by a step each time that a view's price
+// doubles, from a tuple a switch.
+constexpr double kLeastCutoffShare = 0.6;
+constexpr double kCutoffShareStep = 0.1;
+constexpr double kHighestCutoffShare = 0.85;
+
+constexpr double kWholeListMargin = 1.2;
 
 // An entry this small is over its cutoff by chance, and will not be again.
 constexpr uint64_t kLeastSteadyCount = 4;
 
 // The next window's k-th value may be lower than this one's.
-constexpr double kTopThresholdShare = 0.6;
+constexpr double kTopThresholdShare = 0.95;
 
 // A key that has shown these parts of the quiet bound may soon drift to where its sample cannot
 // decide it. Up to two fifths of it lie unseen at the silent switches.
@@ -49,7 +58,7 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
     // A follower tracks only the keys that mattered; a reader with no threshold needs them all.
     const bool near =
         !quiet_ || (key.weight > 1 && std::cmp_greater(key.weight, QuietIn(key) / kPinDivisor));
-    if (near && (!triage_ || NeedsPin(key))) {
+    if (near) {
       candidates.emplace_back(std::ldexp(static_cast<double>(key.weight), key.shift), key.key);
     }
   }
@@ -103,8 +112,7 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
       if (held && standing.expires > setup_.window) raises[cell->index].push_back({s, 0, standing});
     }
   }
-  uint64_t free = allowance_;
-  for (const uint64_t cutoff : cutoffs_) free -= std::min(free, cutoff);
+  const auto free = static_cast<uint64_t>(kStandingShare * static_cast<double>(SpareAllowance()));
 
   for (const CellRecord& cell : ledger_.cells()) {
     std::vector<Raise>& list = raises[cell.index];
@@ -137,6 +145,32 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
   }
 }
 
+// Lower cutoffs list more and leave fewer keys for a second round, so a cheap view gets low ones.
+// One that they hardly thin out is listed whole.
+void KeyedReader::LearnCutoffs(ReaderHints& hints) const {
+  // A first search for the top lists much that later ones will not.
+  if (style_.top > 0 && (setup_.hints == nullptr || setup_.hints->top_threshold == 0)) return;
+  auto price = static_cast<double>(selective_price_);
+  for (const KeyRecord& key : ledger_.keys()) {
+    if (lists_all_ && key.has_row) price += static_cast<double>(ShowingOf(key).quiet_switches);
+  }
+  hints.cutoff_share =
+      std::clamp(kLeastCutoffShare + kCutoffShareStep * std::log2((price + 1) / switches()),
+                 kLeastCutoffShare, kHighestCutoffShare);
+  double whole = 0;
+  for (const uint32_t s : askable_) {
+    const std::optional<Summary>& summary = hints.switches[s].summary;
+    if (!summary) return;
+    whole += lists_all_ ? ledger_.sources()[s].entries_scanned + ledger_.sources()[s].more_entries
+                        : summary->entries_used;
+  }
+  hints.lists_all = !triage_ && !flooded_ && whole < kWholeListMargin * price;
+  for (uint32_t s = 0; hints.lists_all && !lists_all_ && s < switches(); ++s) {
+    ReaderHints::AtSwitch& at = hints.switches[s];
+    at.entries = std::max(at.entries, at.summary.value_or(Summary{}).entries_used);
+  }
+}
+
 ReaderHints KeyedReader::Lessons() const {
   ReaderHints hints = Reader::Lessons();
   for (uint32_t s = 0; s < switches(); ++s) {
@@ -145,9 +179,12 @@ ReaderHints KeyedReader::Lessons() const {
     at.entries = flooded_ ? 0 : ledger_.sources()[s].entries_scanned;
   }
   if (style_.top > 0)
-    hints.top_threshold =
-        static_cast<int64_t>(kTopThresholdShare * static_cast<double>(KthWeight()));
-  if (allowance_ > 0 && setup_.run->levers.standing_bounds) LearnStandingBounds(hints);
+    hints.top_threshold = static_cast<int64_t>(
+        kTopThresholdShare * static_cast<double>(std::min(KthWeight(), quiet_.value_or(kHighest))));
+  hints.enough = enough_;
+  if (allowance_ == 0) return hints;
+  LearnCutoffs(hints);
+  if (setup_.run->levers.standing_bounds) LearnStandingBounds(hints);
   return hints;
 }
 
@@ -170,7 +207,7 @@ void KeyedReader::Report(LeafUsage& usage) {
   usage.threshold = quiet_.value_or(0);
   usage.pins_wanted = PinCandidates().size();
   usage.close_hosts = CloseHosts();
-  for (const auto& [packed, named] : unsettled_) {
+  for (const uint64_t packed : unsettled_) {
     const Doubt doubt = Doubt::Unpack(packed);
     const CellRecord* cell = nullptr;
     if (doubt.about == Doubt::About::kKey && ledger_.keys()[doubt.index].estimate.unseen[0] > 0) {

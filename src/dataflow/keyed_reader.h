@@ -8,11 +8,13 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "dataflow/ledger.h"
 #include "dataflow/reader.h"
-#include "dataflow/trawl.h"
+#include "dataflow/shares.h"
+#include "dataflow/spill_fetcher.h"
 
 namespace needlepoint::dataflow {
 
@@ -50,7 +52,7 @@ class KeyedReader : public Reader {
   // keyed_triage.cc
   int64_t ScanPrice() const;  // Of the entries that switches have said they still hold.
   void SetTriage(bool triage);
-  // In triage: its cells are full of small keys, as from spoofed sources. No scan can clear them.
+  // Its cells are full of small keys, as from spoofed sources. No scan can clear them.
   bool IsFlooded() const { return flooded_; }
 
   // keyed_lessons.cc
@@ -58,7 +60,14 @@ class KeyedReader : public Reader {
   pipeline::Focus Focus() const;
   ReaderHints Lessons() const override;
 
+  // keyed_watch.cc
+  void Anticipate(RoundBuilder& round) override;
+  std::vector<pipeline::Key> WarmKeys(ReaderHints& hints) const;
+  bool RulesOut(const pipeline::Key& key) const;
+  void Watch(const pipeline::Key& key, ReaderHints& hints);
+
   bool IsDistinct() const { return ledger_.IsDistinct(); }
+  bool Follows() const { return !style_.scans; }
   bool Leads() const { return quiet_.has_value(); }
   const pipeline::Key& KeyOf(const Doubt& doubt) const { return ledger_.keys()[doubt.index].key; }
   bool Tracks(const pipeline::Key& key) const { return ledger_.Tracks(key); }
@@ -67,22 +76,33 @@ class KeyedReader : public Reader {
   pipeline::Slices slices() const { return blank_.slices; }
   // The least that the key's row can have, if it is to matter.
   int64_t LeastOf(const Doubt& key) const;
+  // Whether lower cutoffs are likely to clear the key, so that no follower need be asked about it.
+  bool MayClearAlone(const Doubt& key) const;
   // Starts to track another reader's key.
   void Follow(const KeyedReader& leader, const Doubt& key, const pipeline::Key& own,
               const Aim& aim);
-  void NoteUnsettled(const Doubt& doubt, bool named) { unsettled_[doubt.Pack()] |= named; }
+  void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
+  void NoteRow(const Doubt& key) { ledger_.keys()[key.index].has_row = true; }
 
   bool IsPinned(uint32_t key) const;  // At any switch, as far as is known.
 
  private:
   class RowMaker;
 
-  static constexpr int64_t kMaxKnownElements = 512;  // That a fetch names, to leave them out.
+  struct KeyPlan {
+    enum class Act : uint8_t { kGlance, kTighten, kRead, kFetch, kFetchCell, kNone };
+    Act act = Act::kNone;
+    FetchStep fetch;
+  };
+  // What a scan sees of a key.
+  struct Showing {
+    int64_t listed = 0;
+    int64_t excess = 0;  // Over the cutoffs.
+    int64_t quiet_switches = 0;
+  };
 
   void Take(uint32_t switch_index, const pipeline::Ask& ask,
-            const pipeline::Section& section) override {
-    ledger_.Absorb(switch_index, ask, section);
-  }
+            const pipeline::Section& section) override;
 
   // The largest count of samples in the cell's region that is within the quiet bound; -1 if none.
   int64_t QuietIn(const CellRecord& cell) const { return quiet_by_shift_.at(cell.shift); }
@@ -99,12 +119,11 @@ class KeyedReader : public Reader {
 
   // keyed_scan.cc
   uint64_t VolumeAt(uint32_t s) const { return summaries_[s].value_or(Summary{}).cell_volume; }
-  void Weigh(const std::function<uint64_t(uint32_t)>& volume_at);
   void SetQuiet(std::optional<int64_t> quiet);
   std::optional<int64_t> Negligible() const;
   void Refresh();
   int64_t KthWeight() const;
-  std::vector<uint64_t> Shares(uint64_t total, const std::vector<uint32_t>& among) const;
+  uint64_t SpareAllowance() const;
   bool RemainderIsQuiet() const;
   Proposal ProposeForRemainder(const Doubt& doubt) const;
   bool NeedsScan(uint32_t s) const { return ledger_.sources()[s].cutoff > cutoffs_[s]; }
@@ -115,81 +134,80 @@ class KeyedReader : public Reader {
                   RoundBuilder& round);
 
   // keyed_remedies.cc
-  Remedy RemedyFor(const CellRecord& cell) const;
-  Proposal ProposeForCrowd(uint32_t crowd);
-  Proposal ProposeForKey(const KeyRecord& key);
-  int64_t BoundToProve(const KeyRecord& key) const;
   bool IsUnread(const CellRecord& cell, uint32_t s) const;
   bool IsUnread(const KeyRecord& key, uint32_t s) const;
   template <typename Record>
   bool HasUnread(const Record& record) const;
   template <typename Record>
   std::vector<uint32_t> Unread(const Record& record) const;
-  bool IsPartlyTightened(const KeyRecord& key) const;
-  std::vector<uint64_t> LowerCutoffs(int64_t slack, int shift,
-                                     const std::vector<uint32_t>& among) const;
+  static uint64_t RoomForCutoffs(int64_t bound, int64_t shown);
+  double ChanceOfAnswer() const;
+
+  Remedy RemedyFor(const CellRecord& cell) const;
+  Proposal ProposeForCrowd(uint32_t crowd);
+  int64_t SpillsWorthFetching(const CellRecord& cell) const;
+  void FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& round);
   bool Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);
-  void Probe(KeyRecord& key, bool tighten, RoundBuilder& round);
-  void Glance(KeyRecord& key, RoundBuilder& round);
 
-  // keyed_fetches.cc
-  bool Holds(const KeyRecord::AtSwitch* at) const;
-  std::vector<uint32_t> Holding(const KeyRecord& key) const;
-  bool HoldsEnough(const KeyRecord& key) const;
-  bool Sweeps(const KeyRecord& key) const;
-  bool WorthFetching(const CellRecord& cell) const;
-  bool NeighboursMayClear(const KeyRecord& key) const;
-  void FetchCell(const CellRecord& cell, RoundBuilder& round);
-  void Sweep(const KeyRecord& key, RoundBuilder& round);
-  void FetchKey(KeyRecord& key, int skim_halvings, RoundBuilder& round);
-
-  // keyed_skims.cc
+  int64_t BoundToProve(const KeyRecord& key) const;
   int64_t BoundToPass(const KeyRecord& key) const;
-  double HeldInSample(const KeyRecord& key, uint32_t s, int extra) const;
-  int SkimHalvings(const KeyRecord& key, bool only_likely) const;
-  bool IsBeyondProof(const KeyRecord& key) const;
-  bool Skim(KeyRecord& key, int extra, RoundBuilder& round);
+  bool IsWorthTightening(const KeyRecord& key) const;
+  bool NeighboursMayClear(const KeyRecord& key) const;
+  KeyPlan PlanFor(const KeyRecord& key) const;
+  Proposal ProposeForKey(const KeyRecord& key);
+  void PursueKey(KeyRecord& key, bool only_values, RoundBuilder& round);
+  void Probe(const KeyRecord& key, const std::vector<uint32_t>& among, uint64_t room, double chance,
+             RoundBuilder& round);
+  void Glance(KeyRecord& key, RoundBuilder& round);
+  void Tighten(KeyRecord& key, RoundBuilder& round);
+  void Read(KeyRecord& key, RoundBuilder& round);
 
-  // keyed_gleaning.cc
-  static std::vector<pipeline::Key> KnownElements(const KeyRecord& key);
-  bool NeedsGleaning(const KeyRecord& key) const;
-  std::vector<uint32_t> Ungleaned(const KeyRecord& key) const;
-  void Glean(KeyRecord& key, RoundBuilder& round);
+  // keyed_watch.cc
+  std::vector<uint32_t> MainSwitches(const KeyRecord& key) const;
+  Showing ShowingOf(const KeyRecord& key) const;
+  double ChanceOfAnswer(const ReaderHints::Watched& watched) const;
+  double PriceOfWatching() const;
+  void AskAbout(const ReaderHints::Watched& watched, KeyRecord& key, RoundBuilder& round);
 
   // keyed_triage.cc
   bool HasOnlySmallKeys() const;
-  bool CanTrawl() const;
+  bool HasLostTooMuch() const;
+  void CheckForFlood();
   bool HasPassingKey() const;
   std::vector<uint32_t> HotSwitchesDue() const;
   bool HasHeavyKey(const CellRecord& cell) const;
-  bool NeedsPin(const KeyRecord& key) const;
   static std::vector<uint32_t> StandingOut(std::vector<uint32_t> among,
                                            const std::function<uint64_t(uint32_t)>& most_at);
 
   // keyed_lessons.cc
   std::vector<std::pair<double, pipeline::Key>> PinCandidates() const;
   std::vector<Prefix> CloseHosts() const;
+  void LearnCutoffs(ReaderHints& hints) const;
   void LearnStandingBounds(ReaderHints& hints) const;
 
   ReadingStyle style_;
   Ledger ledger_;
-  Trawl trawl_{ledger_, blank_, askable_};
+  SpillFetcher fetcher_{ledger_, blank_, askable_, setup_.run->levers.sampled_distinct};
+  Shares shares_{switches()};
+  double cutoff_share_ = 0;
   std::optional<int64_t> quiet_;
   std::map<int, int64_t> quiet_by_shift_;
   uint64_t allowance_ = 0;         // The quiet bound in the units of cutoffs.
-  std::vector<double> weights_;    // Each switch's share of the traffic.
   std::vector<uint64_t> cutoffs_;  // What a scan asks of each switch.
   std::vector<std::vector<std::pair<const CellRecord*, ReaderHints::Standing>>> standing_;
   std::map<uint32_t, std::vector<uint32_t>> crowds_;  // Their cells, as of the last Rows.
   absl::flat_hash_map<uint32_t, Remedy> crowd_remedies_;
-  int64_t enough_ = 0;  // See Aim.
-  bool seeks_top_ = false;
+  int64_t enough_ = 0;      // See Aim.
+  bool seeks_top_ = false;  // The quiet bound follows the k-th largest key.
+  int64_t open_keys_ = 0;   // Of a follower: those that may still be under their aim.
   bool surveys_ = false;
+  bool lists_all_ = false;       // In its first scan, as cutoffs would save little.
+  int64_t selective_price_ = 0;  // Records that came, less those that came only for that reason.
+  bool anticipates_ = false;     // As the last rehearsal found.
   bool triage_ = false;
   bool flooded_ = false;
-  // Doubts, and whether a row of theirs is certain. Crowds come first, as a report lists only a
-  // few.
-  std::map<uint64_t, bool, std::greater<>> unsettled_;
+  // Doubts. Crowds come first, as a report lists only a few.
+  std::set<uint64_t, std::greater<>> unsettled_;
 };
 
 }  // namespace needlepoint::dataflow

@@ -7,25 +7,30 @@
 namespace needlepoint::dataflow {
 namespace {
 
-constexpr int kMaxTightenings = 2;
-
 // Of the room left under the quiet bound, the part handed out as new cutoffs. The rest lets a few
 // switches exceed theirs without another round.
-constexpr double kTighteningShare = 0.9;
+constexpr double kTighteningShare = 0.85;
 
-// A key that has shown this much of the quiet bound will not be cleared by silence.
-constexpr double kHopelessShare = 0.7;
+// Where a key has shown much, more of it will come to light: about this part as much again.
+constexpr double kHiddenShare = 0.1;
 
 // A cell may have pinned keys besides its own entry.
 constexpr int64_t kEntriesPerCell = 2;
 
-// Most of a key's traffic enters at a few switches. A follower's count there alone often rules the
-// key out, as when a host has many SYNs but far more data.
-constexpr size_t kGlancedSwitches = 4;
+// That a switch answers a lower cutoff. Thousands of them come from a surge, and are nearly all
+// silent.
+constexpr double kChanceOfAnswer = 0.25;
+constexpr double kChanceOfAnswerInTriage = 1.0 / 16;
 
-// Where there are many tightenings, a switch gets room to answer one in this many. If that was too
-// little, it is asked again with room for all.
-constexpr int64_t kRareAnswers = 16;
+// A follower of fewer keys reads them at once, as a round trip costs more than their readings.
+constexpr int64_t kFewestKeysToTighten = 64;
+
+// Spills that cannot make a key exact are still fetched if they are as few as this.
+constexpr int64_t kFewSpills = 1'000;
+
+// Each step towards naming the keys of a cell that cannot be cleared takes this many spills, for
+// each that the quiet bound allows.
+constexpr int64_t kNamingSpills = 4;
 
 }  // namespace
 
@@ -34,29 +39,35 @@ int64_t KeyedReader::LeastOf(const Doubt& key) const {
   return std::max(static_cast<int64_t>(record.weight) << record.shift, quiet_.value_or(0) + 1);
 }
 
+bool KeyedReader::MayClearAlone(const Doubt& key) const {
+  const KeyRecord& record = ledger_.keys()[key.index];
+  return allowance_ > 0 && record.cell != nullptr && !IsHeavy(record) &&
+         PlanFor(record).act == KeyPlan::Act::kTighten;
+}
+
 void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const pipeline::Key& own,
                          const Aim& aim) {
   const KeyRecord& led = leader.ledger_.keys()[key.index];
   KeyRecord& record = ledger_.Track(own);
   enough_ = aim.enough;
-  if (switches() <= 2 * kGlancedSwitches) return;
   record.likely_under = aim.under > 0 ? SampledProvingAtMost(aim.under, record.shift) : 0;
-  if ((ledger_.IsDistinct() && enough_ == 0) || own != led.key || switches() != leader.switches())
-    return;
-  std::vector<std::pair<uint64_t, uint32_t>> sightings;
-  for (const auto& [s, at] : led.at) {
-    if (!at.counted.empty()) sightings.emplace_back(at.counted[leader.style_.measure], s);
-  }
-  std::ranges::sort(sightings, std::greater());
-  sightings.resize(std::min(sightings.size(), kGlancedSwitches));
-  for (const auto& [count, s] : sightings) record.likely_at.push_back(s);
+  if (own == led.key && switches() == leader.switches())
+    record.likely_at = leader.MainSwitches(led);
 }
 
+// A follower's count at the few switches that see most of a key often rules the key out, as when a
+// host has many SYNs but far more data. Or its elements there are enough.
 void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
+  FetchStep elements;
   for (const uint32_t s : key.likely_at) {
-    if (!std::ranges::binary_search(askable_, s)) continue;
-    if (pipeline::Ask* ask = round.Buy(s, blank_, 1)) ask->probes.push_back({key.key, 0});
+    pipeline::Ask* ask = IsAskable(s) ? round.Buy(s, blank_, 1) : nullptr;
+    if (ask == nullptr) continue;
+    ask->probes.push_back({key.key, 0});
+    const int64_t share = 2 * enough_ / std::ssize(key.likely_at) + 1;
+    elements.from.push_back({s, static_cast<double>(share), std::min(share, enough_)});
   }
+  if (enough_ > 0 && enough_ <= kMaxKnownElements && key.shift == 0)
+    fetcher_.Take(key, elements, round);
   if (!round.rehearsal()) key.likely_at.clear();
 }
 
@@ -68,7 +79,11 @@ bool KeyedReader::IsUnread(const CellRecord& cell, uint32_t s) const {
 bool KeyedReader::IsUnread(const KeyRecord& key, uint32_t s) const {
   const KeyRecord::AtSwitch* at = key.at.Find(s);
   if ((at != nullptr && at->probed) || key.CutoffAt(s) == 0) return false;
-  return ledger_.UnseenAt(key, s, 0) > 0;
+  if (ledger_.UnseenAt(key, s, 0) == 0) return false;
+  // If all its cell's entries are known, a probe can only count its spills.
+  const CellRecord::AtSwitch* in_cell = key.cell->at.Find(s);
+  if (in_cell == nullptr || !in_cell->listed || IsUnread(*key.cell, s) || map_.Zooms()) return true;
+  return in_cell->spills.whole || (ledger_.IsDistinct() && in_cell->spills.Left() > 0);
 }
 
 template <typename Record>
@@ -83,17 +98,48 @@ std::vector<uint32_t> KeyedReader::Unread(const Record& record) const {
   return unread;
 }
 
-// Whether some switches gave no bound, as their answers were cut off before they came to the key.
-bool KeyedReader::IsPartlyTightened(const KeyRecord& key) const {
-  return !style_.scans && key.tightenings > 0 && std::ranges::any_of(askable_, [&](uint32_t s) {
-    return key.CutoffAt(s) == pipeline::kUnbounded && IsUnread(key, s);
-  });
+// How many of the cell's spills are worth fetching: all, if that would clear it.
+int64_t KeyedReader::SpillsWorthFetching(const CellRecord& cell) const {
+  int64_t left = 0;
+  int64_t lost = 0;
+  int64_t fetched = 0;
+  for (const auto& [s, at] : cell.at) {
+    if (at.rest.empty() || at.unexplained[0] == 0 || absent_[s]) continue;
+    const int64_t held = IsAskable(s) ? at.spills.Left() : 0;
+    left += held;
+    fetched += at.spills.fetched;
+    if (!at.spills.whole) lost += std::max<int64_t>(1, Size(at.unexplained) - held);
+  }
+  if (lost <= std::max<int64_t>(QuietIn(cell), 0)) return left;
+  // Only its spills can name the key that fills an anonymous cell.
+  if (!map_.table().anonymous) return 0;
+  return quiet_ ? std::clamp<int64_t>(kNamingSpills * (QuietIn(cell) + 1) - fetched, 0, left)
+                : left;
+}
+
+void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& round) {
+  std::vector<std::pair<Held, uint32_t>> holders;
+  for (const auto& [s, at] : cell.at) {
+    if (at.spills.Left() > 0 && at.unexplained[0] > 0 && IsAskable(s))
+      holders.emplace_back(at.spills, s);
+  }
+  std::ranges::stable_sort(holders, std::greater(),
+                           [](const auto& one) { return one.first.Left(); });
+  for (const auto& [held, s] : holders) {
+    const int64_t limit = std::clamp<int64_t>(std::min(most, round.room() - 1), 1, held.Left());
+    pipeline::Ask* ask = round.Buy(s, blank_, limit);
+    if (ask == nullptr) return;
+    ask->fetches.push_back(
+        {pipeline::Fetch::Of::kCell, cell.name, held.fetched, static_cast<uint32_t>(limit)});
+    most -= limit;
+    if (most <= 0) return;
+  }
 }
 
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
-  if (flooded_ || trawl_.IsFull() || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
-  if (!HasUnread(cell)) return WorthFetching(cell) ? Remedy::kFetch : Remedy::kNone;
-  return allowance_ > 0 && cell.tightenings < kMaxTightenings ? Remedy::kTighten : Remedy::kRead;
+  if (flooded_ || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
+  if (!HasUnread(cell)) return SpillsWorthFetching(cell) > 0 ? Remedy::kFetch : Remedy::kNone;
+  return allowance_ > 0 && cell.tightenings == 0 ? Remedy::kTighten : Remedy::kRead;
 }
 
 Proposal KeyedReader::ProposeForCrowd(uint32_t crowd) {
@@ -109,6 +155,62 @@ int64_t KeyedReader::BoundToProve(const KeyRecord& key) const {
   return allowance_ > 0 ? QuietIn(key) : key.likely_under;
 }
 
+// A distinct count that would decide the key's row if it were proved to be over it; -1 if unknown.
+int64_t KeyedReader::BoundToPass(const KeyRecord& key) const {
+  if (quiet_) return *quiet_;
+  if (style_.scans) return -1;
+  if (key.likely_under <= 0) return enough_ - 1;
+  return MostElements(key.likely_under + 1, key.shift) - 1;
+}
+
+// What may be handed out as cutoffs, where `shown` of `bound` is taken.
+uint64_t KeyedReader::RoomForCutoffs(int64_t bound, int64_t shown) {
+  const double room = kTighteningShare * static_cast<double>(bound - shown) -
+                      kHiddenShare * static_cast<double>(shown);
+  return static_cast<uint64_t>(std::max(room, 0.0));
+}
+
+bool KeyedReader::IsWorthTightening(const KeyRecord& key) const {
+  if (RoomForCutoffs(BoundToProve(key), static_cast<int64_t>(key.weight)) == 0) return false;
+  if (style_.scans) return key.tightenings == 0;
+  if (!triage_ && open_keys_ < kFewestKeysToTighten) return false;
+  // Some switches gave no bound if their answers were cut off before they came to the key.
+  return key.tightenings < 2 || std::ranges::any_of(askable_, [&](uint32_t s) {
+           return key.CutoffAt(s) == pipeline::kUnbounded && IsUnread(key, s);
+         });
+}
+
+// Whether a few spills of the other keys in its cell could take the key's count under the bound.
+bool KeyedReader::NeighboursMayClear(const KeyRecord& key) const {
+  if (!quiet_ || ledger_.IsDistinct() || style_.measure != 0) return false;
+  int64_t left = 0;
+  for (const auto& [s, at] : key.cell->at) {
+    if (!at.rest.empty() && at.unexplained[0] > 0 && IsAskable(s)) left += at.spills.Left();
+  }
+  return left > 0 && left <= kFewSpills && Size(key.estimate.seen) <= QuietIn(key);
+}
+
+KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
+  using Act = KeyPlan::Act;
+  if (std::ranges::any_of(key.likely_at, [&](uint32_t s) { return IsAskable(s); }))
+    return {Act::kGlance};
+  // More of a follower's count could then only rule the key out.
+  if (triage_ && key.likely_under > 0 && std::cmp_greater(key.weight, key.likely_under)) return {};
+  const bool unread = HasUnread(key);
+  if (unread && IsWorthTightening(key)) return {Act::kTighten};
+  // A surge overruns the meters, so the spills of a sum would add little to it.
+  if (triage_ && !ledger_.IsDistinct()) return {unread ? Act::kRead : Act::kNone};
+  const FetchGoal goal{BoundToPass(key), unread, triage_, !style_.scans};
+  if (std::optional<FetchStep> step = fetcher_.Next(key, goal)) {
+    const bool only_values =
+        !ledger_.IsDistinct() && (!quiet_ || Size(key.estimate.seen) > QuietIn(key));
+    const bool futile = only_values && step->Expected() > kFewSpills && fetcher_.HasLoss(key);
+    if (!futile) return {Act::kFetch, *std::move(step)};
+  }
+  if (unread) return {triage_ && key.sample_shift > 0 ? Act::kNone : Act::kRead};
+  return {NeighboursMayClear(key) ? Act::kFetchCell : Act::kNone};
+}
+
 Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   if (key.cell == nullptr || key.estimate.unseen[0] == 0) return {};
   // With no threshold every key of the cell matters, and its spills settle them all at once.
@@ -116,34 +218,21 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
     if (const Proposal crowd = ProposeForCrowd(CrowdOf(*key.cell)); crowd.remedy != Remedy::kNone)
       return crowd;
   }
-  const Doubt doubt = About(Doubt::About::kKey, key.index);
-  const auto weight = static_cast<double>(trawl_.IsFull() ? key.elements.size() : key.weight);
-  // More of a follower's count could then only rule the key out.
-  if (triage_ && key.likely_under > 0 && weight > static_cast<double>(key.likely_under)) return {};
-  const auto offer = [&](Remedy remedy, int skim_halvings = 0) {
-    return Proposal{remedy,       doubt, false, weight, std::ssize(key.elements) < enough_,
-                    skim_halvings};
-  };
-  const auto askable = [&](uint32_t s) { return std::ranges::binary_search(askable_, s); };
-  if (std::ranges::any_of(key.likely_at, askable)) return offer(Remedy::kTighten);
-  if (trawl_.IsFull()) return offer(trawl_.IsWorthDeepening(key) ? Remedy::kFetch : Remedy::kNone);
-  if (NeedsGleaning(key)) return offer(Ungleaned(key).empty() ? Remedy::kNone : Remedy::kFetch);
-  if (Sweeps(key)) return offer(Remedy::kFetch);
-  const bool unread = HasUnread(key);
-  const bool holds_enough = HoldsEnough(key);
-  // In triage, the switches that were read may hold enough for a first skim.
-  const bool may_skim = !unread || holds_enough || (triage_ && key.skim_shift == 0);
-  const int halvings = may_skim ? SkimHalvings(key, unread) : 0;
-  if (holds_enough || halvings > 0) return offer(Remedy::kFetch, halvings);
-  if (unread) {
-    const bool tighten = (key.tightenings < kMaxTightenings || IsPartlyTightened(key)) &&
-                         weight < kHopelessShare * static_cast<double>(BoundToProve(key));
-    return offer(tighten ? Remedy::kTighten : Remedy::kRead);
+  Proposal proposal{.doubt = About(Doubt::About::kKey, key.index),
+                    .urgency = static_cast<double>(key.weight),
+                    .decisive = key.fewest < enough_};
+  const auto [act, fetch] = PlanFor(key);
+  proposal.dear = fetch.Expected() > kFewSpills;
+  if (act == KeyPlan::Act::kNone) return proposal;
+  const int64_t bound = BoundToPass(key);
+  if (act <= KeyPlan::Act::kTighten) {
+    proposal.remedy = Remedy::kTighten;
+  } else if (ledger_.IsDistinct() && bound >= 0 && key.fewest > bound) {
+    proposal.remedy = Remedy::kRefine;
+  } else {
+    proposal.remedy = act == KeyPlan::Act::kRead ? Remedy::kRead : Remedy::kFetch;
   }
-  // A surge overruns the meters, so the spills of a sum would add little to it.
-  if (triage_ && !ledger_.IsDistinct()) return {};
-  if (NeighboursMayClear(key)) return offer(Remedy::kFetch);
-  return offer(Holding(key).empty() || IsBeyondProof(key) ? Remedy::kNone : Remedy::kFetch);
+  return proposal;
 }
 
 Proposal KeyedReader::Propose(const Doubt& doubt) {
@@ -156,29 +245,25 @@ Proposal KeyedReader::Propose(const Doubt& doubt) {
   return ProposeForKey(ledger_.keys()[doubt.index]);
 }
 
-std::vector<uint64_t> KeyedReader::LowerCutoffs(int64_t slack, int shift,
-                                                const std::vector<uint32_t>& among) const {
-  std::vector<uint64_t> cutoffs = Shares(
-      static_cast<uint64_t>(kTighteningShare * static_cast<double>(std::max<int64_t>(slack, 0))),
-      among);
-  for (uint64_t& cutoff : cutoffs) cutoff <<= shift;
-  return cutoffs;
+double KeyedReader::ChanceOfAnswer() const {
+  return triage_ ? kChanceOfAnswerInTriage : kChanceOfAnswer;
 }
 
 // False if the new cutoffs would be no lower.
 bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
   bool asked = false;
   const std::vector<uint32_t> unread = Unread(cell);
-  int64_t slack = tighten ? QuietIn(cell) : 0;
+  int64_t shown = 0;
   for (const auto& [s, at] : cell.at) {
-    if (!at.rest.empty()) slack -= Size(at.unexplained);
+    if (!at.rest.empty()) shown += Size(at.unexplained);
   }
-  const std::vector<uint64_t> cutoffs = LowerCutoffs(slack, cell.shift, unread);
+  const std::vector<uint64_t> cutoffs =
+      shares_.Split(tighten ? RoomForCutoffs(QuietIn(cell), shown) : 0, unread, cell.shift);
   for (size_t i = 0; i < unread.size(); ++i) {
     const uint32_t s = unread[i];
     if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
-    pipeline::Ask* ask =
-        tighten ? round.BuyChance(s, blank_, kRareAnswers) : round.Buy(s, blank_, kEntriesPerCell);
+    pipeline::Ask* ask = cutoffs[i] > 0 ? round.Expect(s, blank_, ChanceOfAnswer())
+                                        : round.Buy(s, blank_, kEntriesPerCell);
     if (ask == nullptr) return true;
     const bool is_first = !std::exchange(asked, true);
     if (round.rehearsal()) continue;
@@ -188,53 +273,78 @@ bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
   return asked;
 }
 
-void KeyedReader::Probe(KeyRecord& key, bool tighten, RoundBuilder& round) {
+void KeyedReader::Probe(const KeyRecord& key, const std::vector<uint32_t>& among, uint64_t room,
+                        double chance, RoundBuilder& round) {
+  std::vector<uint64_t> cutoffs(among.size());
+  if (!round.rehearsal()) cutoffs = shares_.Split(room, among, key.shift);
+  for (size_t i = 0; i < among.size(); ++i) {
+    pipeline::Ask* ask =
+        chance < 1 ? round.Expect(among[i], blank_, chance) : round.Buy(among[i], blank_, 1);
+    if (ask == nullptr) return;
+    if (!round.rehearsal()) ask->probes.push_back({key.key, cutoffs[i]});
+  }
+}
+
+void KeyedReader::Tighten(KeyRecord& key, RoundBuilder& round) {
   std::vector<uint32_t> unread = Unread(key);
-  const bool resumes = tighten && IsPartlyTightened(key);
-  if (tighten) {
-    std::erase_if(unread,
-                  [&](uint32_t s) { return resumes && key.CutoffAt(s) != pipeline::kUnbounded; });
-    if (unread.empty()) return Probe(key, false, round);
-  } else if (triage_) {
+  const auto is_bounded = [&](uint32_t s) { return key.CutoffAt(s) != pipeline::kUnbounded; };
+  const bool resumes =
+      key.tightenings > 0 && !std::ranges::all_of(unread, is_bounded) && !style_.scans;
+  if (resumes) std::erase_if(unread, is_bounded);
+  const int64_t seen = Size(key.estimate.seen);
+  int64_t bound = BoundToProve(key);
+  for (const uint32_t s : askable_) {
+    if (bound <= 0 || round.rehearsal() || std::ranges::binary_search(unread, s)) continue;
+    bound -= static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
+  }
+  // Also if the grant runs out partway, or the first switches would be asked the same for ever.
+  if (!round.rehearsal() && !resumes) ++key.tightenings;
+  Probe(key, unread, RoomForCutoffs(bound, seen), resumes ? 1 : ChanceOfAnswer(), round);
+}
+
+void KeyedReader::Read(KeyRecord& key, RoundBuilder& round) {
+  std::vector<uint32_t> unread = Unread(key);
+  if (triage_) {
     const auto unseen = [&](uint32_t s) { return ledger_.UnseenAt(key, s, style_.measure); };
     if (std::vector<uint32_t> hot = StandingOut(unread, unseen); !hot.empty())
       unread = std::move(hot);
   }
-  std::vector<uint64_t> cutoffs(unread.size());
-  if (tighten && !round.rehearsal()) {
-    int64_t slack = BoundToProve(key) - Size(key.estimate.seen);
-    for (const uint32_t s : askable_) {
-      if (slack <= 0 || std::ranges::binary_search(unread, s)) continue;
-      slack -= static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
-    }
-    cutoffs = LowerCutoffs(slack, key.shift, unread);
+  key.read_in_full |= !round.rehearsal();
+  Probe(key, unread, 0, 1, round);
+}
+
+void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& round) {
+  // No bound and no sample gives a value.
+  if (only_values && HasUnread(key)) return Read(key, round);
+  if (only_values && ledger_.IsDistinct() && !fetcher_.HasLoss(key)) {
+    if (const auto rest = fetcher_.Rest(key)) return fetcher_.Take(key, *rest, round);
   }
-  const bool gambles = tighten && !resumes;
-  for (size_t i = 0; i < unread.size(); ++i) {
-    pipeline::Ask* ask = gambles ? round.BuyChance(unread[i], blank_, kRareAnswers)
-                                 : round.Buy(unread[i], blank_, 1);
-    if (ask == nullptr) return;
-    if (round.rehearsal()) continue;
-    ask->probes.push_back({key.key, cutoffs[i]});
-    // Also if the grant runs out partway, or the first switches would be asked the same for ever.
-    if (i == 0 && gambles) ++key.tightenings;
+  const KeyPlan plan = PlanFor(key);
+  switch (plan.act) {
+    case KeyPlan::Act::kGlance:
+      return Glance(key, round);
+    case KeyPlan::Act::kTighten:
+      return Tighten(key, round);
+    case KeyPlan::Act::kRead:
+      return Read(key, round);
+    case KeyPlan::Act::kFetch:
+      return fetcher_.Take(key, plan.fetch, round);
+    case KeyPlan::Act::kFetchCell:
+      return FetchCell(*key.cell, kHighest, round);
+    case KeyPlan::Act::kNone:
+      return;
   }
 }
 
 void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
-  const bool tighten = proposal.remedy == Remedy::kTighten;
   if (proposal.doubt.about == Doubt::About::kRemainder) return Scan(round);
-  if (proposal.doubt.about == Doubt::About::kKey) {
-    KeyRecord& key = ledger_.keys()[proposal.doubt.index];
-    if (tighten && !key.likely_at.empty()) return Glance(key, round);
-    if (proposal.remedy == Remedy::kFetch) return FetchKey(key, proposal.skim_halvings, round);
-    return Probe(key, tighten, round);
-  }
+  if (proposal.doubt.about == Doubt::About::kKey)
+    return PursueKey(ledger_.keys()[proposal.doubt.index], proposal.only_values, round);
   for (const uint32_t index : crowds_[proposal.doubt.index]) {
     if (round.room() <= 0) return round.Forgo();
     CellRecord& cell = ledger_.cells()[index];
     const Remedy remedy = RemedyFor(cell);
-    if (remedy == Remedy::kFetch) FetchCell(cell, round);
+    if (remedy == Remedy::kFetch) FetchCell(cell, SpillsWorthFetching(cell), round);
     if (remedy >= Remedy::kFetch) continue;
     // A cell that lower cutoffs would not change must be read in full, or it would never settle.
     if (!Rescan(cell, remedy == Remedy::kTighten, round)) Rescan(cell, false, round);

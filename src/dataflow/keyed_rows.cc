@@ -84,17 +84,6 @@ class KeyedReader::RowMaker {
     return values;
   }
 
-  // The elements at hand that fall in the thinner sample are a lower bound of their own.
-  Bound WithSkim(const KeyRecord& key, const Bound& count) const {
-    const uint64_t seed = pipeline::SampleSeed(map_.secret(), reader_.setup_.window);
-    const int64_t sampled = std::ranges::count_if(key.elements, [&](const pipeline::Key& element) {
-      return pipeline::IsSampled(pipeline::HashPair(key.key, element, seed), key.skim_shift);
-    });
-    return Bound::Between(
-        std::clamp(FewestElements(sampled, key.skim_shift), count.low(), count.high()),
-        count.high());
-  }
-
   // Whether a row for other keys can stand for this one. If so, it now does.
   bool Fold(const KeyRecord& key) {
     if (!reader_.quiet_ || keyless_ || key.cell == nullptr) return false;
@@ -102,7 +91,8 @@ class KeyedReader::RowMaker {
     tally_.Add(most, key.estimate.unseen);
     const int64_t quiet = reader_.QuietIn(key);
     if (reader_.Size(most) <= quiet) return true;
-    if (std::cmp_greater(key.weight, quiet / kBystanderDivisor) || key.skim_shift > 0) return false;
+    if (std::cmp_greater(key.weight, quiet / kBystanderDivisor) || key.sample_shift > 0)
+      return false;
     const CellRecord* crowded = reader_.IsCrowded(*key.cell) ? key.cell : nullptr;
     for (const CellRecord* parent : key.cell->parents) {
       if (crowded == nullptr && reader_.IsCrowded(*parent)) crowded = parent;
@@ -114,7 +104,10 @@ class KeyedReader::RowMaker {
   void AddKey(const KeyRecord& key) {
     if (Fold(key)) return;
     Cells values = Values(key.estimate, key.shift);
-    if (key.skim_shift > 0) values[0] = WithSkim(key, values[0]);
+    if (key.sample_shift > 0) {
+      values[0] = Bound::Between(std::clamp(key.fewest, values[0].low(), values[0].high()),
+                                 values[0].high());
+    }
     Row& row = AddKey(key.key, values, key.occurs);
     if (key.cell == nullptr) row.fewest = row.most = 0;
     row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};

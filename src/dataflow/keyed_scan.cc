@@ -18,9 +18,6 @@ constexpr double kCutoffShare = 0.85;
 constexpr double kMostCutoffShare = 0.95;
 constexpr double kLowCutoff = 3;
 
-// Traffic is lumpy, so part of the bound is spread evenly whatever each switch's load.
-constexpr double kEvenShare = 0.4;
-
 // With no earlier window to go by, a round of summaries tells where the traffic enters. That pays
 // only where an even split would be far off.
 constexpr uint32_t kFewestSwitchesToSurvey = 16;
@@ -46,21 +43,22 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
     : Reader(setup),
       style_(style),
       ledger_(map_, style.measure, switches(), setup.run->layouts[0].query->ceilings),
-      weights_(switches(), 1.0 / switches()),
       standing_(switches()) {
   blank_.measure = style.measure;
   // With no key columns, "any other key" would be this one again.
   if (map_.table().keys.empty()) ledger_.Track({});
   const ReaderHints* hints = setup.hints;
   if (hints != nullptr)
-    Weigh([&](uint32_t s) { return hints->At(s).summary.value_or(Summary{}).cell_volume; });
+    shares_.Weigh([&](uint32_t s) { return hints->At(s).summary.value_or(Summary{}).cell_volume; });
+  cutoff_share_ = hints != nullptr && hints->cutoff_share > 0 ? hints->cutoff_share : kCutoffShare;
   const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
   SetQuiet(knows_top ? hints->top_threshold : style.quiet);
-  seeks_top_ = style.top > 0 && !knows_top;
+  seeks_top_ = style.top > 0;
+  lists_all_ = hints != nullptr && hints->lists_all;
   surveys_ = hints == nullptr && setup.summarize && (allowance_ > 0 || !style.scans) &&
              switches() >= kFewestSwitchesToSurvey;
 
-  for (uint32_t s = 0; s < switches() && hints != nullptr && allowance_ > 0; ++s) {
+  for (uint32_t s = 0; s < switches() && hints != nullptr && allowance_ > 0 && !lists_all_; ++s) {
     // After a new layout two may name one cell, which would leave its cutoff unclear.
     absl::flat_hash_set<const CellRecord*> cells;
     for (const ReaderHints::Standing& standing : hints->At(s).standing) {
@@ -72,48 +70,15 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   }
 }
 
-void KeyedReader::Weigh(const std::function<uint64_t(uint32_t)>& volume_at) {
-  double total = 0;
-  for (uint32_t s = 0; s < switches(); ++s) total += static_cast<double>(volume_at(s));
-  for (uint32_t s = 0; s < switches() && total > 0; ++s) {
-    weights_[s] =
-        kEvenShare / switches() + (1 - kEvenShare) * static_cast<double>(volume_at(s)) / total;
-  }
-}
-
-// Rounds so that the shares add up to the total, however small it is.
-std::vector<uint64_t> KeyedReader::Shares(uint64_t total,
-                                          const std::vector<uint32_t>& among) const {
-  if (total < among.size()) {
-    // A cutoff of 0 lists everything, so it goes to the switches with least to list.
-    std::vector<size_t> order(among.size());
-    std::iota(order.begin(), order.end(), 0);
-    const auto last = order.begin() + static_cast<std::ptrdiff_t>(total);
-    std::ranges::nth_element(order, last, std::greater(),
-                             [&](size_t i) { return weights_[among[i]]; });
-    std::vector<uint64_t> shares(among.size());
-    std::for_each(order.begin(), last, [&](size_t i) { shares[i] = 1; });
-    return shares;
-  }
-  const auto left = static_cast<double>(total - among.size());
-  double load = 0;
-  for (const uint32_t s : among) load += weights_[s];
-  // The rest goes to the switches whose share would be more than that.
-  const auto excess = [&](uint32_t s) {
-    return std::max(weights_[s] / load * static_cast<double>(total) - 1, 1e-9);
-  };
-  double all = 0;
-  for (const uint32_t s : among) all += excess(s);
-  std::vector<uint64_t> shares;
-  double weight = 0;
-  uint64_t given = 0;
-  for (const uint32_t s : among) {
-    weight += excess(s);
-    const auto due = static_cast<uint64_t>(left * std::min(1.0, weight / all));
-    shares.push_back(1 + due - given);
-    given = due;
-  }
-  return shares;
+void KeyedReader::Take(uint32_t switch_index, const pipeline::Ask& ask,
+                       const pipeline::Section& section) {
+  const bool unasked = lists_all_ && ask.cutoff == 0;
+  const int shift = std::ranges::max(map_.shifts());
+  selective_price_ += std::ssize(section.keys);
+  selective_price_ += std::ranges::count_if(section.entries, [&](const pipeline::Reading& entry) {
+    return !unasked || entry.Most(style_.measure) > cutoffs_[switch_index] >> shift;
+  });
+  ledger_.Absorb(switch_index, ask, section);
 }
 
 void KeyedReader::SetQuiet(std::optional<int64_t> quiet) {
@@ -132,11 +97,15 @@ void KeyedReader::SetQuiet(std::optional<int64_t> quiet) {
 
   const auto samples = static_cast<double>(allowance_ >> coarsest);
   const auto total = static_cast<uint64_t>(
-      std::clamp(kLowCutoff * switches(), kCutoffShare * samples, kMostCutoffShare * samples));
+      std::clamp(kLowCutoff * switches(), cutoff_share_ * samples, kMostCutoffShare * samples));
   std::vector<uint32_t> all(switches());
   std::iota(all.begin(), all.end(), 0);
-  cutoffs_ = Shares(total, all);
-  for (uint64_t& cutoff : cutoffs_) cutoff <<= coarsest;
+  cutoffs_ = shares_.Split(total, all, coarsest);
+}
+
+// What the cutoffs leave of the quiet bound.
+uint64_t KeyedReader::SpareAllowance() const {
+  return allowance_ - std::min(allowance_, std::reduce(cutoffs_.begin(), cutoffs_.end()));
 }
 
 int64_t KeyedReader::KthWeight() const {
@@ -155,22 +124,31 @@ std::optional<int64_t> KeyedReader::Negligible() const {
 
 void KeyedReader::Refresh() {
   ledger_.Settle(absent_, Negligible());
-  trawl_.SortCatch();
+  fetcher_.CountSamples();
+  CheckForFlood();
+  open_keys_ = std::ranges::count_if(ledger_.keys(), [](const KeyRecord& key) {
+    return std::cmp_less(key.weight, key.likely_under);
+  });
   const auto surveyed = [&](uint32_t s) { return summaries_[s].has_value(); };
   if (surveys_ && std::ranges::any_of(askable_, surveyed)) {
     surveys_ = false;
-    Weigh(std::bind_front(&KeyedReader::VolumeAt, this));
+    shares_.Weigh(std::bind_front(&KeyedReader::VolumeAt, this));
     SetQuiet(quiet_);
   }
   const auto scanned = [&](uint32_t s) { return ledger_.sources()[s].scanned; };
   if (seeks_top_ && std::ranges::all_of(askable_, scanned)) {
-    seeks_top_ = false;
-    if (const int64_t kth = KthWeight(); kth > 1) SetQuiet(kth - 1);
+    const int64_t kth = KthWeight();
+    if (kth > 1 && kth - 1 != quiet_) {
+      SetQuiet(kth - 1);
+      ledger_.Settle(absent_, Negligible());
+    }
+    seeks_top_ = kth > 1;
   }
 }
 
 void KeyedReader::Widen() {
   style_.scans = true;
+  seeks_top_ = false;
   for (auto& standing : standing_) standing.clear();
   const int64_t lower = style_.top > 0 ? quiet_.value_or(0) / 4 : 0;
   SetQuiet(lower > 0 ? std::optional(lower) : std::nullopt);
@@ -178,8 +156,7 @@ void KeyedReader::Widen() {
 
 Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
   if (!style_.scans) return {Remedy::kWiden, doubt};
-  if (flooded_ || trawl_.IsFull()) return {Remedy::kNone, doubt};
-  if (CanTrawl()) return {Remedy::kScan, doubt};
+  if (flooded_) return {Remedy::kNone, doubt};
   if (std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); })) {
     // Switches that see little of a surge have few names to add, so they wait for the known keys.
     return {triage_ && Leads() && HotSwitchesDue().empty() && HasPassingKey() ? Remedy::kRead
@@ -220,7 +197,7 @@ void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,
   for (size_t i = 0; exempt.empty() && i < standing_[s].size(); ++i) {
     ledger_.AskForCell(*standing_[s][i].first, s, standing_[s][i].second.cutoff, *ask);
   }
-  ledger_.AskForView(s, cutoffs_[s], *ask);
+  ledger_.AskForView(s, lists_all_ && !ledger_.sources()[s].scanned ? 0 : cutoffs_[s], *ask);
 }
 
 bool KeyedReader::IsHeavy(const KeyRecord& key) const {
@@ -245,7 +222,6 @@ std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
 }
 
 void KeyedReader::Scan(RoundBuilder& round) {
-  if (CanTrawl()) return trawl_.Cast(*quiet_, std::bind_front(&KeyedReader::VolumeAt, this), round);
   if (surveys_ && allowance_ > 0) return Summarize(round);
   const std::vector<Ledger::Source>& sources = ledger_.sources();
   const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
@@ -253,7 +229,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
     if (setup_.hints == nullptr)
       return spare + (slices() == pipeline::kAllSlices ? kGuessedEntries : 0);
-    return spare + setup_.hints->At(s).entries * 2;
+    return spare + WithMargin(1.25 * setup_.hints->At(s).entries);
   };
   std::vector<uint32_t> due;
   int64_t total = 0;

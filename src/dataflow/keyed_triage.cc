@@ -13,8 +13,6 @@ constexpr uint64_t kStandingOut = 4;
 // Cells are flooded if their incumbents hold less than this part of them.
 constexpr uint64_t kFloodDivisor = 16;
 
-constexpr uint64_t kRivalDivisor = 4;
-
 }  // namespace
 
 int64_t KeyedReader::ScanPrice() const {
@@ -27,7 +25,25 @@ int64_t KeyedReader::ScanPrice() const {
 
 void KeyedReader::SetTriage(bool triage) {
   triage_ = triage;
-  flooded_ = triage && Leads() && !trawl_.Suits(*quiet_) && HasOnlySmallKeys();
+  CheckForFlood();
+}
+
+void KeyedReader::CheckForFlood() {
+  flooded_ = Leads() && ScanPrice() > 0 && (triage_ || HasLostTooMuch()) && HasOnlySmallKeys();
+}
+
+// Whether the average cell has lost more packets to the meters than the quiet bound allows.
+bool KeyedReader::HasLostTooMuch() const {
+  const int shift = std::ranges::min(map_.shifts());
+  double lost = 0;
+  for (uint32_t s = 0; s < switches(); ++s) {
+    const std::optional<Summary>& summary = summaries_[s];
+    if (!summary || summary->spills_whole || ledger_.sources()[s].more_entries == 0) continue;
+    const auto wanted = static_cast<double>(summary->spills_wanted);
+    const double kept = std::min(1.0, summary->spills_held / std::max(wanted, 1.0));
+    lost += (1 - kept) * static_cast<double>(summary->cell_volume >> shift);
+  }
+  return lost > map_.CellsIn(slices()) * static_cast<double>(quiet_by_shift_.at(shift));
 }
 
 bool KeyedReader::HasOnlySmallKeys() const {
@@ -42,11 +58,6 @@ bool KeyedReader::HasOnlySmallKeys() const {
     for (const auto& [s, at] : cell.at) listed += at.largest;
   }
   return named < listed / kFloodDivisor;
-}
-
-bool KeyedReader::CanTrawl() const {
-  return triage_ && quiet_ && !trawl_.IsCast() && trawl_.Suits(*quiet_) &&
-         std::ranges::any_of(askable_, [&](uint32_t s) { return summaries_[s].has_value(); });
 }
 
 // Of those that a scan has yet to ask, the ones that withhold far larger entries than the rest.
@@ -64,17 +75,6 @@ bool KeyedReader::HasPassingKey() const {
 
 bool KeyedReader::HasHeavyKey(const CellRecord& cell) const {
   return std::ranges::any_of(cell.keys, [&](const KeyRecord* key) { return IsHeavy(*key); });
-}
-
-// There are too few pins for all. A key does without if it was named, and no key of about its size
-// has the same cell, pinned or not.
-bool KeyedReader::NeedsPin(const KeyRecord& key) const {
-  const auto doubt = unsettled_.find(About(Doubt::About::kKey, key.index).Pack());
-  if (doubt == unsettled_.end() || !doubt->second) return true;
-  const auto is_rival = [&](const KeyRecord* other) {
-    return other != &key && other->weight > key.weight / kRivalDivisor;
-  };
-  return std::ranges::any_of(key.cell->keys, is_rival);
 }
 
 // Empty if none does.

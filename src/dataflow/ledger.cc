@@ -1,5 +1,7 @@
 #include "dataflow/ledger.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -133,7 +135,8 @@ void Ledger::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
   }
   AbsorbCutoffs(switch_index, ask, section);
   AbsorbProbes(switch_index, ask, section);
-  AbsorbSpills(switch_index, ask, section);
+  AbsorbSpills(switch_index, section);
+  AbsorbFetches(switch_index, ask, section);
 }
 
 // Whether it is part of a long list of the whole view, in which no entry can be a repeat.
@@ -277,7 +280,7 @@ void Ledger::AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_
   in_cell.largest = std::max(in_cell.largest, at.counted[measure_] + rest[measure_]);
 }
 
-void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
+void Ledger::AbsorbSpills(uint32_t s, const pipeline::Section& section) {
   for (const pipeline::Spill& spill : section.spills) {
     KeyRecord& key = Track(spill.key);
     if (key.cell == nullptr || !sources_[s].serials.insert(spill.serial).second) continue;
@@ -291,18 +294,32 @@ void Ledger::AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::
       tally_.Add(at.spilled, tally_.Read(spill.counts));
     }
   }
+}
+
+void Ledger::AbsorbFetches(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
+  if (ask.fetches.empty()) return;
+  absl::flat_hash_map<Key, uint32_t> sent;
+  for (const pipeline::Spill& spill : section.spills) ++sent[spill.key];
   const size_t cut_off = section.withheld ? section.withheld->fetches : 0;
   for (size_t i = 0; i + cut_off < ask.fetches.size(); ++i) {
     const Fetch& fetch = ask.fetches[i];
     CellRecord* cell = CellNamed(fetch.key);
-    if (cell == nullptr || fetch.sample_shift > 0) continue;
-    if (fetch.of == Fetch::Of::kKey) {
-      KeyRecord::AtSwitch& at = Track(fetch.key).at.Get(s);
-      at.sifted |= !fetch.known.empty() || at.spills_seen == 0;
-      Advance(at.spills, fetch);
-    } else if (CellRecord::AtSwitch* at = cell->ReadAt(s)) {
-      Advance(at->spills, fetch);
+    if (cell == nullptr) continue;
+    if (fetch.of != Fetch::Of::kKey) {
+      CellRecord::AtSwitch* at = cell->ReadAt(s);
+      if (at != nullptr && fetch.sample_shift == 0) Advance(at->spills, fetch);
+      continue;
     }
+    KeyRecord::AtSwitch& at = Track(fetch.key).at.Get(s);
+    const bool through = sent[fetch.key] < fetch.limit;
+    if (fetch.sample_shift > 0) {
+      if (through && (at.sample_taken == 0 || fetch.sample_shift < at.sample_taken))
+        at.sample_taken = fetch.sample_shift;
+      continue;
+    }
+    Advance(at.spills, fetch);
+    at.drained |= through;
+    at.lossless |= through && fetch.tell_loss && !at.probed && IsDistinct();
   }
 }
 

@@ -79,11 +79,13 @@ struct KeyRecord {
     Counts pin_overflow;  // Not empty if the key is pinned.
     Counts spilled;
     uint32_t spills_seen = 0;
-    bool listed = false;  // It has an entry of its own, and that was read.
-    bool probed = false;  // It was read, whether in a list or by name.
-    bool pinned = false;  // A spill can tell before it is read.
-    bool sifted = false;  // A fetch that left out repeats, or found nothing, is through.
-    Held spills;          // Known once it is read.
+    bool listed = false;       // It has an entry of its own, and that was read.
+    bool probed = false;       // It was read, whether in a list or by name.
+    bool pinned = false;       // A spill can tell before it is read.
+    bool drained = false;      // Every spill that it holds was fetched, or is a repeat.
+    bool lossless = false;     // And it holds all that there were.
+    uint8_t sample_taken = 0;  // Above 0: the same for the spills in this sample.
+    Held spills;               // Known once it is read.
   };
   pipeline::Key key;
   uint32_t index = 0;
@@ -96,9 +98,17 @@ struct KeyRecord {
   Estimate estimate;    // In samples, if the region samples.
   uint64_t weight = 0;  // What was counted under its name, in the cutoffs' measure.
   bool occurs = false;  // It certainly has a packet.
+
+  // The rest is the reader's.
   int tightenings = 0;
   int fetches = 0;
-  int skim_shift = 0;        // Above 0 once elements of a thinner sample have been asked for.
+  bool read_in_full = false;
+  bool watched = false;   // In the next window.
+  bool has_row = false;   // In the answer, for certain.
+  int sample_shift = 0;   // Above 0 once elements of a thinner sample have been asked for.
+  int64_t in_sample = 0;  // Of `elements`.
+  size_t elements_counted = 0;
+  int64_t fewest = 0;        // The most that its elements have proved it to have.
   int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
   std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
 
@@ -181,7 +191,8 @@ class Ledger {
   void AbsorbEntries(uint32_t s, std::span<const pipeline::Reading> entries, bool sum);
   void AbsorbCutoffs(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbProbes(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
-  void AbsorbSpills(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
+  void AbsorbSpills(uint32_t s, const pipeline::Section& section);
+  void AbsorbFetches(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   void AbsorbAnonymous(uint32_t s, const pipeline::Reading& entry);
   void AbsorbReading(uint32_t s, const pipeline::Reading& reading, uint32_t row, bool probed);
   void NoteListed(uint32_t s, const pipeline::Reading& entry, int shift);

@@ -15,7 +15,7 @@ constexpr size_t kLookAhead = 4;
 }  // namespace
 
 uint32_t Ledger::SpillsAccounted(const KeyRecord::AtSwitch& at) {
-  return std::max(at.spills_seen, at.spills.fetched);
+  return std::max(at.spills_seen, at.drained ? at.spills.count : at.spills.fetched);
 }
 
 // The key may be an entry that was not listed, or hide in the rest of a cell that was.
@@ -37,6 +37,7 @@ uint64_t Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index, size_t me
 
 Counts Ledger::UnseenAt(const KeyRecord& key, uint32_t switch_index) const {
   const KeyRecord::AtSwitch* found = key.at.Find(switch_index);
+  if (found != nullptr && found->lossless) return tally_.none();
   if (found == nullptr || found->counted.empty()) {
     Counts bound = UnnamedAt(*key.cell, switch_index);
     tally_.Tighten(bound, tally_.Under(key.CutoffAt(switch_index), key.shift));

@@ -186,7 +186,7 @@ class Run : public QueryRun {
     const KeyedReader* leader = readers_.leader();
     if (leader == nullptr) return false;
     const int64_t divisor = leader->IsDistinct() ? kSampledScanDivisor : kScanDivisor;
-    return leader->ScanPrice() > budget / (IsPart() ? divisor : 1);
+    return leader->ScanPrice() > budget / (IsPart() ? divisor : kScanDivisor);
   }
 
   void Rehearse(int64_t budget) {
@@ -249,7 +249,9 @@ class Run : public QueryRun {
       Reader& reader = *readers_.all()[proposal.doubt.reader];
       reader.Pursue(proposal, round.Among(reader.switch_ids()));
     }
-    if (rounds_ == 0 && round.granted() > 0) Summarize(round);
+    if (rounds_ > 0 || round.granted() == 0) return round;
+    Summarize(round);
+    for (const auto& reader : readers_.all()) reader->Anticipate(round.Among(reader->switch_ids()));
     return round;
   }
 

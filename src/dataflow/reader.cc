@@ -32,7 +32,7 @@ void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
     lost_[switch_index] = true;
     return;
   }
-  if (ask.summary)
+  if (ask.summary || answer.summary)
     summaries_[switch_index] = answer.summary.value_or(ask.usual.value_or(Summary{}));
   Take(switch_index, ask, answer);
 }

@@ -1,11 +1,13 @@
 // Reads one view in one window for a QueryRun: holds what is known, and knows what to ask next.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "dataflow/query_run.h"
 #include "dataflow/relation.h"
 #include "dataflow/round_builder.h"
+#include "dataflow/spill_fetcher.h"
 #include "dataflow/view_map.h"
 
 namespace needlepoint::dataflow {
@@ -38,6 +40,7 @@ enum class Remedy : uint8_t {
   kTighten,  // Ask again with lower cutoffs. Costs nothing if the switches stay silent.
   kRead,     // Ask every switch for all that it has.
   kFetch,    // Pull spills.
+  kRefine,   // Read or fetch more of a distinct count that has passed its bound.
   kWiden,    // Give up the threshold, or scan a view that was to be read by key.
   kNone,
 };
@@ -48,7 +51,7 @@ struct Proposal {
   bool only_values = false;  // Every row that it serves is already certain to be there.
   double urgency = 0;        // Larger goes first when the budget is short.
   bool decisive = false;     // No row that it serves can be certain while this doubt stands.
-  int skim_halvings = 0;     // kFetch: above 0 if a sample so much thinner will do.
+  bool dear = false;         // It fetches many spills.
 };
 
 // What a keyed reader leaves for the next window's.
@@ -63,10 +66,25 @@ struct ReaderHints {
     uint32_t entries = 0;
     std::vector<Standing> standing;
   };
+  // A key to ask about in the first round.
+  struct Watched {
+    pipeline::Key key;
+    bool everywhere = false;  // With cutoffs, if what it showed leaves room for any.
+    int64_t shown = 0;        // To the scan.
+    int64_t answers = 0;      // Switches that had it and did not list it.
+    std::vector<uint32_t> at;
+    FetchStep fetch;
+    int64_t likely_under = 0;
+  };
   uint64_t view = 0;
   pipeline::Slices slices = pipeline::kAllSlices;
   std::vector<AtSwitch> switches;
   int64_t top_threshold = 0;
+  double cutoff_share = 0;
+  bool lists_all = false;
+  std::vector<pipeline::Key> warm;  // Sorted.
+  int64_t enough = 0;               // See Aim.
+  std::vector<Watched> watched;
 
   // Blank for a switch that has joined since.
   const AtSwitch& At(uint32_t s) const {
@@ -126,6 +144,9 @@ class Reader {
   // Asks for summaries where the round does not already.
   void Summarize(RoundBuilder& round);
 
+  // Adds to the first round what the last window suggests will be needed.
+  virtual void Anticipate(RoundBuilder& /*round*/) {}
+
   uint32_t index() const { return setup_.index; }
   const ViewMap& map() const { return map_; }
   const std::vector<uint32_t>& switch_ids() const { return setup_.switches; }
@@ -135,6 +156,7 @@ class Reader {
                     const pipeline::Section& section) = 0;
 
   uint32_t switches() const { return states_.size(); }
+  bool IsAskable(uint32_t s) const { return std::ranges::binary_search(askable_, s); }
   Doubt About(Doubt::About about, uint32_t index = 0) const { return {setup_.index, about, index}; }
 
   using Summary = pipeline::Summary;

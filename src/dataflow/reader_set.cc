@@ -235,7 +235,7 @@ bool ReaderSet::ShareKeys(const Row& row) {
       if (known.about != Doubt::About::kKey || known.reader == unknown.reader) continue;
       const KeyedReader& from = *Keyed(known.reader);
       const std::optional<pipeline::Key> key = KeyFor(*to, from, from.KeyOf(known));
-      if (!key || to->Tracks(*key)) continue;
+      if (!key || to->Tracks(*key) || from.MayClearAlone(known)) continue;
       to->Follow(from, known, *key, AimFor(*to, from, known));
       shared = true;
     }
@@ -295,12 +295,30 @@ void ReaderSet::AddFocus(std::vector<pipeline::Focus>& all) const {
       all, [](const pipeline::Focus& focus) { return focus.pins.empty() && focus.zooms.empty(); });
 }
 
+void ReaderSet::AddWatchedKeys(Hints& hints) const {
+  ReaderHints& led = hints.readers[leader_->index()];
+  for (const pipeline::Key& key : leader_->WarmKeys(led)) {
+    bool ruled_out = false;
+    for (size_t i = 0; i < readers_.size(); ++i) {
+      KeyedReader* follower = Keyed(i);
+      if (follower == nullptr || !follower->Follows()) continue;
+      const std::optional<pipeline::Key> own = KeyFor(*follower, *leader_, key);
+      if (!own) continue;
+      follower->Watch(*own, hints.readers[i]);
+      ruled_out |= follower->RulesOut(*own);
+    }
+    if (!ruled_out) leader_->Watch(key, led);
+  }
+}
+
 void ReaderSet::Conclude(const Relation& answer, Outcome& outcome) {
   for (const Row& row : answer.rows) {
-    if (row.IsExact()) continue;
     for (const uint64_t packed : row.doubts) {
       const Doubt doubt = Doubt::Unpack(packed);
-      if (KeyedReader* reader = Keyed(doubt.reader)) reader->NoteUnsettled(doubt, row.fewest > 0);
+      KeyedReader* reader = Keyed(doubt.reader);
+      if (reader == nullptr) continue;
+      if (!row.IsExact()) reader->NoteUnsettled(doubt);
+      if (row.fewest > 0 && doubt.about == Doubt::About::kKey) reader->NoteRow(doubt);
     }
   }
   AddFocus(outcome.focus);
@@ -312,6 +330,7 @@ void ReaderSet::Conclude(const Relation& answer, Outcome& outcome) {
   hints->exact = outcome.usage.exact;
   hints->throttled = outcome.usage.throttled;
   for (const auto& reader : readers_) hints->readers.push_back(reader->Lessons());
+  if (leader_ != nullptr) AddWatchedKeys(*hints);
   outcome.hints = std::move(hints);
 }
 

@@ -61,6 +61,7 @@ class ReaderSet {
   std::optional<pipeline::Key> KeyFor(const KeyedReader& to, const KeyedReader& from,
                                       const pipeline::Key& key) const;
   Aim AimFor(const KeyedReader& follower, const KeyedReader& from, const Doubt& key);
+  void AddWatchedKeys(Hints& hints) const;
   void AddFocus(std::vector<pipeline::Focus>& all) const;
 
   const RunSetup& setup_;

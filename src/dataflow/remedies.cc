@@ -32,6 +32,7 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
   absl::node_hash_map<uint64_t, Proposal> offers;
   std::map<uint64_t, Proposal> chosen;
   bool changed = false;
+  bool stuck = false;  // The result will not be exact.
   for (const Row& row : answer.rows) {
     if (row.IsExact() || (triage && row.fewest > 0)) continue;
     std::vector<const Proposal*> options;
@@ -45,6 +46,7 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
     Remedy first = Remedy::kNone;
     for (const Proposal* option : options) first = std::min(first, option->remedy);
     if (first > Remedy::kScan && readers.ShareKeys(row)) changed = true;
+    stuck |= first == Remedy::kNone;
     for (const Proposal* option : options) {
       // A row that is worth a reading is likely to be true, and will then need the fetch too.
       const bool rides = !triage && first == Remedy::kRead && option->remedy == Remedy::kFetch;
@@ -56,7 +58,10 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
   if (changed) return std::nullopt;
   std::vector<Proposal> proposals;
   proposals.reserve(chosen.size());
-  for (const auto& [packed, proposal] : chosen) proposals.push_back(proposal);
+  for (const auto& [packed, proposal] : chosen) {
+    // Spills can be many, so those that only give values are left to results that can be exact.
+    if (!(stuck && proposal.only_values && proposal.dear)) proposals.push_back(proposal);
+  }
   return proposals;
 }
 

@@ -12,8 +12,8 @@
 namespace needlepoint::dataflow {
 
 // Room for the records that will come, where `usual` came last time.
-inline int64_t WithMargin(int64_t usual) {
-  return usual + usual / 4 + static_cast<int64_t>(3 * std::sqrt(usual));
+inline int64_t WithMargin(double usual) {
+  return static_cast<int64_t>(std::ceil(1.25 * usual + 3 * std::sqrt(usual)));
 }
 
 class RoundBuilder {
@@ -21,7 +21,7 @@ class RoundBuilder {
   // A `rehearsal` only finds the price: readers must not remember having asked, and need
   // not fill in the asks.
   RoundBuilder(size_t switches, int64_t grant, bool rehearsal)
-      : grant_(grant), rehearsal_(rehearsal), chances_(switches) {
+      : grant_(grant), rehearsal_(rehearsal), expected_(switches) {
     round_.asks.resize(switches);
   }
 
@@ -47,14 +47,15 @@ class RoundBuilder {
     return &asks[place];
   }
 
-  // The same for an item that will most likely get no answer: room for one in every few, and
-  // once there are many, for one in `rarity`.
-  pipeline::Ask* BuyChance(uint32_t switch_index, const pipeline::Ask& blank, int64_t rarity) {
+  // The same for records that may come or not. Those of one ask share their margin.
+  pipeline::Ask* Expect(uint32_t switch_index, const pipeline::Ask& blank, double records) {
     const size_t place = PlaceOf(switch_index, blank);
-    auto& chances = chances_[among_[switch_index]];
-    if (chances.size() <= place) chances.resize(place + 1);
-    pipeline::Ask* ask = Buy(switch_index, blank, Price(chances[place], rarity));
-    if (ask != nullptr) ++chances[place];
+    auto& expected = expected_[among_[switch_index]];
+    if (expected.size() <= place) expected.resize(place + 1);
+    const double before = expected[place];
+    pipeline::Ask* ask =
+        Buy(switch_index, blank, WithMargin(before + records) - WithMargin(before));
+    if (ask != nullptr) expected[place] += records;
     return ask;
   }
 
@@ -78,17 +79,12 @@ class RoundBuilder {
     return place;
   }
 
-  // The more such items there are, the likelier that they come from a surge and are all silent.
-  static int64_t Price(int64_t earlier, int64_t rarity) {
-    return earlier < 4 || (earlier < 128 ? earlier % 3 : earlier % rarity) == 0 ? 1 : 0;
-  }
-
   int64_t grant_;
   bool rehearsal_;
   bool forgone_ = false;
   Round round_;
   std::span<const uint32_t> among_;
-  std::vector<absl::InlinedVector<int64_t, 2>> chances_;  // Of each ask.
+  std::vector<absl::InlinedVector<double, 2>> expected_;  // Of each ask.
 };
 
 }  // namespace needlepoint::dataflow

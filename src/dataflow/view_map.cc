@@ -1,6 +1,7 @@
 #include "dataflow/view_map.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace needlepoint::dataflow {
 namespace {
@@ -48,6 +49,16 @@ ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,
       found->second.prefixes.push_back(route.prefix);
     }
   }
+}
+
+double ViewMap::CellsIn(pipeline::Slices slices) const {
+  double cells = 0;
+  for (const uint32_t index : view_.regions) {
+    const pipeline::RegionSlices& cut = regions_.at(index).slices;
+    cells += static_cast<double>(table_.regions[index].cells) * std::popcount(cut.All() & slices) /
+             static_cast<double>(cut.count());
+  }
+  return cells;
 }
 
 size_t ViewMap::SliceCount() const {

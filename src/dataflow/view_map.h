@@ -51,6 +51,7 @@ class ViewMap {
 
   // Into how many slices its keys fall.
   size_t SliceCount() const;
+  double CellsIn(pipeline::Slices slices) const;
   bool IsDivisible() const { return SliceCount() > 1; }
   pipeline::Slices SliceOf(const CellId& cell) const {
     return regions_.at(cell.region).slices.OfCell(Zooms() ? 0 : cell.index);

@@ -76,7 +76,7 @@ class Answerer {
     withheld_.probes = ask_.probes.end() - probe;
     withheld_.fetches = ask_.fetches.end() - fetch;
     if (withheld_.entries + withheld_.probes + withheld_.fetches > 0) section_.withheld = withheld_;
-    if (ask_.summary) Summarize();
+    if (ask_.summary || withheld_.entries > 0) Summarize();
     return std::move(section_);
   }
 
@@ -244,7 +244,7 @@ class Answerer {
     for (const auto& [value, entry, position] : std::span(listed).first(sent)) {
       const Key key = NameOf(entry, position);
       section_.entries.push_back(Read(entry, PlaceIn(view_.regions[position], key), key));
-      if (!ask_.probes.empty()) just_listed_.insert(key);
+      if (!ask_.probes.empty() || !ask_.fetches.empty()) just_read_.insert(key);
     }
     room_ -= sent;
     withheld_.entries = listed.size() - sent;
@@ -262,8 +262,8 @@ class Answerer {
   }
 
   // False if the limit cut it off.
-  bool Probe(const Cutoff& probe) {
-    if (just_listed_.contains(probe.key) && layout_.table.kind != TableKind::kMirror) return true;
+  bool Probe(const Cutoff& probe, bool only_if_lossy = false) {
+    if (just_read_.contains(probe.key) && layout_.table.kind != TableKind::kMirror) return true;
     std::optional<Reading> reading;
     uint32_t sample_shift = 0;
     for (const Place& place : PlacesOf(probe.key)) {
@@ -280,8 +280,10 @@ class Answerer {
     }
     if (!reading) return true;
     if (!IsOver(Unsampled(reading->Most(ask_.measure), sample_shift), probe.value)) return true;
+    if (only_if_lossy && reading->whole) return true;
     if (room_ == 0) return false;
     --room_;
+    just_read_.insert(probe.key);
     section_.keys.push_back(*std::move(reading));
     return true;
   }
@@ -307,6 +309,8 @@ class Answerer {
 
   // False if the ask's limit cut it off.
   bool Send(const Fetch& fetch) {
+    if (fetch.tell_loss && fetch.of == Fetch::Of::kKey && !Probe({fetch.key, 0}, true))
+      return false;
     std::vector<uint32_t> serials = Choose(fetch);
     if (!std::ranges::is_sorted(serials)) std::ranges::sort(serials);
     if (layout_.table.kind == TableKind::kMirror) return SendPackets(fetch, serials);
@@ -351,7 +355,7 @@ class Answerer {
     const bool goes_without_saying = !ask_.usual ? summary.entries_used == 0
                                      : mirrors   ? summary.packets == packets_reached_
                                                  : IsNear(summary, *ask_.usual);
-    if (!goes_without_saying) section_.summary = summary;
+    if (!goes_without_saying || withheld_.entries > 0) section_.summary = summary;
   }
 
   void AddRegion(uint32_t position, Summary& summary) const {
@@ -382,7 +386,7 @@ class Answerer {
   uint32_t room_;  // Records.
   Section section_;
   Withheld withheld_;
-  absl::flat_hash_set<Key> just_listed_;
+  absl::flat_hash_set<Key> just_read_;
   uint64_t packets_reached_ = 0;
 };
 

@@ -81,6 +81,7 @@ struct Fetch {
   std::vector<Key> known;
   uint8_t sample_shift = 0;  // kDistinct: only the pairs in this thinner sample.
   uint8_t except_shift = 0;  // Above 0: and not those in this still thinner one.
+  bool tell_loss = false;    // kKey: also read the key, if some of its spills may have been lost.
 };
 
 struct Ask {
@@ -88,7 +89,7 @@ struct Ask {
   Window window = 0;
   uint32_t limit = 0;  // Records in all: entries first, then keys, then spills.
   uint8_t measure = 0;
-  bool summary = false;  // Send one if any packet reached the view.
+  bool summary = false;  // Send one if any packet reached the view. A cut-off list always has one.
   // If set, send the summary only if it is far from this one. For a kMirror table: only if the view
   // has packets beyond those that this ask's fetch reached.
   std::optional<Summary> usual;

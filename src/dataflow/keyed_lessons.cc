@@ -65,11 +65,6 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
   return candidates;
 }
 
-bool KeyedReader::IsPinned(uint32_t key) const {
-  return std::ranges::any_of(ledger_.keys()[key].at,
-                             [](const auto& entry) { return entry.second.pinned; });
-}
-
 pipeline::Focus KeyedReader::Focus() const {
   pipeline::Focus focus{.tap = map_.view().tap,
                         .pins = Largest(PinCandidates(), map_.view().pin_quota)};
@@ -149,7 +144,7 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
 // One that they hardly thin out is listed whole.
 void KeyedReader::LearnCutoffs(ReaderHints& hints) const {
   // A first search for the top lists much that later ones will not.
-  if (style_.top > 0 && (setup_.hints == nullptr || setup_.hints->top_threshold == 0)) return;
+  if (style_.top > 0 && !KnewTop()) return;
   auto price = static_cast<double>(selective_price_);
   for (const KeyRecord& key : ledger_.keys()) {
     if (lists_all_ && key.has_row) price += static_cast<double>(ShowingOf(key).quiet_switches);
@@ -161,8 +156,7 @@ void KeyedReader::LearnCutoffs(ReaderHints& hints) const {
   for (const uint32_t s : askable_) {
     const std::optional<Summary>& summary = hints.switches[s].summary;
     if (!summary) return;
-    whole += lists_all_ ? ledger_.sources()[s].entries_scanned + ledger_.sources()[s].more_entries
-                        : summary->entries_used;
+    whole += lists_all_ ? ledger_.sources()[s].entries_found : summary->entries_used;
   }
   hints.lists_all = !triage_ && !flooded_ && whole < kWholeListMargin * price;
   for (uint32_t s = 0; hints.lists_all && !lists_all_ && s < switches(); ++s) {
@@ -175,8 +169,11 @@ ReaderHints KeyedReader::Lessons() const {
   ReaderHints hints = Reader::Lessons();
   for (uint32_t s = 0; s < switches(); ++s) {
     ReaderHints::AtSwitch& at = hints.switches[s];
-    // A flooded scan fills whatever room it gets, so the next would get ever more.
-    at.entries = flooded_ ? 0 : ledger_.sources()[s].entries_scanned;
+    // A first search for the top finds every entry, and a flooded scan is not worth repeating.
+    const bool typical = !flooded_ && (style_.top == 0 || KnewTop());
+    at.entries =
+        typical ? ledger_.sources()[s].entries_found
+                : std::min<size_t>(ledger_.sources()[s].listed.size(), flooded_ ? 0 : kHighest);
   }
   if (style_.top > 0)
     hints.top_threshold = static_cast<int64_t>(

@@ -84,13 +84,13 @@ class KeyedReader : public Reader {
   void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
   void NoteRow(const Doubt& key) { ledger_.keys()[key.index].has_row = true; }
 
-  bool IsPinned(uint32_t key) const;  // At any switch, as far as is known.
+  bool IsPinned(uint32_t key) const { return ledger_.keys()[key].IsPinned(); }
 
  private:
   class RowMaker;
 
   struct KeyPlan {
-    enum class Act : uint8_t { kGlance, kTighten, kRead, kFetch, kFetchCell, kNone };
+    enum class Act : uint8_t { kGlance, kTighten, kRead, kReadCell, kFetch, kFetchCell, kNone };
     Act act = Act::kNone;
     FetchStep fetch;
   };
@@ -122,7 +122,12 @@ class KeyedReader : public Reader {
   void SetQuiet(std::optional<int64_t> quiet);
   std::optional<int64_t> Negligible() const;
   void Refresh();
+  bool KnewTop() const {
+    return style_.top > 0 && setup_.hints != nullptr && setup_.hints->top_threshold > 0;
+  }
   int64_t KthWeight() const;
+  void CountOpenKeys();
+  bool IsOpen(const KeyRecord& key) const;
   uint64_t SpareAllowance() const;
   bool RemainderIsQuiet() const;
   Proposal ProposeForRemainder(const Doubt& doubt) const;
@@ -147,12 +152,15 @@ class KeyedReader : public Reader {
   Proposal ProposeForCrowd(uint32_t crowd);
   int64_t SpillsWorthFetching(const CellRecord& cell) const;
   void FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& round);
+  void ReadCell(CellRecord& cell, bool tighten, RoundBuilder& round);
   bool Rescan(CellRecord& cell, bool tighten, RoundBuilder& round);
 
   int64_t BoundToProve(const KeyRecord& key) const;
   int64_t BoundToPass(const KeyRecord& key) const;
   bool IsWorthTightening(const KeyRecord& key) const;
+  bool HasFewSpills(const CellRecord& cell) const;
   bool NeighboursMayClear(const KeyRecord& key) const;
+  std::optional<KeyPlan::Act> ActOnCell(const KeyRecord& key) const;
   KeyPlan PlanFor(const KeyRecord& key) const;
   Proposal ProposeForKey(const KeyRecord& key);
   void PursueKey(KeyRecord& key, bool only_values, RoundBuilder& round);
@@ -199,7 +207,7 @@ class KeyedReader : public Reader {
   absl::flat_hash_map<uint32_t, Remedy> crowd_remedies_;
   int64_t enough_ = 0;      // See Aim.
   bool seeks_top_ = false;  // The quiet bound follows the k-th largest key.
-  int64_t open_keys_ = 0;   // Of a follower: those that may still be under their aim.
+  int64_t open_keys_ = 0;   // Of a follower: those whose row it may still decide.
   bool surveys_ = false;
   bool lists_all_ = false;       // In its first scan, as cutoffs would save little.
   int64_t selective_price_ = 0;  // Records that came, less those that came only for that reason.

@@ -28,6 +28,10 @@ constexpr int64_t kFewestKeysToTighten = 64;
 // Spills that cannot make a key exact are still fetched if they are as few as this.
 constexpr int64_t kFewSpills = 1'000;
 
+// A probe of a key that shares its cell is a tuple that reading the whole table would not take. So
+// the cell's spills are fetched instead, unless they are this many times more.
+constexpr int64_t kSpillsPerProbe = 5;
+
 // Each step towards naming the keys of a cell that cannot be cleared takes this many spills, for
 // each that the quiet bound allows.
 constexpr int64_t kNamingSpills = 4;
@@ -118,6 +122,7 @@ int64_t KeyedReader::SpillsWorthFetching(const CellRecord& cell) const {
 }
 
 void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& round) {
+  if (!round.IsFirstFor(&cell)) return;
   std::vector<std::pair<Held, uint32_t>> holders;
   for (const auto& [s, at] : cell.at) {
     if (at.spills.Left() > 0 && at.unexplained[0] > 0 && IsAskable(s))
@@ -129,8 +134,13 @@ void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& 
     const int64_t limit = std::clamp<int64_t>(std::min(most, round.room() - 1), 1, held.Left());
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
-    ask->fetches.push_back(
-        {pipeline::Fetch::Of::kCell, cell.name, held.fetched, static_cast<uint32_t>(limit)});
+    pipeline::Fetch& fetch = ask->fetches.emplace_back(pipeline::Fetch{
+        pipeline::Fetch::Of::kCell, cell.name, held.fetched, static_cast<uint32_t>(limit)});
+    for (const KeyRecord* key : cell.keys) {
+      const KeyRecord::AtSwitch* at = key->at.Find(s);
+      if (at != nullptr && at->spills.fetched > 0 && at->spills.Left() == 0)
+        fetch.known.push_back(key->key);
+    }
     most -= limit;
     if (most <= 0) return;
   }
@@ -190,6 +200,28 @@ bool KeyedReader::NeighboursMayClear(const KeyRecord& key) const {
   return left > 0 && left <= kFewSpills && Size(key.estimate.seen) <= QuietIn(key);
 }
 
+// Whether probing each of its open keys would cost about as much as its spills.
+bool KeyedReader::HasFewSpills(const CellRecord& cell) const {
+  int64_t left = 0;
+  int64_t probes = 0;
+  for (const auto& [s, at] : cell.at) {
+    if (at.rest.empty() || at.unexplained[0] == 0 || at.spills.Left() == 0 || !IsAskable(s))
+      continue;
+    left += at.spills.Left();
+    probes += cell.open_keys;
+  }
+  return left > 0 && left <= kSpillsPerProbe * probes;
+}
+
+// Keys that share a cell are settled together, so that no switch reads the cell out for each.
+std::optional<KeyedReader::KeyPlan::Act> KeyedReader::ActOnCell(const KeyRecord& key) const {
+  if (triage_ || flooded_ || map_.Zooms() || key.IsPinned()) return std::nullopt;
+  if (HasUnread(*key.cell)) {
+    return key.cell->open_keys > 1 ? std::optional(KeyPlan::Act::kReadCell) : std::nullopt;
+  }
+  return HasFewSpills(*key.cell) ? std::optional(KeyPlan::Act::kFetchCell) : std::nullopt;
+}
+
 KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   using Act = KeyPlan::Act;
   if (std::ranges::any_of(key.likely_at, [&](uint32_t s) { return IsAskable(s); }))
@@ -197,16 +229,20 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   // More of a follower's count could then only rule the key out.
   if (triage_ && key.likely_under > 0 && std::cmp_greater(key.weight, key.likely_under)) return {};
   const bool unread = HasUnread(key);
-  if (unread && IsWorthTightening(key)) return {Act::kTighten};
+  const bool tighten = unread && IsWorthTightening(key);
+  const std::optional<Act> on_cell = unread ? ActOnCell(key) : std::nullopt;
+  if (tighten) return {on_cell && IsCrowded(*key.cell) ? *on_cell : Act::kTighten};
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {unread ? Act::kRead : Act::kNone};
-  const FetchGoal goal{BoundToPass(key), unread, triage_, !style_.scans};
+  const FetchGoal goal{BoundToPass(key), unread, triage_, !style_.scans,
+                       open_keys_ >= kFewestKeysToTighten};
   if (std::optional<FetchStep> step = fetcher_.Next(key, goal)) {
     const bool only_values =
         !ledger_.IsDistinct() && (!quiet_ || Size(key.estimate.seen) > QuietIn(key));
     const bool futile = only_values && step->Expected() > kFewSpills && fetcher_.HasLoss(key);
     if (!futile) return {Act::kFetch, *std::move(step)};
   }
+  if (on_cell) return {*on_cell};
   if (unread) return {triage_ && key.sample_shift > 0 ? Act::kNone : Act::kRead};
   return {NeighboursMayClear(key) ? Act::kFetchCell : Act::kNone};
 }
@@ -227,10 +263,10 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   const int64_t bound = BoundToPass(key);
   if (act <= KeyPlan::Act::kTighten) {
     proposal.remedy = Remedy::kTighten;
-  } else if (ledger_.IsDistinct() && bound >= 0 && key.fewest > bound) {
+  } else if (ledger_.IsDistinct() && bound >= 0 && (key.fewest > bound || proposal.dear)) {
     proposal.remedy = Remedy::kRefine;
   } else {
-    proposal.remedy = act == KeyPlan::Act::kRead ? Remedy::kRead : Remedy::kFetch;
+    proposal.remedy = act <= KeyPlan::Act::kReadCell ? Remedy::kRead : Remedy::kFetch;
   }
   return proposal;
 }
@@ -247,6 +283,11 @@ Proposal KeyedReader::Propose(const Doubt& doubt) {
 
 double KeyedReader::ChanceOfAnswer() const {
   return triage_ ? kChanceOfAnswerInTriage : kChanceOfAnswer;
+}
+
+void KeyedReader::ReadCell(CellRecord& cell, bool tighten, RoundBuilder& round) {
+  // A cell that lower cutoffs would not change must be read in full, or it would never settle.
+  if (round.IsFirstFor(&cell) && !Rescan(cell, tighten, round)) Rescan(cell, false, round);
 }
 
 // False if the new cutoffs would be no lower.
@@ -315,11 +356,12 @@ void KeyedReader::Read(KeyRecord& key, RoundBuilder& round) {
 
 void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& round) {
   // No bound and no sample gives a value.
-  if (only_values && HasUnread(key)) return Read(key, round);
-  if (only_values && ledger_.IsDistinct() && !fetcher_.HasLoss(key)) {
-    if (const auto rest = fetcher_.Rest(key)) return fetcher_.Take(key, *rest, round);
+  KeyPlan plan = PlanFor(key);
+  if (only_values && HasUnread(key)) {
+    plan.act = ActOnCell(key).value_or(KeyPlan::Act::kRead);
+  } else if (only_values && ledger_.IsDistinct() && !fetcher_.HasLoss(key)) {
+    if (auto rest = fetcher_.Rest(key)) plan = {KeyPlan::Act::kFetch, *std::move(rest)};
   }
-  const KeyPlan plan = PlanFor(key);
   switch (plan.act) {
     case KeyPlan::Act::kGlance:
       return Glance(key, round);
@@ -327,6 +369,9 @@ void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& roun
       return Tighten(key, round);
     case KeyPlan::Act::kRead:
       return Read(key, round);
+    case KeyPlan::Act::kReadCell:
+      key.read_in_full |= !round.rehearsal();
+      return ReadCell(*key.cell, false, round);
     case KeyPlan::Act::kFetch:
       return fetcher_.Take(key, plan.fetch, round);
     case KeyPlan::Act::kFetchCell:
@@ -345,9 +390,7 @@ void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
     CellRecord& cell = ledger_.cells()[index];
     const Remedy remedy = RemedyFor(cell);
     if (remedy == Remedy::kFetch) FetchCell(cell, SpillsWorthFetching(cell), round);
-    if (remedy >= Remedy::kFetch) continue;
-    // A cell that lower cutoffs would not change must be read in full, or it would never settle.
-    if (!Rescan(cell, remedy == Remedy::kTighten, round)) Rescan(cell, false, round);
+    if (remedy < Remedy::kFetch) ReadCell(cell, remedy == Remedy::kTighten, round);
   }
 }
 

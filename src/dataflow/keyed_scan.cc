@@ -32,6 +32,8 @@ constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
 constexpr int64_t kGuessedEntries = 18;  // At each switch, where there was no last window.
 
+constexpr int64_t kHopelessScan = 2;  // Times the grant, margins included.
+
 // Entries for one of so many switches, out of what is left of the grant.
 int64_t EvenShare(const RoundBuilder& round, size_t switches, int64_t wanted) {
   return std::clamp<int64_t>(round.room() / static_cast<int64_t>(switches) - 1, 1, wanted);
@@ -51,8 +53,7 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   if (hints != nullptr)
     shares_.Weigh([&](uint32_t s) { return hints->At(s).summary.value_or(Summary{}).cell_volume; });
   cutoff_share_ = hints != nullptr && hints->cutoff_share > 0 ? hints->cutoff_share : kCutoffShare;
-  const bool knows_top = style.top > 0 && hints != nullptr && hints->top_threshold > 0;
-  SetQuiet(knows_top ? hints->top_threshold : style.quiet);
+  SetQuiet(KnewTop() ? hints->top_threshold : style.quiet);
   seeks_top_ = style.top > 0;
   lists_all_ = hints != nullptr && hints->lists_all;
   surveys_ = hints == nullptr && setup.summarize && (allowance_ > 0 || !style.scans) &&
@@ -126,9 +127,6 @@ void KeyedReader::Refresh() {
   ledger_.Settle(absent_, Negligible());
   fetcher_.CountSamples();
   CheckForFlood();
-  open_keys_ = std::ranges::count_if(ledger_.keys(), [](const KeyRecord& key) {
-    return std::cmp_less(key.weight, key.likely_under);
-  });
   const auto surveyed = [&](uint32_t s) { return summaries_[s].has_value(); };
   if (surveys_ && std::ranges::any_of(askable_, surveyed)) {
     surveys_ = false;
@@ -143,6 +141,24 @@ void KeyedReader::Refresh() {
       ledger_.Settle(absent_, Negligible());
     }
     seeks_top_ = kth > 1;
+  }
+  CountOpenKeys();
+}
+
+bool KeyedReader::IsOpen(const KeyRecord& key) const {
+  if (key.cell == nullptr || key.estimate.unseen[0] == 0) return false;
+  if (quiet_) return Size(key.estimate.seen) + Size(key.estimate.unseen) > QuietIn(key);
+  if (key.likely_under > 0) return std::cmp_less(key.weight, key.likely_under);
+  return enough_ == 0 || key.fewest < enough_;
+}
+
+void KeyedReader::CountOpenKeys() {
+  open_keys_ = 0;
+  for (CellRecord& cell : ledger_.cells()) cell.open_keys = 0;
+  for (const KeyRecord& key : ledger_.keys()) {
+    if (!IsOpen(key)) continue;
+    ++open_keys_;
+    key.cell->open_keys += key.IsPinned() ? 0 : 1;
   }
 }
 
@@ -229,7 +245,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
     if (setup_.hints == nullptr)
       return spare + (slices() == pipeline::kAllSlices ? kGuessedEntries : 0);
-    return spare + WithMargin(1.25 * setup_.hints->At(s).entries);
+    return spare + WithMargin(1.1 * setup_.hints->At(s).entries);
   };
   std::vector<uint32_t> due;
   int64_t total = 0;
@@ -239,6 +255,13 @@ void KeyedReader::Scan(RoundBuilder& round) {
     total += 1 + wanted(s);
   }
   const int64_t room = round.room();
+  if (total > kHopelessScan * room && !std::ranges::any_of(sources, &Ledger::Source::scanned)) {
+    // Last window's entries would not fit. A short list from each switch shows where to go on.
+    for (size_t i = 0; i < due.size(); ++i) {
+      ScanSwitch(due[i], EvenShare(round, due.size() - i, spare + kGuessedEntries), {}, round);
+    }
+    return;
+  }
   if (triage_) {
     // A few switches often see most of a surge, and a tuple from those shows the most.
     const std::vector<uint32_t> hot = HotSwitchesDue();

@@ -216,8 +216,8 @@ void Ledger::AbsorbCutoffs(uint32_t s, const pipeline::Ask& ask, const pipeline:
   const uint64_t shown = proved(section.exhausted ? 0 : ask.cutoff);
   source.cutoff = std::min(source.cutoff, shown);
   source.more_entries = withheld.entries;
-  source.scanned = true;
-  source.entries_scanned += section.entries.size();
+  if (!std::exchange(source.scanned, true))
+    source.entries_found = section.entries.size() + withheld.entries;
   for (CellRecord* cell : source.cells) {
     uint64_t& own = cell->cutoffs.Get(s);
     if (!named.contains(cell)) own = std::min(own, shown);

@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <boost/container/deque.hpp>
 #include <map>
 #include <optional>
@@ -57,6 +58,7 @@ struct CellRecord {
   Counts unnamed;                           // The most that a key with no record can have.
   RunningTotal unnamed_parts;
   int tightenings = 0;
+  int open_keys = 0;  // Unpinned ones that still matter, as the reader last counted.
 
   // Its own record at the switch if it has been read there, or else a wider cell's that has.
   const AtSwitch* ReadAt(uint32_t s) const;
@@ -112,6 +114,10 @@ struct KeyRecord {
   int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
   std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
 
+  // At any switch, as far as is known.
+  bool IsPinned() const {
+    return std::ranges::any_of(at, [](const auto& entry) { return entry.second.pinned; });
+  }
   uint64_t CutoffAt(uint32_t s) const {
     return cutoffs.empty() ? pipeline::kUnbounded : cutoffs[s];
   }
@@ -126,7 +132,7 @@ class Ledger {
   struct Source {
     uint64_t cutoff = pipeline::kUnbounded;  // No entry that was not listed is over this.
     uint32_t more_entries = 0;               // Cut off from the last scan.
-    uint32_t entries_scanned = 0;
+    uint32_t entries_found = 0;              // By the first scan, sent or not.
     bool scanned = false;
     std::vector<CellRecord*> cells;  // Those with a cutoff of their own here.
     std::vector<Listed> listed;

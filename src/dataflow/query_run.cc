@@ -13,6 +13,8 @@ namespace {
 
 using query::Reason;
 
+// Nearly all that can be named is named by then. Rounds that a grant cut short do not count.
+constexpr int kMostTriageRounds = 12;
 constexpr int kRoundsBeforeTrickle = 24;
 constexpr size_t kLeastHalvedRound = 32;  // Tuples a switch.
 
@@ -27,6 +29,8 @@ constexpr size_t kFewestDoubtsToDivide = 8;
 // A part leaves room for what its scan calls for, and proving a distinct count calls for most.
 constexpr int64_t kScanDivisor = 2;
 constexpr int64_t kSampledScanDivisor = 32;
+
+constexpr int64_t kOverbooking = 2;
 
 // A part runs fewer steps.
 RunSetup WithOwnSteps(RunSetup setup) {
@@ -53,6 +57,7 @@ class Run : public QueryRun {
 
   int64_t Wanted(int64_t budget) override {
     const int64_t price = Price(budget);
+    if (triage_rounds_ >= kMostTriageRounds && triage_) return 0;
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
     const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
     if (!starved_ || price == 0 || proposals_[0].remedy == Remedy::kScan) return price;
@@ -70,6 +75,7 @@ class Run : public QueryRun {
       if (!round.asks[s].empty()) asked_[s] = true;
     }
     began_triage_ = triage_;
+    triage_rounds_ += triage_ && 2 * grant >= price_ - 1 ? 1 : 0;
     rounds_ += round.granted > 0 ? 1 : 0;
     Reconsider();
     return round;
@@ -174,8 +180,9 @@ class Run : public QueryRun {
     SetReach();
     SetTriage(began_triage_ || NeedsTriage(budget));
     Rehearse(budget);
-    // A part has no one to pass the work on to.
-    if (starved_ && IsPart() && !triage_) {
+    // Limits are mostly left unspent, so a round that is only a little too dear may yet fit.
+    if (starved_ && !triage_ && rounds_ > 0 && readers_.leader() != nullptr &&
+        Build(kOverbooking * budget, true).forgone()) {
       SetTriage(true);
       Rehearse(budget);
     }
@@ -269,6 +276,7 @@ class Run : public QueryRun {
   std::vector<Proposal> proposals_;
   int64_t tuples_ = 0;
   int rounds_ = 0;
+  int triage_rounds_ = 0;
   std::optional<int64_t> priced_for_;  // A budget.
   int64_t price_ = 0;
   bool starved_ = false;

@@ -40,7 +40,7 @@ enum class Remedy : uint8_t {
   kTighten,  // Ask again with lower cutoffs. Costs nothing if the switches stay silent.
   kRead,     // Ask every switch for all that it has.
   kFetch,    // Pull spills.
-  kRefine,   // Read or fetch more of a distinct count that has passed its bound.
+  kRefine,   // Go on with a distinct count that has passed its bound, or is dear to settle.
   kWiden,    // Give up the threshold, or scan a view that was to be read by key.
   kNone,
 };

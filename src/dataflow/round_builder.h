@@ -1,6 +1,7 @@
 // Gathers one round's asks within a grant of tuples.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cmath>
@@ -59,6 +60,9 @@ class RoundBuilder {
     return ask;
   }
 
+  // True the first time that it is asked in this round about a reader's cell.
+  bool IsFirstFor(const void* cell) { return cells_.insert(cell).second; }
+
   // Notes that something useful was left out for want of budget.
   void Forgo() { forgone_ = true; }
 
@@ -83,6 +87,7 @@ class RoundBuilder {
   bool rehearsal_;
   bool forgone_ = false;
   Round round_;
+  absl::flat_hash_set<const void*> cells_;
   std::span<const uint32_t> among_;
   std::vector<absl::InlinedVector<double, 2>> expected_;  // Of each ask.
 };

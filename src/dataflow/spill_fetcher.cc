@@ -29,6 +29,11 @@ constexpr double kLastSamples = 128;
 constexpr int64_t kFewNewElements = 4;
 constexpr double kExpectedNewElements = 3;
 
+// Switches that are asked at once send many of the same elements. Where that matters, each step
+// asks 2^kWideningBits times as many as the last.
+constexpr int64_t kFirstSwitches = 4;
+constexpr int kWideningBits = 2;
+
 // Of a key's spills at a switch, how many are likely to be in a sample 2^extra times thinner.
 double InSample(const Held& spills, int extra) {
   if (spills.in_reserve == 0) return std::ldexp(spills.count, -extra);
@@ -158,10 +163,12 @@ std::optional<FetchStep> SpillFetcher::FromLargest(const KeyRecord& key, int64_t
 
 // Asks every switch for the elements that are not known yet. Few have any, and their silence bounds
 // the count from above, so nothing needs to be read.
-std::optional<FetchStep> SpillFetcher::NewElements(const KeyRecord& key, int64_t bound) const {
+std::optional<FetchStep> SpillFetcher::NewElements(const KeyRecord& key, int64_t bound,
+                                                   bool gradually) const {
   const int64_t lacking = bound + 1 - std::ssize(key.elements);
   const int64_t share = std::max(kFewNewElements, kFewNewElements * lacking / std::ssize(askable_));
   const int64_t few = std::min(lacking, share << std::min(2 * key.fetches, 16));
+  int64_t unread_left = kFirstSwitches << std::min(kWideningBits * key.fetches, 16);
   FetchStep step;
   for (const uint32_t s : askable_) {
     const KeyRecord::AtSwitch* at = key.at.Find(s);
@@ -170,6 +177,7 @@ std::optional<FetchStep> SpillFetcher::NewElements(const KeyRecord& key, int64_t
     if (read && at->spills.count <= Ledger::SpillsAccounted(*at)) continue;
     const double expected = read ? std::min<double>(at->spills.Left(), static_cast<double>(lacking))
                                  : kExpectedNewElements;
+    if (!read && gradually && unread_left-- <= 0) continue;
     step.from.push_back({s, expected, read ? lacking : few});
   }
   return step.from.empty() ? std::nullopt : std::optional(step);
@@ -226,7 +234,7 @@ std::optional<FetchStep> SpillFetcher::Next(const KeyRecord& key, const FetchGoa
   const bool passed = key.fewest > goal.bound;
   const int64_t bound = passed ? 2 * key.fewest : goal.bound;
   if (goal.follows && !passed && key.shift == 0 && bound < kMaxKnownElements) {
-    return NewElements(key, bound);
+    return NewElements(key, bound, goal.among_many);
   }
   if (passed || key.fetches < kMostPartialFetches) {
     std::optional<FetchStep> step = FromLargest(key, bound, false);

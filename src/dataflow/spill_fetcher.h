@@ -18,6 +18,7 @@ struct FetchGoal {
   bool unread = false;   // Some switches have not said how many spills they hold.
   bool hurried = false;  // Reading those would cost too much.
   bool follows = false;
+  bool among_many = false;  // So many keys are in doubt that tuples matter more than round trips.
 };
 
 struct FetchStep {
@@ -61,7 +62,7 @@ class SpillFetcher {
   double HeldInSample(const KeyRecord& key, int shift) const;
   std::optional<int> CheapestLikelyShift(const KeyRecord& key, int64_t bound) const;
   std::optional<FetchStep> FromLargest(const KeyRecord& key, int64_t bound, bool afresh) const;
-  std::optional<FetchStep> NewElements(const KeyRecord& key, int64_t bound) const;
+  std::optional<FetchStep> NewElements(const KeyRecord& key, int64_t bound, bool gradually) const;
   std::optional<FetchStep> WideSample(const KeyRecord& key, int64_t bound) const;
   bool MayDecide(const KeyRecord& key, int64_t bound, const FetchStep& rest) const;
 

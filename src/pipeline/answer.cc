@@ -314,7 +314,9 @@ class Answerer {
     std::vector<uint32_t> serials = Choose(fetch);
     if (!std::ranges::is_sorted(serials)) std::ranges::sort(serials);
     if (layout_.table.kind == TableKind::kMirror) return SendPackets(fetch, serials);
-    const bool filters = layout_.table.kind == TableKind::kDistinct && !fetch.known.empty();
+    const bool of_cell = fetch.of == Fetch::Of::kCell;
+    const bool filters = layout_.table.kind == TableKind::kDistinct && !of_cell &&
+                         (!fetch.known.empty() || fetch.tell_loss);
     const absl::flat_hash_set<Key> known(fetch.known.begin(), fetch.known.end());
     absl::flat_hash_set<std::pair<Key, Key>> sent;
     uint32_t wanted = fetch.limit;
@@ -322,6 +324,7 @@ class Answerer {
       if (fetch.sample_shift > 0 && !table_.IsInSample(serials[i], fetch.sample_shift)) continue;
       if (fetch.except_shift > 0 && table_.IsInSample(serials[i], fetch.except_shift)) continue;
       Spill spill = table_.ReadSpill(serials[i]);
+      if (of_cell && known.contains(spill.key)) continue;
       if (filters &&
           (known.contains(spill.element) || !sent.emplace(spill.key, spill.element).second)) {
         continue;

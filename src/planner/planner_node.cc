@@ -21,6 +21,7 @@ void PlannerNode::Beat() {
   // Keeps the copy warm, so that a change does not wait for it to load.
   latest_.Read([this](const absl::StatusOr<SharedSnapshot>& latest) {
     if (absl::IsFailedPrecondition(latest.status()) && leadership_.Leading()) rebuilder_.Run();
+    scheduler_.WarmUp();
     alerter_.SetActive(leadership_.Leading());
     if (++beats_ % (kSweepInterval / kBeat) == 0 && leadership_.Leading()) janitor_.Sweep();
     usage_.Trim(reported_);

@@ -1,5 +1,7 @@
 #include "planner/pricer.h"
 
+#include "base/wire.h"
+
 namespace needlepoint::planner {
 namespace {
 
@@ -18,6 +20,18 @@ void Pricer::Price(const Request& request, std::function<void()> done) {
   ++waiting_;
   callbacks_.push_back(std::move(done));
   if (callbacks_.size() == 1) context_.environment.After(0, [this] { Begin(); });
+}
+
+void Pricer::WarmUp() {
+  if (warming_ || !latest_.Cached() || context_.cluster.unpaced) return;
+  const std::shared_ptr<const planning::Plan> plan = latest_.Cached()->plan;
+  uint64_t hash = 0;
+  for (const auto& table : plan->program.tables) hash = wire::Fingerprint(hash, table.match);
+  if (std::exchange(warm_for_, hash) == hash) return;
+  warming_ = true;
+  context_.Compute(
+      [planner = context_.planner, plan] { return planner->Admit(*plan, {}, plan->from).verdicts; },
+      [this](const auto&) { warming_ = false; });
 }
 
 void Pricer::Begin() {

@@ -13,6 +13,10 @@ class Pricer {
 
   void Price(const Request& request, std::function<void()> done);
 
+  // A layout reads the sample once for each kind of table. This does that for the latest plan's, so
+  // that a planner's first change is as quick as the next. Call it every beat.
+  void WarmUp();
+
   size_t waiting() const { return waiting_; }
 
  private:
@@ -23,6 +27,8 @@ class Pricer {
   // Requests that find every thread busy are priced together.
   std::vector<planning::Change> changes_;
   std::vector<std::function<void()>> callbacks_;
+  uint64_t warm_for_ = 0;  // A hash of the tables' matches.
+  bool warming_ = false;
   int threads_ = 0;
   size_t waiting_ = 0;
 };

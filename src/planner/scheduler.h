@@ -29,6 +29,8 @@ class Scheduler {
   // Publishes a new layout of a recent plan's queries, unless later changes make it useless.
   void Relayout(planning::Plan layout, std::function<void(bool published)> done);
 
+  void WarmUp() { pricer_.WarmUp(); }
+
   bool Idle() const { return !busy_ && Waiting() == 0; }
 
  private:

@@ -201,7 +201,7 @@ bool KeyedReader::RemainderIsQuiet() const {
 
 bool KeyedReader::IsCrowd(const Doubt& doubt) const {
   if (!quiet_ || doubt.about == Doubt::About::kKey) return false;
-  return doubt.about == Doubt::About::kCrowd || !RemainderIsQuiet();
+  return doubt.about == Doubt::About::kCrowd || !RemainderIsQuiet() || setup_.run->coarse;
 }
 
 void KeyedReader::ScanSwitch(uint32_t s, int64_t limit,

@@ -386,6 +386,36 @@ TEST(Answers, ACoarseQueryIsCheapAndNamesEveryKeyOverItsBound) {
   }
 }
 
+TEST(Answers, ACoarseQueryReadsItsFollowersOnlyForTheKeysOverItsBound) {
+  const auto scenario =
+      SmallScenario(20'000, 1, "rank_offset = 1\n[stream]\nnodes = 1\nbudget = 600");
+  const std::vector queries = {CompileBody(R"(
+    let busy = packets | reduce n = count() by ip.dst | filter n > 2;
+    let web = packets | filter tcp.dstport == 443 | reduce m = count() by ip.dst;
+    busy | left join web on ip.dst)")};
+  TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+                      queries);
+  const auto [query, outcome] = cluster.RunWindow()[0];
+  ASSERT_TRUE(query->coarse);
+  EXPECT_THAT(outcome.result.rows, Not(IsEmpty()));
+  EXPECT_FALSE(outcome.usage.throttled);
+  EXPECT_LE(outcome.usage.tuples, 3 * query->reservation);
+}
+
+TEST(Answers, QueriesThatAreShortOfRegistersAndNotOfBudgetStayExact) {
+  const auto scenario = SmallScenario(20'000, 2, "[switch]\nregister_bits_per_stage = 100_000");
+  std::vector<query::Query> queries;
+  for (int i = 0; i < 6; ++i) {
+    queries.push_back(CompileBody(
+        fmt::format("packets | filter ip.ttl > {} | reduce n = count() by ip.dst | filter n > 30",
+                    i),
+        fmt::format("q{}", i)));
+  }
+  TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+                      queries);
+  EXPECT_EQ(RunAndJudge(cluster, scenario->traffic(), queries), Inexact(2));
+}
+
 TEST(Answers, SteadyTrafficSettlesOnOnePlan) {
   const auto scenario = SmallScenario(20'000, 16, "[switch]\nmirrors_per_second = 10_000");
   const auto queries = CompileText("query a = heavy_hitters_bytes(n = 3_000_000);");

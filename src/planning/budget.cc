@@ -79,7 +79,7 @@ int64_t TuplesLeft(const std::vector<PlannedQuery>& queries, const PlannedQuery&
 }
 
 absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, size_t first_new,
-                         const Config& config, int64_t promised) {
+                         const Config& config) {
   if (first_new == queries.size()) return absl::OkStatus();
   for (const PlannedQuery& query : std::span(queries).subspan(first_new)) {
     if (query.reservation <= CapacityOf(config).node) continue;
@@ -90,8 +90,7 @@ absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, size_t first_
     }
   }
   const PlannedQuery& last = queries.back();
-  int64_t left = TuplesLeft(queries, last, config);
-  if (promised > 0) left = std::min(left, TuplesLeft(queries, {.coarse = true}, config) - promised);
+  const int64_t left = TuplesLeft(queries, last, config);
   if (left >= 0) return absl::OkStatus();
   return OverLimit("it needs {} tuples a window, and {} are left of the stream budget",
                    last.reservation, std::max<int64_t>(0, last.reservation + left));

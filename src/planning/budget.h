@@ -24,10 +24,10 @@ int64_t MostTuplesOf(const PlannedQuery& query, const Config& config);
 int64_t TuplesLeft(const std::vector<PlannedQuery>& queries, const PlannedQuery& newcomer,
                    const Config& config);
 
-// Whether the queries from `first_new` on can have their reservations, with `promised` tuples of
-// the coarse queries' left over. kResourceExhausted names the limit, and what would fit.
+// Whether the queries from `first_new` on can have their reservations. kResourceExhausted names the
+// limit, and what would fit.
 absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, size_t first_new,
-                         const Config& config, int64_t promised = 0);
+                         const Config& config);
 
 inline constexpr uint32_t kNoOwner = ~0U;
 

@@ -20,6 +20,7 @@ using pipeline::TableKind;
 constexpr double kDrift = 0.3;       // The deviation of the logarithm of a key's rate.
 constexpr double kLumpPackets = 50;  // The size of the flow that a typical packet is part of.
 constexpr double kChanceWorthAPin = 0.001;
+constexpr double kCutoffShare = 0.85;  // Of the threshold, as runs divide it among the switches.
 constexpr double kHotShare = 0.1;
 constexpr int64_t kAnonymousBelow = 4'096;  // A higher threshold is sampled.
 constexpr double kAnonymousBelowPerSwitch = 20;
@@ -128,6 +129,7 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
   if (tap.role != Role::kLeader) return load;
   const auto threshold = static_cast<double>(tap.threshold);
   const double packets_per_flow = PacketsPerSighting(tap.source.shape);
+  load.listed = profile->SightingsOver(kCutoffShare * threshold / network.Switches());
   double rank = 0;
   for (const Profile::HeavyKey& heavy : profile->heaviest) {
     if (heavy.value <= 0) break;
@@ -278,6 +280,9 @@ PlannedQuery BestCandidate(const query::Query& query, const Training& training,
 std::vector<PlannedQuery> AllCandidates(const query::Query& query, const PlannedQuery& best,
                                         const Training& training, const Network& network) {
   std::vector<PlannedQuery> candidates = {best};
+  for (const int64_t divisor : {kMostNeedDivisor / 4, kMostNeedDivisor}) {
+    if (!network.IsBaseline()) candidates.push_back(WithLessRoom(best, divisor, network));
+  }
   const std::vector<Method> methods = MethodsOf(network.config.strategy);
   for (size_t i = 1; i < methods.size(); ++i) {
     candidates.push_back(Propose(best, query, methods[i], training, network));

@@ -83,9 +83,27 @@ absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, size_t firs
   return CheckRoom(queries, cut, training_, network_);
 }
 
+bool Chooser::FitAll(std::vector<PlannedQuery>& queries) const {
+  if (Fits(queries, 0, kDeepestCut).ok()) return true;
+  for (int64_t divisor = 2; divisor <= kMostNeedDivisor && !network_.IsBaseline(); divisor *= 2) {
+    std::vector<PlannedQuery> lean;
+    for (const PlannedQuery& query : queries)
+      lean.push_back(WithLessRoom(query, divisor, network_));
+    if (!Fits(lean, 0, kDeepestCut).ok()) continue;
+    queries = std::move(lean);
+    return true;
+  }
+  return false;
+}
+
 std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
                                      std::vector<PlannedQuery>& running) const {
   Progress progress{queries, running, std::vector<Choice>(queries.size())};
+  if (!network_.IsBaseline()) {
+    std::vector<PlannedQuery> least = running;
+    for (const Candidates& candidates : queries) least.push_back(candidates.back());
+    progress.room_for_all = Fits(least, running.size(), kDeepestCut).ok();
+  }
   if (network_.config.levers.solver) AddSolved(progress);
 
   // The solver's prices are only estimates, so what it left out may still fit.
@@ -149,9 +167,9 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
 
   for (const Candidates& candidates : queries) {
     std::vector<Option>& options = problem.queries.emplace_back();
-    for (const PlannedQuery& candidate : candidates) {
-      if (!candidate.coarse) options.push_back(price(candidate));
-    }
+    // A baseline has a choice of methods. Otherwise the later candidates are only fallbacks.
+    const size_t count = network_.IsBaseline() ? candidates.size() : 1;
+    std::ranges::transform(std::span(candidates).first(count), std::back_inserter(options), price);
   }
   return problem;
 }
@@ -179,21 +197,18 @@ absl::Status Chooser::AddAll(std::span<const Wish> wishes, Progress& progress) c
   for (const Wish& wish : wishes) {
     progress.running.push_back(progress.queries[wish.query][wish.candidate]);
   }
-  // Each query that still waits keeps its last resort, if the budget has room for all of those.
-  int64_t promised = 0;
-  int64_t for_all = 0;
-  for (size_t i = 0; i < progress.queries.size(); ++i) {
-    const PlannedQuery& least = progress.queries[i].back();
-    if (!least.coarse) continue;
-    for_all += least.reservation;
-    if (!progress.choices[i].candidate) promised += least.reservation;
-  }
-  for (const Wish& wish : wishes) promised -= progress.queries[wish.query].back().reservation;
-  if (for_all > CapacityOf(network_.config).standing) promised = 0;
-  absl::Status status = CheckBudget(progress.running, before, network_.config, promised);
+  const size_t after = progress.running.size();
+  absl::Status status = CheckBudget(progress.running, before, network_.config);
   if (status.ok()) {
     --progress.tries_left;
-    status = CheckRoom(progress.running, kDeepestCut, training_, network_);
+    std::vector<bool> wished(progress.queries.size());
+    for (const Wish& wish : wishes) wished[wish.query] = true;
+    for (size_t i = 0; progress.room_for_all && i < wished.size(); ++i) {
+      if (!wished[i] && !progress.choices[i].candidate)
+        progress.running.push_back(progress.queries[i].back());
+    }
+    status = Fits(progress.running, after, kDeepestCut);
+    progress.running.resize(after);
   }
   if (!status.ok()) {
     progress.running.resize(before);

@@ -39,6 +39,9 @@ class Chooser {
   // the room of all at `cut`.
   absl::Status Fits(const std::vector<PlannedQuery>& queries, size_t first_new, uint8_t cut) const;
 
+  // Whether all the queries fit whole, if need be with equal cuts to their needs, which it makes.
+  bool FitAll(std::vector<PlannedQuery>& queries) const;
+
   // Adds a candidate of as many of the queries as it can to `running`, whole ones first.
   std::vector<Choice> AddMany(const std::vector<Candidates>& queries,
                               std::vector<PlannedQuery>& running) const;
@@ -53,6 +56,7 @@ class Chooser {
     std::vector<PlannedQuery>& running;
     std::vector<Choice> choices;
     int tries_left;
+    bool room_for_all;  // At their coarsest. If so, those that still wait keep that room.
   };
 
   Problem Price(const std::vector<Candidates>& queries,

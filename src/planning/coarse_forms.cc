@@ -48,6 +48,7 @@ void Raise(Tap& tap, int64_t own_bound, uint8_t coarseness, const Network& netwo
   const double rows = led ? load.rows * own / bound : kShareNearBound * load.volume / bound;
   load.heavy_keys = led ? load.heavy_keys * own / bound : std::min(load.keys, kPinReach * rows);
   load.rows = std::min(rows, load.keys);
+  load.listed.reset();
   load.row_sightings =
       load.rows *
       Sightings(PacketsAtThreshold(tap) / PacketsPerSighting(tap.source.shape), network);

@@ -255,7 +255,8 @@ bool Replanner::Refine(Plan& plan) const {
     query.revised_for = std::max(query.revised_for, plan.from);
     Size(query, network_);
     for (Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, network_));
-    coarse.emplace_back(i, CoarserForms(query, network_));
+    Candidates& forms = coarse.emplace_back(i, CoarserForms(query, network_)).second;
+    if (plan.spare_cut == kDeepestCut) forms[0] = WithLessRoom(query, kMostNeedDivisor, network_);
   }
   std::ranges::stable_sort(coarse, {},
                            [&](const auto& one) { return CostOf(one.second[0], network_); });

@@ -31,6 +31,8 @@ constexpr int64_t kFewestCells = 16;
 constexpr int64_t kFewestWantedCells = 64;
 constexpr int64_t kMostNeededFollowerCells = 128;  // Its pins settle the keys that stay in doubt.
 constexpr int64_t kMostSpareCells = 16'384;
+constexpr double kCrowdedListedShare = 1.0 / 16;
+constexpr double kCrowdedFetchedShare = 1.0 / 512;
 constexpr int64_t kCellsPerPart = 96;
 constexpr uint32_t kFewestWideParts = 8;
 constexpr uint32_t kMostParts = 64;
@@ -347,6 +349,22 @@ void Size(PlannedQuery& query, const Network& network) {
     sized.threshold = own[i].threshold;
     sized.load = own[i].load;
   }
+}
+
+PlannedQuery WithLessRoom(PlannedQuery query, int64_t divisor, const Network& network) {
+  double tuples = 0;
+  for (Tap& tap : query.taps) {
+    const int64_t cells = tap.need.cells;
+    tap.need.cells = std::max(cells / divisor, std::min(cells, kFewestCells));
+    tap.need.pins = std::max(tap.need.pins / divisor, std::min(tap.need.pins, kFewestPins));
+    tap.need.cache_slots /= divisor;
+    if (tap.need.cells == cells || tap.role == Role::kFollower) continue;
+    const double entries = static_cast<double>(tap.need.cells) * network.Switches();
+    tuples += kCrowdedListedShare * entries + kCrowdedFetchedShare * tap.load.packets;
+  }
+  query.expected_tuples += Whole(tuples);
+  query.reservation += Whole(tuples);
+  return query;
 }
 
 uint32_t PartsFor(const Tap& tap, const Network& network) {

@@ -6,6 +6,7 @@
 
 namespace needlepoint::planning {
 
+inline constexpr int64_t kMostNeedDivisor = 16;
 inline constexpr double kPinReach = 8;  // Keys within this factor of the threshold are pinned.
 
 // What all of planning is done for.
@@ -28,6 +29,10 @@ struct Network {
 // Sets the taps' rooms, sampling and thinning and the query's tuples, from the taps' loads and the
 // query's coarseness.
 void Size(PlannedQuery& query, const Network& network);
+
+// The sized query with needs of a `divisor`th, for switches that are short of registers. Its cells
+// may then be crowded, so it is priced for listing more of them and fetching spills.
+PlannedQuery WithLessRoom(PlannedQuery query, int64_t divisor, const Network& network);
 
 // The regions that a sized tap's scope should be cut into.
 uint32_t PartsFor(const Tap& tap, const Network& network);

@@ -21,7 +21,8 @@ struct Load {
   double heavy_keys = 0;     // Near enough to the threshold to be pinned; or prefixes zoomed into.
   double rows = 0;           // Keys over the threshold.
   double row_sightings = 0;  // Those, or the cells of zoomed prefixes, once for each switch.
-  double crowding = 1;       // How many times more cells it has turned out to need.
+  std::optional<double> listed;  // Keys over a switch's cutoff, at all switches, if training shows.
+  double crowding = 1;           // How many times more cells it has turned out to need.
   std::optional<double> spills;  // That the busiest switch wanted; only known live.
   bool struggled = false;        // Its results were inexact for several windows.
   // Pins do not settle it, as its keys change too fast: each key should have a cell to itself.

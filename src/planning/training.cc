@@ -19,6 +19,8 @@ using pipeline::TableKind;
 
 constexpr size_t kMaxPacketsPerProfile = 500'000;
 constexpr size_t kMaxHeavyKeys = 4'096;
+constexpr size_t kMaxSightings = 8'192;
+constexpr double kLeastFractionForSightings = 0.1;
 constexpr size_t kPacketsForMean = 256;
 // A thin sample shows nearly every pair once, however often it repeats. So the mean flow is taken
 // to have at least this many packets, and a filter to pass fewer of each flow's the rarer it is.
@@ -95,7 +97,23 @@ Source Unfiltered(const Source& source, std::vector<pipeline::Operand> keys) {
   return {AllBy({pipeline::Rule{}}, std::move(keys)).shape, source.scope_field, source.scope};
 }
 
+std::vector<float> Largest(const absl::flat_hash_map<uint64_t, double>& sums, double scale) {
+  std::vector<float> all;
+  for (const auto& [name, sum] : sums) all.push_back(static_cast<float>(sum * scale));
+  std::vector<float> largest(std::min(all.size(), kMaxSightings));
+  std::ranges::partial_sort_copy(all, largest, std::greater());
+  return largest;
+}
+
 }  // namespace
+
+std::optional<double> Profile::SightingsOver(double cutoff) const {
+  const auto over =
+      std::ranges::partition_point(sightings, [&](float one) { return one > cutoff; });
+  const auto count = static_cast<size_t>(over - sightings.begin());
+  if (sightings.empty() || count == kMaxSightings) return std::nullopt;
+  return static_cast<double>(count) * sighting_weight;
+}
 
 struct Training::Tally {
   struct OfKey {
@@ -106,6 +124,7 @@ struct Training::Tally {
   OfKey total;
   absl::flat_hash_map<Key, OfKey> by_key;
   absl::flat_hash_map<uint32_t, double> by_switch;
+  absl::flat_hash_map<uint64_t, double> by_sighting;  // Of a key at a switch in a window.
   Census keys;
   Census pairs;
 };
@@ -141,6 +160,7 @@ Training::Tally Training::Count(const Source& source, uint8_t measure,
   const size_t one_in = matched / kMaxPacketsPerProfile + 1;
 
   Tally tally{.kept = 1 / static_cast<double>(one_in)};
+  const bool dense = fraction_ * tally.kept >= kLeastFractionForSightings;
   for (const auto& span : spans) {
     for (const uint32_t place : span) {
       if (one_in > 1 && Mix(place) % one_in != 0) continue;
@@ -159,6 +179,7 @@ Training::Tally Training::Count(const Source& source, uint8_t measure,
         sum->value += value;
       }
       tally.by_switch[batch.switch_index] += 1;
+      if (dense) tally.by_sighting[Mix(hash, batch.switch_index)] += value;
     }
   }
   return tally;
@@ -221,6 +242,8 @@ Profile Training::Estimate(const Source& source, uint8_t measure) const {
   if (shape.keys.empty()) profile.keys = 1;
   profile.key_growth = shape.keys.empty() ? 0 : tally.keys.Growth();
   RankKeys(source, tally, profile);
+  profile.sightings = Largest(tally.by_sighting, 1 / fraction);
+  profile.sighting_weight = 1 / windows_;
   return profile;
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "planning/sample_index.h"
@@ -25,6 +26,13 @@ struct Profile {
   double busiest_share = 1;
   double table_share = 0;          // Of all packets, those that match, in the scope or not.
   std::vector<HeavyKey> heaviest;  // Largest value first.
+  // The largest values that one key had at one switch, largest first, each standing for
+  // `sighting_weight` a window. Empty if the sample is too thin to show them.
+  std::vector<float> sightings;
+  double sighting_weight = 1;
+
+  // How many sightings a window are over the cutoff, if that is known.
+  std::optional<double> SightingsOver(double cutoff) const;
 };
 
 // Thread-safe.

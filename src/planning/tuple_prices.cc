@@ -20,6 +20,7 @@ constexpr double kListedSmoothShare = 0.03;
 constexpr double kListedPairShare = 0.03;
 constexpr double kListedChanceShare = 0.08;  // More, where chance can break a cutoff.
 constexpr double kMostListedPackets = 0.3;   // Rare packets come in short flows.
+constexpr double kListedMargin = 1.25;       // Keys that share a cell are listed sooner.
 constexpr double kChanceCutoff = 8;
 constexpr double kLargeFlowPackets = 2'000;
 constexpr double kLightSwitchLoad = 0.35;  // Times the mean, at the first to get a cutoff of 0.
@@ -93,6 +94,9 @@ double ExpectedTuples(const PlannedQuery& query, const Network& network) {
   }
   if (!bounded) return rows;
   if (leader->source.shape.kind == TableKind::kDistinct) rows *= kPassingDistinctShare;
+  // What training shows to be listed includes most of the rows' readings.
+  if (leader->load.listed && network.config.levers.local_bounds)
+    return kListedMargin * *leader->load.listed + rows / 2;
   return rows + NoiseTuples(*leader, network);
 }
 

@@ -14,17 +14,13 @@ The hard case is no quorum. These options were reasoned through; only the last w
 |---|---|
 | Start on whatever is on disk. | The hazard itself. |
 | Start once any two disks agree. | An old disk and a lagging one can agree. |
-| Wait for all three, then `--force-new-cluster` on the furthest log. | It drops entries past the disk's commit index, and a follower's disk can hold an acknowledged write without knowing that it is committed. It is kept only as an operator's last resort. |
+| Wait for all three, then `--force-new-cluster` on the furthest log. | It drops entries past the disk's commit index, and a follower's disk can hold an acknowledged write without knowing that it is committed. It is safe only after marking the whole log as committed, as below. |
 | Wait for all three, then start them all. | The two behind can still elect each other. |
 | Wait for all three, start those with the furthest log and at most one other. | Chosen. Every quorum then includes a furthest log, which refuses its vote to a shorter one. |
 
 The comparison needs each log's last term and index while etcd is stopped. etcd 3.4 serves clients
 only once it has joined a quorum, so the guard reads the write-ahead log itself. It checks the
 checksums, because a torn last entry would make a log look longer than etcd will find it.
-
-The rule costs availability: after a loss of quorum all three hosts must return. It also limits the
-store to three members. With five, two could rejoin at once and shrink the quorum under the rule's
-assumption, which would need a lock that a dead member could hold for good.
 
 `tests/store_test.py` tries old, empty and full disks on real etcd, including an old disk whose
 identity has since been removed.
@@ -35,10 +31,34 @@ The first version lifted the space alarm only if etcd's `dbSizeInUse` showed roo
 the quota with live data, 6 runs in 8 stayed stuck after the data was deleted: that figure goes stale
 while the alarm blocks writes. The guard now defragments after any change, and goes by the file's size.
 
-## A store that is only slow
+## One host gone for good
 
-`store_test.py` stops two members' processes for 10 s while the third guard waits to compare disks, and
-requires the same two processes to serve afterwards. Writing it showed a gap in the guard: a member that
-had been slow for over 4 s was stopped the first time that it said "no leader", which any election after
-the slow spell would cause. That was found by reading, not by a failure. The member now has to be without
-a leader for the whole 4 s.
+By that rule alone, a lost host and then a restart of a second stopped the store until an operator stepped in.
+Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Five members | It takes five hosts, and does nothing for a deployment of three. Two members could also rejoin at once, and shrink the quorum. |
+| The writers' highest acknowledged revisions as witnesses | Planners share hosts with etcd, so the only witness of a write can be lost with the disk that held it. |
+| Trust the member that never stopped | It cannot know that the other two did not commit without it, just before they failed. |
+| Remove the lost member while the others have a quorum | Chosen. Two of two is no harder to keep than two of three with one dead. Each write is then on both disks, so those two can compare alone. |
+
+The guards must know that the pair is the latest membership, though one disk may be old. They read it from the furthest log:
+any later change needed both members, so the good disk shows it. A disk that its own guard wiped has lost that evidence,
+so it is marked, and the pair then waits for the third.
+
+If the partner's disk is empty or has an earlier identity, the good disk has no quorum. Its guard marks the whole log as
+committed, starts it alone on a port that no node knows, and adds the partner as a voter. So nothing is acknowledged on one disk.
+
+What remains:
+
+- A second failure before the removal still needs the lost host or an operator. The last write may be on that host alone.
+- A member that was silent for 15 s must copy the store again. One whose guard has ended had to anyway, and is removed at once.
+- etcd cannot make a removal conditional. If the leader's guard stalls between its check and its call, while the lost member
+  returns and another removes itself, one voter is left until they have rejoined.
+
+## When to stop a member
+
+The guard used to stop a member after 4 s without a quorum, and tried the other disks in turn. Under load that stopped members
+that had only just started, again and again. It now counts: a member stops when too few voters run to form a quorum and a
+comparison can follow. The log says which identities can vote, so none is tried blindly. Time matters only as a last resort, after 64 s.

@@ -93,7 +93,11 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void GiveUpAfter(Nanos timeout) {
     timer_.expires_after(nanoseconds(timeout));
     timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
-      if (!cancelled) self->Finish(asio::error::timed_out);
+      if (cancelled || !self->done_) return;
+      // If it is this process that is behind, the kernel has made the connection.
+      ErrorCode unconnected;
+      std::ignore = self->socket_->tcp().remote_endpoint(unconnected);
+      if (unconnected || self->handshaking_) self->Finish(asio::error::timed_out);
     });
   }
 
@@ -109,6 +113,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void Handshake() {
     auto* secure = socket_->secure();
     if (secure == nullptr) return Finish({});
+    handshaking_ = true;
     socket_->ProbeClosely(true);
     GiveUpAfter(kDialedHandshakeTimeout);
     const std::string host = WithoutFinalDot(address_.host);
@@ -138,6 +143,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   asio::steady_timer timer_;
   Nanos connect_timeout_ = 0;
   bool is_name_ = false;
+  bool handshaking_ = false;
   Done done_;
 };
 

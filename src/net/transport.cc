@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/wire_layout.h"
 #include "net/local_peer.h"
 
@@ -14,6 +16,8 @@ using messages::NodeId;
 constexpr Nanos kSweepPeriod = 100 * kMillisecond;
 constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
 constexpr Nanos kHelloTimeout = Socket::kSilenceLimit;
+// Sweeps come later while the loop is busy, so a thousand handshakes do not hold up all else.
+constexpr size_t kMaxDialsPerSweep = 128;
 constexpr Nanos kStallLimit = kSecond;
 constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr size_t kMaxHelloBytes = 1'024;
@@ -133,7 +137,8 @@ void Transport::Send(NodeId to, messages::Message message) {
 void Transport::DialIfDue(NodeId to, Peer& peer) {
   if (!peer.wanted || peer.dialing || peer.Current() != nullptr) return;
   const Nanos now = SteadyNow();
-  if (now < peer.next_dial) return;
+  if (now < peer.next_dial || dials_since_sweep_ == kMaxDialsPerSweep) return;
+  ++dials_since_sweep_;
   peer.dialing = true;
   peer.last_dial = now;
   peer.next_dial = now + peer.backoff.Next(now, loop_.Random());
@@ -259,6 +264,9 @@ void Transport::DropStalled(NodeId id, Peer& peer) {
 void Transport::Sweep() {
   queued_at_most_ = QueuedBytes();
   const bool crowded = queued_at_most_ > kMaxTotalQueuedBytes / 2;
+  dials_since_sweep_ = 0;
+  // Those that have waited longest dial first, so that dead peers cannot take every turn.
+  std::ranges::sort(watched_, {}, [this](NodeId id) { return peers_.at(id).last_dial; });
   for (const NodeId id : std::exchange(watched_, {})) {
     Peer& peer = peers_.at(id);
     if (crowded) DropStalled(id, peer);

@@ -104,6 +104,7 @@ class Transport {
   std::shared_ptr<Listener> listener_;
   std::map<messages::NodeId, Peer> peers_;
   std::vector<messages::NodeId> watched_;
+  size_t dials_since_sweep_ = 0;
   size_t queued_at_most_ = 0;  // At the last count, and all that was sent since.
   // Each such connection holds a copy.
   const std::shared_ptr<bool> unnamed_ = std::make_shared<bool>();

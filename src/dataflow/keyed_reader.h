@@ -134,6 +134,7 @@ class KeyedReader : public Reader {
   bool NeedsScan(uint32_t s) const { return ledger_.sources()[s].cutoff > cutoffs_[s]; }
   bool IsHeavy(const KeyRecord& key) const;
   std::vector<const CellRecord*> HeavyCells(bool named) const;
+  bool WouldSpendAllOnScan(int64_t budget) const;
   void Scan(RoundBuilder& round);
   void ScanSwitch(uint32_t s, int64_t limit, const std::vector<const CellRecord*>& exempt,
                   RoundBuilder& round);
@@ -211,7 +212,8 @@ class KeyedReader : public Reader {
   bool surveys_ = false;
   bool lists_all_ = false;       // In its first scan, as cutoffs would save little.
   int64_t selective_price_ = 0;  // Records that came, less those that came only for that reason.
-  bool anticipates_ = false;     // As the last rehearsal found.
+  bool anticipates_ = false;     // As the last rehearsal found, like the next.
+  bool starts_short_ = false;
   bool triage_ = false;
   bool flooded_ = false;
   // Doubts. Crowds come first, as a report lists only a few.

@@ -32,8 +32,6 @@ constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
 constexpr int64_t kGuessedEntries = 18;  // At each switch, where there was no last window.
 
-constexpr int64_t kHopelessScan = 2;  // Times the grant, margins included.
-
 // Entries for one of so many switches, out of what is left of the grant.
 int64_t EvenShare(const RoundBuilder& round, size_t switches, int64_t wanted) {
   return std::clamp<int64_t>(round.room() / static_cast<int64_t>(switches) - 1, 1, wanted);
@@ -237,6 +235,16 @@ std::vector<const CellRecord*> KeyedReader::HeavyCells(bool named) const {
   return cells;
 }
 
+// Whether a first scan like last window's would leave too little for the keys that it finds.
+bool KeyedReader::WouldSpendAllOnScan(int64_t budget) const {
+  if (setup_.hints == nullptr || allowance_ == 0 ||
+      std::ranges::any_of(ledger_.sources(), &Ledger::Source::scanned))
+    return false;
+  int64_t entries = 0;
+  for (const uint32_t s : askable_) entries += setup_.hints->At(s).entries;
+  return entries > (setup_.run->hints->throttled ? budget / 2 : budget);
+}
+
 void KeyedReader::Scan(RoundBuilder& round) {
   if (surveys_ && allowance_ > 0) return Summarize(round);
   const std::vector<Ledger::Source>& sources = ledger_.sources();
@@ -255,8 +263,9 @@ void KeyedReader::Scan(RoundBuilder& round) {
     total += 1 + wanted(s);
   }
   const int64_t room = round.room();
-  if (total > kHopelessScan * room && !std::ranges::any_of(sources, &Ledger::Source::scanned)) {
-    // Last window's entries would not fit. A short list from each switch shows where to go on.
+  if (round.rehearsal()) starts_short_ = WouldSpendAllOnScan(room);
+  if (starts_short_) {
+    // A short list from each switch shows where the rest of the budget will name most.
     for (size_t i = 0; i < due.size(); ++i) {
       ScanSwitch(due[i], EvenShare(round, due.size() - i, spare + kGuessedEntries), {}, round);
     }

@@ -57,7 +57,6 @@ class Run : public QueryRun {
 
   int64_t Wanted(int64_t budget) override {
     const int64_t price = Price(budget);
-    if (triage_rounds_ >= kMostTriageRounds && triage_) return 0;
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
     const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
     if (!starved_ || price == 0 || proposals_[0].remedy == Remedy::kScan) return price;
@@ -133,7 +132,7 @@ class Run : public QueryRun {
 
   Conclusion Finish(std::optional<Reason> stopped) override {
     Deliberate();
-    if (!stopped && starved_) stopped = Reason::kThrottled;
+    if (!stopped && FallsShort()) stopped = Reason::kThrottled;
     if (proposals_.empty()) stopped = triage_ ? std::optional(Reason::kThrottled) : std::nullopt;
     Outcome lessons{.usage = {.tuples = tuples_,
                               .rounds = rounds_,
@@ -186,7 +185,18 @@ class Run : public QueryRun {
       SetTriage(true);
       Rehearse(budget);
     }
+    if (triage_ && (price_ == 0 || triage_rounds_ >= kMostTriageRounds)) EndTriage(budget);
     return price_;
+  }
+
+  // With the keys named, the run goes on to exact values if what is left will pay for them.
+  void EndTriage(int64_t budget) {
+    SetTriage(false);
+    Rehearse(budget);
+    if (!starved_) return;
+    SetTriage(true);
+    Prepare();
+    price_ = 0;
   }
 
   bool NeedsTriage(int64_t budget) const {

@@ -79,10 +79,14 @@ std::optional<std::vector<Proposal>> ChooseRemedies(const Relation& answer, Read
   }
   std::erase_if(*proposals, [&](const Proposal& proposal) {
     // Until a scan is through, any other remedy would rest on cutoffs that are about to fall.
-    if (cheapest == Remedy::kScan) return proposal.remedy != cheapest;
+    // A follower's does not, and names keys even if the scan never ends.
+    const bool follows = readers.leader() != nullptr &&
+                         readers.all()[proposal.doubt.reader].get() != readers.leader();
+    if (cheapest == Remedy::kScan)
+      return proposal.remedy != cheapest && !(follows && proposal.remedy == Remedy::kTighten);
     // A follower's silence names far more keys for its price than its readings do, so those wait.
-    const bool waits = triage && cheapest == Remedy::kTighten && proposal.remedy == Remedy::kRead &&
-                       readers.all()[proposal.doubt.reader].get() != readers.leader();
+    const bool waits =
+        triage && cheapest == Remedy::kTighten && proposal.remedy == Remedy::kRead && follows;
     return waits || proposal.remedy == Remedy::kWiden;
   });
   return proposals;

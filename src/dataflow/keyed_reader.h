@@ -182,6 +182,7 @@ class KeyedReader : public Reader {
   bool HasOnlySmallKeys() const;
   bool HasLostTooMuch() const;
   void CheckForFlood();
+  std::vector<uint32_t> WorthReadingFirst(const KeyRecord& key, std::vector<uint32_t> unread) const;
   bool HasPassingKey() const;
   std::vector<uint32_t> HotSwitchesDue() const;
   bool HasHeavyKey(const CellRecord& cell) const;

@@ -345,11 +345,7 @@ void KeyedReader::Tighten(KeyRecord& key, RoundBuilder& round) {
 
 void KeyedReader::Read(KeyRecord& key, RoundBuilder& round) {
   std::vector<uint32_t> unread = Unread(key);
-  if (triage_) {
-    const auto unseen = [&](uint32_t s) { return ledger_.UnseenAt(key, s, style_.measure); };
-    if (std::vector<uint32_t> hot = StandingOut(unread, unseen); !hot.empty())
-      unread = std::move(hot);
-  }
+  if (triage_) unread = WorthReadingFirst(key, std::move(unread));
   key.read_in_full |= !round.rehearsal();
   Probe(key, unread, 0, 1, round);
 }

@@ -1,6 +1,7 @@
 // What readers do when the leader's entries are more than the run can pay for, as in a surge. An
 // exact result is then out of reach, so they name as many keys as they can, and ask nothing else.
 #include <algorithm>
+#include <cmath>
 
 #include "dataflow/keyed_reader.h"
 
@@ -12,6 +13,11 @@ constexpr uint64_t kStandingOut = 4;
 
 // Cells are flooded if their incumbents hold less than this part of them.
 constexpr uint64_t kFloodDivisor = 16;
+
+// Switches hold less of a key than their bounds allow, so a reading asks this many times more of
+// them than those suggest, and at least this part.
+constexpr double kReadingMargin = 2;
+constexpr double kLeastReadShare = 0.25;
 
 }  // namespace
 
@@ -65,6 +71,23 @@ std::vector<uint32_t> KeyedReader::HotSwitchesDue() const {
   std::vector<uint32_t> due = askable_;
   std::erase_if(due, [&](uint32_t s) { return !NeedsScan(s); });
   return StandingOut(std::move(due), [&](uint32_t s) { return ledger_.sources()[s].cutoff; });
+}
+
+// The switches that may hold most of the key; for a leader, enough of them to take it over the
+// bound.
+std::vector<uint32_t> KeyedReader::WorthReadingFirst(const KeyRecord& key,
+                                                     std::vector<uint32_t> unread) const {
+  const auto unseen = [&](uint32_t s) { return ledger_.UnseenAt(key, s, style_.measure); };
+  if (std::vector<uint32_t> hot = StandingOut(unread, unseen); !hot.empty()) return hot;
+  const int64_t lacking = QuietIn(key) - static_cast<int64_t>(key.weight);
+  if (!Leads() || IsDistinct() || lacking < 0) return unread;
+  double most = 0;
+  for (const uint32_t s : unread) most += static_cast<double>(unseen(s));
+  const double share =
+      std::max(kLeastReadShare, kReadingMargin * static_cast<double>(lacking) / most);
+  if (share < 1)
+    unread.resize(static_cast<size_t>(std::ceil(share * static_cast<double>(unread.size()))));
+  return unread;
 }
 
 bool KeyedReader::HasPassingKey() const {

@@ -151,6 +151,34 @@ TEST_F(QueryRunTest, AStandingBoundSilencesASteadyCell) {
   EXPECT_EQ(Answer().result.rows.size(), 1);
 }
 
+TEST_F(QueryRunTest, ASteadyRowIsExactAfterOneRound) {
+  Install("filter n > 10_000");
+  const auto mostly_at_home = [](uint32_t s) { return s == 0 ? 9'500 : 100; };
+  Count(mostly_at_home);
+  const Outcome first = Answer();
+  EXPECT_GT(first.usage.rounds, 1);
+  Refocus(first);
+  for (int window = 0; window < 3; ++window) {
+    Count(mostly_at_home);
+    const Outcome outcome = Answer();
+    if (window == 0) continue;
+    EXPECT_EQ(outcome.usage.rounds, 1);
+    EXPECT_TRUE(outcome.result.affected.empty());
+    EXPECT_EQ(outcome.result.rows,
+              (std::vector<query::Row>{{Prefix::V4(kVictim), int64_t{10'400}}}));
+  }
+}
+
+TEST_F(QueryRunTest, TopFollowsItsThresholdDown) {
+  Install("top 1 by n | map ip.dst");
+  for (const int packets : {3'000, 3'000, 100}) {
+    Count([&](uint32_t) { return packets; });
+    const query::Result result = Answer().result;
+    EXPECT_TRUE(result.affected.empty());
+    EXPECT_EQ(result.rows, std::vector<query::Row>{{Prefix::V4(kVictim)}});
+  }
+}
+
 TEST_F(QueryRunTest, TopFindsItsOwnThreshold) {
   Install("top 1 by n | map ip.dst");
   Count([](uint32_t) { return 300; });

@@ -172,18 +172,21 @@ class Answerer {
     reading.zoom_length = place.cell.zoom_length;
     reading.entry_spills = table_.SpillsOf({entry, entry + 1}).size();
     if (key.size() != layout_.key_words) return reading;
-    const Words spills = table_.SpillsOf(entry, key);
-    reading.spills = spills.size();
-    reading.spills_in_reserve = CountInReserve(place, spills);
+    // An entry is read once for its incumbent, which does not repay sorting its spills by key.
+    CountSpills(is_incumbent ? table_.SpillsOf({entry, entry + 1}) : table_.SpillsOf(entry, key),
+                place, reading);
     return reading;
   }
 
-  uint32_t CountInReserve(const Place& place, Words serials) const {
+  void CountSpills(Words serials, const Place& place, Reading& reading) const {
     const RegionLayout& region = layout_.regions[place.region];
-    if (region.spill_reserve == 0 || region.sample_shift == 0) return 0;
-    return std::ranges::count_if(serials, [&](uint32_t serial) {
-      return table_.IsInSample(serial, region.sample_shift + kReserveShift);
-    });
+    const bool reserves = region.spill_reserve > 0 && region.sample_shift > 0;
+    for (const uint32_t serial : serials) {
+      if (!std::ranges::equal(table_.KeyOfSpill(serial), reading.key)) continue;
+      ++reading.spills;
+      if (reserves && table_.IsInSample(serial, region.sample_shift + kReserveShift))
+        ++reading.spills_in_reserve;
+    }
   }
 
   // By cell. The lowest makes silence safe.
@@ -205,9 +208,11 @@ class Answerer {
     for (const auto& [cell, cutoff] : cutoffs) lowest = std::min(lowest, cutoff);
     const absl::flat_hash_set<Key> except(ask_.except.begin(), ask_.except.end());
     std::vector<Listed> listed;
+    const uint64_t ceiling = layout_.Ceiling(ask_.measure);
     bool others = false;
     const auto consider = [&](uint32_t entry, uint32_t position, const RegionLayout& slots) {
-      const uint64_t value = Unsampled(TotalOf(entry, ask_.measure), slots.sample_shift);
+      const uint64_t total = table_.Total(entry, ask_.measure);
+      const uint64_t value = total == ceiling ? kUnbounded : Unsampled(total, slots.sample_shift);
       if (!IsOver(value, lowest)) {
         others = true;
         return;

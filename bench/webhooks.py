@@ -37,7 +37,9 @@ class Receiver:
 
     def accept(self) -> None:
         while True:
-            threading.Thread(target=self.serve, args=self.listener.accept()[:1], daemon=True).start()
+            threading.Thread(
+                target=self.serve, args=self.listener.accept()[:1], daemon=True
+            ).start()
 
     def serve(self, connection: socket.socket) -> None:
         length = 0

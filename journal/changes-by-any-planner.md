@@ -16,6 +16,8 @@ A full re-plan can take 30 s, while changes come every 3 s, so it would lose eve
 layout is therefore rebased: the changes made meanwhile are admitted onto it again, and it is dropped
 if any query would come out coarser.
 
+Planners now also take turns; see [changes-that-do-not-wait.md](changes-that-do-not-wait.md).
+
 **Measured.** `bench/query_add.py`, 200 adds with 500 queries running, 20 switches, 8 stream nodes
 and three etcd members on one busy machine: p50 0.116 s, p99 0.176 s.
 

@@ -219,7 +219,7 @@ class TroubleTest(PageTestCase):
     def assert_all_say(self, *sentences: str) -> str:
         for sentence in sentences:
             self.see("#trouble", sentence)
-            eventually(lambda text=sentence: text in " ".join(self.status()["problems"]))
+        eventually(lambda: all(text in " ".join(self.status()["problems"]) for text in sentences))
         return fetch(self.processes("planner")[0]["api"], "/metrics")
 
     def test_dead_stream_nodes_are_named_and_nothing_looks_well(self) -> None:
@@ -230,7 +230,9 @@ class TroubleTest(PageTestCase):
         self.see("#detail .badge", "exact")
         self.assertEqual(self.status()["problems"], [])
         self.kill("stream", 0, 1)
-        metrics = self.assert_all_say("Results have stopped", "repaired: stream 0 at", "stream 1 at")
+        metrics = self.assert_all_say(
+            "Results have stopped", "repaired: stream 0 at", "stream 1 at"
+        )
         self.assertRegex(metrics, r"needlepoint_results_stopped 1")
         self.assertRegex(metrics, r'needlepoint_node_up{role="stream",node="1",[^}]*} 0')
         self.see("#tiles", "Stopped")

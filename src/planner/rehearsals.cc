@@ -15,11 +15,11 @@ Rehearsals::Lane Rehearsals::LaneOf(const Request& request) {
 
 void Rehearsals::Rehearse(Request request, std::function<void(Request)> done) {
   const auto shared = std::make_shared<Request>(std::move(request));
-  const auto finish = [shared, done = std::move(done)] { done(std::move(*shared)); };
+  auto finish = [shared, done = std::move(done)] { done(std::move(*shared)); };
   const auto work = [planner = context_.planner, shared, finish](const Snapshot& base,
                                                                  Window from) {
     KeepDrafts(Revise(*planner, base, {*shared}, from, /*opening=*/false), 0, *shared);
-    return finish;
+    return std::function(finish);
   };
   Enqueue(LaneOf(*shared), {work, [finish](const absl::Status&) { finish(); }});
 }

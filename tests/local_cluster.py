@@ -43,10 +43,10 @@ def eventually(condition: Callable[[], object]) -> None:
 def processes_using(folder: Path) -> list[int]:
     """The live processes that have the folder on their command line."""
     found = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in Path("/proc").glob("[0-9]*"):
         try:
-            if bytes(folder) in path.read_bytes():
-                found.append(int(path.parent.name))
+            if bytes(folder) in (path / "cmdline").read_bytes():
+                found.append(int(path.name))
         except OSError:
             continue
     return found

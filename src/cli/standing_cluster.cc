@@ -41,7 +41,7 @@ StandingCluster::StandingCluster(launch::StateFolder folder,
                                   .may_restart = [](auto&, int) { return false; }}) {}
 
 absl::Status StandingCluster::FollowPlans() {
-  const absl::Status followed = self_->FollowPlans(kStoreTimeout);
+  absl::Status followed = self_->FollowPlans(kStoreTimeout);
   if (!absl::IsDeadlineExceeded(followed)) return followed;
   return absl::UnavailableError("the cluster's store does not answer: see `needlepoint status`");
 }

@@ -100,7 +100,7 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
 absl::StatusOr<ClusterFile> AwaitStreamEntry(ClusterFile file, uint32_t id) {
   NP_ASSIGN_OR_RETURN(const auto observer, Participant::Observe(std::move(file)));
   while (true) {
-    const absl::Status followed = observer->FollowPlans(kNoticeGap);
+    absl::Status followed = observer->FollowPlans(kNoticeGap);
     if (followed.ok()) break;
     if (!absl::IsDeadlineExceeded(followed)) return followed;
     spdlog::warn("waiting for the store to give this node's address");

@@ -87,8 +87,8 @@ class ResizablePlanner : public Planner {
   }
 
   Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) override {
-    std::optional<Plan> copy;
-    Decision decision = For(current.members)->Admit(Ranked(current, copy), changes, from);
+    const std::optional<Plan> ranked = Ranked(current);
+    Decision decision = For(current.members)->Admit(ranked ? *ranked : current, changes, from);
     OwnersToIds(decision.plan);
     return decision;
   }
@@ -114,8 +114,8 @@ class ResizablePlanner : public Planner {
 
   std::optional<Plan> Replan(const Plan& current) override {
     if (!Adapts(config_)) return std::nullopt;
-    std::optional<Plan> copy;
-    std::optional<Plan> plan = For(current.members)->Replan(Ranked(current, copy));
+    const std::optional<Plan> ranked = Ranked(current);
+    std::optional<Plan> plan = For(current.members)->Replan(ranked ? *ranked : current);
     if (plan) OwnersToIds(*plan);
     return plan;
   }
@@ -130,11 +130,12 @@ class ResizablePlanner : public Planner {
     return config.levers.replan && config.strategy == Strategy::kNeedlepoint;
   }
 
-  // Makes the copy only if ranks and ids differ.
-  static const Plan& Ranked(const Plan& plan, std::optional<Plan>& copy) {
-    if (std::ranges::none_of(plan.members.streams, &Member::IsRemoved)) return plan;
-    OwnersToRanks(copy.emplace(plan));
-    return *copy;
+  // None if ranks and ids are the same, which spares a copy.
+  static std::optional<Plan> Ranked(const Plan& plan) {
+    if (std::ranges::none_of(plan.members.streams, &Member::IsRemoved)) return std::nullopt;
+    Plan ranked = plan;
+    OwnersToRanks(ranked);
+    return ranked;
   }
 
   Network NetworkOf(const Members& members) const {

@@ -5,6 +5,7 @@
 #include "dataflow/local_run.h"
 #include "pipeline/limits.h"
 #include "planning/planner.h"
+#include "property/whole_price.h"
 #include "query/compile.h"
 #include "reference/evaluator.h"
 #include "reference/judge.h"
@@ -16,7 +17,8 @@ using planning::Plan;
 using planning::PlannedQuery;
 
 constexpr Window kFocusDelay = 2;
-constexpr int64_t kMaxReads = 100'000;  // Of snapshots, by one run.
+constexpr int64_t kMaxReads = 100'000;     // Of snapshots, by one run.
+constexpr int64_t kAmpleTuples = 100'000;  // With fewer, lists come in pages, each with a header.
 constexpr size_t kMaxShownBytes = 1'500;
 
 template <typename... Args>
@@ -164,6 +166,12 @@ class Runner {
     tally_["parts"] += static_cast<int64_t>(local.parts);
     if (reads > kMaxReads) return Broken("{} never ends in window {}", planned.name, window);
     NoteShapes(planned);
+    if (std::min(budget, trial_.grant) >= kAmpleTuples && trial_.outages.empty()) {
+      const int64_t fair = FairPrice(SetUp(planned, window), snapshot_at);
+      if (outcome.usage.tuples > fair)
+        return Broken("{} took {} tuples, not {}", planned.name, outcome.usage.tuples, fair);
+      ++tally_["priced"];
+    }
     hints_[planned.name] = outcome.hints;
     planner_->Observe(planned.name, planned.version, window, outcome.usage);
     for (pipeline::Focus& focus : outcome.focus) {

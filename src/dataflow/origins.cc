@@ -77,8 +77,6 @@ void ReportAll(std::span<Reader* const> readers, LeafUsage& usage) {
   for (Reader* reader : readers) {
     LeafUsage own;
     reader->Report(own);
-    // Readers mostly want the same pins.
-    usage.pins_wanted = std::max(usage.pins_wanted, std::exchange(own.pins_wanted, 0));
     usage.AddDoubts(own);
     usage.measured |= own.measured;
     usage.packets += own.packets;
@@ -88,6 +86,8 @@ void ReportAll(std::span<Reader* const> readers, LeafUsage& usage) {
     usage.busiest_entries_used = std::max(usage.busiest_entries_used, own.busiest_entries_used);
     usage.threshold = std::max(usage.threshold, own.threshold);
   }
+  // Many may want the same pins.
+  if (readers.size() > 1) usage.pins_wanted = FocusOf(readers).pins.size();
 }
 
 }  // namespace needlepoint::dataflow

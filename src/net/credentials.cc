@@ -226,7 +226,7 @@ absl::Status CheckCredentials(SSL_CTX* loaded, const fs::path& folder) {
   const fs::path path = folder / kCertificateFile;
   X509* node = SSL_CTX_get0_certificate(loaded);
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(loaded, &intermediates);
+  SSL_CTX_get0_chain_certs(loaded, static_cast<void*>(&intermediates));
   const std::string remedy =
       fmt::format("renew it with `needlepoint certs --out {}`", folder.string());
   const absl::StatusOr<int> days = Verify(node, folder / kAuthorityFile, intermediates);

@@ -137,7 +137,9 @@ void Transport::Send(NodeId to, messages::Message message) {
 void Transport::DialIfDue(NodeId to, Peer& peer) {
   if (!peer.wanted || peer.dialing || peer.Current() != nullptr) return;
   const Nanos now = SteadyNow();
-  if (now < peer.next_dial || dials_since_sweep_ == kMaxDialsPerSweep) return;
+  // An observer has nothing else to do, and would take a node that it had not dialed for down.
+  const bool paced = options_.self.role != messages::Role::kConductor;
+  if (now < peer.next_dial || (paced && dials_since_sweep_ >= kMaxDialsPerSweep)) return;
   ++dials_since_sweep_;
   peer.dialing = true;
   peer.last_dial = now;

@@ -112,7 +112,7 @@ absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
   if (!in || !fs::is_regular_file(file)) return BadInput("cannot read {}", file.string());
   std::string block(kMaxHeaderBytes, '\0');
   in.getline(block.data(), kMaxHeaderBytes);
-  const std::string line = block.c_str();
+  const std::string line = block.substr(0, block.find('\0'));
   absl::StatusOr<BackupHeader> header = ParseRecord<BackupHeader>(line);
   if (absl::IsFailedPrecondition(header.status())) {
     return BadInput("{} is from a later release", file.string());

@@ -52,6 +52,12 @@ void NodeWatch::Probe() {
 
 void NodeWatch::CheckStore() {
   store_.Check([this](std::vector<store::MemberHealth> members) {
+    using enum store::MemberHealth;
+    // A member that has just lost its quorum is silent too, until it finds that out.
+    for (size_t i = 0; i < members.size(); ++i) {
+      const bool was_up = i >= members_.size() || members_[i] == kUp;
+      if (members[i] == kUnresponsive && was_up) members[i] = kNoQuorum;
+    }
     members_ = std::move(members);
     self_.loop().AfterWall(gap_, [this] { CheckStore(); });
   });

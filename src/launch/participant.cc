@@ -82,7 +82,10 @@ void Participant::Learn(const planning::Members& members) {
       const absl::StatusOr<net::Address> address = net::Address::Parse(listed[index].address);
       if (!address.ok()) continue;
       transport_.SetAddress(node, *address);
-      if (listed[index].IsRemoved()) continue;
+      if (listed[index].IsRemoved()) {
+        transport_.Release(node);
+        continue;
+      }
       nodes_[node] = *address;
       if (connected_roles_.contains(role) && !before.contains(node)) transport_.Connect(node);
     }

@@ -15,7 +15,7 @@ namespace {
 constexpr char kStartKey[] = "start";
 constexpr Nanos kLeastLead = kSecond;
 constexpr Nanos kLeadPerNode = 4 * kMillisecond;        // Each is sent a whole plan.
-constexpr Nanos kLeadPerNeighbour = 16 * kMillisecond;  // Nodes on one host share its cores.
+constexpr Nanos kLeadPerNeighbour = 10 * kMillisecond;  // Nodes on one host share its cores.
 constexpr Nanos kRetryDelay = 20 * kMillisecond;
 constexpr Nanos kNoticeGap = 15 * kSecond;
 

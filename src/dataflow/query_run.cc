@@ -106,7 +106,7 @@ class Run : public QueryRun {
     const int64_t round = Price(kAmpleBudget);
     const auto scans = [](const Proposal& proposal) { return proposal.remedy == Remedy::kScan; };
     Demand demand{
-        round, 0,
+        round, 0, false,
         proposals_.size() >= kFewestDoubtsToDivide || std::ranges::any_of(proposals_, scans)};
     KeyedReader* leader = readers_.leader();
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
@@ -115,7 +115,8 @@ class Run : public QueryRun {
     demand.withheld = entries * each;
     if (entries > tuples_) {
       leader->SetTriage(true);
-      demand.divisible = !leader->IsFlooded();
+      demand.futile = leader->IsFlooded();
+      demand.divisible = !demand.futile;
       leader->SetTriage(triage_);
     }
     return demand;

@@ -81,6 +81,7 @@ inline constexpr int64_t kAmpleBudget = int64_t{1} << 40;
 struct Demand {
   int64_t round = 0;       // What Wanted gives for kAmpleBudget.
   int64_t withheld = 0;    // Tuples for the entries that switches had no room to list.
+  bool futile = false;     // Its cells are full of small keys, which no question can rule out.
   bool divisible = false;  // It is about many keys, so parts would each take less.
 };
 

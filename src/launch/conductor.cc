@@ -87,7 +87,7 @@ absl::Status Conductor::Replay() {
     Progress(window, finished);
     NP_RETURN_IF_ERROR(AdvanceStreams(streams_.SwitchesBegin(window)));
     Cue(switches_, window);
-    NP_RETURN_IF_ERROR(AdvanceStreams(streams_.SwitchesBegin(window + 1)));
+    NP_RETURN_IF_ERROR(AdvanceStreams(streams_.FirstPulls(window)));
     if (window - caught_up >= catch_up_gap) {
       NP_RETURN_IF_ERROR(AwaitCommittedResults());
       caught_up = window;

@@ -142,7 +142,7 @@ struct UsageReport {
 };
 
 // An unpaced replay has a conductor in place of a clock. It lets switches run a window only once
-// the stream nodes' time has come to where a switch would build its tables.
+// the stream nodes' time has come to the window's start.
 // Repeated until it is answered; a node that is already done answers again.
 struct Proceed {
   Window window = 0;

@@ -47,7 +47,7 @@ class Job {
   // Its allowance buys nothing, though a larger one would.
   bool Parked() const { return awaited_ == 0 && parked_at_; }
   // Its cells are full of small keys, which no budget would clear.
-  bool Futile() const { return demand_.withheld > 0 && !demand_.divisible; }
+  bool Futile() const { return demand_.futile; }
   // A switch has yet to answer that is not known to be silent.
   bool ExpectsAnswers() const;
   // One of those has told this run nothing yet, so the result would name it.

@@ -175,8 +175,9 @@ bool PartRunner::IsOver(Job& job) {
     return false;
   }
   if (context_.clock.Trace() >= job.Deadline()) return true;
+  if (job.Futile() && !job.finishes() && !job.ExpectsAnswers()) return true;
   // Only the runs that can finish may yet leave it more.
-  return job.Parked() && (job.Futile() || std::ranges::none_of(Jobs(), &Job::finishes));
+  return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);
 }
 
 void PartRunner::End(Part& part) {

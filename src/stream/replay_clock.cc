@@ -4,11 +4,6 @@
 #include <numeric>
 
 namespace needlepoint::stream {
-namespace {
-
-constexpr int64_t kPreparingFraction = 10;  // Of a window, as at a switch.
-
-}  // namespace
 
 ReplayClock::ReplayClock(Nanos window_length, Window first_window, size_t nodes, Sender send)
     : timing_(window_length),
@@ -20,7 +15,7 @@ ReplayClock::ReplayClock(Nanos window_length, Window first_window, size_t nodes,
       events_(nodes) {}
 
 Nanos ReplayClock::SwitchesBegin(Window window) const {
-  return timing_.Close(window - 1) - timing_.window / kPreparingFraction - timing_.one_way;
+  return timing_.Close(window - 1) - timing_.one_way;
 }
 
 void ReplayClock::RunUntil(Nanos time) {

@@ -20,8 +20,13 @@ class ReplayClock {
 
   Nanos now() const { return now_; }
 
-  // When switches must begin on the window, as they would build its tables then.
+  // When switches must begin on the window, as nothing that is sent later would reach them in time.
   Nanos SwitchesBegin(Window window) const;
+
+  // Until then, stream nodes do not need the window's snapshots.
+  Nanos FirstPulls(Window window) const {
+    return timing_.Close(window) - timing_.pull_lead - timing_.tick;
+  }
 
   // Takes steps up to this time. With kNever, until no node has anything left to do.
   void RunUntil(Nanos time);

@@ -107,7 +107,7 @@ int64_t Runner::Kept(Window closed) const {
   const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
   const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
   const int64_t light = std::max(parts_.LightTuples(closed), parts_.LightTuples(closed - 1));
-  return share / kSurpriseFraction + std::min(closes * light, share / 2);
+  return share / kSurpriseFraction + std::min(closes * light, share / 4);
 }
 
 void Runner::Grant(Window closed) {
@@ -135,7 +135,7 @@ void Runner::Grant(Window closed) {
       claims,
       {context_.budget.Available() - unsent - reports - placing, Kept(closed), PartSize(context_)});
 
-  int64_t held = placing;
+  int64_t held = placing + 2 * reports;
   for (const Ration& ration : rations) held += ration.assured ? ration.held : 0;
   puller_.Hold(std::min(held, share / 2));
 

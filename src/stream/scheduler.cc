@@ -107,18 +107,27 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
     return std::pair(!rations[i].assured && claim.price > supply.most_held, claim.price);
   });
   int64_t available = supply.available;
+  int64_t unheld_needs = 0;
+  auto naming = std::ranges::count_if(
+      order, [&](size_t i) { return !rations[i].finishes && claims[i].round > 0; });
   for (const size_t i : order) {
     const Claim& claim = claims[i];
-    if (!rations[i].finishes && firm[i] == 0) continue;
-    const int64_t most = rations[i].finishes
-                             ? claim.round
-                             : std::min(std::max(firm[i], claim.least), available - supply.kept);
-    const int64_t grant = std::min({claim.round, most, available});
-    if (grant >= claim.least) rations[i].grant = grant;
-    const int64_t held =
-        rations[i].finishes ? std::min(firm[i], supply.most_held) - claim.in_flight : 0;
-    rations[i].held = std::max<int64_t>(held - rations[i].grant, 0);
-    available -= std::max({rations[i].grant, claim.least, held});
+    Ration& ration = rations[i];
+    if (ration.finishes) {
+      const int64_t grant = std::min(claim.round, available);
+      if (grant >= claim.least) ration.grant = grant;
+      const int64_t later = firm[i] - claim.in_flight - ration.grant;
+      ration.held = std::max<int64_t>(later - std::max<int64_t>(firm[i] - supply.most_held, 0), 0);
+      unheld_needs += std::max<int64_t>(later, 0) - ration.held;
+      available -= std::max(ration.grant + ration.held, claim.least);
+    } else if (claim.round > 0) {
+      // Naming takes many rounds, so these all go at once.
+      const int64_t room = available - supply.kept;
+      const int64_t grant =
+          std::max(std::min({claim.round, firm[i], room / naming--}), claim.least);
+      if (firm[i] > 0 && grant <= room) ration.grant = grant;
+      available -= ration.grant;
+    }
   }
 
   const int64_t granted = std::ranges::count_if(rations, &Ration::grant);
@@ -126,16 +135,15 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
     if (ration.grant > 0) ration.spare = std::max<int64_t>(available, 0) / 2 / granted;
   }
 
-  available -= supply.kept;
+  // What no run that can finish has a use for goes to the others, whatever their allowances.
+  available -= supply.kept + unheld_needs;
   for (const size_t i : order) {
-    const Claim& claim = claims[i];
     Ration& ration = rations[i];
-    if (ration.finishes || ration.allowance == 0) continue;
-    const int64_t grant =
-        std::min({claim.round, std::max(ration.allowance, claim.least), ration.grant + available});
-    if (grant < claim.least || grant <= ration.grant) continue;
+    const int64_t grant = std::min(claims[i].round, ration.grant + available);
+    if (ration.finishes || grant < claims[i].least || grant <= ration.grant) continue;
     available -= grant - ration.grant;
     ration.grant = grant;
+    ration.allowance = std::max(ration.allowance, grant);
   }
   return rations;
 }

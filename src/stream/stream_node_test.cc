@@ -159,7 +159,7 @@ TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   Launch(1, 10);
   ExpectExact("modest", 5, kSecond);
   EXPECT_FALSE(Results("glutton").back().exact);
-  EXPECT_LT(Results("glutton").back().delay, 2'600 * kMillisecond);
+  EXPECT_LT(Results("glutton").back().delay, 2'800 * kMillisecond);
 
   time_.RunUntil(Close(kFirst + 5) + 50 * kMillisecond);
   Boot(0);

@@ -64,7 +64,7 @@ class ScriptedRun : public dataflow::QueryRun {
     const int64_t round = Wanted(dataflow::kAmpleBudget);
     int64_t tuples = 0;
     for (size_t i = 0; i < needed_.size(); ++i) tuples += listed_[i] && !away_[i] ? needed_[i] : 0;
-    return {round, tuples, leaf_.tap == kDivisible};
+    return {round, tuples, false, leaf_.tap == kDivisible};
   }
   size_t SliceCount() const override { return leaf_.tap == kDivisible ? pipeline::kSlices : 1; }
   int64_t TopRows() const override { return 0; }

@@ -35,12 +35,27 @@ TEST_F(Simulation, EveryPromiseHolds) {
   for (const auto& [seed, violations] : campaign.failures) {
     ADD_FAILURE() << "simulate --replay " << seed << ": " << violations[0].what;
   }
-  for (const char* rare :
-       {"spills fetched", "program swaps", "takeovers and returns", "failed compare-and-swaps",
-        "unacknowledged writes", "requests retried", "watches resumed", "results: exact",
-        "results: throttled", "results: switch_missing", "fault: clock step", "fault: overload",
-        "parts: answered", "peak: exact results that the surge misses",
-        "peak: light results left exact and prompt by a failure"}) {
+  for (const char* rare : {"spills fetched",
+                           "program swaps",
+                           "takeovers and returns",
+                           "failed compare-and-swaps",
+                           "unacknowledged writes",
+                           "requests retried",
+                           "watches resumed",
+                           "results: exact",
+                           "results: throttled",
+                           "results: switch_missing",
+                           "fault: clock step",
+                           "fault: overload",
+                           "parts: answered",
+                           "parts: declined",
+                           "parts: handed back",
+                           "parts: of a top list",
+                           "parts: offered before the close",
+                           "parts: waited for a grant",
+                           "parts: whole queries moved",
+                           "peak: exact results that the surge misses",
+                           "peak: light results left exact and prompt by a failure"}) {
     EXPECT_GT(campaign.counters[rare], 0) << rare;
   }
 }
@@ -72,6 +87,31 @@ TEST_F(Simulation, CatchesCountsDoubledByAChangeOfProgram) {
     }
   };
   EXPECT_TRUE(Breaks(both_programs_count, Promise::kChangesAtBoundaries, "counted twice"));
+}
+
+dataflow::Findings* FindingsIn(messages::Message& message) {
+  auto* peer = std::get_if<messages::PeerMessage>(&message);
+  auto* report = peer != nullptr ? std::get_if<messages::PartReport>(peer) : nullptr;
+  return report != nullptr && report->findings ? &*report->findings : nullptr;
+}
+
+TEST_F(Simulation, CatchesAMissingPartThatIsReadAsEmpty) {
+  const Tamper lost_parts_are_empty = [](const History&, Nanos, messages::Message& message) {
+    if (dataflow::Findings* part = FindingsIn(message)) {
+      part->seen.clear();
+      part->bounded.clear();
+    }
+  };
+  EXPECT_TRUE(Breaks(lost_parts_are_empty, Promise::kExactOrMarked, "is left out"));
+}
+
+TEST_F(Simulation, CatchesAPartThatIsAddedTwice) {
+  const Tamper parts_count_twice = [](const History&, Nanos, messages::Message& message) {
+    dataflow::Findings* part = FindingsIn(message);
+    if (part == nullptr || part->slices == pipeline::kAllSlices) return;
+    std::ranges::copy(std::vector(part->seen), std::back_inserter(part->seen));
+  };
+  EXPECT_TRUE(Breaks(parts_count_twice, Promise::kExactOrMarked, kMerged));
 }
 
 TEST_F(Simulation, CatchesFlaggedKeysLostInACrash) {

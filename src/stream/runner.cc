@@ -107,7 +107,7 @@ int64_t Runner::Kept(Window closed) const {
   const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
   const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
   const int64_t light = std::max(parts_.LightTuples(closed), parts_.LightTuples(closed - 1));
-  return share / kSurpriseFraction + std::min(closes * light, share / 4);
+  return share / kSurpriseFraction + std::min(closes * (light + light / 4), share / 3);
 }
 
 void Runner::Grant(Window closed) {

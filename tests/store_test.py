@@ -104,8 +104,10 @@ class BadDiskTest(ClusterTestCase):
     def test_a_member_that_stayed_starts_with_the_better_of_the_other_disks(self):
         self.back_up(1)
         self.add_query("earlier")
-        self.acknowledge_on_members_0_and_1_only()
-        self.kill("etcd", 1)
+        # Paused, as a member that is dead would be removed, and its disk could not vote.
+        os.kill(self.processes("etcd")[2]["pid"], signal.SIGSTOP)
+        self.add_query("precious")
+        self.kill("etcd", 1, 2)
         self.restore(1)
         self.succeed("up")
         self.assertIn("rejoining as a learner", self.log(1))

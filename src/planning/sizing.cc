@@ -75,6 +75,17 @@ double Thresholds(const Tap& tap) {
          static_cast<double>(std::max<int64_t>(tap.threshold, 1));
 }
 
+// Whether keys that share a cell would stay in doubt: the threshold leaves the switches no slack,
+// or most keys are near it, and there are too many spills to tell them apart by.
+bool NeedsSparseCells(const Tap& tap, const Network& network) {
+  const Load& load = tap.load;
+  const bool no_slack = tap.source.shape.kind == TableKind::kDistinct &&
+                        static_cast<double>(tap.threshold) < network.Switches();
+  const bool spills_fit =
+      load.packets * load.busiest_share * kSpillingLeaders <= network.SpillsPerWindow();
+  return !load.small && !spills_fit && (no_slack || kPinReach * Thresholds(tap) > 2 * load.keys);
+}
+
 void SizeLeader(Tap& tap, const Network& network) {
   const Load& load = tap.load;
   const auto cells = [&](double per_threshold) {
@@ -94,6 +105,7 @@ void SizeLeader(Tap& tap, const Network& network) {
     tap.need.pins = tap.want.pins = kFewestPins;
     return;
   }
+  if (NeedsSparseCells(tap, network)) tap.need.cells = cells(kIsolatingCellsPerKey);
   const double near =
       std::min(load.heavy_keys, IsNetworkWide(tap.source) ? kNeededWidePins : kNeededPins);
   tap.need.pins =
@@ -355,6 +367,10 @@ PlannedQuery WithLessRoom(PlannedQuery query, int64_t divisor, const Network& ne
   double tuples = 0;
   for (Tap& tap : query.taps) {
     const int64_t cells = tap.need.cells;
+    // Spills cannot make up for the cells of a table that fills a stage of a large network.
+    const SwitchLimits& limits = network.config.limits;
+    const int64_t bits = cells * pipeline::PricesOf(tap.source.shape, limits).cell;
+    if (!tap.load.small && bits > limits.register_bits_per_stage) continue;
     tap.need.cells = std::max(cells / divisor, std::min(cells, kFewestCells));
     tap.need.pins = std::max(tap.need.pins / divisor, std::min(tap.need.pins, kFewestPins));
     tap.need.cache_slots /= divisor;

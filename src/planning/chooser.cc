@@ -117,7 +117,11 @@ std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
     if (wishes.empty()) return std::move(progress.choices);
     const int64_t left = TuplesLeft(running, {.coarse = true}, network_.config);
     std::erase_if(wishes, [&, waiting = std::ssize(wishes)](const Wish& wish) {
-      return !IsModest(queries[wish.query][candidate], left, waiting, network_.config);
+      const PlannedQuery& form = queries[wish.query][candidate];
+      // One that is too dear by itself must not fail a batch.
+      const absl::Status alone = CheckBudget({form}, 0, network_.config);
+      if (candidate == 0) progress.choices[wish.query].why = std::string(alone.message());
+      return !alone.ok() || !IsModest(form, left, waiting, network_.config);
     });
     std::vector<double> costs(queries.size());
     for (const Wish& wish : wishes)

@@ -33,7 +33,7 @@ std::shared_ptr<const traffic::Scenario> Storm() {
     mirrors_per_second = 100_000
     [stream]
     nodes = 8
-    budget = 30_000)",
+    budget = 16_000)",
                                                    kWindows),
                                        "storm.toml"));
 }
@@ -85,7 +85,7 @@ TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
   const std::vector<Verdict> verdicts = crowded.Add(GreedyQueries());
   for (const auto kind :
        {Verdict::Kind::kAdmitted, Verdict::Kind::kCoarse, Verdict::Kind::kRefused})
-    EXPECT_GT(std::ranges::count(verdicts, kind, &Verdict::kind), 0);
+    EXPECT_GT(std::ranges::count(verdicts, kind, &Verdict::kind), 0) << static_cast<int>(kind);
   for (size_t i = 0; i < before.queries.size(); ++i)
     EXPECT_EQ(crowded.latest_plan().queries[i].reservation, before.queries[i].reservation);
 

@@ -55,3 +55,7 @@ The weight was not tuned.
 A network-wide `port_scan` with a threshold under the number of switches, beside SYNs to random ports, took 2.5 million tuples
 and was still not exact. Nor was `top 10` of UDP ports at 1.7 million, where 28,000 ports are near the tenth. Both need several
 cells for each key, and now ask for them, so default switches admit them coarse. Pinning every port might make the second exact.
+
+Two workloads that someone else wrote were then run in real processes, with `bench/shapes/measure.py`. `access` went from 68% exact
+where there are rows to 92.5%. `hosting`, with 134,000 bits a stage, still refused 212 of 387 queries and stayed at 39%: one query
+that was too dear kept the others from being cut evenly, and 16 cells was too high a floor. With a floor of 4 it refuses none, at 71.5%.

@@ -27,7 +27,7 @@ drained. A count with rows now has up to 512 spills of its own.
 
 ## What newcomers may take
 
-Sixty greedy queries, added to `small-storm` until half were refused; 1,200 results of the 100 running queries, one process.
+Sixty greedy queries, added to `small-storm`, of which about half were refused; 1,200 results of the 100 running queries, one process.
 
 | | inexact | their tuples a window |
 |---|---|---|

@@ -20,6 +20,7 @@ constexpr double kWorthWithRows = 3;
 constexpr double kMirrorWorth = 0.7;
 constexpr double kCoarseWorth = 0.3;
 constexpr double kMostCoarseRegisters = 0.02;
+constexpr size_t kLeanestCandidate = 2;  // Whole, with least room; see AllCandidates.
 constexpr double kShrink = 0.75;
 // Past this, queries are left so near their bare needs that many results are inexact.
 constexpr uint8_t kFairCut = 12;
@@ -83,31 +84,54 @@ absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, size_t firs
   return CheckRoom(queries, cut, training_, network_);
 }
 
-bool Chooser::FitAll(std::vector<PlannedQuery>& queries) const {
-  if (Fits(queries, 0, kDeepestCut).ok()) return true;
-  for (int64_t divisor = 2; divisor <= kMostNeedDivisor && !network_.IsBaseline(); divisor *= 2) {
-    std::vector<PlannedQuery> lean;
-    for (const PlannedQuery& query : queries)
-      lean.push_back(WithLessRoom(query, divisor, network_));
-    if (!Fits(lean, 0, kDeepestCut).ok()) continue;
-    queries = std::move(lean);
-    return true;
+// Where only registers are short, adds all the queries with equal cuts to their needs, but for the
+// few that are too large by themselves. If no cut is enough, returns the first candidate worth
+// trying.
+size_t Chooser::AddEvenly(Progress& progress) const {
+  const Config& config = network_.config;
+  std::vector<bool> modest;
+  for (const Candidates& candidates : progress.queries) {
+    const PlannedQuery lean = WithLessRoom(candidates.front(), kMostNeedDivisor, network_);
+    modest.push_back(CheckBudget({lean}, 0, config).ok() &&
+                     RegisterBitsOf(lean, config) <=
+                         static_cast<double>(config.limits.register_bits_per_stage));
   }
-  return false;
+  const size_t first_new = progress.running.size();
+  for (int64_t divisor = 1; divisor <= kMostNeedDivisor; divisor *= 2) {
+    std::vector<PlannedQuery> all = progress.running;
+    for (size_t i = 0; i < modest.size(); ++i) {
+      if (modest[i]) all.push_back(WithLessRoom(progress.queries[i].front(), divisor, network_));
+    }
+    if (!CheckBudget(all, first_new, config).ok()) return 0;
+    const size_t whole = all.size();
+    for (size_t i = 0; i < modest.size(); ++i) {
+      if (!modest[i]) all.push_back(progress.queries[i].back());
+    }
+    if (!CheckRoom(all, kDeepestCut, training_, network_).ok()) continue;
+    all.resize(whole);
+    progress.running = std::move(all);
+    for (size_t i = 0; i < modest.size(); ++i) {
+      if (modest[i]) progress.choices[i].candidate = 0;
+    }
+    return 0;
+  }
+  return kLeanestCandidate;
 }
 
 std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
                                      std::vector<PlannedQuery>& running) const {
   Progress progress{queries, running, std::vector<Choice>(queries.size())};
+  const size_t before = running.size();
   if (!network_.IsBaseline()) {
     std::vector<PlannedQuery> least = running;
     for (const Candidates& candidates : queries) least.push_back(candidates.back());
     progress.room_for_all = Fits(least, running.size(), kDeepestCut).ok();
   }
-  if (network_.config.levers.solver) AddSolved(progress);
+  const size_t first = network_.IsBaseline() ? 0 : AddEvenly(progress);
+  if (network_.config.levers.solver && first == 0 && running.size() == before) AddSolved(progress);
 
   // The solver's prices are only estimates, so what it left out may still fit.
-  for (size_t candidate = 0;; ++candidate) {
+  for (size_t candidate = first;; ++candidate) {
     std::vector<Wish> wishes;
     for (size_t i = 0; i < queries.size(); ++i) {
       if (!progress.choices[i].candidate && candidate < queries[i].size()) {
@@ -120,7 +144,7 @@ std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
       const PlannedQuery& form = queries[wish.query][candidate];
       // One that is too dear by itself must not fail a batch.
       const absl::Status alone = CheckBudget({form}, 0, network_.config);
-      if (candidate == 0) progress.choices[wish.query].why = std::string(alone.message());
+      progress.choices[wish.query].NoteObstacle(alone);
       return !alone.ok() || !IsModest(form, left, waiting, network_.config);
     });
     std::vector<double> costs(queries.size());
@@ -231,7 +255,7 @@ void Chooser::AddWhatFits(std::span<const Wish> wishes, Progress& progress) cons
     return;
   }
   for (const Wish& wish : wishes) {
-    if (wish.candidate == 0) progress.choices[wish.query].why = std::string(status.message());
+    progress.choices[wish.query].NoteObstacle(status);
   }
 }
 

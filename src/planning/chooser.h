@@ -19,6 +19,10 @@ inline constexpr int64_t kCoarseNewcomers = 8;
 struct Choice {
   std::optional<size_t> candidate;  // None fits.
   std::string why;                  // What stopped the first candidate, if something did.
+
+  void NoteObstacle(const absl::Status& status) {
+    if (why.empty()) why = std::string(status.message());
+  }
 };
 
 // The most cut that a newcomer may force on the plan's queries.
@@ -39,9 +43,6 @@ class Chooser {
   // the room of all at `cut`.
   absl::Status Fits(const std::vector<PlannedQuery>& queries, size_t first_new, uint8_t cut) const;
 
-  // Whether all the queries fit whole, if need be with equal cuts to their needs, which it makes.
-  bool FitAll(std::vector<PlannedQuery>& queries) const;
-
   // Adds a candidate of as many of the queries as it can to `running`, whole ones first.
   std::vector<Choice> AddMany(const std::vector<Candidates>& queries,
                               std::vector<PlannedQuery>& running) const;
@@ -61,6 +62,7 @@ class Chooser {
 
   Problem Price(const std::vector<Candidates>& queries,
                 const std::vector<PlannedQuery>& running) const;
+  size_t AddEvenly(Progress& progress) const;
   void AddSolved(Progress& progress) const;
   absl::Status AddAll(std::span<const Wish> wishes, Progress& progress) const;
   void AddWhatFits(std::span<const Wish> wishes, Progress& progress) const;

@@ -20,7 +20,7 @@ using pipeline::Program;
 using pipeline::Region;
 using pipeline::Table;
 
-constexpr int64_t kFewestRegionCells = 8;
+constexpr int64_t kFewestRegionCells = 4;
 constexpr double kGreatWant = 4'096;  // Cells, pins or cache slots.
 constexpr int kSignificantBits = 3;
 constexpr double kPinPriority = 16;  // A pin does far more for exactness than a cell does.

@@ -50,7 +50,8 @@ class NetworkPlanner : public TrainedPlanner {
 
     for (const Candidates& one : candidates) running.push_back(one.front());
     std::vector<Choice> choices(queries.size(), {.candidate = 0});
-    if (network_.config.strategy == Strategy::kSonata || !chooser_.FitAll(running)) {
+    if (network_.config.strategy == Strategy::kSonata ||
+        !chooser_.Fits(running, 0, kDeepestCut).ok()) {
       ForEach(queries.size(), [&](size_t i) {
         candidates[i] = AllCandidates(queries[i], candidates[i].front(), training_, network_);
       });

@@ -28,6 +28,8 @@ constexpr double kCellsPerKey = 3;
 constexpr double kIsolatingCellsPerKey = 8;
 constexpr int64_t kIsolatingStages = 2;  // The most registers that one tap may want for that.
 constexpr int64_t kFewestCells = 16;
+constexpr int64_t kLeanestCells = 4;
+constexpr int64_t kLeanestPins = 2;
 constexpr int64_t kFewestWantedCells = 64;
 constexpr int64_t kMostNeededFollowerCells = 128;  // Its pins settle the keys that stay in doubt.
 constexpr int64_t kMostSpareCells = 16'384;
@@ -301,7 +303,7 @@ void CutRoom(Tap& tap, uint8_t coarseness) {
     int64_t& need = tap.need.*part;
     need = std::max(need >> (2 * coarseness), std::min(need, floor));
   };
-  if (tap.role == Role::kWhole || coarseness == kCoarsest) cut(&Room::cells, kFewestCells);
+  if (tap.role == Role::kWhole || coarseness == kCoarsest) cut(&Room::cells, kLeanestCells);
   for (const auto part : {&Room::pins, &Room::cache_slots, &Room::spills, &Room::burst})
     cut(part, 0);
   // It may still use a little of what is spare, but no arrays and lookups that it did not reserve.
@@ -371,8 +373,8 @@ PlannedQuery WithLessRoom(PlannedQuery query, int64_t divisor, const Network& ne
     const SwitchLimits& limits = network.config.limits;
     const int64_t bits = cells * pipeline::PricesOf(tap.source.shape, limits).cell;
     if (!tap.load.small && bits > limits.register_bits_per_stage) continue;
-    tap.need.cells = std::max(cells / divisor, std::min(cells, kFewestCells));
-    tap.need.pins = std::max(tap.need.pins / divisor, std::min(tap.need.pins, kFewestPins));
+    tap.need.cells = std::max(cells / divisor, std::min(cells, kLeanestCells));
+    tap.need.pins = std::max(tap.need.pins / divisor, std::min(tap.need.pins, kLeanestPins));
     tap.need.cache_slots /= divisor;
     if (tap.need.cells == cells || tap.role == Role::kFollower) continue;
     const double entries = static_cast<double>(tap.need.cells) * network.Switches();

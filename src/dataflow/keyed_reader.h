@@ -213,8 +213,9 @@ class KeyedReader : public Reader {
   bool surveys_ = false;
   bool lists_all_ = false;       // In its first scan, as cutoffs would save little.
   int64_t selective_price_ = 0;  // Records that came, less those that came only for that reason.
-  bool anticipates_ = false;     // As the last rehearsal found, like the next.
+  bool anticipates_ = false;     // As the last rehearsal found, like the next two.
   bool starts_short_ = false;
+  int64_t most_unforeseen_ = kHighest;  // Entries from one switch.
   bool triage_ = false;
   bool flooded_ = false;
   // Doubts. Crowds come first, as a report lists only a few.

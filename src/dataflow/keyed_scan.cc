@@ -32,6 +32,9 @@ constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
 constexpr int64_t kGuessedEntries = 18;  // At each switch, where there was no last window.
 
+// Those may take this part of the budget, so that a surge leaves some for naming its keys.
+constexpr int64_t kUnforeseenDivisor = 4;
+
 // Entries for one of so many switches, out of what is left of the grant.
 int64_t EvenShare(const RoundBuilder& round, size_t switches, int64_t wanted) {
   return std::clamp<int64_t>(round.room() / static_cast<int64_t>(switches) - 1, 1, wanted);
@@ -248,11 +251,17 @@ bool KeyedReader::WouldSpendAllOnScan(int64_t budget) const {
 void KeyedReader::Scan(RoundBuilder& round) {
   if (surveys_ && allowance_ > 0) return Summarize(round);
   const std::vector<Ledger::Source>& sources = ledger_.sources();
-  const int64_t spare = std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
+  if (round.rehearsal()) {
+    starts_short_ = WouldSpendAllOnScan(round.room());
+    most_unforeseen_ = std::max<int64_t>(round.room() / kUnforeseenDivisor / switches(), 2);
+  }
+  const int64_t usual_spare =
+      std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
+  const int64_t spare = std::min(usual_spare, most_unforeseen_);
+  const int64_t guess = std::min(usual_spare + kGuessedEntries, most_unforeseen_);
   const auto wanted = [&](uint32_t s) -> int64_t {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
-    if (setup_.hints == nullptr)
-      return spare + (slices() == pipeline::kAllSlices ? kGuessedEntries : 0);
+    if (setup_.hints == nullptr) return guess;
     return spare + WithMargin(1.1 * setup_.hints->At(s).entries);
   };
   std::vector<uint32_t> due;
@@ -263,11 +272,10 @@ void KeyedReader::Scan(RoundBuilder& round) {
     total += 1 + wanted(s);
   }
   const int64_t room = round.room();
-  if (round.rehearsal()) starts_short_ = WouldSpendAllOnScan(room);
   if (starts_short_) {
     // A short list from each switch shows where the rest of the budget will name most.
     for (size_t i = 0; i < due.size(); ++i) {
-      ScanSwitch(due[i], EvenShare(round, due.size() - i, spare + kGuessedEntries), {}, round);
+      ScanSwitch(due[i], EvenShare(round, due.size() - i, guess), {}, round);
     }
     return;
   }

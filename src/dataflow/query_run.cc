@@ -260,9 +260,9 @@ class Run : public QueryRun {
     const auto summaries = static_cast<int64_t>(query_.leaves.size() * asked_.size());
     if (rounds_ == 0 && !proposals_.empty() && grant >= 4 * summaries) Summarize(round);
     for (const Proposal& proposal : proposals_) {
-      if (round.room() <= 0) {
+      if (round.room() <= 0 && !(triage_ && proposal.remedy == Remedy::kTighten)) {
         round.Forgo();
-        break;
+        continue;
       }
       Reader& reader = *readers_.all()[proposal.doubt.reader];
       reader.Pursue(proposal, round.Among(reader.switch_ids()));

@@ -9,12 +9,12 @@
 namespace needlepoint::dataflow {
 namespace {
 
-// When the budget is short, naming a key comes before clearing a cell, and both before exact
-// values. Reads go last among keys: they cost the most, and a fetch finishes what an earlier read
-// began.
+// When the budget is short, scans go first. Naming a key comes before clearing a cell, and both
+// before exact values. Reads go last among keys: they cost the most, and a fetch finishes what an
+// earlier read began.
 auto Precedence(const Proposal& proposal) {
-  return std::tuple(proposal.only_values, proposal.doubt.about, proposal.remedy == Remedy::kRead,
-                    -proposal.urgency);
+  return std::tuple(proposal.remedy != Remedy::kScan, proposal.only_values, proposal.doubt.about,
+                    proposal.remedy == Remedy::kRead, -proposal.urgency);
 }
 
 // Where tuples are short, a row's other doubts wait for those that keep it from being named. In

@@ -48,14 +48,16 @@ class RoundBuilder {
     return &asks[place];
   }
 
-  // The same for records that may come or not. Those of one ask share their margin.
+  // The same for records that may come or not. Those of one ask share their margin, and
+  // once the grant is used up, questions that expect silence make do with the room that it has.
   pipeline::Ask* Expect(uint32_t switch_index, const pipeline::Ask& blank, double records) {
     const size_t place = PlaceOf(switch_index, blank);
     auto& expected = expected_[among_[switch_index]];
     if (expected.size() <= place) expected.resize(place + 1);
     const double before = expected[place];
-    pipeline::Ask* ask =
-        Buy(switch_index, blank, WithMargin(before + records) - WithMargin(before));
+    const int64_t wanted = WithMargin(before + records) - WithMargin(before);
+    const bool rides = before > 0 && records < kLikelySilent && wanted > room();
+    pipeline::Ask* ask = Buy(switch_index, blank, rides ? 0 : wanted);
     if (ask != nullptr) expected[place] += records;
     return ask;
   }
@@ -73,6 +75,8 @@ class RoundBuilder {
   Round Finish() && { return round_.granted > 0 ? std::move(round_) : Round{}; }
 
  private:
+  static constexpr double kLikelySilent = 0.1;
+
   // Among the switch's asks; past the last if it has none for that view and window.
   size_t PlaceOf(uint32_t switch_index, const pipeline::Ask& blank) const {
     size_t place = 0;

@@ -122,7 +122,7 @@ int64_t KeyedReader::SpillsWorthFetching(const CellRecord& cell) const {
 }
 
 void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& round) {
-  if (!round.IsFirstFor(&cell)) return;
+  if (!round.Claim(&cell, RoundBuilder::Use::kFetchAll)) return;
   std::vector<std::pair<Held, uint32_t>> holders;
   for (const auto& [s, at] : cell.at) {
     if (at.spills.Left() > 0 && at.unexplained[0] > 0 && IsAskable(s))
@@ -287,7 +287,8 @@ double KeyedReader::ChanceOfAnswer() const {
 
 void KeyedReader::ReadCell(CellRecord& cell, bool tighten, RoundBuilder& round) {
   // A cell that lower cutoffs would not change must be read in full, or it would never settle.
-  if (round.IsFirstFor(&cell) && !Rescan(cell, tighten, round)) Rescan(cell, false, round);
+  if (round.Claim(&cell, RoundBuilder::Use::kList) && !Rescan(cell, tighten, round))
+    Rescan(cell, false, round);
 }
 
 // False if the new cutoffs would be no lower.
@@ -369,7 +370,9 @@ void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& roun
       key.read_in_full |= !round.rehearsal();
       return ReadCell(*key.cell, false, round);
     case KeyPlan::Act::kFetch:
-      return fetcher_.Take(key, plan.fetch, round);
+      if (round.Claim(key.cell, RoundBuilder::Use::kFetchOneKey))
+        fetcher_.Take(key, plan.fetch, round);
+      return;
     case KeyPlan::Act::kFetchCell:
       return FetchCell(*key.cell, kHighest, round);
     case KeyPlan::Act::kNone:

@@ -1,7 +1,7 @@
 // Gathers one round's asks within a grant of tuples.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cmath>
@@ -62,8 +62,12 @@ class RoundBuilder {
     return ask;
   }
 
-  // True the first time that it is asked in this round about a reader's cell.
-  bool IsFirstFor(const void* cell) { return cells_.insert(cell).second; }
+  // Whether this round may still do that with a reader's cell, and not have a record sent twice.
+  enum class Use : uint8_t { kList, kFetchAll, kFetchOneKey };
+  bool Claim(const void* cell, Use use) {
+    const auto [claim, is_first] = claims_.try_emplace({cell, use == Use::kList}, use);
+    return is_first || (use == Use::kFetchOneKey && claim->second == use);
+  }
 
   // Notes that something useful was left out for want of budget.
   void Forgo() { forgone_ = true; }
@@ -91,7 +95,7 @@ class RoundBuilder {
   bool rehearsal_;
   bool forgone_ = false;
   Round round_;
-  absl::flat_hash_set<const void*> cells_;
+  absl::flat_hash_map<std::pair<const void*, bool>, Use> claims_;
   std::span<const uint32_t> among_;
   std::vector<absl::InlinedVector<double, 2>> expected_;  // Of each ask.
 };

@@ -52,6 +52,11 @@ TEST(Results, HoldTheTruthUnderHarshLimits) {
             "overflow", "throttled", "switch_missing"});
 }
 
+TEST(Results, AKeyAndItsCellAreNotFetchedInOneRound) {
+  Tally tally;
+  EXPECT_EQ(RunTrial(CrowdedTrial(723), tally), absl::OkStatus());
+}
+
 TEST(Results, RivalsOfATopRowAreLookedInto) {
   for (const uint64_t seed : {3'167, 3'693}) {
     Tally tally;

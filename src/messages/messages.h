@@ -55,7 +55,7 @@ struct Report {
   uint32_t asks_left = 0;  // The last ones, from the first whose section did not fit.
 };
 
-// Stream node to switch, after a commit.
+// Stream node to switch, after a window's runs or an audit.
 struct Committed {
   Window focus_from = 0;
   std::vector<pipeline::Focus> focus;
@@ -86,6 +86,7 @@ struct Assign {
   int64_t price = 0;        // Of the whole result. The cheapest goes first.
   int64_t max_load = 0;     // The node declines if the part would take its load over this.
   bool steady = false;      // The query's last result was not throttled.
+  bool names = false;       // Short of an exact result, its tuples are likely to buy rows.
   bool may_divide = false;  // It hands the part back if that proves to be worth dividing.
   bool may_move = false;    // Or if it finds that it has no room.
   int64_t max_tuples = 0;   // Like a Collect's.

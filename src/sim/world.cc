@@ -183,7 +183,7 @@ void World::Carry(NodeId from, NodeId to, Nanos transit, messages::Message messa
     Process* process = Find(to);
     if (process == nullptr) return;
     process->environment->After(0, [=, this, message = std::move(message)]() mutable {
-      if (process->relay && process->relay->Receive(from, message)) return;
+      if (process->relay) process->relay->Receive(from, message);
       if (budgeted && to.role == Role::kStream) NoteIntake(to, message);
       process->node->Receive(from, std::move(message), 1);
     });

@@ -124,10 +124,17 @@ void Committer::Conclude(const std::map<std::string, store::Cursor>& moves,
   retry_at_ = context_.clock.Awake() + context_.timing.store_retry;
 }
 
+Committer::News& Committer::NewsOf(Window window) {
+  return news_.try_emplace(window, News{context_.clock.Awake()}).first->second;
+}
+
+void Committer::AddFocus(Window window, std::vector<pipeline::Focus> focus) {
+  if (!focus.empty()) std::ranges::move(focus, std::back_inserter(NewsOf(window).focus));
+}
+
 void Committer::NoteNews(Finished& finished) {
   const Pending& pending = finished.pending;
-  News& news = news_.try_emplace(pending.window, News{context_.clock.Awake()}).first->second;
-  std::ranges::move(finished.focus, std::back_inserter(news.focus));
+  News& news = NewsOf(pending.window);
   news.entries.push_back({pending.query->name, pending.query->version, std::move(finished.usage),
                           context_.clock.Trace() - context_.timing.Close(pending.window)});
 }

@@ -24,6 +24,9 @@ class Committer {
   // Drops the results that can no longer be committed, and sends those whose turn it is.
   void Flush();
 
+  // What a part of that window wants pinned. Pins never change an answer, so they need no commit.
+  void AddFocus(Window window, std::vector<pipeline::Focus> focus);
+
   // Sends focus and usage for the windows that are not in `busy`, or that have waited long.
   void Announce(const std::set<Window>& busy);
 
@@ -59,6 +62,7 @@ class Committer {
   void Send(Batch batch);
   void Conclude(const std::map<std::string, store::Cursor>& moves,
                 const absl::StatusOr<store::TxnResult>& result);
+  News& NewsOf(Window window);
   void NoteNews(Finished& finished);
   void TellSwitches(Window window, std::vector<pipeline::Focus> focus);
 

@@ -13,6 +13,7 @@ constexpr int64_t kMostFindings = 100'000;  // They must fit in a message.
 // Of the share: so much may be granted to one result's parts before they have asked for it.
 constexpr int64_t kAdvanceFraction = 16;
 constexpr int64_t kMarginFraction = 4;
+constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
 constexpr int kMostRestarts = 2;
 constexpr size_t kRowsWorthAThread = 500;
 
@@ -20,7 +21,11 @@ constexpr size_t kRowsWorthAThread = 500;
 
 Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
                          dataflow::RunSetup setup)
-    : context_(context), tools_(tools), pending_(std::move(pending)), setup_(std::move(setup)) {
+    : context_(context),
+      tools_(tools),
+      pending_(std::move(pending)),
+      setup_(std::move(setup)),
+      record_(tools.partitions.RecordOf(*pending_.query)) {
   // Peers would have no time for a result that is late already.
   const Timing& timing = context.timing;
   if (context.SinceClose(pending_.window) > timing.last_moment - timing.least_run) {
@@ -185,9 +190,10 @@ void Coordinator::Place(Part& part) {
           .reserved =
               static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
           // A guess must not put it ahead of the queries that are known to be light.
-          .price = price + (tools_.partitions.Knows(*pending_.query) ? 0 : PartSize(context_)),
+          .price = price + (record_ == Record::kNone ? PartSize(context_) : 0),
           .max_load = offer.max_load,
-          .steady = part.restarts == 0 && tools_.partitions.IsSteady(*pending_.query),
+          .steady = part.restarts == 0 && record_ == Record::kSteady,
+          .names = record_ != Record::kFruitless,
           .may_divide = part.restarts < kMostRestarts && parts_.size() < pipeline::kSlices &&
                         pending_.succession.size() > 1,
           .may_move = part.restarts == 0 && tools_.placer.ClusterHasRoom(pending_.window),
@@ -329,15 +335,30 @@ bool Coordinator::AskForMoreTopRows() {
   return again;
 }
 
+// By the parts that have ended.
+Record Coordinator::Judge() const {
+  bool throttled = false;
+  int64_t rows = 0;
+  int64_t tuples = 0;
+  for (const Part& part : parts_) {
+    if (!part.findings) continue;
+    throttled |= part.findings->usage.throttled;
+    tuples += part.findings->usage.tuples;
+    rows += std::ranges::count_if(part.findings->seen,
+                                  [](const dataflow::Row& row) { return row.fewest > 0; });
+  }
+  if (!throttled) return std::ranges::all_of(parts_, &Part::done) ? Record::kSteady : record_;
+  // One that was given next to nothing has not been tried.
+  const int64_t worth = std::max(rows * kTuplesWorthARow * context_.switches(), PartSize(context_));
+  return tuples <= worth && parts_.front().piece.top_rows == 0 ? Record::kNaming
+                                                               : Record::kFruitless;
+}
+
 void Coordinator::Remember() {
   std::vector<Piece> pieces;
   for (const Part& part : parts_) pieces.push_back(part.piece);
-  const auto unthrottled = [](const Part& part) {
-    return part.findings && !part.findings->usage.throttled;
-  };
-  const bool steady = std::ranges::all_of(parts_, unthrottled);
   const size_t slices = pieces.size() > 1 ? shape().slices : 1;
-  tools_.partitions.Remember(pending_, std::move(pieces), slices, steady);
+  tools_.partitions.Remember(pending_, std::move(pieces), slices, Judge());
 }
 
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {

@@ -87,11 +87,13 @@ class Coordinator {
   void Ask(Holder& holder);
   void Dismiss(Part& part, bool may_still_answer);
   bool AskForMoreTopRows();
+  Record Judge() const;
 
   const Context& context_;
   const Tools tools_;
   const Pending pending_;
   const dataflow::RunSetup setup_;
+  const Record record_;  // When it began.
   std::optional<Shape> shape_;
   std::list<Part> parts_;
   int64_t other_tuples_ = 0;  // Of findings, and of parts that were begun again.

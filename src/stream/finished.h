@@ -11,7 +11,6 @@ inline constexpr size_t kMaxRows = 100'000;
 struct Finished {
   Pending pending;
   store::PackedLine line;
-  std::vector<pipeline::Focus> focus;
   dataflow::Usage usage;
 };
 

@@ -50,6 +50,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
       reserved_(terms.reserved),
       price_(terms.price),
       steady_(terms.steady),
+      names_(terms.names),
       worker_(context, std::move(run)),
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
@@ -166,7 +167,7 @@ Claim Job::MakeClaim() const {
   // A reservation has no margin of its own.
   if (claim.reserved > 0) claim.reserved += reserved_ / kMarginFraction;
   if (steady_ && !late_) claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
-  if (!late_ && !Futile())
+  if (names_ && !late_ && !Futile())
     claim.naming = std::max<int64_t>(
         std::min(spent_ + need, claim.capacity * kNamingFraction) / kNamingFraction - spent_, 0);
   if (parked_at_) claim.reserved = claim.naming = 0;

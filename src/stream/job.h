@@ -92,6 +92,7 @@ class Job {
   const int64_t reserved_;
   const int64_t price_;
   const bool steady_;
+  const bool names_;
   Worker worker_;
 
   std::vector<Question> questions_;  // By switch, like the next.

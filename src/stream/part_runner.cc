@@ -28,12 +28,13 @@ constexpr int64_t kOutgrownParts = 3;
 }  // namespace
 
 PartRunner::PartRunner(const Context& context, RunFactory make_run, PendingResults& results,
-                       Puller& puller, Standby& standby)
+                       Puller& puller, Standby& standby, Committer& committer)
     : context_(context),
       make_run_(std::move(make_run)),
       results_(results),
       puller_(puller),
-      standby_(standby) {}
+      standby_(standby),
+      committer_(committer) {}
 
 void PartRunner::Receive(uint32_t owner, messages::Assign assign) {
   const auto is_repeat = [&](const Part& part) { return part.terms.id == assign.id; };
@@ -190,6 +191,7 @@ void PartRunner::End(Part& part) {
     if (pending.window >= memory.window && conclusion.findings.usage.rounds > 0) {
       memory = {pending.window, std::move(conclusion.hints)};
     }
+    committer_.AddFocus(pending.window, std::exchange(conclusion.findings.focus, {}));
     if (conclusion.findings.usage.exact) report.unmet = 0;
     conclusion.findings.usage.tuples = report.spent;
     report.size = conclusion.findings.Tuples();

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "stream/committer.h"
 #include "stream/job.h"
 #include "stream/run_setup.h"
 #include "stream/standby.h"
@@ -18,7 +19,7 @@ inline constexpr int64_t kPartMessagesPerSecond = 7;
 class PartRunner {
  public:
   PartRunner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
-             Standby& standby);
+             Standby& standby, Committer& committer);
 
   void Receive(uint32_t owner, messages::Assign assign);
   void Receive(uint32_t owner, const messages::Collect& collect);
@@ -86,6 +87,7 @@ class PartRunner {
   PendingResults& results_;
   Puller& puller_;
   Standby& standby_;
+  Committer& committer_;
   std::list<Part> parts_;
   std::map<MemoryKey, Memory> memories_;
   std::map<Window, Spending> spent_;  // By parts that are gone.

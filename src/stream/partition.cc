@@ -65,6 +65,11 @@ int64_t Partitions::Price(const planning::PlannedQuery& query) const {
   return memory != nullptr ? Sum(memory->pieces, &Piece::tuples) : query.expected_tuples;
 }
 
+Record Partitions::RecordOf(const planning::PlannedQuery& query) const {
+  const Memory* memory = Recall(query);
+  return memory != nullptr ? memory->record : Record::kNone;
+}
+
 // A run a little over the size stays whole.
 size_t Partitions::CountFor(int64_t tuples, size_t most) const {
   const int64_t size = PartSize(context_);
@@ -119,7 +124,7 @@ std::vector<Piece> Partitions::Subdivide(const Piece& piece, const Shape& shape,
 }
 
 void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices,
-                          bool steady) {
+                          Record record) {
   std::erase_if(memories_, [&](const auto& entry) {
     return entry.second.window + kMemoryWindows < pending.window;
   });
@@ -137,7 +142,7 @@ void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, siz
       by_slice[i] = 1 + (by_slice[i] + 1) / before * static_cast<double>(piece.tuples);
     }
   }
-  memory = {pending.query->version, pending.window, slices, std::move(pieces), by_slice, steady};
+  memory = {pending.query->version, pending.window, slices, std::move(pieces), by_slice, record};
 }
 
 }  // namespace needlepoint::stream

@@ -20,6 +20,14 @@ struct Piece {
   std::optional<uint32_t> node;  // That ran it last, and has its hints.
 };
 
+// How a query's last result went.
+enum class Record : uint8_t {
+  kNone,
+  kSteady,     // It had all the tuples that it wanted.
+  kNaming,     // It was throttled, but had rows for its tuples.
+  kFruitless,  // It had too few.
+};
+
 // What a query's layout allows.
 struct Shape {
   size_t slices = 1;
@@ -34,13 +42,7 @@ class Partitions {
   // The tuples that the query's result is expected to take.
   int64_t Price(const planning::PlannedQuery& query) const;
 
-  // Whether that is from its own runs here, and not from the plan.
-  bool Knows(const planning::PlannedQuery& query) const { return Recall(query) != nullptr; }
-
-  // Whether its last result here had all the tuples that it wanted.
-  bool IsSteady(const planning::PlannedQuery& query) const {
-    return Knows(query) && Recall(query)->steady;
-  }
+  Record RecordOf(const planning::PlannedQuery& query) const;
 
   // `shape` is asked only about a query that may need dividing.
   std::vector<Piece> Divide(const Pending& pending, const std::function<Shape()>& shape) const;
@@ -49,7 +51,7 @@ class Partitions {
   std::vector<Piece> Subdivide(const Piece& piece, const Shape& shape, size_t nodes) const;
 
   // `pieces` say what they took, or would have taken to be exact.
-  void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, bool steady);
+  void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, Record record);
 
  private:
   using SliceTuples = std::array<double, pipeline::kSlices>;
@@ -59,7 +61,7 @@ class Partitions {
     size_t slices = 1;
     std::vector<Piece> pieces;
     SliceTuples by_slice{};
-    bool steady = false;
+    Record record = Record::kNone;
   };
 
   const Memory* Recall(const planning::PlannedQuery& query) const;

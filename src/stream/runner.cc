@@ -28,7 +28,7 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
       standby_(context, results, peers),
       partitions_(context),
       placer_(context),
-      parts_(context, make_run_, results, puller, standby_) {}
+      parts_(context, make_run_, results, puller, standby_, committer) {}
 
 void Runner::Begin(Window closed, bool able) {
   std::erase_if(slots_, [&](const auto& entry) {
@@ -131,11 +131,10 @@ void Runner::Grant(Window closed) {
   const int64_t placing =
       std::min(share / kPlacingFraction,
                kLeastPartGrant * std::min(kPartsToPlace, 2 * (context_.nodes() - 1)));
-  std::vector<Ration> rations = Schedule(
-      claims,
-      {context_.budget.Available() - unsent - reports - placing, Kept(closed), PartSize(context_)});
+  std::vector<Ration> rations = Schedule(claims, {context_.budget.Available() - unsent - reports,
+                                                  placing, Kept(closed), PartSize(context_)});
 
-  int64_t held = placing + 2 * reports;
+  int64_t held = placing + 2 * reports + share / kSurpriseFraction;
   for (const Ration& ration : rations) held += ration.assured ? ration.held : 0;
   puller_.Hold(std::min(held, share / 2));
 
@@ -163,6 +162,7 @@ void Runner::AbandonAll() {
 std::set<Window> Runner::Windows() const {
   std::set<Window> windows;
   for (const auto& [key, slot] : slots_) windows.insert(key.first);
+  for (const Job* job : parts_.Jobs()) windows.insert(job->pending().window);
   return windows;
 }
 

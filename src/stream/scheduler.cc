@@ -11,6 +11,10 @@ namespace {
 constexpr int64_t kNamingFraction = 16;
 constexpr int64_t kLightRuns = 4;
 
+bool IsLight(const Claim& claim, const Supply& supply) {
+  return claim.price <= 3 * supply.most_held;
+}
+
 int64_t NamingRank(const Claim& claim, const Supply& supply) {
   return claim.price / kNamingFraction + kLightRuns * supply.most_held;
 }
@@ -104,9 +108,9 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
   std::ranges::stable_sort(order, {}, [&](size_t i) {
     const Claim& claim = claims[i];
     if (!rations[i].finishes) return std::pair(true, NamingRank(claim, supply));
-    return std::pair(!rations[i].assured && claim.price > supply.most_held, claim.price);
+    return std::pair(!rations[i].assured && !IsLight(claim, supply), claim.price);
   });
-  int64_t available = supply.available;
+  int64_t available = supply.available - supply.placing;
   int64_t unheld_needs = 0;
   auto naming = std::ranges::count_if(
       order, [&](size_t i) { return !rations[i].finishes && claims[i].round > 0; });
@@ -114,7 +118,8 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
     const Claim& claim = claims[i];
     Ration& ration = rations[i];
     if (ration.finishes) {
-      const int64_t grant = std::min(claim.round, available);
+      const int64_t grant =
+          std::min(claim.round, available + (IsLight(claim, supply) ? supply.placing / 2 : 0));
       if (grant >= claim.least) ration.grant = grant;
       const int64_t later = firm[i] - claim.in_flight - ration.grant;
       ration.held = std::max<int64_t>(later - std::max<int64_t>(firm[i] - supply.most_held, 0), 0);

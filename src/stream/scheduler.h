@@ -23,7 +23,8 @@ struct Claim {
 
 struct Supply {
   int64_t available = 0;
-  int64_t kept = 0;       // Of that, from runs that cannot finish.
+  int64_t placing = 0;    // Of that, for placing parts. Light results may take half of it.
+  int64_t kept = 0;       // And further, from runs that cannot finish.
   int64_t most_held = 0;  // For one run's later rounds.
 };
 

@@ -185,8 +185,9 @@ class Bench {
       dataflow::Layout& layout = setup.layouts.emplace_back();
       if (snapshots_.contains(at)) layout = {program_, {plan_, &plan_->queries[i].split}};
     }
-    const auto budget = static_cast<int64_t>(
-        options_.run_share * static_cast<double>(config_.budget * config_.window_length / kSecond));
+    const auto budget =
+        static_cast<int64_t>(options_.run_share * static_cast<double>(config_.budget) *
+                             static_cast<double>(config_.window_length) / kSecond);
     Costs costs;
     MeteredSnapshot metered(costs);
     dataflow::LocalOutcome local = dataflow::RunLocally(

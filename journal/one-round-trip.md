@@ -47,9 +47,9 @@ now follows the k-th value during the run, so a miss is cheap and it aims at 0.9
 | surge window | 1 | 2 | 3 | 4 |
 |---|---|---|---|---|
 | tuples before, millions | 10.2 | 10.3 | 5.2 | 5.2 |
-| after | 2.9 | 2.8 | 2.3 | 2.2 |
+| after | 2.8 | 2.8 | 2.0 | 2.2 |
 | rows before | 8,157 | 8,370 | 9,457 | 9,535 |
-| after | 11,915 | 11,817 | 12,300 | 13,516 |
+| after | 11,836 | 11,794 | 13,446 | 13,516 |
 | inexact results before | 82 | 78 | 28 | 29 |
 | after | 82 | 78 | 28 | 32 |
 
@@ -64,6 +64,8 @@ bound. No more results became exact: that takes pins or spills, which questions 
   named nothing. It now starts with a short list. Then 4,000 pinned victims take about 130,000 tuples.
 - **A thin sample for a count of 65.** Switches repeat each other's elements, so it looked plentiful
   and proved nothing. Small counts ask every switch for new elements instead.
+- **Room for 60 unforeseen entries at each switch** was a small part's whole allowance, so
+  `small-surge` named little. It is now a quarter of the budget at most.
 - We guessed that a tightening should hold back 0.3 of what a key has shown. At 0.1 it took as many
   rounds and 20,000 fewer tuples. A second tightening changed nothing.
 

@@ -250,6 +250,24 @@ TEST_F(DataPlaneTest, FetchesSpillsInPages) {
   EXPECT_EQ(cut.withheld->fetches, 1);
 }
 
+TEST_F(DataPlaneTest, AFetchTellsOfLossOnlyIfThereWasAny) {
+  CountHosts({.cells = 1, .spill_quota = 2});
+  const Ask ask{.limit = 9,
+                .fetches = {{.of = Fetch::Of::kKey, .key = {2}, .limit = 9, .tell_loss = true}}};
+  Send({{1, 9}, {2, 2}});
+  EXPECT_THAT(Answer(ask).keys, SizeIs(0));
+  Send({{1, 9}, {2, 3}});
+  ASSERT_THAT(Answer(ask).keys, SizeIs(1));
+  EXPECT_FALSE(Answer(ask).keys[0].whole);
+}
+
+TEST_F(DataPlaneTest, ACellsFetchLeavesOutKnownKeys) {
+  CountHosts({.cells = 1, .spill_quota = 9});
+  Send({{1, 9}, {2, 1}, {3, 1}, {2, 1}});
+  const Fetch fetch{.of = Fetch::Of::kCell, .key = {1}, .limit = 9, .known = {{2}}};
+  EXPECT_THAT(Hosts(Answer({.limit = 9, .fetches = {fetch}}).spills), ElementsAre(3));
+}
+
 TEST_F(DataPlaneTest, TheCacheKeepsItsFirstPairAndItsLatest) {
   Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 9, .cache_slots = 2}));
   std::vector<Packet> packets;

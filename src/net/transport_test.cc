@@ -26,6 +26,13 @@ struct Endpoint {
           received.push_back(std::move(message));
         }) {}
 
+  void RunSlice() {
+    std::optional<AsAnotherUser> user;
+    if (of_another_user) user.emplace();  // A socket belongs to whoever accepts it.
+    loop.Sleep(kSlice).IgnoreError();
+  }
+
+  bool of_another_user = false;
   EventLoop loop;
   Transport transport;
   std::vector<messages::Message> received;
@@ -44,8 +51,8 @@ class TransportTest : public testing::Test {
 
   static bool RunUntil(Endpoint& a, Endpoint& b, const std::function<bool()>& condition) {
     for (int slice = 0; slice < kMaxSlices && !condition(); ++slice) {
-      a.loop.Sleep(kSlice).IgnoreError();
-      b.loop.Sleep(kSlice).IgnoreError();
+      a.RunSlice();
+      b.RunSlice();
     }
     return condition();
   }
@@ -190,6 +197,7 @@ TEST_F(TransportTest, SendsNothingToAnotherUserOnAPeersPort) {
   std::optional<AsAnotherUser> stranger(std::in_place);
   const auto impostor = Start(kSwitch);
   stranger.reset();
+  impostor->of_another_user = true;
   EXPECT_FALSE(Reaches(*Start(kStream), *impostor, kSwitch, kTriesOfStranger));
   EXPECT_TRUE(Reaches(*Start(kConductor), *impostor, kSwitch));  // Root's `status`.
 }

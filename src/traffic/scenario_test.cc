@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "packet/captures.h"
+#include "packet/cut_fields.h"
 #include "packet/test_files.h"
 #include "traffic/kinds.h"
 #include "traffic/random.h"
@@ -45,7 +46,14 @@ struct Seen {
 };
 
 Seen See(const PacketBatch& batch, uint32_t i) {
-  return {batch.times[i], batch.packets[i].words, std::string(batch.Payload(i))};
+  Seen seen{batch.times[i], batch.packets[i].words, std::string(batch.Payload(i))};
+  // A file keeps only the start of a long DNS answer, which must hold all of its fields.
+  if (!IsCut(Field::kDnsQryName, batch.packets[i], seen.payload) &&
+      !IsCut(Field::kDnsQryType, batch.packets[i], seen.payload) &&
+      !IsCut(Field::kDnsA, batch.packets[i], seen.payload)) {
+    seen.words[kPresentWord] &= ~kCutDnsMessage;
+  }
+  return seen;
 }
 
 std::vector<Seen> PacketsOf(const Traffic& traffic, uint32_t switch_index, Window window) {

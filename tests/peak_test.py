@@ -57,7 +57,8 @@ class PeakTest(ClusterTestCase):
         )
         victims = [self.processes("stream")[missed[0]["owner"]]["pid"], leader["pid"]]
         out = self.folder / "results.jsonl"
-        count = WINDOWS * len(queries)
+        # A flooded query's result may follow the others' results for the next window.
+        count = (WINDOWS + 1) * len(queries)
         watch = self.background(
             "watch", "--dir", self.dir, "--from", first, "--count", count, "--out", out
         )
@@ -73,7 +74,9 @@ class PeakTest(ClusterTestCase):
         results = [json.loads(line) for line in out.read_text().splitlines()]
         for query in queries:
             own = [result for result in results if result["query"] == query["name"]]
-            self.assertEqual([r["window"] - first for r in own], list(range(WINDOWS)))
+            self.assertEqual(
+                [r["window"] - first for r in own], list(range(max(WINDOWS, len(own))))
+            )
             for result in own[SURGE_START:]:
                 reasons = {entry["reason"] for entry in result["affected"]}
                 self.assertEqual(not reasons, query in missed, (result["query"], reasons))

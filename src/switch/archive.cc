@@ -41,7 +41,10 @@ bool Archive::IsReady(Window window) const {
 }
 
 void Archive::Answer(messages::NodeId from, messages::Pull pull) {
-  if (IsReady(pull.window)) return Reply(from, pull);
+  if (IsReady(pull.window)) {
+    if (ready_.size() < kMaxWaitingPulls) Enqueue({from, std::move(pull)});
+    return;
+  }
   if (waiting_.size() == kMaxWaitingPulls || pull.expires < pull.sent) return;
   // This clock may be behind the sender's, so the wait is also timed apart from both.
   const uint64_t lifetime = static_cast<uint64_t>(pull.expires) - static_cast<uint64_t>(pull.sent);
@@ -54,9 +57,20 @@ void Archive::AnswerWaiting() {
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto at = next++;
     if (!IsReady(at->second.pull.window)) continue;
-    Reply(at->second.from, at->second.pull);
+    Enqueue(std::move(at->second));
     waiting_.erase(at);
   }
+}
+
+void Archive::Enqueue(Waiting ready) {
+  if (ready_.empty()) environment_.After(0, [this] { AnswerNext(); });
+  ready_.push_back(std::move(ready));
+}
+
+void Archive::AnswerNext() {
+  Reply(ready_.front().from, ready_.front().pull);
+  ready_.pop_front();
+  if (!ready_.empty()) environment_.After(0, [this] { AnswerNext(); });
 }
 
 void Archive::Reply(messages::NodeId to, const messages::Pull& pull) {

@@ -1,6 +1,10 @@
 // The agent's sealed windows, and the pulls that wait for them.
+//
+// The role's thread also hands out packets to the data plane. Pulls are therefore answered one at
+// a time, and whatever else that thread has to do comes between them.
 #pragma once
 
+#include <deque>
 #include <limits>
 #include <map>
 #include <memory>
@@ -53,6 +57,8 @@ class Archive {
 
   bool IsReady(Window window) const;
   void AnswerWaiting();
+  void Enqueue(Waiting ready);
+  void AnswerNext();
   void Reply(messages::NodeId to, const messages::Pull& pull);
   void Erase(Snapshots::iterator first, Snapshots::iterator end);
 
@@ -65,6 +71,7 @@ class Archive {
   Window last_read_ = std::numeric_limits<Window>::min();
   std::map<uint64_t, Waiting> waiting_;  // In the order of their arrival.
   uint64_t arrivals_ = 0;
+  std::deque<Waiting> ready_;  // A call of AnswerNext is due while there are any.
 };
 
 }  // namespace needlepoint::switches

@@ -108,6 +108,7 @@ class SwitchNodeTest : public testing::Test {
   pipeline::Section Read(Window window, uint64_t view = 0) {
     sent_.clear();
     Pull(window, kSecond, view);
+    time_.RunFor(0);
     return std::get<messages::Report>(sent_.at(0)).sections.at(0);
   }
 
@@ -164,6 +165,7 @@ TEST_F(RunningSwitchTest, StopsAtTheFirstSectionThatExceedsThePullsGrant) {
   const pipeline::Ask loud{.window = kFirst, .limit = 5, .cutoff = 0};  // Lists one entry.
   const pipeline::Ask quiet{.window = kFirst, .limit = 5, .cutoff = kPacketsPerWindow};
   Tell(messages::Pull{1, kFirst, time_.Now(), kNever, {quiet, loud, quiet, loud, quiet}, 1});
+  time_.RunFor(0);
   const auto& report = std::get<messages::Report>(sent_.back());
   ASSERT_EQ(report.sections.size(), 1);
   EXPECT_EQ(report.sections[0].ask, 1);
@@ -189,6 +191,16 @@ TEST_F(RunningSwitchTest, HoldsAnEarlyPullUntilTheSeal) {
   const auto& report = std::get<messages::Report>(sent_[0]);
   EXPECT_EQ(report.plan_from, kFirst);
   EXPECT_EQ(report.counting_since, kFirst * kLength);
+}
+
+TEST_F(RunningSwitchTest, OtherWorkDoesNotWaitForAllThePulls) {
+  RunTo(1.01);
+  for (int pull = 0; pull < 10; ++pull) Pull(0, kSecond);
+  size_t answered_first = 0;
+  environment_.Offload([] {}, [&] { answered_first = sent_.size(); });
+  time_.RunFor(0);
+  EXPECT_EQ(answered_first, 1);
+  EXPECT_EQ(sent_.size(), 10);
 }
 
 TEST_F(RunningSwitchTest, NeverAnswersAnExpiredPull) {

@@ -171,7 +171,7 @@ class CountingKernel final : public Kernel {
       kept.words[i / 64] ^= uint64_t{repeats} << i % 64;
       if (layout_.thins && was_full && !repeats) MeterEviction(all.words[kUpdateRegion][i]);
     }
-    lock.unlock();
+    if (lock) lock.unlock();
     KeepUpdates(kept, UpdateWords(layout_), all);
   }
 

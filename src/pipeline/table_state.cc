@@ -62,7 +62,7 @@ int64_t TableState::FirstCreditOfCopy(size_t region) const {
 }
 
 Copy* TableState::CopyFor(int worker, uint32_t updates) {
-  if (copies_.empty()) return nullptr;
+  if (HasOneWorker()) return nullptr;
   Copy& copy = copies_[worker];
   if (InUse(copy)) return &copy;
   copy.offered += updates;
@@ -92,6 +92,16 @@ void TableState::ReleaseSpent(Words regions, Copy& copy) const {
   }
 }
 
+// Returns the room that there was.
+int64_t TableState::TakeOne(std::atomic<int64_t>& room) const {
+  const int64_t left = room.load(std::memory_order_relaxed);
+  // A spent meter is only read, so that workers do not fight over its line.
+  if (left <= 0) return left;
+  if (!HasOneWorker()) return room.fetch_sub(1, std::memory_order_relaxed);
+  room.store(left - 1, std::memory_order_relaxed);
+  return left;
+}
+
 bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
   std::atomic<int64_t>& room = reserve_room[region];
   const int64_t left = room.load(std::memory_order_relaxed);
@@ -103,7 +113,7 @@ bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
   const bool eligible = slots.sample_shift > 0
                             ? IsSampled(HashWords(pair, sample_seed), shift + kReserveShift)
                             : slot >= slots.FirstPin();
-  return eligible && room.fetch_sub(1, std::memory_order_relaxed) > 0;
+  return eligible && TakeOne(room) > 0;
 }
 
 bool TableState::SpillsOnlyNewcomers(uint32_t region) const {
@@ -114,11 +124,9 @@ bool TableState::SpillsOnlyNewcomers(uint32_t region) const {
 }
 
 bool TableState::PassMeter(uint32_t region) {
-  // A spent meter is only read, so that workers do not fight over its line.
-  if (spill_room[region].load(std::memory_order_relaxed) <= 0) return false;
-  const int64_t room = spill_room[region].fetch_sub(1, std::memory_order_relaxed);
+  const int64_t room = TakeOne(spill_room[region]);
   if (room > layout.regions[region].pool_draw) return true;
-  return room > 0 && pool_room.fetch_sub(1, std::memory_order_relaxed) > 0;
+  return room > 0 && TakeOne(pool_room) > 0;
 }
 
 // Two incumbents meet as a packet meets one: votes cancel, and the loser's counts lose their name.

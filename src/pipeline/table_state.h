@@ -122,7 +122,10 @@ struct TableState {
   void Begin(std::shared_ptr<const Refinement> refined, Window window);
   SealedTable Seal(std::vector<uint32_t>& scratch);
 
-  std::unique_lock<std::mutex> Lock() { return LockEagerly(mutex_); }
+  // A lone worker does without, as a locked instruction waits for all its cache misses.
+  std::unique_lock<std::mutex> Lock() {
+    return HasOneWorker() ? std::unique_lock<std::mutex>() : LockEagerly(mutex_);
+  }
 
   // Where the worker counts so many more updates: null until they are enough to repay a merge.
   Copy* CopyFor(int worker, uint32_t updates);
@@ -151,6 +154,8 @@ struct TableState {
   std::string payloads;
 
  private:
+  bool HasOneWorker() const { return copies_.empty(); }
+  int64_t TakeOne(std::atomic<int64_t>& room) const;
   bool InUse(const Copy& copy) const { return copy.offered > layout.slots; }
   int64_t FirstCreditOfCopy(size_t region) const;
   void MergeSlot(SlotView from, SlotView into) const;

@@ -104,14 +104,11 @@ class Answerer {
     std::vector<SealedTable::Entries> runs;
     for (size_t n = 0; n < slices.count(); ++n) {
       if ((slices.Nth(n) & ask_.slices) == 0) continue;
-      runs.push_back(table_.EntriesIn(slots.first_slot + slices.FirstCell(n),
-                                      slots.first_slot + slices.FirstCell(n + 1)));
-    }
-    const SealedTable::Entries pins = table_.EntriesIn(slots.FirstPin(), slots.EndSlot());
-    for (uint32_t pin = pins.first; pin < pins.end; ++pin) {
-      const uint64_t hash = HashKey(table_.KeyOf(pin), layout_.secret);
-      if ((slices.OfCell(CellOf(hash, layout_.table.regions[region])) & ask_.slices) != 0)
-        runs.push_back({pin, pin + 1});
+      const uint32_t first = slices.FirstCell(n);
+      while (n + 1 < slices.count() && (slices.Nth(n + 1) & ask_.slices) != 0) ++n;
+      const uint32_t end = slices.FirstCell(n + 1);
+      runs.push_back(table_.EntriesIn(slots.first_slot + first, slots.first_slot + end));
+      table_.AppendPinsOf(region, first, end, runs);
     }
     return runs;
   }
@@ -172,17 +169,19 @@ class Answerer {
     reading.zoom_length = place.cell.zoom_length;
     reading.entry_spills = table_.SpillsOf({entry, entry + 1}).size();
     if (key.size() != layout_.key_words) return reading;
-    // An entry is read once for its incumbent, which does not repay sorting its spills by key.
+    // A cell is read once for its incumbent, which does not repay sorting its spills by key.
+    const bool mixed = is_incumbent && !reading.pinned;
     CountSpills(is_incumbent ? table_.SpillsOf({entry, entry + 1}) : table_.SpillsOf(entry, key),
-                place, reading);
+                mixed, place, reading);
     return reading;
   }
 
-  void CountSpills(Words serials, const Place& place, Reading& reading) const {
+  // `mixed` says that some may be of other keys.
+  void CountSpills(Words serials, bool mixed, const Place& place, Reading& reading) const {
     const RegionLayout& region = layout_.regions[place.region];
     const bool reserves = region.spill_reserve > 0 && region.sample_shift > 0;
     for (const uint32_t serial : serials) {
-      if (!std::ranges::equal(table_.KeyOfSpill(serial), reading.key)) continue;
+      if (mixed && !std::ranges::equal(table_.KeyOfSpill(serial), reading.key)) continue;
       ++reading.spills;
       if (reserves && table_.IsInSample(serial, region.sample_shift + kReserveShift))
         ++reading.spills_in_reserve;

@@ -1,6 +1,8 @@
 #include "pipeline/refinement.h"
 
 #include <bit>
+#include <functional>
+#include <numeric>
 
 #include "pipeline/key.h"
 
@@ -9,8 +11,6 @@ namespace {
 
 constexpr size_t kBucketsPerPin = 4;
 constexpr size_t kPinsPerFilterWord = 2;
-
-uint32_t SlotOfEntry(const uint32_t* entry) { return entry[0]; }
 
 // Up to 32 bits of an address, from bit `from` to before bit `to`.
 uint32_t BitsBetween(const uint32_t* address, int from, int to) {
@@ -51,15 +51,22 @@ void Refinement::AddPins(std::span<const Pin> pins) {
     added.push_back(entry);
   }
   for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();
-  for (uint32_t* entry : added) entry[0] += regions_[entry[1]].FirstPin();
-  pins_.assign(added.begin(), added.end());
-  std::ranges::sort(pins_, {}, SlotOfEntry);
+  std::vector<uint32_t> pins_before(regions_.size());
+  std::transform_exclusive_scan(regions_.begin(), regions_.end(), pins_before.begin(), 0U,
+                                std::plus(), std::mem_fn(&RegionLayout::pins));
+  pin_slots_.resize(added.size());
+  pin_keys_.resize(added.size());
+  for (uint32_t* entry : added) {
+    const uint32_t place = pins_before[entry[1]] + entry[0];
+    pin_slots_[place] = entry[0] += regions_[entry[1]].FirstPin();
+    pin_keys_[place] = entry + kEntryHeader;
+  }
 }
 
 Words Refinement::KeyOfPin(uint32_t slot) const {
-  const auto pin = std::ranges::lower_bound(pins_, slot, {}, SlotOfEntry);
-  if (pin == pins_.end() || SlotOfEntry(*pin) != slot) return {};
-  return {*pin + kEntryHeader, layout_.key_words};
+  const auto pin = std::ranges::lower_bound(pin_slots_, slot);
+  if (pin == pin_slots_.end() || *pin != slot) return {};
+  return {pin_keys_[pin - pin_slots_.begin()], layout_.key_words};
 }
 
 void Refinement::Zoom(const Prefix& prefix) {

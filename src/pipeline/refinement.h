@@ -84,7 +84,8 @@ class Refinement {
   std::vector<uint32_t> filter_;
   std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.
 
-  std::vector<const uint32_t*> pins_;  // Their entries, in the order of their slots.
+  std::vector<uint32_t> pin_slots_;        // In order.
+  std::vector<const uint32_t*> pin_keys_;  // Likewise, in `entries_`.
 
   uint32_t zoom_word_ = 0;
   uint32_t cells_taken_ = 0;

@@ -64,6 +64,24 @@ SealedTable::Entries SealedTable::EntriesIn(uint32_t first_slot, uint32_t end_sl
   return {from(first_slot), from(end_slot)};
 }
 
+void SealedTable::AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t end_cell,
+                               std::vector<Entries>& runs) {
+  const auto [found, is_new] = by_cell_.try_emplace(region);
+  std::vector<PinInCell>& pins = found->second;
+  if (is_new) {
+    const RegionLayout& slots = refinement_->regions()[region];
+    const auto [first, end] = EntriesIn(slots.FirstPin(), slots.EndSlot());
+    for (uint32_t entry = first; entry < end; ++entry) {
+      const uint64_t hash = HashKey(KeyOf(entry), layout_.secret);
+      pins.push_back({CellOf(hash, layout_.table.regions[region]), entry});
+    }
+    std::ranges::sort(pins, {}, &PinInCell::cell);
+  }
+  auto pin = std::ranges::lower_bound(pins, first_cell, {}, &PinInCell::cell);
+  for (; pin != pins.end() && pin->cell < end_cell; ++pin)
+    runs.push_back({pin->entry, pin->entry + 1});
+}
+
 std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {
   const auto found = std::ranges::lower_bound(contents_.slots, slot);
   if (found == contents_.slots.end() || *found != slot) return std::nullopt;

@@ -42,6 +42,9 @@ class SealedTable {
 
   Entries EntriesOf(uint32_t region) const;
   Entries EntriesIn(uint32_t first_slot, uint32_t end_slot) const;
+  // The region's pinned entries whose keys hash to these cells, counted from the region's first.
+  void AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t end_cell,
+                    std::vector<Entries>& runs);
   std::optional<uint32_t> EntryAt(uint32_t slot) const;
 
   uint32_t SlotOf(uint32_t entry) const { return contents_.slots[entry]; }
@@ -74,6 +77,11 @@ class SealedTable {
   int64_t Bytes() const;
 
  private:
+  struct PinInCell {
+    uint32_t cell;
+    uint32_t entry;
+  };
+
   Words Row(uint32_t serial) const {
     return Words(contents_.spills).subspan(size_t{serial} * spill_words_, spill_words_);
   }
@@ -85,7 +93,8 @@ class SealedTable {
   std::vector<uint32_t> first_spill_;  // By entry, and one more: where it starts in `by_entry_`.
   std::vector<uint32_t> by_entry_;
   std::vector<bool> all_held_;  // By entry: the spills account for all that was meant to spill.
-  absl::flat_hash_map<uint32_t, std::vector<uint32_t>> by_key_;  // An entry's, sorted on demand.
+  absl::flat_hash_map<uint32_t, std::vector<uint32_t>> by_key_;    // An entry's, sorted on demand.
+  absl::flat_hash_map<uint32_t, std::vector<PinInCell>> by_cell_;  // A region's, likewise.
 };
 
 }  // namespace needlepoint::pipeline

@@ -161,9 +161,13 @@ class LiveViewTest(PageTestCase):
         self.succeed("up")
         started = json.loads(fetch(self.processes("planner")[0]["api"], "/v1/status"))["planner"]
         self.see("#load", "when this planner started")
-        timeline = json.loads(fetch(self.processes("planner")[0]["api"], "/v1/timeline"))
-        results = len(timeline["queries"][0]["marks"].replace(".", ""))
-        self.assertGreater(results, timeline["last_window"] - started["started_window"] + 4)
+
+        def results_from_before() -> int:
+            timeline = json.loads(fetch(self.processes("planner")[0]["api"], "/v1/timeline"))
+            results = sum(len(query["marks"].replace(".", "")) for query in timeline["queries"])
+            return results - (timeline["last_window"] - started["started_window"]) if results else 0
+
+        eventually(lambda: results_from_before() > 4)  # They are read in the background.
 
     def test_an_old_window_is_not_shown_with_a_newer_source(self) -> None:
         self.start_quiet()

@@ -378,9 +378,11 @@ TEST(Answers, ACoarseQueryIsCheapAndNamesEveryKeyOverItsBound) {
       const dataflow::Outcome outcome = cluster.RunWindow()[0].outcome;
       EXPECT_EQ(reference::FindFault(outcome.result, truths[window]), std::nullopt);
       EXPECT_FALSE(outcome.usage.throttled);
-      EXPECT_LE(outcome.usage.tuples, 2 * planned.reservation);
+      EXPECT_LE(outcome.usage.tuples, planned.reservation);
       EXPECT_THAT(large[window].rows, Not(IsEmpty()));
-      EXPECT_GE(outcome.result.rows.size(), large[window].rows.size()) << filter;
+      std::set<Value> named;
+      for (const query::Row& row : outcome.result.rows) named.insert(row[0]);
+      for (const query::Row& row : large[window].rows) EXPECT_EQ(named.count(row[0]), 1) << filter;
       EXPECT_EQ(outcome.result.affected.at(0).reason, query::Reason::kCoarse);
     }
   }

@@ -79,8 +79,9 @@ class PlannerTest : public testing::Test {
     plan_ = Must(wire::Decode<Plan>(wire::Encode(decision.plan)));
     EXPECT_EQ(pipeline::Check(plan_.program, config_.limits, config_.window_length),
               absl::OkStatus());
-    EXPECT_GE(TuplesLeft(plan_.queries, {.expires = true}, config_), 0);
+    EXPECT_GE(TuplesLeft(plan_.queries, {.coarse = true}, config_), 0);
     for (const PlannedQuery& query : plan_.queries) {
+      EXPECT_LE(query.reservation, MostTuplesOf(query, config_));
       EXPECT_LT(query.owner, config_.stream_nodes);
       for (const dataflow::Leaf& leaf : query.split.leaves) {
         EXPECT_EQ(std::ranges::count(plan_.program.views, leaf.view, &pipeline::View::id), 1);

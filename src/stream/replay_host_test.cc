@@ -48,7 +48,7 @@ TEST_F(ReplayTest, PeersRunPartsAndReportTheTuples) {
 
 TEST_F(ReplayTest, ReportsTooLargeToSendAreAskedForInPieces) {
   largest_report_ = 8'000;
-  Publish(kFirst, {Query("a", 0, 40'000), Query("b", 0, 40'000)});
+  Publish(kFirst, {Query("a", 0, 100'000), Query("b", 0, 100'000)});
   Launch(1, 1);
   Replay();
   EXPECT_TRUE(Results("a").at(0).exact && Results("b").at(0).exact);

@@ -341,6 +341,30 @@ class CheckerTest(unittest.TestCase):
         longer = fault("pause", ["switch/a"], close(110) - 1, close(110) + 2)
         self.expect("switch_unnamed", faults=[longer])
 
+    def test_switch_with_a_wrong_clock_must_be_named(self):
+        faults = [fault("clock", ["switch/a"], close(110) - 1, close(110) + 2)]
+        self.expect("switch_unnamed", faults=faults)
+
+    def remove_switch(self, window, kind="removed"):
+        request = {"id": "m", "time": close(window - 1) - 2}
+        member = {"verb": "remove", "node": "switch/a"}
+        answer = {"from": window, "verdicts": [{"name": "a", "kind": kind, "first_window": window}]}
+        self.more_events = [
+            request | {"event": "request", "changes": {}, "member": member},
+            request | {"event": "answer", "status": 200, "body": answer},
+        ]
+
+    def test_removed_switch_must_not_be_named(self):
+        faults = [fault("kill", ["switch/a"], close(110) - 2, close(110) - 1)]
+        self.remove_switch(108)
+        self.expect(faults=faults)
+        self.degrade(CANARY, 110, missing("a"))
+        self.expect("needlessly_degraded", faults=faults)
+
+    def test_removal_that_is_not_made(self):
+        self.remove_switch(108, "not_found")
+        self.expect("wrong_verdict")
+
     def test_healthy_switch_must_not_be_named(self):
         self.degrade("changed", 110, missing("b"))
         self.expect("needlessly_degraded")

@@ -1,18 +1,21 @@
-"""python3 -m faults run | beacon | record | check. promises.md explains each."""
+"""python3 -m faults COMMAND. promises.md explains each."""
 
 import argparse
 import contextlib
 import os
+import random
 import sys
 import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import checker, nemesis, network, steadiness, truth, witness
-from .cluster import Cluster
+from . import checker, churn, live, nemesis, network, steadiness, truth, twin, witness
+from .clocks import Clocks
+from .cluster import Cluster, scenario_inputs
 from .deployment import Deployment
 from .distance import Distance
 from .history import History
+from .members import Members
 from .record import Record, read_lines
 from .recorder import Recorder
 
@@ -45,20 +48,71 @@ def run(options):
     form = FORMS[options.form]
     plan = nemesis.full_plan(options.seed, form.rounds) or nemesis.SHORT_PLAN
     options.out.mkdir(parents=True, exist_ok=True)
+    clocks = None
+    if options.clocks:
+        plan, clocks = nemesis.with_clock_errors(plan), Clocks(options.out)
     options.cluster = options.out / "cluster.toml"
     options.faults = options.out / "faults.jsonl"
     events = Record(options.out / "record.jsonl")
-    scenario = HERE / f"{options.form}.toml"
-    with Cluster(
-        options.program, scenario, form.switch_threads, options.out, own_network, distance
-    ) as cluster:
+    inputs = scenario_inputs(HERE / f"{options.form}.toml", form.switch_threads, distance)
+    with Cluster(options.program, inputs, options.out, own_network, distance, clocks) as cluster:
         cluster.start(cluster.nodes)
         cluster.await_ready()
         clients = options.seed, form.burst_gap_seconds, form.greedy
+        members = Members(cluster, events, options.seed) if options.members else None
         with Recorder(options.program, cluster.deployment, events, *clients):
-            nemesis.Nemesis(cluster, events, options.faults, options.seed).run(plan)
+            nemesis.Nemesis(cluster, events, options.faults, options.seed, members).run(plan)
         cluster.await_ready()
     return check(options)
+
+
+def twins(options):
+    folders = [options.out / "alone", options.out / "greedy"]
+    with contextlib.ExitStack() as running:
+        for folder in folders:
+            folder.mkdir(parents=True)
+            cluster = Cluster(options.program, scenario_inputs(HERE / "twins.toml"), folder)
+            running.enter_context(cluster).start(cluster.nodes)
+            cluster.await_ready()
+            events, deployment = Record(folder / "record.jsonl"), cluster.deployment
+            greedy = folder == folders[-1]
+            recorder = Recorder(options.program, deployment, events, options.seed, None, greedy)
+            running.enter_context(recorder)
+        surge, begun = deployment.surge(), time.monotonic()
+        window_seconds = deployment.get("/v1/status")["window_seconds"]
+        twin.add_until_refused(deployment, events, random.Random(options.seed))
+        end = begun + (surge["start_window"] + surge["windows"]) * window_seconds
+        time.sleep(max(0, end - time.monotonic()))
+    alone, crowded = (twin.first_queries_results(read_lines(f / "record.jsonl")) for f in folders)
+    report = checker.Report()
+    twin.check(report, crowded, alone)
+    print(report, flush=True)
+    options.out, options.cluster, options.faults = folder, deployment.file, None
+    return check(options) or (1 if report.failures else 0)
+
+
+def interfaces(options):
+    own_network = network.enter()
+    if not own_network:
+        sys.exit("Virtual links need root, nft and ip.")
+    options.out.mkdir(parents=True, exist_ok=True)
+    record_file, faults_file = options.out / "record.jsonl", options.out / "faults.jsonl"
+    events = Record(record_file)
+    with Cluster(
+        options.program, live.make_links(options.out), options.out, own_network
+    ) as cluster:
+        cluster.start(cluster.nodes)
+        cluster.await_ready()
+        deployment = cluster.deployment
+        sender = live.Sender(events, deployment.get("/v1/status")["window_seconds"])
+        burst_gap_seconds = FORMS["short"].burst_gap_seconds
+        with sender, Recorder(options.program, deployment, events, options.seed, burst_gap_seconds):
+            churn.submit(deployment, events, {live.NAME: live.QUERY}, random.Random(options.seed))
+            nemesis.Nemesis(cluster, events, faults_file, options.seed).run(live.PLAN)
+    report = checker.check(read_lines(record_file), read_lines(faults_file), None, [])
+    live.check(report, read_lines(record_file))
+    print(report)
+    return 1 if report.failures else 0
 
 
 def beacon(options):
@@ -91,8 +145,9 @@ def check(options):
         steadiness.run_control(options.program, traffic + threads, history.begin, partial)
         partial.rename(control)
     if not kept.exists():
-        threads = ["--threads", str(options.threads)]
-        truth.evaluate(options.program, traffic + threads, history, partial, options.sample)
+        truth.evaluate(
+            options.program, deployment, options.threads, history, partial, options.sample
+        )
         partial.rename(kept)
     report = checker.check(events, faults, truth.read(kept), read_lines(control))
     print(report)
@@ -112,11 +167,15 @@ def parse_options():
         return added
 
     running = command(run, "start a cluster here, record it through faults, and check")
+    pairing = command(twins, "compare a cluster that gets greedy queries with one that does not")
+    feeding = command(interfaces, "feed switches through virtual links, and count the packets")
     recording = command(record, "record a running cluster, while something else breaks it")
     checking = command(check, "check a record")
     answering = commands.add_parser("beacon", help="let a recorder see this host's faults")
     answering.set_defaults(action=beacon)
     running.add_argument("form", choices=FORMS)
+    running.add_argument("--members", action="store_true", help="add and remove nodes in faults")
+    running.add_argument("--clocks", action="store_true", help="step nodes' clocks too")
     path = running.add_argument_group("the path between the switches and the other nodes")
     path.add_argument("--round-trip", type=float, default=0, metavar="MS")
     path.add_argument("--loss", type=float, default=0, metavar="PERCENT", help="each way")
@@ -126,11 +185,11 @@ def parse_options():
     for each in answering, recording:
         each.add_argument("--port", type=int, default=witness.DEFAULT_PORT, help="the beacons'")
     checking.add_argument("--faults", type=Path, help="what was broken when, as JSON Lines")
-    for each in running, recording:
+    for each in running, pairing, feeding, recording:
         each.add_argument("--seed", type=int, default=1)
     for each in recording, checking:
         each.add_argument("--cluster", type=Path, required=True, help="the cluster file")
-    for each in running, checking:
+    for each in running, pairing, checking:
         each.add_argument("--threads", type=int, default=os.cpu_count(), help="for the reference")
         each.add_argument("--sample", type=int, default=100, help="percent of queries to evaluate")
     return parser.parse_args()

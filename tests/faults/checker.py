@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 
 from . import alerts, queries, rules, steadiness, truth
-from .assumptions import MARGIN_SECONDS, Assumptions
+from .assumptions import LOOKBACK_WINDOWS, MARGIN_SECONDS, Assumptions
 from .churn import BURST_SIZE
 from .history import History
 from .record import Fault, of_role
@@ -41,6 +41,7 @@ class Report:
 
 
 def check(events, fault_lines, true_results, control_lines):
+    """`true_results` is None for live traffic, whose rows live.py judges."""
     return _Checker(events, fault_lines, true_results, control_lines).run()
 
 
@@ -56,10 +57,11 @@ class _Checker:
         self._events = defaultdict(list)
         for event in events:
             self._events[event["event"]].append(event)
-        hosts = self._begin["hosts"]
+        hosts = {node: None for *_, node in self._history.member_changes} | self._begin["hosts"]
         faults = [Fault.parse(line, hosts) for line in fault_lines]
         self._assumed = Assumptions(faults, hosts, self._begin["window_seconds"])
         self._figures["faults"] = dict(Counter(fault.kind for fault in faults))
+        self._figures["changes_of_members"] = len(self._history.member_changes)
         self._results = {}  # By name and window, as first delivered.
         self._arrivals = {watcher: {} for watcher in self._begin["watchers"]}
 
@@ -67,7 +69,8 @@ class _Checker:
         self._check_order()
         self._check_presence()
         self._check_times()
-        self._check_content()
+        if self._truth is not None:
+            self._check_content()
         self._check_alerts()
         self._check_blame()
         self._check_steadiness()
@@ -140,7 +143,7 @@ class _Checker:
         compared = Counter()
         for key, result in self._results.items():
             by_window = self._truth.get(names[self._history.owed(*key).text])
-            if by_window is None:  # It was not in the sample.
+            if by_window is None or self._spans_two_networks(result):  # No truth is known.
                 if (result["status"] == "exact") == bool(result["affected"]):
                     self._fail("wrong", f"{key}: its status disagrees with `affected`")
                 continue
@@ -152,6 +155,11 @@ class _Checker:
             self._fail("unchecked", "the truth has none of these queries")
         self._figures["compared"] = dict(compared)
         self._figures["statuses"] = dict(Counter(r.get("status") for r in self._results.values()))
+
+    def _spans_two_networks(self, result):
+        absent, window = self._history.absent_switches, result["window"]
+        looks_back = result.get("labels", {}).get("kind") in queries.KINDS_THAT_LOOK_BACK
+        return looks_back and absent(window) != absent(window - LOOKBACK_WINDOWS)
 
     def _check_alerts(self):
         events, results = defaultdict(list), defaultdict(dict)
@@ -180,9 +188,12 @@ class _Checker:
             seen.update(reasons)
             if result.get("drained"):
                 self._fail("wrong", f"{key} leaves out {result['drained']}, which nobody drained")
+            absent = set(self._history.absent_switches(window))
+            if strangers := named & absent & set(self._history.absent_switches(window - 1)):
+                self._fail("needlessly_degraded", f"{key} names the removed {sorted(strangers)}")
             if name in queries.CANARIES:
                 arrived = min(times.get(key, math.inf) for times in self._arrivals.values())
-                if unnamed := self._assumed.surely_unheard(window, arrived) - named:
+                if unnamed := self._assumed.surely_unheard(window, arrived) - named - absent:
                     self._fail("switch_unnamed", f"{key} does not name {sorted(unnamed)}")
             if outage[window]:
                 continue
@@ -206,6 +217,8 @@ class _Checker:
                 causes[window] = ["burst"] if changes[window] >= BURST_SIZE / 4 else []
                 if self._assumed.disturbed("stream", window):
                     causes[window].append("stream_fault")
+                if any(window - first in (0, 1) for first, *_ in self._history.member_changes):
+                    causes[window].append("change_of_members")
         names, surge = self._history.untouched(), steadiness.surge_windows(self._begin)
         steadiness.check(self._report, self._results, self._control, names, causes, surge)
 

@@ -25,13 +25,18 @@ GIVE_UP_SECONDS = 120
 
 def submit(deployment, record, changes, dice):
     """Makes `changes`, a text or None for each name. Gives the verdicts; none if it gave up."""
-    request = uuid.uuid4().hex
     body = {
-        "id": request,
         "sources": [{"path": name, "text": text} for name, text in changes.items() if text],
         "remove": [name for name, text in changes.items() if not text],
     }
-    record.note("request", id=request, changes=changes)
+    return send_until_answered(deployment, record, body, {"changes": changes}, dice)
+
+
+def send_until_answered(deployment, record, body, note, dice):
+    """The record's event for the request gets the fields of `note`."""
+    request = uuid.uuid4().hex
+    body = body | {"id": request}
+    record.note("request", id=request, **note)
     planners = itertools.count(dice.randrange(len(deployment.apis)))
     if dice.random() < HANG_UP_SHARE:
         with contextlib.suppress(*NETWORK_ERRORS):

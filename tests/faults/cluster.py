@@ -33,9 +33,14 @@ def _free_base_port():
     raise OSError("no range of ports is free")
 
 
+def scenario_inputs(scenario, threads=1, distance=None):
+    hosts = FAR if distance else LOOPBACK
+    return ["--scenario", scenario, "--threads", str(threads), "--switch-hosts", hosts]
+
+
 def _placement(distance):
     options = []
-    for role in "switch", "stream", "planner", "etcd":
+    for role in "stream", "planner", "etcd":
         options += [f"--{role}-hosts", FAR if distance else LOOPBACK]
     if distance and distance.everywhere:
         election_ms = round(ELECTION_ROUND_TRIPS * distance.round_trip_seconds * 1000)
@@ -44,15 +49,15 @@ def _placement(distance):
 
 
 class Cluster:
-    def __init__(self, program, scenario, threads, folder, network, distance):
+    def __init__(self, program, inputs, folder, network=None, distance=None, clocks=None):
         self._program = program
         self._folder = folder
         self._processes = {}
         self._pids = {}  # As `status` last gave them. An etcd server is its node's child.
         self.network = network
-        command = [program, "init", "--out", folder / "cluster.toml", "--scenario", scenario]
+        self.clocks = clocks
+        command = [program, "init", "--out", folder / "cluster.toml", *inputs]
         command += [*_placement(distance), "--base-port", str(_free_base_port())]
-        command += ["--threads", str(threads)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         if distance:
             distance.open_tunnel()
@@ -85,6 +90,14 @@ class Cluster:
         for disk in self._folder.glob("etcd-*"):
             shutil.rmtree(disk, ignore_errors=True)
 
+    def give_address(self, node):
+        """For a stream node that the cluster file lacks: the next port, beside the others."""
+        addresses = self.deployment.addresses
+        port = 1 + max(int(a.rpartition(":")[2]) for ours in addresses.values() for a in ours)
+        addresses[node] = [f"{self.deployment.hosts['stream/0']}:{port}"]
+        if self.network:
+            self.network.add_node(node, addresses[node])
+
     def start(self, nodes):
         for node in nodes:
             role, _, name = node.partition("/")
@@ -95,6 +108,7 @@ class Cluster:
                     [*command, "--dir", self._folder],
                     stdout=log,
                     stderr=log,
+                    env=self.clocks and self.clocks.environment(node),
                     group=self.network and self.network.groups[node],
                     start_new_session=True,  # A shell hangs up on a job with a paused process.
                 )
@@ -115,8 +129,9 @@ class Cluster:
     def await_ready(self):
         give_up = time.monotonic() + READY_SECONDS
         while True:
-            for node, process in self._processes.items():
-                if process.poll() is not None:
+            for node, process in list(self._processes.items()):
+                retired = process.poll() == 0 and node not in self.nodes
+                if process.returncode is not None and not retired:
                     raise RuntimeError(f"{node} ended by itself, with status {process.returncode}")
             command = [self._program, "status", "--json", *self._place]
             status = subprocess.run(command, capture_output=True, check=False).stdout

@@ -54,16 +54,21 @@ class Deployment:
     def switch_threads(self):
         return max(node.get("threads", 1) for node in self._cluster["nodes"]["switch"])
 
-    def traffic_options(self):
+    @property
+    def scenario(self):
+        return self.file.parent / self._cluster["inputs"]["scenario"]
+
+    def traffic_options(self, scenario=None):
         """The options that make `reference` or `run` generate this cluster's packets."""
         inputs = self._cluster["inputs"]
         seed = ["--seed", str(inputs["seed"])] if "seed" in inputs else []
-        return ["--scenario", str(self.file.parent / inputs["scenario"]), *seed]
+        return ["--scenario", str(scenario or self.scenario), *seed]
 
     def surge(self):
         """The scenario's `[surge]` table, with what it inherits."""
         surge = {"start_window": 5, "windows": 0}
-        return surge | _inherited(self.file.parent / self._cluster["inputs"]["scenario"], "surge")
+        generated = "scenario" in self._cluster["inputs"]
+        return surge | (_inherited(self.scenario, "surge") if generated else {})
 
     def send(self, planner, path, body=None, headers=None, timeout=SILENCE_SECONDS):
         """Sends a request to a planner, counted round the list. The caller closes the result."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from . import queries
 from .assumptions import LOOKBACK_WINDOWS
+from .record import of_role
 
 
 @dataclass(frozen=True)
@@ -19,6 +20,7 @@ class Version:
 class Request:
     sent: float
     changes: dict
+    member: dict | None = None  # The `verb` and `node` of a change of members.
     answer: dict | None = None
     answered: float | None = None
     attempts: int = 0
@@ -39,9 +41,11 @@ class History:
             first = Version(self.windows.start, query["version"], query["text"], query["coarse"])
             self.versions[name].append(first)
         self.requests = {}
+        self.member_changes = []  # Each has a first window, a verb and a node.
         for event in events:
             if event["event"] == "request":
-                self.requests[event["id"]] = Request(event["time"], event["changes"])
+                request = Request(event["time"], event["changes"], event.get("member"))
+                self.requests[event["id"]] = request
             elif event["event"] == "answer":
                 self._take_answer(self.requests[event["id"]], event)
         for name, request in self.requests.items():
@@ -56,6 +60,10 @@ class History:
         """The version that must answer for the window, or None."""
         begun = [v for v in self.versions.get(name, []) if v.first_window <= window]
         return begun[-1] if begun and begun[-1].text else None
+
+    def absent_switches(self, window):
+        verbs = {node: verb for first, verb, node in self.member_changes if first <= window}
+        return of_role([node for node, verb in verbs.items() if verb == "remove"], "switch")
 
     def answered(self):
         return [request for request in self.requests.values() if request.answer]
@@ -76,11 +84,21 @@ class History:
                 self._fail("repeated_change", f"{event['id']}: {request.answer}, then {answer}")
             return
         request.answer, request.answered = answer, event["time"]
+        if request.member:
+            self._take_member(answer, **request.member)
+            return
         if sorted(verdict["name"] for verdict in answer["verdicts"]) != sorted(request.changes):
             self._fail("wrong_verdict", f"{event['id']} lacks one verdict for each name")
             return
         for verdict in answer["verdicts"]:
             self._take_verdict(request, verdict)
+
+    def _take_member(self, answer, verb, node):
+        due = node.partition("/")[2], "admitted" if verb == "add" else "removed", answer["from"]
+        if [(v["name"], v["kind"], v.get("first_window")) for v in answer["verdicts"]] == [due]:
+            self.member_changes.append((answer["from"], verb, node))
+        else:
+            self._fail("wrong_verdict", f"{answer}, to {verb} {node}")
 
     def _take_verdict(self, request, verdict):
         name, kind = verdict["name"], verdict["kind"]

@@ -1,5 +1,6 @@
 """Breaks a local cluster every ten seconds, repairs it, and lists what it did."""
 
+import itertools
 import json
 import random
 import shutil
@@ -12,6 +13,9 @@ from .record import of_role
 
 FAULT_GAP_SECONDS = 10
 HOLD_SECONDS = (2, 8)  # From less than a window to more than the deadline.
+CLOCK_ERROR_SECONDS = (-7, -1, 1, 7)
+CLOCK_VICTIMS = ("switch", "busiest_stream", "leading_planner")
+MAX_FAULTS_BETWEEN_CLOCK_ERRORS = 6
 
 # Each is a way to break nodes, and whom to break.
 SHORT_PLAN = [
@@ -51,8 +55,18 @@ def full_plan(seed, rounds):
     return [step for _ in range(rounds) for step in dice.sample(FULL_PLAN, len(FULL_PLAN))]
 
 
+def with_clock_errors(plan):
+    gap = min(MAX_FAULTS_BETWEEN_CLOCK_ERRORS, len(plan) // len(CLOCK_VICTIMS))
+    victims = itertools.cycle(CLOCK_VICTIMS)
+    steps = []
+    for start in range(0, len(plan), gap):
+        steps += [("clock", next(victims)), *plan[start : start + gap]]
+    return steps
+
+
 class Nemesis:
-    def __init__(self, cluster, record, faults_path, seed):
+    def __init__(self, cluster, record, faults_path, seed, members=None):
+        self._members = members
         self._cluster = cluster
         self._record = record
         self._faults_path = faults_path
@@ -72,10 +86,14 @@ class Nemesis:
     def _inflict(self, way, whom):
         hold = self._dice.uniform(*HOLD_SECONDS)
         nodes = self._choose(whom)
-        if not way.startswith("kill") and not self._cluster.network:
+        if not way.startswith(("kill", "clock")) and not self._cluster.network:
             way = "pause"
+        if self._members:
+            self._members.prepare(nodes)
         kind, repair = self._break(way, nodes)
         fault = {"kind": kind, "what": f"{way} {whom}", "nodes": nodes, "start": time.time()}
+        if self._members:
+            self._members.begin()
         time.sleep(hold)
         fault["end"] = time.time()
         repair()
@@ -83,11 +101,13 @@ class Nemesis:
         fault["ready"] = time.time()
         with open(self._faults_path, "a") as faults:
             print(json.dumps(fault), file=faults)
+        if self._members:
+            self._members.finish()
 
     def _choose(self, whom):
         cluster = self._cluster
         if whom == "everything":
-            return cluster.nodes
+            return list(cluster.nodes)
         role, count, find = {
             "busiest_stream": ("stream", 1, cluster.busiest_stream_node),
             "leading_planner": ("planner", 1, cluster.leading_planner),
@@ -102,6 +122,11 @@ class Nemesis:
     def _break(self, way, nodes):
         """Gives the fault's kind, and its repair."""
         cluster = self._cluster
+        if way == "clock":
+            error = self._dice.choice(CLOCK_ERROR_SECONDS)
+            self._record.note("clock", nodes=nodes, error_seconds=error)
+            cluster.clocks.set_error(nodes, error)
+            return "clock", lambda: cluster.clocks.set_error(nodes, 0)
         if way == "pause":
             cluster.signal(nodes, signal.SIGSTOP)
             return "pause", lambda: cluster.signal(nodes, signal.SIGCONT)

@@ -26,8 +26,7 @@ def enter():
 class _Network:
     def attach(self, addresses):
         """Call it before the nodes start, each under `groups[node]`."""
-        self.groups = {node: FIRST_GROUP + index for index, node in enumerate(addresses)}
-        self._ports = {n: [a.rpartition(":")[2] for a in ours] for n, ours in addresses.items()}
+        self.groups, self._ports = {}, {}
         # Packets are doomed as they leave and dropped on arrival, so the sender learns nothing.
         self._apply(
             "add table inet faults",
@@ -36,10 +35,15 @@ class _Network:
             "add chain inet faults arriving { type filter hook input priority 0; }",
             "add chain inet faults doomed { type filter hook prerouting priority -300; }",
             f"add rule inet faults doomed ip ttl {DOOMED_TTL} drop",
-            *(
-                f"add rule inet faults marks ct state new meta skgid {group} ct mark set {group}"
-                for group in self.groups.values()
-            ),
+        )
+        for node, ours in addresses.items():
+            self.add_node(node, ours)
+
+    def add_node(self, node, addresses):
+        group = self.groups[node] = FIRST_GROUP + len(self.groups)
+        self._ports[node] = [address.rpartition(":")[2] for address in addresses]
+        self._apply(
+            f"add rule inet faults marks ct state new meta skgid {group} ct mark set {group}"
         )
 
     def block(self, senders, receivers):

@@ -31,6 +31,9 @@ KINDS_MISSED_BY_SURGE = {
     "udp_amplification",
 }
 
+# The stock queries that also read the window before.
+KINDS_THAT_LOOK_BACK = {"suddenly_popular", "telnet_payload_after_brute_force"}
+
 
 def renamed(text, name):
     return re.sub(r"^query \w+", f"query {name}", text, count=1, flags=re.MULTILINE)

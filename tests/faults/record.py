@@ -26,7 +26,7 @@ class Record:
 
 @dataclass(frozen=True)
 class Fault:
-    kind: str  # kill, pause or cut
+    kind: str  # kill, pause, cut or clock
     nodes: frozenset  # Such as stream/3 or switch/ams-1.
     start: float  # By now it was in force.
     end: float  # Its repair began no earlier.
@@ -35,8 +35,8 @@ class Fault:
     @staticmethod
     def parse(line, hosts):
         """`hosts` gives each node's host. A fault may name a host for all of its nodes."""
-        if line["kind"] not in ("kill", "pause", "cut"):
-            raise ValueError(f"a fault is a kill, pause or cut, not {line['kind']}")
+        if line["kind"] not in ("kill", "pause", "cut", "clock"):
+            raise ValueError(f"a fault is a kill, pause, cut or clock, not {line['kind']}")
         nodes = set()
         for name in line["nodes"]:
             named = {node for node, host in hosts.items() if name in (node, host)}

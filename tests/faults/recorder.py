@@ -19,7 +19,10 @@ REQUESTS_AT_ONCE = 16  # One at a time, listing takes over a minute on a long pa
 
 
 class Recorder:
-    """Records while its `with` block runs. Nobody else may change queries meanwhile."""
+    """Records while its `with` block runs. Nobody else may change queries meanwhile.
+
+    With no `burst_gap_seconds`, it adds only the canaries.
+    """
 
     def __init__(self, program, deployment, record, seed=1, burst_gap_seconds=120, greedy=False):
         self._program = program
@@ -66,7 +69,8 @@ class Recorder:
         churn.submit(deployment, record, queries.CANARIES, random.Random(self._seed))
         texts = {name: running[name]["text"] for name in running.keys() - queries.CANARIES.keys()}
         changes = churn.Churn(deployment, record, texts, self._seed, self._greedy)
-        self._changer = self._spawn(changes.run, self._stop_changing, self._burst_gap_seconds)
+        gap = self._burst_gap_seconds
+        self._changer = gap and self._spawn(changes.run, self._stop_changing, gap)
         return self
 
     def __exit__(self, error_type, *_):
@@ -83,7 +87,8 @@ class Recorder:
             self._record.note("alerts", events=stored_alerts(self._deployment, window))
 
     def _settle(self):
-        self._changer.join()
+        if self._changer:
+            self._changer.join()
         last_window = int(time.time() / self._window_seconds) + WINDOWS_AFTER_LAST_CHANGE
         settled = last_window + WINDOWS_TO_SETTLE
         give_up = (settled + 1) * self._window_seconds + MAX_SETTLE_SECONDS

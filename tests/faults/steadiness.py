@@ -8,7 +8,7 @@ import math
 import subprocess
 from collections import defaultdict
 
-CAUSES = ("burst", "stream_fault")
+CAUSES = ("burst", "stream_fault", "change_of_members")
 STEADY_WINDOWS = 3  # A query that was exact for so long is expected to stay so.
 MAX_CHANCE = 1e-6  # Losses that are less likely than this are no accident.
 MAX_CHANCE_OF_TOTAL = 0.01  # Of both kinds together. Fault-free records rarely fall below it.

@@ -1,6 +1,7 @@
 """The true answers for a record, from `needlepoint reference`."""
 
 import hashlib
+import itertools
 import subprocess
 import tempfile
 from pathlib import Path
@@ -13,7 +14,7 @@ def name_of(text):
     return "q" + hashlib.sha256(queries.definition(text).encode()).hexdigest()[:16]
 
 
-def evaluate(program, traffic_options, history, out, sample_percent=100):
+def evaluate(program, deployment, threads, history, out, sample_percent=100):
     """Evaluates each definition that ran once, whatever its names, over all the windows."""
     texts = {name_of(text): text for text in history.texts()}
     canaries = {name_of(text) for text in queries.CANARIES.values()}
@@ -22,9 +23,25 @@ def evaluate(program, traffic_options, history, out, sample_percent=100):
             if name in canaries or int(name[1:], 16) % 100 < sample_percent:
                 Path(folder, f"{name}.npq").write_text(queries.renamed(text, name))
         first = history.begin["traffic_window"]
-        windows = ["--first-window", str(first), "--windows", str(history.windows.stop - first)]
-        command = [program, "reference", *traffic_options, *windows]
-        subprocess.run([*command, "--queries", folder, "--out", out], check=True)
+        command = [program, "reference", "--queries", folder, "--threads", str(threads)]
+        command += ["--first-window", str(first)]
+        stretches = itertools.groupby(range(first, history.windows.stop), history.absent_switches)
+        with open(out, "w") as lines:
+            for absent, stretch in stretches:
+                windows = [window - first for window in stretch]
+                scenario = _scenario_without(absent, deployment.scenario, Path(folder))
+                options = ["--from", str(windows[0]), "--windows", str(windows[-1] + 1)]
+                options += deployment.traffic_options(scenario)
+                subprocess.run(command + options, stdout=lines, check=True)
+
+
+def _scenario_without(switches, scenario, folder):
+    """A scenario's packets all enter at port 0, and those of a core port are not counted."""
+    if not switches:
+        return scenario
+    ports = "".join(f"{switch.removeprefix('switch/')} = [0]\n" for switch in switches)
+    (folder / "scenario.toml").write_text(f'base = "{scenario}"\n[core_ports]\n{ports}')
+    return folder / "scenario.toml"
 
 
 def read(path):

@@ -14,8 +14,10 @@ constexpr int64_t kSlicesPerWindow = 100;
 constexpr Nanos kShortestSlice = 5 * kMillisecond;
 constexpr Nanos kLongestSlice = 30 * kMillisecond;
 constexpr int64_t kMostSlicesAtOnce = 10;
-// Waking up costs as much as a thousand packets, so light traffic that can wait is read less often.
-constexpr int64_t kPacketsWorthWaking = 20'000;
+// A slice starts with waking up and refilling the caches, so traffic that can wait is read less
+// often. The seal waits for the window's last slice, so that is kept smaller.
+constexpr int64_t kPacketsWorthWaking = 200'000;
+constexpr int64_t kPacketsInLastSlices = 20'000;
 constexpr int64_t kSlicesToAwaitPlan = 10;
 // The next window's tables take longer to build than a seal and its answers, so they are built in
 // this last part of a window, when nobody waits for the switch.
@@ -152,7 +154,8 @@ void SwitchNode::StepOnClock() {
     if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
       return Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
     }
-    const Nanos stride = std::clamp(open_->stride, slice, kMostSlicesAtOnce * slice);
+    const int64_t gathered = open_->next_prepared ? kPacketsInLastSlices : kPacketsWorthWaking;
+    const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
     const Nanos due = std::min(next_packet + stride, open_->next_prepared ? end : prepare_at);
     if (now < due) return StepAfter(std::min(due - now, stride));
     return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
@@ -230,7 +233,7 @@ void SwitchNode::Run(Nanos until) {
       must_reopen_ = pump_.CanReopen();
     }
     const Nanos span = until - std::exchange(open_->read_until, until);
-    open_->stride = slice.can_wait ? span * (kPacketsWorthWaking / (packets() - before + 1)) : 0;
+    open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
     until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
   });
 }

@@ -36,7 +36,7 @@ class SwitchNode : public net::Node {
   struct OpenWindow {
     Nanos read_until = 0;
     int64_t packets_before = 0;
-    Nanos stride = 0;  // How long to let packets gather, if that is more than a slice.
+    Nanos packet_gap = 0;  // The mean in the last slice, or 0 if packets cannot wait.
     bool next_prepared = false;
   };
 

@@ -116,7 +116,10 @@ class CountingKernel final : public Kernel {
     for (uint32_t i = 0; refinement.Zooms() && i < updates.count; ++i) {
       slots[i] = refinement.ZoomedCellOf(KeyOf(first + i, key)).slot;
     }
-    for (const uint32_t i : std::span(scratch_.indexes).first(doubtful)) {
+    const Words maybe_pinned = Words(scratch_.indexes).first(doubtful);
+    for (const uint32_t i : maybe_pinned)
+      refinement.PrefetchPin((first + i)[kUpdateTag], KeyWords());
+    for (const uint32_t i : maybe_pinned) {
       const Cursor update = first + i;
       const uint32_t pin =
           refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);

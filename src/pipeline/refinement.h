@@ -46,6 +46,10 @@ class Refinement {
     return entries_[Probe(region, key, tag)];
   }
 
+  void PrefetchPin(uint32_t tag, size_t key_words) const {
+    __builtin_prefetch(&entries_[Spread(tag, buckets_) * (kEntryHeader + key_words)]);
+  }
+
   // Empty if the slot is a cell.
   Words KeyOfPin(uint32_t slot) const;
 

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "pipeline/kernel.h"
 #include "pipeline/key.h"
 #include "pipeline/limits.h"
+#include "pipeline/tallies.h"
 #include "pipeline/vector_count.h"
 
 namespace needlepoint::pipeline {
@@ -23,12 +25,15 @@ class CountingKernel final : public Kernel {
         layout_(state.layout),
         worker_(worker),
         scratch_(scratch),
-        waiting_{std::vector<Column>(UpdateWords(layout_))} {}
+        waiting_{std::vector<Column>(UpdateWords(layout_))} {
+    if (Tallies::Suit(layout_)) tallies_.emplace(state);
+  }
 
   void Process(const PacketBatch& batch, const PacketMask& mask,
                const Classified& classified) override {
     Updates& prepared = scratch_.prepared;
     ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, prepared);
+    if (tallies_ && prepared.count >= kFewestToApply) tallies_->Take(prepared);
     if (prepared.count >= kFewestToApply) {
       Apply(waiting_);
       Apply(prepared);
@@ -38,7 +43,10 @@ class CountingKernel final : public Kernel {
     }
   }
 
-  void Flush() override { Apply(waiting_); }
+  void Flush() override {
+    Apply(waiting_);
+    if (tallies_) tallies_->Flush();
+  }
 
  private:
   static constexpr bool kFixed = kKeyWords != kAnyWidth;
@@ -285,6 +293,7 @@ class CountingKernel final : public Kernel {
   const int worker_;
   KernelScratch& scratch_;
   Updates waiting_;
+  std::optional<Tallies> tallies_;
 };
 
 }  // namespace needlepoint::pipeline

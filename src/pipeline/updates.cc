@@ -284,6 +284,35 @@ void SetAside(Words limits, size_t words, Updates& updates, Updates& aside) {
   CopyChosen(others, words, updates, updates);
 }
 
+void TakeFirstKey(const TableLayout& layout, Updates& updates, Sums& sums) {
+  const uint32_t count = updates.count;
+  const bool has_sum = layout.measures > 1;
+  // Every region is 0, so that column stands in for one that the table lacks, and needs no moving.
+  Column& keys = updates.words[layout.key_words > 0 ? kUpdateKey : kUpdateRegion];
+  Column& values = updates.words[has_sum ? kUpdateKey + layout.key_words : kUpdateRegion];
+  const Vector wanted = Broadcast(keys[0]);
+  Vector lows = Broadcast(0);  // In halves, which a batch cannot overflow.
+  Vector highs = Broadcast(0);
+  uint32_t left = 0;
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector key = Load(&keys[i]);
+    const Vector value = Load(&values[i]);
+    const Mask present = hn::Lt(Numbered(i), Broadcast(count));
+    const Mask same = hn::Eq(key, wanted);
+    const Vector added = hn::IfThenElseZero(hn::And(same, present), value);
+    lows = hn::Add(lows, hn::And(added, Broadcast(0xffff)));
+    highs = hn::Add(highs, hn::ShiftRight<16>(added));
+    const uint64_t others = BitsOf(hn::AndNot(same, present));
+    if (has_sum) StoreChosen(value, others, &values[left]);
+    left = StoreChosen(key, others, &keys[left]) - keys.data();
+  }
+  const auto total = [](Vector lanes)
+                         HWY_ATTR { return uint64_t{hn::GetLane(hn::SumOfLanes(Tag(), lanes))}; };
+  sums[0] += count - left;
+  sums[1] += total(lows) + (total(highs) << 16);
+  updates.count = left;
+}
+
 void AppendUpdates(const Updates& from, Updates& to) {
   const uint32_t count = from.count;
   const uint32_t end = std::exchange(to.count, to.count + count);
@@ -305,6 +334,7 @@ HWY_EXPORT(HashUpdates);
 HWY_EXPORT(Sift);
 HWY_EXPORT(KeepUpdates);
 HWY_EXPORT(SetAside);
+HWY_EXPORT(TakeFirstKey);
 HWY_EXPORT(AppendUpdates);
 
 void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
@@ -328,6 +358,10 @@ void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {
 
 void SetAside(Words limits, size_t words, Updates& updates, Updates& aside) {
   HWY_DYNAMIC_DISPATCH(SetAside)(limits, words, updates, aside);
+}
+
+void TakeFirstKey(const TableLayout& layout, Updates& updates, Sums& sums) {
+  HWY_DYNAMIC_DISPATCH(TakeFirstKey)(layout, updates, sums);
 }
 
 void AppendUpdates(const Updates& from, Updates& to) {

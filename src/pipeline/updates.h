@@ -39,6 +39,12 @@ void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates);
 // Moves to `aside` the updates whose slot is below their region's limit.
 void SetAside(Words limits, size_t words, Updates& updates, Updates& aside);
 
+// Drops the updates that have the first one's key, and adds them to `sums`. For a table of one
+// region, with at most one word of key and one sum besides its count. The updates have no slots
+// yet.
+using Sums = std::array<uint64_t, 2>;
+void TakeFirstKey(const TableLayout& layout, Updates& updates, Sums& sums);
+
 // `to` must have room.
 void AppendUpdates(const Updates& from, Updates& to);
 

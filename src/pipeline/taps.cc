@@ -17,16 +17,19 @@ void Promote(const std::vector<T>& asked, int64_t now, size_t quota, std::vector
   if (asked.empty()) return;
   std::vector<Wish> merged;
   absl::flat_hash_map<T, size_t> places;
-  const auto add = [&](const Wish& wish) {
+  merged.reserve(std::min(quota, asked.size() + wishes.size()));
+  places.reserve(std::min(quota, asked.size()));
+  for (const T& what : asked) {
+    if (merged.size() < quota && places.try_emplace(what, merged.size()).second)
+      merged.push_back({what, now});
+  }
+  for (Wish& wish : wishes) {  // They differ from each other.
     if (const auto known = places.find(wish.what); known != places.end()) {
-      merged[known->second].written |= wish.written;
+      merged[known->second].written = wish.written;
     } else if (merged.size() < quota) {
-      places.emplace(wish.what, merged.size());
-      merged.push_back(wish);
+      merged.push_back(std::move(wish));
     }
-  };
-  for (const T& what : asked) add({what, now});
-  for (const Wish& wish : wishes) add(wish);
+  }
   wishes = std::move(merged);
 }
 

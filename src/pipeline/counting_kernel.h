@@ -170,7 +170,10 @@ class CountingKernel final : public Kernel {
     const Column& sets = scratch_.sets;
     const size_t set_words = SetWords(PairWords());
     uint32_t* const cache = state_.cache;
-    for (const uint32_t i : cached) __builtin_prefetch(cache + sets[i] * set_words);
+    for (const uint32_t i : cached) {  // A set can lie across two lines.
+      __builtin_prefetch(cache + sets[i] * set_words);
+      __builtin_prefetch(cache + (sets[i] + 1) * set_words - 1);
+    }
     PacketMask kept = PacketMask::First(all.count);
     std::unique_lock lock = state_.Lock();
     const bool logs = state_.touched_sets.Admits(cached.size());

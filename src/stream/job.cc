@@ -21,8 +21,10 @@ constexpr int64_t kOverbooking = 2;
 constexpr int64_t kMostOverbooking = 4;
 constexpr int64_t kThinRound = 16;
 
-constexpr int64_t kNamingFraction = 2;  // Of what an exact result takes.
-constexpr int64_t kMarginFraction = 4;  // Of what a run is expected to take.
+constexpr int64_t kNamingFraction = 2;    // Of what an exact result takes.
+constexpr int64_t kMostGrowth = 2;        // Of what a run has shown so far.
+constexpr int64_t kMostUsualSeconds = 4;  // Of the share. Dearer results do not keep their place.
+constexpr int64_t kMarginFraction = 4;    // Of what a run is expected to take.
 
 int64_t WorthwhileGrant(const Context& context) {
   const int64_t switches = context.switches();
@@ -76,9 +78,19 @@ bool Job::IsHeavy() const {
   return spent_ >= std::min(kHeavyTuples, context_.budget.share() / kHeavyFraction);
 }
 
+// A query that was throttled may have turned light, which its first answers show.
+int64_t Job::Expected() const {
+  if (steady_ || spent_when_priced_ == 0) return expected_;
+  return std::min(expected_, kMostGrowth * (spent_when_priced_ + shown_));
+}
+
+int64_t Job::Price() const {
+  return price_ - expected_ + std::max({Expected(), spent_, spent_when_priced_ + shown_});
+}
+
 int64_t Job::Need() const {
   if (WantsNothing()) return 0;
-  const int64_t usual = expected_ + expected_ / kMarginFraction - spent_;
+  const int64_t usual = Expected() + Expected() / kMarginFraction - spent_;
   const int64_t shown = shown_ - (spent_ - spent_when_priced_);
   return std::max({usual, shown, int64_t{1}});
 }
@@ -86,12 +98,12 @@ int64_t Job::Need() const {
 // Before any answer, only the query's history tells anything.
 int64_t Job::Estimate(const dataflow::Demand& demand) const {
   if (rounds_ == 0) return 0;
+  // A scan's limits say less than the switches' own counts.
+  if (demand.withheld > 0) return demand.withheld;
   const int64_t round = demand.round > ThinRound(context_)
                             ? demand.round / kOverbooking
                             : std::min(demand.round, std::max(spent_, context_.switches() / 2));
-  // Limits say little while a steady run has not passed its usual needs.
-  const bool usual = steady_ && spent_ < expected_;
-  return std::max(usual ? std::min(round, expected_ - spent_) : round, demand.withheld);
+  return round;
 }
 
 void Job::Advance() {
@@ -166,10 +178,16 @@ Claim Job::MakeClaim() const {
               .in_flight = InFlight() + being_built_};
   // A reservation has no margin of its own.
   if (claim.reserved > 0) claim.reserved += reserved_ / kMarginFraction;
-  if (steady_ && !late_) claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
+  if (steady_ && !late_ && price_ <= kMostUsualSeconds * context_.budget.share())
+    claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
   if (names_ && !late_ && !Futile())
     claim.naming = std::max<int64_t>(
         std::min(spent_ + need, claim.capacity * kNamingFraction) / kNamingFraction - spent_, 0);
+  // One that is given nothing else still gets an early look at how things stand.
+  if (rounds_ == 0 && !names_) {
+    claim.naming = std::min(need, ThinRound(context_));
+    claim.looks = true;
+  }
   if (parked_at_) claim.reserved = claim.naming = 0;
   const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ &&
                      context_.SinceClose(pending_.window) >= -timing.pull_lead;

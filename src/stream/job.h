@@ -23,9 +23,7 @@ class Job {
   // The tuples that it still takes to be exact, as far as is known.
   int64_t Need() const;
   // Of its whole result, with what this run has shown beyond what was expected.
-  int64_t Price() const {
-    return price_ + std::max<int64_t>(std::max(spent_, spent_when_priced_ + shown_) - expected_, 0);
-  }
+  int64_t Price() const;
   // What the switches' answers have shown it to need, when it was last priced.
   int64_t shown() const { return shown_; }
   bool divisible() const { return demand_.divisible; }
@@ -78,6 +76,7 @@ class Job {
   bool LacksMostSwitches() const;
   int64_t InFlight() const;
   int64_t Estimate(const dataflow::Demand& demand) const;
+  int64_t Expected() const;
   int64_t Booking() const;
   void DropStragglers();
   void Ask(dataflow::Round round, double fill);

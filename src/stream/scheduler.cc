@@ -10,13 +10,15 @@ namespace {
 // results that take no more than so many times `most_held`.
 constexpr int64_t kNamingFraction = 16;
 constexpr int64_t kLightRuns = 4;
+// An assured result goes ahead of all others in time, if it takes no more than so many times that.
+constexpr int64_t kEarlyRuns = 16;
 
 bool IsLight(const Claim& claim, const Supply& supply) {
   return claim.price <= 3 * supply.most_held;
 }
 
 int64_t NamingRank(const Claim& claim, const Supply& supply) {
-  return claim.price / kNamingFraction + kLightRuns * supply.most_held;
+  return (claim.looks ? 0 : claim.price / kNamingFraction) + kLightRuns * supply.most_held;
 }
 
 // Shares out what the node can take in, in one pass after another.
@@ -77,6 +79,8 @@ class Allotment {
     std::vector<size_t> unnamed;
     std::ranges::copy_if(cheapest_first, std::back_inserter(unnamed),
                          [&](size_t i) { return claims_[i].naming > firm_[i]; });
+    std::ranges::stable_sort(unnamed, {},
+                             [&](size_t i) { return NamingRank(claims_[i], supply_); });
     auto next = unnamed.begin();
     for (const size_t i : cheapest_first) {
       for (; next != unnamed.end() && NamingRank(claims_[*next], supply_) <= claims_[i].price;
@@ -108,7 +112,9 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
   std::ranges::stable_sort(order, {}, [&](size_t i) {
     const Claim& claim = claims[i];
     if (!rations[i].finishes) return std::pair(true, NamingRank(claim, supply));
-    return std::pair(!rations[i].assured && !IsLight(claim, supply), claim.price);
+    return std::pair(!(rations[i].assured && claim.price <= kEarlyRuns * supply.most_held) &&
+                         !IsLight(claim, supply),
+                     claim.price);
   });
   int64_t available = supply.available - supply.placing;
   int64_t unheld_needs = 0;

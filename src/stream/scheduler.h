@@ -18,6 +18,7 @@ struct Claim {
   int64_t least = 0;  // A smaller grant is not worth a round.
   int64_t in_flight = 0;
   int64_t usual = 0;   // What is left of enough for a run like the last, if that was exact.
+  bool looks = false;  // `naming` is only for a first look, which goes early.
   int64_t naming = 0;  // What is likely to name its keys, if it cannot be exact.
 };
 

@@ -52,6 +52,8 @@ struct Report {
   Nanos counting_since = 0;  // Without a gap.
   Window plan_from = 0;      // Of the plan that `window` ran under.
   std::vector<pipeline::Section> sections;
+  // Asks that were answered as if they had this lower limit, which was all that the grant had left.
+  std::vector<std::pair<uint32_t, uint32_t>> lowered_limits;
   uint32_t asks_left = 0;  // The last ones, from the first whose section did not fit.
 };
 

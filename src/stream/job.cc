@@ -12,13 +12,13 @@ constexpr int64_t kHeavyFraction = 8;  // Of the share.
 
 // Tuples a switch. A round is cut down to no less than the first, or the second if the share is
 // small.
-constexpr int64_t kWorthwhileGrant = 8;
+constexpr int64_t kWorthwhileGrant = 4;
 constexpr int64_t kSmallestGrant = 2;
 
 // A round's limits mostly leave room for answers that do not come, so they may exceed what is
 // booked for it: so many times, or more while they are under so many tuples a switch.
 constexpr int64_t kOverbooking = 2;
-constexpr int64_t kMostOverbooking = 4;
+constexpr int64_t kMostOverbooking = 16;
 constexpr int64_t kThinRound = 16;
 
 constexpr int64_t kNamingFraction = 2;    // Of what an exact result takes.
@@ -163,7 +163,7 @@ int64_t Job::InFlight() const {
 
 // What the node's budget has to set aside for the next round.
 int64_t Job::Booking() const {
-  return std::min(demand_.round, std::max({Need(), context_.switches() / 2, least_useful_}));
+  return std::min(demand_.round, std::max({Need(), context_.switches() / 8 + 1, least_useful_}));
 }
 
 Claim Job::MakeClaim() const {

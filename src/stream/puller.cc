@@ -272,6 +272,11 @@ void Puller::Deliver(const Sent& sent, messages::Report report) {
     const auto request = part.request.lock();
     if (!request || request->answered) continue;
     if (end_ask <= asks_done) {
+      for (const auto& [ask, limit] : report.lowered_limits) {
+        if (ask >= first_ask && ask - first_ask < request->asks.size() && ask < end_ask) {
+          request->asks[ask - first_ask].limit = limit;
+        }
+      }
       request->answered = true;
       request->on_answer(std::move(own));
     } else if (request->pull == report.id) {

@@ -35,8 +35,8 @@ struct SwitchRequest {
 // An overdue switch gets an empty pull, and asks are sent again once that, or any pull sent as
 // much later, overtakes them.
 //
-// A pull's grant may be less than its requests could cost. The switch then stops where the grant
-// ends, and the requests that it left go in a later pull.
+// A pull's grant may be less than its requests could cost. The switch then cuts its answer short
+// where the grant ends, and the requests that it left go in a later pull.
 class Puller {
  public:
   explicit Puller(const Context& context);

@@ -9,6 +9,7 @@
 namespace needlepoint::switches {
 namespace {
 
+constexpr int64_t kLeastLoweredLimit = 3;  // With less room, an ask waits for the next pull.
 constexpr Nanos kLongestWait = 86'400 * kSecond;
 
 }  // namespace
@@ -73,7 +74,7 @@ void Archive::AnswerNext() {
   if (!ready_.empty()) environment_.After(0, [this] { AnswerNext(); });
 }
 
-void Archive::Reply(messages::NodeId to, const messages::Pull& pull) {
+void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
   if (environment_.Now() > pull.expires) return;
   messages::Report report{.id = pull.id, .window = pull.window};
   if (const auto held = snapshots_.find(pull.window); held != snapshots_.end()) {
@@ -84,7 +85,10 @@ void Archive::Reply(messages::NodeId to, const messages::Pull& pull) {
   }
   int64_t tuples = 0;
   for (uint32_t index = 0; index < pull.asks.size(); ++index) {
-    const pipeline::Ask& ask = pull.asks[index];
+    pipeline::Ask& ask = pull.asks[index];
+    const int64_t room = pull.max_tuples - tuples - 1;
+    const bool lowered = room >= kLeastLoweredLimit && room < ask.limit;
+    if (lowered) ask.limit = static_cast<uint32_t>(room);
     std::optional section = pipeline::Section{.state = pipeline::Section::State::kUnknown};
     if (const auto held = snapshots_.find(ask.window); held != snapshots_.end()) {
       section = held->second.sealed.snapshot->Answer(ask);
@@ -97,6 +101,7 @@ void Archive::Reply(messages::NodeId to, const messages::Pull& pull) {
       break;
     }
     section->ask = index;
+    if (lowered) report.lowered_limits.emplace_back(index, ask.limit);
     report.sections.push_back(*std::move(section));
   }
   report.clock = environment_.Now();

@@ -59,7 +59,7 @@ class Archive {
   void AnswerWaiting();
   void Enqueue(Waiting ready);
   void AnswerNext();
-  void Reply(messages::NodeId to, const messages::Pull& pull);
+  void Reply(messages::NodeId to, messages::Pull& pull);
   void Erase(Snapshots::iterator first, Snapshots::iterator end);
 
   net::Environment& environment_;

@@ -172,6 +172,16 @@ TEST_F(RunningSwitchTest, StopsAtTheFirstSectionThatExceedsThePullsGrant) {
   EXPECT_EQ(report.asks_left, 2);
 }
 
+TEST_F(RunningSwitchTest, LowersALimitToWhatTheGrantHasLeftAndSaysSo) {
+  RunTo(1.01);
+  const pipeline::Ask loud{.window = kFirst, .limit = 50, .cutoff = 0};
+  Tell(messages::Pull{1, kFirst, time_.Now(), kNever, {loud, loud}, 8});
+  time_.RunFor(0);
+  const auto& report = std::get<messages::Report>(sent_.back());
+  EXPECT_EQ(report.lowered_limits, (std::vector<std::pair<uint32_t, uint32_t>>{{0, 7}, {1, 6}}));
+  EXPECT_EQ(report.asks_left, 0);
+}
+
 TEST_F(RunningSwitchTest, ReadsLightTrafficLessOftenOnlyIfItCanWait) {
   RunTo(1);
   const int eager_reads = std::exchange(faults_.reads, 0);

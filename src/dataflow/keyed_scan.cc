@@ -256,7 +256,8 @@ void KeyedReader::Scan(RoundBuilder& round) {
     most_unforeseen_ = std::max<int64_t>(round.room() / kUnforeseenDivisor / switches(), 2);
   }
   const int64_t usual_spare =
-      std::max({kSpareEntries, kSpareEntriesInAll / switches(), 2 * style_.top});
+      std::max({kSpareEntries, kSpareEntriesInAll / std::ssize(setup_.run->topology->switches),
+                2 * style_.top});
   const int64_t spare = std::min(usual_spare, most_unforeseen_);
   const int64_t guess = std::min(usual_spare + kGuessedEntries, most_unforeseen_);
   const auto wanted = [&](uint32_t s) -> int64_t {

@@ -88,7 +88,10 @@ ReaderSet::ReaderSet(const RunSetup& setup)
   if (!local_bounds || (!lead && query_.leaves.size() != 1)) return;
   const uint32_t leaf = lead ? lead->leaf : 0;
   KeyedReader* divided = OnlyReader(leaf);
-  if (divided != nullptr && divided->map().IsDivisible() &&
+  // Each part would fetch all of a mirror's packets.
+  const bool mirrors =
+      std::ranges::count(query_.leaves, pipeline::TableKind::kMirror, &Leaf::kind) > 0;
+  if (divided != nullptr && !mirrors && divided->map().IsDivisible() &&
       std::ranges::count(readers_of_, readers_of_[leaf]) == 1 && DivideSteps(query_, leaf)) {
     divided_leaf_ = leaf;
     divided->Confine(setup.slices);

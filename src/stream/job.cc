@@ -15,11 +15,14 @@ constexpr int64_t kHeavyFraction = 8;  // Of the share.
 constexpr int64_t kWorthwhileGrant = 4;
 constexpr int64_t kSmallestGrant = 2;
 
-// A round's limits mostly leave room for answers that do not come, so they may exceed what is
-// booked for it: so many times, or more while they are under so many tuples a switch.
-constexpr int64_t kOverbooking = 2;
-constexpr int64_t kMostOverbooking = 16;
-constexpr int64_t kThinRound = 16;
+// A round's limits mostly leave room for answers that do not come, so they may exceed its grant: so
+// many times, or the second if the run cannot finish. The switches keep to the grant.
+constexpr int64_t kOverbooking = 16;
+constexpr int64_t kNamingOverbooking = 4;
+constexpr int64_t kFirstLook = 16;  // Tuples a switch.
+
+// Of what a run has spent, the most that its next round is expected to take.
+constexpr int64_t kRoundGrowth = 4;
 
 constexpr int64_t kNamingFraction = 2;    // Of what an exact result takes.
 constexpr int64_t kMostGrowth = 2;        // Of what a run has shown so far.
@@ -32,8 +35,8 @@ int64_t WorthwhileGrant(const Context& context) {
                     kWorthwhileGrant * switches);
 }
 
-int64_t ThinRound(const Context& context) {
-  return std::min(kThinRound * context.switches(), context.budget.share() / 2);
+int64_t FirstLook(const Context& context) {
+  return std::min(kFirstLook * context.switches(), context.budget.share() / 2);
 }
 
 bool IsTooLate(const Context& context, Window window) {
@@ -57,8 +60,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
       began_(context.clock.Trace()),
-      late_(IsTooLate(context, pending_.window)),
-      overbooking_(kOverbooking) {}
+      late_(IsTooLate(context, pending_.window)) {}
 
 Nanos Job::DeadlineIf(bool finishes) const {
   const Timing& timing = context_.timing;
@@ -100,10 +102,7 @@ int64_t Job::Estimate(const dataflow::Demand& demand) const {
   if (rounds_ == 0) return 0;
   // A scan's limits say less than the switches' own counts.
   if (demand.withheld > 0) return demand.withheld;
-  const int64_t round = demand.round > ThinRound(context_)
-                            ? demand.round / kOverbooking
-                            : std::min(demand.round, std::max(spent_, context_.switches() / 2));
-  return round;
+  return std::min(std::max(kRoundGrowth * spent_, context_.switches()), (demand.round + 1) / 2);
 }
 
 void Job::Advance() {
@@ -114,10 +113,6 @@ void Job::Advance() {
       IsHeavy(), [](dataflow::QueryRun& run) { return run.Outlook(); },
       [this](dataflow::Demand demand) {
         demand_ = demand;
-        const int64_t came = spent_ - spent_when_priced_;
-        if (limits_ > 0)
-          overbooking_ =
-              std::clamp<int64_t>(std::exchange(limits_, 0) / (2 * came + 1), 1, kMostOverbooking);
         shown_ = Estimate(demand);
         spent_when_priced_ = spent_;
         priced_ = true;
@@ -185,7 +180,7 @@ Claim Job::MakeClaim() const {
         std::min(spent_ + need, claim.capacity * kNamingFraction) / kNamingFraction - spent_, 0);
   // One that is given nothing else still gets an early look at how things stand.
   if (rounds_ == 0 && !names_) {
-    claim.naming = std::min(need, ThinRound(context_));
+    claim.naming = std::min(need, FirstLook(context_));
     claim.looks = true;
   }
   if (parked_at_) claim.reserved = claim.naming = 0;
@@ -211,13 +206,12 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   }
   const bool whole = ration.grant >= Booking();
   throttled_ |= !whole;
-  const int64_t stretched =
-      whole ? std::max({kOverbooking * ration.grant, ThinRound(context_), ration.spare}) : 0;
-  const int64_t limit =
-      std::min(demand_.round, std::max(stretched, (rounds_ > 0 ? overbooking_ : 1) * ration.grant));
+  const int64_t most = finishes_ ? std::max(kOverbooking * ration.grant, context_.budget.share())
+                                 : kNamingOverbooking * ration.grant;
+  const int64_t limit = std::min(demand_.round, most);
   // A run that cannot finish plans for what it has.
   const int64_t budget =
-      finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance, whole ? limit : ration.grant);
+      finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance, ration.grant);
   being_built_ = ration.grant;
   spdlog::trace(
       "node {}: {} w{} t{} price {} exp {} spent {} need {} round {} fin {} allow {} grant {} "
@@ -232,7 +226,6 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   worker_.Compute(IsHeavy(), build, [=, this](std::optional<dataflow::Round> round) {
     being_built_ = 0;
     if (round) {
-      limits_ = round->granted;
       const auto limits = static_cast<double>(std::max(round->granted, ration.grant));
       Ask(*std::move(round), static_cast<double>(ration.grant) / limits);
     }

@@ -112,8 +112,6 @@ class Job {
   int64_t spent_ = 0;
   int64_t spent_when_priced_ = 0;
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
-  int64_t limits_ = 0;        // Of the last round's asks.
-  int64_t overbooking_;       // How many times its grant the next round's limits may be.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.
   std::optional<int64_t> parked_at_;
 };

@@ -19,6 +19,8 @@ constexpr int64_t kMostVainProbes = 32;
 // The statistics take the size of one pull in so many, as that encodes it a second time.
 constexpr uint64_t kPullsPerSizeSample = 17;
 
+constexpr int64_t kLeastRetryTuples = 8;  // For each ask.
+
 int64_t RoundUp(double tuples) { return static_cast<int64_t>(std::ceil(tuples)); }
 
 bool Yields(const SwitchRequest& request) { return request.retried && !request.assured; }
@@ -280,34 +282,15 @@ void Puller::Deliver(const Sent& sent, messages::Report report) {
       request->answered = true;
       request->on_answer(std::move(own));
     } else if (request->pull == report.id) {
-      // The one that did not fit is booked in full, so that the next pull gets further.
-      request->fill = first_ask <= asks_done ? 1 : std::min(2 * request->fill, 1.0);
+      // More is booked for it, so that the next pull gets further.
+      const auto least = static_cast<double>(kLeastRetryTuples * std::ssize(request->asks));
+      request->fill =
+          std::min(std::max(2 * request->fill, least / static_cast<double>(request->Cost())), 1.0);
       request->retried = true;
-      request->overflowed = first_ask <= asks_done;
-      overflows_ |= request->overflowed;
       request->pull = 0;
       request->first_sent.reset();
       context_.wake();
     }
-  }
-}
-
-void Puller::ShrinkOverflows() {
-  if (!std::exchange(overflows_, false)) return;
-  std::vector<std::shared_ptr<SwitchRequest>> overflowed;
-  int64_t cost = 0;
-  for (const Link& link : links_) {
-    for (const auto& weak : link.requests) {
-      auto request = weak.lock();
-      if (!request || !std::exchange(request->overflowed, false)) continue;
-      cost += request->Cost();
-      overflowed.push_back(std::move(request));
-    }
-  }
-  const int64_t room = std::max<int64_t>(context_.budget.Available() - held_, 0) / 2;
-  if (cost <= room) return;
-  for (const auto& request : overflowed) {
-    CutDown(*request, std::max(request->Cost() * room / cost, 2 * std::ssize(request->asks)));
   }
 }
 

@@ -23,8 +23,7 @@ struct SwitchRequest {
   std::optional<Nanos> first_sent;  // In awake time, and not before the window's close.
   Nanos last_sent = 0;
   int losses = 0;
-  bool retried = false;     // A pull's grant ended before it.
-  bool overflowed = false;  // Its answer did not fit in the last pull's grant.
+  bool retried = false;  // A pull's grant ended before it.
   bool answered = false;
 
   int64_t Cost() const;   // The most tuples that the sections can hold.
@@ -55,10 +54,6 @@ class Puller {
   void Tick();
 
   void Receive(uint32_t switch_index, messages::Report report, size_t bytes);
-
-  // Cuts down the requests that did not fit their pulls, so that asking them again takes at most
-  // half of what is available. Their runs then learn what was withheld, and claim that in turn.
-  void ShrinkOverflows();
 
   // So many tuples are held for the later rounds of assured runs. Answers that turn out larger than
   // was booked for them do not get those, unless they are assured too.
@@ -125,7 +120,6 @@ class Puller {
   uint64_t round_ = 0;  // Rises with each Flush that has new requests.
   int64_t held_ = 0;
   bool has_new_ = false;
-  bool overflows_ = false;
   int64_t round_pulls_ = 0;  // That are not answered.
   Nanos round_due_ = 0;      // In awake time.
   uint32_t first_in_turn_ = 0;

@@ -114,7 +114,6 @@ void Runner::Grant(Window closed) {
   const std::vector<Job*> jobs = parts_.Jobs();
   const int64_t share = context_.budget.share();
   std::vector<Claim> claims;
-  puller_.ShrinkOverflows();
   int64_t unsent = puller_.Backlog();
   for (const Job* job : jobs) {
     claims.push_back(job->MakeClaim());

@@ -29,6 +29,9 @@ class Allotment {
 
   // Returns what is firmly each claim's.
   std::vector<int64_t> Run(std::span<const size_t> cheapest_first) && {
+    for (const size_t i : cheapest_first) {
+      if (IsLight(claims_[i], supply_)) FinishIfRoom(i);
+    }
     for (const auto assured : {&Claim::reserved, &Claim::usual}) {
       for (const size_t i : cheapest_first) {
         if (claims_[i].need <= claims_[i].*assured) FinishIfRoom(i);
@@ -139,11 +142,6 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
       if (firm[i] > 0 && grant <= room) ration.grant = grant;
       available -= ration.grant;
     }
-  }
-
-  const int64_t granted = std::ranges::count_if(rations, &Ration::grant);
-  for (Ration& ration : rations) {
-    if (ration.grant > 0) ration.spare = std::max<int64_t>(available, 0) / 2 / granted;
   }
 
   // What no run that can finish has a use for goes to the others, whatever their allowances.

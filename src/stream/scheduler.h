@@ -35,10 +35,10 @@ struct Ration {
   int64_t held = 0;       // For its later rounds.
   int64_t allowance = 0;  // All that it may still spend.
   int64_t grant = 0;      // For now: 0, or from its `least` up to its `round`.
-  int64_t spare = 0;      // Its part of half of what is available and not granted.
 };
 
-// Reservations come first, and then the runs that need no more than they usually do. The rest goes
+// Light results and reservations come first, then runs that need no more than they usually do.
+// The rest goes
 // to the cheapest first: to finish a whole result, or to name the keys of one that is far dearer.
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply);
 

@@ -13,7 +13,9 @@ namespace needlepoint::planning {
 namespace {
 
 constexpr double kNodeBusyShare = 2.0 / 3;  // Of a window, for one query.
-constexpr double kSurgeShare = 0.1;
+// Round trips and the one-second spans leave about a fifth of the budget out of reach. The rest of
+// this is for surges.
+constexpr double kSurgeShare = 0.3;
 constexpr double kExpiringShare = 0.02;
 constexpr double kCoarseShare = 0.05;
 constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.

@@ -64,7 +64,16 @@ void Coordinator::Advance() {
       if (part.holder) Take(part, std::move(report));
     }
     if (part.holder && !part.holder->stopped) StopIfInVain(part);
-    if (IsRemote(part)) Watch(part);
+    if (IsRemote(part)) {
+      Watch(part);
+    } else if (part.holder && !part.looked_in &&
+               context_.SinceClose(pending_.window) >= context_.timing.window -
+                                                           context_.timing.place_lead -
+                                                           context_.timing.ping_interval) {
+      // The next window's parts are about to be cut by what this one has shown.
+      part.looked_in = true;
+      Ask(*part.holder);
+    }
     if (!part.holder && !part.done) Place(part);
   }
 }
@@ -86,6 +95,11 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
   if (report.state == State::kDone) return TakeFindings(part, std::move(report));
   if (report.state == State::kReturned) return TakeBack(part, report);
   part.piece.node = holder.node;
+  part.unmet = report.unmet;
+  if (report.spent > 0 && report.spent + report.unmet > part.piece.tuples) {
+    part.piece.tuples = report.spent + report.unmet;
+    part.piece.divisible = report.divisible;
+  }
   if (report.state != State::kReady) return;
   part.piece.findings = report.size;
   const bool is_news = !holder.ready_since;
@@ -116,7 +130,8 @@ void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
   Piece& piece = part.piece;
   const int64_t took = report.spent + report.unmet;
   const bool tried = part.findings->usage.rounds > 0;
-  piece.tuples = !tried ? took - took / (2 * kMarginFraction)
+  piece.tuples = !tried ? std::max(took - took / (2 * kMarginFraction),
+                                   std::min(took, context_.budget.share()))
                         : std::max(took, std::min((piece.tuples + took) / 2, 2 * took));
   piece.findings = report.size;
   if (tried) piece.divisible = report.divisible;
@@ -190,7 +205,7 @@ void Coordinator::Place(Part& part) {
           .reserved =
               static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
           // A guess must not put it ahead of the queries that are known to be light.
-          .price = price + (record_ == Record::kNone ? PartSize(context_) : 0),
+          .price = price + (record_ == Record::kSteady ? 0 : PartSize(context_)),
           .max_load = offer.max_load,
           .steady = part.restarts == 0 && record_ == Record::kSteady,
           .names = record_ != Record::kFruitless,
@@ -341,6 +356,7 @@ Record Coordinator::Judge() const {
   int64_t rows = 0;
   int64_t tuples = 0;
   for (const Part& part : parts_) {
+    throttled |= !part.done && part.unmet > PartSize(context_);
     if (!part.findings) continue;
     throttled |= part.findings->usage.throttled;
     tuples += part.findings->usage.tuples;

@@ -70,6 +70,8 @@ class Coordinator {
     std::optional<Holder> holder;
     std::vector<messages::PartReport> reports;
     std::optional<dataflow::Findings> findings;
+    int64_t unmet = 0;  // As it last said.
+    bool looked_in = false;
     bool done = false;
   };
 

@@ -250,7 +250,7 @@ void Job::Ask(dataflow::Round round, double fill) {
                       .window = pending_.window,
                       .on_answer = std::bind_front(&Job::Absorb, this, index),
                       .fill = fill,
-                      .assured = assured_});
+                      .assured = assured_ && steady_});
     puller_.Add(index, request);
     questions_[index] = {std::move(request)};
   }

@@ -19,18 +19,18 @@ constexpr int64_t kMostVainProbes = 32;
 // The statistics take the size of one pull in so many, as that encodes it a second time.
 constexpr uint64_t kPullsPerSizeSample = 17;
 
-constexpr int64_t kLeastRetryTuples = 8;  // For each ask.
+constexpr int64_t kLeastAskTuples = 8;  // That an ask is cut down to.
 
 int64_t RoundUp(double tuples) { return static_cast<int64_t>(std::ceil(tuples)); }
 
-bool Yields(const SwitchRequest& request) { return request.retried && !request.assured; }
-
 void CutDown(SwitchRequest& request, int64_t most) {
   if (request.Cost() <= most) return;
+  const double booked = request.Booked();
   request.asks.resize(std::min<int64_t>(std::ssize(request.asks), most));
   for (pipeline::Ask& ask : request.asks) {
     ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(request.asks) - 1);
   }
+  request.fill = std::min(booked / static_cast<double>(request.Cost()), 1.0);
 }
 
 }  // namespace
@@ -129,6 +129,12 @@ void Puller::SendProbes() {
   }
 }
 
+// Not for long, as a switch that has not answered at all would be named as missing.
+bool Puller::Yields(const SwitchRequest& request) const {
+  return request.retried && !request.assured &&
+         context_.clock.Awake() - request.last_sent < context_.timing.straggler_wait;
+}
+
 bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
   Sent sent{.switch_index = switch_index};
   std::vector<pipeline::Ask> asks;
@@ -149,6 +155,9 @@ bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
     if (Yields(*request) && left < held_) continue;
     all = left >= 0;
     if (!all) break;
+    // Or it could take all that is booked for the requests after it.
+    CutDown(*request,
+            RoundUp(2 * request->Booked()) + slack + kLeastAskTuples * std::ssize(request->asks));
     cost += request->Cost();
     booked += request->Booked();
     sent.window = std::max(sent.window, request->window);
@@ -282,10 +291,11 @@ void Puller::Deliver(const Sent& sent, messages::Report report) {
       request->answered = true;
       request->on_answer(std::move(own));
     } else if (request->pull == report.id) {
-      // More is booked for it, so that the next pull gets further.
-      const auto least = static_cast<double>(kLeastRetryTuples * std::ssize(request->asks));
-      request->fill =
-          std::min(std::max(2 * request->fill, least / static_cast<double>(request->Cost())), 1.0);
+      // It is cut down to twice its booking, and booked in full, so that the next pull gets
+      // further.
+      CutDown(*request, std::max(RoundUp(2 * request->Booked()),
+                                 kLeastAskTuples * std::ssize(request->asks)));
+      request->fill = 1;
       request->retried = true;
       request->pull = 0;
       request->first_sent.reset();

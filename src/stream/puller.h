@@ -105,6 +105,7 @@ class Puller {
   Nanos AnswerableAt(Window window) const;
   bool Overdue(const Link& link, Nanos awake) const;
   void ForgiveSilence();
+  bool Yields(const SwitchRequest& request) const;
   bool SendRequests(uint32_t switch_index, int64_t slack);
   void SendProbes();
   bool NeedsProbe(const Link& link) const;

@@ -107,7 +107,8 @@ int64_t Runner::Kept(Window closed) const {
   const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
   const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
   const int64_t light = std::max(parts_.LightTuples(closed), parts_.LightTuples(closed - 1));
-  return share / kSurpriseFraction + std::min(closes * (light + light / 4), share / 3);
+  return share / kSurpriseFraction * (looming_.empty() ? 1 : 2) +
+         std::min(closes * (light + light / 4), share / 3);
 }
 
 void Runner::Grant(Window closed) {
@@ -134,7 +135,7 @@ void Runner::Grant(Window closed) {
                                                   placing, Kept(closed), PartSize(context_)});
 
   int64_t held = placing + 2 * reports + share / kSurpriseFraction;
-  for (const Ration& ration : rations) held += ration.assured ? ration.held : 0;
+  for (size_t i = 0; i < claims.size(); ++i) held += claims[i].usual > 0 ? rations[i].held : 0;
   puller_.Hold(std::min(held, share / 2));
 
   // Pulls carry their requests in the order in which they were made.

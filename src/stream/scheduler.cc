@@ -9,16 +9,16 @@ namespace {
 // Naming a result's keys ranks like a whole result of this fraction of its price, but after the
 // results that take no more than so many times `most_held`.
 constexpr int64_t kNamingFraction = 16;
-constexpr int64_t kLightRuns = 4;
+constexpr int64_t kLightRuns = 5;
 // An assured result goes ahead of all others in time, if it takes no more than so many times that.
 constexpr int64_t kEarlyRuns = 16;
 
 bool IsLight(const Claim& claim, const Supply& supply) {
-  return claim.price <= 3 * supply.most_held;
+  return claim.price <= kLightRuns * supply.most_held;
 }
 
 int64_t NamingRank(const Claim& claim, const Supply& supply) {
-  return (claim.looks ? 0 : claim.price / kNamingFraction) + kLightRuns * supply.most_held;
+  return (claim.looks ? 0 : claim.price / kNamingFraction) + (kLightRuns + 1) * supply.most_held;
 }
 
 // Shares out what the node can take in, in one pass after another.

@@ -32,9 +32,9 @@ TEST(Schedule, AReservationGoesBeforeCheaperResults) {
 }
 
 TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
-  const std::vector claims = {Ready(90'000, 2'000), Ready(90'000, 2'000), Ready(1'000)};
+  const std::vector claims = {Ready(90'000, 2'000), Ready(90'000, 2'000), Ready(1'400)};
   EXPECT_THAT(Each(&Ration::finishes, claims), ElementsAre(false, false, true));
-  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(1'000, 1'000, 1'502));
+  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(800, 800, 1'502));
 }
 
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {

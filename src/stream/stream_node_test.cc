@@ -362,7 +362,11 @@ TEST_F(StreamNodeTest, QueriesThatCrowdOneNodeMoveToOthers) {
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0, 150);
   Publish(kFirst, queries);
   Launch(8, 4);
-  for (const auto& query : queries) ExpectExact(query.name, 5, 3 * kSecond + 300 * kMillisecond);
+  time_.RunUntil(Close(kFirst + 6));
+  // The first window shows what each takes.
+  for (const auto& query : queries) {
+    for (int i = 1; i < 5; ++i) EXPECT_TRUE(Results(query.name).at(i).exact) << query.name << i;
+  }
   for (uint32_t index = 0; index < 8; ++index) EXPECT_LE(PeakIntake(index), 1'000);
 }
 

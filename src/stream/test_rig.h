@@ -240,11 +240,15 @@ class Rig : public testing::Test {
     messages::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
     int64_t tuples = 1;
     for (uint32_t ask = 0; ask < pull.asks.size() && !switches_[from.index].quiet; ++ask) {
-      if (tuples + pull.asks[ask].limit > pull.max_tuples) {
+      const int64_t room = pull.max_tuples - tuples;
+      const uint32_t limit =
+          room >= 3 ? std::min<int64_t>(pull.asks[ask].limit, room) : pull.asks[ask].limit;
+      if (limit > room + 1) {
         report.asks_left = pull.asks.size() - ask;
         break;
       }
-      report.sections.emplace_back(ask).entries.resize(pull.asks[ask].limit);
+      if (limit < pull.asks[ask].limit) report.lowered_limits.emplace_back(ask, limit);
+      report.sections.emplace_back(ask).entries.resize(limit);
       tuples += report.sections.back().Tuples();
     }
     if (tuples <= largest_report_) Post(from, to, std::move(report), tuples);

@@ -165,6 +165,7 @@ std::optional<FetchStep> SpillFetcher::FromLargest(const KeyRecord& key, int64_t
 // the count from above, so nothing needs to be read.
 std::optional<FetchStep> SpillFetcher::NewElements(const KeyRecord& key, int64_t bound,
                                                    bool gradually) const {
+  if (askable_.empty()) return std::nullopt;
   const int64_t lacking = bound + 1 - std::ssize(key.elements);
   const int64_t share = std::max(kFewNewElements, kFewNewElements * lacking / std::ssize(askable_));
   const int64_t few = std::min(lacking, share << std::min(2 * key.fetches, 16));

@@ -69,9 +69,10 @@ struct Ping {
   Nanos sent = 0;
 };
 struct Pong {
-  Nanos sent = 0;     // The ping's.
-  Nanos clock = 0;    // The answering node's.
-  bool able = false;  // It reaches the store and most switches.
+  Nanos sent = 0;                 // The ping's.
+  Nanos clock = 0;                // The answering node's.
+  bool reaches_switches = false;  // Most of them.
+  bool able = false;              // And the store too.
 };
 
 // A result's owner asks a node to run a part of it. The node answers at once, and when it is done.

@@ -39,7 +39,7 @@ Peers::Health Peers::Check(uint32_t node) {
   if (!peer.ponged || awake - *peer.ponged > timing.ping_interval + timing.pong_wait) {
     return Health::kUnknown;
   }
-  return peer.able ? Health::kAble : Health::kUnable;
+  return peer.health;
 }
 
 bool Peers::Slow(uint32_t node) const {
@@ -55,7 +55,9 @@ void Peers::Receive(uint32_t node, const messages::Pong& pong) {
   Peer& peer = peers_[node];
   peer.unanswered_since.reset();
   peer.ponged = context_.clock.Awake();
-  peer.able = pong.able;
+  peer.health = pong.able               ? Health::kAble
+                : pong.reaches_switches ? Health::kLacksStore
+                                        : Health::kCutOff;
   context_.wake();
 }
 

@@ -10,7 +10,7 @@ namespace needlepoint::stream {
 
 class Peers {
  public:
-  enum class Health : uint8_t { kUnknown, kAble, kUnable, kSilent };
+  enum class Health : uint8_t { kUnknown, kAble, kLacksStore, kCutOff, kSilent };
 
   // The most pings and pongs that a node gets in a second.
   static int64_t MessagesPerSecond(const Timing& timing, int64_t nodes);
@@ -34,7 +34,7 @@ class Peers {
     std::optional<Nanos> pinged;
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> ponged;
-    bool able = false;
+    Health health = Health::kUnknown;  // As it said.
   };
 
   const Context& context_;

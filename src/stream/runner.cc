@@ -107,7 +107,7 @@ int64_t Runner::Kept(Window closed) const {
   const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
   const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
   const int64_t light = std::max(parts_.LightTuples(closed), parts_.LightTuples(closed - 1));
-  return share / kSurpriseFraction * (looming_.empty() ? 1 : 2) +
+  return share / kSurpriseFraction * (looming_.empty() ? 1 : 4) +
          std::min(closes * (light + light / 4), share / 3);
 }
 
@@ -135,14 +135,16 @@ void Runner::Grant(Window closed) {
                                                   placing, Kept(closed), PartSize(context_)});
 
   int64_t held = placing + 2 * reports + share / kSurpriseFraction;
-  for (size_t i = 0; i < claims.size(); ++i) held += claims[i].usual > 0 ? rations[i].held : 0;
+  for (size_t i = 0; i < claims.size(); ++i)
+    held += claims[i].usual > 0 || claims[i].need <= claims[i].reserved ? rations[i].held : 0;
   puller_.Hold(std::min(held, share / 2));
 
   // Pulls carry their requests in the order in which they were made.
   std::vector<size_t> order(jobs.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(
-      order, {}, [&](size_t i) { return std::pair(!rations[i].assured, claims[i].price); });
+  std::ranges::stable_sort(order, {}, [&](size_t i) {
+    return std::tuple(!rations[i].assured, claims[i].price, -claims[i].reserved);
+  });
   // A round that would never fit at once goes out switch by switch, in its turn.
   const auto first = std::ranges::find_if(order, [&](size_t i) { return claims[i].round > 0; });
   if (first != order.end() && unsent == 0 && claims[*first].least + reports > share / 2 &&

@@ -34,7 +34,7 @@ bool Standby::PredecessorsYield(const Pending& pending, bool able) {
   for (uint32_t rank = 0; rank < pending.rank; ++rank) {
     const Health health = peers_.Check(pending.succession.NodeAt(rank));
     if (health == Health::kAble) return false;
-    yield &= health == Health::kSilent || (health == Health::kUnable && outrank_unable);
+    yield &= health == Health::kSilent || (health != Health::kUnknown && outrank_unable);
   }
   return yield;
 }
@@ -53,7 +53,7 @@ Standby::Help Standby::HelpFor(const Pending& pending) {
     if (rank == pending.rank) continue;
     const Health health = peers_.Check(pending.succession.NodeAt(rank));
     if (health == Health::kAble) return Help::kAtHand;
-    if (health != Health::kUnable) help = Help::kPerhaps;
+    if (health != Health::kCutOff) help = Help::kPerhaps;
   }
   return help;
 }

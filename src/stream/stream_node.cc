@@ -116,7 +116,8 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, messages::PeerMessage message) {
 void StreamNode::AnswerPings() {
   if (pings_.empty() || !clock_.Trusted()) return;
   for (const auto& [peer, ping] : std::exchange(pings_, {})) {
-    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), Able()});
+    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), puller_.ReachesMostSwitches(),
+                              Able()});
   }
 }
 

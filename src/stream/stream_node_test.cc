@@ -365,7 +365,11 @@ TEST_F(StreamNodeTest, QueriesThatCrowdOneNodeMoveToOthers) {
   time_.RunUntil(Close(kFirst + 6));
   // The first window shows what each takes.
   for (const auto& query : queries) {
-    for (int i = 1; i < 5; ++i) EXPECT_TRUE(Results(query.name).at(i).exact) << query.name << i;
+    for (int i = 0; i < 5; ++i) {
+      const Delivery result = Results(query.name).at(i);
+      EXPECT_TRUE(result.exact || i == 0) << query.name << i;
+      EXPECT_LT(result.delay, 3'300 * kMillisecond) << query.name << i;
+    }
   }
   for (uint32_t index = 0; index < 8; ++index) EXPECT_LE(PeakIntake(index), 1'000);
 }

@@ -31,8 +31,14 @@ def call(command: list[str], folder: Path, log: str, allowed: tuple[int, ...]) -
 
 
 def share(figure: dict[str, Any]) -> str:
-    percent = f"{figure['share']:.1%}" if figure["of"] else "-"
+    percent = f"{figure['count'] / figure['of']:.1%}" if figure["of"] else "-"
     return f"{percent:>6} of {figure['of']:<5}"
+
+
+def all_windows(score: dict[str, Any], among: str) -> dict[str, int]:
+    """No switch fails here, so the windows that name one as missing count too."""
+    parts = score["exact"][among], score["exact_with_switch_missing"][among]
+    return {key: sum(part[key] for part in parts) for key in ("count", "of")}
 
 
 def admissions(log: Path) -> dict[str, Counter[str]]:
@@ -55,8 +61,10 @@ def report(folder: Path, score: dict[str, Any]) -> None:
     print("Queries:", listed(sum(admitted.values(), Counter[str]())) or "none refused or coarse")
     for fault in score["faults"]:
         print(" ", fault)
-    print(f"Exact where there are rows: {share(score['exact']['not_empty'])}")
-    print(f"Exact among all results:    {share(score['exact']['all'])}")
+    print(f"Exact where there are rows: {share(all_windows(score, 'not_empty'))}")
+    print(f"Exact among all results:    {share(all_windows(score, 'all'))}")
+    if windows := score["windows_with_switch_missing"]:
+        print(f"{windows} windows name a missing switch, and the kinds' shares leave them out")
     print(
         f"Tuples a second: {stats['tuples_per_second_mean']:,.0f} mean, "
         f"{stats['tuples_per_second_peak']:,.0f} peak. CPU: {stats['cpu_seconds']:.0f} s"

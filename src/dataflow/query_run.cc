@@ -102,6 +102,11 @@ class Run : public QueryRun {
     Reconsider();
   }
 
+  void Withdraw(uint32_t switch_index) override {
+    asked_[switch_index] = given_up_[switch_index] = false;
+    Reconsider();
+  }
+
   Demand Outlook() override {
     const int64_t round = Price(kAmpleBudget);
     const auto scans = [](const Proposal& proposal) { return proposal.remedy == Remedy::kScan; };

@@ -111,6 +111,9 @@ class QueryRun {
   // The switch is asked no more. If it never answered, the result names it.
   virtual void GiveUp(uint32_t switch_index) = 0;
 
+  // The last asks of the switch are taken back, so it is not to blame for their lack of an answer.
+  virtual void Withdraw(uint32_t switch_index) = 0;
+
   // Between rounds. A rough guess, from what switches have withheld and the rows still in doubt.
   virtual Demand Outlook() = 0;
 

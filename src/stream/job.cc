@@ -280,9 +280,16 @@ bool Job::ExpectsAnswers() const {
   return false;
 }
 
+// A request that is still waiting for the budget has not been put to its switch.
+bool Job::IsExcused(uint32_t switch_index) const {
+  const Question& question = questions_[switch_index];
+  return question.Open() && (excused_ || (!question.request->first_sent && !question.given_up &&
+                                          !puller_.Silent(switch_index)));
+}
+
 bool Job::ExpectsFirstAnswers() const {
   for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (!heard_[index] && Expects(index)) return true;
+    if (!heard_[index] && Expects(index) && !IsExcused(index)) return true;
   }
   return false;
 }
@@ -321,22 +328,25 @@ std::vector<uint32_t> Job::Unheard() const {
   std::vector<uint32_t> unheard;
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     const Question& question = questions_[index];
-    if (question.Open() && (!heard_[index] || question.given_up)) unheard.push_back(index);
+    if (question.Open() && !IsExcused(index) && (!heard_[index] || question.given_up))
+      unheard.push_back(index);
   }
   return unheard;
 }
 
 std::optional<query::Reason> Job::WhyStopped() const {
   if (WantsNothing()) return std::nullopt;
-  const bool unsent = std::ranges::any_of(questions_, [](const Question& question) {
-    return question.Open() && !question.given_up && !question.request->first_sent;
-  });
-  const bool out_of_time = awaited_ > 0 && !unsent && !throttled_;
+  const bool out_of_time = awaited_ > 0 && !throttled_;
   return out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
 }
 
 void Job::Finish(std::function<void(dataflow::Conclusion)> done) {
-  const std::optional<query::Reason> stopped = WhyStopped();
+  std::optional<query::Reason> stopped = WhyStopped();
+  for (uint32_t index = 0; index < questions_.size(); ++index) {
+    if (!IsExcused(index)) continue;
+    worker_.Apply([index](dataflow::QueryRun& run) { run.Withdraw(index); });
+    stopped = query::Reason::kThrottled;
+  }
   // A run that is finished takes no more answers.
   for (Question& question : questions_) question.request.reset();
   worker_.Compute(

@@ -48,7 +48,7 @@ class Job {
   bool Futile() const { return demand_.futile; }
   // A switch has yet to answer that is not known to be silent.
   bool ExpectsAnswers() const;
-  // One of those has told this run nothing yet, so the result would name it.
+  // One of those has been asked, and has told this run nothing yet, so the result would name it.
   bool ExpectsFirstAnswers() const;
   // It has never waited for the budget, or waits for nothing but a straggler.
   bool LacksOnlyTime() const;
@@ -58,6 +58,10 @@ class Job {
 
   // Switches that it asked in vain.
   std::vector<uint32_t> Unheard() const;
+
+  // It began too late for want of budget, and this node has since lost the switches, so their
+  // silence says nothing about them.
+  void ExcuseSwitches() { excused_ = throttled_; }
 
   // Needs !Computing(). `done` may run at once, and must not destroy the job.
   void Finish(std::function<void(dataflow::Conclusion)> done);
@@ -72,6 +76,7 @@ class Job {
   Nanos DeadlineIf(bool finishes) const;
   bool IsHeavy() const;
   bool Expects(uint32_t switch_index) const;
+  bool IsExcused(uint32_t switch_index) const;
   bool IsStraggler(const Question& question, Nanos awake) const;
   bool LacksMostSwitches() const;
   int64_t InFlight() const;
@@ -101,6 +106,7 @@ class Job {
   bool late_;  // It began too late for its result to be on time.
   bool made_up_ = false;
   bool cut_off_ = false;
+  bool excused_ = false;
 
   dataflow::Demand demand_;
   int64_t shown_ = 0;

@@ -148,15 +148,15 @@ bool PartRunner::IsOverWhileCutOff(Job& job) {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(job.pending().window);
   const bool due = context_.clock.Trace() >= job.Deadline();
-  switch (standby_.HelpFor(job.pending())) {
-    case Standby::Help::kAtHand:
-      return due && since_close >= timing.last_moment + timing.probe_interval;
-    case Standby::Help::kPerhaps:
-      return due && since_close >= timing.last_moment - timing.round_trip;
-    default:
-      return due ||
-             (job.WantsNothing() && !job.ExpectsAnswers() && since_close >= timing.soft_deadline);
+  const Standby::Help help = standby_.HelpFor(job.pending());
+  if (help == Standby::Help::kNone) {
+    return due ||
+           (job.WantsNothing() && !job.ExpectsAnswers() && since_close >= timing.soft_deadline);
   }
+  const Nanos margin = help == Standby::Help::kAtHand ? timing.probe_interval : -timing.round_trip;
+  if (!due || since_close < timing.last_moment + margin) return false;
+  job.ExcuseSwitches();
+  return true;
 }
 
 bool PartRunner::IsOver(Job& job) {
@@ -170,7 +170,7 @@ bool PartRunner::IsOver(Job& job) {
   // A round that has just gone out either comes back soon or shows that this node is cut off.
   if (job.AwaitsMostSwitches() && since_close < timing.last_moment - timing.round_trip)
     return false;
-  // A live switch is not blamed for a lost packet, or for an ask that is waiting for the budget.
+  // A live switch is not blamed for a lost packet.
   if ((job.ExpectsFirstAnswers() || job.LacksOnlyTime()) &&
       since_close < timing.last_moment - timing.straggler_wait) {
     return false;

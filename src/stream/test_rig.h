@@ -60,6 +60,7 @@ class ScriptedRun : public dataflow::QueryRun {
     listed_[index] = !sections.empty();
   }
   void GiveUp(uint32_t index) override { away_[index] = true; }
+  void Withdraw(uint32_t index) override { away_[index] = false; }
   dataflow::Demand Outlook() override {
     const int64_t round = Wanted(dataflow::kAmpleBudget);
     int64_t tuples = 0;

@@ -60,7 +60,7 @@ class LayoutText {
       T().serialize(members);
     } else {
       [this]<size_t... Index>(std::index_sequence<Index...>) {
-        Group<boost::pfr::tuple_element_t<Index, T>...>("struct");
+        this->Group<boost::pfr::tuple_element_t<Index, T>...>("struct");
       }
       (std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
     }

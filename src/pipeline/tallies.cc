@@ -18,7 +18,7 @@ bool Tallies::Suit(const TableLayout& layout) {
 
 Tallies::Tally* Tallies::Find(uint32_t key_word) {
   if (const auto known = by_key_.find(key_word); known != by_key_.end()) return &known->second;
-  const Words key(&key_word, state_.layout.key_words);
+  const Words key(&key_word, state_.layout.key_words == 0 ? 0 : 1);
   const uint64_t hash = HashKey(key, state_.layout.secret);
   const Refinement& refinement = *state_.refinement;
   const uint32_t slot =

@@ -289,7 +289,7 @@ void TakeFirstKey(const TableLayout& layout, Updates& updates, Sums& sums) {
   const bool has_sum = layout.measures > 1;
   // Every region is 0, so that column stands in for one that the table lacks, and needs no moving.
   Column& keys = updates.words[layout.key_words > 0 ? kUpdateKey : kUpdateRegion];
-  Column& values = updates.words[has_sum ? kUpdateKey + layout.key_words : kUpdateRegion];
+  Column& values = updates.words[has_sum ? kUpdateKey + layout.key_words : size_t{kUpdateRegion}];
   const Vector wanted = Broadcast(keys[0]);
   Vector lows = Broadcast(0);  // In halves, which a batch cannot overflow.
   Vector highs = Broadcast(0);

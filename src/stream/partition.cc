@@ -91,9 +91,9 @@ bool Partitions::StillSuits(const Memory& memory, size_t count) const {
 std::vector<Piece> Partitions::Divide(const Pending& pending,
                                       const std::function<Shape()>& find_shape) const {
   const Memory* memory = Recall(*pending.query);
-  const std::vector<Piece> before =
-      memory != nullptr ? memory->pieces
-                        : std::vector<Piece>{{.tuples = pending.query->expected_tuples}};
+  std::vector<Piece> before = memory != nullptr
+                                  ? memory->pieces
+                                  : std::vector<Piece>{{.tuples = pending.query->expected_tuples}};
   int64_t tuples = 0;
   for (const Piece& piece : before) tuples += DivisibleTuples(piece, PartSize(context_));
   // Pieces that dividing does not help would only keep each other apart.

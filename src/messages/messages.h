@@ -105,6 +105,13 @@ struct Collect {
   bool abridge = false;  // No larger grant will follow.
 };
 
+// The tuples that a window's parts take at one node.
+struct Load {
+  int64_t light = 0;  // Of light results. Those go first, so no others are in their way.
+  int64_t all = 0;
+  int64_t For(bool is_light) const { return is_light ? light : all; }
+};
+
 struct PartReport {
   enum class State : uint8_t {
     kRunning,
@@ -114,7 +121,7 @@ struct PartReport {
   };
   uint64_t id = 0;
   State state = State::kReturned;
-  std::optional<int64_t> load;  // The node's tuples for that window. None if it can run no part.
+  std::optional<Load> load;  // None if the node can run no part.
   int64_t spent = 0;
   int64_t unmet = 0;      // What an exact result would still take.
   bool divisible = true;  // Whether parts of it would each take less.

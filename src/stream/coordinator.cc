@@ -81,12 +81,12 @@ void Coordinator::Advance() {
 void Coordinator::Take(Part& part, messages::PartReport report) {
   Holder& holder = *part.holder;
   holder.unanswered_since.reset();
-  if (report.state != State::kRunning)
+  if (report.state != State::kRunning) {
     spdlog::trace(
-        "node {}: {} w{} t{} report {:x} from {} state {} spent {} unmet {} size {} load {}",
-        context_.index, pending_.query->name, pending_.window % 1000,
-        context_.SinceClose(pending_.window) / kMillisecond, part.piece.slices, holder.node,
-        int(report.state), report.spent, report.unmet, report.size, report.load.value_or(-1));
+        "{} in window {}: node {} reports state {} of part {:x}, with {} tuples spent and {} unmet",
+        pending_.query->name, pending_.window, holder.node, static_cast<int>(report.state),
+        part.piece.slices, report.spent, report.unmet);
+  }
   if (report.load) {
     tools_.placer.NoteLoad(holder.node, pending_.window, *report.load);
   } else if (holder.node != context_.index) {
@@ -176,20 +176,23 @@ void Coordinator::Place(Part& part) {
   const bool room = context_.budget.Available() >= grant + kPartMessagesPerSecond;
   // A whole query needs no peer, and so does not wait for room for a peer's answers.
   if (!room && !no_time_for_peers && (parts_.size() > 1 || !part.tried.empty())) return;
+  int64_t price = 0;
+  for (const Part& other : parts_) price += other.piece.tuples;
+  // A guess must not put it ahead of the queries that are known to be light.
+  const int64_t rank = price + (record_ == Record::kSteady ? 0 : PartSize(context_));
+  const bool light = IsLight(context_, rank);
   const Placer::Offer offer =
       room && !no_time_for_peers
-          ? tools_.placer.Choose(pending_, part.piece, part.tried)
+          ? tools_.placer.Choose(pending_, part.piece, light, part.tried)
           : Placer::Offer{context_.index, std::numeric_limits<int64_t>::max()};
   part.tried.push_back(offer.node);
-  spdlog::trace("node {}: {} w{} t{} place {:x} of {} on {} max {} restarts {}", context_.index,
-                pending_.query->name, pending_.window % 1000, since_close / kMillisecond,
-                part.piece.slices, part.piece.tuples, offer.node, offer.max_load, part.restarts);
+  spdlog::trace("{} in window {}: part {:x}, of {} tuples, is offered to node {}",
+                pending_.query->name, pending_.window, part.piece.slices, part.piece.tuples,
+                offer.node);
   const Nanos awake = context_.clock.Awake();
   part.holder = {offer.node, context_.environment.Random(), grant, since_close, awake, awake};
   if (IsRemote(part)) context_.budget.Grant(grant + kPartMessagesPerSecond);
 
-  int64_t price = 0;
-  for (const Part& other : parts_) price += other.piece.tuples;
   const double share =
       static_cast<double>(part.piece.tuples + 1) / static_cast<double>(price + std::ssize(parts_));
   context_.tell(
@@ -204,14 +207,13 @@ void Coordinator::Place(Part& part) {
           .expected = part.piece.tuples,
           .reserved =
               static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
-          // A guess must not put it ahead of the queries that are known to be light.
-          .price = price + (record_ == Record::kSteady ? 0 : PartSize(context_)),
+          .price = rank,
           .max_load = offer.max_load,
           .steady = part.restarts == 0 && record_ == Record::kSteady,
           .names = record_ != Record::kFruitless,
           .may_divide = part.restarts < kMostRestarts && parts_.size() < pipeline::kSlices &&
                         pending_.succession.size() > 1,
-          .may_move = part.restarts == 0 && tools_.placer.ClusterHasRoom(pending_.window),
+          .may_move = part.restarts == 0 && tools_.placer.ClusterHasRoom(pending_.window, light),
           .max_tuples = grant,
           .expires = context_.environment.Now() + timing.pull_life});
 }

@@ -213,12 +213,10 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   const int64_t budget =
       finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance, ration.grant);
   being_built_ = ration.grant;
-  spdlog::trace(
-      "node {}: {} w{} t{} price {} exp {} spent {} need {} round {} fin {} allow {} grant {} "
-      "limit {} avail {}",
-      context_.index, pending_.query->name, pending_.window % 1000,
-      context_.SinceClose(pending_.window) / kMillisecond, price_, expected_, spent_, Need(),
-      demand_.round, finishes_, ration.allowance, ration.grant, limit, context_.budget.Available());
+  spdlog::trace("{} in window {}, after {} ms: spent {}, needs {}, {}, is granted {}",
+                pending_.query->name, pending_.window,
+                context_.SinceClose(pending_.window) / kMillisecond, spent_, Need(),
+                finishes_ ? "can finish" : "cannot finish", ration.grant);
   const auto build = [=](dataflow::QueryRun& run) {
     const int64_t wanted = run.Wanted(budget);
     return wanted > 0 ? std::optional(run.Next(std::min(wanted, limit))) : std::nullopt;
@@ -233,10 +231,6 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
     if (awaited_ > 0 || (round && limit < demand_.round)) return;
     // Asking has bought nothing, so this is as far as the run gets with its allowance.
     finishes_ ? void(demand_.round = 0) : void(parked_at_ = ration.allowance);
-    if (!finishes_)
-      spdlog::trace("node {}: {} w{} t{} parks at {}", context_.index, pending_.query->name,
-                    pending_.window % 1000, context_.SinceClose(pending_.window) / kMillisecond,
-                    ration.allowance);
     context_.wake();
   });
 }

@@ -14,11 +14,8 @@ using State = messages::PartReport::State;
 
 constexpr Window kMemoryWindows = 10;
 
-// In a node's load, a part counts for at most so many seconds of the share. One whose result is so
-// many times dearer than the one in question goes after it, and counts for no more than a usual
-// one.
+// In a node's load, a part counts for at most so many seconds of the share.
 constexpr int64_t kMostLoadSeconds = 2;
-constexpr int64_t kFarDearer = 4;
 
 // A part is begun again in pieces if it needs this many times what it has spent or was expected to,
 // and this many usual parts' worth.
@@ -93,7 +90,8 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
     if (context_.clock.Awake() - part.heard > context_.timing.round_trip) Return(part, false);
     return;
   }
-  if (Load(terms.window, terms.price) + std::min(terms.expected, 2 * PartSize(context_)) >
+  if (LoadIn(terms.window).For(IsLight(context_, terms.price)) +
+          std::min(terms.expected, 2 * PartSize(context_)) >
       terms.max_load) {
     return Return(part, true);
   }
@@ -217,7 +215,7 @@ void PartRunner::Answer(Part& part) {
 }
 
 messages::PartReport PartRunner::Describe(const Part& part, State state) const {
-  messages::PartReport report{part.terms.id, state, Load(part.terms.window, part.terms.price)};
+  messages::PartReport report{part.terms.id, state, LoadIn(part.terms.window)};
   if (part.job) {
     const Job& job = *part.job;
     report.spent = job.spent();
@@ -241,9 +239,10 @@ void PartRunner::Drop(Part& part) {
   if (!IsOwn(part)) context_.budget.Release(kPartMessagesPerSecond);
   if (!part.job) return;
   Spending& spending = spent_[part.terms.window];
-  spending.all += part.job->spent();
+  spending.load.all += part.job->spent();
+  if (IsLight(context_, part.job->Price())) spending.load.light += part.job->spent();
   if (part.job->finishes() && part.job->spent() <= PartSize(context_)) {
-    spending.light += part.job->spent();
+    spending.small += part.job->spent();
   }
   if (!IsOwn(part)) helped_ = std::max(helped_.value_or(part.terms.window), part.terms.window);
 }
@@ -256,22 +255,22 @@ std::vector<Job*> PartRunner::Jobs() const {
   return jobs;
 }
 
-int64_t PartRunner::Load(Window window, int64_t price) const {
+messages::Load PartRunner::LoadIn(Window window) const {
   const auto gone = spent_.find(window);
-  int64_t load = gone == spent_.end() ? 0 : gone->second.all;
+  messages::Load load = gone == spent_.end() ? messages::Load{} : gone->second.load;
   for (const Part& part : parts_) {
     if (!part.job || part.gone || part.terms.window != window) continue;
-    const int64_t most = part.job->Price() / kFarDearer > price
-                             ? PartSize(context_)
-                             : kMostLoadSeconds * context_.budget.share();
-    load += std::min(part.job->spent() + (part.ending ? 0 : part.job->Need()), most);
+    const int64_t tuples = std::min(part.job->spent() + (part.ending ? 0 : part.job->Need()),
+                                    kMostLoadSeconds * context_.budget.share());
+    load.all += tuples;
+    if (IsLight(context_, part.job->Price())) load.light += tuples;
   }
   return load;
 }
 
-int64_t PartRunner::LightTuples(Window window) const {
+int64_t PartRunner::SmallTuples(Window window) const {
   const auto found = spent_.find(window);
-  return found == spent_.end() ? 0 : found->second.light;
+  return found == spent_.end() ? 0 : found->second.small;
 }
 
 bool PartRunner::HoldsPeersParts() const {

@@ -31,11 +31,10 @@ class PartRunner {
   // Those that may want more rounds.
   std::vector<Job*> Jobs() const;
 
-  // The tuples that the window's parts take here, as they matter to a result of this price.
-  int64_t Load(Window window, int64_t price) const;
+  messages::Load LoadIn(Window window) const;
 
-  // What the light results of a window took. The next window's will want as much at once.
-  int64_t LightTuples(Window window) const;
+  // What the small runs of a window took. The next window's will want as much at once.
+  int64_t SmallTuples(Window window) const;
 
   bool Empty() const { return parts_.empty(); }
   bool HoldsPeersParts() const;
@@ -64,8 +63,8 @@ class PartRunner {
     std::shared_ptr<const dataflow::Hints> hints;
   };
   struct Spending {
-    int64_t all = 0;
-    int64_t light = 0;
+    messages::Load load;
+    int64_t small = 0;
   };
   using MemoryKey = std::tuple<std::string, int64_t, pipeline::Slices>;  // With the version.
 

@@ -40,18 +40,18 @@ bool Placer::MayOffer(uint32_t index) {
 }
 
 // A node that has said nothing lately is worth a try.
-int64_t Placer::LoadOf(uint32_t index, Window window) const {
+int64_t Placer::LoadOf(uint32_t index, Window window, bool light) const {
   const auto node = nodes_.find(index);
   if (node == nodes_.end()) return 0;
   for (const Window when : {window, window - 1}) {
     const auto load = node->second.loads.find(when);
-    if (load != node->second.loads.end()) return node->second.offered + load->second;
+    if (load != node->second.loads.end()) return node->second.offered + load->second.For(light);
   }
   return node->second.offered;
 }
 
 // This window's loads are still growing, so the last one's count if they were higher.
-int64_t Placer::MeanLoad(Window window) const {
+int64_t Placer::MeanLoad(Window window, bool light) const {
   int64_t mean = 0;
   for (const Window when : {window, window - 1}) {
     int64_t sum = 0;
@@ -59,7 +59,7 @@ int64_t Placer::MeanLoad(Window window) const {
     for (const auto& [index, node] : nodes_) {
       const auto load = node.loads.find(when);
       if (index == context_.index || load == node.loads.end()) continue;
-      sum += load->second;
+      sum += load->second.For(light);
       ++count;
     }
     // One busy node says little about the others.
@@ -69,25 +69,25 @@ int64_t Placer::MeanLoad(Window window) const {
   return mean;
 }
 
-bool Placer::ClusterHasRoom(Window window) const {
+bool Placer::ClusterHasRoom(Window window, bool light) const {
   const int64_t capacity = context_.budget.share() * context_.timing.window / kSecond;
-  return context_.nodes() > 1 &&
-         MeanLoad(window) < std::max(capacity * kRoomySeconds / 3, context_.budget.share() / 2);
+  return context_.nodes() > 1 && MeanLoad(window, light) < std::max(capacity * kRoomySeconds / 3,
+                                                                    context_.budget.share() / 2);
 }
 
-Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece,
+Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool light,
                              std::span<const uint32_t> tried) {
   const std::vector<uint32_t>& nodes = pending.succession.nodes();
   const uint32_t self = context_.index;
   const int64_t size = PartSize(context_);
   const bool whole = piece.slices == pipeline::kAllSlices;
-  const bool light = whole && piece.tuples <= size;
-  if (nodes.size() == 1 || (tried.empty() && light && piece.node.value_or(self) == self)) {
+  const bool small = whole && piece.tuples <= size;
+  if (nodes.size() == 1 || (tried.empty() && small && piece.node.value_or(self) == self)) {
     return Make(self, piece, kAnyLoad);
   }
 
   // A node that can take all its parts in the first second is never too busy.
-  const int64_t mean = MeanLoad(pending.window);
+  const int64_t mean = MeanLoad(pending.window, light);
   const int64_t ceiling =
       std::max(context_.budget.share() - size,
                mean + mean / kOverMeanFraction + std::min(piece.tuples, 2 * size));
@@ -110,7 +110,7 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece,
     std::ranges::copy_if(tried, std::back_inserter(choices),
                          std::bind_front(&Placer::MayOffer, this));
   }
-  const auto load = [&](uint32_t node) { return LoadOf(node, pending.window); };
+  const auto load = [&](uint32_t node) { return LoadOf(node, pending.window, light); };
   return Make(std::ranges::min(choices, {}, load), piece, last ? kAnyLoad : ceiling);
 }
 
@@ -120,8 +120,8 @@ Placer::Offer Placer::Make(uint32_t node, const Piece& piece, int64_t max_load) 
   return {node, max_load};
 }
 
-void Placer::NoteLoad(uint32_t index, Window window, int64_t load) {
-  std::map<Window, int64_t>& loads = nodes_[index].loads;
+void Placer::NoteLoad(uint32_t index, Window window, messages::Load load) {
+  std::map<Window, messages::Load>& loads = nodes_[index].loads;
   nodes_[index].offered = 0;
   loads[window] = load;
   std::erase_if(loads, [&](const auto& entry) { return std::abs(entry.first - window) > 1; });

@@ -23,27 +23,28 @@ class Placer {
 
   explicit Placer(const Context& context) : context_(context) {}
 
-  // `tried` are the nodes that have had this part.
-  Offer Choose(const Pending& pending, const Piece& piece, std::span<const uint32_t> tried);
+  // `light` is said of its whole result. `tried` are the nodes that have had this part.
+  Offer Choose(const Pending& pending, const Piece& piece, bool light,
+               std::span<const uint32_t> tried);
 
   // Whether a part that finds no room on one node is likely to on another.
-  bool ClusterHasRoom(Window window) const;
+  bool ClusterHasRoom(Window window, bool light) const;
 
-  void NoteLoad(uint32_t node, Window window, int64_t load);
+  void NoteLoad(uint32_t node, Window window, messages::Load load);
   // It did not answer, or can run no part.
   void NoteFailure(uint32_t node);
 
  private:
   struct Node {
-    std::map<Window, int64_t> loads;  // In the last two windows, as it said.
-    int64_t offered = 0;              // Since it last did.
-    std::deque<Nanos> offers;         // In the last second, in awake time like the next.
+    std::map<Window, messages::Load> loads;  // In the last two windows, as it said.
+    int64_t offered = 0;                     // Since it last did.
+    std::deque<Nanos> offers;                // In the last second, in awake time like the next.
     std::optional<Nanos> failed;
   };
 
   bool MayOffer(uint32_t node);
-  int64_t MeanLoad(Window window) const;
-  int64_t LoadOf(uint32_t node, Window window) const;
+  int64_t MeanLoad(Window window, bool light) const;
+  int64_t LoadOf(uint32_t node, Window window, bool light) const;
   Offer Make(uint32_t node, const Piece& piece, int64_t max_load);
 
   const Context& context_;

@@ -7,6 +7,7 @@
 
 #include "dataflow/query_run.h"
 #include "stream/pending_results.h"
+#include "stream/scheduler.h"
 
 namespace needlepoint::stream {
 
@@ -18,5 +19,9 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
 
 // A run of more tuples than this is worth dividing. Each part costs some at every switch.
 int64_t PartSize(const Context& context);
+
+inline bool IsLight(const Context& context, int64_t price) {
+  return price <= kLightRuns * PartSize(context);
+}
 
 }  // namespace needlepoint::stream

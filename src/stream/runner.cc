@@ -106,7 +106,7 @@ int64_t Runner::Kept(Window closed) const {
   const int64_t share = context_.budget.share();
   const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
   const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
-  const int64_t light = std::max(parts_.LightTuples(closed), parts_.LightTuples(closed - 1));
+  const int64_t light = std::max(parts_.SmallTuples(closed), parts_.SmallTuples(closed - 1));
   return share / kSurpriseFraction * (looming_.empty() ? 1 : 4) +
          std::min(closes * (light + light / 4), share / 3);
 }

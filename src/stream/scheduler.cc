@@ -7,10 +7,10 @@ namespace needlepoint::stream {
 namespace {
 
 // Naming a result's keys ranks like a whole result of this fraction of its price, but after the
-// results that take no more than so many times `most_held`.
+// light ones.
 constexpr int64_t kNamingFraction = 16;
-constexpr int64_t kLightRuns = 5;
-// An assured result goes ahead of all others in time, if it takes no more than so many times that.
+// An assured result goes ahead of all others in time, if it takes no more than so many times
+// `most_held`.
 constexpr int64_t kEarlyRuns = 16;
 
 bool IsLight(const Claim& claim, const Supply& supply) {

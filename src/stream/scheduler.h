@@ -7,6 +7,9 @@
 
 namespace needlepoint::stream {
 
+// A result is light if it takes no more than so many times Supply::most_held.
+inline constexpr int64_t kLightRuns = 5;
+
 // All in tuples.
 struct Claim {
   int64_t price = 0;     // Of the whole result, so that all nodes rank it alike.

@@ -176,14 +176,9 @@ void Coordinator::Place(Part& part) {
   const bool room = context_.budget.Available() >= grant + kPartMessagesPerSecond;
   // A whole query needs no peer, and so does not wait for room for a peer's answers.
   if (!room && !no_time_for_peers && (parts_.size() > 1 || !part.tried.empty())) return;
-  int64_t price = 0;
-  for (const Part& other : parts_) price += other.piece.tuples;
-  // A guess must not put it ahead of the queries that are known to be light.
-  const int64_t rank = price + (record_ == Record::kSteady ? 0 : PartSize(context_));
-  const bool light = IsLight(context_, rank);
   const Placer::Offer offer =
       room && !no_time_for_peers
-          ? tools_.placer.Choose(pending_, part.piece, light, part.tried)
+          ? tools_.placer.Choose(pending_, part.piece, IsLight(context_, Rank()), part.tried)
           : Placer::Offer{context_.index, std::numeric_limits<int64_t>::max()};
   part.tried.push_back(offer.node);
   spdlog::trace("{} in window {}: part {:x}, of {} tuples, is offered to node {}",
@@ -192,30 +187,42 @@ void Coordinator::Place(Part& part) {
   const Nanos awake = context_.clock.Awake();
   part.holder = {offer.node, context_.environment.Random(), grant, since_close, awake, awake};
   if (IsRemote(part)) context_.budget.Grant(grant + kPartMessagesPerSecond);
+  context_.tell(offer.node, Terms(part, offer.max_load));
+}
 
-  const double share =
-      static_cast<double>(part.piece.tuples + 1) / static_cast<double>(price + std::ssize(parts_));
-  context_.tell(
-      offer.node,
-      messages::Assign{
-          .id = part.holder->id,
-          .query = pending_.query->name,
-          .window = pending_.window,
-          .plans = pending_.guard,
-          .slices = part.piece.slices,
-          .top_rows = part.piece.top_rows,
-          .expected = part.piece.tuples,
-          .reserved =
-              static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
-          .price = rank,
-          .max_load = offer.max_load,
-          .steady = part.restarts == 0 && record_ == Record::kSteady,
-          .names = record_ != Record::kFruitless,
-          .may_divide = part.restarts < kMostRestarts && parts_.size() < pipeline::kSlices &&
-                        pending_.succession.size() > 1,
-          .may_move = part.restarts == 0 && tools_.placer.ClusterHasRoom(pending_.window, light),
-          .max_tuples = grant,
-          .expires = context_.environment.Now() + timing.pull_life});
+int64_t Coordinator::Price() const {
+  int64_t price = 0;
+  for (const Part& part : parts_) price += part.piece.tuples;
+  return price;
+}
+
+// A guess must not put it ahead of the queries that are known to be light.
+int64_t Coordinator::Rank() const {
+  return Price() + (record_ == Record::kSteady ? 0 : PartSize(context_));
+}
+
+messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
+  const double share = static_cast<double>(part.piece.tuples + 1) /
+                       static_cast<double>(Price() + std::ssize(parts_));
+  return {
+      .id = part.holder->id,
+      .query = pending_.query->name,
+      .window = pending_.window,
+      .plans = pending_.guard,
+      .slices = part.piece.slices,
+      .top_rows = part.piece.top_rows,
+      .expected = part.piece.tuples,
+      .reserved = static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
+      .price = Rank(),
+      .max_load = max_load,
+      .steady = part.restarts == 0 && record_ == Record::kSteady,
+      .names = record_ != Record::kFruitless,
+      .may_divide = part.restarts < kMostRestarts && parts_.size() < pipeline::kSlices &&
+                    pending_.succession.size() > 1,
+      .may_move = part.restarts == 0 &&
+                  tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, Rank())),
+      .max_tuples = part.holder->grant,
+      .expires = context_.environment.Now() + context_.timing.pull_life};
 }
 
 void Coordinator::Watch(Part& part) {

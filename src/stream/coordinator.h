@@ -84,6 +84,9 @@ class Coordinator {
   void TakeFindings(Part& part, messages::PartReport report);
   void TakeBack(Part& part, const messages::PartReport& report);
   void Place(Part& part);
+  int64_t Price() const;
+  int64_t Rank() const;
+  messages::Assign Terms(const Part& part, int64_t max_load) const;
   void Watch(Part& part);
   void StopIfInVain(Part& part);
   void Ask(Holder& holder);

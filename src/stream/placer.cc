@@ -90,7 +90,7 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool li
   const int64_t mean = MeanLoad(pending.window, light);
   const int64_t ceiling =
       std::max(context_.budget.share() - size,
-               mean + mean / kOverMeanFraction + std::min(piece.tuples, 2 * size));
+               mean + mean / kOverMeanFraction + std::min(piece.tuples / 2, size));
   const std::optional<uint32_t> usual = light   ? self
                                         : whole ? piece.node.value_or(self)
                                                 : piece.node;

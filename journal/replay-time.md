@@ -1,0 +1,26 @@
+# One mode for the stream role
+
+**Problem.** Unpaced replays had a second mode inside the stream role, which the simulator never ran. It deadlocked when a
+query moved between nodes, as a fast window skipped the reading of cursors. Its round trips also took no time, which
+flattered any design with many rounds.
+
+| option | verdict |
+|---|---|
+| Add the missing read | Fixes one path, and keeps a mode that nothing tests. |
+| All stream nodes in one process, on one virtual clock | Simple, but a replay could no longer be spread over machines. |
+| A logical clock in each node | A node cannot know that no earlier message is coming, so a slow peer looks dead. |
+| Steps that all nodes take together, with their mail passing through the conductor | Chosen. |
+
+`ReplayHost` is an `Environment` and a `Store` whose time stands still until the real answer has come. A slow machine
+therefore changes no result, and a host that is held up can say by what. Steps are 40 ms while nodes have to do with each
+other, and otherwise reach to the next close.
+
+The price is a few steps, a commit and a reading in every window, where fast windows used to share commits. Long, nearly
+empty captures replay more slowly for that.
+
+## Cursors
+
+Every node read every cursor once a window: 32,000 tuples for Kestrel, and 640,000 for 2,000 queries on 320 nodes. A node now
+reads those of the queries for which it is among the first four in line. One node, in turn, reads all and stores how far
+everything is committed. That is about four tuples a query, whatever the number of nodes. If four nodes in a query's line are all
+dead, the others notice after six windows, where they used to after two.

@@ -1,0 +1,72 @@
+# Letting any query use any node
+
+**Problem.** A query had one owner and a 64th of the budget. It found peers only after running out, by scouting in
+mid-run, and only if its rows could be put side by side. So `top 100` gave no rows with four fifths of the budget idle,
+and in a surge 57% was idle while results were throttled.
+
+Figures here are single runs on seed 101, which was tuned on, with answers unchecked. "Surge" is `kestrel-surge` at a
+fortieth of the packet rate, in its third surge window. "Tight" is `kestrel-storm` on 16 nodes with 100,000 tuples a
+second, which gives each node the queries and the share for each switch that it has in `kestrel-1000`. The readers and the
+planner changed between some rows, so those rows do not isolate one change. The checked figures are in docs/performance.md.
+
+## The roofline
+
+A node's share holds in every second, and a grant is used a round trip after it is made. So each tuple of room turns over
+in 1.04 + 0.08 s, or 2.68 times a window. Room for pings, offers and placing takes another 9%. That leaves 81% of the
+nominal budget, so "under a tenth idle" cannot be met by granting. It needs grants timed to the round trip, which
+would rest on a least network delay that nothing guarantees.
+
+A network-wide count of 4,000 victims at 200 switches takes 800,000 tuples to be exact. The surge has five, and two
+distinct counts that take more, against 4.9 million. So they cannot all be exact, and what is left to choose is how many
+rows are named.
+
+## Who places a part
+
+| option | verdict |
+|---|---|
+| Fixed by the plan | A plan follows usage by about four windows, and a surge lasts ten. It also cannot avoid a dead node. Reasoned through, not built. |
+| One node places everything | Best balance, but a second mechanism is still needed for its failure and for mid-window growth. Not built. |
+| Every node computes one placement from shared prices | Sharing 500 prices among 64 nodes is 32,000 tuples a window, which is what the cursors cost. Not built. |
+| The owner offers each part, first to the node that has its hints, and a busy node declines | Chosen. In a calm window 3 of 555 offers were declined, and 166 of 1,083 in a surge's fourth. |
+
+Every run is such a part, even a light query on its owner. Dividing, moving, a peer's death and a takeover are therefore
+one path. A part that outgrows its price is handed back and divided, which cost 3% of the surge's first window.
+
+Parts stop at the last step that treats rows one at a time, and the owner runs the rest. For `top k` each part keeps its
+own few best rows, and the owner adds a row that bounds what the part left out. If that row could place, the part is run
+again for three times as many. A `top k` in every part would have cost each part as much as the whole query.
+
+## The scheduler
+
+| change | surge: rows | surge: tuples | other effect |
+|---|---|---|---|
+| Reservations, then whole results, cheapest first, then equal shares of the rest | 7,757 | 3.66M | small-surge named 17% of its rows, well under the old design |
+| Naming ranks like a whole result of a sixteenth of its price | 15,322 | 3.46M | steady reports were throttled |
+| Runs that need no more than last time keep their place | 17,209 | 3.26M | they were not |
+| Naming runs go at once and may use idle room; the soft deadline is 2.7 s | 18,056 | 3.74M | |
+| A run of 1.4M tuples counted as steady, and went ahead of all naming | 14,299 | 3.94M | a bug, which new readers brought out |
+| Only results of up to four seconds of a share keep their place | 20,674 | 4.02M | |
+| Whole rounds under small grants, with the switch lowering limits | 20,412 | 4.10M | lowering and smaller least grants alone took tight from 160,000 to 185,000 tuples a window |
+
+## What failed
+
+- **Judging a run by its round's limits.** Limits leave room for answers that do not come, and a first scan has room
+  for 1,200. On a small share a query of 120 tuples looked too dear to finish, and was starved. A run is now judged by what
+  switches say they withheld, or else by four times what it has spent.
+- **Cutting a round to its grant.** A reader then gives all the room to the first few switches, which may have nothing.
+  One query took 17 rounds of 2 to 40 tuples. The whole round now goes out, and the switch stops where the grant ends.
+  A section that did not fit used to be dropped, and asked for again.
+- **Retries outside the scheduler.** Answers that overflowed their booking were asked for again ahead of everything, and
+  later behind everything, which named healthy switches as missing. They now yield for 0.6 s, and a switch whose ask
+  never left is not blamed.
+- **Dividing a query that reads a mirror.** Each part fetched the whole mirror.
+- **One load figure for each node.** Parts of hopeless queries made every node look full, so three light results that
+  shared a node never moved. The short fault test failed on that in about every other run. Light results now go by light load.
+- **Pins through the owner.** They were half of the parts' findings, and reached the switches only after the slowest
+  part. Each node now sends its own.
+- **Admitting 90% of the budget.** No schedule reaches that. It is now 70%.
+
+The guess that most of the idle budget was imbalance was wrong. Nodes took 30,000 to 77,000 tuples, but the busiest was
+limited by round trips, by room kept for the next window's light results, and by the gap before the next close.
+
+The stream role is not smaller than before: the tiers, lending and eight deadlines went, and placing came.

@@ -61,7 +61,7 @@ again for three times as many. A `top k` in every part would have cost each part
   never left is not blamed.
 - **Dividing a query that reads a mirror.** Each part fetched the whole mirror.
 - **One load figure for each node.** Parts of hopeless queries made every node look full, so three light results that
-  shared a node never moved. The short fault test failed on that in about every other run. Light results now go by light load.
+  shared a node never moved. The short fault test failed on that in one run of five. Light results now go by light load.
 - **Pins through the owner.** They were half of the parts' findings, and reached the switches only after the slowest
   part. Each node now sends its own.
 - **Admitting 90% of the budget.** No schedule reaches that. It is now 70%.

@@ -223,12 +223,13 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   };
   worker_.Compute(IsHeavy(), build, [=, this](std::optional<dataflow::Round> round) {
     being_built_ = 0;
-    if (round) {
+    const bool built = round.has_value();
+    if (built) {
       const auto limits = static_cast<double>(std::max(round->granted, ration.grant));
       Ask(*std::move(round), static_cast<double>(ration.grant) / limits);
     }
     least_useful_ = awaited_ > 0 ? 0 : 2 * limit;
-    if (awaited_ > 0 || (round && limit < demand_.round)) return;
+    if (awaited_ > 0 || (built && limit < demand_.round)) return;
     // Asking has bought nothing, so this is as far as the run gets with its allowance.
     finishes_ ? void(demand_.round = 0) : void(parked_at_ = ration.allowance);
     context_.wake();

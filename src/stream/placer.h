@@ -30,7 +30,7 @@ class Placer {
   // Whether a part that finds no room on one node is likely to on another.
   bool ClusterHasRoom(Window window, bool light) const;
 
-  void NoteLoad(uint32_t node, Window window, messages::Load load);
+  void NoteLoad(uint32_t index, Window window, messages::Load load);
   // It did not answer, or can run no part.
   void NoteFailure(uint32_t node);
 
@@ -42,9 +42,9 @@ class Placer {
     std::optional<Nanos> failed;
   };
 
-  bool MayOffer(uint32_t node);
+  bool MayOffer(uint32_t index);
   int64_t MeanLoad(Window window, bool light) const;
-  int64_t LoadOf(uint32_t node, Window window, bool light) const;
+  int64_t LoadOf(uint32_t index, Window window, bool light) const;
   Offer Make(uint32_t node, const Piece& piece, int64_t max_load);
 
   const Context& context_;

@@ -32,6 +32,16 @@ struct Pump::Shared {
     }
   }
 
+  void Discard(Nanos until) {
+    PacketBatch& batch = batches.front();
+    for (const auto& lane : lanes) {
+      if (lane->CanWait()) continue;
+      for (bool more = true; more && status.ok() && !stopped; more = batch.size > 0) {
+        status = lane->Read(until, batch);
+      }
+    }
+  }
+
   Slice EndSlice() {
     if (sharer) status = sharer->status();
     sharer.reset();
@@ -94,6 +104,11 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
         shared->plane->Begin(opening->window);
       },
       [installed, done = std::move(done)] { done(*installed); });
+}
+
+void Pump::Discard(Nanos until, std::function<void(Slice)> done) {
+  environment_.Offload([shared = shared_, until] { shared->Discard(until); },
+                       [this, done = std::move(done)] { done(shared_->EndSlice()); });
 }
 
 void Pump::Run(Nanos until, std::function<void(Slice)> done) {

@@ -43,6 +43,8 @@ class Pump {
   // told why, if the program was refused; the last one then stays.
   void Prepare(Change change, std::optional<Opening> opening,
                std::function<void(absl::Status)> done);
+  // With no window open, empties the lanes that cannot wait of their packets before `until`.
+  void Discard(Nanos until, std::function<void(Slice)> done);
   void Run(Nanos until, std::function<void(Slice)> done);
   void Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done);
 

@@ -160,7 +160,7 @@ void SwitchNode::StepOnClock() {
     if (now < due) return StepAfter(std::min(due - now, stride));
     return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
   }
-  if (now < next_packet) return StepAfter(std::min(next_packet - now, slice));
+  if (now < next_packet) return AwaitWindow(now, slice);
   // Packets wait in their lanes, so a plan that is a little late still gets its whole window.
   std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
   if (!plan && now - next_packet >= std::min(kSlicesToAwaitPlan * slice, length / 4)) {
@@ -169,6 +169,15 @@ void SwitchNode::StepOnClock() {
   }
   if (!plan) return StepAfter(slice);
   Begin(next_packet, plan);
+}
+
+// An interface overflows if it is left unread. What it loses before the window does not count.
+void SwitchNode::AwaitWindow(Nanos now, Nanos slice) {
+  pump_.Discard(now, [this, slice](const Pump::Slice& discarded) {
+    NoteClock(environment_.Now());
+    if (discarded.lost_packets && WindowAt(clock_) >= window_) MarkGap(WindowAt(clock_));
+    StepAfter(std::clamp<Nanos>(std::max(skip_to_, StartOf(window_)) - clock_, 0, slice));
+  });
 }
 
 void SwitchNode::StepUnderConductor() {

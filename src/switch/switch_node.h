@@ -48,6 +48,7 @@ class SwitchNode : public net::Node {
   // Each of these ends by calling Step, at once or later.
   void Step();
   void StepOnClock();
+  void AwaitWindow(Nanos now, Nanos slice);
   void StepUnderConductor();
   void StepAfter(Nanos delay);
   void Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan);

@@ -274,6 +274,21 @@ TEST_F(RunningSwitchTest, LostPacketsMakeTheWindowPartial) {
   EXPECT_EQ(States(0, 2), "CPC");
 }
 
+TEST_F(RunningSwitchTest, ALossBeforeTheFirstWindowDoesNotCount) {
+  RunTo(-0.1);
+  EXPECT_GT(faults_.reads, 0);
+  faults_.lost = 1;
+  RunTo(2.1);
+  EXPECT_EQ(States(0, 1), "CC");
+}
+
+TEST_F(RunningSwitchTest, ALossAtTheStartOfTheFirstWindowCounts) {
+  RunTo(-0.0001);
+  faults_.lost = 1;
+  RunTo(2.1);
+  EXPECT_EQ(States(0, 1), "PC");
+}
+
 TEST_F(RunningSwitchTest, ALossSeenAtTheBoundaryMayBeOfEitherWindow) {
   RunTo(1.9999);
   faults_.lost = 1;

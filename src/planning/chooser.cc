@@ -39,6 +39,12 @@ double WorthOf(const PlannedQuery& candidate) {
   return leader == nullptr || leader->load.rows > 0 ? kWorthWithRows : 1;
 }
 
+double TotalWorth(const std::vector<PlannedQuery>& queries) {
+  double worth = 0;
+  for (const PlannedQuery& query : queries) worth += WorthOf(query);
+  return worth;
+}
+
 pipeline::Table AloneInTable(const Tap& tap) {
   pipeline::Table table = tap.source.shape;
   table.regions = {{.cells = static_cast<uint32_t>(tap.need.cells),
@@ -55,6 +61,23 @@ double RegisterBitsOf(const PlannedQuery& candidate, const Config& config) {
     }
   }
   return bits;
+}
+
+// Chooses as many of the `wanted` forms as the budget has tuples for, cheapest for their worth
+// first.
+std::vector<Choice> Afford(const Candidates& forms, std::vector<size_t> wanted,
+                           const std::vector<PlannedQuery>& running, const Config& config) {
+  std::ranges::stable_sort(wanted, {}, [&](size_t i) {
+    return static_cast<double>(forms[i].reservation) / WorthOf(forms[i]);
+  });
+  std::vector<Choice> choices(forms.size());
+  int64_t left = TuplesLeft(running, {}, config);
+  for (const size_t i : wanted) {
+    if (forms[i].reservation > std::min(left, MostTuplesOf(forms[i], config))) continue;
+    left -= forms[i].reservation;
+    choices[i].candidate = 0;
+  }
+  return choices;
 }
 
 }  // namespace
@@ -84,35 +107,40 @@ absl::Status Chooser::Fits(const std::vector<PlannedQuery>& queries, size_t firs
   return CheckRoom(queries, cut, training_, network_);
 }
 
-// Where only registers are short, adds all the queries with equal cuts to their needs, but for the
-// few that are too large by themselves. If no cut is enough, returns the first candidate worth
-// trying.
+// Where registers are short, adds the queries with equal cuts to their needs, but for those that
+// are too large by themselves and the dearest that the budget has no tuples for. If no cut is
+// enough, returns the first candidate worth trying.
 size_t Chooser::AddEvenly(Progress& progress) const {
   const Config& config = network_.config;
-  std::vector<bool> modest;
-  for (const Candidates& candidates : progress.queries) {
-    const PlannedQuery lean = WithLessRoom(candidates.front(), kMostNeedDivisor, network_);
-    modest.push_back(CheckBudget({lean}, 0, config).ok() &&
-                     RegisterBitsOf(lean, config) <=
-                         static_cast<double>(config.limits.register_bits_per_stage));
-  }
-  const size_t first_new = progress.running.size();
-  for (int64_t divisor = 1; divisor <= kMostNeedDivisor; divisor *= 2) {
-    std::vector<PlannedQuery> all = progress.running;
-    for (size_t i = 0; i < modest.size(); ++i) {
-      if (modest[i]) all.push_back(WithLessRoom(progress.queries[i].front(), divisor, network_));
+  std::vector<size_t> modest;
+  for (size_t i = 0; i < progress.queries.size(); ++i) {
+    const PlannedQuery lean = WithLessRoom(progress.queries[i].front(), kMostNeedDivisor, network_);
+    if (CheckBudget({lean}, 0, config).ok() &&
+        RegisterBitsOf(lean, config) <=
+            static_cast<double>(config.limits.register_bits_per_stage)) {
+      modest.push_back(i);
     }
-    if (!CheckBudget(all, first_new, config).ok()) return 0;
+  }
+  for (int64_t divisor = 1; divisor <= kMostNeedDivisor; divisor *= 2) {
+    Candidates forms(progress.queries.size());
+    for (const size_t i : modest)
+      forms[i] = WithLessRoom(progress.queries[i].front(), divisor, network_);
+    const std::vector<Choice> choices = Afford(forms, modest, progress.running, config);
+    std::vector<PlannedQuery> all = progress.running;
+    for (size_t i = 0; i < forms.size(); ++i) {
+      if (choices[i].candidate) all.push_back(std::move(forms[i]));
+    }
     const size_t whole = all.size();
-    for (size_t i = 0; i < modest.size(); ++i) {
-      if (!modest[i]) all.push_back(progress.queries[i].back());
+    progress.short_of_tuples |= whole < progress.running.size() + modest.size();
+    for (size_t i = 0; i < forms.size(); ++i) {
+      if (!choices[i].candidate) all.push_back(progress.queries[i].back());
     }
     if (!CheckRoom(all, kDeepestCut, training_, network_).ok()) continue;
+    // Only tuples are short, and the solver spends those better.
+    if (divisor == 1 && progress.short_of_tuples) return 0;
     all.resize(whole);
     progress.running = std::move(all);
-    for (size_t i = 0; i < modest.size(); ++i) {
-      if (modest[i]) progress.choices[i].candidate = 0;
-    }
+    progress.choices = choices;
     return 0;
   }
   return kLeanestCandidate;
@@ -121,14 +149,29 @@ size_t Chooser::AddEvenly(Progress& progress) const {
 std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
                                      std::vector<PlannedQuery>& running) const {
   Progress progress{queries, running, std::vector<Choice>(queries.size())};
-  const size_t before = running.size();
+  std::vector<PlannedQuery> others = running;
   if (!network_.IsBaseline()) {
     std::vector<PlannedQuery> least = running;
     for (const Candidates& candidates : queries) least.push_back(candidates.back());
     progress.room_for_all = Fits(least, running.size(), kDeepestCut).ok();
   }
   const size_t first = network_.IsBaseline() ? 0 : AddEvenly(progress);
-  if (network_.config.levers.solver && first == 0 && running.size() == before) AddSolved(progress);
+  const bool from_scratch = first == 0 && running.size() == others.size();
+  AddRest(first, from_scratch, progress);
+  if (from_scratch || !progress.short_of_tuples) return std::move(progress.choices);
+
+  // Cuts cost tuples, so where both are short it may be better to cut only some of the queries.
+  Progress uneven{queries, others, std::vector<Choice>(queries.size()), 0, progress.room_for_all};
+  AddRest(0, /*solve=*/true, uneven);
+  if (TotalWorth(others) <= TotalWorth(running)) return std::move(progress.choices);
+  running = std::move(others);
+  return std::move(uneven.choices);
+}
+
+// Adds the queries that still wait, trying their candidates from `first` on.
+void Chooser::AddRest(size_t first, bool solve, Progress& progress) const {
+  const std::vector<Candidates>& queries = progress.queries;
+  if (solve && network_.config.levers.solver) AddSolved(progress);
 
   // The solver's prices are only estimates, so what it left out may still fit.
   for (size_t candidate = first;; ++candidate) {
@@ -138,8 +181,8 @@ std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
         wishes.push_back({i, candidate});
       }
     }
-    if (wishes.empty()) return std::move(progress.choices);
-    const int64_t left = TuplesLeft(running, {.coarse = true}, network_.config);
+    if (wishes.empty()) return;
+    const int64_t left = TuplesLeft(progress.running, {.coarse = true}, network_.config);
     std::erase_if(wishes, [&, waiting = std::ssize(wishes)](const Wish& wish) {
       const PlannedQuery& form = queries[wish.query][candidate];
       // One that is too dear by itself must not fail a batch.

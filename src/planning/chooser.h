@@ -58,11 +58,13 @@ class Chooser {
     std::vector<Choice> choices;
     int tries_left;
     bool room_for_all;  // At their coarsest. If so, those that still wait keep that room.
+    bool short_of_tuples = false;  // For the equal cuts that were tried.
   };
 
   Problem Price(const std::vector<Candidates>& queries,
                 const std::vector<PlannedQuery>& running) const;
   size_t AddEvenly(Progress& progress) const;
+  void AddRest(size_t first, bool solve, Progress& progress) const;
   void AddSolved(Progress& progress) const;
   absl::Status AddAll(std::span<const Wish> wishes, Progress& progress) const;
   void AddWhatFits(std::span<const Wish> wishes, Progress& progress) const;

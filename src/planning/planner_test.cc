@@ -261,6 +261,27 @@ TEST_F(PlannerTest, NewcomersThatFillTheSwitchesLeaveARunningQueryItsSpillsAndSp
   EXPECT_GT(plan_.program.tables[view->table].spill_pool, 0);
 }
 
+TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse) {
+  config_.stream_nodes = 1;
+  config_.limits.register_bits_per_stage = 4'000;
+  std::vector<query::Query> queries;
+  for (int i = 0; i < 32; ++i) {
+    queries.push_back(CompileBody(
+        fmt::format("packets | filter ip.src in {}.0.0.0/6 | reduce n = count() by ip.src | "
+                    "filter n > 200",
+                    4 * i),
+        fmt::format("q{}", i)));
+  }
+  const auto whole = [&] {
+    return std::ranges::count(Start(queries), Kind::kAdmitted, &Verdict::kind);
+  };
+  ASSERT_EQ(whole(), 32);
+  int64_t reserved = 0;
+  for (const PlannedQuery& query : plan_.queries) reserved += query.reservation;
+  config_.budget = config_.budget * reserved / CapacityOf(config_).whole * 80 / 100;
+  EXPECT_THAT(whole(), testing::AllOf(testing::Ge(24), testing::Lt(32)));
+}
+
 TEST_F(PlannerTest, QueriesThatReadTheSamePacketsGetDifferentOwners) {
   config_.stream_nodes = 3;
   Start({EveryHost("heavy"), Syns("a", "10.0.0.0/8", 100)});

@@ -31,7 +31,7 @@ The last two columns are for seed 7301. Each workload has attacks and runs for 1
   of the budget. It leaves out some queries and the cost of ruling keys out, so it does not prove that
   90% is within reach.
 - **Held out.** Only `hosting` and `access` were run while the product was being changed. The other
-  three ran only on the baseline build until the last two tables.
+  three ran only on the baseline build until the table of fresh seeds.
 
 ```sh
 bench/shapes/measure.py hosting access exchange datacenter scrubbing --seed 7301 [--program BASELINE]
@@ -70,14 +70,32 @@ store". Each figure is one run.
 `hosting` and `datacenter` are worse than on the baseline. The final build's runs take about twice the
 CPU time, with more queries running.
 
+## The cliff in admission
+
+"Final" made either a few queries coarse or half of them, citing `register_bits_per_stage`. When
+registers are short, the planner halves every query's cells until all fit. Each halving costs tuples,
+and once the sum passed the budget, by any amount, it gave up the even cut for all. The solver then
+filled the registers with uncut queries, and the rest found no room. So the reason was true of the last
+step, but the cause was a lack of tuples. Keeping 30% of the budget for surges, up from 10%, took
+`datacenter` over that edge. That share stays.
+
+Now each cut leaves out the queries with the most tuples for their worth, until the rest are within the
+budget. That alone admitted fewer queries whole than the solver in 4 of 16 small trials, so where tuples
+were short the planner makes both plans and keeps the one that is worth more. The commit is "Cut queries
+evenly even when a few have no tuples".
+
+| workload, seeds 7301 / 7302 | final | refused | coarse | with the fix | refused | coarse |
+|---|---|---|---|---|---|---|
+| `hosting` | 38.5% / 39.7% | 3 / 84 | 209 / 122 | **69.9% / 71.9%** | 0 / 0 | 10 / 9 |
+| `datacenter` | 41.0% / 44.5% | 0 / 0 | 152 / 147 | **55.0% / 57.8%** | 0 / 0 | 0 / 0 |
+
+Each figure is one run. `datacenter` was no longer held out for this change, and neither seed was fresh.
+The other three workloads were not run again. `kestrel-storm` still admits all 500 queries whole.
+
 ## What still misses
 
-The shares by kind are for seed 7301.
+The shares by kind are for seed 7301 on "final", before that fix.
 
-- **Admission has a cliff.** It makes either a few queries coarse or half of them, citing
-  `register_bits_per_stage`, and a coarse query is seldom exact. Five commits earlier, at "Record where
-  a switch's CPU goes", `hosting` had 16 coarse queries and 70.9% on seed 1, but 206 and 39.0% on seed
-  7301. `datacenter` had none and 53.7% on seed 7301. The cause was not found.
 - **Network-wide queries.** 21 of the 24 are never exact: they are coarse or throttled in every window.
   In `hosting`, the coarse form of a byte threshold caught only hosts over 900 MB a window.
 - **Customers' distinct counts.** Sources by host are 7% exact in `hosting` and 22% in `datacenter`,

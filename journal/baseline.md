@@ -52,5 +52,5 @@ it takes 6.2 s without them. The cause was not found.
 
 ## Against 839cabd
 
-The full-size figures are in [performance](../docs/performance.md#against-other-plans). An earlier set, of 4dfd70f on five windows, gave
+The full-size figures are in [the earlier figures](earlier-figures.md#against-other-plans). An earlier set, of 4dfd70f on five windows, gave
 408 to 489 s against 127 to 159 s. On small-storm, seed 402, that commit took 4.4 to 4.6 s against 4.7 to 4.9, so the small run is no longer slower.

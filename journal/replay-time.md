@@ -15,8 +15,9 @@ flattered any design with many rounds.
 therefore changes no result, and a host that is held up can say by what. Steps are 40 ms while nodes have to do with each
 other, and otherwise reach to the next close.
 
-The price is a few steps, a commit and a reading in every window, where fast windows used to share commits. Long, nearly
-empty captures replay more slowly for that.
+The price is a few steps, a commit and a reading in every window, where fast windows used to share commits. A capture of
+430 windows with one packet each took 9.2, 8.7 and 7.9 s on 819c209, against 2.2 and 2.1 s on f68aea8, timed alternately on an idle
+32-core machine. Where those 20 ms a window go has not been profiled. A third run of f68aea8 did not finish its first replay in 90 s.
 
 ## Cursors
 

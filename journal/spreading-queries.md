@@ -70,3 +70,16 @@ The guess that most of the idle budget was imbalance was wrong. Nodes took 30,00
 limited by round trips, by room kept for the next window's light results, and by the gap before the next close.
 
 The stream role is not smaller than before: the tiers, lending and eight deadlines went, and placing came.
+
+## Against f68aea8, at the small size
+
+Three alternating runs of each on an idle 32-core machine, seed 707, 20 windows, answers unchecked. One of f68aea8's did not
+finish. It counts no cursors and charges no round trips, which favours it. Each cell is f68aea8, then 819c209.
+
+| | exact, of about 2,000 | tuples a second | wall seconds | CPU seconds | a switch's memory, MB |
+|---|---|---|---|---|---|
+| `small-calm` | 2,000; 1,998-2,000 | 4,873-5,025; 3,942-4,265 | 4.4; 4.0-4.6 | 36-38; 33-36 | 134; 50-53 |
+| `small-storm` | 1,994; 1,991-1,992 | 6,240-6,476; 5,492-5,655 | 5.1-5.5; 5.4-5.8 | 42-46; 40-42 | 81-96; 61-62 |
+| `small-surge` | 1,806-1,807; 1,792-1,801 | 19,488-19,514; 16,533-16,908 | 7.7-8.3; 9.2-10.7 | 68-74; 69-73 | 116-128; 82-84 |
+
+So eight nodes gain no exactness from spreading: `small-surge` needs over twice their whole budget.

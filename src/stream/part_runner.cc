@@ -117,9 +117,9 @@ void PartRunner::Tend(Part& part) {
     job.Advance();
     if (!IsOwn(part) && job.CheckCutOff()) return Return(part, false);
     if (!job.Computing() && ShouldReturn(part)) return Return(part, true);
-    if (!job.Computing() &&
-        (part.abridge || (part.stop && !job.ExpectsFirstAnswers()) || IsOver(job)))
-      End(part);
+    // A node that is cut off would blame the switches if it stopped.
+    const bool stops = part.stop && !job.ExpectsFirstAnswers() && !job.CheckCutOff();
+    if (!job.Computing() && (part.abridge || stops || IsOver(job))) End(part);
   }
   Answer(part);
 }

@@ -1,5 +1,6 @@
 """The promises hold on real processes, through a minute of surge, churn and faults."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -8,11 +9,24 @@ import unittest
 from pathlib import Path
 
 
+def has_network_namespaces():
+    if os.geteuid() != 0 or not all(map(shutil.which, ("nft", "ip", "unshare"))):
+        return False
+    return subprocess.run(["unshare", "--net", "true"], check=False).returncode == 0
+
+
 class FaultsTest(unittest.TestCase):
-    def test_promises_hold(self):
+    def assert_promises_hold(self, *arguments):
         folder = tempfile.mkdtemp(prefix="needlepoint-faults-")
         # In a process of its own, since it moves to a new network namespace.
-        command = [sys.executable, "-m", "faults", "run", "short", "--out", folder]
+        command = [sys.executable, "-m", "faults", *arguments, "--out", folder]
         run = subprocess.run(command, cwd=Path(__file__).parent, check=False)
         self.assertEqual(run.returncode, 0, f"the record and the logs are in {folder}")
         shutil.rmtree(folder)
+
+    def test_promises_hold(self):
+        self.assert_promises_hold("run", "short")
+
+    @unittest.skipUnless(has_network_namespaces(), "needs root, nft and ip")
+    def test_on_live_interfaces(self):
+        self.assert_promises_hold("interfaces")

@@ -28,7 +28,7 @@ Every run is here. Each is `python3 -m faults ...`, pinned to cores and at high 
 | 1e8aad9 | `run short` | Passed. |
 | 1e8aad9 | `run short --members --clocks` | Passed. |
 | 1e8aad9 | `interfaces` | Passed. |
-| 1e8aad9 | `run crowded --seed 1` | Still being checked. |
+| 1e8aad9 | `run crowded --seed 1` | Passed, on its one run. It is now in `faults_test.py`, where (7) may yet fail it. |
 
 No run had a wrong, missing, doubled, reordered or late result, a lost query, or a node over its share.
 `full` and `twins` were not repeated on 1e8aad9.

@@ -1,4 +1,4 @@
-"""The promises hold on real processes, through a minute of surge, churn and faults."""
+"""The promises hold on real processes, through surge, churn and faults."""
 
 import os
 import shutil
@@ -26,6 +26,10 @@ class FaultsTest(unittest.TestCase):
 
     def test_promises_hold(self):
         self.assert_promises_hold("run", "short")
+
+    @unittest.skipIf(len(os.sched_getaffinity(0)) < 8, "needs 8 cores")
+    def test_with_more_queries_than_fit(self):
+        self.assert_promises_hold("run", "crowded", "--seed", "1")
 
     @unittest.skipUnless(has_network_namespaces(), "needs root, nft and ip")
     def test_on_live_interfaces(self):

@@ -19,6 +19,8 @@ The price is a few steps, a commit and a reading in every window, where fast win
 430 windows with one packet each took 9.2, 8.7 and 7.9 s on 819c209, against 2.2 and 2.1 s on f68aea8, timed alternately on an idle
 32-core machine. Where those 20 ms a window go has not been profiled. A third run of f68aea8 did not finish its first replay in 90 s.
 
+The scenario in `tests/fast_replay_test.py` stopped giving results on f68aea8 in four runs of four, and ends in under 20 s on 1e8aad9.
+
 ## Cursors
 
 Every node read every cursor once a window: 32,000 tuples for Kestrel, and 640,000 for 2,000 queries on 320 nodes. A node now

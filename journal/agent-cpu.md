@@ -49,3 +49,8 @@ With the operator's queries `switch_bench` went from 4.5 to 6.0 million packets 
   own, and every result would wait for that switch.
 - The operator's queries still cost four times the storm's. Going further takes fewer updates, such
   as one table for the queries that count by destination and by its prefixes.
+
+## The packet rate against the last release
+
+`switch_bench scenarios/kestrel-calm.toml 1 1`, run alternately, gave 23.6, 33.2 and 28.0 million packets a CPU-second on the tag
+`counting-rules`, and 33.5, 31.1 and 29.0 on 0.4.0. The difference is within the noise.

@@ -17,6 +17,9 @@ struct Options {
   std::string results;
   std::vector<std::string> truth_files;
   std::optional<int64_t> change_delay;
+  // Tells whether each degraded result without rows is truly empty. Off, as it reads the packets
+  // again. Turn it on if the truth is partial and many results are degraded. See
+  // journal/counting-rules.md.
   bool decide = false;
   bool floor = false;
   bool json = false;

@@ -55,8 +55,6 @@ Also, on fb6a874 one heavy query was `throttled` in 9 of `full`'s 50 calm window
 | Live interfaces had only unit tests. | `interfaces` | Packets carry their window's number, so the count is checked across boundaries without a capture. |
 
 Backup, the loss of a store's host, health, webhooks and retention are still tested only without load.
-`--config` does not apply `[core_ports]` to a scenario, though the manual says that it overrides the scenario's settings;
-f68aea8 does the same.
 
 ## The tests that changed since f68aea8
 

@@ -183,6 +183,19 @@ class RunTest(ClusterTestCase):
         self.assertIn("[core_ports] names `asm`", done.stderr)
         self.assertNotIn("`ams`", done.stderr)
 
+    def test_sites_and_core_ports_apply_over_a_scenario(self) -> None:
+        config = self.write(
+            "places.toml", '[sites]\nams = ["switch-1", "switch-2"]\n[core_ports]\nswitch-4 = [0]'
+        )
+        query = self.write("q.npq", "query q { packets | reduce n = count() by site, switch }")
+        inputs = ["--scenario", DEMO, "--windows", "1", "--queries", query, "--config", config]
+        [result] = self.assert_agrees_with_reference(inputs)
+        self.assertEqual(result["status"], "exact")
+        self.assertEqual(
+            {row["switch"]: row["site"] for row in result["rows"]},
+            {"switch-1": "ams", "switch-2": "ams", "switch-3": "switch-3"},
+        )
+
     def test_a_refused_query_is_status_3_and_the_others_run(self):
         inputs = self.capture("ams", [3000])
         self.write("count.npq", COUNT + "query wide { packets | distinct ipv6.src, ipv6.dst }")

@@ -82,6 +82,9 @@ absl::StatusOr<Inputs> LoadInputs(const InputOptions& options) {
   NP_ASSIGN_OR_RETURN(inputs.config, LoadConfig(options, inputs.scenario.get()));
   if (inputs.scenario) {
     inputs.traffic = inputs.scenario->traffic();
+    std::vector<std::string> names;
+    for (const Topology::Switch& at : inputs.traffic.topology.switches) names.push_back(at.name);
+    inputs.traffic.topology = MakeTopology(inputs.config, names);
     return inputs;
   }
   NP_ASSIGN_OR_RETURN(inputs.traffic, OpenFolder(options.traces, inputs.config));
@@ -106,7 +109,10 @@ absl::StatusOr<TrafficSample> LoadTraining(const InputOptions& options, const Co
                                            const Topology& topology,
                                            const traffic::Scenario* scenario) {
   if (options.train.empty()) {
-    return scenario != nullptr ? scenario->SampleTraining(kMaxTrainingPackets) : TrafficSample{};
+    if (scenario == nullptr) return TrafficSample{};
+    TrafficSample sample = scenario->SampleTraining(kMaxTrainingPackets);
+    AssignToSwitches(sample, scenario->training().topology, topology);
+    return sample;
   }
   NP_ASSIGN_OR_RETURN(const Traffic training, OpenFolder(options.train, config));
   NP_ASSIGN_OR_RETURN(TrafficSample sample, SampleTraffic(training, kMaxTrainingPackets));

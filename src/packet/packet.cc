@@ -25,7 +25,7 @@ Value ReadField(Field field, const Packet& packet, std::string_view payload) {
 
 Value ReadField(Field field, const PacketBatch& batch, uint32_t i, const Topology& topology) {
   if (field == Field::kSwitch) return topology.switches[batch.switch_index].name;
-  if (field == Field::kSite) return topology.sites[batch.site_index];
+  if (field == Field::kSite) return topology.sites[topology.switches[batch.switch_index].site];
   const bool deep = Info(field).storage == Storage::kDeep;
   return ReadField(field, batch.packets[i], deep ? batch.Payload(i) : std::string_view());
 }

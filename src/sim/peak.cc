@@ -1,5 +1,7 @@
 #include "sim/peak.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 namespace needlepoint::sim {
@@ -65,8 +67,11 @@ std::vector<Violation> CheckPeak(Workload workload, Dice dice, Counters& counter
                         {Role::kPlanner, static_cast<uint32_t>(dice.Below(config.planner_nodes))},
                         dice.Between(-kSecond / 2, dice.Percent(50) ? kSecond / 4 : 2 * kSecond),
                         dice.Percent(50)};
+  spdlog::debug("peak: window {} without the surge", window);
   const Outcomes calm = RunThrough(WithoutSurge(workload), dice, window, std::nullopt);
+  spdlog::debug("peak: window {} with the surge", window);
   const Outcomes surged = RunThrough(workload, dice, window, std::nullopt);
+  spdlog::debug("peak: window {} with the surge and the failure", window);
   const Outcomes failed = RunThrough(workload, dice, window, failure);
 
   std::vector<Violation> violations;

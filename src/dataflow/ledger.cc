@@ -19,8 +19,8 @@ uint64_t HashOf(const CellId& id) {
   return Mix((uint64_t{id.region} << 32 | id.index) ^ Mix(id.prefix.high ^ id.prefix.low));
 }
 
-void Advance(Held& held, const Fetch& fetch) {
-  held.fetched = std::max(held.fetched, std::min(held.count, fetch.skip + fetch.limit));
+void Advance(Held& held, uint32_t reached) {
+  held.fetched = std::max(held.fetched, std::min(held.count, reached));
 }
 
 }  // namespace
@@ -301,23 +301,26 @@ void Ledger::AbsorbFetches(uint32_t s, const pipeline::Ask& ask, const pipeline:
   absl::flat_hash_map<Key, uint32_t> sent;
   for (const pipeline::Spill& spill : section.spills) ++sent[spill.key];
   const size_t cut_off = section.withheld ? section.withheld->fetches : 0;
-  for (size_t i = 0; i + cut_off < ask.fetches.size(); ++i) {
+  // The first one that was cut off counts as far as it got, or it would be asked for ever.
+  for (size_t i = 0; i < ask.fetches.size() && i + cut_off <= ask.fetches.size(); ++i) {
     const Fetch& fetch = ask.fetches[i];
+    const bool is_cut = i + cut_off == ask.fetches.size();
+    const uint32_t reached = is_cut ? section.withheld->resume_at : fetch.skip + fetch.limit;
     CellRecord* cell = CellNamed(fetch.key);
     if (cell == nullptr) continue;
     if (fetch.of != Fetch::Of::kKey) {
       CellRecord::AtSwitch* at = cell->ReadAt(s);
-      if (at != nullptr && fetch.sample_shift == 0) Advance(at->spills, fetch);
+      if (at != nullptr && fetch.sample_shift == 0) Advance(at->spills, reached);
       continue;
     }
     KeyRecord::AtSwitch& at = Track(fetch.key).at.Get(s);
-    const bool through = sent[fetch.key] < fetch.limit;
+    const bool through = !is_cut && sent[fetch.key] < fetch.limit;
     if (fetch.sample_shift > 0) {
       if (through && (at.sample_taken == 0 || fetch.sample_shift < at.sample_taken))
         at.sample_taken = fetch.sample_shift;
       continue;
     }
-    Advance(at.spills, fetch);
+    Advance(at.spills, reached);
     at.drained |= through;
     at.lossless |= through && fetch.tell_loss && !at.probed && IsDistinct();
   }

@@ -131,6 +131,22 @@ TEST_F(LedgerTest, RepeatedAndLateAnswersCountOnce) {
   for (const uint32_t key : {0U, 1U, 2U, kKeys - 1}) EXPECT_EQ(EstimateOf(key), Exactly(20)) << key;
 }
 
+TEST_F(LedgerTest, AFetchThatWasCutOffCountsAsFarAsItGot) {
+  using pipeline::Fetch;
+  const auto holding = [](uint32_t key) {
+    return Reading{{key}, {0}, {9}, /*pinned=*/false, 9, 9, /*whole=*/true};
+  };
+  Scan(1, {});
+  ledger_.Absorb(0, {.probes = {{{1}, 0}, {{2}, 0}}}, {.keys = {holding(1), holding(2)}});
+  const pipeline::Ask ask{.fetches = {{Fetch::Of::kKey, {1}, 0, 9}, {Fetch::Of::kKey, {2}, 0, 9}}};
+  ledger_.Absorb(
+      0, ask,
+      {.withheld = {{.fetches = 2, .resume_at = 2}}, .spills = {{0, {1}, {1}}, {1, {1}, {1}}}});
+  EXPECT_EQ(ledger_.Track({1}).at.Find(0)->spills.Left(), 7);
+  EXPECT_EQ(ledger_.Track({2}).at.Find(0)->spills.Left(), 9);
+  EXPECT_EQ(EstimateOf(1), (std::pair<uint64_t, uint64_t>(2, 7)));
+}
+
 TEST_F(LedgerTest, IgnoresWhatIsNotAKey) {
   Scan(0, {.entries = {{{1, 2}, {10}, {0}}}, .keys = {{}}, .spills = {{.key = {1, 2, 3}}}});
   Settle();

@@ -266,7 +266,7 @@ void SpillFetcher::Take(KeyRecord& key, const FetchStep& step, RoundBuilder& rou
     const bool read = at != nullptr && at->probed;
     const bool sure = (read && step.shift == 0) || expected >= static_cast<double>(limit);
     if (sure) limit = std::min(limit, static_cast<int64_t>(std::ceil(expected)));
-    // A fetch that its ask cuts off does not say how far it got.
+    // A sample that its ask cuts off cannot be resumed.
     const bool fits = sure || WithMargin(expected) < round.room();
     if (sure || !fits) limit = std::clamp<int64_t>(round.room() - 1, 1, limit);
     pipeline::Ask* ask =

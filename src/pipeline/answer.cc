@@ -333,7 +333,10 @@ class Answerer {
           (known.contains(spill.element) || !sent.emplace(spill.key, spill.element).second)) {
         continue;
       }
-      if (room_ == 0) return false;
+      if (room_ == 0) {
+        withheld_.resume_at = i;
+        return false;
+      }
       --room_;
       --wanted;
       section_.spills.push_back(std::move(spill));
@@ -350,6 +353,7 @@ class Answerer {
     }
     room_ -= sent;
     if (fetch.of == Fetch::Of::kView) packets_reached_ = uint64_t{fetch.skip} + sent;
+    if (sent < wanted) withheld_.resume_at = fetch.skip + sent;
     return sent == wanted;
   }
 

@@ -248,6 +248,7 @@ TEST_F(DataPlaneTest, FetchesSpillsInPages) {
   const Section cut = Answer({.limit = 3, .fetches = {page, page}});
   EXPECT_THAT(cut.spills, SizeIs(3));
   EXPECT_EQ(cut.withheld->fetches, 1);
+  EXPECT_EQ(cut.withheld->resume_at, 2);
 }
 
 TEST_F(DataPlaneTest, AFetchTellsOfLossOnlyIfThereWasAny) {

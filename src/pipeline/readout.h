@@ -159,6 +159,7 @@ struct Withheld {
   uint64_t largest = 0;  // Of those, in unsampled units; may be kUnbounded.
   uint32_t probes = 0;   // The last ones, like the next.
   uint32_t fetches = 0;
+  uint32_t resume_at = 0;  // The Fetch::skip with which the first of those fetches would go on.
 };
 
 // The answer to one Ask: its records, and a header only if there is more to say than that the ask

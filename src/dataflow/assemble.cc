@@ -1,6 +1,7 @@
 #include "dataflow/assemble.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -13,8 +14,6 @@ namespace needlepoint::dataflow {
 namespace {
 
 using query::Reason;
-
-constexpr int64_t kTopRowsGrowth = 3;
 
 // Certain rows are kept first.
 void MergeExcess(std::vector<Row>& rows, size_t most) {
@@ -77,20 +76,11 @@ uint32_t RankColumn(const query::Step& top) {
   return std::ranges::find(top.columns, top.on[0], &query::Column::name) - top.columns.begin();
 }
 
-// The largest rank among the rows that a part's own `top` left out; none if it cannot matter.
-std::optional<int64_t> BestLeftOut(const std::vector<Row>& rows, int64_t top_rows,
-                                   const query::Step& top) {
-  const uint32_t rank = RankColumn(top);
-  int64_t room = 0;
-  int64_t of_any = kLowest;
-  int64_t of_certain = kHighest;
-  for (const Row& row : rows) {
-    room = AddCounts(room, row.most);
-    of_any = std::max(of_any, row.cells[rank].high());
-    if (row.fewest > 0) of_certain = std::min(of_certain, row.cells[rank].high());
-  }
-  if (top_rows == 0 || top_rows >= top.limit || room < top_rows) return std::nullopt;
-  return std::min(of_any, of_certain);
+int64_t HighestFloor(const auto& parts) {
+  int64_t floor = 0;
+  for (const auto& part : parts)
+    floor = std::max(floor, std::invoke(&Findings::top_floor, part).value_or(0));
+  return floor;
 }
 
 class Assembly {
@@ -138,18 +128,16 @@ class Assembly {
   Relation Answer(bool bounded) const {
     Relation all{.columns = (division_ ? division_->part : query_.steps).back().columns,
                  .key = parts_[0]->key};
-    const query::Step* top = division_ ? division_->Top() : nullptr;
     for (const Findings* part : parts_) {
       const std::vector<Row>& rows = bounded && !part->missing.empty() ? part->bounded : part->seen;
       all.rows.insert(all.rows.end(), rows.begin(), rows.end());
       if (all.key != part->key) all.key.reset();
-      if (top == nullptr) continue;
-      if (const std::optional<int64_t> best = BestLeftOut(rows, part->top_rows, *top)) {
-        all.rows.push_back(AnyRow(all.columns));
-        all.rows.back().cells[RankColumn(*top)] = Bound::Between(kLowest, *best);
-      }
     }
     if (!division_) return all;
+    if (const int64_t floor = HighestFloor(parts_); floor > 0 && division_->Top() != nullptr) {
+      all.rows.push_back(AnyRow(all.columns));
+      all.rows.back().cells[RankColumn(*division_->Top())] = Bound::Between(kLowest, floor);
+    }
     std::vector<Relation> leaves;
     leaves.push_back(std::move(all));
     return Evaluate(division_->owner, std::move(leaves));
@@ -193,32 +181,26 @@ Outcome Assemble(const RunSetup& setup, std::span<const Findings> parts, size_t 
   return Assembly(setup, parts).Conclude(max_rows);
 }
 
-std::vector<int64_t> TopRowsNeeded(const RunSetup& setup, std::span<const Findings> parts) {
-  std::vector<int64_t> needed(parts.size());
-  if (parts.empty() || parts[0].top_rows == 0) return needed;
+std::optional<LastPlace> FindLastPlace(const RunSetup& setup, std::span<const Findings> parts) {
+  if (parts.empty() || !parts[0].top_floor) return std::nullopt;
   const std::optional<Division> division =
       DivideSteps(*setup.layouts[0].query, parts[0].divided_leaf);
   const query::Step* top = division ? division->Top() : nullptr;
-  if (top == nullptr) return needed;
-  const uint32_t rank = RankColumn(*top);
+  if (top == nullptr) return std::nullopt;
   std::vector<int64_t> certain;
+  int64_t possible = 0;
   for (const Findings& part : parts) {
     for (const Row& row : part.seen) {
-      if (row.fewest > 0) certain.push_back(row.cells[rank].low());
+      possible = AddCounts(possible, row.most);
+      if (row.fewest > 0) certain.push_back(row.cells[RankColumn(*top)].low());
     }
   }
   std::ranges::sort(certain, std::greater());
-  const int64_t last_place = std::ssize(certain) < top->limit ? kLowest : certain[top->limit - 1];
-  for (size_t i = 0; i < parts.size(); ++i) {
-    const Findings& part = parts[i];
-    const auto places = [&](const Row& row) { return row.cells[rank].low() >= last_place; };
-    const std::optional<int64_t> best = BestLeftOut(part.seen, part.top_rows, *top);
-    needed[i] = best >= last_place
-                    ? kTopRowsGrowth * part.top_rows
-                    : std::min(1 + std::ranges::count_if(part.seen, places), part.top_rows);
-    needed[i] = std::min(needed[i], top->limit);
-  }
-  return needed;
+  if (std::ssize(certain) >= top->limit) return LastPlace{certain[top->limit - 1]};
+  if (possible >= top->limit) return LastPlace{setup.last_place};
+  // As if the rows over a value went by its inverse.
+  const int64_t floor = HighestFloor(parts);
+  return LastPlace{floor / top->limit * possible, floor > 0};
 }
 
 int64_t Findings::Tuples() const {

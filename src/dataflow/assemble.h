@@ -13,9 +13,13 @@ namespace needlepoint::dataflow {
 // affected entries; past that it is degraded.
 Outcome Assemble(const RunSetup& setup, std::span<const Findings> parts, size_t max_rows);
 
-// For a query whose owner applies `top`: the `top_rows` that each part had to find. That is more
-// than it did find if its other rows may be in the answer. All 0 for any other query.
-std::vector<int64_t> TopRowsNeeded(const RunSetup& setup, std::span<const Findings> parts);
+// What the parts of a query whose owner applies `top` have shown of its last row.
+struct LastPlace {
+  int64_t rank = 0;     // The best guess.
+  bool missed = false;  // Too few rows were over the floor: parts must look again, lower down.
+};
+// None for any other query.
+std::optional<LastPlace> FindLastPlace(const RunSetup& setup, std::span<const Findings> parts);
 
 // Cuts the findings down to `max_tuples`, or three: pins go first, then rows are merged into one.
 void Abridge(Findings& part, int64_t max_tuples);

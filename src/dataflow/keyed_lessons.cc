@@ -144,7 +144,7 @@ void KeyedReader::LearnStandingBounds(ReaderHints& hints) const {
 // One that they hardly thin out is listed whole.
 void KeyedReader::LearnCutoffs(ReaderHints& hints) const {
   // A first search for the top lists much that later ones will not.
-  if (style_.top > 0 && !KnewTop()) return;
+  if (SearchesBlindly()) return;
   auto price = static_cast<double>(selective_price_);
   for (const KeyRecord& key : ledger_.keys()) {
     if (lists_all_ && key.has_row) price += static_cast<double>(ShowingOf(key).quiet_switches);
@@ -170,7 +170,7 @@ ReaderHints KeyedReader::Lessons() const {
   for (uint32_t s = 0; s < switches(); ++s) {
     ReaderHints::AtSwitch& at = hints.switches[s];
     // A first search for the top finds every entry, and a flooded scan is not worth repeating.
-    const bool typical = !flooded_ && (style_.top == 0 || KnewTop());
+    const bool typical = !flooded_ && !SearchesBlindly();
     at.entries =
         typical ? ledger_.sources()[s].entries_found
                 : std::min<size_t>(ledger_.sources()[s].listed.size(), flooded_ ? 0 : kHighest);

@@ -21,7 +21,7 @@ namespace needlepoint::dataflow {
 struct ReadingStyle {
   uint8_t measure = 0;
   std::optional<int64_t> quiet;
-  int64_t top = 0;  // Above 0: the quiet bound is whatever leaves this many keys over it.
+  int64_t top = 0;  // Above 0: the quiet bound rises to whatever leaves this many keys over it.
   bool scans = false;
   bool local_bounds = false;  // Otherwise a scan lists every entry.
 };
@@ -124,6 +124,10 @@ class KeyedReader : public Reader {
   void Refresh();
   bool KnewTop() const {
     return style_.top > 0 && setup_.hints != nullptr && setup_.hints->top_threshold > 0;
+  }
+  bool SearchesBlindly() const { return style_.top > 0 && !KnewTop() && !style_.quiet; }
+  int64_t NotUnderOwnBound(int64_t bound) const {
+    return std::max(bound, style_.quiet.value_or(0));
   }
   int64_t KthWeight() const;
   void CountOpenKeys();

@@ -54,7 +54,7 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   if (hints != nullptr)
     shares_.Weigh([&](uint32_t s) { return hints->At(s).summary.value_or(Summary{}).cell_volume; });
   cutoff_share_ = hints != nullptr && hints->cutoff_share > 0 ? hints->cutoff_share : kCutoffShare;
-  SetQuiet(KnewTop() ? hints->top_threshold : style.quiet);
+  SetQuiet(KnewTop() ? NotUnderOwnBound(hints->top_threshold) : style.quiet);
   seeks_top_ = style.top > 0;
   lists_all_ = hints != nullptr && hints->lists_all;
   surveys_ = hints == nullptr && setup.summarize && (allowance_ > 0 || !style.scans) &&
@@ -137,8 +137,8 @@ void KeyedReader::Refresh() {
   const auto scanned = [&](uint32_t s) { return ledger_.sources()[s].scanned; };
   if (seeks_top_ && std::ranges::all_of(askable_, scanned)) {
     const int64_t kth = KthWeight();
-    if (kth > 1 && kth - 1 != quiet_) {
-      SetQuiet(kth - 1);
+    if (kth > 1 && NotUnderOwnBound(kth - 1) != quiet_) {
+      SetQuiet(NotUnderOwnBound(kth - 1));
       ledger_.Settle(absent_, Negligible());
     }
     seeks_top_ = kth > 1;
@@ -167,7 +167,8 @@ void KeyedReader::Widen() {
   style_.scans = true;
   seeks_top_ = false;
   for (auto& standing : standing_) standing.clear();
-  const int64_t lower = style_.top > 0 ? quiet_.value_or(0) / 4 : 0;
+  const int64_t lower =
+      style_.top > 0 && quiet_ != style_.quiet ? NotUnderOwnBound(quiet_.value_or(0) / 4) : 0;
   SetQuiet(lower > 0 ? std::optional(lower) : std::nullopt);
 }
 
@@ -257,7 +258,7 @@ void KeyedReader::Scan(RoundBuilder& round) {
   }
   const int64_t usual_spare =
       std::max({kSpareEntries, kSpareEntriesInAll / std::ssize(setup_.run->topology->switches),
-                2 * style_.top});
+                quiet_ ? 0 : 2 * style_.top});
   const int64_t spare = std::min(usual_spare, most_unforeseen_);
   const int64_t guess = std::min(usual_spare + kGuessedEntries, most_unforeseen_);
   const auto wanted = [&](uint32_t s) -> int64_t {

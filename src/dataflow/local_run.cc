@@ -72,24 +72,21 @@ LocalOutcome Divide(const RunSetup& whole, const SnapshotAt& snapshot_at, int64_
                    std::min<size_t>(count, answer_tuples / kFewestAnswerTuples));
   LocalOutcome local{.parts = sets.size()};
   std::vector<Findings> parts(sets.size());
-  std::vector<int64_t> top_rows(sets.size(), FirstTopRows(shape->TopRows(), 1.0 / sets.size()));
-  for (bool again = true, first = true; std::exchange(again, false); first = false) {
+  for (RunSetup setup = whole;;) {
+    setup.hints = nullptr;
     int longest = 0;
     for (size_t i = 0; i < sets.size(); ++i) {
-      if (!first && top_rows[i] <= parts[i].top_rows) continue;
-      RunSetup setup = whole;
-      setup.hints = nullptr;
       setup.slices = sets[i];
-      setup.top_rows = top_rows[i];
       LocalRun helper(setup, snapshot_at, budget, grant);
       parts[i] = helper.Answer(0)->findings;
       Abridge(parts[i], answer_tuples / std::ssize(sets));
       local.tuples_of_parts += helper.spent();
       longest = std::max(longest, helper.rounds());
-      again = true;
     }
     local.rounds += longest;
-    top_rows = TopRowsNeeded(whole, parts);
+    const std::optional<LastPlace> last = FindLastPlace(setup, parts);
+    if (!last || !last->missed) break;
+    setup.last_place = last->rank;
   }
   local.outcome = Assemble(whole, parts, max_rows);
   local.outcome.usage.tuples = 0;

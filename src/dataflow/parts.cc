@@ -11,6 +11,18 @@ namespace {
 using query::Step;
 using query::StepKind;
 
+// From one window to the next, the k-th value seldom falls by more than this over the root of k.
+constexpr double kLastPlaceFall = 0.7;
+constexpr double kLowestFloorShare = 0.5;
+
+Step RowsOverFloor(const Step& top, uint32_t input, int64_t floor) {
+  const query::Expr rank{.op = query::Op::kColumn, .column = top.on[0]};
+  return {.kind = StepKind::kFilter,
+          .inputs = {input},
+          .columns = top.columns,
+          .condition = {.op = query::Op::kGreater, .args = {rank, {.literals = {floor}}}}};
+}
+
 bool TreatsRowsApart(const Step& step, uint32_t input) {
   switch (step.kind) {
     case StepKind::kFilter:
@@ -89,23 +101,25 @@ std::optional<Division> DivideSteps(const SplitQuery& query, uint32_t leaf) {
   return division;
 }
 
-SplitQuery PartQuery(const SplitQuery& query, uint32_t leaf, int64_t top_rows) {
+int64_t TopFloor(int64_t rows, int64_t last_place) {
+  const double share =
+      std::max(kLowestFloorShare, 1 - kLastPlaceFall / std::sqrt(static_cast<double>(rows)));
+  return static_cast<int64_t>(share * static_cast<double>(std::max<int64_t>(last_place, 0)));
+}
+
+SplitQuery PartQuery(const SplitQuery& query, uint32_t leaf, int64_t top_floor) {
   const std::optional<Division> division = DivideSteps(query, leaf);
   NP_CHECK(division.has_value());
   SplitQuery part = query;
   part.steps = division->part;
+  const auto last = [&] { return static_cast<uint32_t>(part.steps.size() - 1); };
   if (const Step* top = division->Top()) {
-    Step& own = part.steps.emplace_back(*top);
-    own.inputs = {static_cast<uint32_t>(division->part.size() - 1)};
-    if (top_rows > 0) own.limit = std::min(own.limit, top_rows);
+    if (top_floor > 0) part.steps.push_back(RowsOverFloor(*top, last(), top_floor));
+    Step own = *top;
+    own.inputs = {last()};
+    part.steps.push_back(std::move(own));
   }
   return part;
-}
-
-// Three standard deviations over its share, and one row to show that the others do not place.
-int64_t FirstTopRows(int64_t rows, double share) {
-  const double mean = static_cast<double>(rows) * share;
-  return std::min(rows, static_cast<int64_t>(std::ceil(mean + 3 * std::sqrt(mean))) + 1);
 }
 
 std::vector<pipeline::Slices> DivideSlices(pipeline::Slices slices, std::span<const double> weights,

@@ -25,12 +25,12 @@ struct Division {
 // None if the query cannot be divided by the rows of this leaf.
 std::optional<Division> DivideSteps(const SplitQuery& query, uint32_t leaf);
 
-// What a part runs. If the owner begins with `top`, it keeps only its own `top_rows`, or with 0 as
-// many as the owner does.
-SplitQuery PartQuery(const SplitQuery& query, uint32_t leaf, int64_t top_rows);
+// What the parts of a `top rows` may leave out, if its last row is expected to have `last_place`:
+// rows that rank no higher than this. 0 if they may leave out none.
+int64_t TopFloor(int64_t rows, int64_t last_place);
 
-// The `top_rows` to begin with, for a part that has this share of the keys of a `top rows`.
-int64_t FirstTopRows(int64_t rows, double share);
+// What a part runs. If the owner begins with `top`, so does the part, on the rows over the floor.
+SplitQuery PartQuery(const SplitQuery& query, uint32_t leaf, int64_t top_floor);
 
 // At most `count` sets that share out `slices`, with about equal sums of `weights`, which are by
 // slice. Equal neighbours go to different sets, as an attack tends to hit neighbours.

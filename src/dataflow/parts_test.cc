@@ -85,16 +85,16 @@ class SurgeTest : public testing::Test {
         helpers);
   }
 
-  LocalOutcome AnswerInParts() {
+  LocalOutcome AnswerInParts(int64_t last_place = 0) {
     return RunInParts(
-        {.topology = &topology_, .layouts = {layout_}},
+        {.topology = &topology_, .layouts = {layout_}, .last_place = last_place},
         [&](uint32_t s, Window) { return snapshots_[s].get(); }, 100'000, 100'000, kVictims * 2,
         kRegions);
   }
 
-  Findings Find(pipeline::Slices slices) {
-    const auto run =
-        QueryRun::Create({.topology = &topology_, .layouts = {layout_}, .slices = slices});
+  Findings Find(pipeline::Slices slices, int64_t last_place = 0) {
+    const auto run = QueryRun::Create(
+        {.topology = &topology_, .layouts = {layout_}, .slices = slices, .last_place = last_place});
     while (const int64_t wanted = run->Wanted(100'000)) {
       const Round round = run->Next(wanted);
       for (uint32_t s = 0; s < round.asks.size(); ++s) {
@@ -145,12 +145,24 @@ TEST_F(SurgeTest, TheOwnerRegroupsThePartsRows) {
   }
 }
 
-TEST_F(SurgeTest, APartThatHoldsAllOfATopListIsAskedForMore) {
+TEST_F(SurgeTest, ATopListInPartsIsExactWhateverItsLastPlaceWasGuessedToBe) {
   Ask("top 20 by n");
-  const query::Result result = AnswerInParts().outcome.result;
-  EXPECT_TRUE(result.affected.empty());
-  EXPECT_EQ(result.rows.size(), 20);
-  EXPECT_EQ(result.rows, Answer(100'000, 0).outcome.result.rows);
+  for (const int64_t guess : {0, 100, 334, 400, 410, 100'000}) {
+    const query::Result result = AnswerInParts(guess).outcome.result;
+    EXPECT_TRUE(result.affected.empty()) << guess;
+    EXPECT_EQ(result.rows.size(), 20) << guess;
+    EXPECT_EQ(result.rows, Answer(100'000, 0).outcome.result.rows) << guess;
+  }
+}
+
+TEST_F(SurgeTest, RowsUnderTheFloorOfATopListAreUnknown) {
+  Ask("top 20 by n");
+  const RunSetup setup{.topology = &topology_, .layouts = {layout_}, .last_place = 410};
+  const std::vector parts{Find(kFirstHalf, setup.last_place), Find(~kFirstHalf, setup.last_place)};
+  const query::Result result = Assemble(setup, parts, 100).result;
+  EXPECT_EQ(result.rows.size(), 353 - TopFloor(20, 410));
+  EXPECT_FALSE(result.affected.empty());
+  EXPECT_TRUE(FindLastPlace(setup, parts)->missed);
 }
 
 TEST_F(SurgeTest, AMissingPartIsUnknownAndARepeatedOneCountsOnce) {

@@ -33,7 +33,7 @@ constexpr int64_t kSampledScanDivisor = 32;
 constexpr int64_t kOverbooking = 2;
 
 // A part runs fewer steps.
-RunSetup WithOwnSteps(RunSetup setup) {
+RunSetup WithOwnSteps(RunSetup setup, std::optional<int64_t>& top_floor) {
   if (setup.slices == pipeline::kAllSlices) return setup;
   const std::optional<uint32_t> leaf = ReaderSet(setup).divided_leaf();
   if (!leaf) {
@@ -41,16 +41,18 @@ RunSetup WithOwnSteps(RunSetup setup) {
     return setup;
   }
   std::shared_ptr<const SplitQuery>& query = setup.layouts[0].query;
-  query = std::make_shared<SplitQuery>(PartQuery(*query, *leaf, setup.top_rows));
+  const Division division = *DivideSteps(*query, *leaf);
+  if (const query::Step* top = division.Top()) top_floor = TopFloor(top->limit, setup.last_place);
+  query = std::make_shared<SplitQuery>(PartQuery(*query, *leaf, top_floor.value_or(0)));
   return setup;
 }
 
 class Run : public QueryRun {
  public:
   explicit Run(RunSetup setup)
-      : setup_(WithOwnSteps(std::move(setup))),
+      : setup_(WithOwnSteps(std::move(setup), top_floor_)),
         query_(*setup_.layouts[0].query),
-        readers_(setup_),
+        readers_(setup_, top_floor_.value_or(0)),
         asked_(setup_.topology->switches.size()),
         heard_(asked_.size()),
         given_up_(asked_.size()) {}
@@ -129,13 +131,6 @@ class Run : public QueryRun {
 
   size_t SliceCount() const override { return readers_.SliceCount(); }
 
-  int64_t TopRows() const override {
-    const std::optional<uint32_t> leaf = readers_.divided_leaf();
-    if (!leaf) return 0;
-    const Division division = *DivideSteps(query_, *leaf);
-    return division.Top() != nullptr ? division.Top()->limit : 0;
-  }
-
   Conclusion Finish(std::optional<Reason> stopped) override {
     Deliberate();
     if (!stopped && FallsShort()) stopped = Reason::kThrottled;
@@ -157,7 +152,7 @@ class Run : public QueryRun {
                       .usage = std::move(lessons.usage)};
     if (IsPart()) {
       findings.divided_leaf = *readers_.divided_leaf();
-      findings.top_rows = TopRows();
+      findings.top_floor = top_floor_;
     }
     readers_.MarkFullPins(findings.seen);
     if (setup_.strategy == Strategy::kSampling) {
@@ -282,6 +277,7 @@ class Run : public QueryRun {
     for (const auto& reader : readers_.all()) reader->Summarize(round.Among(reader->switch_ids()));
   }
 
+  std::optional<int64_t> top_floor_;
   const RunSetup setup_;
   const SplitQuery& query_;
   ReaderSet readers_;

@@ -38,7 +38,7 @@ struct RunSetup {
   bool sparing = false;
   std::shared_ptr<const Hints> hints;
   pipeline::Slices slices = pipeline::kAllSlices;  // Fewer make the run a part: see parts.h.
-  int64_t top_rows = 0;                            // Of a part: see PartQuery.
+  int64_t last_place = 0;  // Of a part: a guess at the rank of the last row of a `top`.
 };
 
 struct Round {
@@ -56,8 +56,8 @@ struct Outcome {
 // What a run found: the rows of its last step, within bounds. See assemble.h.
 struct Findings {
   pipeline::Slices slices = pipeline::kAllSlices;
-  uint32_t divided_leaf = 0;  // Of a part, like the next.
-  int64_t top_rows = 0;       // 0 unless the owner applies `top`.
+  uint32_t divided_leaf = 0;         // Of a part, like the next.
+  std::optional<int64_t> top_floor;  // If the owner applies `top`: see TopFloor.
 
   std::vector<Row> seen;          // As if the missing switches had no traffic.
   std::vector<uint32_t> missing;  // Switches.
@@ -119,9 +119,6 @@ class QueryRun {
 
   // Into how many parts the query can be divided; 1 if it cannot be.
   virtual size_t SliceCount() const = 0;
-
-  // The rows of the `top` that an owner would apply to the parts' rows, or 0.
-  virtual int64_t TopRows() const = 0;
 
   // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline.
   virtual Conclusion Finish(std::optional<query::Reason> stopped) = 0;

@@ -48,13 +48,18 @@ std::optional<Lead> RankedLeaf(const SplitQuery& query, const query::Step& top) 
 }
 
 std::optional<Lead> FindLead(const SplitQuery& query, bool local_bounds) {
-  for (uint32_t i = 0; i < query.leaves.size(); ++i) {
-    if (const std::optional<Threshold>& threshold = query.leaves[i].threshold) {
-      return Lead{i, {.measure = threshold->measure, .quiet = threshold->value}};
-    }
-  }
   const auto top = std::ranges::find(query.steps, StepKind::kTop, &query::Step::kind);
-  return top != query.steps.end() && local_bounds ? RankedLeaf(query, *top) : std::nullopt;
+  std::optional<Lead> ranked;
+  if (top != query.steps.end() && local_bounds) ranked = RankedLeaf(query, *top);
+  for (uint32_t i = 0; i < query.leaves.size(); ++i) {
+    const std::optional<Threshold>& threshold = query.leaves[i].threshold;
+    if (!threshold) continue;
+    if (!ranked || ranked->leaf != i || ranked->style.measure != threshold->measure)
+      ranked = {i, {.measure = threshold->measure}};
+    ranked->style.quiet = threshold->value;
+    break;
+  }
+  return ranked;
 }
 
 template <typename T>
@@ -67,7 +72,7 @@ void Append(std::vector<T>& list, const std::vector<T>& more, size_t limit) {
 
 }  // namespace
 
-ReaderSet::ReaderSet(const RunSetup& setup)
+ReaderSet::ReaderSet(const RunSetup& setup, int64_t top_floor)
     : setup_(setup),
       query_(*setup.layouts[0].query),
       readers_of_(query_.leaves.size()),
@@ -75,6 +80,9 @@ ReaderSet::ReaderSet(const RunSetup& setup)
   const bool local_bounds = setup.strategy == Strategy::kNeedlepoint && setup.levers.local_bounds;
   std::optional<Lead> lead = FindLead(query_, local_bounds);
   if (lead) {
+    // Nor does a part need the rows that are under its floor.
+    if (lead->style.top > 0 && top_floor > 0)
+      lead->style.quiet = std::max(lead->style.quiet.value_or(0), top_floor);
     lead->style.scans = true;
     lead->style.local_bounds = local_bounds;
     Open(lead->leaf, lead->style, false);

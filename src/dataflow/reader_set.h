@@ -12,7 +12,7 @@ namespace needlepoint::dataflow {
 class ReaderSet {
  public:
   // `setup` must outlive it.
-  explicit ReaderSet(const RunSetup& setup);
+  explicit ReaderSet(const RunSetup& setup, int64_t top_floor = 0);
 
   const std::vector<std::unique_ptr<Reader>>& all() const { return readers_; }
 

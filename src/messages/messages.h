@@ -82,7 +82,7 @@ struct Assign {
   Window window = 0;
   int64_t plans = 0;  // The store's revision of the plans up to `window`.
   pipeline::Slices slices = pipeline::kAllSlices;
-  int64_t top_rows = 0;
+  int64_t last_place = 0;  // See RunSetup.
   // In tuples.
   int64_t expected = 0;
   int64_t reserved = 0;

@@ -210,7 +210,7 @@ void World::Count(NodeId from, const messages::Message& message) {
     ++counters[time_.Now() < CloseOf(assign->window) ? "parts: offered before the close"
                                                      : "parts: offered after the close"];
     if (assign->slices == pipeline::kAllSlices) ++counters["parts: whole queries moved"];
-    if (assign->top_rows > 0) ++counters["parts: of a top list"];
+    if (assign->last_place > 0) ++counters["parts: of a top list"];
   }
   if (const auto* part = PeerSays<messages::PartReport>(message)) {
     using State = messages::PartReport::State;

@@ -26,6 +26,7 @@ Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
       pending_(std::move(pending)),
       setup_(std::move(setup)),
       record_(tools.partitions.RecordOf(*pending_.query)) {
+  setup_.last_place = tools.partitions.LastPlace(*pending_.query);
   // Peers would have no time for a result that is late already.
   const Timing& timing = context.timing;
   if (context.SinceClose(pending_.window) > timing.last_moment - timing.least_run) {
@@ -44,7 +45,7 @@ Coordinator::~Coordinator() {
 const Shape& Coordinator::shape() {
   if (!shape_) {
     const std::unique_ptr<dataflow::QueryRun> run = tools_.make_run(setup_);
-    shape_ = {run->SliceCount(), run->TopRows()};
+    shape_ = {run->SliceCount()};
   }
   return *shape_;
 }
@@ -210,7 +211,7 @@ messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
       .window = pending_.window,
       .plans = pending_.guard,
       .slices = part.piece.slices,
-      .top_rows = part.piece.top_rows,
+      .last_place = part.piece.slices != pipeline::kAllSlices ? setup_.last_place : 0,
       .expected = part.piece.tuples,
       .reserved = static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
       .price = Rank(),
@@ -332,31 +333,29 @@ bool Coordinator::InvolvesPeers() const {
       parts_, [this](const Part& part) { return !part.done && (!part.holder || IsRemote(part)); });
 }
 
-// Also leaves each piece with the rows to ask for in the next window.
-bool Coordinator::AskForMoreTopRows() {
-  const auto lacks_findings = [](const Part& part) { return !part.findings; };
-  if (parts_.front().piece.top_rows == 0 || std::ranges::any_of(parts_, lacks_findings))
-    return false;
+// Runs the parts of a `top` again if their floor was too high.
+bool Coordinator::LookLowerForTop() {
+  if (parts_.size() == 1) return false;
   std::vector<dataflow::Findings> all;
-  for (const Part& part : parts_) all.push_back(*part.findings);
-  const std::vector<int64_t> needed = dataflow::TopRowsNeeded(setup_, all);
+  for (const Part& part : parts_) {
+    if (!part.findings || !part.findings->top_floor) return false;
+    all.push_back(*part.findings);
+  }
+  const std::optional<dataflow::LastPlace> last = dataflow::FindLastPlace(setup_, all);
+  if (!last) return false;
+  // After two misses, there may well be fewer keys than rows.
+  last_place_ = last->missed && last_place_ ? 0 : last->rank;
   const Timing& timing = context_.timing;
-  const bool in_time =
-      context_.SinceClose(pending_.window) < timing.hard_deadline - timing.least_run;
-  bool again = false;
-  auto rows = needed.begin();
+  if (!last->missed || setup_.last_place == 0 ||
+      context_.SinceClose(pending_.window) >= timing.hard_deadline - timing.least_run) {
+    return false;
+  }
+  setup_.last_place = *last_place_;
   for (Part& part : parts_) {
-    const bool too_few = *rows > part.findings->top_rows;
-    const bool exact = part.findings->usage.exact;
-    if (exact)
-      part.piece.top_rows = std::min(*rows + *rows / kMarginFraction + 2, shape().top_rows);
-    ++rows;
-    if (!too_few || !exact || !in_time) continue;
     part.done = false;
     part.tried.clear();
-    again = true;
   }
-  return again;
+  return true;
 }
 
 // By the parts that have ended.
@@ -375,20 +374,19 @@ Record Coordinator::Judge() const {
   if (!throttled) return std::ranges::all_of(parts_, &Part::done) ? Record::kSteady : record_;
   // One that was given next to nothing has not been tried.
   const int64_t worth = std::max(rows * kTuplesWorthARow * context_.switches(), PartSize(context_));
-  return tuples <= worth && parts_.front().piece.top_rows == 0 ? Record::kNaming
-                                                               : Record::kFruitless;
+  return tuples <= worth && !last_place_ ? Record::kNaming : Record::kFruitless;
 }
 
 void Coordinator::Remember() {
   std::vector<Piece> pieces;
   for (const Part& part : parts_) pieces.push_back(part.piece);
   const size_t slices = pieces.size() > 1 ? shape().slices : 1;
-  tools_.partitions.Remember(pending_, std::move(pieces), slices, Judge());
+  tools_.partitions.Remember(pending_, std::move(pieces), slices, Judge(), last_place_);
 }
 
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   if (finishing_ || !std::ranges::all_of(parts_, &Part::done)) return;
-  if (AskForMoreTopRows()) return context_.wake();
+  if (LookLowerForTop()) return context_.wake();
   finishing_ = true;
   Remember();
   auto all = std::make_shared<std::vector<dataflow::Findings>>();

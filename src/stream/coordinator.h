@@ -91,17 +91,18 @@ class Coordinator {
   void StopIfInVain(Part& part);
   void Ask(Holder& holder);
   void Dismiss(Part& part, bool may_still_answer);
-  bool AskForMoreTopRows();
+  bool LookLowerForTop();
   Record Judge() const;
 
   const Context& context_;
   const Tools tools_;
   const Pending pending_;
-  const dataflow::RunSetup setup_;
+  dataflow::RunSetup setup_;
   const Record record_;  // When it began.
   std::optional<Shape> shape_;
   std::list<Part> parts_;
-  int64_t other_tuples_ = 0;  // Of findings, and of parts that were begun again.
+  int64_t other_tuples_ = 0;           // Of findings, and of parts that were begun again.
+  std::optional<int64_t> last_place_;  // As the parts of a `top` found it.
   bool finishing_ = false;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

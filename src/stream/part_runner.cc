@@ -96,7 +96,7 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
     return Return(part, true);
   }
   setup->slices = terms.slices;
-  setup->top_rows = terms.top_rows;
+  setup->last_place = terms.last_place;
   const auto memory = memories_.find({terms.query, pending->query->version, terms.slices});
   if (memory != memories_.end()) setup->hints = memory->second.hints;
   std::unique_ptr<dataflow::QueryRun> run = make_run_(*std::move(setup));

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "dataflow/parts.h"
+#include "planning/sizing.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -30,8 +31,7 @@ int64_t DivisibleTuples(const Piece& piece, int64_t part_size) {
   return piece.divisible ? piece.tuples : std::min(piece.tuples, part_size);
 }
 
-std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size_t count,
-                       const Shape& shape) {
+std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size_t count) {
   const auto weigh = [&](pipeline::Slices slices) {
     double sum = 0;
     for (size_t i = 0; i < weights.size(); ++i) {
@@ -45,9 +45,7 @@ std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size
     const auto part_of = [share](int64_t all) {
       return static_cast<int64_t>(share * static_cast<double>(all));
     };
-    const int64_t top_rows = whole.top_rows > 0 ? whole.top_rows : shape.top_rows;
-    pieces.push_back({slices, part_of(whole.tuples), dataflow::FirstTopRows(top_rows, share),
-                      part_of(whole.findings)});
+    pieces.push_back({slices, part_of(whole.tuples), part_of(whole.findings)});
   }
   return pieces;
 }
@@ -68,6 +66,17 @@ int64_t Partitions::Price(const planning::PlannedQuery& query) const {
 Record Partitions::RecordOf(const planning::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
   return memory != nullptr ? memory->record : Record::kNone;
+}
+
+// The planner follows the bound that whole runs end with.
+int64_t Partitions::LastPlace(const planning::PlannedQuery& query) const {
+  const Memory* memory = Recall(query);
+  if (memory != nullptr && memory->last_place) return *memory->last_place;
+  const planning::Tap* leader = planning::LeaderOf(query);
+  const auto has_threshold = [](const dataflow::Leaf& leaf) { return leaf.threshold.has_value(); };
+  return leader == nullptr || std::ranges::any_of(query.split.leaves, has_threshold)
+             ? 0
+             : leader->threshold;
 }
 
 // A run a little over the size stays whole.
@@ -112,7 +121,7 @@ std::vector<Piece> Partitions::Divide(const Pending& pending,
   if (count == 1) return {whole};
   std::vector<double> weights(shape.slices, 1);
   if (known) std::copy_n(memory->by_slice.begin(), shape.slices, weights.begin());
-  return Cut(whole, weights, count, shape);
+  return Cut(whole, weights, count);
 }
 
 std::vector<Piece> Partitions::Subdivide(const Piece& piece, const Shape& shape,
@@ -120,11 +129,11 @@ std::vector<Piece> Partitions::Subdivide(const Piece& piece, const Shape& shape,
   const size_t most = std::min<size_t>(nodes, Used(piece.slices, shape.slices));
   const size_t count = piece.divisible ? CountFor(piece.tuples, most) : 1;
   if (count == 1) return {piece};
-  return Cut(piece, std::vector<double>(shape.slices, 1), count, shape);
+  return Cut(piece, std::vector<double>(shape.slices, 1), count);
 }
 
 void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices,
-                          Record record) {
+                          Record record, std::optional<int64_t> last_place) {
   std::erase_if(memories_, [&](const auto& entry) {
     return entry.second.window + kMemoryWindows < pending.window;
   });
@@ -142,7 +151,13 @@ void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, siz
       by_slice[i] = 1 + (by_slice[i] + 1) / before * static_cast<double>(piece.tuples);
     }
   }
-  memory = {pending.query->version, pending.window, slices, std::move(pieces), by_slice, record};
+  memory = {pending.query->version,
+            pending.window,
+            slices,
+            std::move(pieces),
+            by_slice,
+            record,
+            last_place};
 }
 
 }  // namespace needlepoint::stream

@@ -13,8 +13,7 @@ namespace needlepoint::stream {
 
 struct Piece {
   pipeline::Slices slices = pipeline::kAllSlices;
-  int64_t tuples = 0;  // That an exact run of it takes.
-  int64_t top_rows = 0;
+  int64_t tuples = 0;            // That an exact run of it takes.
   int64_t findings = 0;          // Their size, in tuples.
   bool divisible = true;         // Smaller pieces of it would each take less.
   std::optional<uint32_t> node;  // That ran it last, and has its hints.
@@ -31,7 +30,6 @@ enum class Record : uint8_t {
 // What a query's layout allows.
 struct Shape {
   size_t slices = 1;
-  int64_t top_rows = 0;
 };
 
 // Pieces stay as they are while they are of about the right size, so that their hints stay of use.
@@ -44,6 +42,9 @@ class Partitions {
 
   Record RecordOf(const planning::PlannedQuery& query) const;
 
+  // The rank that the last row of the query's `top` is expected to have; 0 if that is unknown.
+  int64_t LastPlace(const planning::PlannedQuery& query) const;
+
   // `shape` is asked only about a query that may need dividing.
   std::vector<Piece> Divide(const Pending& pending, const std::function<Shape()>& shape) const;
 
@@ -51,7 +52,8 @@ class Partitions {
   std::vector<Piece> Subdivide(const Piece& piece, const Shape& shape, size_t nodes) const;
 
   // `pieces` say what they took, or would have taken to be exact.
-  void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, Record record);
+  void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, Record record,
+                std::optional<int64_t> last_place);
 
  private:
   using SliceTuples = std::array<double, pipeline::kSlices>;
@@ -62,6 +64,7 @@ class Partitions {
     std::vector<Piece> pieces;
     SliceTuples by_slice{};
     Record record = Record::kNone;
+    std::optional<int64_t> last_place;
   };
 
   const Memory* Recall(const planning::PlannedQuery& query) const;

@@ -68,7 +68,6 @@ class ScriptedRun : public dataflow::QueryRun {
     return {round, tuples, false, leaf_.tap == kDivisible};
   }
   size_t SliceCount() const override { return leaf_.tap == kDivisible ? pipeline::kSlices : 1; }
-  int64_t TopRows() const override { return 0; }
   dataflow::Conclusion Finish(std::optional<query::Reason> stopped) override {
     const bool exact = std::ranges::max(needed_) <= 0;
     dataflow::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};

@@ -140,7 +140,8 @@ class Runner {
                              .levers = trial_.config.levers,
                              .window = window,
                              .coarse = planned.coarse,
-                             .hints = hints_[planned.name]};
+                             .hints = hints_[planned.name],
+                             .last_place = int64_t{1} << window % 7 * 2};
     const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
     for (int lag = 0; lag <= query::Lookback(query); ++lag) {
       dataflow::Layout& layout = setup.layouts.emplace_back();

@@ -92,11 +92,16 @@ class CountingKernel final : public Kernel {
     if (updates.count == 0) return;
     if constexpr (kDistinct)
       std::copy_n(updates.words[kUpdateTag].begin(), updates.count, scratch_.sets.begin());
-    Locate(updates);
-    if (kMayThin && (layout_.thins || layout_.sets > 0)) {
-      const uint32_t cached =
-          Sift(*state_.refinement, scratch_.draws, updates, scratch_.sets, scratch_.indexes);
-      if (cached > 0) DropRepeats(Words(scratch_.indexes).first(cached), updates);
+    const Words maybe_pinned = Locate(updates);
+    if constexpr (kMayThin) {
+      PacketMask kept = PacketMask::First(updates.count);
+      if (kDistinct && layout_.table.pin_bitmaps) CountInBitmaps(maybe_pinned, updates, kept);
+      if (layout_.thins || layout_.sets > 0) {
+        const uint32_t cached =
+            Sift(*state_.refinement, scratch_.draws, updates, scratch_.sets, scratch_.indexes);
+        if (cached > 0) DropRepeats(Words(scratch_.indexes).first(cached), updates, kept);
+      }
+      if constexpr (kDistinct) KeepUpdates(kept, UpdateWords(layout_), updates);
     }
     Copy* const copy = state_.CopyFor(worker_, updates.count);
     if (copy == nullptr) {
@@ -114,8 +119,8 @@ class CountingKernel final : public Kernel {
     state_.ReleaseSpent(regions, *copy);
   }
 
-  // Gives each update its slot and its key's tag.
-  void Locate(Updates& updates) {
+  // Gives each update its slot and its key's tag. Lists those that may be pinned.
+  Words Locate(Updates& updates) {
     const Refinement& refinement = *state_.refinement;
     const uint32_t doubtful = HashUpdates(layout_, refinement, updates, scratch_.indexes);
     const Cursor first(updates);
@@ -132,6 +137,25 @@ class CountingKernel final : public Kernel {
       const uint32_t pin =
           refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);
       slots[i] = pin == kNoSlot ? slots[i] : pin;
+    }
+    return maybe_pinned;
+  }
+
+  // Counts the listed updates that are pinned, and takes them out of `kept`. Each bit that is set
+  // goes among the spills at once, which gives what reading the bitmaps after the window would.
+  void CountInBitmaps(Words listed, Updates& all, PacketMask& kept) {
+    const std::vector<RegionLayout>& regions = state_.refinement->regions();
+    const std::unique_lock lock = state_.Lock();
+    for (const uint32_t i : listed) {
+      const Cursor update = Cursor(all) + i;
+      uint32_t& region = all.words[kUpdateRegion][i];
+      if (update[kUpdateSlot] < regions[region].FirstPin()) continue;
+      kept.words[i / 64] &= ~(uint64_t{1} << i % 64);
+      if (!state_.bitmaps.Add(update[kUpdateSlot], update[kUpdateKey + KeyWords()])) continue;
+      HoldPair(update, state_.shared);
+      region |= kMuted;
+      CountEach(update, 1, state_.shared);
+      region &= ~kMuted;
     }
   }
 
@@ -164,8 +188,8 @@ class CountingKernel final : public Kernel {
     region |= kMuted;
   }
 
-  // Looks for the listed updates in the cache.
-  void DropRepeats(Words cached, Updates& all) {
+  // Looks for the listed updates in the cache, and takes the repeats out of `kept`.
+  void DropRepeats(Words cached, Updates& all, PacketMask& kept) {
     const Cursor updates(all);
     const Column& sets = scratch_.sets;
     const size_t set_words = SetWords(PairWords());
@@ -174,10 +198,11 @@ class CountingKernel final : public Kernel {
       __builtin_prefetch(cache + sets[i] * set_words);
       __builtin_prefetch(cache + (sets[i] + 1) * set_words - 1);
     }
-    PacketMask kept = PacketMask::First(all.count);
-    std::unique_lock lock = state_.Lock();
+    const PacketMask pending = kept;
+    const std::unique_lock lock = state_.Lock();
     const bool logs = state_.touched_sets.Admits(cached.size());
     for (const uint32_t i : cached) {
+      if ((pending.words[i / 64] >> i % 64 & 1) == 0) continue;
       if (logs) state_.touched_sets.Add(sets[i]);
       uint32_t* const set = cache + sets[i] * set_words;
       const bool was_full = set[1 + PairWords()] != 0;
@@ -185,8 +210,11 @@ class CountingKernel final : public Kernel {
       kept.words[i / 64] ^= uint64_t{repeats} << i % 64;
       if (layout_.thins && was_full && !repeats) MeterEviction(all.words[kUpdateRegion][i]);
     }
-    if (lock) lock.unlock();
-    KeepUpdates(kept, UpdateWords(layout_), all);
+  }
+
+  void HoldPair(Cursor update, Registers& registers) const {
+    registers.spills.push_back(update[kUpdateSlot]);
+    for (size_t w = 0; w < PairWords(); ++w) registers.spills.push_back(update[kUpdateKey + w]);
   }
 
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
@@ -196,10 +224,8 @@ class CountingKernel final : public Kernel {
     if constexpr (kDistinct) {
       Key pair;
       for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
-      if (!state_.PassMeter(region) && !state_.PassReserve(region, update[kUpdateSlot], pair))
-        return;
-      out.push_back(update[kUpdateSlot]);
-      out.insert(out.end(), pair.begin(), pair.end());
+      if (state_.PassMeter(region) || state_.PassReserve(region, update[kUpdateSlot], pair))
+        HoldPair(update, registers);
       return;
     }
     if (!state_.PassMeter(region)) return;
@@ -227,12 +253,14 @@ class CountingKernel final : public Kernel {
 
   // Uses up the updates.
   void Count(Updates& updates, Registers& registers) const {
-    if (kDistinct && layout_.table.anonymous) {
-      return CountAnonymously(Cursor(updates), std::exchange(updates.count, 0), registers);
-    }
-    if (kKeyWords == 1 && !registers.touched.Admits(updates.count))
+    if (kKeyWords == 1 && !layout_.table.anonymous && !registers.touched.Admits(updates.count))
       CountInVectors(layout_, updates, registers);
-    CountByKey(Cursor(updates), std::exchange(updates.count, 0), registers);
+    CountEach(Cursor(updates), std::exchange(updates.count, 0), registers);
+  }
+
+  void CountEach(Cursor update, uint32_t count, Registers& registers) const {
+    if (kDistinct && layout_.table.anonymous) return CountAnonymously(update, count, registers);
+    CountByKey(update, count, registers);
   }
 
   // The elector sees only fingerprints, and decides only when a new key is seated. Counts go under

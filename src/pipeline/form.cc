@@ -80,6 +80,9 @@ absl::Status CheckOperands(const Table& table) {
   if (table.anonymous && (table.kind != TableKind::kDistinct || !table.zoom_levels.empty())) {
     return BadInput("only a distinct table of hashed cells can be anonymous");
   }
+  if (table.pin_bitmaps && BitmapMask(table) == 0) {
+    return BadInput("a bitmap has room for only {} elements of a key", kMostBitmapBits);
+  }
   if (table.kind == TableKind::kMirror && !table.keys.empty()) return BadInput("a mirror has keys");
   if (!std::ranges::all_of(table.carried, Exists)) return BadInput("it carries an unknown field");
   return absl::OkStatus();

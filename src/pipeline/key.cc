@@ -1,6 +1,7 @@
 #include "pipeline/key.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace needlepoint::pipeline {
 namespace {
@@ -101,6 +102,22 @@ Key MakeCellName(const Table& table, CellName name) {
 std::optional<CellName> ParseCellName(const Table& table, const Key& key) {
   if (!table.anonymous || key.size() != WordsOf(table.keys) + 2) return std::nullopt;
   return CellName{key[0], key[1]};
+}
+
+uint32_t BitmapMask(const Table& table) {
+  if (table.elements.size() != 1 || WordsOf(table.elements) != 1) return 0;
+  const Operand& element = table.elements[0];
+  const FieldInfo& info = Info(element.field);
+  if (info.storage == Storage::kOrigin) return 0;
+  const auto bits_of = [&](const Operand& operand) -> uint32_t {
+    if (info.type != Type::kAddress) return operand.mask & (~0U >> (32 - info.width));
+    return ~uint64_t{0} << (32 - std::min<int>(operand.v4_bits, 32));
+  };
+  uint32_t mask = bits_of(element);
+  for (const Operand& key : table.keys) {
+    if (key.field == element.field) mask &= ~bits_of(key);
+  }
+  return mask != 0 && mask >> std::countr_zero(mask) < kMostBitmapBits ? mask : 0;
 }
 
 std::optional<uint32_t> RoutedKey(const Table& table) {

@@ -63,6 +63,11 @@ constexpr bool IsSampled(uint64_t pair_hash, uint32_t sample_shift) {
   return (pair_hash >> 1 >> (63 - sample_shift)) == 0;
 }
 
+// The bits of a table's element that its key does not fix, such as a host's within its /24. It is 0
+// unless they lie in one word, and can index a bitmap.
+inline constexpr uint32_t kMostBitmapBits = 256;
+uint32_t BitmapMask(const Table& table);
+
 // Which key operand holds the table's route field, if it holds enough of it to tell the region.
 std::optional<uint32_t> RoutedKey(const Table& table);
 

@@ -25,7 +25,7 @@ inline constexpr int64_t kSnapshotsHeld = 4;  // The agent must have memory for 
 // One register array. It takes a stateful unit, alone or with arrays of tables that no packet
 // matches together with its own. A unit is as wide as its widest array.
 struct Array {
-  enum class Holds : uint8_t { kCache, kTotals, kElector, kKey, kCounts, kMeter };
+  enum class Holds : uint8_t { kCache, kTotals, kElector, kKey, kCounts, kMeter, kBitmaps };
   Holds holds = Holds::kTotals;  // The first thing in its cells; what follows is packed in with it.
   int64_t cell_bits = 0;
   int64_t cells = 0;

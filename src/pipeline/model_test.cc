@@ -104,6 +104,7 @@ class Dice {
       if (measure.fold == Fold::kSum && n == 2) measure.floor = 70;
     }
     table.anonymous = table.kind == TableKind::kDistinct && OneIn(2);
+    table.pin_bitmaps = BitmapMask(table) != 0;
     table.spill_pool = Of({0, 0, 30});
     AddRegions(table, v6);
     return table;
@@ -187,6 +188,7 @@ struct Seen {
   int saturated = 0;
   int whole_with_spills = 0;
   int not_whole = 0;
+  int in_bitmaps = 0;
 };
 
 void ExpectBounds(const Table& table, const Reading& reading, const KeyTruth& truth, Seen& seen) {
@@ -256,7 +258,7 @@ void ExpectSummary(const Table& table, const View& view, const std::map<Key, Key
   if (summary.packets != kUnbounded && table.kind != TableKind::kDistinct) {
     EXPECT_EQ(summary.packets, packets);
   }
-  if (view.regions.size() > 1) return;
+  if (view.regions.size() > 1 || table.pin_bitmaps) return;  // Bitmaps pass no meter.
   const Region& region = table.regions[view.regions[0]];
   EXPECT_GE(summary.spills_held, std::min<uint64_t>(summary.spills_wanted, region.spill_quota));
   EXPECT_LE(summary.spills_held, region.spill_quota + std::min(region.pool_draw, table.spill_pool));
@@ -287,6 +289,7 @@ std::vector<Key> ExpectSound(const Program& program, const View& view, Window wi
     ExpectBounds(table, reading, one, seen);
     ExpectSpills(table, reading, *section, one);
     seen.pinned += reading.pinned;
+    seen.in_bitmaps += reading.pinned && table.pin_bitmaps;
     seen.not_whole += !reading.whole;
     seen.whole_with_spills += reading.whole && reading.spills > 0;
   }
@@ -348,6 +351,7 @@ TEST(ModelTest, EveryReadingBoundsTheTruth) {
   Seen seen;
   for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) RunSeed(seed, 1, seen);
   EXPECT_GT(std::min({seen.pinned, seen.saturated, seen.whole_with_spills, seen.not_whole}), 100);
+  EXPECT_GT(seen.in_bitmaps, 0);
 }
 
 TEST(ModelTest, HoldsWhenWorkersShareTheRegisters) {

@@ -137,6 +137,9 @@ struct Table {
   // kDistinct: a cell is a bare counter with no incumbent, as spills name the keys. It is read
   // under a name of its own; see CellName.
   bool anonymous = false;
+  // kDistinct, where a key can have only a few elements (see BitmapMask): a pinned key has a bit
+  // for each, in place of the cache. The agent reads those as spills, so none is lost to a meter.
+  bool pin_bitmaps = false;
 
   std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
 };

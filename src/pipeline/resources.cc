@@ -124,6 +124,12 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
   const int64_t key_bits = BitsOf(table.keys);
   ArrayList::Group is_new;
   if (cache_slots > 0) is_new = list.AddCache(key_bits + BitsOf(table.elements), cache_slots);
+  if (table.pin_bitmaps && pins > 0) {
+    const uint32_t mask = BitmapMask(table);
+    const int64_t bits = std::bit_ceil(1 + (mask >> std::countr_zero(mask)));
+    for (const uint32_t array : list.Pack(Array::Holds::kBitmaps, {1}, pins * bits, {}))
+      is_new.push_back(array);
+  }
 
   const Widths counters = CounterWidths(table);
   if (key_bits == 0 || table.anonymous) {
@@ -237,8 +243,8 @@ void Add(const Lookup& lookup, StageUsage& stage) {
 }
 
 std::string_view NameOf(Array::Holds holds) {
-  constexpr std::array<std::string_view, 6> kNames = {"cache",     "totals",           "elector",
-                                                      "incumbent", "incumbent counts", "meter"};
+  constexpr std::array<std::string_view, 7> kNames = {
+      "cache", "totals", "elector", "incumbent", "incumbent counts", "meter", "bitmaps"};
   return kNames[static_cast<size_t>(holds)];
 }
 

@@ -200,6 +200,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
     copy.offered = 0;
   }
   ClearCache();
+  bitmaps.Clear();
   std::vector<uint32_t> touched;
   const bool listed = shared.touched.MoveTo(touched);
   SealedTable::Contents contents;

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "pipeline/pin_bitmaps.h"
 #include "pipeline/register_memory.h"
 #include "pipeline/sealed_table.h"
 
@@ -147,11 +148,12 @@ struct TableState {
   std::vector<std::atomic<int64_t>> reserve_room;
   std::atomic<int64_t> pool_room = 0;
 
-  // While workers run, these four need the lock.
+  // While workers run, these need the lock.
   Registers shared;
   uint32_t* const cache;
   TouchLog touched_sets;
   std::string payloads;
+  PinBitmaps bitmaps{layout};
 
  private:
   bool HasOneWorker() const { return copies_.empty(); }

@@ -102,6 +102,7 @@ std::string FormatSpills(const Table& table, const pipeline::View& view, const T
   std::string text = fmt::format("{} a window at each switch", sum.spill_quota);
   if (sum.pool_draw > 0) text += fmt::format(", and up to {} from the table's pool", sum.pool_draw);
   if (sum.cache_slots > 0) text += fmt::format(", behind a cache of {} pairs", sum.cache_slots);
+  if (table.pin_bitmaps) text += "; a pinned key has a bitmap and needs none";
   if (tap.sample_shift > 0) text += fmt::format("; samples 1 pair in {}", 1U << tap.sample_shift);
   if (tap.thinning > 1) text += fmt::format("; thinned to 1 packet in {}", tap.thinning);
   if (!table.common_elements.empty()) {

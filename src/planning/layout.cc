@@ -192,11 +192,15 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network
   for (const SharedTable& from : shared) {
     Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
     table.route_field = from.taps.front()->source.scope_field;
+    table.pin_bitmaps =
+        std::ranges::all_of(from.taps, [](const Tap* tap) { return HasPinBitmaps(*tap); });
     for (const Atom& atom : from.atoms) {
       for (const Prefix& route : atom.routes) {
         table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});
       }
-      table.regions.push_back(RegionFor(from, atom, cut, network));
+      Region& region = table.regions.emplace_back(RegionFor(from, atom, cut, network));
+      // Where it thins, only pinned keys would use the cache.
+      if (table.pin_bitmaps && region.thinning > 1) region.cache_slots = 0;
     }
     if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, SpareShare(cut), network);
   }

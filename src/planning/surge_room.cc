@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "pipeline/key.h"
 #include "planning/layout.h"
 
 namespace needlepoint::planning {
@@ -40,10 +41,16 @@ bool IsDestination(const std::vector<pipeline::Operand>& operands) {
 
 bool CountsHosts(const Tap& tap) {
   const pipeline::Table& shape = tap.source.shape;
-  return tap.thinning > 1 && IsDestination(shape.keys) && IsDestination(shape.elements);
+  return tap.thinning > 1 && IsDestination(shape.keys) && IsDestination(shape.elements) &&
+         !HasPinBitmaps(tap);
 }
 
 }  // namespace
+
+bool HasPinBitmaps(const Tap& tap) {
+  return tap.role == Role::kFollower && tap.want.pins > 0 &&
+         pipeline::BitmapMask(tap.source.shape) != 0;
+}
 
 double SurgeCells(const Tap& tap, const Network& network) {
   const pipeline::Table& shape = tap.source.shape;

@@ -6,6 +6,9 @@
 
 namespace needlepoint::planning {
 
+// Whether its pinned keys get bitmaps, which a flood on a few of a key's elements cannot upset.
+bool HasPinBitmaps(const Tap& tap);
+
 // Cells, so that few victims share one before they are pinned.
 double SurgeCells(const Tap& tap, const Network& network);
 

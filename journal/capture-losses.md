@@ -12,8 +12,20 @@ share it. A fuzzer checks that every field of a cut frame is either flagged or r
 
 **Copies.** Dropping all outgoing packets needs no state, but loses half of a host's own capture, which
 tshark counts. So an outgoing packet is dropped only if it was seen coming in. That needs order, and a
-replay seeks, so the first pass decides and keeps a bit for each record. Translation of both addresses,
-and fragmentation by the router, still count twice.
+replay seeks, so the first pass decides and keeps a bit for each record.
+
+**Copies that changed on the way.** At first, translation of both addresses and fragmentation counted twice, as did every capture
+without directions. A router in a network namespace showed it: 463 packets were read as 926, `exact`. A host's own packets start
+at a TTL of 64 or 255, so with directions, a TTL one below that of a like arrival settles it. Without directions, only an unchanged packet is
+certain. Dropping every match silently was the first try. On generated traces merged into four interfaces it left out 219,612 of
+255,893 packets, because they have no identification, sequence number or payload. Such packets now need the same addresses and ports,
+which brought that to 200, and a match that could be chance degrades its window. Refusing such captures would have been simpler,
+but most have no copies at all. With routing, one or two translations, fragmentation, a bridge, and a bridge under a router, each taken
+in five ways, 34 of 35 captures now give the true count. The other is a bridge's two sides merged into one interface, which looks like
+a sender that repeats itself.
+
+**Compression.** libarchive reads zstd, xz, lz4 and bzip2 through one interface. zlib stays for gzip and plain files, as it can seek in
+the latter. Native ERF has no magic number and no library, so `editcap` must convert it.
 
 **Merged frames.** A test against the MTU misses small ones, such as ten short datagrams under UDP
 segmentation. The kernel says which frames are merged only in the offload header, which libpcap does not

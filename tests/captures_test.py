@@ -1,7 +1,10 @@
 """Replays of captures that are rotated, cut or wrapped."""
 
+import bz2
 import json
+import lzma
 import struct
+import subprocess
 
 from local_cluster import ClusterTestCase, needlepoint
 
@@ -44,6 +47,20 @@ class CapturesTest(ClusterTestCase):
         done = self.replay({"edge.pcap": pcap([10, 11]), "edge.pcap1": pcap([11, 12, 12])[:-9]})
         self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 2), ("degraded", 1)])
         self.assertIn("edge.pcap1 is cut short", done.stderr)
+
+    def test_pieces_in_each_compression_and_one_that_is_cut_short(self) -> None:
+        def packed(program: str, data: bytes) -> bytes:
+            return subprocess.run([program], input=data, capture_output=True, check=True).stdout
+
+        pieces = {
+            "edge.pcap.zst": packed("zstd", pcap([10, 11])),
+            "edge.pcap1.lz4": packed("lz4", pcap([11])),
+            "edge.pcap2.bz2": bz2.compress(pcap([12, 11])),
+            "edge.pcap3.xz": lzma.compress(pcap([12] + [13] * 10_000))[:-20],
+        }
+        outcomes = self.outcomes(self.replay(pieces), "syns")
+        self.assertEqual(outcomes[:2], [("exact", 1), ("exact", 3)])
+        self.assertEqual([status for status, _ in outcomes[2:]], ["degraded"] * 2)
 
     def test_a_snap_length_degrades_only_the_queries_that_read_past_it(self):
         done = self.replay({"edge.pcap": pcap([10]), "edge.pcap1": pcap([11], snap_length=40)})

@@ -1,2 +1,3 @@
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
-needlepoint_module(packet USES base LIBRARIES PkgConfig::PCAP absl::int128)
+pkg_check_modules(ARCHIVE REQUIRED IMPORTED_TARGET GLOBAL libarchive)
+needlepoint_module(packet USES base LIBRARIES PkgConfig::PCAP PkgConfig::ARCHIVE absl::int128)

@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// These cannot be read. To pass over such a capture would leave out its switch's packets.
-constexpr std::array kOtherCompressions = {".bz2", ".lz4", ".xz", ".zip", ".zst", ".7z"};
+// Archives cannot be read, but to pass over such a capture would leave out its switch's packets.
+constexpr std::array kCompressions = {".gz", ".bz2", ".lz4", ".xz", ".zst", ".zip", ".7z"};
 
 // A file's name, in the parts that rotation keeps and changes.
 struct Name {
@@ -37,7 +37,8 @@ Name SplitName(const fs::path& path) {
       R"((.*?[^-_.])[-_.](?:20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?:[-_.T:]?[0-5]\d){0,3}Z?|1\d{9}))");
   constexpr size_t kMostCountingDigits = 6;
 
-  const std::string file = path.extension() == ".gz" ? path.stem() : path.filename();
+  const bool compressed = std::ranges::count(kCompressions, path.extension()) > 0;
+  const std::string file = compressed ? path.stem() : path.filename();
   Name name = {file, file};
   std::smatch parts;
   if (std::regex_match(file, parts, kExtension)) {
@@ -63,8 +64,7 @@ bool IsHidden(const fs::path& path) { return path.filename().string().starts_wit
 bool IsCapture(const fs::directory_entry& entry) {
   std::error_code ignored;
   if (IsHidden(entry) || entry.is_directory(ignored)) return false;
-  const bool packed = std::ranges::count(kOtherCompressions, entry.path().extension()) > 0;
-  return SplitName(packed ? entry.path().stem() : entry.path()).has_extension ||
+  return SplitName(entry).has_extension ||
          (entry.is_regular_file(ignored) && CaptureReader::StartsLikeCapture(entry));
 }
 

@@ -16,7 +16,7 @@ struct CapturePiece {
 };
 
 struct Capture {
-  std::string switch_name;  // The file's, less ".pcap", ".pcapng", ".gz" and what rotation adds.
+  std::string switch_name;  // The file's, less its extensions and what rotation adds.
   // What names it in a cluster file: its one file, or for several "FOLDER/SWITCH*".
   std::filesystem::path path;
   std::vector<CapturePiece> pieces;

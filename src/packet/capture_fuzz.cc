@@ -21,7 +21,7 @@ void AsCapture(std::string_view bytes) {
   int64_t unread = 0;
   CaptureReader reader = *CaptureReader::Open({path, path});
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
-    if (!(*index)->IsCopy(reader.record())) ++unread;
+    if (!(*index)->copies.Has(reader.record())) ++unread;
   }
   const auto source = *ReplayCapture(*index, 0, 0, /*max_held_bytes=*/500);
   for (const auto& [window, span] : (*index)->windows) {

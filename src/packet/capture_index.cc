@@ -48,7 +48,7 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<Cap
     losses.Add(note);
   });
 
-  CopyFinder copies;
+  CopyFinder finder(window_length);
   FrameSurvey survey;
   CaptureIndex::Span* span = nullptr;
   Window window = 0;  // Of `span`.
@@ -61,17 +61,17 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<Cap
     span->last_record = reader.record();
     losses.Add(record, window);
     survey.Add(record.frame);
-    if (copies.IsCopy(record)) {
-      index->copies.resize(reader.record());
-      index->copies.push_back(true);
-    }
+    finder.Add(reader, record);
   }
   NP_RETURN_IF_ERROR(reader.status());
   StartSpansAtEarliestRecords(*index);
 
   index->lacking = losses.Finish();
+  index->copies = finder.Finish();
+  for (const Window doubtful : index->copies.doubtful()) index->lacking.add(doubtful);
   index->warnings = survey.Warnings();
-  index->warnings.insert(index->warnings.end(), losses.causes().begin(), losses.causes().end());
+  std::ranges::copy(Warnings(index->copies), std::back_inserter(index->warnings));
+  std::ranges::copy(losses.causes(), std::back_inserter(index->warnings));
   return index;
 }
 

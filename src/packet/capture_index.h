@@ -7,6 +7,7 @@
 
 #include "packet/capture_files.h"
 #include "packet/capture_reader.h"
+#include "packet/copies.h"
 #include "packet/loss_finder.h"
 
 namespace needlepoint {
@@ -17,14 +18,12 @@ struct CaptureIndex {
     uint64_t last_record = 0;       // The window's last packet.
   };
 
-  bool IsCopy(uint64_t record) const { return record < copies.size() && copies[record]; }
-
   std::vector<std::filesystem::path> pieces;  // In the order of their first packets.
   std::vector<uint64_t> first_records;        // By piece.
   Nanos window_length = 0;
   std::map<Window, Span> windows;  // Those with packets.
   WindowSet lacking;               // Those that are known to lack some.
-  std::vector<bool> copies;        // By record; see copy_finder.h.
+  Copies copies;
   std::vector<std::string> warnings;
 };
 

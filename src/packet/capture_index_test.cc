@@ -12,9 +12,12 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 const std::string kMacs = "020000000001 020000000002";
+const std::string kOtherMacs = "020000000003 020000000004";
+const std::string kEnds = "c0000201 c6336407";
+const std::string kOtherEnds = "0a000001 0a000002";
 
 std::string Ipv4(const std::string& protocol, const std::string& data,
-                 const std::string& ends = "c0000201 c6336407", const std::string& ttl = "40") {
+                 const std::string& ends = kEnds, const std::string& ttl = "40") {
   return fmt::format("4500 {:04x} 0001 0000 {}{} 0000 {} {}", 20 + Hex(data).size(), ttl, protocol,
                      ends, data);
 }
@@ -22,6 +25,12 @@ std::string Ipv4(const std::string& protocol, const std::string& data,
 const std::string kTcp = "04d2 0050 00000001 00000000 5002 2000 0000 0000";
 const std::string kSyn = Ipv4("06", kTcp);
 const std::string kFrame = kMacs + "0800" + kSyn;
+
+std::string Numbered(std::string ip) { return ip.replace(10, 4, "1234"); }
+
+std::string LastFragment(const std::string& ends) {
+  return Numbered(Ipv4("06", "00000000", ends, "3f")).replace(15, 4, "0002");
+}
 
 std::string Interface(uint32_t link_type) {
   return Block(1, fmt::format("{:04x} 0000 00000000", link_type));
@@ -63,8 +72,19 @@ class CaptureIndexTest : public TestWithFolder {
     return marks;
   }
 
+  // `k` for each record that is kept, and `-` for each that is left out.
+  std::string Fate(const std::string& blocks, uint32_t link_type = 1) {
+    const auto index = Index(blocks, link_type);
+    uint64_t last = 0;
+    for (const auto& [window, span] : index->windows) last = std::max(last, span.last_record);
+    std::string marks;
+    for (uint64_t record = 0; record <= last; ++record)
+      marks += index->copies.Has(record) ? '-' : 'k';
+    return index->lacking.empty() ? marks : marks + " degraded";
+  }
+
   int64_t Copies(const std::string& blocks, uint32_t link_type = 276) {
-    return std::ranges::count(Index(blocks, link_type)->copies, true);
+    return Index(blocks, link_type)->copies.count();
   }
 };
 
@@ -103,6 +123,62 @@ TEST_F(CaptureIndexTest, APacketOnStackedInterfacesCountsOnce) {
   const std::string bond = Cooked(9, Way::kIn, kSyn);
   EXPECT_EQ(Copies(Cooked(2, Way::kIn, kSyn) + bond + Cooked(3, Way::kIn, kSyn) + bond), 2);
   EXPECT_EQ(Copies(Cooked(2, Way::kIn, kSyn) + Cooked(3, Way::kIn, kSyn, 2)), 0);
+}
+
+TEST_F(CaptureIndexTest, APacketThatWasTranslatedAtBothEndsOrCutInPiecesCountsOnce) {
+  const std::string in = Cooked(2, Way::kIn, Numbered(kSyn));
+  const std::string translated = Numbered(Ipv4("06", kTcp, kOtherEnds, "3f"));
+  EXPECT_EQ(Copies(in + Cooked(3, Way::kOut, translated)), 1);
+  EXPECT_EQ(Copies(in + Cooked(3, Way::kOut, Numbered(Ipv4("06", kTcp, kOtherEnds)))), 0);
+  EXPECT_EQ(Copies(in + Cooked(3, Way::kOut, LastFragment(kEnds)) +
+                   Cooked(3, Way::kOut, LastFragment(kOtherEnds))),
+            2);
+}
+
+TEST_F(CaptureIndexTest, RepeatsAreInDoubtIfTheCookedHeaderNamesNoInterface) {
+  const auto cooked = [](const std::string& ip) {
+    return Record(1, "0000 0001 0006 0200000000020000 0800" + ip);
+  };
+  EXPECT_EQ(Fate(cooked(Numbered(kSyn)) + cooked(Numbered(kSyn)), 113), "k- degraded");
+  EXPECT_EQ(Fate(cooked(kSyn) + cooked(kSyn), 113), "kk");
+}
+
+TEST_F(CaptureIndexTest, WithoutDirectionsAPacketCountsWhereItEntered) {
+  const std::string second = Interface(1);
+  const std::string in = Record(1, kFrame, "", 1);
+  const std::string routed = Record(1, kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f"));
+  EXPECT_EQ(Fate(second + in + routed + in + routed), "k-k-");
+  EXPECT_EQ(Fate(second + routed + routed + in + in), "--kk");
+  EXPECT_EQ(Fate(second + Record(2) + in), "-k");
+  EXPECT_EQ(Fate(second + in + Record(3)), "kk");
+  EXPECT_EQ(Fate(second + in + Record(1, kOtherMacs + "0800" + kSyn)), "kk");
+}
+
+TEST_F(CaptureIndexTest, WithoutDirectionsWhatMayBeAnotherPacketDegradesItsWindow) {
+  const std::string in = Interface(1) + Record(1, kMacs + "0800" + Numbered(kSyn), "", 1);
+  const auto out = [](const std::string& ip) { return Record(1, kOtherMacs + "0800" + ip); };
+  const std::string translated = out(Numbered(Ipv4("06", kTcp, kOtherEnds, "3f")));
+  EXPECT_EQ(Fate(in + translated), "k- degraded");
+  EXPECT_EQ(Fate(in + out(LastFragment(kEnds))), "k- degraded");
+  EXPECT_EQ(Fate(in + out(LastFragment(kOtherEnds))), "kk");
+  EXPECT_EQ(Fate(Interface(1) + Record(1) + Record(1) + Record(1, kFrame, "", 1)), "kk- degraded");
+}
+
+TEST_F(CaptureIndexTest, GeneratedPacketsThatOnlyLookAlikeAllCount) {
+  const auto bare = [](const std::string& ends, const std::string& ttl, uint32_t interface) {
+    const std::string tcp = "04d2 0050 00000000 00000000 5002 2000 0000 0000";
+    return Record(1, kMacs + "0800" + Ipv4("06", tcp, ends, ttl), "", interface);
+  };
+  EXPECT_EQ(
+      Fate(Interface(1) + bare(kEnds, "40", 0) + bare(kEnds, "40", 1) + bare(kOtherEnds, "3f", 1)),
+      "kkk");
+}
+
+TEST_F(CaptureIndexTest, OneInterfaceIsTakenAsItIsUnlessItShowsBothSidesOfARouter) {
+  const std::string routed = Record(1, kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f"));
+  EXPECT_EQ(Fate(Record(1) + Record(1)), "kk");
+  EXPECT_EQ(Fate(Record(1) + routed), "k- degraded");
+  EXPECT_EQ(Fate(Record(1) + Record(1) + Record(1) + Record(1) + routed), "kkkkk");
 }
 
 TEST_F(CaptureIndexTest, WarnsOfMirrorSessionsAndCountsUnreadableFrames) {

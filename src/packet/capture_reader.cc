@@ -138,8 +138,7 @@ bool CaptureReader::ReadFileHeader() {
   const std::string_view bytes = file_.Peek(kPcapHeaderBytes);
   if (bytes.empty()) return Fail("the file is empty");
   if (!IsCaptureStart(bytes)) {
-    return Fail(
-        "not a pcap or pcapng file, plain or gzip; `editcap FILE NEW` converts other formats");
+    return Fail("not a pcap or pcapng file; `editcap FILE NEW` converts other formats");
   }
   if (bytes.size() < kPcapHeaderBytes) return Fail("the file ends inside its header");
   const auto section = std::make_shared<Section>();

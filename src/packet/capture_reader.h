@@ -84,6 +84,7 @@ class CaptureReader {
   void Listen(std::function<void(const Note&)> listener) { listener_ = std::move(listener); }
 
   uint64_t record() const { return record_; }
+  bool HasSeveralInterfaces() const { return section_->interfaces.size() > 1; }
   Position Tell() const { return {record_, piece_, file_.offset(), section_}; }
   // Takes a position from any reader of the same pieces. A failure shows in the next Peek.
   void Seek(const Position& position);

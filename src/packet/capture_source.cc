@@ -68,7 +68,7 @@ class CaptureSource : public PacketSource {
         NP_RETURN_IF_ERROR(reader_.status());
         return BadInput("{} changed while it was being replayed", index_->pieces[0].string());
       }
-      if (record.time < from_ || index_->IsCopy(reader_.record())) continue;
+      if (record.time < from_ || index_->copies.Has(reader_.record())) continue;
       if (record.time >= end) {
         Hold(record);
       } else if (record.time < until) {

@@ -3,45 +3,46 @@
 // bond, bridge or VLAN interface that it passes.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
+#include <string>
 
-#include <array>
-
-#include "packet/capture_reader.h"
+#include "packet/directed_copies.h"
+#include "packet/undirected_copies.h"
 
 namespace needlepoint {
 
-// Takes the records in the capture's order. Only those that state their direction can be copies.
-// What the capturing host itself sent is kept.
+// Takes the records in the capture's order.
 class CopyFinder {
  public:
-  bool IsCopy(const CaptureReader::Record& record) {
-    if (record.frame.link == Link::kEthernet && record.direction == Direction::kUnknown)
-      return false;
-    return Check(record);
+  explicit CopyFinder(Nanos window_length)
+      : copies_(window_length), on_one_link_(window_length, /*doubt_all=*/true) {}
+
+  // Takes the record that the reader shows.
+  void Add(const CaptureReader& reader, const CaptureReader::Record& record) {
+    if (record.frame.link != Link::kEthernet || record.direction != Direction::kUnknown ||
+        reader.HasSeveralInterfaces() || searching_one_link_) [[unlikely]] {
+      Check(reader, record);
+    }
   }
 
+  Copies Finish();
+
  private:
-  // Equal packets, as a flood may have: there were as many as the most that one interface saw.
-  struct Sightings {
-    Nanos last = 0;
-    uint32_t most = 0;
-    absl::InlinedVector<std::pair<uint64_t, uint32_t>, 2> by_interface;
-  };
-  struct Generation {
-    absl::flat_hash_map<uint64_t, Nanos> arrivals;
-    absl::flat_hash_map<uint64_t, Sightings> sightings;
-  };
+  void Check(const CaptureReader& reader, const CaptureReader::Record& record);
+  bool ShowsBothSidesOfARouter() const { return 4 * on_one_link_.count() > searched_on_one_link_; }
 
-  bool Check(const CaptureReader::Record& record);
-  void Age(Nanos time);
-  bool Arrived(uint64_t packet, Nanos time) const;
-  bool PassedAnotherInterface(uint64_t packet, uint64_t interface, Nanos time);
+  Copies copies_;
+  DirectedCopies directed_;
+  UndirectedCopies undirected_;
 
-  Generation recent_;
-  Generation older_;
-  Nanos recent_since_ = 0;
+  // A capture of one interface is taken as it is, unless its start shows both sides of a router, as
+  // a mirror port or a merged file may. Whether its author wants both to count cannot be known.
+  bool searching_one_link_ = true;
+  uint64_t searched_on_one_link_ = 0;
+  Copies on_one_link_;
+  UndirectedCopies by_sender_;
 };
+
+// One sentence for each finding.
+std::vector<std::string> Warnings(const Copies& copies);
 
 }  // namespace needlepoint

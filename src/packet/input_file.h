@@ -1,4 +1,4 @@
-// Buffered reading of a file that may be compressed with gzip.
+// Buffered reading of a file that may be compressed.
 #pragma once
 
 #include <filesystem>
@@ -7,9 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/status.h"
-
-struct gzFile_s;  // NOLINT(readability-identifier-naming): zlib's.
+#include "packet/decompressor.h"
 
 namespace needlepoint {
 
@@ -33,25 +31,23 @@ class InputFile {
   uint64_t offset() const { return end_offset_ - unread_.size(); }
   void Seek(uint64_t offset);
 
-  // Why Peek gave too few bytes; empty at the end of the file.
-  const std::string& failure() const { return failure_; }
-  // Whether that end is in the middle of the compressed data.
-  bool ends_early() const { return ends_early_; }
+  // Why Peek gave too few bytes; see Decompressor.
+  const std::string& failure() const { return file_->failure(); }
+  bool ends_early() const { return file_->ends_early(); }
 
   // An error that names the file and offset().
   absl::Status Damaged(std::string_view problem) const;
 
  private:
-  InputFile(std::filesystem::path path, gzFile_s* file);
+  InputFile(std::filesystem::path path, std::unique_ptr<Decompressor> file)
+      : path_(std::move(path)), file_(std::move(file)) {}
   void Refill(size_t count);
 
   std::filesystem::path path_;
-  std::unique_ptr<gzFile_s, int (*)(gzFile_s*)> file_;
+  std::unique_ptr<Decompressor> file_;
   std::vector<char> buffer_;
   std::string_view unread_;
   uint64_t end_offset_ = 0;  // Of the byte after `unread_`.
-  std::string failure_;
-  bool ends_early_ = false;
 };
 
 }  // namespace needlepoint

@@ -108,7 +108,8 @@ class Bench {
         program_(plan_, &plan_->program),
         options_(options),
         hints_(plan_->queries.size()),
-        mutexes_(traffic_.topology.switches.size()) {}
+        mutexes_(traffic_.topology.switches.size()),
+        previews_(mutexes_.size()) {}
 
   absl::Status Run() {
     for (uint32_t s = 0; s < traffic_.topology.switches.size(); ++s) {
@@ -121,6 +122,7 @@ class Bench {
       snapshots_[window].resize(planes_.size());
       NP_RETURN_IF_ERROR(ParallelFor(planes_.size(), options_.threads,
                                      [&](size_t s, size_t) { return Count(s, window); }));
+      if (config_.levers.look_ahead) LookAhead(window);
       NP_RETURN_IF_ERROR(Answer(window, window - windows.first >= options_.warm_up));
       snapshots_.erase(window - lookback_);
       focus_.erase(window);
@@ -161,12 +163,31 @@ class Bench {
     }
     plane.Begin(window);
     NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic_.open(s));
-    for (const auto& lane : lanes) {
-      NP_RETURN_IF_ERROR(ReadWindows(*lane, {window, window}, config_.window_length,
-                                     [&](const PacketBatch& batch) { plane.Process(batch); }));
-    }
+    for (const auto& lane : lanes) lane->SkipTo(window * config_.window_length);
+    const Nanos close = (window + 1) * config_.window_length;
+    NP_RETURN_IF_ERROR(Process(lanes, close - pipeline::PreviewLead(config_.window_length), plane));
+    previews_[s] = plane.Peek();
+    NP_RETURN_IF_ERROR(Process(lanes, close, plane));
     snapshots_.at(window)[s] = plane.Seal();
     return absl::OkStatus();
+  }
+
+  static absl::Status Process(const Lanes& lanes, Nanos until, pipeline::DataPlane& plane) {
+    for (const auto& lane : lanes) {
+      NP_RETURN_IF_ERROR(
+          ReadUntil(*lane, until, [&](const PacketBatch& batch) { plane.Process(batch); }));
+    }
+    return absl::OkStatus();
+  }
+
+  void LookAhead(Window window) {
+    std::vector<const dataflow::SplitQuery*> queries;
+    for (const planning::PlannedQuery& query : plan_->queries) queries.push_back(&query.split);
+    const dataflow::LocalLook look = dataflow::LookLocally(*program_, queries, window, previews_);
+    size_t pins = 0;
+    for (const pipeline::Focus& focus : look.focus) pins += focus.pins.size();
+    fmt::print("window {}: the lookout took {} tuples for {} pins\n", window, look.tuples, pins);
+    std::ranges::copy(look.focus, std::back_inserter(focus_[window + 1]));
   }
 
   struct Answered {
@@ -254,6 +275,7 @@ class Bench {
   const int lookback_ = Lookback();
   std::vector<std::shared_ptr<const dataflow::Hints>> hints_;
   std::vector<std::mutex> mutexes_;  // By switch.
+  std::vector<std::unique_ptr<pipeline::Preview>> previews_;
   std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
   std::map<Window, std::vector<std::unique_ptr<pipeline::Snapshot>>> snapshots_;
   std::map<Window, std::vector<pipeline::Focus>> focus_;

@@ -65,6 +65,7 @@ std::vector<Setting> Settings(Config& c) {
       {"levers", "local_bounds", &c.levers.local_bounds},
       {"levers", "standing_bounds", &c.levers.standing_bounds},
       {"levers", "pins", &c.levers.pins},
+      {"levers", "look_ahead", &c.levers.look_ahead},
       {"levers", "sampled_distinct", &c.levers.sampled_distinct},
       {"levers", "solver", &c.levers.solver},
       {"levers", "replan", &c.levers.replan},

@@ -1,8 +1,10 @@
 #include "dataflow/local_run.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "dataflow/assemble.h"
+#include "dataflow/lookout.h"
 #include "dataflow/parts.h"
 
 namespace needlepoint::dataflow {
@@ -119,6 +121,24 @@ LocalOutcome RunInParts(const RunSetup& setup, const SnapshotAt& snapshot_at, in
     return RunLocally(setup, snapshot_at, budget, grant, max_rows);
   }
   return Divide(setup, snapshot_at, budget, grant, max_rows, parts, budget);
+}
+
+LocalLook LookLocally(const pipeline::Program& program, std::span<const SplitQuery* const> queries,
+                      Window window, std::span<const std::unique_ptr<pipeline::Preview>> previews) {
+  std::vector<uint32_t> switches(previews.size());
+  std::iota(switches.begin(), switches.end(), 0);
+  Lookout lookout(program, queries, window, std::move(switches), {});
+  LocalLook look;
+  for (auto asks = lookout.Next(kAmpleBudget); !asks.empty(); asks = lookout.Next(kAmpleBudget)) {
+    for (const auto& [s, ask] : asks) {
+      const auto section = previews[s] ? previews[s]->Answer(ask) : std::nullopt;
+      if (!section) continue;
+      look.tuples += section->Tuples();
+      lookout.Absorb(s, *section);
+    }
+  }
+  look.focus = lookout.Focus();
+  return look;
 }
 
 }  // namespace needlepoint::dataflow

@@ -27,4 +27,13 @@ LocalOutcome RunLocally(const RunSetup& setup, const SnapshotAt& snapshot_at, in
 LocalOutcome RunInParts(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget,
                         int64_t grant, size_t max_rows, size_t parts);
 
+struct LocalLook {
+  std::vector<pipeline::Focus> focus;
+  int64_t tuples = 0;
+};
+
+// Runs one lookout, with no limit on its tuples. A switch's preview may be null.
+LocalLook LookLocally(const pipeline::Program& program, std::span<const SplitQuery* const> queries,
+                      Window window, std::span<const std::unique_ptr<pipeline::Preview>> previews);
+
 }  // namespace needlepoint::dataflow

@@ -32,16 +32,21 @@ int64_t CountWindows(const Timeline& timeline) {
   return count;
 }
 
+absl::Status ReadUntil(PacketSource& source, Nanos until,
+                       const std::function<void(const PacketBatch&)>& visit) {
+  const auto batch = std::make_unique<PacketBatch>();
+  while (true) {
+    NP_RETURN_IF_ERROR(source.Read(until, *batch));
+    if (batch->size == 0) return absl::OkStatus();
+    visit(*batch);
+  }
+}
+
 absl::Status ReadWindows(PacketSource& source, Timeline::Stretch windows, Nanos window_length,
                          const std::function<void(const PacketBatch&)>& visit) {
-  const auto batch = std::make_unique<PacketBatch>();
   source.SkipTo(windows.first * window_length);
   for (Window window = windows.first; window <= windows.last; ++window) {
-    while (true) {
-      NP_RETURN_IF_ERROR(source.Read((window + 1) * window_length, *batch));
-      if (batch->size == 0) break;
-      visit(*batch);
-    }
+    NP_RETURN_IF_ERROR(ReadUntil(source, (window + 1) * window_length, visit));
   }
   return absl::OkStatus();
 }

@@ -28,4 +28,8 @@ int64_t CountWindows(const Timeline& timeline);
 absl::Status ReadWindows(PacketSource& source, Timeline::Stretch windows, Nanos window_length,
                          const std::function<void(const PacketBatch&)>& visit);
 
+// Visits the source's next packets, up to that time.
+absl::Status ReadUntil(PacketSource& source, Nanos until,
+                       const std::function<void(const PacketBatch&)>& visit);
+
 }  // namespace needlepoint

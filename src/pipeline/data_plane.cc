@@ -108,12 +108,19 @@ class Emulator final : public DataPlane {
     }
   }
 
+  std::unique_ptr<Preview> Peek() override {
+    if (2 * running_bank_bytes_ > PerWindow(limits_.register_read_bytes_per_second, window_length_))
+      return nullptr;
+    Flush();
+    std::vector<TablePreview> tables;
+    for (TableState& state : states_) tables.push_back(state.Peek());
+    return std::make_unique<Preview>(layout_, std::move(tables));
+  }
+
   std::unique_ptr<Snapshot> Seal() override {
     std::vector<bool> partial(states_.size());
-    for (Worker& worker : workers_) {
-      worker.cut_packets->TakePartial(partial);
-      for (const auto& kernel : worker.kernels) kernel->Flush();
-    }
+    for (Worker& worker : workers_) worker.cut_packets->TakePartial(partial);
+    Flush();
     std::vector<SealedTable> tables;
     tables.reserve(states_.size());
     for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
@@ -132,7 +139,14 @@ class Emulator final : public DataPlane {
     return std::make_shared<ProgramLayout>(std::move(program), topology_, switch_index_, limits_);
   }
 
+  void Flush() {
+    for (Worker& worker : workers_) {
+      for (const auto& kernel : worker.kernels) kernel->Flush();
+    }
+  }
+
   void Load(std::shared_ptr<const ProgramLayout> layout) {
+    running_bank_bytes_ = usage_.bank_bytes;
     for (Worker& worker : workers_) worker.kernels.clear();
     states_.clear();
     layout_ = std::move(layout);
@@ -171,6 +185,7 @@ class Emulator final : public DataPlane {
   std::optional<int64_t> writes_left_;             // For the next Begin, once any are prepared.
 
   std::shared_ptr<const ProgramLayout> layout_;
+  int64_t running_bank_bytes_ = 0;
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
   std::atomic<int64_t> payload_room_ = 0;

@@ -7,7 +7,7 @@
 
 #include "config/config.h"
 #include "packet/packet.h"
-#include "pipeline/readout.h"
+#include "pipeline/preview.h"
 
 namespace needlepoint::pipeline {
 
@@ -46,6 +46,8 @@ class DataPlane {
 
   virtual void Begin(Window window) = 0;
   virtual void Process(const PacketBatch& batch, int worker = 0) = 0;
+  // Of the open window so far. Null if the agent has no time to read its registers twice a window.
+  virtual std::unique_ptr<Preview> Peek() = 0;
   virtual std::unique_ptr<Snapshot> Seal() = 0;
 };
 

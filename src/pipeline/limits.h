@@ -61,6 +61,10 @@ int64_t MostSpills(const Table& table);
 // The most that all tables' spills may add up to.
 int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length);
 
+// The agent can answer once it has read the totals. It reads the rest as asks need it, and in any
+// case within the window, which Check ensures.
+Nanos ReadTime(const Program& program, const SwitchLimits& limits);
+
 // Fills in every table's seats. kResourceExhausted names the limit that stopped it, and leaves the
 // program as it was. The limits that do not depend on seats are left to Check.
 absl::Status Place(Program& program, const SwitchLimits& limits);

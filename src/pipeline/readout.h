@@ -85,6 +85,22 @@ struct Fetch {
   bool tell_loss = false;    // kKey: also read the key, if some of its spills may have been lost.
 };
 
+// Asks the open window's preview for keys of a view that are not pinned and seem to be over a
+// cutoff.
+struct Look {
+  uint64_t view = 0;
+  uint8_t measure = 0;
+  uint64_t cutoff = kUnbounded;
+  uint32_t part = 0;  // The keys are divided by hash into `parts`.
+  uint32_t parts = 1;
+  std::vector<Key> known;  // Not to be sent.
+};
+
+struct Sighting {
+  uint32_t look = 0;  // Index in the ask.
+  Key key;
+};
+
 struct Ask {
   uint64_t view = 0;
   Window window = 0;
@@ -112,10 +128,14 @@ struct Ask {
 
   std::vector<Fetch> fetches;
 
+  // If there are any, only `window` and `limit` matter besides, and silence proves nothing.
+  std::vector<Look> looks;
+
   // A measure of its size.
   int64_t Items() const {
     size_t items = 1 + cell_cutoffs.size() + except.size() + probes.size();
     for (const Fetch& fetch : fetches) items += 1 + fetch.known.size();
+    for (const Look& look : looks) items += 1 + look.known.size();
     return static_cast<int64_t>(items);
   }
 };
@@ -183,13 +203,15 @@ struct Section {
   bool exhausted = false;
   std::vector<Reading> keys;
   std::vector<Spill> spills;
-  Mirrored mirrored;  // The spills of a kMirror table.
+  Mirrored mirrored;                // The spills of a kMirror table.
+  std::vector<Sighting> sightings;  // Those furthest over their cutoffs first.
 
   bool HasHeader() const { return state != State::kComplete || withheld || summary; }
 
   // Each record is a tuple, and so is a header.
   int64_t Tuples() const {
-    return static_cast<int64_t>(entries.size() + keys.size() + spills.size() + mirrored.count) +
+    return static_cast<int64_t>(entries.size() + keys.size() + spills.size() + mirrored.count +
+                                sightings.size()) +
            (HasHeader() ? 1 : 0);
   }
 };

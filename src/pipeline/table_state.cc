@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "pipeline/key.h"
 
@@ -194,11 +195,38 @@ void TableState::ClearCache() {
   for (const uint32_t set : touched) std::fill_n(cache + set * words, words, 0);
 }
 
-SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
+void TableState::MergeCopies() {
   for (Copy& copy : copies_) {
     if (InUse(copy)) Merge(copy);
     copy.offered = 0;
   }
+}
+
+TablePreview TableState::Peek() {
+  TablePreview preview{refinement};
+  if (layout.key_words == 0 || layout.table.anonymous) return preview;
+  MergeCopies();
+  const auto read = [&](uint32_t index) {
+    const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
+    if (slot.totals[0] < kFewestPreviewedPackets) return;
+    preview.slots.push_back(index);
+    preview.totals.insert(preview.totals.end(), slot.totals, slot.totals + layout.measures);
+    preview.counted.insert(preview.counted.end(), slot.counted, slot.counted + layout.measures);
+    preview.keys.insert(preview.keys.end(), slot.key, slot.key + layout.key_words);
+  };
+  if (const std::vector<uint32_t>* touched = shared.touched.indexes()) {
+    std::ranges::for_each(std::set<uint32_t>(touched->begin(), touched->end()), read);
+  } else {
+    for (uint32_t index = 0; index < layout.slots; ++index) read(index);
+  }
+  const size_t words = std::min(shared.spills.size(), kPreviewedSpills * SpillWords(layout));
+  preview.spills.assign(shared.spills.end() - static_cast<std::ptrdiff_t>(words),
+                        shared.spills.end());
+  return preview;
+}
+
+SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
+  MergeCopies();
   ClearCache();
   bitmaps.Clear();
   std::vector<uint32_t> touched;

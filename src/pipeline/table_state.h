@@ -17,6 +17,7 @@
 
 #include "base/parallel.h"
 #include "pipeline/pin_bitmaps.h"
+#include "pipeline/preview.h"
 #include "pipeline/register_memory.h"
 #include "pipeline/sealed_table.h"
 
@@ -87,6 +88,9 @@ class TouchLog {
 
   void GiveUp() { overflowed_ = true; }
 
+  // Null if some are missing.
+  const std::vector<uint32_t>* indexes() const { return overflowed_ ? nullptr : &indexes_; }
+
   // Appends them, and starts afresh. False if some are missing.
   bool MoveTo(std::vector<uint32_t>& all);
 
@@ -121,6 +125,7 @@ struct TableState {
   TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers);
 
   void Begin(std::shared_ptr<const Refinement> refined, Window window);
+  TablePreview Peek();
   SealedTable Seal(std::vector<uint32_t>& scratch);
 
   // A lone worker does without, as a locked instruction waits for all its cache misses.
@@ -162,6 +167,7 @@ struct TableState {
   int64_t FirstCreditOfCopy(size_t region) const;
   void MergeSlot(SlotView from, SlotView into) const;
   void Merge(Copy& copy);
+  void MergeCopies();
   void MoveSlot(uint32_t index, SealedTable::Contents& contents) const;
   void ClearCache();
 

@@ -152,16 +152,16 @@ void Committer::Announce(const std::set<Window>& busy) {
       ++news;
       continue;
     }
-    if (!news->second.focus.empty()) TellSwitches(window, std::move(news->second.focus));
+    if (!news->second.focus.empty())
+      TellSwitches(window + kFocusLag, std::move(news->second.focus));
     ReportUsage(window, std::move(news->second.entries));
     news = news_.erase(news);
   }
   if (results_.TakeRelease()) TellSwitches(results_.settled(), {});
 }
 
-void Committer::TellSwitches(Window window, std::vector<pipeline::Focus> focus) {
-  const messages::Committed committed{window + kFocusLag, std::move(focus),
-                                      results_.OldestNeeded()};
+void Committer::TellSwitches(Window from, std::vector<pipeline::Focus> focus) {
+  const messages::Committed committed{from, std::move(focus), results_.OldestNeeded()};
   int64_t items = 1;
   for (const pipeline::Focus& one : committed.focus) items += std::ssize(one.pins);
   const size_t bytes = wire::Encode(committed).size();

@@ -30,6 +30,9 @@ class Committer {
   // Sends focus and usage for the windows that are not in `busy`, or that have waited long.
   void Announce(const std::set<Window>& busy);
 
+  // The focus takes effect in that window, if it arrives in time.
+  void TellSwitches(Window from, std::vector<pipeline::Focus> focus);
+
   // Reports the tuples taken in, whether or not the node has committed anything.
   void ReportUsage(Window window, std::vector<messages::UsageReport::Entry> entries = {});
   Nanos last_report() const { return last_report_; }  // In awake time.
@@ -64,7 +67,6 @@ class Committer {
                 const absl::StatusOr<store::TxnResult>& result);
   News& NewsOf(Window window);
   void NoteNews(Finished& finished);
-  void TellSwitches(Window window, std::vector<pipeline::Focus> focus);
 
   const Context& context_;
   PendingResults& results_;

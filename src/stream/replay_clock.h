@@ -25,7 +25,7 @@ class ReplayClock {
 
   // Until then, stream nodes do not need the window's snapshots.
   Nanos FirstPulls(Window window) const {
-    return timing_.Close(window) - timing_.pull_lead - timing_.tick;
+    return timing_.Close(window) - timing_.look_lead - timing_.tick;
   }
 
   // Takes steps up to this time. With kNever, until no node has anything left to do.

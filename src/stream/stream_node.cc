@@ -36,6 +36,7 @@ StreamNode::StreamNode(net::Cluster cluster, uint32_t index, net::Environment& e
       puller_(context_),
       peers_(context_),
       committer_(context_, results_),
+      look_ahead_(context_, results_, puller_, committer_),
       runner_(context_, std::move(make_run), results_, puller_, peers_, committer_) {}
 
 void StreamNode::Start() {
@@ -150,6 +151,7 @@ void StreamNode::Step() {
   const Nanos began = context_.environment.Now();
   if (clock_.Trusted()) {
     FollowMembers(closing);
+    look_ahead_.Advance();
     runner_.Begin(closing, Able());
     runner_.Advance(closing, puller_.ReachesMostSwitches() && held_for_earlier_process_ == 0);
   } else {

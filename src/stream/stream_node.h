@@ -3,6 +3,7 @@
 
 #include "net/environment.h"
 #include "store/store.h"
+#include "stream/look_ahead.h"
 #include "stream/runner.h"
 
 namespace needlepoint::stream {
@@ -43,6 +44,7 @@ class StreamNode : public net::Node {
   Puller puller_;
   Peers peers_;
   Committer committer_;
+  LookAhead look_ahead_;
   Runner runner_;
 
   std::pair<Window, const planning::Plan*> roster_of_;

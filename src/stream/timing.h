@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "pipeline/preview.h"
 
 namespace needlepoint::stream {
 
@@ -30,6 +31,9 @@ struct Timing {
   Nanos round_trip = Short(200);
   Nanos pull_lead = Short(150);   // First pulls leave so long before the close, and wait for it.
   Nanos place_lead = Short(400);  // Parts are placed so long before it.
+  // The open window is looked at between these times before its close.
+  Nanos look_lead = pipeline::PreviewLead(window) - one_way;
+  Nanos last_look_lead = OfWindow(300) + 3 * one_way;
   Nanos probe_interval = Short(300);
   Nanos straggler_wait = Short(600);
   Nanos silent_after = Short(2'000);

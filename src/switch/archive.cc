@@ -74,6 +74,18 @@ void Archive::AnswerNext() {
   if (!ready_.empty()) environment_.After(0, [this] { AnswerNext(); });
 }
 
+std::optional<pipeline::Section> Archive::SectionFor(const pipeline::Ask& ask) {
+  if (!ask.looks.empty()) {
+    const auto& [window, preview] = preview_;
+    return preview && window == ask.window ? preview->Answer(ask) : std::nullopt;
+  }
+  const auto held = snapshots_.find(ask.window);
+  if (held == snapshots_.end())
+    return pipeline::Section{.state = pipeline::Section::State::kUnknown};
+  last_read_ = std::max(last_read_, ask.window);
+  return held->second.sealed.snapshot->Answer(ask);
+}
+
 void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
   if (environment_.Now() > pull.expires) return;
   messages::Report report{.id = pull.id, .window = pull.window};
@@ -89,11 +101,7 @@ void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
     const int64_t room = pull.max_tuples - tuples - 1;
     const bool lowered = room >= kLeastLoweredLimit && room < ask.limit;
     if (lowered) ask.limit = static_cast<uint32_t>(room);
-    std::optional section = pipeline::Section{.state = pipeline::Section::State::kUnknown};
-    if (const auto held = snapshots_.find(ask.window); held != snapshots_.end()) {
-      section = held->second.sealed.snapshot->Answer(ask);
-      last_read_ = std::max(last_read_, ask.window);
-    }
+    std::optional<pipeline::Section> section = SectionFor(ask);
     if (!section) continue;
     tuples += section->Tuples();
     if (tuples > pull.max_tuples) {

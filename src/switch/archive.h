@@ -32,6 +32,11 @@ class Archive {
   // Pulls wait `read_time` longer for this window, while the agent reads its registers.
   void Add(Window window, Sealed sealed, Nanos read_time);
 
+  // Replaces the last. Looks at any other window find nothing.
+  void SetPreview(Window window, std::unique_ptr<pipeline::Preview> preview) {
+    preview_ = {window, std::move(preview)};
+  }
+
   // No window before this one will be added. Pulls for later ones wait.
   void ExpectFrom(Window window);
 
@@ -59,12 +64,14 @@ class Archive {
   void AnswerWaiting();
   void Enqueue(Waiting ready);
   void AnswerNext();
+  std::optional<pipeline::Section> SectionFor(const pipeline::Ask& ask);
   void Reply(messages::NodeId to, messages::Pull& pull);
   void Erase(Snapshots::iterator first, Snapshots::iterator end);
 
   net::Environment& environment_;
   const int64_t memory_bytes_;
   Snapshots snapshots_;
+  std::pair<Window, std::unique_ptr<pipeline::Preview>> preview_;
   int64_t bytes_ = 0;
   std::set<Window> being_read_;
   Window expected_ = std::numeric_limits<Window>::min();

@@ -122,6 +122,12 @@ void Pump::Run(Nanos until, std::function<void(Slice)> done) {
   }
 }
 
+void Pump::Peek(std::function<void(std::unique_ptr<pipeline::Preview>)> done) {
+  auto preview = std::make_shared<std::unique_ptr<pipeline::Preview>>();
+  environment_.Offload([shared = shared_, preview] { *preview = shared->plane->Peek(); },
+                       [preview, done = std::move(done)] { done(std::move(*preview)); });
+}
+
 void Pump::Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done) {
   auto sealed = std::make_shared<std::unique_ptr<pipeline::Snapshot>>();
   environment_.Offload([shared = shared_, sealed] { *sealed = shared->Seal(); },

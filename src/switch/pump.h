@@ -46,6 +46,7 @@ class Pump {
   // With no window open, empties the lanes that cannot wait of their packets before `until`.
   void Discard(Nanos until, std::function<void(Slice)> done);
   void Run(Nanos until, std::function<void(Slice)> done);
+  void Peek(std::function<void(std::unique_ptr<pipeline::Preview>)> done);
   void Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done);
 
  private:

@@ -25,20 +25,6 @@ constexpr int64_t kPreparingFraction = 10;
 constexpr Window kWindowsAheadToRewind = 3;
 constexpr size_t kMaxFocusMessages = 4'096;
 
-// The agent can answer once it has read the totals. It reads the rest as asks need it, and in any
-// case within the window, which Check ensures.
-Nanos ReadTime(const pipeline::Program& program, const SwitchLimits& limits) {
-  int64_t bits = 0;
-  for (const pipeline::Table& table : program.tables) {
-    for (const pipeline::Array& array : pipeline::ArraysOf(table, limits)) {
-      if (array.holds == pipeline::Array::Holds::kTotals) bits += array.cell_bits * array.cells;
-    }
-  }
-  const double rate =
-      static_cast<double>(std::max<int64_t>(1, limits.register_read_bytes_per_second));
-  return static_cast<Nanos>(static_cast<double>(bits) / 8 / rate * kSecond);
-}
-
 }  // namespace
 
 SwitchNode::SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
@@ -149,6 +135,7 @@ void SwitchNode::StepOnClock() {
     return Step();
   }
   if (open_) {
+    if (open_->read_until >= PreviewTime() && !open_->previewed) return Peek();
     const Nanos end = StartOf(window_ + 1);
     const Nanos prepare_at = end - length / kPreparingFraction;
     if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
@@ -156,7 +143,8 @@ void SwitchNode::StepOnClock() {
     }
     const int64_t gathered = open_->next_prepared ? kPacketsInLastSlices : kPacketsWorthWaking;
     const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
-    const Nanos due = std::min(next_packet + stride, open_->next_prepared ? end : prepare_at);
+    const Nanos stop = !open_->previewed ? PreviewTime() : open_->next_prepared ? end : prepare_at;
+    const Nanos due = std::min(next_packet + stride, stop);
     if (now < due) return StepAfter(std::min(due - now, stride));
     return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
   }
@@ -181,7 +169,8 @@ void SwitchNode::AwaitWindow(Nanos now, Nanos slice) {
 }
 
 void SwitchNode::StepUnderConductor() {
-  if (open_) return Run(StartOf(window_ + 1));
+  if (open_ && open_->previewed) return Run(StartOf(window_ + 1));
+  if (open_) return open_->read_until < PreviewTime() ? Run(PreviewTime()) : Peek();
   if (window_ > allowed_ || window_ == kNever || plans_.FirstFrom() == kNever ||
       !plans_.HasSeen(plans_due_)) {
     idle_ = true;
@@ -221,7 +210,7 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const planning::Pl
       spdlog::error("refusing the plan from window {}: {}", offered_->from,
                     std::string(installed.message()));
     } else if (changes) {
-      installed_ = {offered_->from, ReadTime(offered_->program, cluster_.config.limits)};
+      installed_ = {offered_->from, pipeline::ReadTime(offered_->program, cluster_.config.limits)};
     }
     if (opening) running_ = installed_;
     Step();
@@ -244,6 +233,18 @@ void SwitchNode::Run(Nanos until) {
     const Nanos span = until - std::exchange(open_->read_until, until);
     open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
     until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
+  });
+}
+
+Nanos SwitchNode::PreviewTime() const {
+  return StartOf(window_ + 1) - pipeline::PreviewLead(cluster_.config.window_length);
+}
+
+void SwitchNode::Peek() {
+  open_->previewed = true;
+  pump_.Peek([this](std::unique_ptr<pipeline::Preview> preview) {
+    archive_.SetPreview(window_, std::move(preview));
+    Step();
   });
 }
 

@@ -37,6 +37,7 @@ class SwitchNode : public net::Node {
     Nanos read_until = 0;
     int64_t packets_before = 0;
     Nanos packet_gap = 0;  // The mean in the last slice, or 0 if packets cannot wait.
+    bool previewed = false;
     bool next_prepared = false;
   };
 
@@ -55,6 +56,7 @@ class SwitchNode : public net::Node {
   void Prepare(Window window, const std::shared_ptr<const planning::Plan>& plan,
                std::optional<Pump::Opening> opening);
   void Run(Nanos until);
+  void Peek();
   void Seal(Window next);
 
   void NoteClock(Nanos now);
@@ -64,6 +66,7 @@ class SwitchNode : public net::Node {
   std::vector<pipeline::Focus> TakeFocus(Window window);
 
   Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
+  Nanos PreviewTime() const;
   Window WindowAt(Nanos time) const;
 
   const net::Cluster cluster_;

@@ -1,0 +1,136 @@
+#include "dataflow/lookout.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "pipeline/key.h"
+
+namespace needlepoint::dataflow {
+namespace {
+
+using pipeline::View;
+
+// A key is worth a pin if one switch has seen this part of the threshold. The divisor grows with
+// the switches that a key's traffic can be spread over, up to the second.
+constexpr int64_t kCutoffDivisorPerSwitch = 8;
+constexpr int64_t kMostCutoffDivisor = 48;
+
+constexpr uint32_t kPinsPerPart = 1'024;
+constexpr uint32_t kFirstSightings = 2;  // From each switch.
+
+// Switches see the same flood, so each round asks only 2^kWideningBits times as many as the last.
+constexpr int kWideningBits = 2;
+constexpr int kMostRounds = 4;
+
+}  // namespace
+
+Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* const> queries,
+                 Window window, std::vector<uint32_t> switches, Post post)
+    : program_(program), window_(window), switches_(std::move(switches)) {
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, const View*> views;
+  for (const View& view : program.views) {
+    if (view.pin_quota > 0 && program.tables[view.table].zoom_levels.empty())
+      views[{view.id, view.tap}] = &view;
+  }
+  const auto view_of = [&](const Leaf& leaf) -> const View* {
+    const auto found = views.find({leaf.view, leaf.tap});
+    return found != views.end() && leaf.origins.empty() ? found->second : nullptr;
+  };
+  const int64_t divisor = std::min(
+      kCutoffDivisorPerSwitch * std::max<int64_t>(std::ssize(switches_), 1), kMostCutoffDivisor);
+  std::map<std::tuple<uint32_t, std::vector<uint32_t>, uint8_t>, Watch> all;
+  for (const SplitQuery* query : queries) {
+    const auto leader =
+        std::ranges::find_if(query->leaves, [](auto& leaf) { return leaf.threshold.has_value(); });
+    const View* view = leader != query->leaves.end() ? view_of(*leader) : nullptr;
+    if (view == nullptr || leader->threshold->value <= 0) continue;
+    const auto [measure, threshold] = *leader->threshold;
+    Watch& watch = all[{view->table, view->regions, measure}];
+    watch.view = view;
+    watch.look = {view->id, measure, std::min<uint64_t>(watch.look.cutoff, threshold / divisor)};
+    const std::vector<pipeline::Operand>& keys = program.tables[view->table].keys;
+    std::vector<uint32_t> same(keys.size());
+    std::iota(same.begin(), same.end(), 0);
+    for (const Leaf& leaf : query->leaves) {
+      const View* own = view_of(leaf);
+      if (own == nullptr) continue;
+      if (leaf.follows && &query->leaves[leaf.follows->leaf] == &*leader) {
+        AddTarget({own, leaf.follows->keys}, watch);
+      } else if (program.tables[own->table].keys == keys) {
+        AddTarget({own, same}, watch);
+      }
+    }
+  }
+  uint32_t turn = 0;
+  for (auto& [place, watch] : all) {
+    pipeline::Look& look = watch.look;
+    look.parts = std::clamp(watch.view->pin_quota / kPinsPerPart, 1U, post.count);
+    look.part = (post.index + turn++) % post.count;
+    if (look.part < look.parts) watches_.push_back(std::move(watch));
+  }
+}
+
+// A key that is pinned for one view of some regions is pinned for all.
+void Lookout::AddTarget(Target target, Watch& watch) {
+  for (Target& other : watch.targets) {
+    if (other.view->table != target.view->table || other.view->regions != target.view->regions ||
+        other.operands != target.operands) {
+      continue;
+    }
+    if (target.view->pin_quota > other.view->pin_quota) other.view = target.view;
+    return;
+  }
+  watch.targets.push_back(std::move(target));
+}
+
+std::vector<std::pair<uint32_t, pipeline::Ask>> Lookout::Next(int64_t room) {
+  std::vector<std::pair<uint32_t, pipeline::Ask>> asks;
+  if (watches_.empty() || rounds_ == kMostRounds) return asks;
+  pipeline::Ask ask{.window = window_, .limit = kFirstSightings};
+  for (const Watch& watch : watches_) ask.looks.push_back(watch.look);
+  if (rounds_++ == 0) {
+    for (const uint32_t s : switches_) asks.emplace_back(s, ask);
+    return asks;
+  }
+  std::ranges::sort(withheld_);
+  for (int64_t left = 1 << kWideningBits * (rounds_ - 2); left > 0 && !withheld_.empty(); --left) {
+    const auto [sightings, s] = withheld_.back();
+    ask.limit = std::clamp<int64_t>(room / std::min(left, std::ssize(withheld_)) - 2, 0, sightings);
+    if (ask.limit == 0) continue;
+    withheld_.pop_back();
+    room -= ask.limit + 2;
+    asks.emplace_back(s, ask);
+  }
+  return asks;
+}
+
+void Lookout::Absorb(uint32_t switch_index, const pipeline::Section& section) {
+  for (const auto& [index, key] : section.sightings) {
+    if (index >= watches_.size()) continue;
+    Watch& watch = watches_[index];
+    const bool is_key = key.size() == pipeline::WordsOf(program_.tables[watch.view->table].keys);
+    if (is_key && watch.seen.insert(key).second) watch.look.known.push_back(key);
+  }
+  if (section.withheld) withheld_.emplace_back(section.withheld->entries, switch_index);
+}
+
+std::vector<pipeline::Focus> Lookout::Focus() const {
+  std::vector<pipeline::Focus> all;
+  for (const Watch& watch : watches_) {
+    if (watch.seen.empty()) continue;
+    const std::vector<pipeline::Operand>& from = program_.tables[watch.view->table].keys;
+    for (const auto& [view, operands] : watch.targets) {
+      pipeline::Focus& focus = all.emplace_back(pipeline::Focus{.tap = view->tap});
+      for (const pipeline::Key& key : watch.look.known) {
+        if (auto own = pipeline::ConvertKey(from, key, program_.tables[view->table].keys, operands))
+          focus.pins.push_back(*std::move(own));
+      }
+    }
+  }
+  return all;
+}
+
+}  // namespace needlepoint::dataflow

@@ -1,0 +1,119 @@
+#include "pipeline/preview.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "pipeline/key.h"
+#include "pipeline/sealed_table.h"
+
+namespace needlepoint::pipeline {
+namespace {
+
+constexpr uint32_t kFewestSpillsOfKey = 4;
+
+struct Candidate {
+  double excess = 0;  // Its likely count, as a multiple of the cutoff.
+  Sighting sighting;
+};
+
+// One look at one table.
+class Search {
+ public:
+  Search(const Look& look, uint32_t index, const TableLayout& layout, const TablePreview& table,
+         std::vector<Candidate>& found)
+      : look_(look),
+        index_(index),
+        layout_(layout),
+        table_(table),
+        known_(look.known.begin(), look.known.end()),
+        found_(found) {}
+
+  void Run(const View& view) {
+    for (const uint32_t region : view.regions) SearchCells(table_.refinement->regions()[region]);
+    if (!contested_.empty()) SearchSpills();
+  }
+
+ private:
+  // A cell that holds enough for a heavy key besides its incumbent.
+  struct Contested {
+    Words incumbent;
+    double rest = 0;      // As a multiple of the cutoff.
+    uint32_t spills = 0;  // Of other keys than the incumbent.
+  };
+
+  void SearchCells(const RegionLayout& region) {
+    const double unit = std::ldexp(1, static_cast<int>(region.sample_shift)) /
+                        (1 + static_cast<double>(look_.cutoff));
+    size_t cell = std::ranges::lower_bound(table_.slots, region.first_slot) - table_.slots.begin();
+    for (; cell < table_.slots.size() && table_.slots[cell] < region.FirstPin(); ++cell) {
+      const size_t at = cell * layout_.measures + look_.measure;
+      const double total = unit * static_cast<double>(table_.totals[at]);
+      if (total < 1) continue;
+      const double counted = unit * static_cast<double>(table_.counted[at]);
+      const Words key = Words(table_.keys).subspan(cell * layout_.key_words, layout_.key_words);
+      if (table_.counted[cell * layout_.measures] >= kFewestPreviewedPackets) Offer(key, counted);
+      if (total - counted >= 1) contested_[table_.slots[cell]] = {key, total - counted};
+    }
+  }
+
+  // A key is taken to have as much of its cell's rest as it has of the cell's spills.
+  void SearchSpills() {
+    absl::flat_hash_map<std::pair<uint32_t, Key>, uint32_t> spills_of;
+    for (size_t at = 0, words = SpillWords(layout_); at < table_.spills.size(); at += words) {
+      const auto cell = contested_.find(table_.spills[at]);
+      const Words key = Words(table_.spills).subspan(at + 1, layout_.key_words);
+      if (cell == contested_.end() || std::ranges::equal(key, cell->second.incumbent)) continue;
+      ++cell->second.spills;
+      ++spills_of[{cell->first, Key(key.begin(), key.end())}];
+    }
+    for (const auto& [place, spills] : spills_of) {
+      const Contested& cell = contested_.at(place.first);
+      if (spills >= kFewestSpillsOfKey) Offer(place.second, cell.rest * spills / cell.spills);
+    }
+  }
+
+  void Offer(Words words, double excess) {
+    if (excess < 1 || TagOf(HashKey(words, layout_.secret)) % look_.parts != look_.part) return;
+    Key key(words.begin(), words.end());
+    if (!known_.contains(key)) found_.push_back({excess, {index_, std::move(key)}});
+  }
+
+  const Look& look_;
+  const uint32_t index_;
+  const TableLayout& layout_;
+  const TablePreview& table_;
+  const absl::flat_hash_set<Key> known_;
+  std::vector<Candidate>& found_;
+  absl::flat_hash_map<uint32_t, Contested> contested_;  // By slot.
+};
+
+}  // namespace
+
+std::optional<Section> Preview::Answer(const Ask& ask) const {
+  std::vector<Candidate> found;
+  for (uint32_t i = 0; i < ask.looks.size(); ++i) {
+    const Look& look = ask.looks[i];
+    const auto view = layout_->views.find(look.view);
+    if (view == layout_->views.end()) continue;
+    const TableLayout& layout = layout_->tables[view->second->table];
+    if (look.part >= look.parts || look.measure >= layout.measures) continue;
+    Search(look, i, layout, tables_[view->second->table], found).Run(*view->second);
+  }
+  if (found.empty()) return std::nullopt;
+  const size_t sent = std::min<size_t>(found.size(), ask.limit);
+  std::ranges::partial_sort(
+      found, found.begin() + static_cast<std::ptrdiff_t>(sent), std::greater(),
+      [](const Candidate& one) { return std::tie(one.excess, one.sighting.key); });
+  Section section;
+  for (Candidate& one : std::span(found).first(sent)) {
+    section.sightings.push_back(std::move(one.sighting));
+  }
+  if (sent < found.size())
+    section.withheld = {.entries = static_cast<uint32_t>(found.size() - sent)};
+  return section;
+}
+
+}  // namespace needlepoint::pipeline

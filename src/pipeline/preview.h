@@ -1,0 +1,44 @@
+// An early reading of the open window. It names keys that are heavy and not pinned, in time to pin
+// them for the next window. It proves nothing, so no result rests on it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "pipeline/readout.h"
+#include "pipeline/refinement.h"
+
+namespace needlepoint::pipeline {
+
+// So long before a window's close.
+constexpr Nanos PreviewLead(Nanos window_length) { return window_length / 10 * 3; }
+
+// An entry with fewer packets tells too little about the rest of the window.
+inline constexpr uint64_t kFewestPreviewedPackets = 8;
+// A flood drains a table's meters at once, so the latest spills are those that show it.
+inline constexpr size_t kPreviewedSpills = 32'768;
+
+// The cells of one table that have enough packets, in the order of their slots.
+struct TablePreview {
+  std::shared_ptr<const Refinement> refinement;
+  std::vector<uint32_t> slots;
+  std::vector<uint64_t> totals;   // By cell, then measure.
+  std::vector<uint64_t> counted;  // The incumbent's, likewise.
+  std::vector<uint32_t> keys;     // The incumbent's.
+  std::vector<uint32_t> spills;   // The latest; see SpillWords.
+};
+
+class Preview {
+ public:
+  Preview(std::shared_ptr<const ProgramLayout> layout, std::vector<TablePreview> tables)
+      : layout_(std::move(layout)), tables_(std::move(tables)) {}
+
+  // Answers the ask's looks. Safe on any ask; a look that makes no sense finds nothing.
+  std::optional<Section> Answer(const Ask& ask) const;
+
+ private:
+  std::shared_ptr<const ProgramLayout> layout_;
+  std::vector<TablePreview> tables_;
+};
+
+}  // namespace needlepoint::pipeline

@@ -1,0 +1,91 @@
+#include "stream/look_ahead.h"
+
+#include <algorithm>
+
+#include "packet/timeline.h"
+#include "pipeline/limits.h"
+
+namespace needlepoint::stream {
+namespace {
+
+// Each post takes a tuple from every switch in every window, so few nodes have one.
+constexpr int64_t kNodesPerPost = 8;
+constexpr int64_t kMostPosts = 8;
+
+// Of the share. A round takes what is free, within these.
+constexpr int64_t kLeastRoundFraction = 16;
+constexpr int64_t kMostRoundFraction = 4;
+
+}  // namespace
+
+void LookAhead::Advance() {
+  const Timing& timing = context_.timing;
+  const Window open = WindowOf(context_.clock.Trace(), timing.window);
+  const Nanos to_close = -context_.SinceClose(open);
+  const bool has_time = to_close > timing.last_look_lead;
+  if (open != window_ && has_time && to_close <= timing.look_lead) Begin(open);
+  if (!lookout_) return;
+  const bool answered = std::ranges::all_of(requests_, &SwitchRequest::answered);
+  if (open == window_ && has_time) {
+    if (!answered && context_.clock.Awake() < round_due_) return;
+    Ask();
+    if (!requests_.empty()) return;
+  } else if (open == window_ && !answered &&
+             to_close > timing.last_look_lead - timing.round_trip / 2) {
+    return;
+  }
+  std::vector<pipeline::Focus> focus = lookout_->Focus();
+  if (!focus.empty()) committer_.TellSwitches(*window_ + 1, std::move(focus));
+  requests_.clear();
+  lookout_.reset();
+}
+
+void LookAhead::Begin(Window window) {
+  const Config& config = context_.cluster.config;
+  const std::vector<uint32_t>& nodes = context_.roster.nodes;
+  const auto self = std::ranges::find(nodes, context_.index);
+  if (!config.levers.look_ahead || !config.levers.pins || self == nodes.end() ||
+      !context_.cluster.timeline.Contains(window) ||
+      !context_.cluster.timeline.Contains(window + 1)) {
+    return;
+  }
+  // Posts move on every window, so that a dead node costs each of them little.
+  const int64_t posts = std::clamp<int64_t>(context_.nodes() / kNodesPerPost, 1, kMostPosts);
+  const int64_t post = (self - nodes.begin() + window * posts) % context_.nodes();
+  const auto plan = post < posts ? results_.plans().LatestLoaded(window) : nullptr;
+  if (!plan) return;
+  if (std::exchange(plan_, plan) != plan)
+    read_time_ = pipeline::ReadTime(plan->program, config.limits);
+  if (-context_.SinceClose(window) > context_.timing.look_lead - read_time_) return;
+  window_ = window;
+  std::vector<const dataflow::SplitQuery*> queries;
+  for (const planning::PlannedQuery& query : plan_->queries) queries.push_back(&query.split);
+  std::vector<uint32_t> switches = context_.roster.switches;
+  std::erase_if(switches, [&](uint32_t s) { return puller_.Silent(s); });
+  requests_.clear();
+  lookout_.emplace(
+      plan_->program, queries, window, std::move(switches),
+      dataflow::Lookout::Post{static_cast<uint32_t>(post), static_cast<uint32_t>(posts)});
+}
+
+void LookAhead::Ask() {
+  const int64_t share = context_.budget.share();
+  const int64_t room = std::clamp(context_.budget.Available() - puller_.Backlog(),
+                                  share / kLeastRoundFraction, share / kMostRoundFraction);
+  requests_.clear();
+  for (auto& [s, ask] : lookout_->Next(room)) {
+    const auto absorb = [this, s = s](const std::vector<pipeline::Section>& sections) {
+      for (const pipeline::Section& section : sections) lookout_->Absorb(s, section);
+      context_.wake();
+    };
+    // The pull must not wait for the open window's seal.
+    puller_.Add(s, requests_.emplace_back(
+                       std::make_shared<SwitchRequest>(SwitchRequest{.asks = {std::move(ask)},
+                                                                     .window = *window_ - 1,
+                                                                     .on_answer = absorb,
+                                                                     .assured = true})));
+  }
+  round_due_ = context_.clock.Awake() + context_.timing.round_trip * 3 / 4;
+}
+
+}  // namespace needlepoint::stream

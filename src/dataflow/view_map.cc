@@ -39,8 +39,9 @@ ViewMap::ViewMap(const pipeline::Program& program, const pipeline::View& view,
       topology_(topology),
       secret_(program.secret),
       routed_key_(pipeline::RoutedKey(table_)) {
+  const std::vector<pipeline::RegionSlices> cut = pipeline::CutIntoSlices(table_, view);
   for (const uint32_t region : view.regions) {
-    regions_.emplace(region, Region{{table_, view, regions_.size()}});
+    regions_.emplace(region, Region{cut[regions_.size()]});
     if (std::ranges::find(shifts_, Shift(region)) == shifts_.end())
       shifts_.push_back(Shift(region));
   }
@@ -62,9 +63,8 @@ double ViewMap::CellsIn(pipeline::Slices slices) const {
 }
 
 size_t ViewMap::SliceCount() const {
-  if (Zooms() || table_.keys.empty() || (view_.regions.size() > 1 && !routed_key_)) return 1;
-  const size_t slices = view_.regions.size() * pipeline::RegionSlices::PerRegion(table_, view_);
-  return std::clamp<size_t>(slices, 1, pipeline::kSlices);
+  const bool told_apart = view_.regions.size() == 1 || (!view_.regions.empty() && routed_key_);
+  return Zooms() || table_.keys.empty() || !told_apart ? 1 : pipeline::kSlices;
 }
 
 absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const {

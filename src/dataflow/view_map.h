@@ -8,7 +8,7 @@
 
 #include "dataflow/bound.h"
 #include "pipeline/key.h"
-#include "pipeline/readout.h"
+#include "pipeline/slices.h"
 
 namespace needlepoint::dataflow {
 

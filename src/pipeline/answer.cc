@@ -8,6 +8,7 @@
 
 #include "pipeline/key.h"
 #include "pipeline/limits.h"
+#include "pipeline/slices.h"
 
 namespace needlepoint::pipeline {
 namespace {
@@ -67,7 +68,9 @@ class Answerer {
         table_(table),
         layout_(table.layout()),
         names_(names),
-        room_(ask.limit) {}
+        room_(ask.limit) {
+    if (ask.slices != kAllSlices) cut_ = CutIntoSlices(layout_.table, view);
+  }
 
   Section Run() {
     if (ask_.cutoff != kUnbounded || !ask_.cell_cutoffs.empty()) ListEntries();
@@ -96,8 +99,9 @@ class Answerer {
 
   // Runs of the entries in the asked slices of one region.
   std::vector<SealedTable::Entries> AskedEntries(uint32_t position) const {
-    const RegionSlices slices(layout_.table, view_, position);
     const uint32_t region = view_.regions[position];
+    if (ask_.slices == kAllSlices) return {table_.EntriesOf(region)};
+    const RegionSlices& slices = cut_[position];
     if ((slices.All() & ask_.slices) == 0) return {};
     if ((slices.All() & ~ask_.slices) == 0) return {table_.EntriesOf(region)};
     const RegionLayout& slots = table_.refinement().regions()[region];
@@ -384,7 +388,7 @@ class Answerer {
       summary.spills_held += table_.SpillsOf(run).size();
     }
     // A meter is the whole region's, so its slices get equal shares.
-    const RegionSlices slices(layout_.table, view_, position);
+    const RegionSlices slices = cut_.empty() ? RegionSlices(0, 1, 1) : cut_[position];
     summary.spills_wanted +=
         table_.SpillsWanted(region) * std::popcount(slices.All() & ask_.slices) / slices.count();
   }
@@ -394,7 +398,8 @@ class Answerer {
   SealedTable& table_;
   const TableLayout& layout_;
   const Topology& names_;
-  uint32_t room_;  // Records.
+  std::vector<RegionSlices> cut_;  // Empty if the ask is for all.
+  uint32_t room_;                  // Records.
   Section section_;
   Withheld withheld_;
   absl::flat_hash_set<Key> just_read_;

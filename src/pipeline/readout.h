@@ -23,37 +23,11 @@ using Counts = absl::InlinedVector<uint64_t, 2>;  // One for each measure.
 
 inline constexpr uint64_t kUnbounded = ~uint64_t{0};
 
-// A set of parts of a view. A slice is a run of cells in one region, with the pinned keys that hash
-// to them; in a view of more than kSlices regions, it is several regions.
+// A set of parts of a view; see slices.h.
 using Slices = uint64_t;
 inline constexpr size_t kSlices = 64;
 inline constexpr Slices kAllSlices = ~Slices{0};
 constexpr Slices SliceOf(size_t index) { return Slices{1} << index % kSlices; }
-
-// How one region of a view is cut into slices.
-class RegionSlices {
- public:
-  RegionSlices(const Table& table, const View& view, size_t position)
-      : count_(PerRegion(table, view)),
-        first_(position * count_ % kSlices),
-        cells_(table.regions[view.regions[position]].cells) {}
-
-  static size_t PerRegion(const Table& table, const View& view) {
-    const bool hashed = !table.keys.empty() && table.zoom_levels.empty();
-    return hashed ? std::max<size_t>(kSlices / std::max<size_t>(view.regions.size(), 1), 1) : 1;
-  }
-
-  size_t count() const { return count_; }
-  Slices All() const { return kAllSlices >> (kSlices - count_) << first_; }
-  Slices Nth(size_t n) const { return SliceOf(first_ + n); }
-  Slices OfCell(uint32_t cell) const { return Nth(uint64_t{cell} * count_ / cells_); }
-  uint32_t FirstCell(size_t n) const { return (n * cells_ + count_ - 1) / count_; }
-
- private:
-  size_t count_;
-  size_t first_;
-  uint64_t cells_;
-};
 
 // Totals of the slices that were asked for.
 struct Summary {

@@ -75,3 +75,9 @@ Backup, the loss of a store's host, health, webhooks and retention are still tes
 | `tools/check_captures.py` | Looser by need: it passes `switch_missing` after a warning of loss, in any window. Rows are still compared with the truth. |
 | `Split.CountsABagOnlyOfFieldsThatAreCertainlyThere` | The old query no longer needs a bag, and the new one does. As strict. |
 | `ChooseStartersTest` | Moved to `etcd_recovery_test.cc`, and stricter. |
+| `peak_test.py` | It reads a ninth window's worth, as results of two windows may interleave. It still requires all eight of each query, in order, and checks the extra ones too. As strict. |
+| `HoldExactlyWhatTheFeedGives` | It ignores a file's mark of a cut DNS message only where no DNS field is cut, so no query can tell the packets apart. As strict. |
+| `SendsNothingToAnotherUserOnAPeersPort` | The impostor could accept as root, which is rightly trusted. Both assertions are unchanged. As strict. |
+| `web_test.py`, history after a restart | Waiting for a background read is fair. But it had come to add up all queries' results, so with two queries it would have passed with no history. It counts one query again. |
+| `bench_test.py` | The delivery row is left out of an unpaced run, where it said "no data". No loss. It never required the row of wrong results to be 0, and now does. |
+| `fast_replay_test.py`, new | It would have waited half an hour on the hang that it is for, and passed wrong rows. It now has a time limit, and compares with the reference. |

@@ -37,6 +37,8 @@ class BenchTest(unittest.TestCase):
         for table, run in zip(tables, saved["runs"], strict=True):
             rows = {row[0]: row[1:] for row in table["rows"]}
             self.assertEqual(rows["queries refused"], ["≤ 0", "0", "met"])
+            faults = rows["wrong, missing, doubled, out-of-order or late results"]
+            self.assertEqual(faults, ["≤ 0", "0", "met"])
             compared = int(rows["results compared"][1].replace(",", ""))
             self.assertEqual(compared, run["stats"]["results"])
             self.assertNotIn("window close to delivery, p99", rows)  # The run is unpaced.

@@ -1,12 +1,12 @@
 """A long replay whose windows take almost no time, on nodes with little budget, runs to its end."""
 
 import json
-import os
-import subprocess
 import tempfile
 import unittest
 from collections import defaultdict
 from pathlib import Path
+
+from local_cluster import needlepoint
 
 BASE = Path(__file__).resolve().parent.parent / "scenarios" / "small-surge.toml"
 WINDOWS = 300
@@ -34,12 +34,14 @@ budget = 4_000
 
 
 class FastReplayTest(unittest.TestCase):
-    def test_every_query_is_committed_without_a_gap(self):
+    def test_every_query_is_committed_without_a_gap(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         scenario, out = folder / "scenario.toml", folder / "results.jsonl"
         scenario.write_text(SCENARIO)
         command = ["run", "--scenario", scenario, "--out", out, "--dir", folder / "cluster"]
-        subprocess.run([os.environ["NEEDLEPOINT"], *command], check=True)
+        for words in (command, ["check", out, "--scenario", scenario]):
+            done = needlepoint(*words)
+            self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
 
         windows = defaultdict(list)
         for result in map(json.loads, out.read_text().splitlines()):

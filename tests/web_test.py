@@ -164,7 +164,8 @@ class LiveViewTest(PageTestCase):
 
         def results_from_before() -> int:
             timeline = json.loads(fetch(self.processes("planner")[0]["api"], "/v1/timeline"))
-            results = sum(len(query["marks"].replace(".", "")) for query in timeline["queries"])
+            marks = [query["marks"].replace(".", "") for query in timeline["queries"]]
+            results = max(map(len, marks), default=0)
             return results - (timeline["last_window"] - started["started_window"]) if results else 0
 
         eventually(lambda: results_from_before() > 4)  # They are read in the background.

@@ -110,6 +110,10 @@ struct Load {
   int64_t light = 0;  // Of light results. Those go first, so no others are in their way.
   int64_t all = 0;
   int64_t For(bool is_light) const { return is_light ? light : all; }
+  void Add(int64_t tuples, bool is_light) {
+    all += tuples;
+    light += is_light ? tuples : 0;
+  }
 };
 
 struct PartReport {

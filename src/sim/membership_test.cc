@@ -9,11 +9,7 @@
 namespace needlepoint::sim {
 namespace {
 
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr size_t kSeeds = 20;  // Each takes many times longer.
-#else
-constexpr size_t kSeeds = 100;
-#endif
+constexpr size_t kSeeds = 100 / kSanitizerSlowdown;
 constexpr uint32_t kSpares = 2;       // Of each role.
 constexpr size_t kFewestServing = 3;  // Two may fail at once.
 constexpr Nanos kRequestTimeout = 1'500 * kMillisecond;

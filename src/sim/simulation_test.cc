@@ -8,11 +8,7 @@
 namespace needlepoint::sim {
 namespace {
 
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr size_t kSeeds = 40;  // Each takes many times longer.
-#else
-constexpr size_t kSeeds = 200;
-#endif
+constexpr size_t kSeeds = 200 / kSanitizerSlowdown;
 constexpr uint64_t kSeedsToFindABug = 60;
 
 class Simulation : public testing::Test {

@@ -12,6 +12,13 @@
 
 namespace needlepoint::sim {
 
+// Tests run so many times fewer seeds under a sanitizer.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+inline constexpr size_t kSanitizerSlowdown = 5;
+#else
+inline constexpr size_t kSanitizerSlowdown = 1;
+#endif
+
 inline constexpr Nanos kWindowLength = 3 * kSecond;
 inline constexpr Window kFirstWindow = 600'000'000;
 inline constexpr Window kHealWindow = kFirstWindow + 10;  // Faults and the surge end before it.

@@ -106,22 +106,30 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
 }
 
 void PartRunner::Tend(Part& part) {
-  Job& job = *part.job;
   const Timing& timing = context_.timing;
   // Its owner asks after it from a round trip after the close.
   const Nanos unasked = std::min(context_.clock.Awake() - part.heard,
                                  context_.SinceClose(part.terms.window) - timing.round_trip);
-  if (!results_.Stands(job.pending())) return Drop(part);
+  if (!results_.Stands(part.job->pending())) return Drop(part);
   if (!IsOwn(part) && unasked > timing.pong_wait + 2 * timing.ping_interval) return Drop(part);
   if (!part.ending) {
-    job.Advance();
-    if (!IsOwn(part) && job.CheckCutOff()) return Return(part, false);
-    if (!job.Computing() && ShouldReturn(part)) return Return(part, true);
-    // A node that is cut off would blame the switches if it stopped.
-    const bool stops = part.stop && !job.ExpectsFirstAnswers() && !job.CheckCutOff();
-    if (!job.Computing() && (part.abridge || stops || IsOver(job))) End(part);
+    part.job->Advance();
+    part.job->CheckCutOff() ? LeaveToOthers(part) : EndIfOver(part);
   }
-  Answer(part);
+  if (!part.gone) Answer(part);
+}
+
+// A node that is cut off would blame the switches, so it ends a part only as the last resort.
+void PartRunner::LeaveToOthers(Part& part) {
+  if (!IsOwn(part)) return Return(part, false);
+  if (!part.job->Computing() && NoSuccessorHelps(*part.job)) End(part);
+}
+
+void PartRunner::EndIfOver(Part& part) {
+  const Job& job = *part.job;
+  if (job.Computing()) return;
+  if (ShouldReturn(part)) return Return(part, true);
+  if (part.abridge || (part.stop && !job.ExpectsFirstAnswers()) || IsOver(job)) End(part);
 }
 
 bool PartRunner::ShouldReturn(const Part& part) const {
@@ -141,8 +149,7 @@ bool PartRunner::ShouldReturn(const Part& part) const {
          job.spent() + need <= kMostLoadSeconds * context_.budget.share();
 }
 
-// The fault may be this node's, and then a successor can do better.
-bool PartRunner::IsOverWhileCutOff(Job& job) {
+bool PartRunner::NoSuccessorHelps(Job& job) {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(job.pending().window);
   const bool due = context_.clock.Trace() >= job.Deadline();
@@ -157,8 +164,7 @@ bool PartRunner::IsOverWhileCutOff(Job& job) {
   return true;
 }
 
-bool PartRunner::IsOver(Job& job) {
-  if (job.CheckCutOff()) return IsOverWhileCutOff(job);
+bool PartRunner::IsOver(const Job& job) const {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(job.pending().window);
   if (job.WantsNothing() && !job.ExpectsAnswers()) {
@@ -239,8 +245,7 @@ void PartRunner::Drop(Part& part) {
   if (!IsOwn(part)) context_.budget.Release(kPartMessagesPerSecond);
   if (!part.job) return;
   Spending& spending = spent_[part.terms.window];
-  spending.load.all += part.job->spent();
-  if (IsLight(context_, part.job->Price())) spending.load.light += part.job->spent();
+  spending.load.Add(part.job->spent(), IsLight(context_, part.job->Price()));
   if (part.job->finishes() && part.job->spent() <= PartSize(context_)) {
     spending.small += part.job->spent();
   }
@@ -262,8 +267,7 @@ messages::Load PartRunner::LoadIn(Window window) const {
     if (!part.job || part.gone || part.terms.window != window) continue;
     const int64_t tuples = std::min(part.job->spent() + (part.ending ? 0 : part.job->Need()),
                                     kMostLoadSeconds * context_.budget.share());
-    load.all += tuples;
-    if (IsLight(context_, part.job->Price())) load.light += tuples;
+    load.Add(tuples, IsLight(context_, part.job->Price()));
   }
   return load;
 }

@@ -72,9 +72,11 @@ class PartRunner {
   const Pending* Find(const messages::Assign& terms) const;
   void Consider(Part& part, Window closed, bool able);
   void Tend(Part& part);
+  void LeaveToOthers(Part& part);
+  bool NoSuccessorHelps(Job& job);
+  void EndIfOver(Part& part);
   bool ShouldReturn(const Part& part) const;
-  bool IsOver(Job& job);
-  bool IsOverWhileCutOff(Job& job);
+  bool IsOver(const Job& job) const;
   void End(Part& part);
   void Answer(Part& part);
   messages::PartReport Describe(const Part& part, messages::PartReport::State state) const;

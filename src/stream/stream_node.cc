@@ -116,13 +116,12 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, messages::PeerMessage message) {
 
 void StreamNode::AnswerPings() {
   if (pings_.empty() || !clock_.Trusted()) return;
+  const bool reaches = puller_.ReachesMostSwitches();
   for (const auto& [peer, ping] : std::exchange(pings_, {})) {
-    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), puller_.ReachesMostSwitches(),
-                              Able()});
+    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), reaches,
+                              reaches && results_.StoreWorks()});
   }
 }
-
-bool StreamNode::Able() const { return results_.StoreWorks() && puller_.ReachesMostSwitches(); }
 
 // The latest window that has closed, or is about to.
 Window StreamNode::Closing() const {
@@ -152,8 +151,9 @@ void StreamNode::Step() {
   if (clock_.Trusted()) {
     FollowMembers(closing);
     look_ahead_.Advance();
-    runner_.Begin(closing, Able());
-    runner_.Advance(closing, puller_.ReachesMostSwitches() && held_for_earlier_process_ == 0);
+    const bool reaches = puller_.ReachesMostSwitches();
+    runner_.Begin(closing, reaches && results_.StoreWorks());
+    runner_.Advance(closing, reaches && held_for_earlier_process_ == 0);
   } else {
     runner_.AbandonAll();
   }

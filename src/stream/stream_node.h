@@ -31,7 +31,6 @@ class StreamNode : public net::Node {
   void Tell(uint32_t node, messages::PeerMessage message);
   void ReceiveFromPeer(uint32_t peer, messages::PeerMessage message);
   void AnswerPings();
-  bool Able() const;
   void HoldForEarlierProcess();
 
   const net::Cluster cluster_;

@@ -27,9 +27,11 @@ Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
       setup_(std::move(setup)),
       record_(tools.partitions.RecordOf(*pending_.query)) {
   setup_.last_place = tools.partitions.LastPlace(*pending_.query);
-  // Peers would have no time for a result that is late already.
-  const Timing& timing = context.timing;
-  if (context.SinceClose(pending_.window) > timing.last_moment - timing.least_run) {
+  // They have yielded the result to this node, so they would not run its parts either.
+  for (uint32_t rank = 0; rank < pending_.rank; ++rank) {
+    tools.placer.NoteFailure(pending_.succession.NodeAt(rank));
+  }
+  if (!HasTimeForPeers()) {
     parts_.push_back({{.tuples = tools.partitions.Price(*pending_.query)}, kMostRestarts});
     return;
   }
@@ -40,6 +42,11 @@ Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
 
 Coordinator::~Coordinator() {
   for (Part& part : parts_) Dismiss(part, true);
+}
+
+bool Coordinator::HasTimeForPeers() const {
+  const Timing& timing = context_.timing;
+  return context_.SinceClose(pending_.window) <= timing.last_moment - timing.least_run;
 }
 
 const Shape& Coordinator::shape() {
@@ -75,7 +82,8 @@ void Coordinator::Advance() {
       part.looked_in = true;
       Ask(*part.holder);
     }
-    if (!part.holder && !part.done) Place(part);
+    if (!part.unheard.empty()) CheckUnheard(part);
+    if (IsUnplaced(part)) Place(part);
   }
 }
 
@@ -118,14 +126,11 @@ void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
   const bool fits = report.findings && dataflow::Fits(*report.findings, setup);
   NP_CHECK(fits || remote);
   if (remote) other_tuples_ += report.Tuples();
-  // A peer that could not reach a switch must not have the result blame it.
-  const auto reachable = [&](uint32_t s) { return tools_.puller.HeardAfter(s, pending_.window); };
-  const bool peers_fault = remote && std::ranges::any_of(report.unheard, reachable);
-  if (!fits || peers_fault) tools_.placer.NoteFailure(node);
-  if (!fits) return;
+  if (!fits) return tools_.placer.NoteFailure(node);
   if (part.findings) other_tuples_ += part.findings->usage.tuples;
   part.findings = std::move(report.findings);
-  part.done = !peers_fault || ++part.restarts > kMostRestarts;
+  if (remote) part.unheard = std::move(report.unheard);
+  part.done = part.unheard.empty();
 
   // A price falls by steps, and one that was never tried fades, so that it will be.
   Piece& piece = part.piece;
@@ -137,6 +142,22 @@ void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
   piece.findings = report.size;
   if (tried) piece.divisible = report.divisible;
   piece.node = node;
+}
+
+// A switch that only the peer could not reach must not be blamed, so the part is then run again.
+// That the switch answered this node earlier says nothing: it may have failed since.
+void Coordinator::CheckUnheard(Part& part) {
+  bool known = true;
+  bool peers_fault = false;
+  for (const uint32_t switch_index : part.unheard) {
+    const std::optional<bool> answers = tools_.puller.Answers(switch_index);
+    known &= answers.has_value();
+    peers_fault |= answers.value_or(false);
+  }
+  if (!known && !peers_fault && HasTimeForPeers()) return;
+  part.unheard.clear();
+  if (peers_fault) tools_.placer.NoteFailure(*part.piece.node);
+  part.done = !peers_fault || ++part.restarts > kMostRestarts;
 }
 
 void Coordinator::TakeBack(Part& part, const messages::PartReport& report) {
@@ -160,7 +181,7 @@ void Coordinator::TakeBack(Part& part, const messages::PartReport& report) {
 void Coordinator::Place(Part& part) {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(pending_.window);
-  const bool no_time_for_peers = since_close > timing.last_moment - timing.least_run;
+  const bool no_time_for_peers = !HasTimeForPeers();
   // Once the result is late in any case, it may as well be exact.
   const bool no_time = since_close > timing.last_moment - 2 * timing.round_trip &&
                        since_close < 2 * timing.window && !part.tried.empty();
@@ -303,7 +324,7 @@ std::vector<Claim> Coordinator::MakeClaims() const {
       const int64_t more =
           std::max<int64_t>(std::min(part.piece.findings, most) - part.holder->grant, 1);
       claims.push_back({price, more, more, capacity, more, more});
-    } else if (!part.holder && !part.done) {
+    } else if (IsUnplaced(part)) {
       coming.need += kLeastPartGrant;
     } else if (IsRemote(part) && left < budget.span() + timing.least_run / 2) {
       // Only what is taken in during the last second can be in their way.

@@ -24,7 +24,7 @@ class Coordinator {
     const RunFactory& make_run;
     Partitions& partitions;
     Placer& placer;
-    const Puller& puller;
+    Puller& puller;
   };
 
   Coordinator(const Context& context, Tools tools, Pending pending, dataflow::RunSetup setup);
@@ -70,7 +70,8 @@ class Coordinator {
     std::optional<Holder> holder;
     std::vector<messages::PartReport> reports;
     std::optional<dataflow::Findings> findings;
-    int64_t unmet = 0;  // As it last said.
+    std::vector<uint32_t> unheard;  // By the peer that made them, and not yet checked.
+    int64_t unmet = 0;              // As it last said.
     bool looked_in = false;
     bool done = false;
   };
@@ -79,9 +80,14 @@ class Coordinator {
   bool IsRemote(const Part& part) const {
     return part.holder && part.holder->node != context_.index;
   }
+  static bool IsUnplaced(const Part& part) {
+    return !part.holder && !part.done && part.unheard.empty();
+  }
+  bool HasTimeForPeers() const;
   bool AwaitsGrant(const Part& part) const;
   void Take(Part& part, messages::PartReport report);
   void TakeFindings(Part& part, messages::PartReport report);
+  void CheckUnheard(Part& part);
   void TakeBack(Part& part, const messages::PartReport& report);
   void Place(Part& part);
   int64_t Price() const;

@@ -172,7 +172,7 @@ bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
 }
 
 bool Puller::NeedsProbe(const Link& link) const {
-  return link.unanswered_since || context_.clock.InDoubt() ||
+  return link.unanswered_since || link.doubted || context_.clock.InDoubt() ||
          std::ranges::any_of(link.requests, [](const auto& e) { return e.lock()->pull != 0; });
 }
 
@@ -244,7 +244,8 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   }
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
-  link.heard = report.clock;
+  link.heard = context_.clock.Awake();
+  link.doubted = false;
   if (sent.window > 0 || link.requests.empty()) {
     if (Overdue(link, context_.clock.Awake()) && !ReachesMostSwitches()) ForgiveSilence();
     // The probe has ended a silence, and others may too.
@@ -330,6 +331,16 @@ void Puller::ForgiveSilence() {
     if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
     link.silent = false;
   }
+}
+
+std::optional<bool> Puller::Answers(uint32_t switch_index) {
+  if (switch_index >= links_.size()) return false;
+  Link& link = links_[switch_index];
+  const Nanos awake = context_.clock.Awake();
+  if (Overdue(link, awake)) return false;
+  if (link.heard && awake - *link.heard < context_.timing.probe_interval) return true;
+  link.doubted = true;
+  return std::nullopt;
 }
 
 bool Puller::ReachesMostSwitches() const {

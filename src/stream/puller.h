@@ -67,11 +67,8 @@ class Puller {
     return switch_index < links_.size() && links_[switch_index].silent;
   }
 
-  // Whether it has answered since the window closed.
-  bool HeardAfter(uint32_t switch_index, Window window) const {
-    return switch_index < links_.size() &&
-           links_[switch_index].heard >= context_.timing.Close(window);
-  }
+  // Whether the switch answers this node just now. If that is not known yet, it is probed.
+  std::optional<bool> Answers(uint32_t switch_index);
 
   bool ReachesMostSwitches() const;
 
@@ -82,8 +79,9 @@ class Puller {
     std::optional<Nanos> last_sent;
     int64_t most_tuples =
         0;  // In a report, since a larger one did not arrive; 0 if there is no such limit.
-    Nanos limited = 0;  // When that was set, in awake time.
-    Nanos heard = 0;    // By its clock.
+    Nanos limited = 0;           // When that was set, in awake time.
+    std::optional<Nanos> heard;  // Likewise.
+    bool doubted = false;        // It is to be probed, though it owes no answer.
     bool silent = false;
   };
   struct Sent {

@@ -264,6 +264,32 @@ TEST_F(StreamNodeTest, APartIsRunAgainWhenItsPeerDiesOrItsOwner) {
   ExpectExact("wide", 48, 2 * kWindow);
 }
 
+TEST_F(StreamNodeTest, PartsAreNotRunAgainForASwitchThatFailsAfterItsFirstAnswers) {
+  cluster_.config.budget = 16'000;
+  Publish(kFirst, {Divisible("wide", 0), Query("light", 0)});
+  Launch(16, 4);
+  time_.RunUntil(Close(kFirst + 4) + kOneWay);
+  switches_[2].deaf_until = kNever;
+  time_.RunUntil(Close(kFirst + 6));
+  EXPECT_LT(Results("wide").at(4).delay, 3 * kSecond);
+}
+
+TEST_F(StreamNodeTest, ASuccessorOffersNoPartToTheNodeThatItStandsInFor) {
+  cluster_.config.budget = 3'000;
+  std::vector<planning::PlannedQuery> queries(6);
+  for (size_t i = 0; i < queries.size(); ++i) {
+    queries[i] = Query(fmt::format("q{}", i), 0, 75);
+    queries[i].expected_tuples = 400;
+  }
+  Publish(kFirst, queries);
+  Launch(3, 4);
+  time_.RunUntil(Close(kFirst) - kSecond);
+  hosts_[0].process.reset();
+  time_.RunUntil(Close(kFirst + 1) - kSecond / 2);
+  EXPECT_EQ(hosts_[0].offers, 0);
+  EXPECT_GT(hosts_[1].offers + hosts_[2].offers, 0);
+}
+
 TEST_F(StreamNodeTest, PingsThatPileUpDuringAPauseFitInTheShare) {
   cluster_.config.budget = 8'000;
   Publish(kFirst, {Query("a", 0, 100'000), Query("b", 1, 100'000), Query("c", 2, 100'000),

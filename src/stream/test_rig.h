@@ -124,6 +124,7 @@ class Rig : public testing::Test {
     bool store_down = false;
     bool cut_from_switches = false;
     int runs = 0;
+    int offers = 0;  // Of parts, sent to it.
     std::vector<std::pair<Nanos, int64_t>> intake;
   };
   struct FakeSwitch {
@@ -217,6 +218,9 @@ class Rig : public testing::Test {
 
   void Route(uint32_t from, messages::NodeId to, const messages::Message& message) {
     if (to.role == messages::Role::kStream) {
+      const auto* peer = std::get_if<messages::PeerMessage>(&message);
+      if (peer != nullptr && std::holds_alternative<messages::Assign>(*peer))
+        ++hosts_[to.index].offers;
       Post({messages::Role::kStream, from}, to.index, message, 1);
     } else if (const auto* stepped = std::get_if<messages::Stepped>(&message)) {
       conductor_->Receive(from, *stepped);

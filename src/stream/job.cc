@@ -275,16 +275,16 @@ bool Job::ExpectsAnswers() const {
   return false;
 }
 
-// A request that is still waiting for the budget has not been put to its switch.
+// However late the run asked or ends, a switch is to blame only if it has stopped answering.
 bool Job::IsExcused(uint32_t switch_index) const {
-  const Question& question = questions_[switch_index];
-  return question.Open() && (excused_ || (!question.request->first_sent && !question.given_up &&
-                                          !puller_.Silent(switch_index)));
+  return questions_[switch_index].Open() && (excused_ || !puller_.Overdue(switch_index));
 }
 
 bool Job::ExpectsFirstAnswers() const {
   for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (!heard_[index] && Expects(index) && !IsExcused(index)) return true;
+    const Question& question = questions_[index];
+    if (!heard_[index] && Expects(index) && (question.request->first_sent || question.given_up))
+      return true;
   }
   return false;
 }
@@ -340,7 +340,10 @@ void Job::Finish(std::function<void(dataflow::Conclusion)> done) {
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     if (!IsExcused(index)) continue;
     worker_.Apply([index](dataflow::QueryRun& run) { run.Withdraw(index); });
-    stopped = query::Reason::kThrottled;
+    const bool out_of_time = !throttled_ && questions_[index].request->first_sent;
+    if (stopped != query::Reason::kThrottled) {
+      stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
+    }
   }
   // A run that is finished takes no more answers.
   for (Question& question : questions_) question.request.reset();

@@ -33,6 +33,7 @@ class Job {
 
   Claim MakeClaim() const;
   void Serve(const Ration& ration, bool claimed_a_round);
+  bool throttled() const { return throttled_; }
   bool finishes() const { return finishes_; }  // When it was last served.
 
   // The soft deadline, or the hard one if it can be exact; later if it began late.
@@ -59,9 +60,8 @@ class Job {
   // Switches that it asked in vain.
   std::vector<uint32_t> Unheard() const;
 
-  // It began too late for want of budget, and this node has since lost the switches, so their
-  // silence says nothing about them.
-  void ExcuseSwitches() { excused_ = throttled_; }
+  // This node has lost the switches, so their silence says nothing about them.
+  void ExcuseSwitches() { excused_ = true; }
 
   // Needs !Computing(). `done` may run at once, and must not destroy the job.
   void Finish(std::function<void(dataflow::Conclusion)> done);

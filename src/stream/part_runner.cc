@@ -160,7 +160,8 @@ bool PartRunner::NoSuccessorHelps(Job& job) {
   }
   const Nanos margin = help == Standby::Help::kAtHand ? timing.probe_interval : -timing.round_trip;
   if (!due || since_close < timing.last_moment + margin) return false;
-  job.ExcuseSwitches();
+  // They answer a peer, or the run asked them too late for want of budget.
+  if (help == Standby::Help::kAtHand || job.throttled()) job.ExcuseSwitches();
   return true;
 }
 

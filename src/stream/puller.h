@@ -67,6 +67,11 @@ class Puller {
     return switch_index < links_.size() && links_[switch_index].silent;
   }
 
+  // It has owed an answer for as long as a round waits for a straggler.
+  bool Overdue(uint32_t switch_index) const {
+    return switch_index < links_.size() && Overdue(links_[switch_index], context_.clock.Awake());
+  }
+
   // Whether the switch answers this node just now. If that is not known yet, it is probed.
   std::optional<bool> Answers(uint32_t switch_index);
 

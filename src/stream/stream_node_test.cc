@@ -290,6 +290,25 @@ TEST_F(StreamNodeTest, ASuccessorOffersNoPartToTheNodeThatItStandsInFor) {
   EXPECT_GT(hosts_[1].offers + hosts_[2].offers, 0);
 }
 
+TEST_F(StreamNodeTest, ARunThatAsksJustBeforeItsEndNamesOnlyTheSwitchThatFailed) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst));
+  for (FakeSwitch& fake : switches_) fake.slowness = 300 * kMillisecond;
+  switches_[2].deaf_until = kNever;
+  // Each pause puts the first questions off a little longer.
+  for (int i = 0; i < 20; ++i) {
+    time_.RunUntil(Close(kFirst + 3 * i + 2) - kSecond);
+    hosts_[0].process->environment->Pause();
+    time_.RunUntil(Close(kFirst + 3 * i + 2) + 4 * kSecond + i * kOneWay);
+    hosts_[0].process->environment->Resume();
+  }
+  time_.RunFor(kWindow);
+  const std::vector<Delivery> results = Results("a");
+  for (const Delivery& result : std::span(results).subspan(1))
+    EXPECT_EQ(result.missing, 1) << result.window;
+}
+
 TEST_F(StreamNodeTest, PingsThatPileUpDuringAPauseFitInTheShare) {
   cluster_.config.budget = 8'000;
   Publish(kFirst, {Query("a", 0, 100'000), Query("b", 1, 100'000), Query("c", 2, 100'000),

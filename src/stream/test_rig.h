@@ -27,7 +27,9 @@ class ScriptedRun : public dataflow::QueryRun {
         round_size_((AppetiteOf(setup.slices) + 2) / 3),
         needed_(setup.topology->switches.size(), AppetiteOf(setup.slices)),
         away_(needed_.size()),
-        listed_(needed_.size()) {}
+        listed_(needed_.size()),
+        asked_(needed_.size()),
+        heard_(needed_.size()) {}
 
   int64_t Wanted(int64_t budget) override {
     int64_t wanted = 0;
@@ -50,6 +52,7 @@ class ScriptedRun : public dataflow::QueryRun {
       if (limit <= 0 || away_[i]) continue;
       round.asks[i] = {{.limit = static_cast<uint32_t>(limit)}};
       round.granted += limit + 1;
+      asked_[i] = true;
     }
     return round;
   }
@@ -57,10 +60,11 @@ class ScriptedRun : public dataflow::QueryRun {
               const std::vector<pipeline::Section>& sections) override {
     needed_[index] -= sections.empty() ? asks.at(0).limit : std::ssize(sections[0].entries);
     away_[index] = false;
+    heard_[index] = true;
     listed_[index] = !sections.empty();
   }
   void GiveUp(uint32_t index) override { away_[index] = true; }
-  void Withdraw(uint32_t index) override { away_[index] = false; }
+  void Withdraw(uint32_t index) override { asked_[index] = away_[index] = false; }
   dataflow::Demand Outlook() override {
     const int64_t round = Wanted(dataflow::kAmpleBudget);
     int64_t tuples = 0;
@@ -74,6 +78,11 @@ class ScriptedRun : public dataflow::QueryRun {
     if (!exact) {
       findings.seen = {dataflow::AnyRow({{"n"}})};
       findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
+    }
+    for (uint32_t i = 0; i < asked_.size(); ++i) {
+      if (!asked_[i] || heard_[i]) continue;
+      findings.missing.push_back(i);
+      findings.bounded = findings.seen;
     }
     return {findings};
   }
@@ -91,6 +100,8 @@ class ScriptedRun : public dataflow::QueryRun {
   std::vector<int64_t> needed_;
   std::vector<bool> away_;
   std::vector<bool> listed_;
+  std::vector<bool> asked_;
+  std::vector<bool> heard_;
   bool falls_short_ = false;
 };
 
@@ -139,6 +150,7 @@ class Rig : public testing::Test {
     Window window = 0;
     bool exact = false;
     Nanos delay = 0;
+    size_t missing = 0;  // Switches that it names.
   };
 
   Rig() { cluster_.timeline.stretches = {{kFirst, kNever}}; }
@@ -274,8 +286,10 @@ class Rig : public testing::Test {
     for (const store::Entry& entry : stored->entries[0]) {
       const store::StoredResult result = *store::DecodeResult(entry);
       if (result.query != query) continue;
-      results.push_back({result.window, nlohmann::json::parse(result.line)["status"] == "exact",
-                         result.committed - Close(result.window)});
+      nlohmann::json line = nlohmann::json::parse(result.line);
+      results.push_back({result.window, line["status"] == "exact",
+                         result.committed - Close(result.window),
+                         line["affected"][0]["switches"].size()});
     }
     return results;
   }

@@ -146,6 +146,7 @@ void KeyedReader::Anticipate(RoundBuilder& round) {
   if (hints == nullptr || hints->slices != slices() ||
       (style_.scans && (allowance_ == 0 || lists_all_)))
     return;
+  if (std::ranges::any_of(ledger_.sources(), &Ledger::Source::scanned)) return;  // By another run.
   // These are guesses, and must leave room for what turns out to be needed.
   if (round.rehearsal()) anticipates_ = 2 * PriceOfWatching() < static_cast<double>(round.room());
   if (!anticipates_) return;

@@ -136,7 +136,7 @@ class Run : public QueryRun {
     if (!stopped && FallsShort()) stopped = Reason::kThrottled;
     if (proposals_.empty()) stopped = triage_ ? std::optional(Reason::kThrottled) : std::nullopt;
     Outcome lessons{.usage = {.tuples = tuples_,
-                              .rounds = rounds_,
+                              .rounds = std::max(rounds_, tuples_ > 0 ? 1 : 0),
                               .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
                               .throttled = stopped == Reason::kThrottled}};
     readers_.Conclude(*answer_, lessons);

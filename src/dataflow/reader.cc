@@ -23,6 +23,8 @@ void Reader::Absorb(uint32_t switch_index, const pipeline::Ask& ask,
                     const pipeline::Section* section) {
   const auto place = std::ranges::lower_bound(switch_ids(), switch_index);
   if (place == switch_ids().end() || *place != switch_index) return;
+  // Another run's ask proves nothing here unless it is about the same things.
+  if (ask.measure != blank_.measure || ask.slices != blank_.slices) return;
   switch_index = place - switch_ids().begin();
   const pipeline::Section silence;
   const pipeline::Section& answer = section != nullptr ? *section : silence;

@@ -63,8 +63,10 @@ double ViewMap::CellsIn(pipeline::Slices slices) const {
 }
 
 size_t ViewMap::SliceCount() const {
-  const bool told_apart = view_.regions.size() == 1 || (!view_.regions.empty() && routed_key_);
-  return Zooms() || table_.keys.empty() || !told_apart ? 1 : pipeline::kSlices;
+  if (Zooms() || table_.keys.empty() || (view_.regions.size() > 1 && !routed_key_)) return 1;
+  size_t slices = 0;
+  for (const auto& [index, region] : regions_) slices += region.slices.count();
+  return std::clamp<size_t>(slices, 1, pipeline::kSlices);
 }
 
 absl::InlinedVector<CellId, 1> ViewMap::CellsOf(const pipeline::Key& key) const {

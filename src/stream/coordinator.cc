@@ -53,6 +53,10 @@ const Shape& Coordinator::shape() {
   if (!shape_) {
     const std::unique_ptr<dataflow::QueryRun> run = tools_.make_run(setup_);
     shape_ = {run->SliceCount()};
+    const std::optional<LeadingView> led = LeadingView::Of(setup_);
+    const auto same = [&](const pipeline::View& view) { return led->HasSameCells(view); };
+    if (led && std::ranges::count_if(led->program->views, same) > 1)
+      shape_->shared_table = led->view->table;
   }
   return *shape_;
 }
@@ -169,8 +173,7 @@ void Coordinator::TakeBack(Part& part, const messages::PartReport& report) {
   part.piece.tuples = report.spent + report.unmet;
   part.piece.divisible = report.divisible;
   if (part.piece.tuples <= PartSize(context_) || part.findings) return;
-  const std::vector<Piece> pieces =
-      tools_.partitions.Subdivide(part.piece, shape(), pending_.succession.size());
+  const std::vector<Piece> pieces = tools_.partitions.Subdivide(pending_, part.piece, shape());
   if (pieces.size() == 1) return;
   spdlog::debug("{} in window {}: a part of {} tuples is divided in {}", pending_.query->name,
                 pending_.window, part.piece.tuples, pieces.size());
@@ -239,9 +242,9 @@ messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
       .max_load = max_load,
       .steady = part.restarts == 0 && record_ == Record::kSteady,
       .names = record_ != Record::kFruitless,
-      .may_divide = part.restarts < kMostRestarts && parts_.size() < pipeline::kSlices &&
-                    pending_.succession.size() > 1,
-      .may_move = part.restarts == 0 &&
+      .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
+                    parts_.size() < pipeline::kSlices && pending_.succession.size() > 1,
+      .may_move = !part.piece.fixed && part.restarts == 0 &&
                   tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, Rank())),
       .max_tuples = part.holder->grant,
       .expires = context_.environment.Now() + context_.timing.pull_life};

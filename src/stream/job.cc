@@ -62,6 +62,30 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
       began_(context.clock.Trace()),
       late_(IsTooLate(context, pending_.window)) {}
 
+void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
+  shared_ = std::move(shared);
+  member_ = shared_->Join(std::move(view));
+}
+
+bool Job::AwaitsTurn() const {
+  return shared_ && (shared_->MustWait(member_) || overheard_ < shared_->answers().size());
+}
+
+// They count as spent, so that the query's price is what it would take alone.
+void Job::Overhear() {
+  for (; overheard_ < shared_->answers().size(); ++overheard_) {
+    const SharedReads::Answer& answer = shared_->answers()[overheard_];
+    if (answer.member == member_) continue;
+    for (const pipeline::Section& section : answer.sections) spent_ += section.Tuples();
+    worker_.Apply([this, &answer](dataflow::QueryRun& run) {
+      std::vector asks = {answer.ask};
+      asks[0].view = shared_->ViewOf(member_).view->id;
+      run.Absorb(answer.switch_index, asks, answer.sections);
+      priced_ = false;
+    });
+  }
+}
+
 Nanos Job::DeadlineIf(bool finishes) const {
   const Timing& timing = context_.timing;
   if (late_) return began_ + timing.soft_deadline;
@@ -106,9 +130,10 @@ int64_t Job::Estimate(const dataflow::Demand& demand) const {
 }
 
 void Job::Advance() {
+  if (shared_) Overhear();
   if (worker_.busy()) return;
   if (awaited_ > 0) DropStragglers();
-  if (awaited_ > 0 || priced_) return;
+  if (awaited_ > 0 || priced_ || AwaitsTurn()) return;
   worker_.Compute(
       IsHeavy(), [](dataflow::QueryRun& run) { return run.Outlook(); },
       [this](dataflow::Demand demand) {
@@ -163,10 +188,10 @@ int64_t Job::Booking() const {
 
 Claim Job::MakeClaim() const {
   const Timing& timing = context_.timing;
-  const int64_t need = Need();
+  const int64_t need = (Need() + Sharers() - 1) / Sharers();
   const Nanos left = DeadlineIf(true) - context_.clock.Trace() - timing.round_trip;
   // Late results live off what the others leave.
-  Claim claim{.price = Price() + (late_ ? context_.budget.share() : 0),
+  Claim claim{.price = Price() / Sharers() + (late_ ? context_.budget.share() : 0),
               .need = need,
               .reserved = late_ ? 0 : std::max<int64_t>(reserved_ - spent_, 0),
               .capacity = context_.budget.Capacity(left),
@@ -177,14 +202,16 @@ Claim Job::MakeClaim() const {
     claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
   if (names_ && !late_ && !Futile())
     claim.naming = std::max<int64_t>(
-        std::min(spent_ + need, claim.capacity * kNamingFraction) / kNamingFraction - spent_, 0);
+        std::min(spent_ / Sharers() + need, claim.capacity * kNamingFraction) / kNamingFraction -
+            spent_ / Sharers(),
+        0);
   // One that is given nothing else still gets an early look at how things stand.
   if (rounds_ == 0 && !names_) {
     claim.naming = std::min(need, FirstLook(context_));
     claim.looks = true;
   }
   if (parked_at_) claim.reserved = claim.naming = 0;
-  const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ &&
+  const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
                      context_.SinceClose(pending_.window) >= -timing.pull_lead;
   if (!ready || !puller_.BetweenRounds()) return claim;
   claim.round = Booking();
@@ -204,6 +231,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
     throttled_ |= claimed_a_round;
     return;
   }
+  if (AwaitsTurn()) return;
   const bool whole = ration.grant >= Booking();
   throttled_ |= !whole;
   const int64_t most = finishes_ ? std::max(kOverbooking * ration.grant, context_.budget.share())
@@ -211,7 +239,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   const int64_t limit = std::min(demand_.round, most);
   // A run that cannot finish plans for what it has.
   const int64_t budget =
-      finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance, ration.grant);
+      finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance * Sharers(), ration.grant);
   being_built_ = ration.grant;
   spdlog::trace("{} in window {}, after {} ms: spent {}, needs {}, {}, is granted {}",
                 pending_.query->name, pending_.window,
@@ -221,19 +249,23 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
     const int64_t wanted = run.Wanted(budget);
     return wanted > 0 ? std::optional(run.Next(std::min(wanted, limit))) : std::nullopt;
   };
-  worker_.Compute(IsHeavy(), build, [=, this](std::optional<dataflow::Round> round) {
-    being_built_ = 0;
-    const bool built = round.has_value();
-    if (built) {
-      const auto limits = static_cast<double>(std::max(round->granted, ration.grant));
-      Ask(*std::move(round), static_cast<double>(ration.grant) / limits);
-    }
-    least_useful_ = awaited_ > 0 ? 0 : 2 * limit;
-    if (awaited_ > 0 || (built && limit < demand_.round)) return;
-    // Asking has bought nothing, so this is as far as the run gets with its allowance.
-    finishes_ ? void(demand_.round = 0) : void(parked_at_ = ration.allowance);
-    context_.wake();
-  });
+  worker_.Compute(IsHeavy(), build,
+                  [=, this, turn = shared_ ? shared_->BeginTurn(member_) : nullptr](
+                      std::optional<dataflow::Round> round) {
+                    being_built_ = 0;
+                    const bool built = round.has_value();
+                    if (built) {
+                      const auto limits =
+                          static_cast<double>(std::max(round->granted, ration.grant));
+                      Ask(*std::move(round), static_cast<double>(ration.grant) / limits);
+                    }
+                    least_useful_ = awaited_ > 0 ? 0 : 2 * limit;
+                    if (awaited_ > 0 || (built && limit < demand_.round)) return;
+                    // Asking has bought nothing, so this is as far as the run gets with its
+                    // allowance.
+                    finishes_ ? void(demand_.round = 0) : void(parked_at_ = ration.allowance);
+                    context_.wake();
+                  });
 }
 
 void Job::Ask(dataflow::Round round, double fill) {
@@ -247,6 +279,7 @@ void Job::Ask(dataflow::Round round, double fill) {
                       .fill = fill,
                       .assured = assured_ && steady_});
     puller_.Add(index, request);
+    if (shared_) shared_->NoteRequest(request);
     questions_[index] = {std::move(request)};
   }
   if (awaited_ > 0) ++rounds_;
@@ -255,6 +288,11 @@ void Job::Ask(dataflow::Round round, double fill) {
 void Job::Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections) {
   for (const pipeline::Section& section : sections) spent_ += section.Tuples();
   heard_[switch_index] = true;
+  if (shared_) {
+    // Its own answer may rest on those before it.
+    Overhear();
+    shared_->Record(member_, switch_index, questions_[switch_index].request->asks, sections);
+  }
   if (!questions_[switch_index].given_up) --awaited_;
   worker_.Apply([this, switch_index, request = questions_[switch_index].request,
                  sections = std::move(sections)](dataflow::QueryRun& run) {

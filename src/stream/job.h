@@ -7,6 +7,7 @@
 #include "stream/pending_results.h"
 #include "stream/puller.h"
 #include "stream/scheduler.h"
+#include "stream/shared_reads.h"
 #include "stream/worker.h"
 
 namespace needlepoint::stream {
@@ -15,6 +16,9 @@ class Job {
  public:
   Job(const Context& context, Puller& puller, Pending pending, const messages::Assign& terms,
       std::unique_ptr<dataflow::QueryRun> run);
+
+  // From now on it takes turns with the others there, and takes in their answers too.
+  void Share(std::shared_ptr<SharedReads> shared, LeadingView view);
 
   const Pending& pending() const { return pending_; }
   int64_t spent() const { return spent_; }
@@ -83,6 +87,9 @@ class Job {
   int64_t Estimate(const dataflow::Demand& demand) const;
   int64_t Expected() const;
   int64_t Booking() const;
+  int64_t Sharers() const { return shared_ ? shared_->members() : 1; }
+  bool AwaitsTurn() const;
+  void Overhear();
   void DropStragglers();
   void Ask(dataflow::Round round, double fill);
   void Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections);
@@ -98,6 +105,9 @@ class Job {
   const bool steady_;
   const bool names_;
   Worker worker_;
+  std::shared_ptr<SharedReads> shared_;
+  uint32_t member_ = 0;
+  size_t overheard_ = 0;  // Of its answers.
 
   std::vector<Question> questions_;  // By switch, like the next.
   std::vector<bool> heard_;

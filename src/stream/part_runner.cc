@@ -66,6 +66,7 @@ void PartRunner::Advance(Window closed, bool able) {
     if (part.job) Tend(part);
   }
   parts_.remove_if([](const Part& part) { return part.gone; });
+  std::erase_if(shared_, [&](const auto& reads) { return reads->ViewOf(0).window < closed - 1; });
   if (spent_.empty() || spent_.begin()->first + kMemoryWindows >= closed) return;
   spent_.erase(spent_.begin());
   std::erase_if(memories_,
@@ -99,10 +100,19 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
   setup->last_place = terms.last_place;
   const auto memory = memories_.find({terms.query, pending->query->version, terms.slices});
   if (memory != memories_.end()) setup->hints = memory->second.hints;
+  const std::optional<LeadingView> view = LeadingView::Of(*setup);
   std::unique_ptr<dataflow::QueryRun> run = make_run_(*std::move(setup));
   part.slices = std::popcount(terms.slices << (pipeline::kSlices - run->SliceCount()));
   part.job = std::make_unique<Job>(context_, puller_, *pending, terms, std::move(run));
+  if (view && terms.slices != pipeline::kAllSlices) part.job->Share(ReadsFor(*view), *view);
   part.asked = true;
+}
+
+std::shared_ptr<SharedReads> PartRunner::ReadsFor(const LeadingView& view) {
+  for (const std::shared_ptr<SharedReads>& reads : shared_) {
+    if (reads->ViewOf(0).ReadsLike(view)) return reads;
+  }
+  return shared_.emplace_back(std::make_shared<SharedReads>(context_));
 }
 
 void PartRunner::Tend(Part& part) {

@@ -71,6 +71,7 @@ class PartRunner {
   bool IsOwn(const Part& part) const { return part.owner == context_.index; }
   const Pending* Find(const messages::Assign& terms) const;
   void Consider(Part& part, Window closed, bool able);
+  std::shared_ptr<SharedReads> ReadsFor(const LeadingView& view);
   void Tend(Part& part);
   void LeaveToOthers(Part& part);
   bool NoSuccessorHelps(Job& job);
@@ -91,6 +92,7 @@ class PartRunner {
   Committer& committer_;
   std::list<Part> parts_;
   std::map<MemoryKey, Memory> memories_;
+  std::vector<std::shared_ptr<SharedReads>> shared_;
   std::map<Window, Spending> spent_;  // By parts that are gone.
   std::optional<Window> helped_;
 };

@@ -15,6 +15,10 @@ constexpr Window kMemoryWindows = 10;
 // How far a piece's size, or their number, may be off before the query is divided anew.
 constexpr int64_t kTolerance = 2;
 
+// A query that needs this part of the nodes, and leads from cells that another reads, gets them
+// all.
+constexpr size_t kSharingDivisor = 4;
+
 int64_t Sum(const std::vector<Piece>& pieces, int64_t Piece::*field) {
   int64_t sum = 0;
   for (const Piece& piece : pieces) sum += piece.*field;
@@ -46,6 +50,24 @@ std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size
       return static_cast<int64_t>(share * static_cast<double>(all));
     };
     pieces.push_back({slices, part_of(whole.tuples), part_of(whole.findings)});
+  }
+  return pieces;
+}
+
+// The same pieces at the same nodes for every query that leads from these cells, so that they share
+// their reads. None if this one is the only such query, or needs too few parts.
+std::vector<Piece> FixedPieces(const Pending& pending, const Piece& whole, size_t count,
+                               const Shape& shape) {
+  const std::vector<uint32_t>& nodes = pending.succession.nodes();
+  const size_t all = std::min(nodes.size(), shape.slices);
+  if (!shape.shared_table || whole.slices != pipeline::kAllSlices ||
+      count < std::max<size_t>(all / kSharingDivisor, 2)) {
+    return {};
+  }
+  std::vector<Piece> pieces = Cut(whole, std::vector<double>(shape.slices, 1), all);
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    pieces[i].node = nodes[(*shape.shared_table + i) % nodes.size()];
+    pieces[i].fixed = true;
   }
   return pieces;
 }
@@ -113,22 +135,27 @@ std::vector<Piece> Partitions::Divide(const Pending& pending,
   const Shape shape = find_shape();
   count = std::min(count, shape.slices);
   const bool known = memory != nullptr && memory->slices == shape.slices;
-  if (known && tuples > PartSize(context_) && StillSuits(*memory, count)) return before;
   const Piece whole{.tuples = Sum(before, &Piece::tuples),
                     .findings = Sum(before, &Piece::findings),
                     .divisible = tuples > 0,
                     .node = before[0].node};
+  if (std::vector<Piece> fixed = FixedPieces(pending, whole, count, shape); !fixed.empty())
+    return fixed;
+  if (known && tuples > PartSize(context_) && !before[0].fixed && StillSuits(*memory, count))
+    return before;
   if (count == 1) return {whole};
   std::vector<double> weights(shape.slices, 1);
   if (known) std::copy_n(memory->by_slice.begin(), shape.slices, weights.begin());
   return Cut(whole, weights, count);
 }
 
-std::vector<Piece> Partitions::Subdivide(const Piece& piece, const Shape& shape,
-                                         size_t nodes) const {
-  const size_t most = std::min<size_t>(nodes, Used(piece.slices, shape.slices));
+std::vector<Piece> Partitions::Subdivide(const Pending& pending, const Piece& piece,
+                                         const Shape& shape) const {
+  const size_t most = std::min<size_t>(pending.succession.size(), Used(piece.slices, shape.slices));
   const size_t count = piece.divisible ? CountFor(piece.tuples, most) : 1;
   if (count == 1) return {piece};
+  if (std::vector<Piece> fixed = FixedPieces(pending, piece, count, shape); !fixed.empty())
+    return fixed;
   return Cut(piece, std::vector<double>(shape.slices, 1), count);
 }
 

@@ -17,6 +17,7 @@ struct Piece {
   int64_t findings = 0;          // Their size, in tuples.
   bool divisible = true;         // Smaller pieces of it would each take less.
   std::optional<uint32_t> node;  // That ran it last, and has its hints.
+  bool fixed = false;            // It stays whole and on `node`, where it shares its reads.
 };
 
 // How a query's last result went.
@@ -30,6 +31,7 @@ enum class Record : uint8_t {
 // What a query's layout allows.
 struct Shape {
   size_t slices = 1;
+  std::optional<uint32_t> shared_table;  // If another query reads the cells that it leads from.
 };
 
 // Pieces stay as they are while they are of about the right size, so that their hints stay of use.
@@ -48,8 +50,9 @@ class Partitions {
   // `shape` is asked only about a query that may need dividing.
   std::vector<Piece> Divide(const Pending& pending, const std::function<Shape()>& shape) const;
 
-  // One piece, or more if it is too large and can be divided among so many nodes.
-  std::vector<Piece> Subdivide(const Piece& piece, const Shape& shape, size_t nodes) const;
+  // One piece, or more if it is too large and can be divided.
+  std::vector<Piece> Subdivide(const Pending& pending, const Piece& piece,
+                               const Shape& shape) const;
 
   // `pieces` say what they took, or would have taken to be exact.
   void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, Record record,

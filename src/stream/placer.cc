@@ -86,6 +86,9 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool li
     return Make(self, piece, kAnyLoad);
   }
 
+  if (tried.empty() && piece.fixed && MayOffer(*piece.node))
+    return Make(*piece.node, piece, kAnyLoad);
+
   // A node that can take all its parts in the first second is never too busy.
   const int64_t mean = MeanLoad(pending.window, light);
   const int64_t ceiling =

@@ -1,0 +1,70 @@
+#include "stream/shared_reads.h"
+
+#include <algorithm>
+
+namespace needlepoint::stream {
+
+std::optional<LeadingView> LeadingView::Of(const dataflow::RunSetup& setup) {
+  const dataflow::Layout& layout = setup.layouts[0];
+  const std::vector<dataflow::Leaf>& leaves = layout.query->leaves;
+  const auto leaf =
+      std::ranges::find_if(leaves, [](auto& one) { return one.threshold.has_value(); });
+  if (leaf == leaves.end() || leaf->lag > 0 || !layout.program) return std::nullopt;
+  const auto view = std::ranges::find(layout.program->views, leaf->view, &pipeline::View::id);
+  if (view == layout.program->views.end()) return std::nullopt;
+  return LeadingView{layout.program, &*view, setup.window, leaf->threshold->measure, setup.slices};
+}
+
+bool LeadingView::ReadsLike(const LeadingView& other) const {
+  return program == other.program && window == other.window && measure == other.measure &&
+         slices == other.slices && HasSameCells(*other.view);
+}
+
+bool LeadingView::IsAskedBy(const pipeline::Ask& ask) const {
+  return ask.view == view->id && ask.window == window && ask.measure == measure &&
+         ask.slices == slices;
+}
+
+uint32_t SharedReads::Join(LeadingView view) {
+  members_.push_back(std::move(view));
+  return members_.size() - 1;
+}
+
+bool SharedReads::MustWait(uint32_t member) const {
+  if (member == turn_) return false;
+  const Nanos overdue = context_.clock.Awake() - context_.timing.round_trip;
+  return !building_.expired() || std::ranges::any_of(requests_, [&](const auto& weak) {
+    const auto request = weak.lock();
+    return request && !request->answered && request->first_sent.value_or(kNever) > overdue;
+  });
+}
+
+std::shared_ptr<void> SharedReads::BeginTurn(uint32_t member) {
+  auto building = std::make_shared<bool>();
+  turn_ = member;
+  building_ = building;
+  requests_.clear();
+  return building;
+}
+
+void SharedReads::NoteRequest(const std::shared_ptr<SwitchRequest>& request) {
+  if (std::ranges::any_of(request->asks,
+                          std::bind_front(&LeadingView::IsAskedBy, &members_[turn_])))
+    requests_.push_back(request);
+}
+
+void SharedReads::Record(uint32_t member, uint32_t switch_index,
+                         const std::vector<pipeline::Ask>& asks,
+                         const std::vector<pipeline::Section>& sections) {
+  for (uint32_t i = 0; i < asks.size(); ++i) {
+    if (!members_[member].IsAskedBy(asks[i])) continue;
+    Answer& answer = answers_.emplace_back(Answer{member, switch_index, asks[i]});
+    // The last of several counts, as it does for the asker.
+    for (const pipeline::Section& section : sections) {
+      if (section.ask == i) answer.sections = {section};
+    }
+    for (pipeline::Section& section : answer.sections) section.ask = 0;
+  }
+}
+
+}  // namespace needlepoint::stream

@@ -54,6 +54,7 @@ void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const pipe
   const KeyRecord& led = leader.ledger_.keys()[key.index];
   KeyRecord& record = ledger_.Track(own);
   enough_ = aim.enough;
+  record.likely_pinned = led.IsPinned();
   record.likely_under = aim.under > 0 ? SampledProvingAtMost(aim.under, record.shift) : 0;
   if (own == led.key && switches() == leader.switches())
     record.likely_at = leader.MainSwitches(led);
@@ -87,7 +88,8 @@ bool KeyedReader::IsUnread(const KeyRecord& key, uint32_t s) const {
   // If all its cell's entries are known, a probe can only count its spills.
   const CellRecord::AtSwitch* in_cell = key.cell->at.Find(s);
   if (in_cell == nullptr || !in_cell->listed || IsUnread(*key.cell, s) || map_.Zooms()) return true;
-  return in_cell->spills.whole || (ledger_.IsDistinct() && in_cell->spills.Left() > 0);
+  return in_cell->spills.whole || key.SeemsPinned() ||
+         (ledger_.IsDistinct() && in_cell->spills.Left() > 0);
 }
 
 template <typename Record>
@@ -183,6 +185,8 @@ uint64_t KeyedReader::RoomForCutoffs(int64_t bound, int64_t shown) {
 bool KeyedReader::IsWorthTightening(const KeyRecord& key) const {
   if (RoomForCutoffs(BoundToProve(key), static_cast<int64_t>(key.weight)) == 0) return false;
   if (style_.scans) return key.tightenings == 0;
+  // Where a pinned key has nothing, a reading is as silent as any cutoff.
+  if (key.likely_pinned && key.weight == 0) return false;
   if (!triage_ && open_keys_ < kFewestKeysToTighten) return false;
   // Some switches gave no bound if their answers were cut off before they came to the key.
   return key.tightenings < 2 || std::ranges::any_of(askable_, [&](uint32_t s) {
@@ -215,7 +219,7 @@ bool KeyedReader::HasFewSpills(const CellRecord& cell) const {
 
 // Keys that share a cell are settled together, so that no switch reads the cell out for each.
 std::optional<KeyedReader::KeyPlan::Act> KeyedReader::ActOnCell(const KeyRecord& key) const {
-  if (triage_ || flooded_ || map_.Zooms() || key.IsPinned()) return std::nullopt;
+  if (triage_ || flooded_ || map_.Zooms() || key.SeemsPinned()) return std::nullopt;
   if (HasUnread(*key.cell)) {
     return key.cell->open_keys > 1 ? std::optional(KeyPlan::Act::kReadCell) : std::nullopt;
   }
@@ -258,6 +262,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
                     .urgency = static_cast<double>(key.weight),
                     .decisive = key.fewest < enough_};
   const auto [act, fetch] = PlanFor(key);
+  proposal.lossy = !ledger_.IsDistinct() && fetcher_.HasLoss(key);
   proposal.dear = fetch.Expected() > kFewSpills;
   if (act == KeyPlan::Act::kNone) return proposal;
   const int64_t bound = BoundToPass(key);
@@ -346,9 +351,11 @@ void KeyedReader::Tighten(KeyRecord& key, RoundBuilder& round) {
 
 void KeyedReader::Read(KeyRecord& key, RoundBuilder& round) {
   std::vector<uint32_t> unread = Unread(key);
-  if (triage_) unread = WorthReadingFirst(key, std::move(unread));
+  // A follower that its main switches did not see is unlikely to be elsewhere.
+  const bool unseen = key.likely_pinned && key.weight == 0 && !key.cutoffs.empty();
+  if (triage_ && !unseen) unread = WorthReadingFirst(key, std::move(unread));
   key.read_in_full |= !round.rehearsal();
-  Probe(key, unread, 0, 1, round);
+  Probe(key, unread, 0, unseen ? kChanceOfAnswerInTriage : 1, round);
 }
 
 void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& round) {

@@ -159,7 +159,7 @@ void KeyedReader::CountOpenKeys() {
   for (const KeyRecord& key : ledger_.keys()) {
     if (!IsOpen(key)) continue;
     ++open_keys_;
-    key.cell->open_keys += key.IsPinned() ? 0 : 1;
+    key.cell->open_keys += key.SeemsPinned() ? 0 : 1;
   }
 }
 

@@ -156,6 +156,7 @@ void KeyedReader::Anticipate(RoundBuilder& round) {
       AskAbout(watched, stand_in, round);
     } else if (KeyRecord& key = ledger_.Track(watched.key); key.cell != nullptr) {
       key.likely_under = watched.likely_under;
+      key.likely_pinned = Follows();
       enough_ = hints->enough;
       AskAbout(watched, key, round);
     }

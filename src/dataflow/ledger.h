@@ -105,10 +105,11 @@ struct KeyRecord {
   int tightenings = 0;
   int fetches = 0;
   bool read_in_full = false;
-  bool watched = false;   // In the next window.
-  bool has_row = false;   // In the answer, for certain.
-  int sample_shift = 0;   // Above 0 once elements of a thinner sample have been asked for.
-  int64_t in_sample = 0;  // Of `elements`.
+  bool likely_pinned = false;  // A pinned key shows no sign of that where it has no packets.
+  bool watched = false;        // In the next window.
+  bool has_row = false;        // In the answer, for certain.
+  int sample_shift = 0;        // Above 0 once elements of a thinner sample have been asked for.
+  int64_t in_sample = 0;       // Of `elements`.
   size_t elements_counted = 0;
   int64_t fewest = 0;        // The most that its elements have proved it to have.
   int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
@@ -118,6 +119,7 @@ struct KeyRecord {
   bool IsPinned() const {
     return std::ranges::any_of(at, [](const auto& entry) { return entry.second.pinned; });
   }
+  bool SeemsPinned() const { return likely_pinned || IsPinned(); }
   uint64_t CutoffAt(uint32_t s) const {
     return cutoffs.empty() ? pipeline::kUnbounded : cutoffs[s];
   }

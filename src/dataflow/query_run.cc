@@ -30,6 +30,8 @@ constexpr size_t kFewestDoubtsToDivide = 8;
 constexpr int64_t kScanDivisor = 2;
 constexpr int64_t kSampledScanDivisor = 32;
 
+constexpr int64_t kEntriesToNameFirst = 8;  // At each switch.
+
 constexpr int64_t kOverbooking = 2;
 
 // A part runs fewer steps.
@@ -194,6 +196,7 @@ class Run : public QueryRun {
   void EndTriage(int64_t budget) {
     SetTriage(false);
     Rehearse(budget);
+    named_ |= !starved_;
     if (!starved_) return;
     SetTriage(true);
     Prepare();
@@ -203,6 +206,12 @@ class Run : public QueryRun {
   bool NeedsTriage(int64_t budget) const {
     const KeyedReader* leader = readers_.leader();
     if (leader == nullptr) return false;
+    // Whatever its budget seems to be, other parts may yet take that.
+    const bool was_exact = setup_.hints != nullptr && setup_.hints->exact;
+    if (IsPart() && !was_exact && !named_ && !leader->IsDistinct() &&
+        leader->ScanPrice() > kEntriesToNameFirst * std::ssize(asked_)) {
+      return true;
+    }
     const int64_t divisor = leader->IsDistinct() ? kSampledScanDivisor : kScanDivisor;
     return leader->ScanPrice() > budget / (IsPart() ? divisor : kScanDivisor);
   }
@@ -294,6 +303,7 @@ class Run : public QueryRun {
   bool starved_ = false;
   bool triage_ = false;  // See keyed_triage.cc.
   bool began_triage_ = false;
+  bool named_ = false;  // Triage has come to an end.
 };
 
 }  // namespace

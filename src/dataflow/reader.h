@@ -51,7 +51,8 @@ struct Proposal {
   bool only_values = false;  // Every row that it serves is already certain to be there.
   double urgency = 0;        // Larger goes first when the budget is short.
   bool decisive = false;     // No row that it serves can be certain while this doubt stands.
-  bool dear = false;         // It fetches many spills.
+  bool lossy = false;  // Some of the key's packets are beyond recall, so its value cannot be exact.
+  bool dear = false;   // It fetches many spills.
 };
 
 // What a keyed reader leaves for the next window's.

@@ -46,7 +46,8 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
     Remedy first = Remedy::kNone;
     for (const Proposal* option : options) first = std::min(first, option->remedy);
     if (first > Remedy::kScan && readers.ShareKeys(row)) changed = true;
-    stuck |= first == Remedy::kNone;
+    stuck |= first == Remedy::kNone || (row.fewest > 0 && readers.IsDivided() &&
+                                        std::ranges::any_of(options, &Proposal::lossy));
     for (const Proposal* option : options) {
       // A row that is worth a reading is likely to be true, and will then need the fetch too.
       const bool rides = !triage && first == Remedy::kRead && option->remedy == Remedy::kFetch;
@@ -60,7 +61,9 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
   proposals.reserve(chosen.size());
   for (const auto& [packed, proposal] : chosen) {
     // Spills can be many, so those that only give values are left to results that can be exact.
-    if (!(stuck && proposal.only_values && proposal.dear)) proposals.push_back(proposal);
+    // So are all the values of a result that is heavy enough to be divided.
+    const bool dear = proposal.dear || readers.IsDivided();
+    if (!(stuck && proposal.only_values && dear)) proposals.push_back(proposal);
   }
   return proposals;
 }

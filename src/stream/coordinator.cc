@@ -113,6 +113,8 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
     part.piece.tuples = report.spent + report.unmet;
     part.piece.divisible = report.divisible;
   }
+  // A key has a tuple at each switch at most, and may have a row in each of two answers.
+  part.piece.findings = std::max(part.piece.findings, 2 * report.spent / context_.switches());
   if (report.state != State::kReady) return;
   part.piece.findings = report.size;
   const bool is_news = !holder.ready_since;

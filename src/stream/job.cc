@@ -190,8 +190,10 @@ Claim Job::MakeClaim() const {
   const Timing& timing = context_.timing;
   const int64_t need = (Need() + Sharers() - 1) / Sharers();
   const Nanos left = DeadlineIf(true) - context_.clock.Trace() - timing.round_trip;
+  // Of those that share, the one with fewest rounds goes next.
+  const int64_t price = shared_ ? shared_->SharedPrice(member_, Price()) + rounds_ : Price();
   // Late results live off what the others leave.
-  Claim claim{.price = Price() / Sharers() + (late_ ? context_.budget.share() : 0),
+  Claim claim{.price = price + (late_ ? context_.budget.share() : 0),
               .need = need,
               .reserved = late_ ? 0 : std::max<int64_t>(reserved_ - spent_, 0),
               .capacity = context_.budget.Capacity(left),

@@ -59,16 +59,24 @@ std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size
 std::vector<Piece> FixedPieces(const Pending& pending, const Piece& whole, size_t count,
                                const Shape& shape) {
   const std::vector<uint32_t>& nodes = pending.succession.nodes();
-  const size_t all = std::min(nodes.size(), shape.slices);
-  if (!shape.shared_table || whole.slices != pipeline::kAllSlices ||
-      count < std::max<size_t>(all / kSharingDivisor, 2)) {
-    return {};
+  std::vector<pipeline::Slices> sets(std::min(nodes.size(), shape.slices));
+  if (!shape.shared_table || count < 2) return {};
+  for (size_t i = 0; i < pipeline::kSlices; ++i) sets[i % sets.size()] |= pipeline::SliceOf(i);
+  std::vector<Piece> pieces;
+  pipeline::Slices left = whole.slices;
+  for (size_t i = 0; i < sets.size(); ++i) {
+    const int used = Used(sets[i] & left, shape.slices);
+    if (used == 0) continue;
+    const auto part_of = [&](int64_t all) { return all * used / Used(whole.slices, shape.slices); };
+    pieces.push_back({.slices = sets[i] & left,
+                      .tuples = part_of(whole.tuples),
+                      .findings = part_of(whole.findings),
+                      .node = nodes[(*shape.shared_table + i) % nodes.size()],
+                      .fixed = true});
+    left &= ~sets[i];
   }
-  std::vector<Piece> pieces = Cut(whole, std::vector<double>(shape.slices, 1), all);
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    pieces[i].node = nodes[(*shape.shared_table + i) % nodes.size()];
-    pieces[i].fixed = true;
-  }
+  if (pieces.size() < 2 || count < pieces.size() / kSharingDivisor) return {};
+  pieces.back().slices |= left;  // They hold no keys.
   return pieces;
 }
 

@@ -27,7 +27,13 @@ bool LeadingView::IsAskedBy(const pipeline::Ask& ask) const {
 
 uint32_t SharedReads::Join(LeadingView view) {
   members_.push_back(std::move(view));
+  prices_.push_back(0);
   return members_.size() - 1;
+}
+
+int64_t SharedReads::SharedPrice(uint32_t member, int64_t price) {
+  prices_[member] = price;
+  return std::ranges::max(prices_) / members();
 }
 
 bool SharedReads::MustWait(uint32_t member) const {

@@ -47,6 +47,9 @@ class SharedReads {
   int64_t members() const { return std::ssize(members_); }
   const LeadingView& ViewOf(uint32_t member) const { return members_[member]; }
 
+  // Notes the price of the member's result. Returns what each result costs when they share.
+  int64_t SharedPrice(uint32_t member, int64_t price);
+
   // Members take turns, or they would ask for the same records at once. A turn lasts while a round
   // is built, and until its questions about the view are answered or overdue.
   bool MustWait(uint32_t member) const;
@@ -61,6 +64,7 @@ class SharedReads {
  private:
   const Context& context_;
   std::vector<LeadingView> members_;
+  std::vector<int64_t> prices_;  // By member.
   std::deque<Answer> answers_;
   uint32_t turn_ = 0;  // Whose it is or was.
   std::weak_ptr<void> building_;

@@ -25,6 +25,23 @@ constexpr uint32_t kFirstSightings = 2;  // From each switch.
 constexpr int kWideningBits = 2;
 constexpr int kMostRounds = 4;
 
+std::vector<uint32_t> AllOperands(const pipeline::Table& table) {
+  std::vector<uint32_t> operands(table.keys.size());
+  std::iota(operands.begin(), operands.end(), 0);
+  return operands;
+}
+
+// True only if every packet that passes `narrow` passes `wide`.
+bool Covers(const pipeline::Match& wide, const pipeline::Match& narrow) {
+  return std::ranges::all_of(narrow, [&](const pipeline::Rule& rule) {
+    const auto is_in_rule = [&](const pipeline::Test& test) {
+      return std::ranges::count(rule, test) > 0;
+    };
+    return std::ranges::any_of(
+        wide, [&](const pipeline::Rule& other) { return std::ranges::all_of(other, is_in_rule); });
+  });
+}
+
 }  // namespace
 
 Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* const> queries,
@@ -52,24 +69,36 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
     watch.view = view;
     watch.look = {view->id, measure, std::min<uint64_t>(watch.look.cutoff, threshold / divisor)};
     const std::vector<pipeline::Operand>& keys = program.tables[view->table].keys;
-    std::vector<uint32_t> same(keys.size());
-    std::iota(same.begin(), same.end(), 0);
     for (const Leaf& leaf : query->leaves) {
       const View* own = view_of(leaf);
       if (own == nullptr) continue;
       if (leaf.follows && &query->leaves[leaf.follows->leaf] == &*leader) {
         AddTarget({own, leaf.follows->keys}, watch);
       } else if (program.tables[own->table].keys == keys) {
-        AddTarget({own, same}, watch);
+        AddTarget({own, AllOperands(program.tables[own->table])}, watch);
       }
     }
+  }
+  // A flood crowds the cells of every table that counts its packets, even where it passes no
+  // threshold.
+  std::map<uint32_t, const View*> widest;  // By table.
+  for (const auto& [place, watch] : all) {
+    const View*& view = widest[watch.view->table];
+    if (view == nullptr || watch.view->regions.size() > view->regions.size()) view = watch.view;
   }
   uint32_t turn = 0;
   for (auto& [place, watch] : all) {
     pipeline::Look& look = watch.look;
     look.parts = std::clamp(watch.view->pin_quota / kPinsPerPart, 1U, post.count);
     look.part = (post.index + turn++) % post.count;
-    if (look.part < look.parts) watches_.push_back(std::move(watch));
+    if (look.part >= look.parts) continue;
+    const pipeline::Table& table = program.tables[watch.view->table];
+    for (const auto& [index, view] : widest) {
+      const pipeline::Table& other = program.tables[index];
+      if (&other != &table && other.keys == table.keys && Covers(other.match, table.match))
+        AddTarget({view, AllOperands(table)}, watch);
+    }
+    watches_.push_back(std::move(watch));
   }
 }
 

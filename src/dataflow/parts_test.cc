@@ -5,6 +5,7 @@
 #include "dataflow/assemble.h"
 #include "dataflow/local_run.h"
 #include "dataflow/test_queries.h"
+#include "dataflow/view_map.h"
 #include "packet/make_packet.h"
 #include "pipeline/limits.h"
 
@@ -170,7 +171,12 @@ TEST_F(SurgeTest, AMissingPartIsUnknownAndARepeatedOneCountsOnce) {
   const RunSetup setup{.topology = &topology_, .layouts = {layout_}};
   const Findings first = Find(kFirstHalf);
   const query::Result half = Assemble(setup, std::vector{first, first}, 100).result;
-  EXPECT_EQ(half.rows, std::vector<std::vector<Value>>{{int64_t{kVictims / 2}}});
+  const ViewMap map(*layout_.program, layout_.program->views[0], topology_);
+  int64_t in_first = 0;
+  for (uint32_t victim = 0; victim < kVictims; ++victim)
+    in_first += (map.SliceOf(map.CellsOf({Victim(victim)})[0]) & kFirstHalf) != 0 ? 1 : 0;
+  EXPECT_NEAR(in_first, kVictims / 2.0, kVictims / 10.0);
+  EXPECT_EQ(half.rows, std::vector<std::vector<Value>>{{in_first}});
   EXPECT_FALSE(half.affected.empty());
   const query::Result all =
       Assemble(setup, std::vector{first, Find(~kFirstHalf), first}, 100).result;

@@ -22,6 +22,8 @@ class Job {
 
   const Pending& pending() const { return pending_; }
   int64_t spent() const { return spent_; }
+  // Among so many runs, what it spends and needs is divided.
+  int64_t Sharers() const { return shared_ ? shared_->members() : 1; }
   int64_t being_built() const { return being_built_; }
 
   // The tuples that it still takes to be exact, as far as is known.
@@ -87,7 +89,6 @@ class Job {
   int64_t Estimate(const dataflow::Demand& demand) const;
   int64_t Expected() const;
   int64_t Booking() const;
-  int64_t Sharers() const { return shared_ ? shared_->members() : 1; }
   bool AwaitsTurn() const;
   void Overhear();
   void DropStragglers();

@@ -256,7 +256,7 @@ void PartRunner::Drop(Part& part) {
   if (!IsOwn(part)) context_.budget.Release(kPartMessagesPerSecond);
   if (!part.job) return;
   Spending& spending = spent_[part.terms.window];
-  spending.load.Add(part.job->spent(), IsLight(context_, part.job->Price()));
+  spending.load.Add(part.job->spent() / part.job->Sharers(), IsLight(context_, part.job->Price()));
   if (part.job->finishes() && part.job->spent() <= PartSize(context_)) {
     spending.small += part.job->spent();
   }
@@ -276,8 +276,9 @@ messages::Load PartRunner::LoadIn(Window window) const {
   messages::Load load = gone == spent_.end() ? messages::Load{} : gone->second.load;
   for (const Part& part : parts_) {
     if (!part.job || part.gone || part.terms.window != window) continue;
-    const int64_t tuples = std::min(part.job->spent() + (part.ending ? 0 : part.job->Need()),
-                                    kMostLoadSeconds * context_.budget.share());
+    const int64_t tuples =
+        std::min((part.job->spent() + (part.ending ? 0 : part.job->Need())) / part.job->Sharers(),
+                 kMostLoadSeconds * context_.budget.share());
     load.Add(tuples, IsLight(context_, part.job->Price()));
   }
   return load;

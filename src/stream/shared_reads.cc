@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace needlepoint::stream {
+namespace {
+
+// Parts that share stay where they are, so those that can move give way to them.
+constexpr int64_t kPrecedence = 4;
+
+}  // namespace
 
 std::optional<LeadingView> LeadingView::Of(const dataflow::RunSetup& setup) {
   const dataflow::Layout& layout = setup.layouts[0];
@@ -33,7 +39,7 @@ uint32_t SharedReads::Join(LeadingView view) {
 
 int64_t SharedReads::SharedPrice(uint32_t member, int64_t price) {
   prices_[member] = price;
-  return std::ranges::max(prices_) / members();
+  return std::ranges::max(prices_) / members() / (members() > 1 ? kPrecedence : 1);
 }
 
 bool SharedReads::MustWait(uint32_t member) const {

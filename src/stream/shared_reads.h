@@ -47,7 +47,7 @@ class SharedReads {
   int64_t members() const { return std::ssize(members_); }
   const LeadingView& ViewOf(uint32_t member) const { return members_[member]; }
 
-  // Notes the price of the member's result. Returns what each result costs when they share.
+  // Notes the price of the member's result. Returns the price by which all members rank.
   int64_t SharedPrice(uint32_t member, int64_t price);
 
   // Members take turns, or they would ask for the same records at once. A turn lasts while a round

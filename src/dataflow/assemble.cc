@@ -54,7 +54,11 @@ std::vector<pipeline::Focus> MergeFocus(std::span<const Findings* const> parts,
   std::vector<pipeline::Focus> all;
   for (const auto& [tap, lists] : by_tap) {
     const auto view = std::ranges::find(program.views, tap, &pipeline::View::tap);
-    if (view != program.views.end()) all.push_back({tap, Interleave(lists, view->pin_quota)});
+    if (view == program.views.end()) continue;
+    all.push_back({tap, Interleave(lists, view->pin_quota)});
+    for (const pipeline::Focus* list : lists) {
+      if (list->skips) all.back().skips = list->skips;
+    }
   }
   return all;
 }
@@ -205,7 +209,7 @@ std::optional<LastPlace> FindLastPlace(const RunSetup& setup, std::span<const Fi
 
 int64_t Findings::Tuples() const {
   size_t tuples = 1 + seen.size() + bounded.size();
-  for (const pipeline::Focus& one : focus) tuples += one.pins.size();
+  for (const pipeline::Focus& one : focus) tuples += one.Items();
   return static_cast<int64_t>(tuples);
 }
 
@@ -218,7 +222,8 @@ void Abridge(Findings& part, int64_t max_tuples) {
   const int64_t left = max_tuples - 1 - std::ssize(part.seen) - std::ssize(part.bounded);
   for (pipeline::Focus& focus : part.focus) {
     const int64_t share = std::max<int64_t>(left, 0) / std::ssize(part.focus);
-    focus.pins.resize(std::min(std::ssize(focus.pins), share));
+    if (focus.skips && std::ssize(*focus.skips) > share) focus.skips->resize(share);
+    focus.pins.resize(std::ssize(focus.pins) - std::max<int64_t>(focus.Items() - share, 0));
   }
 }
 

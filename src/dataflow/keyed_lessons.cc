@@ -65,9 +65,14 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
   return candidates;
 }
 
+void KeyedReader::SeekHotElements(RoundBuilder& round) {
+  if (quiet_ > 0) skipper_.Seek(*quiet_, askable_, round);
+}
+
 pipeline::Focus KeyedReader::Focus() const {
   pipeline::Focus focus{.tap = map_.view().tap,
-                        .pins = Largest(PinCandidates(), map_.view().pin_quota)};
+                        .pins = Largest(PinCandidates(), map_.view().pin_quota),
+                        .skips = skipper_.NewList()};
   if (!map_.Zooms()) return focus;
 
   // A zoomed prefix counts nothing itself, so it lives on through what its parts count.
@@ -179,6 +184,7 @@ ReaderHints KeyedReader::Lessons() const {
     hints.top_threshold = static_cast<int64_t>(
         kTopThresholdShare * static_cast<double>(std::min(KthWeight(), quiet_.value_or(kHighest))));
   hints.enough = enough_;
+  if (quiet_ > 0) hints.skipping = skipper_.Learn(*quiet_);
   if (allowance_ == 0) return hints;
   LearnCutoffs(hints);
   if (setup_.run->levers.standing_bounds) LearnStandingBounds(hints);

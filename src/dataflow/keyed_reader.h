@@ -14,6 +14,7 @@
 #include "dataflow/ledger.h"
 #include "dataflow/reader.h"
 #include "dataflow/shares.h"
+#include "dataflow/skipper.h"
 #include "dataflow/spill_fetcher.h"
 
 namespace needlepoint::dataflow {
@@ -57,6 +58,7 @@ class KeyedReader : public Reader {
 
   // keyed_lessons.cc
   void Report(LeafUsage& usage) override;
+  void SeekHotElements(RoundBuilder& round);
   pipeline::Focus Focus() const;
   ReaderHints Lessons() const override;
 
@@ -202,6 +204,8 @@ class KeyedReader : public Reader {
   ReadingStyle style_;
   Ledger ledger_;
   SpillFetcher fetcher_{ledger_, blank_, askable_, setup_.run->levers.sampled_distinct};
+  Skipper skipper_{map_, blank_, switches(),
+                   setup_.hints != nullptr ? setup_.hints->skipping : Skipper::Lessons{}};
   Shares shares_{switches()};
   double cutoff_share_ = 0;
   std::optional<int64_t> quiet_;

@@ -76,8 +76,7 @@ class KeyedReader::RowMaker {
     Cells values;
     for (size_t i = 0; i < estimate.seen.size(); ++i) values.push_back(tally_.BoundOf(estimate, i));
     if (ledger_.IsDistinct()) {
-      const int64_t most =
-          MostElements(values[0].high(), shift) + std::ssize(map_.table().common_elements);
+      const int64_t most = MostElements(values[0].high(), shift) + reader_.skipper_.Uncounted();
       const int64_t fewest = FewestElements(static_cast<int64_t>(estimate.seen[0]), shift);
       values[0] = Bound::Between(std::min(std::max<int64_t>(fewest, 1), most), most);
     }

@@ -81,16 +81,17 @@ void KeyedReader::Take(uint32_t switch_index, const pipeline::Ask& ask,
     return !unasked || entry.Most(style_.measure) > cutoffs_[switch_index] >> shift;
   });
   ledger_.Absorb(switch_index, ask, section);
+  if (skipper_.Absorb(switch_index, ask, section)) SetQuiet(quiet_);
 }
 
 void KeyedReader::SetQuiet(std::optional<int64_t> quiet) {
   quiet_ = quiet;
-  const auto common = std::ssize(map_.table().common_elements);
+  const int64_t uncounted = skipper_.LikelyUncounted();
   int64_t allowance = kHighest;
   int coarsest = 0;
   for (const int shift : map_.shifts()) {
     const int64_t samples =
-        quiet && *quiet >= common ? SampledProvingAtMost(*quiet - common, shift) : -1;
+        quiet && *quiet >= uncounted ? SampledProvingAtMost(*quiet - uncounted, shift) : -1;
     quiet_by_shift_[shift] = samples;
     allowance = std::min(allowance, std::max<int64_t>(samples, 0) << shift);
     coarsest = std::max(coarsest, shift);

@@ -6,6 +6,7 @@
 #include <map>
 #include <numeric>
 
+#include "dataflow/skipper.h"
 #include "pipeline/key.h"
 
 namespace needlepoint::dataflow {
@@ -17,6 +18,9 @@ using pipeline::View;
 // the switches that a key's traffic can be spread over, up to the second.
 constexpr int64_t kCutoffDivisorPerSwitch = 8;
 constexpr int64_t kMostCutoffDivisor = 48;
+
+// A leap in a view's pairs is a flood if one switch's adds this part of the threshold to each cell.
+constexpr uint64_t kFloodDivisor = 256;
 
 constexpr uint32_t kPinsPerPart = 1'024;
 constexpr uint32_t kFirstSightings = 2;  // From each switch.
@@ -58,14 +62,16 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
   };
   const int64_t divisor = std::min(
       kCutoffDivisorPerSwitch * std::max<int64_t>(std::ssize(switches_), 1), kMostCutoffDivisor);
-  std::map<std::tuple<uint32_t, std::vector<uint32_t>, uint8_t>, Watch> all;
+  std::map<std::tuple<uint32_t, std::vector<uint32_t>, uint8_t, bool>, Watch> all;
   for (const SplitQuery* query : queries) {
     const auto leader =
         std::ranges::find_if(query->leaves, [](auto& leaf) { return leaf.threshold.has_value(); });
     const View* view = leader != query->leaves.end() ? view_of(*leader) : nullptr;
     if (view == nullptr || leader->threshold->value <= 0) continue;
     const auto [measure, threshold] = *leader->threshold;
-    Watch& watch = all[{view->table, view->regions, measure}];
+    if (MostSkips(program.tables[view->table], threshold) > 0)
+      WatchElements(*view, threshold, all[{view->table, view->regions, measure, true}]);
+    Watch& watch = all[{view->table, view->regions, measure, false}];
     watch.view = view;
     watch.look = {view->id, measure, std::min<uint64_t>(watch.look.cutoff, threshold / divisor)};
     const std::vector<pipeline::Operand>& keys = program.tables[view->table].keys;
@@ -89,7 +95,8 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
   uint32_t turn = 0;
   for (auto& [place, watch] : all) {
     pipeline::Look& look = watch.look;
-    look.parts = std::clamp(watch.view->pin_quota / kPinsPerPart, 1U, post.count);
+    const uint32_t most = look.for_elements ? watch.most_elements : watch.view->pin_quota;
+    look.parts = std::clamp(most / kPinsPerPart, 1U, post.count);
     look.part = (post.index + turn++) % post.count;
     if (look.part >= look.parts) continue;
     const pipeline::Table& table = program.tables[watch.view->table];
@@ -100,6 +107,18 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
     }
     watches_.push_back(std::move(watch));
   }
+}
+
+// What is skipped for one view of some regions is skipped for all, so the lowest threshold decides.
+void Lookout::WatchElements(const View& view, int64_t threshold, Watch& watch) const {
+  const pipeline::Table& table = program_.tables[view.table];
+  uint64_t cells = 0;
+  for (const uint32_t region : view.regions) cells += table.regions[region].cells;
+  const uint64_t cutoff = std::min<uint64_t>(threshold, ~0U) * cells / kFloodDivisor;
+  if (cutoff >= watch.look.cutoff) return;
+  watch = {.view = &view,
+           .look = {.view = view.id, .cutoff = cutoff, .for_elements = true},
+           .most_elements = static_cast<uint32_t>(MostSkips(table, threshold))};
 }
 
 // A key that is pinned for one view of some regions is pinned for all.
@@ -140,8 +159,10 @@ void Lookout::Absorb(uint32_t switch_index, const pipeline::Section& section) {
   for (const auto& [index, key] : section.sightings) {
     if (index >= watches_.size()) continue;
     Watch& watch = watches_[index];
-    const bool is_key = key.size() == pipeline::WordsOf(program_.tables[watch.view->table].keys);
-    if (is_key && watch.seen.insert(key).second) watch.look.known.push_back(key);
+    const pipeline::Table& table = program_.tables[watch.view->table];
+    const bool fits =
+        key.size() == pipeline::WordsOf(watch.look.for_elements ? table.elements : table.keys);
+    if (fits && watch.seen.insert(key).second) watch.look.known.push_back(key);
   }
   if (section.withheld) withheld_.emplace_back(section.withheld->entries, switch_index);
 }
@@ -150,6 +171,12 @@ std::vector<pipeline::Focus> Lookout::Focus() const {
   std::vector<pipeline::Focus> all;
   for (const Watch& watch : watches_) {
     if (watch.seen.empty()) continue;
+    if (watch.look.for_elements) {
+      std::vector<pipeline::Key> skips = watch.look.known;
+      skips.resize(std::min<size_t>(skips.size(), watch.most_elements / watch.look.parts));
+      all.push_back({.tap = watch.view->tap, .skips = std::move(skips), .adds_skips = true});
+      continue;
+    }
     const std::vector<pipeline::Operand>& from = program_.tables[watch.view->table].keys;
     for (const auto& [view, operands] : watch.targets) {
       pipeline::Focus& focus = all.emplace_back(pipeline::Focus{.tap = view->tap});

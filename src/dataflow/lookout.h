@@ -1,5 +1,6 @@
 // Finds new heavy keys before a window closes, so that they are pinned in the very next one. A run
-// learns of them only after the close, which is a window too late for that.
+// learns of them only after the close, which is a window too late for that. It finds the elements
+// to skip likewise; see skipper.h.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -44,8 +45,10 @@ class Lookout {
     pipeline::Look look;
     std::vector<Target> targets;
     absl::flat_hash_set<pipeline::Key> seen;  // Those of `look.known`.
+    uint32_t most_elements = 0;               // If it looks for elements to skip.
   };
 
+  void WatchElements(const pipeline::View& view, int64_t threshold, Watch& watch) const;
   static void AddTarget(Target target, Watch& watch);
 
   const pipeline::Program& program_;

@@ -268,6 +268,9 @@ class Run : public QueryRun {
     // small part of the grant.
     const auto summaries = static_cast<int64_t>(query_.leaves.size() * asked_.size());
     if (rounds_ == 0 && !proposals_.empty() && grant >= 4 * summaries) Summarize(round);
+    KeyedReader* leader = readers_.leader();
+    if (leader != nullptr && !(answer_ && std::ranges::all_of(answer_->rows, &Row::IsExact)))
+      leader->SeekHotElements(round.Among(leader->switch_ids()));
     for (const Proposal& proposal : proposals_) {
       if (round.room() <= 0 && !(triage_ && proposal.remedy == Remedy::kTighten)) {
         round.Forgo();

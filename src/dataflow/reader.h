@@ -7,6 +7,7 @@
 #include "dataflow/query_run.h"
 #include "dataflow/relation.h"
 #include "dataflow/round_builder.h"
+#include "dataflow/skipper.h"
 #include "dataflow/spill_fetcher.h"
 #include "dataflow/view_map.h"
 
@@ -86,6 +87,7 @@ struct ReaderHints {
   std::vector<pipeline::Key> warm;  // Sorted.
   int64_t enough = 0;               // See Aim.
   std::vector<Watched> watched;
+  Skipper::Lessons skipping;
 
   // Blank for a switch that has joined since.
   const AtSwitch& At(uint32_t s) const {

@@ -288,12 +288,14 @@ void ReaderSet::AddFocus(std::vector<pipeline::Focus>& all) const {
       first != nullptr ? FocusOf(readers_of_[leaf_of_[0]]) : pipeline::Focus{};
   for (uint32_t i = 0; i < readers_.size(); i += readers_of_[leaf_of_[i]].size()) {
     const KeyedReader* reader = Keyed(i);
-    if (reader == nullptr || reader->map().view().pin_quota == 0) continue;
+    if (reader == nullptr) continue;
+    if (reader->map().view().pin_quota == 0 && reader->map().table().skip_entries == 0) continue;
     const bool same_keys =
         first != nullptr && first->map().table().keys == reader->map().table().keys;
     const bool follows = same_keys || (first != nullptr && query_.leaves[leaf_of_[i]].follows);
     pipeline::Focus wanted = follows ? pipeline::Focus{} : FocusOf(readers_of_[leaf_of_[i]]);
     if (same_keys) wanted.zooms = led.zooms;
+    if (reader == first) wanted.skips = led.skips;
     for (size_t k = 0; follows && k < led.pins.size(); ++k) {
       if (auto key = KeyFor(*reader, *first, led.pins[k])) wanted.pins.push_back(*std::move(key));
     }
@@ -301,9 +303,11 @@ void ReaderSet::AddFocus(std::vector<pipeline::Focus>& all) const {
     if (focus == all.end()) focus = all.insert(all.end(), {reader->map().view().tap});
     Append(focus->pins, wanted.pins, reader->map().view().pin_quota);
     Append(focus->zooms, wanted.zooms, reader->map().view().pin_quota);
+    if (!focus->skips) focus->skips = std::move(wanted.skips);
   }
-  std::erase_if(
-      all, [](const pipeline::Focus& focus) { return focus.pins.empty() && focus.zooms.empty(); });
+  std::erase_if(all, [](const pipeline::Focus& focus) {
+    return focus.pins.empty() && focus.zooms.empty() && !focus.skips;
+  });
 }
 
 void ReaderSet::AddWatchedKeys(Hints& hints) const {

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "pipeline/hot_elements.h"
 #include "pipeline/key.h"
 #include "pipeline/limits.h"
 #include "pipeline/slices.h"
@@ -73,13 +74,14 @@ class Answerer {
   }
 
   Section Run() {
+    if (layout_.table.skip_entries > 0) TellOfSkips();
     if (ask_.cutoff != kUnbounded || !ask_.cell_cutoffs.empty()) ListEntries();
     const auto probe = std::ranges::find_if_not(ask_.probes, [&](auto& one) { return Probe(one); });
     const auto fetch = std::ranges::find_if_not(ask_.fetches, [&](auto& one) { return Send(one); });
     withheld_.probes = ask_.probes.end() - probe;
     withheld_.fetches = ask_.fetches.end() - fetch;
     if (withheld_.entries + withheld_.probes + withheld_.fetches > 0) section_.withheld = withheld_;
-    if (ask_.summary || withheld_.entries > 0) Summarize();
+    if (ask_.summary || NeedsSummary()) Summarize();
     return std::move(section_);
   }
 
@@ -361,6 +363,17 @@ class Answerer {
     return sent == wanted;
   }
 
+  void TellOfSkips() {
+    const std::optional<Skipped> skipped = SkippedIn(table_, view_);
+    if (skipped && skipped->hash != ask_.known_skips) section_.skipped = skipped;
+    if (!ask_.hot) return;
+    section_.hot = HotElementsIn(table_, view_, *ask_.hot);
+    section_.hot.resize(std::min<size_t>(section_.hot.size(), room_));
+    room_ -= section_.hot.size();
+  }
+
+  bool NeedsSummary() const { return withheld_.entries > 0 || section_.skipped; }
+
   void Summarize() {
     Summary summary;
     for (uint32_t position = 0; position < view_.regions.size(); ++position) {
@@ -370,7 +383,7 @@ class Answerer {
     const bool goes_without_saying = !ask_.usual ? summary.entries_used == 0
                                      : mirrors   ? summary.packets == packets_reached_
                                                  : IsNear(summary, *ask_.usual);
-    if (!goes_without_saying || withheld_.entries > 0) section_.summary = summary;
+    if (!goes_without_saying || NeedsSummary()) section_.summary = summary;
   }
 
   void AddRegion(uint32_t position, Summary& summary) const {

@@ -10,6 +10,7 @@ namespace needlepoint::pipeline {
 namespace {
 
 constexpr int64_t kFlagBitsPerTable = 6;  // Matched, pinned, new, seat it, same key, spill.
+constexpr int64_t kHitCounterBytes = 8;
 
 int64_t IndexBits(int64_t size) { return std::bit_width(static_cast<uint64_t>(size)); }
 
@@ -104,6 +105,8 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
     stage(seat.first).register_bits += kBanks * unit.cell_bits * unit.cells;
     usage.bank_bytes += (unit.cell_bits * unit.cells + 7) / 8;
   }
+  for (const Table& table : program.tables)
+    usage.bank_bytes += kHitCounterBytes * table.skip_entries;
   usage.snapshot_bytes = usage.bank_bytes;
   for (size_t t = 0; t < program.tables.size(); ++t) {
     const Table& table = program.tables[t];

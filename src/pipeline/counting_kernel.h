@@ -33,6 +33,7 @@ class CountingKernel final : public Kernel {
                const Classified& classified) override {
     Updates& prepared = scratch_.prepared;
     ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, prepared);
+    if (kDistinct && !state_.skip_hits.empty()) DropSkipped(prepared);
     if (tallies_ && prepared.count >= kFewestToApply) tallies_->Take(prepared);
     if (prepared.count >= kFewestToApply) {
       Apply(waiting_);
@@ -85,6 +86,26 @@ class CountingKernel final : public Kernel {
   auto KeyOf(Cursor update, KeyBuffer& buffer) const {
     for (size_t w = 0; w < KeyWords(); ++w) buffer[w] = update[kUpdateKey + w];
     return std::span<const uint32_t, kKeyWords>(buffer.data(), KeyWords());
+  }
+
+  void DropSkipped(Updates& updates) {
+    const SkipList& skips = state_.refinement->skips();
+    PacketMask kept = PacketMask::First(updates.count);
+    std::array<uint32_t, kFixed ? kTailWords : kMaxKeyWords> buffer;
+    const std::span element(buffer.data(), PairWords() - KeyWords());
+    uint32_t hits = 0;
+    for (uint32_t i = 0; i < updates.count; ++i) {
+      const Cursor update = Cursor(updates) + i;
+      for (size_t w = 0; w < element.size(); ++w) element[w] = update[kUpdateKey + KeyWords() + w];
+      if (const std::optional<uint32_t> entry = skips.Find(update[kUpdateRegion], element)) {
+        kept.words[i / 64] &= ~(uint64_t{1} << i % 64);
+        scratch_.indexes[hits++] = *entry;
+      }
+    }
+    if (hits == 0) return;
+    KeepUpdates(kept, UpdateWords(layout_), updates);
+    const std::unique_lock lock = state_.Lock();
+    for (const uint32_t entry : Words(scratch_.indexes).first(hits)) ++state_.skip_hits[entry];
   }
 
   // Uses up the updates.

@@ -114,7 +114,7 @@ class Emulator final : public DataPlane {
     Flush();
     std::vector<TablePreview> tables;
     for (TableState& state : states_) tables.push_back(state.Peek());
-    return std::make_unique<Preview>(layout_, std::move(tables));
+    return std::make_unique<Preview>(layout_, std::move(tables), last_pairs_);
   }
 
   std::unique_ptr<Snapshot> Seal() override {
@@ -124,6 +124,7 @@ class Emulator final : public DataPlane {
     std::vector<SealedTable> tables;
     tables.reserve(states_.size());
     for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
+    NotePairs();
     return std::make_unique<SealedWindow>(layout_, std::move(tables), std::move(partial));
   }
 
@@ -137,6 +138,15 @@ class Emulator final : public DataPlane {
 
   std::shared_ptr<const ProgramLayout> LayOut(std::shared_ptr<const Program> program) const {
     return std::make_shared<ProgramLayout>(std::move(program), topology_, switch_index_, limits_);
+  }
+
+  void NotePairs() {
+    last_pairs_.clear();
+    for (const View& view : layout_->program->views) {
+      const TableState& state = states_[view.table];
+      if (state.layout.table.skip_entries == 0) continue;
+      for (const uint32_t region : view.regions) last_pairs_[view.tap] += state.Pairs(region);
+    }
   }
 
   void Flush() {
@@ -190,6 +200,7 @@ class Emulator final : public DataPlane {
   std::deque<TableState> states_;
   std::atomic<int64_t> payload_room_ = 0;
   std::vector<uint32_t> seal_scratch_;
+  PairsByTap last_pairs_;
 };
 
 }  // namespace

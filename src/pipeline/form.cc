@@ -80,6 +80,8 @@ absl::Status CheckOperands(const Table& table) {
   if (table.anonymous && (table.kind != TableKind::kDistinct || !table.zoom_levels.empty())) {
     return BadInput("only a distinct table of hashed cells can be anonymous");
   }
+  if (table.skip_entries > 0 && table.elements.empty())
+    return BadInput("it has no element to skip");
   if (table.pin_bitmaps && BitmapMask(table) == 0) {
     return BadInput("a bitmap has room for only {} elements of a key", kMostBitmapBits);
   }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "pipeline/hot_elements.h"
 #include "pipeline/key.h"
 #include "pipeline/sealed_table.h"
 
@@ -13,6 +14,9 @@ namespace needlepoint::pipeline {
 namespace {
 
 constexpr uint32_t kFewestSpillsOfKey = 4;
+
+// Pairs have leapt by what they are over this many times the last window's.
+constexpr uint64_t kLeapFactor = 2;
 
 struct Candidate {
   double excess = 0;  // Its likely count, as a multiple of the cutoff.
@@ -34,6 +38,17 @@ class Search {
   void Run(const View& view) {
     for (const uint32_t region : view.regions) SearchCells(table_.refinement->regions()[region]);
     if (!contested_.empty()) SearchSpills();
+  }
+
+  // Elements rank below all keys, as a pin can name a row.
+  void RunForElements(const View& view, uint64_t last_pairs) {
+    uint64_t pairs = 0;
+    for (const uint32_t region : view.regions) pairs += table_.pairs[region];
+    if (pairs - std::min(pairs, kLeapFactor * last_pairs) <= look_.cutoff) return;
+    SpilledElements spilled;
+    for (const uint32_t region : view.regions) AddElements(region, spilled);
+    for (const auto& [element, own] : spilled.Frequent())
+      Add(element, own / static_cast<double>(pairs));
   }
 
  private:
@@ -75,8 +90,24 @@ class Search {
     }
   }
 
+  void AddElements(uint32_t region, SpilledElements& spilled) const {
+    const RegionLayout& slots = table_.refinement->regions()[region];
+    std::vector<Words> held;
+    for (size_t at = 0, words = SpillWords(layout_); at < table_.spills.size(); at += words) {
+      if (table_.spills[at] >= slots.first_slot && table_.spills[at] < slots.EndSlot())
+        held.push_back(Words(table_.spills).subspan(at, words).subspan(1 + layout_.key_words));
+    }
+    for (const Words element : held)
+      spilled.Add(element,
+                  static_cast<double>(table_.pairs[region]) / static_cast<double>(held.size()));
+  }
+
   void Offer(Words words, double excess) {
-    if (excess < 1 || TagOf(HashKey(words, layout_.secret)) % look_.parts != look_.part) return;
+    if (excess >= 1) Add(words, excess);
+  }
+
+  void Add(Words words, double excess) {
+    if (TagOf(HashKey(words, layout_.secret)) % look_.parts != look_.part) return;
     Key key(words.begin(), words.end());
     if (!known_.contains(key)) found_.push_back({excess, {index_, std::move(key)}});
   }
@@ -100,7 +131,13 @@ std::optional<Section> Preview::Answer(const Ask& ask) const {
     if (view == layout_->views.end()) continue;
     const TableLayout& layout = layout_->tables[view->second->table];
     if (look.part >= look.parts || look.measure >= layout.measures) continue;
-    Search(look, i, layout, tables_[view->second->table], found).Run(*view->second);
+    Search search(look, i, layout, tables_[view->second->table], found);
+    if (!look.for_elements) {
+      search.Run(*view->second);
+    } else if (const auto last = last_pairs_.find(view->second->tap);
+               last != last_pairs_.end() && layout.table.skip_entries > 0) {
+      search.RunForElements(*view->second, last->second);
+    }
   }
   if (found.empty()) return std::nullopt;
   const size_t sent = std::min<size_t>(found.size(), ask.limit);

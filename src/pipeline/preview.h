@@ -26,12 +26,19 @@ struct TablePreview {
   std::vector<uint64_t> counted;  // The incumbent's, likewise.
   std::vector<uint32_t> keys;     // The incumbent's.
   std::vector<uint32_t> spills;   // The latest; see SpillWords.
+  std::vector<uint64_t> pairs;    // By region, if it has skip entries; see TableState::Pairs.
 };
+
+// Of the views that can skip elements: their pairs in the last window.
+using PairsByTap = absl::flat_hash_map<uint64_t, uint64_t>;
 
 class Preview {
  public:
-  Preview(std::shared_ptr<const ProgramLayout> layout, std::vector<TablePreview> tables)
-      : layout_(std::move(layout)), tables_(std::move(tables)) {}
+  Preview(std::shared_ptr<const ProgramLayout> layout, std::vector<TablePreview> tables,
+          PairsByTap last_pairs)
+      : layout_(std::move(layout)),
+        tables_(std::move(tables)),
+        last_pairs_(std::move(last_pairs)) {}
 
   // Answers the ask's looks. Safe on any ask; a look that makes no sense finds nothing.
   std::optional<Section> Answer(const Ask& ask) const;
@@ -39,6 +46,7 @@ class Preview {
  private:
   std::shared_ptr<const ProgramLayout> layout_;
   std::vector<TablePreview> tables_;
+  PairsByTap last_pairs_;
 };
 
 }  // namespace needlepoint::pipeline

@@ -140,6 +140,9 @@ struct Table {
   // kDistinct, where a key can have only a few elements (see BitmapMask): a pinned key has a bit
   // for each, in place of the cache. The agent reads those as spills, so none is lost to a meter.
   bool pin_bitmaps = false;
+  // kDistinct: room for the elements that readers ask it to skip (see Focus::skips), in all regions
+  // together. Each has a counter of the sampled packets that hit it.
+  uint32_t skip_entries = 0;
 
   std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
 };

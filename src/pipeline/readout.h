@@ -68,6 +68,8 @@ struct Look {
   uint32_t part = 0;  // The keys are divided by hash into `parts`.
   uint32_t parts = 1;
   std::vector<Key> known;  // Not to be sent.
+  // It asks for hot elements instead, if the view's pairs have leapt by more than the cutoff.
+  bool for_elements = false;
 };
 
 struct Sighting {
@@ -75,10 +77,18 @@ struct Sighting {
   Key key;
 };
 
+// Asks a table with skip entries for the elements that most pairs have, the most first. It goes by
+// the hit counters of those that it skipped, and by the held spills for the others.
+struct HotElements {
+  uint64_t cutoff = 0;  // Pairs, in unsampled units.
+  uint32_t limit = 0;
+  std::vector<Key> known;  // Not to send.
+};
+
 struct Ask {
   uint64_t view = 0;
   Window window = 0;
-  uint32_t limit = 0;  // Records in all: entries first, then keys, then spills.
+  uint32_t limit = 0;  // Records in all: hot elements, then entries, then keys, then spills.
   uint8_t measure = 0;
   bool summary = false;  // Send one if any packet reached the view. A cut-off list always has one.
   // If set, send the summary only if it is far from this one. For a kMirror table: only if the view
@@ -105,9 +115,13 @@ struct Ask {
   // If there are any, only `window` and `limit` matter besides, and silence proves nothing.
   std::vector<Look> looks;
 
+  uint64_t known_skips = 0;  // A Skipped::hash that the reader has allowed for.
+  std::optional<HotElements> hot;
+
   // A measure of its size.
   int64_t Items() const {
     size_t items = 1 + cell_cutoffs.size() + except.size() + probes.size();
+    if (hot) items += hot->known.size();
     for (const Fetch& fetch : fetches) items += 1 + fetch.known.size();
     for (const Look& look : looks) items += 1 + look.known.size();
     return static_cast<int64_t>(items);
@@ -156,6 +170,13 @@ struct Withheld {
   uint32_t resume_at = 0;  // The Fetch::skip with which the first of those fetches would go on.
 };
 
+// The skip lists of the view's regions in that window. No pair with such an element was counted.
+struct Skipped {
+  uint32_t elements = 0;  // In the longest.
+  uint64_t hash = 0;      // Of them all. Never 0.
+  uint64_t hits = 0;      // Packets of all slices, in unsampled units.
+};
+
 // The answer to one Ask: its records, and a header only if there is more to say than that the ask
 // was answered in full. With neither it is left out, so silence means that everything is within its
 // cutoff.
@@ -171,7 +192,9 @@ struct Section {
   State state = State::kComplete;
   std::optional<Withheld> withheld;
   std::optional<Summary> summary;
+  std::optional<Skipped> skipped;  // Unless the list was empty or known. It comes with a summary.
 
+  std::vector<Key> hot;
   std::vector<Reading> entries;
   // A mark on the last entry: the cells that have no cutoff of their own hold no other.
   bool exhausted = false;
@@ -180,12 +203,12 @@ struct Section {
   Mirrored mirrored;                // The spills of a kMirror table.
   std::vector<Sighting> sightings;  // Those furthest over their cutoffs first.
 
-  bool HasHeader() const { return state != State::kComplete || withheld || summary; }
+  bool HasHeader() const { return state != State::kComplete || withheld || summary || skipped; }
 
   // Each record is a tuple, and so is a header.
   int64_t Tuples() const {
-    return static_cast<int64_t>(entries.size() + keys.size() + spills.size() + mirrored.count +
-                                sightings.size()) +
+    return static_cast<int64_t>(hot.size() + entries.size() + keys.size() + spills.size() +
+                                mirrored.count + sightings.size()) +
            (HasHeader() ? 1 : 0);
   }
 };
@@ -196,6 +219,11 @@ struct Focus {
   uint64_t tap = 0;
   std::vector<Key> pins;
   std::vector<Prefix> zooms;
+  // If set, the elements that the tap wants skipped, in place of those that it wanted before.
+  std::optional<std::vector<Key>> skips;
+  bool adds_skips = false;  // Or besides those.
+
+  int64_t Items() const { return std::ssize(pins) + (skips ? std::ssize(*skips) : 0); }
 };
 
 }  // namespace needlepoint::pipeline

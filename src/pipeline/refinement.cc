@@ -22,8 +22,8 @@ uint32_t BitsBetween(const uint32_t* address, int from, int to) {
 }  // namespace
 
 Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
-                       std::span<const Prefix> zooms)
-    : layout_(layout), regions_(layout.regions) {
+                       std::span<const Prefix> zooms, SkipList skips)
+    : layout_(layout), regions_(layout.regions), skips_(std::move(skips)) {
   AddPins(pins);
   const Table& table = layout.table;
   if (table.zoom_levels.empty()) return;
@@ -100,7 +100,8 @@ Refinement::Cell Refinement::CellOf(uint32_t region, Words key, uint64_t key_has
 }
 
 int64_t Refinement::Bytes() const {
-  return static_cast<int64_t>(std::span(entries_).size_bytes() + std::span(filter_).size_bytes() +
+  return skips_.Bytes() +
+         static_cast<int64_t>(std::span(entries_).size_bytes() + std::span(filter_).size_bytes() +
                               std::span(blocks_).size_bytes() + std::span(regions_).size_bytes());
 }
 

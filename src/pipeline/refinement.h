@@ -1,4 +1,4 @@
-// Which slot counts a key in one window: the table's pinned keys and zoomed prefixes.
+// Which slot counts a key in one window: the table's pins, zoomed prefixes and skips.
 #pragma once
 
 #include <algorithm>
@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "pipeline/layout.h"
+#include "pipeline/skip_list.h"
 
 namespace needlepoint::pipeline {
 
@@ -27,12 +28,14 @@ class Refinement {
   };
 
   // Takes pins and zooms in order, while there is room. A prefix must come after its wider levels.
-  Refinement(const TableLayout& layout, std::span<const Pin> pins, std::span<const Prefix> zooms);
+  Refinement(const TableLayout& layout, std::span<const Pin> pins, std::span<const Prefix> zooms,
+             SkipList skips);
 
   Refinement(const Refinement&) = delete;
   Refinement& operator=(const Refinement&) = delete;
 
   const std::vector<RegionLayout>& regions() const { return regions_; }
+  const SkipList& skips() const { return skips_; }
   bool Zooms() const { return !blocks_.empty(); }
 
   // Each pinned key's tag sets two bits of one word: its lowest five bits number one, the next five
@@ -84,6 +87,7 @@ class Refinement {
 
   const TableLayout& layout_;
   std::vector<RegionLayout> regions_;
+  SkipList skips_;
   uint32_t buckets_ = 0;
   std::vector<uint32_t> filter_;
   std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.

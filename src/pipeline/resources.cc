@@ -381,6 +381,7 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
     }
     own.fixed_entries = select.ternary_entries + select.exact_entries;
     own.lookups.push_back(select);
+    if (table.skip_entries > 0) own.lookups.push_back({.exact_entries = table.skip_entries});
     if (table.zoom_levels.size() > 1) own.lookups.push_back({.ternary_entries = zooms[index]});
     if (const int64_t pins = SumOver(table, &Region::pins); pins > 0) {
       own.lookups.push_back({.exact_entries = pins});

@@ -18,8 +18,8 @@ void Add(const Lookup& lookup, StageUsage& stage);
 
 struct TableNeeds {
   std::vector<Array> arrays;
-  std::vector<Lookup>
-      lookups;  // The region's, then any for zooms and pins, then any meter that takes no unit.
+  // The region's, then any for skips, zooms and pins, then any meter that takes no unit.
+  std::vector<Lookup> lookups;
   int64_t first_stage = 0;  // After the field lookups that it reads.
   int64_t fixed_entries = 0;
 };

@@ -151,10 +151,11 @@ int64_t SealedTable::Bytes() const {
   const auto bytes = [](const auto&... lists) { return (std::span(lists).size_bytes() + ...); };
   // `by_key_` can grow to the size of `by_entry_`.
   return refinement_->Bytes() +
-         static_cast<int64_t>(sizeof(*this) +
-                              bytes(contents_.slots, contents_.totals, contents_.counted,
-                                    contents_.keys, contents_.spills, contents_.payloads,
-                                    contents_.spills_wanted, first_spill_, by_entry_, by_entry_));
+         static_cast<int64_t>(sizeof(*this) + bytes(contents_.slots, contents_.totals,
+                                                    contents_.counted, contents_.keys,
+                                                    contents_.spills, contents_.payloads,
+                                                    contents_.spills_wanted, contents_.skip_hits,
+                                                    first_spill_, by_entry_, by_entry_));
 }
 
 }  // namespace needlepoint::pipeline

@@ -27,6 +27,7 @@ class SealedTable {
     std::string payloads;
     uint64_t sample_seed = 0;
     std::vector<uint64_t> spills_wanted;  // By region; empty if there is no entry.
+    std::vector<uint64_t> skip_hits;      // By entry of the skip list.
   };
   struct Entries {
     uint32_t first = 0;
@@ -64,6 +65,7 @@ class SealedTable {
   uint64_t SpillsWanted(uint32_t region) const {
     return contents_.spills_wanted.empty() ? 0 : contents_.spills_wanted[region];
   }
+  std::span<const uint64_t> skip_hits() const { return contents_.skip_hits; }
 
   // Serials, entry after entry, and in each the oldest first.
   Words SpillsOf(Entries entries) const;

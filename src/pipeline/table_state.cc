@@ -47,6 +47,7 @@ TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t
 
 void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window) {
   refinement = std::move(refined);
+  skip_hits.assign(refinement->skips().entries().size(), 0);
   sample_seed = SampleSeed(layout.secret, window);
   pool_room = layout.table.spill_pool;
   for (size_t region = 0; region < layout.regions.size(); ++region) {
@@ -204,8 +205,18 @@ void TableState::MergeCopies() {
 
 TablePreview TableState::Peek() {
   TablePreview preview{refinement};
-  if (layout.key_words == 0 || layout.table.anonymous) return preview;
+  const bool names_keys = layout.key_words > 0 && !layout.table.anonymous;
+  const bool skips = layout.table.skip_entries > 0;
+  if (!names_keys && !skips) return preview;
   MergeCopies();
+  // Elements are counted among all the spills, as a flood may have drained any region's early.
+  const size_t words = std::min(
+      shared.spills.size(), skips ? shared.spills.size() : kPreviewedSpills * SpillWords(layout));
+  preview.spills.assign(shared.spills.end() - static_cast<std::ptrdiff_t>(words),
+                        shared.spills.end());
+  for (uint32_t region = 0; skips && region < layout.regions.size(); ++region)
+    preview.pairs.push_back(Pairs(region));
+  if (!names_keys) return preview;
   const auto read = [&](uint32_t index) {
     const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
     if (slot.totals[0] < kFewestPreviewedPackets) return;
@@ -219,10 +230,13 @@ TablePreview TableState::Peek() {
   } else {
     for (uint32_t index = 0; index < layout.slots; ++index) read(index);
   }
-  const size_t words = std::min(shared.spills.size(), kPreviewedSpills * SpillWords(layout));
-  preview.spills.assign(shared.spills.end() - static_cast<std::ptrdiff_t>(words),
-                        shared.spills.end());
   return preview;
+}
+
+uint64_t TableState::Pairs(uint32_t region) const {
+  const RegionLayout& limits = layout.regions[region];
+  return static_cast<uint64_t>(limits.Credit() - shared.spill_credit[region])
+         << limits.sample_shift;
 }
 
 SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
@@ -243,6 +257,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   contents.counted.shrink_to_fit();
   contents.keys.shrink_to_fit();
   contents.sample_seed = sample_seed;
+  contents.skip_hits = skip_hits;
   contents.payloads = payloads;
   payloads.clear();
   if (!contents.slots.empty()) contents.spills_wanted.resize(layout.regions.size());

@@ -139,6 +139,9 @@ struct TableState {
   // Lets the copy take those of the regions that can spill no more. Needs the lock.
   void ReleaseSpent(Words regions, Copy& copy) const;
 
+  // That a kDistinct region has counted, in unsampled units, as of the last Peek or Seal.
+  uint64_t Pairs(uint32_t region) const;
+
   // Takes one spill from the region's quota, or else from the pool.
   bool PassMeter(uint32_t region);
   // Takes one from its reserve, if the key-element pair is in the thinner sample.
@@ -159,6 +162,7 @@ struct TableState {
   TouchLog touched_sets;
   std::string payloads;
   PinBitmaps bitmaps{layout};
+  std::vector<uint64_t> skip_hits;
 
  private:
   bool HasOneWorker() const { return copies_.empty(); }

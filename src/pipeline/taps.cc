@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "pipeline/key.h"
+
 namespace needlepoint::pipeline {
 namespace {
 
@@ -74,13 +76,57 @@ void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
     };
     inherit(old->second.pins, tap.pins);
     inherit(old->second.zooms, tap.zooms);
+    if (tap.layout_id == old->second.layout_id) tap.skips = old->second.skips;
+    WantSkips(tap, old->second.unwritten_skips.value_or(old->second.skips));
   }
   has_unwritten_ = true;
 }
 
 void Taps::Apply(const Focus& focus) {
   const auto tap = taps_.find(focus.tap);
-  if (tap != taps_.end()) Wishes(tap->second, focus.pins, focus.zooms);
+  if (tap == taps_.end()) return;
+  Wishes(tap->second, focus.pins, focus.zooms);
+  if (!focus.skips) return;
+  std::vector<Key> skips = *focus.skips;
+  if (focus.adds_skips) {
+    std::ranges::copy(tap->second.unwritten_skips.value_or(tap->second.skips),
+                      std::back_inserter(skips));
+  }
+  WantSkips(tap->second, std::move(skips));
+}
+
+void Taps::WantSkips(Tap& tap, std::vector<Key> elements) const {
+  const Table& table = layout_->program->tables[tap.views[0]->table];
+  const uint32_t words = WordsOf(table.elements);
+  absl::flat_hash_set<Key> seen;
+  std::erase_if(elements, [&](const Key& element) {
+    return element.size() != words || !seen.insert(element).second;
+  });
+  elements.resize(std::min<size_t>(elements.size(), table.skip_entries));
+  tap.unwritten_skips = elements == tap.skips ? std::nullopt : std::optional(std::move(elements));
+}
+
+// A list is written whole or waits, as lists that differ between switches loosen the bounds.
+int64_t Taps::WriteSkips(int64_t writes) {
+  int64_t written = 0;
+  for (auto& [id, tap] : taps_) {
+    if (!tap.unwritten_skips) continue;
+    const int64_t price = std::ssize(*tap.unwritten_skips);
+    if (price > 0 && written + price > writes) continue;
+    written += price;
+    tap.skips = *std::exchange(tap.unwritten_skips, std::nullopt);
+    MarkStale(tap);
+  }
+  return written;
+}
+
+SkipList Taps::BuildSkips(uint32_t table) const {
+  if (layout_->program->tables[table].skip_entries == 0) return {};
+  std::vector<SkipList::Wish> wishes;
+  for (const View& view : layout_->program->views) {
+    if (view.table == table) wishes.push_back({&view, taps_.at(view.tap).skips});
+  }
+  return {layout_->tables[table], std::move(wishes)};
 }
 
 void Taps::Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Prefix>& zooms) {
@@ -179,14 +225,15 @@ std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
   std::ranges::stable_sort(pins, {}, [](const auto& pin) { return pin.rank; });
   std::ranges::stable_sort(zooms, {},
                            [](const auto& zoom) { return std::pair(zoom.what.length, zoom.rank); });
-  return std::make_shared<Refinement>(layout, Unranked(pins), Unranked(zooms));
+  return std::make_shared<Refinement>(layout, Unranked(pins), Unranked(zooms), BuildSkips(table));
 }
 
 int64_t Taps::Refine(int64_t writes) {
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
     if (refinements_[table] == nullptr) DividePool(table);
   }
-  const int64_t written = has_unwritten_ ? Write(writes) : 0;
+  int64_t written = WriteSkips(writes);
+  if (has_unwritten_) written += Write(writes - written);
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
     if (refinements_[table] == nullptr) refinements_[table] = Build(table);
   }

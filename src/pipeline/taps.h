@@ -1,4 +1,4 @@
-// The agent's record of what each tap wants pinned or zoomed into.
+// The agent's record of what each tap wants pinned, zoomed into or skipped.
 #pragma once
 
 #include <map>
@@ -44,10 +44,15 @@ class Taps {
     size_t reserved = 0;          // Of the quota.
     std::vector<Wish<Key>> pins;  // Most recently asked for first.
     std::vector<Wish<Prefix>> zooms;
+    std::vector<Key> skips;
+    std::optional<std::vector<Key>> unwritten_skips;  // To take their place.
   };
 
   void Wishes(Tap& tap, const std::vector<Key>& pins, const std::vector<Prefix>& zooms);
   void MarkStale(const Tap& tap);
+  void WantSkips(Tap& tap, std::vector<Key> elements) const;
+  int64_t WriteSkips(int64_t writes);
+  SkipList BuildSkips(uint32_t table) const;
   int64_t Write(int64_t writes);
   void DividePool(uint32_t table);
   std::shared_ptr<const Refinement> Build(uint32_t table) const;

@@ -108,6 +108,7 @@ std::string FormatSpills(const Table& table, const pipeline::View& view, const T
   if (!table.common_elements.empty()) {
     text += fmt::format("; skips {} common values", table.common_elements.size());
   }
+  if (table.skip_entries > 0) text += "; skips the destinations of a flood";
   return text;
 }
 

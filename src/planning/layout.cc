@@ -194,6 +194,11 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network
     table.route_field = from.taps.front()->source.scope_field;
     table.pin_bitmaps =
         std::ranges::all_of(from.taps, [](const Tap* tap) { return HasPinBitmaps(*tap); });
+    for (const Tap* tap : from.taps) {
+      const double skips =
+          std::min(1.0, kPinPriority * SpareShare(cut)) * SurgeSkips(*tap, network);
+      table.skip_entries = std::max(table.skip_entries, Quantize(skips));
+    }
     for (const Atom& atom : from.atoms) {
       for (const Prefix& route : atom.routes) {
         table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});

@@ -82,6 +82,16 @@ double SurgePins(const Tap& tap, const Network& network) {
   return kPinsPerVictim * Victims(network) * (exposed ? 1 : kShelteredShare);
 }
 
+double SurgeSkips(const Tap& tap, const Network& network) {
+  // A skipped element widens every count, so it suits only queries that output none.
+  const pipeline::Table& shape = tap.source.shape;
+  const auto is_destination = [](const pipeline::Operand& key) { return IsDestination({key}); };
+  const bool suits = tap.role == Role::kLeader && !tap.exact_counts && !tap.load.small &&
+                     IsDestination(shape.elements) &&
+                     std::ranges::none_of(shape.keys, is_destination);
+  return suits && !network.IsBaseline() ? kPinsPerVictim * Victims(network) : 0;
+}
+
 int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network) {
   const double victims = net_share * Victims(network);
   if (CountsHosts(tap)) return std::llround(kLeastHostReserve + kHostsPerVictim * victims);

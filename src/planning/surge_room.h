@@ -18,6 +18,9 @@ double SurgeCacheSlots(const Tap& tap, const Network& network);
 // Pins, in the table's pool.
 double SurgePins(const Tap& tap, const Network& network);
 
+// Entries for the victims that a table keyed by something else, such as the source, can skip.
+double SurgeSkips(const Tap& tap, const Network& network);
+
 // The spills that one region keeps in reserve, if it has that share of the live networks.
 int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network);
 

@@ -163,7 +163,7 @@ void Committer::Announce(const std::set<Window>& busy) {
 void Committer::TellSwitches(Window from, std::vector<pipeline::Focus> focus) {
   const messages::Committed committed{from, std::move(focus), results_.OldestNeeded()};
   int64_t items = 1;
-  for (const pipeline::Focus& one : committed.focus) items += std::ssize(one.pins);
+  for (const pipeline::Focus& one : committed.focus) items += one.Items();
   const size_t bytes = wire::Encode(committed).size();
   for (const uint32_t index : context_.roster.switches) {
     context_.budget.NoteRequest(items, bytes);

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "dataflow/local_run.h"
+#include "pipeline/key.h"
 #include "pipeline/limits.h"
+#include "pipeline/match.h"
 #include "planning/planner.h"
 #include "property/whole_price.h"
 #include "query/compile.h"
@@ -72,6 +74,9 @@ class Runner {
       Dice dice(Mix(trial_.seed, window));
       Squeeze(decision.plan.program, dice);
       if (trial_.helpers > 0) Subdivide(decision.plan.program, dice);
+      for (pipeline::Table& table : decision.plan.program.tables) {
+        if (trial_.skipping && !table.elements.empty()) table.skip_entries = dice.Between(1, 12);
+      }
       NP_RETURN_IF_ERROR(pipeline::Place(decision.plan.program, trial_.config.limits));
     }
     plans_[window] = std::make_shared<const Plan>(std::move(decision.plan));
@@ -105,6 +110,26 @@ class Runner {
     return absl::OkStatus();
   }
 
+  // As if the switch had missed some changes of its lists, and got others that no other did.
+  void UpsetSkips(uint32_t index, Window window) {
+    Dice dice(Mix(Mix(trial_.seed, window), index));
+    const pipeline::Program& program = plans_[window]->program;
+    const auto batch = std::make_unique<PacketBatch>();
+    for (const pipeline::View& view : program.views) {
+      const pipeline::Table& table = program.tables[view.table];
+      if (table.skip_entries == 0 || trial_.packets.empty() || dice.Percent(60)) continue;
+      std::vector<pipeline::Key> skips;
+      for (int64_t n = dice.Between(0, 3); n > 0; --n) {
+        batch->Clear();
+        batch->Add(0, dice.Pick(trial_.packets).packet, "");
+        if (pipeline::ReachesTable(table, *batch, 0))
+          skips.push_back(pipeline::PackKey(table.elements, *batch, 0));
+      }
+      tally_["odd skips"] += std::ssize(skips);
+      planes_[index]->Apply({.tap = view.tap, .skips = skips, .adds_skips = dice.Percent(50)});
+    }
+  }
+
   absl::Status Count(uint32_t index, Window window) {
     pipeline::DataPlane& plane = *planes_[index];
     const std::shared_ptr<const Plan>& plan = plans_[window];
@@ -113,6 +138,7 @@ class Runner {
       if (!installed.ok()) return Broken("a switch refused the plan: {}", installed.ToString());
     }
     for (const pipeline::Focus& focus : focus_[window]) plane.Apply(focus);
+    if (trial_.skipping) UpsetSkips(index, window);
 
     const auto outage = trial_.outages.find({index, window});
     const bool failed = outage != trial_.outages.end();
@@ -177,6 +203,7 @@ class Runner {
     planner_->Observe(planned.name, planned.version, window, outcome.usage);
     for (pipeline::Focus& focus : outcome.focus) {
       tally_["pins"] += std::ssize(focus.pins);
+      if (focus.skips) ++tally_[focus.skips->empty() ? "skips ended" : "skips chosen"];
       tally_["zooms"] += std::ssize(focus.zooms);
       focus_[window + kFocusDelay].push_back(std::move(focus));
     }

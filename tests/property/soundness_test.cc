@@ -46,6 +46,11 @@ TEST(Results, HoldTheTruthWhenRunsAreDivided) {
   RunSeeds(DividedTrial, 300, {"parts", "degraded, with rows", "switch_missing"});
 }
 
+TEST(Results, HoldTheTruthWhenSwitchesSkipDifferentElements) {
+  RunSeeds(SkippingTrial, 150,
+           {"odd skips", "skips chosen", "skips ended", "parts", "exact, with rows"});
+}
+
 TEST(Results, HoldTheTruthUnderHarshLimits) {
   RunSeeds(HarshTrial, 300,
            {"exact, with rows", "degraded, with rows", "refused", "pins", "zooms", "refining",

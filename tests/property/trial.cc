@@ -148,6 +148,23 @@ Trial DividedTrial(uint64_t seed) {
   return trial;
 }
 
+Trial SkippingTrial(uint64_t seed) {
+  Dice dice(Mix(seed, 5));
+  Trial trial = RandomTrial(seed, dice);
+  trial.squeezed = trial.skipping = true;
+  for (size_t i = 0; i < trial.queries.size(); i += 2) {
+    trial.queries[i] = fmt::format(
+        "query q{} {{ packets | filter net.src in {} | distinct net.src, net.dst\n"
+        "| reduce n = count() by net.src | filter n > {} {} }}",
+        i, dice.Pick<std::string_view>({"{0.0.0.0/0, ::/0}", "10.0.0.0/8", "10.0.0.0/24"}),
+        dice.Between(1, 12), dice.Pick<std::string_view>({"", "| map net.src"}));
+  }
+  trial.helpers = dice.Pick({0, 3});
+  trial.budget = dice.Percent(50) ? 10'000 : 10 + dice.Magnitude(1'000);
+  AddOutages(trial, dice);
+  return trial;
+}
+
 void Subdivide(pipeline::Program& program, Dice& dice) {
   for (uint32_t t = 0; t < program.tables.size(); ++t) {
     pipeline::Table& table = program.tables[t];

@@ -34,6 +34,7 @@ struct Trial {
   size_t max_rows = 1'000'000;
   size_t helpers = 0;     // Nodes that may take parts of a run.
   bool squeezed = false;  // Each plan's regions are cut down at random before switches get it.
+  bool skipping = false;  // Distinct tables get skip entries, and switches lists of their own.
   bool must_be_exact = false;
 };
 
@@ -48,6 +49,9 @@ Trial CrowdedTrial(uint64_t seed);
 
 // Squeezed plans and short budgets, so that runs are divided among helpers; some switches fail.
 Trial DividedTrial(uint64_t seed);
+
+// Distinct counts whose switches skip elements: those that runs choose, and others at random.
+Trial SkippingTrial(uint64_t seed);
 
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(pipeline::Program& program, Dice& dice);

@@ -1,0 +1,77 @@
+// The elements that switches leave out of a distinct view, and the choice of those.
+//
+// Spoofed sources fill every cell of a table that is keyed by source, and then no key can be ruled
+// out. But they aim at few destinations. Skipping one takes all its pairs out of the cells, and
+// adds only one to each key's upper bound.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "dataflow/round_builder.h"
+#include "dataflow/view_map.h"
+
+namespace needlepoint::dataflow {
+
+// The longest list that a reader with this quiet bound asks for.
+int64_t MostSkips(const pipeline::Table& table, int64_t quiet);
+
+class Skipper {
+ public:
+  struct Lessons {
+    std::optional<double> calm_load;  // Pairs in the mean cell when there is no flood.
+    int64_t uncounted = 0;
+  };
+
+  // The references outlive it.
+  Skipper(const ViewMap& map, pipeline::Ask& blank, size_t switches, Lessons last);
+
+  // Takes every answer. True if Uncounted has grown.
+  bool Absorb(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
+
+  // The most elements that a key can have beyond those that the switches counted.
+  int64_t Uncounted() const { return uncounted_; }
+  // At least that. Cutoffs that leave room for it need not be lowered when the switches tell.
+  int64_t LikelyUncounted() const { return std::max(uncounted_, last_.uncounted); }
+
+  // If a flood fills the cells, asks some more of the switches for its elements. It does so within
+  // the round's room, and only for a few rounds.
+  void Seek(int64_t quiet, std::span<const uint32_t> askable, RoundBuilder& round);
+
+  // For pipeline::Focus::skips.
+  std::optional<std::vector<pipeline::Key>> NewList() const;
+
+  Lessons Learn(int64_t quiet) const;
+
+ private:
+  // For the whole view.
+  struct AtSwitch {
+    double pairs = 0;
+    double hits = 0;
+    bool heard = false;
+    bool drained = false;  // It has sent all its hot elements.
+  };
+
+  bool Chooses() const;
+  double Sum(double AtSwitch::*part) const;
+  double Cells() const { return map_.CellsIn(pipeline::kAllSlices); }
+  double Load() const { return Sum(&AtSwitch::pairs) / Cells(); }
+  bool IsFlooded(int64_t quiet) const;
+
+  const ViewMap& map_;
+  pipeline::Ask& blank_;
+  const Lessons last_;
+  std::vector<AtSwitch> switches_;
+  absl::flat_hash_set<uint64_t> lists_;  // By their hashes.
+  int64_t uncounted_;
+  int rounds_ = 0;
+  int64_t most_hot_ = 0;
+  std::vector<pipeline::Key> hot_;
+  absl::flat_hash_set<pipeline::Key> is_hot_;
+};
+
+}  // namespace needlepoint::dataflow

@@ -224,7 +224,7 @@ class Evaluator {
     });
     for (const NodePtr& node : tables) {
       if (Groups* groups = node->groups()) {
-        Graph::Pass pass = graph_.PassOver(node);
+        Graph::Pass pass = Graph::PassOver(node);
         NP_RETURN_IF_ERROR(ScanTable(pass));
         if (groups->StartNextPass()) continue;
         NP_RETURN_IF_ERROR(Conclude(std::move(pass.targets)));

@@ -21,8 +21,8 @@ NodePtr ReadySource(const Node& target) {
 }
 
 // The table or the packets that a node's rows come from: itself, if it is either.
-const Node& Origin(const Node& node) {
-  const Node* origin = &node;
+Node& Origin(Node& node) {
+  Node* origin = &node;
   while (origin->table == nullptr && !origin->inputs.empty()) origin = origin->inputs[0].get();
   return *origin;
 }
@@ -186,15 +186,20 @@ NodePtr Graph::Intern(std::string_view role, const query::Step& step, Window win
   auto node = std::make_shared<Node>(Node{next_id_++, &step, window, std::move(inputs)});
   if (equip) equip(*node);
   if (node->table != nullptr) unfilled_.push_back(node);
+  if (node->Unfilled()) {
+    Node& origin = Origin(*node->inputs[0]);
+    if (origin.groups() != nullptr) origin.readers.push_back(node);
+  }
   known = node;
   return node;
 }
 
-Graph::Pass Graph::PassOver(const NodePtr& groups) const {
+Graph::Pass Graph::PassOver(const NodePtr& groups) {
   Pass pass = {groups};
-  std::ranges::copy_if(unfilled_, std::back_inserter(pass.targets), [&](const NodePtr& target) {
-    return target->Unfilled() && &Origin(*target->inputs[0]) == groups.get();
-  });
+  for (const std::weak_ptr<Node>& reader : groups->readers) {
+    if (NodePtr target = reader.lock(); target && target->Unfilled())
+      pass.targets.push_back(target);
+  }
   return pass;
 }
 

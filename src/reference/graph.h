@@ -24,6 +24,8 @@ struct Node {
   std::vector<std::shared_ptr<Node>> inputs;
   std::unique_ptr<GroupCodec> codec;  // For `distinct` and `reduce`.
   std::unique_ptr<Table> table;       // Null if rows only pass through.
+  // Of Groups: the tables that their rows go to.
+  std::vector<std::weak_ptr<Node>> readers;
 
   // A gate passes on the packets whose keys pass its sieve. For the right side of a join it applies
   // only the first screen, which the settled keys pass too.
@@ -64,7 +66,7 @@ class Graph {
   std::vector<Pass> NextPasses(Window window);
 
   // Every table that reads from these Groups. No join lies on the way, so none has to wait.
-  Pass PassOver(const NodePtr& groups) const;
+  static Pass PassOver(const NodePtr& groups);
 
  private:
   NodePtr Resolve(const query::Query& query, uint32_t index, Window window);

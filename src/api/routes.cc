@@ -82,9 +82,9 @@ const std::vector<Routes::Route>& Routes::All() {
   return kRoutes;
 }
 
-Routes::Routes(planner::PlannerNode& node, Gate gate, NodeSource nodes)
+Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes)
     : node_(node),
-      gate_(std::move(gate)),
+      access_control_(std::move(access_control)),
       nodes_(std::move(nodes)),
       started_(node.calendar().Current()) {
   node.results().Observe([this](const planner::SharedRecord& record) {
@@ -96,7 +96,8 @@ std::optional<Reply> Routes::Screen(Call& call) {
   const Route* route = FindRoute(call.path);
   const Nanos now =
       std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
-  if (auto refusal = gate_.Check(call, route ? route->access : Access::kRead, now)) return refusal;
+  if (auto refusal = access_control_.Check(call, route ? route->access : Access::kRead, now))
+    return refusal;
   if (route == nullptr) return NotFound("there is no such route; /openapi.json lists them");
   if (route->method != call.method) {
     return Reply::Error(405, BadInput("{} takes only {}", route->path, route->method));

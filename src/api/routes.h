@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "api/gate.h"
+#include "api/access_control.h"
 #include "api/health.h"
 #include "api/result_board.h"
 #include "planner/planner_node.h"
@@ -22,7 +22,7 @@ class Routes {
   };
   static const std::vector<Route>& All();
 
-  Routes(planner::PlannerNode& node, Gate gate, NodeSource nodes);
+  Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes);
 
   // See HttpServer::Handlers.
   std::optional<Reply> Screen(Call& call);
@@ -52,7 +52,7 @@ class Routes {
                   std::function<void(const std::string& line)> then);
 
   planner::PlannerNode& node_;
-  Gate gate_;
+  AccessControl access_control_;
   const NodeSource nodes_;
   const Window started_;  // This planner has seen every result from this window on.
   ResultBoard results_;

@@ -16,7 +16,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
       (!local_tokens.empty() && std::filesystem::exists(local_tokens / net::kReadTokenFile))) {
     NP_ASSIGN_OR_RETURN(tokens, Tokens::Load(tls ? credentials : local_tokens));
   }
-  Gate gate(tls != nullptr, std::move(tokens));
+  AccessControl access_control(tls != nullptr, std::move(tokens));
   auto server = std::make_unique<Server>();
   for (const std::string& url : planner::WebhookUrls(node.context().cluster.config)) {
     NP_ASSIGN_OR_RETURN(server->webhooks_.emplace_back(), Webhook::Create(io, node, url));
@@ -29,7 +29,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Open(net::asio::io_context& io,
   NP_ASSIGN_OR_RETURN(server->http_,
                       HttpServer::Open(io, address, std::move(tls), std::move(handlers)));
   // Nothing may fail from here on, as the node keeps callbacks into these.
-  server->routes_ = std::make_unique<Routes>(node, std::move(gate), std::move(nodes));
+  server->routes_ = std::make_unique<Routes>(node, std::move(access_control), std::move(nodes));
   for (const auto& webhook : server->webhooks_) webhook->Start();
   return server;
 }

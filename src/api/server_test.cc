@@ -125,11 +125,12 @@ TEST_F(ServerTest, NeitherEndWorksOffLoopbackWithoutCredentials) {
   EXPECT_TRUE(absl::IsInvalidArgument(Client::Open({{{"planner.invalid", 1}}}).status()));
 }
 
-TEST(GateTest, LimitsEachAddressOnItsOwn) {
-  Gate gate(/*has_tls=*/false, std::nullopt);
+TEST(AccessControlTest, LimitsEachAddressOnItsOwn) {
+  AccessControl access_control(/*has_tls=*/false, std::nullopt);
   const auto allowed = [&](const std::string& peer, Nanos now) {
     int64_t count = 0;
-    while (!gate.Check({.peer = peer, .headers = {{"host", "localhost"}}}, Access::kRead, now))
+    while (!access_control.Check({.peer = peer, .headers = {{"host", "localhost"}}}, Access::kRead,
+                                 now))
       ++count;
     return count;
   };
@@ -343,14 +344,14 @@ TEST_F(ServerTest, TheClientTellsAnotherUserAtAPlannersPortNothing) {
   EXPECT_EQ(heard, "");
 }
 
-TEST(GateTest, WithoutTokensOnlyTheOwnerGetsInAndKeepsItsRate) {
-  Gate gate(/*has_tls=*/false, std::nullopt);
+TEST(AccessControlTest, WithoutTokensOnlyTheOwnerGetsInAndKeepsItsRate) {
+  AccessControl access_control(/*has_tls=*/false, std::nullopt);
   Call call{.from_another_user = true, .headers = {{"host", "localhost"}}};
   for (int64_t i = 0; i < kRequestBurst; ++i) {
-    ASSERT_EQ(gate.Check(call, Access::kRead, kSecond).value_or(Reply()).status, 403);
+    ASSERT_EQ(access_control.Check(call, Access::kRead, kSecond).value_or(Reply()).status, 403);
   }
   call.from_another_user = false;
-  EXPECT_FALSE(gate.Check(call, Access::kWrite, kSecond));
+  EXPECT_FALSE(access_control.Check(call, Access::kWrite, kSecond));
 }
 
 }  // namespace

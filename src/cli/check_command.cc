@@ -69,10 +69,10 @@ absl::StatusOr<std::function<Window(Window)>> MoveToRun(launch::InputOptions inp
 }
 
 absl::Status ReadTruth(const std::string& path, const std::function<Window(Window)>& move,
-                       reference::Scorebook& scorebook) {
+                       reference::OwedResults& owed_results) {
   NP_ASSIGN_OR_RETURN(const Lines lines, ReadLines(path));
   for (size_t i = 0; i < lines.size(); ++i) {
-    if (const absl::Status status = scorebook.AddTruthLine(lines[i], move); !status.ok()) {
+    if (const absl::Status status = owed_results.AddTruthLine(lines[i], move); !status.ok()) {
       return BadInput("{}: entry {}: {}", path, i + 1, std::string(status.message()));
     }
   }
@@ -81,9 +81,9 @@ absl::Status ReadTruth(const std::string& path, const std::function<Window(Windo
 
 // Adds the chosen queries' undecided results, unless `wanted` holds them already.
 std::vector<Assignment> AddUndecided(std::vector<Assignment> wanted,
-                                     const reference::Scorebook& scorebook,
+                                     const reference::OwedResults& owed_results,
                                      const TruthOptions& options) {
-  for (Assignment& open : scorebook.Undecided()) {
+  for (Assignment& open : owed_results.Undecided()) {
     const auto holds = [&](const Assignment& each) {
       return each.query.name == open.query.name && each.Answers(open.windows.first) &&
              each.Answers(open.windows.last);
@@ -117,25 +117,25 @@ absl::Status Check(const Options& options) {
   const auto sampled = SampleAssignments(assignments, workload, options.truth);
   const reference::EvaluationOptions evaluation = ChooseEvaluation(options.truth, workload);
 
-  reference::Scorebook scorebook(assignments, workload.traffic.timeline,
-                                 workload.traffic.window_length);
+  reference::OwedResults owed_results(assignments, workload.traffic.timeline,
+                                      workload.traffic.window_length);
   NP_ASSIGN_OR_RETURN(const auto move, MoveToRun(options.truth.inputs));
   for (const std::string& path : options.truth_files) {
-    NP_RETURN_IF_ERROR(ReadTruth(path, move, scorebook));
+    NP_RETURN_IF_ERROR(ReadTruth(path, move, owed_results));
   }
-  for (const std::string& line : results) scorebook.AddResultLine(line);
+  for (const std::string& line : results) owed_results.AddResultLine(line);
   if (options.truth_files.empty() || options.decide) {
     const auto wanted =
-        AddUndecided(options.truth_files.empty() ? sampled : std::vector<Assignment>(), scorebook,
-                     options.truth);
+        AddUndecided(options.truth_files.empty() ? sampled : std::vector<Assignment>(),
+                     owed_results, options.truth);
     NP_RETURN_IF_ERROR(
         reference::Evaluate(workload.traffic, wanted, evaluation, [&](query::Result truth) {
-          scorebook.AddTruth(std::move(truth));
+          owed_results.AddTruth(std::move(truth));
           return absl::OkStatus();
         }));
   }
 
-  reference::Report report = reference::Score(scorebook, workload.attacks);
+  reference::Report report = reference::Score(owed_results, workload.attacks);
   report.delayed_changes = delayed;
   if (report.results > 0 && report.results_checked.count == 0) {
     return BadInput(

@@ -13,8 +13,8 @@ namespace {
 using query::Affected;
 using query::Result;
 using query::Row;
-using Account = Scorebook::Account;
-using Entry = Scorebook::Entry;
+using Account = OwedResults::Account;
+using Entry = OwedResults::Entry;
 
 constexpr int kNarrowIpv4Bits = 24;
 constexpr int kNarrowIpv6Bits = 48;
@@ -95,16 +95,16 @@ std::string SizeClass(double multiple) {
 
 class Scorer {
  public:
-  Scorer(const Scorebook& scorebook, const std::vector<Injection>& attacks)
-      : scorebook_(scorebook), length_(scorebook.window_length()), attacks_(attacks) {}
+  Scorer(const OwedResults& owed_results, const std::vector<Injection>& attacks)
+      : owed_results_(owed_results), length_(owed_results.window_length()), attacks_(attacks) {}
 
   Report Score() {
-    report_.faults = scorebook_.faults();
+    report_.faults = owed_results_.faults();
     FindWindows();
     FindSurgeReach();
     std::map<std::string, ExactShare> exact_by_query;
     std::map<std::string, bool> checked;
-    for (const auto& [name, account] : scorebook_.accounts()) {
+    for (const auto& [name, account] : owed_results_.accounts()) {
       report_.refused += account.assignment.refused ? 1 : 0;
       for (const auto& [window, entry] : account.entries) {
         checked[name] |= entry.truth.has_value();
@@ -142,7 +142,7 @@ class Scorer {
 
   void FindWindows() {
     std::set<Window> windows;
-    for (const auto& [name, account] : scorebook_.accounts()) {
+    for (const auto& [name, account] : owed_results_.accounts()) {
       for (const auto& [window, entry] : account.entries) {
         windows.insert(window);
         if (entry.result && HasSwitchMissing(*entry.result)) switch_missing_.insert(window);
@@ -155,7 +155,7 @@ class Scorer {
 
   void FindSurgeReach() {
     std::vector<const query::Query*> queries;
-    for (const auto& [name, account] : scorebook_.accounts())
+    for (const auto& [name, account] : owed_results_.accounts())
       queries.push_back(&account.assignment.query);
     for (const Injection& attack : attacks_) {
       if (!attack.query.empty()) continue;
@@ -342,7 +342,7 @@ class Scorer {
     }
   }
 
-  const Scorebook& scorebook_;
+  const OwedResults& owed_results_;
   const Nanos length_;
   const std::vector<Injection>& attacks_;
   std::set<Window> switch_missing_;
@@ -354,8 +354,8 @@ class Scorer {
 
 }  // namespace
 
-Report Score(const Scorebook& scorebook, const std::vector<Injection>& attacks) {
-  return Scorer(scorebook, attacks).Score();
+Report Score(const OwedResults& owed_results, const std::vector<Injection>& attacks) {
+  return Scorer(owed_results, attacks).Score();
 }
 
 }  // namespace needlepoint::reference

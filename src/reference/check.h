@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "reference/owed_results.h"
 #include "reference/report.h"
-#include "reference/scorebook.h"
 
 namespace needlepoint::reference {
 
@@ -24,6 +24,6 @@ struct Injection {
   bool abrupt = false;            // Its first window has the packets of a whole one.
 };
 
-Report Score(const Scorebook& scorebook, const std::vector<Injection>& attacks);
+Report Score(const OwedResults& owed_results, const std::vector<Injection>& attacks);
 
 }  // namespace needlepoint::reference

@@ -44,12 +44,12 @@ class CheckTest : public testing::Test {
   }
 
   Report Check(const std::vector<std::string>& more_lines = {}) {
-    Scorebook scorebook(assignments_, traffic_.timeline, kSecond);
+    OwedResults owed_results(assignments_, traffic_.timeline, kSecond);
     for (const Result& truth : truth_)
-      EXPECT_TRUE(scorebook.AddTruthLine(FormatResult(truth)).ok());
-    for (const Result& result : results_) scorebook.AddResultLine(FormatResult(result));
-    for (const std::string& line : more_lines) scorebook.AddResultLine(line);
-    return Score(scorebook, attacks_);
+      EXPECT_TRUE(owed_results.AddTruthLine(FormatResult(truth)).ok());
+    for (const Result& result : results_) owed_results.AddResultLine(FormatResult(result));
+    for (const std::string& line : more_lines) owed_results.AddResultLine(line);
+    return Score(owed_results, attacks_);
   }
 
   std::string Faults(const std::vector<std::string>& more_lines = {}) {
@@ -196,18 +196,18 @@ TEST_F(CheckTest, TheTruthOfAnUndecidedResultMayComeLater) {
   for (const Window window : {0, 1, 3}) Degrade(Udp(window), "10.0.0.0/8");
   Flood(2).rows.clear();
   Degrade(Flood(2), "11.0.0.0/8");
-  Scorebook scorebook(assignments_, traffic_.timeline, kSecond);
-  for (const Result& result : results_) scorebook.AddResultLine(FormatResult(result));
-  EXPECT_EQ(Score(scorebook, attacks_).undecided, 4);
-  EXPECT_EQ(Show(Score(scorebook, attacks_).exact.not_empty), "3/7");
+  OwedResults owed_results(assignments_, traffic_.timeline, kSecond);
+  for (const Result& result : results_) owed_results.AddResultLine(FormatResult(result));
+  EXPECT_EQ(Score(owed_results, attacks_).undecided, 4);
+  EXPECT_EQ(Show(Score(owed_results, attacks_).exact.not_empty), "3/7");
 
-  const std::vector<Assignment> undecided = scorebook.Undecided();
+  const std::vector<Assignment> undecided = owed_results.Undecided();
   EXPECT_EQ(undecided.size(), 3);
   ASSERT_TRUE(Evaluate(traffic_, undecided, {}, [&](Result truth) {
-                scorebook.AddTruth(std::move(truth));
+                owed_results.AddTruth(std::move(truth));
                 return absl::OkStatus();
               }).ok());
-  const Report report = Score(scorebook, attacks_);
+  const Report report = Score(owed_results, attacks_);
   EXPECT_EQ(report.undecided, 0);
   EXPECT_EQ(Show(report.exact.not_empty), "3/4");
   EXPECT_EQ(report.faults.wrong, 1);  // The flood's row is outside what was said to be affected.

@@ -20,7 +20,7 @@ constexpr size_t kBatchesPerMemoryCheck = 64;
 
 bool IsBehindShutGate(const Node& table) {
   const Node& input = *table.inputs[0];
-  return input.IsGate() && AreShut(input.GateScreens());
+  return input.IsGate() && PassNothing(input.GateKeyFilters());
 }
 
 // Builds one thread's operators between a pass's source and its targets.
@@ -46,7 +46,7 @@ class Wiring {
     }
     std::unique_ptr<Operator> made;
     if (node.IsGate()) {
-      made = MakeGate(node.gate_keys, node.GateScreens(), input.scope());
+      made = MakeGate(node.gate_keys, node.GateKeyFilters(), input.scope());
     } else if (node.renames) {
       made = MakeRenaming(node.inputs[0]->step->columns, step.columns, input.scope());
     } else if (step.kind == query::StepKind::kFilter) {

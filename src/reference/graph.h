@@ -28,7 +28,7 @@ struct Node {
   std::vector<std::weak_ptr<Node>> readers;
 
   // A gate passes on the packets whose keys pass its sieve. For the right side of a join it applies
-  // only the first screen, which the settled keys pass too.
+  // only the first key filter, which the settled keys pass too.
   std::vector<query::Item> gate_keys;
   bool gates_right_side = false;
 
@@ -38,8 +38,8 @@ struct Node {
   int64_t threshold = 0;  // For a RowList that adds settled rows: they must be over this.
 
   bool IsGate() const { return !gate_keys.empty(); }
-  std::span<const Screen> GateScreens() const {
-    const std::span<const Screen> all = inputs[1]->sieve()->screens();
+  std::span<const KeyFilter> GateKeyFilters() const {
+    const std::span<const KeyFilter> all = inputs[1]->sieve()->key_filters();
     return gates_right_side ? all.first(1) : all;
   }
   Sieve* sieve() const { return dynamic_cast<Sieve*>(table.get()); }

@@ -65,25 +65,25 @@ std::unique_ptr<Consumer> KeyCells::NewWriter(const Scope& input) {
   return std::make_unique<Writer>(*this, input);
 }
 
-Screen KeyCells::Over(int64_t threshold) const {
-  Screen screen(kCells);
+KeyFilter KeyCells::Over(int64_t threshold) const {
+  KeyFilter key_filter(kCells);
   for (size_t cell = 0; cell < weights_.size(); ++cell) {
-    if (std::cmp_greater(weights_[cell], threshold)) screen.Open(cell);
+    if (std::cmp_greater(weights_[cell], threshold)) key_filter.Open(cell);
   }
-  return screen;
+  return key_filter;
 }
 
 uint64_t KeyCells::TotalWeight() const { return std::reduce(weights_.begin(), weights_.end()); }
 
-size_t KeyCells::DistinctRows(std::span<const Screen> screens) const {
-  const auto passes = [&](const auto& row) { return PassesAll(screens, row.second); };
+size_t KeyCells::DistinctRows(std::span<const KeyFilter> key_filters) const {
+  const auto passes = [&](const auto& row) { return PassesAll(key_filters, row.second); };
   return kRowsPerSampledRow * std::ranges::count_if(sample_, passes);
 }
 
-KeyCells::SampleSizes KeyCells::SampledRows(std::span<const Screen> screens) const {
+KeyCells::SampleSizes KeyCells::SampledRows(std::span<const KeyFilter> key_filters) const {
   SampleSizes sizes;
   for (const auto& [row_hash, key_hash] : sample_) {
-    if (PassesAll(screens, key_hash)) ++sizes[key_hash];
+    if (PassesAll(key_filters, key_hash)) ++sizes[key_hash];
   }
   return sizes;
 }

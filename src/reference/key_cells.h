@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "reference/screen.h"
+#include "reference/key_filter.h"
 #include "reference/thresholds.h"
 
 namespace needlepoint::reference {
@@ -25,13 +25,13 @@ class KeyCells : public Table {
   std::unique_ptr<Consumer> NewWriter(const Scope& input) override;
 
   // Opens the cells that weigh more.
-  Screen Over(int64_t threshold) const;
+  KeyFilter Over(int64_t threshold) const;
   uint64_t TotalWeight() const;
 
-  // An estimate of the rows of a `distinct` whose keys pass the screens. 0 for a `reduce`.
-  size_t DistinctRows(std::span<const Screen> screens) const;
+  // An estimate of the rows of a `distinct` whose keys pass the key filters. 0 for a `reduce`.
+  size_t DistinctRows(std::span<const KeyFilter> key_filters) const;
   // How many of those rows were sampled, for each key that has any.
-  SampleSizes SampledRows(std::span<const Screen> screens) const;
+  SampleSizes SampledRows(std::span<const KeyFilter> key_filters) const;
 
  private:
   class Writer;

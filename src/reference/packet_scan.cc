@@ -5,7 +5,7 @@
 #include <ranges>
 #include <set>
 
-#include "reference/screen.h"
+#include "reference/key_filter.h"
 
 namespace needlepoint::reference {
 namespace {

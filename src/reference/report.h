@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "reference/scorebook.h"
+#include "reference/owed_results.h"
 
 namespace needlepoint::reference {
 

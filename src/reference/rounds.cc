@@ -17,20 +17,20 @@ constexpr const char* kFirstSight = "first sight";  // No query can have a colum
 class FineRound : public Round {
  public:
   FineRound(SieveState& state, size_t cells)
-      : state_(state), screen_(cells), counts_(AllocateZeros(cells)) {}
+      : state_(state), key_filter_(cells), counts_(AllocateZeros(cells)) {}
 
   std::unique_ptr<Consumer> NewWriter(const Scope& input) override {
     return std::make_unique<Writer>(*this, input);
   }
 
   void End() override {
-    for (size_t cell = 0; cell < screen_.cells(); ++cell) {
+    for (size_t cell = 0; cell < key_filter_.cells(); ++cell) {
       uint64_t count = counts_.get()[cell];
       for (const auto& own : own_counts_)
         count += reinterpret_cast<const uint8_t*>(own.get())[cell];
-      if (std::cmp_greater(count, state_.thresholded.threshold)) screen_.Open(cell);
+      if (std::cmp_greater(count, state_.thresholded.threshold)) key_filter_.Open(cell);
     }
-    state_.screens.push_back(std::move(screen_));
+    state_.key_filters.push_back(std::move(key_filter_));
   }
 
  private:
@@ -44,11 +44,11 @@ class FineRound : public Round {
     void Push(const Selection& rows) override {
       Selection left = rows;
       const Hashes keys = keys_.Hash(left);
-      Sift(round_.state_.screens, keys, left);
-      const Screen& screen = round_.screen_;
-      for (const size_t row : left) __builtin_prefetch(own_counts_ + screen.CellOf(keys[row]));
+      KeepPassing(round_.state_.key_filters, keys, left);
+      const KeyFilter& key_filter = round_.key_filter_;
+      for (const size_t row : left) __builtin_prefetch(own_counts_ + key_filter.CellOf(keys[row]));
       for (const size_t row : left) {
-        const size_t cell = screen.CellOf(keys[row]);
+        const size_t cell = key_filter.CellOf(keys[row]);
         if (++own_counts_[cell] == 0) round_.Add(cell, UINT8_MAX + 1);
       }
     }
@@ -61,7 +61,7 @@ class FineRound : public Round {
 
   uint8_t* NewOwnCounts() {
     const std::lock_guard lock(mutex_);
-    own_counts_.push_back(AllocateZeros(screen_.cells() / sizeof(uint32_t) + 1));
+    own_counts_.push_back(AllocateZeros(key_filter_.cells() / sizeof(uint32_t) + 1));
     return reinterpret_cast<uint8_t*>(own_counts_.back().get());
   }
 
@@ -72,7 +72,7 @@ class FineRound : public Round {
   }
 
   SieveState& state_;
-  Screen screen_;
+  KeyFilter key_filter_;
   const std::shared_ptr<uint32_t[]> counts_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<uint32_t[]>> own_counts_;  // For each writer, a byte a cell.
@@ -117,9 +117,9 @@ class SettlingRound : public Round {
     for (size_t part = 0; part < bounds_.parts(); ++part) scan.Feed(bounds_, part);
 
     // A key that passes along with an unsettled one gets its true count, and needs no other.
-    state_.screens.push_back(std::move(sorter.unsettled));
+    state_.key_filters.push_back(std::move(sorter.unsettled));
     for (auto& [key_hash, row] : sorter.settled) {
-      if (!PassesAll(state_.screens, key_hash)) state_.settled.push_back(std::move(row));
+      if (!PassesAll(state_.key_filters, key_hash)) state_.settled.push_back(std::move(row));
     }
   }
 
@@ -141,7 +141,7 @@ class SettlingRound : public Round {
       if (round_.GaveUp()) return;
       Selection left = rows;
       const Hashes keys = keys_.Hash(left);
-      Sift(round_.state_.screens, keys, left);
+      KeepPassing(round_.state_.key_filters, keys, left);
       values_.ReadComplete(left);
       const Hashes whole = whole_rows_.Hash(left);
       for (const size_t row : left) first_sight_->cells.SetNumber(row, 0);
@@ -212,7 +212,7 @@ class SettlingRound : public Round {
       }
     }
 
-    Screen unsettled{kUnsettledCells};
+    KeyFilter unsettled{kUnsettledCells};
     std::vector<std::pair<uint64_t, query::Row>> settled;  // With the key's hash.
 
    private:

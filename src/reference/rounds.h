@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "reference/screen.h"
+#include "reference/key_filter.h"
 #include "reference/thresholds.h"
 #include "reference/trial_shares.h"
 
@@ -18,7 +18,7 @@ inline constexpr int64_t kMaxFineThreshold = 1 << 30;  // Leaves room above it i
 struct SieveState {
   const query::Query& query;
   Thresholded thresholded;  // With the lowest threshold, and all the tests, of those it serves.
-  std::vector<Screen> screens;
+  std::vector<KeyFilter> key_filters;
   std::vector<query::Row> settled;
 
   const query::Step& grouping() const { return query.steps[thresholded.grouping]; }

@@ -16,7 +16,7 @@ constexpr size_t kBitmapBytesPerRow = 1;      // Then a lower bound is about 6% 
 }  // namespace
 
 void Sieve::AlsoServe(const Thresholded& other) {
-  NP_CHECK(screens().empty());
+  NP_CHECK(key_filters().empty());
   Thresholded& own = state_.thresholded;
   own.threshold = std::min(own.threshold, other.threshold);
   for (const int64_t test : other.only_tests) {
@@ -34,29 +34,29 @@ std::vector<query::Row> Sieve::SettledOver(int64_t threshold) const {
 
 void Sieve::EndRound() {
   if (round_ != nullptr) return std::exchange(round_, nullptr)->End();
-  state_.screens.push_back(cells_.Over(state_.thresholded.threshold));
+  state_.key_filters.push_back(cells_.Over(state_.thresholded.threshold));
 }
 
 size_t Sieve::DistinctBytes() const {
-  return kBytesPerDistinctRow * cells_.DistinctRows(screens());
+  return kBytesPerDistinctRow * cells_.DistinctRows(key_filters());
 }
 
 bool Sieve::AreCellsCrowded() const {
-  const Screen half_full = cells_.Over(state_.thresholded.threshold / 2);
+  const KeyFilter half_full = cells_.Over(state_.thresholded.threshold / 2);
   return half_full.open_cells() > half_full.cells() / 2;
 }
 
 bool Sieve::StartRound(size_t bytes) {
   const Thresholded& thresholded = state_.thresholded;
-  if (!thresholded.CountsDistinct() || AreShut(screens()) || has_settled_) return false;
-  if (screens().size() == 1 && AreCellsCrowded() && thresholded.threshold < kMaxFineThreshold) {
+  if (!thresholded.CountsDistinct() || PassNothing(key_filters()) || has_settled_) return false;
+  if (key_filters().size() == 1 && AreCellsCrowded() && thresholded.threshold < kMaxFineThreshold) {
     const size_t wanted =
         kFineCellsPerThreshold * cells_.TotalWeight() / (thresholded.threshold + 1);
     const size_t most = std::max<size_t>(bytes / sizeof(uint32_t), 1);
     round_ = MakeFineRound(state_, std::min(std::bit_ceil(wanted), std::bit_floor(most)));
   } else if (!thresholded.only_tests.empty()) {
     has_settled_ = true;
-    TrialShares shares(cells_.SampledRows(screens()), thresholded.only_tests);
+    TrialShares shares(cells_.SampledRows(key_filters()), thresholded.only_tests);
     const size_t wanted = (shares.rows() + KeyCells::kRowsPerSampledRow) * kBitmapBytesPerRow;
     round_ = MakeSettlingRound(state_, std::move(shares), std::min(wanted, bytes));
   }

@@ -10,8 +10,8 @@
 
 namespace needlepoint::reference {
 
-// Filled in up to three rounds, each a reading of the grouping step's input that adds a screen.
-// Once the last has ended, a key that does not pass every screen is either at most at the
+// Filled in up to three rounds, each a reading of the grouping step's input that adds a key filter.
+// Once the last has ended, a key that does not pass every key filter is either at most at the
 // lowest threshold, or settled.
 class Sieve : public Table {
  public:
@@ -37,7 +37,7 @@ class Sieve : public Table {
   // For when that is too much. False if no further round can help.
   bool StartRound(size_t bytes);
 
-  std::span<const Screen> screens() const { return state_.screens; }
+  std::span<const KeyFilter> key_filters() const { return state_.key_filters; }
 
   // Rows of the `reduce` that pass one of its thresholds. Each has a lower bound for its count, on
   // which every test in the queries comes out as it does on the true count.

@@ -75,15 +75,15 @@ std::unique_ptr<Stream> PlannedAttack::StreamFor(const Network& network,
   return std::make_unique<AttackStream>(extent, packets, where.window, first, step);
 }
 
-AttackSchedule::AttackSchedule(const Network& network, const Roster& roster)
-    : network_(network), roster_(roster) {
+AttackSchedule::AttackSchedule(const Network& network, const QuerySet& query_set)
+    : network_(network), query_set_(query_set) {
   for (const ListedAttack& listed : network.settings.listed_attacks) {
     Random random(Key(network.settings.seed, Topic::kListedAttack, fixed_.size()));
     const Timing timing = {ToNanos(listed.start_second),
                            ToNanos(listed.start_second + listed.seconds)};
     fixed_.push_back(
-        std::make_shared<PlannedAttack>(Plan(roster.Listed(listed.query), listed.multiple, timing,
-                                             listed.spread, listed.victim, random)));
+        std::make_shared<PlannedAttack>(Plan(query_set.Listed(listed.query), listed.multiple,
+                                             timing, listed.spread, listed.victim, random)));
   }
   if (network.settings.surge.windows > 0) AddSurge();
 }
@@ -157,7 +157,7 @@ void AttackSchedule::AddSurgeWave(std::span<const uint32_t> nets, double share,
 }
 
 Kind AttackSchedule::KindOf(int64_t number) const {
-  return roster_.kinds()[number % roster_.kinds().size()];
+  return query_set_.kinds()[number % query_set_.kinds().size()];
 }
 
 AttackSchedule::Timing AttackSchedule::TimingOf(int64_t number) const {
@@ -240,7 +240,7 @@ std::shared_ptr<const PlannedAttack> AttackSchedule::Drawn(int64_t number) const
   Random random(Key(key, number));
   const Timing timing = TimingOf(number);
   const DrawnQuery query =
-      roster_.DrawTarget(KindOf(number), timing.start / length, timing.end / length, random);
+      query_set_.DrawTarget(KindOf(number), timing.start / length, timing.end / length, random);
   const double multiple =
       random.LogUniform(settings.attacks.min_multiple, settings.attacks.max_multiple);
   return recent_[number] = std::make_shared<PlannedAttack>(
@@ -257,7 +257,7 @@ AttackSchedule::Attacks AttackSchedule::In(int64_t window) const {
   for (const auto& attack : fixed_) {
     if (overlaps(attack->summary.start, attack->summary.end)) attacks.push_back(attack);
   }
-  if (window < 0 || settings.attacks.per_minute == 0 || roster_.kinds().empty()) return attacks;
+  if (window < 0 || settings.attacks.per_minute == 0 || query_set_.kinds().empty()) return attacks;
   const double per_second = settings.attacks.per_minute / 60;
   const double since = (window - 2) * settings.WindowSeconds() - settings.attacks.seconds;
   const auto last = static_cast<int64_t>((window + 1) * settings.WindowSeconds() * per_second);

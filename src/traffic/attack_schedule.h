@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "traffic/attack_packets.h"
-#include "traffic/roster.h"
+#include "traffic/query_set.h"
 #include "traffic/stream.h"
 
 namespace needlepoint::traffic {
@@ -28,7 +28,7 @@ class AttackSchedule {
  public:
   using Attacks = std::vector<std::shared_ptr<const PlannedAttack>>;
 
-  AttackSchedule(const Network& network, const Roster& roster);
+  AttackSchedule(const Network& network, const QuerySet& query_set);
 
   // `window` counts from the scenario's first.
   Attacks In(int64_t window) const;
@@ -51,7 +51,7 @@ class AttackSchedule {
                     const std::set<uint32_t>& sites, Random& random);
 
   const Network& network_;
-  const Roster& roster_;
+  const QuerySet& query_set_;
   Attacks fixed_;  // The listed ones and the surge.
   mutable std::mutex mutex_;
   mutable std::map<int64_t, std::shared_ptr<const PlannedAttack>> recent_;

@@ -24,7 +24,7 @@ enum class Topic : uint8_t {
   kTurnover,
   kFlows,
   kSharedFlows,
-  kRoster,
+  kQuerySet,
   kQuery,
   kThreshold,
   kAttack,

@@ -46,13 +46,14 @@ class GeneratedScenario final : public Scenario {
 
   query::SourceFile Queries() const override {
     const QuerySettings& more = settings().queries;
-    return {path_ + " (queries)", world_->roster.Source(world_->roster.Initial()) + more.text +
-                                      (more.file_text.empty() ? "" : "\n") + more.file_text};
+    return {path_ + " (queries)", world_->query_set.Source(world_->query_set.Initial()) +
+                                      more.text + (more.file_text.empty() ? "" : "\n") +
+                                      more.file_text};
   }
 
   std::vector<QueryChange> ChangesAt(Window window) const override {
     if (!Holds(window)) return {};
-    return world_->roster.ChangesAt(window - settings().first_window);
+    return world_->query_set.ChangesAt(window - settings().first_window);
   }
 
   std::vector<Attack> AttacksIn(Window window) const override {

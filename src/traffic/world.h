@@ -5,16 +5,16 @@
 
 #include "traffic/attack_schedule.h"
 #include "traffic/network.h"
-#include "traffic/roster.h"
+#include "traffic/query_set.h"
 
 namespace needlepoint::traffic {
 
 struct World {
   explicit World(Settings settings)
-      : network(std::move(settings)), roster(network), attacks(network, roster) {}
+      : network(std::move(settings)), query_set(network), attacks(network, query_set) {}
 
   Network network;
-  Roster roster;
+  QuerySet query_set;
   AttackSchedule attacks;
 };
 

@@ -1,4 +1,4 @@
-#include "api/gate.h"
+#include "api/access_control.h"
 
 #include <absl/strings/match.h>
 #include <openssl/crypto.h>
@@ -36,7 +36,7 @@ absl::StatusOr<Tokens> Tokens::Load(const std::filesystem::path& folder) {
   return tokens;
 }
 
-std::optional<Reply> Gate::Check(const Call& call, Access needed, Nanos now) {
+std::optional<Reply> AccessControl::Check(const Call& call, Access needed, Nanos now) {
   // Local users share an address, and the others must not use up the owner's rate.
   if (!WithinRate(call.from_another_user ? "other users" : call.peer, now)) {
     return Reply::Error(
@@ -55,7 +55,7 @@ std::optional<Reply> Gate::Check(const Call& call, Access needed, Nanos now) {
   return std::nullopt;
 }
 
-bool Gate::WithinRate(const std::string& peer, Nanos now) {
+bool AccessControl::WithinRate(const std::string& peer, Nanos now) {
   if (paid_until_.size() >= kMaxPeers) paid_until_.clear();
   Nanos& paid_until = paid_until_[peer];
   if (paid_until - now >= kRequestBurst * kRequestCost) return false;
@@ -63,7 +63,7 @@ bool Gate::WithinRate(const std::string& peer, Nanos now) {
   return true;
 }
 
-absl::Status Gate::CheckSite(const Call& call, Access needed) const {
+absl::Status AccessControl::CheckSite(const Call& call, Access needed) const {
   const std::string host = call.Header("host");
   // Another name that resolves to this machine would make its pages same-origin.
   if (!has_tls_ && !NamesLoopback(host)) {
@@ -80,7 +80,7 @@ absl::Status Gate::CheckSite(const Call& call, Access needed) const {
   return absl::OkStatus();
 }
 
-absl::Status Gate::CheckToken(const Call& call, Access needed) const {
+absl::Status AccessControl::CheckToken(const Call& call, Access needed) const {
   const bool from_owner = !has_tls_ && !call.from_another_user;
   if (from_owner || needed == Access::kAnyone) return absl::OkStatus();
   if (!tokens_)

@@ -32,7 +32,7 @@ struct Faults {
   void Add(int64_t Faults::*kind, std::string example);
 };
 
-class Scorebook {
+class OwedResults {
  public:
   struct Entry {
     std::optional<query::Result> result;
@@ -50,7 +50,7 @@ class Scorebook {
   };
 
   // The timeline must end.
-  Scorebook(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length);
+  OwedResults(std::vector<Assignment> assignments, const Timeline& timeline, Nanos window_length);
 
   // Before or after its result. One that the run did not owe is ignored, and so is a repeat.
   void AddTruth(query::Result truth);

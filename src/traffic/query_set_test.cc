@@ -1,4 +1,4 @@
-#include "traffic/roster.h"
+#include "traffic/query_set.h"
 
 #include <gtest/gtest.h>
 
@@ -11,10 +11,10 @@
 namespace needlepoint::traffic {
 namespace {
 
-TEST(Roster, KestrelHasItsMixOfQueries) {
+TEST(QuerySet, KestrelHasItsMixOfQueries) {
   const Network network(Must(LoadSettings(ShippedPath("kestrel-calm"))));
-  const Roster roster(network);
-  const std::vector<DrawnQuery> queries = roster.Initial();
+  const QuerySet query_set(network);
+  const std::vector<DrawnQuery> queries = query_set.Initial();
   std::map<Kind, int> by_kind;
   std::multiset<Kind> network_wide;
   for (const DrawnQuery& query : queries) {
@@ -28,7 +28,8 @@ TEST(Roster, KestrelHasItsMixOfQueries) {
       EXPECT_EQ(query.threshold, fixed.at(query.kind));
     }
   }
-  const std::vector<query::Query> compiled = Must(query::Compile({{"", roster.Source(queries)}}));
+  const std::vector<query::Query> compiled =
+      Must(query::Compile({{"", query_set.Source(queries)}}));
   EXPECT_EQ(compiled.size(), 500);
   for (const query::Query& query : compiled) {
     EXPECT_EQ(query.labels.contains("alerts"), query.labels.at("role") == "report");
@@ -43,7 +44,7 @@ TEST(Roster, KestrelHasItsMixOfQueries) {
   EXPECT_EQ(std::ranges::count(queries, true, &DrawnQuery::report), 100);
 }
 
-TEST(Roster, ChangesApplyInOrderAndKeepTheTotal) {
+TEST(QuerySet, ChangesApplyInOrderAndKeepTheTotal) {
   const auto scenario = ParseScenario(
       "windows = 201\nqueries = {count = 17, network_wide = 3, changes_per_minute = 20}");
   std::map<std::string, std::string> running;

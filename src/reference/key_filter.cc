@@ -1,4 +1,4 @@
-#include "reference/screen.h"
+#include "reference/key_filter.h"
 
 #include <algorithm>
 
@@ -7,20 +7,21 @@ namespace {
 
 class Gate : public Operator {
  public:
-  Gate(const std::vector<query::Item>& keys, std::span<const Screen> screens, const Scope& input)
-      : keys_(keys, input), screens_(screens) {
+  Gate(const std::vector<query::Item>& keys, std::span<const KeyFilter> key_filters,
+       const Scope& input)
+      : keys_(keys, input), key_filters_(key_filters) {
     scope_ = &input;
   }
 
   void Push(const Selection& rows) override {
     Selection passed = rows;
-    Sift(screens_, keys_.Hash(passed), passed);
+    KeepPassing(key_filters_, keys_.Hash(passed), passed);
     Operator::Push(passed);
   }
 
  private:
   RowHasher keys_;
-  const std::span<const Screen> screens_;
+  const std::span<const KeyFilter> key_filters_;
 };
 
 class ValueHashes : public Expression {
@@ -71,23 +72,24 @@ Hashes RowHasher::Hash(const Selection& rows) {
   return so_far;
 }
 
-bool PassesAll(std::span<const Screen> screens, uint64_t key_hash) {
-  return std::ranges::all_of(screens, [&](const Screen& each) { return each.Passes(key_hash); });
+bool PassesAll(std::span<const KeyFilter> key_filters, uint64_t key_hash) {
+  return std::ranges::all_of(key_filters,
+                             [&](const KeyFilter& each) { return each.Passes(key_hash); });
 }
 
-void Sift(std::span<const Screen> screens, Hashes keys, Selection& rows) {
-  for (const Screen& screen : screens) {
-    rows.SelectIf(rows, [&](size_t row) { return screen.Passes(keys[row]); });
+void KeepPassing(std::span<const KeyFilter> key_filters, Hashes keys, Selection& rows) {
+  for (const KeyFilter& key_filter : key_filters) {
+    rows.SelectIf(rows, [&](size_t row) { return key_filter.Passes(keys[row]); });
   }
 }
 
-bool AreShut(std::span<const Screen> screens) {
-  return std::ranges::count(screens, 0, &Screen::open_cells) > 0;
+bool PassNothing(std::span<const KeyFilter> key_filters) {
+  return std::ranges::count(key_filters, 0, &KeyFilter::open_cells) > 0;
 }
 
 std::unique_ptr<Operator> MakeGate(const std::vector<query::Item>& keys,
-                                   std::span<const Screen> screens, const Scope& input) {
-  return std::make_unique<Gate>(keys, screens, input);
+                                   std::span<const KeyFilter> key_filters, const Scope& input) {
+  return std::make_unique<Gate>(keys, key_filters, input);
 }
 
 }  // namespace needlepoint::reference

@@ -1,4 +1,4 @@
-#include "reference/scorebook.h"
+#include "reference/owed_results.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -8,7 +8,7 @@
 namespace needlepoint::reference {
 namespace {
 
-const std::vector<query::Column>& ColumnsOf(const Scorebook::Account& account) {
+const std::vector<query::Column>& ColumnsOf(const OwedResults::Account& account) {
   return account.assignment.query.steps.back().columns;
 }
 
@@ -33,8 +33,8 @@ void Faults::Add(int64_t Faults::*kind, std::string example) {
   if (examples.size() < kMaxExamples) examples.push_back(std::move(example));
 }
 
-Scorebook::Scorebook(std::vector<Assignment> assignments, const Timeline& timeline,
-                     Nanos window_length)
+OwedResults::OwedResults(std::vector<Assignment> assignments, const Timeline& timeline,
+                         Nanos window_length)
     : window_length_(window_length) {
   for (Assignment& assignment : assignments) {
     Account account;
@@ -49,7 +49,7 @@ Scorebook::Scorebook(std::vector<Assignment> assignments, const Timeline& timeli
   }
 }
 
-Scorebook::Account* Scorebook::Find(const ResultId& id) {
+OwedResults::Account* OwedResults::Find(const ResultId& id) {
   for (auto [each, end] = accounts_.equal_range(id.query); each != end; ++each) {
     Account& account = each->second;
     if (account.assignment.version == id.version && account.entries.contains(id.window))
@@ -58,7 +58,7 @@ Scorebook::Account* Scorebook::Find(const ResultId& id) {
   return nullptr;
 }
 
-void Scorebook::AddTruth(query::Result truth) {
+void OwedResults::AddTruth(query::Result truth) {
   const ResultId id = {truth.query, truth.version, truth.window};
   Account* account = Find(id);
   if (account == nullptr) return;
@@ -72,8 +72,8 @@ void Scorebook::AddTruth(query::Result truth) {
   }
 }
 
-absl::Status Scorebook::AddTruthLine(std::string_view line,
-                                     const std::function<Window(Window)>& move) {
+absl::Status OwedResults::AddTruthLine(std::string_view line,
+                                       const std::function<Window(Window)>& move) {
   std::optional<ResultId> id = IdentifyResult(line);
   if (!id) return BadInput("not a result");
   id->window = move(id->window);
@@ -94,7 +94,7 @@ absl::Status Scorebook::AddTruthLine(std::string_view line,
   return absl::OkStatus();
 }
 
-void Scorebook::AddResultLine(std::string_view line) {
+void OwedResults::AddResultLine(std::string_view line) {
   ++lines_;
   const std::optional<ResultId> id = IdentifyResult(line);
   if (!id) return faults_.Add(&Faults::wrong, fmt::format("entry {} is not a result", lines_));
@@ -117,8 +117,8 @@ void Scorebook::AddResultLine(std::string_view line) {
   }
 }
 
-std::optional<std::string> Scorebook::Judge(std::string_view line, const Account& account,
-                                            Entry& entry) const {
+std::optional<std::string> OwedResults::Judge(std::string_view line, const Account& account,
+                                              Entry& entry) const {
   absl::StatusOr<query::Result> parsed = query::ParseResult(line, ColumnsOf(account));
   if (!parsed.ok()) return std::string(parsed.status().message());
   const query::Result& result = entry.result.emplace(*std::move(parsed));
@@ -126,7 +126,7 @@ std::optional<std::string> Scorebook::Judge(std::string_view line, const Account
   return entry.truth ? FindFault(result, *entry.truth) : std::nullopt;
 }
 
-std::vector<Assignment> Scorebook::Undecided() const {
+std::vector<Assignment> OwedResults::Undecided() const {
   std::vector<Assignment> stretches;
   for (const auto& [name, account] : accounts_) {
     bool open = false;
@@ -140,7 +140,7 @@ std::vector<Assignment> Scorebook::Undecided() const {
   return stretches;
 }
 
-Faults Scorebook::faults() const {
+Faults OwedResults::faults() const {
   Faults faults = faults_;
   for (const auto& [name, account] : accounts_) {
     if (account.assignment.refused) continue;

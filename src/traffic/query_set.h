@@ -23,9 +23,9 @@ struct DrawnQuery {
 };
 
 // Thread-safe. Windows count from the scenario's first.
-class Roster {
+class QuerySet {
  public:
-  explicit Roster(const Network& network);
+  explicit QuerySet(const Network& network);
 
   std::vector<DrawnQuery> Initial() const;
   DrawnQuery Listed(uint32_t index) const;

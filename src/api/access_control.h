@@ -21,10 +21,10 @@ struct Tokens {
 
 // With TLS every caller needs a token. Without, the server is on loopback: its own user needs none,
 // and the danger is a page from another site in that user's browser.
-class Gate {
+class AccessControl {
  public:
   // Without tokens, nobody who needs one gets in.
-  Gate(bool has_tls, std::optional<Tokens> tokens)
+  AccessControl(bool has_tls, std::optional<Tokens> tokens)
       : has_tls_(has_tls), tokens_(std::move(tokens)) {}
 
   // A refusal, if the call gets one. `now` never steps back.

@@ -40,10 +40,10 @@ class RowHasher {
 };
 
 // Keys are hashed into cells, and a key passes if its cell is open.
-class Screen {
+class KeyFilter {
  public:
   // All closed. `cells` is a power of two.
-  explicit Screen(size_t cells) : cells_(cells), open_((cells + kWordBits - 1) / kWordBits) {}
+  explicit KeyFilter(size_t cells) : cells_(cells), open_((cells + kWordBits - 1) / kWordBits) {}
 
   size_t cells() const { return cells_; }
   size_t open_cells() const { return open_cells_; }
@@ -65,16 +65,16 @@ class Screen {
   size_t open_cells_ = 0;
 };
 
-bool PassesAll(std::span<const Screen> screens, uint64_t key_hash);
+bool PassesAll(std::span<const KeyFilter> key_filters, uint64_t key_hash);
 
-// Keeps the rows whose keys pass every screen.
-void Sift(std::span<const Screen> screens, Hashes keys, Selection& rows);
+// Keeps the rows whose keys pass every key filter.
+void KeepPassing(std::span<const KeyFilter> key_filters, Hashes keys, Selection& rows);
 
 // Whether no key can pass them all, because one has no open cell.
-bool AreShut(std::span<const Screen> screens);
+bool PassNothing(std::span<const KeyFilter> key_filters);
 
-// The screens and `input` must outlive the operator.
+// The key filters and `input` must outlive the operator.
 std::unique_ptr<Operator> MakeGate(const std::vector<query::Item>& keys,
-                                   std::span<const Screen> screens, const Scope& input);
+                                   std::span<const KeyFilter> key_filters, const Scope& input);
 
 }  // namespace needlepoint::reference

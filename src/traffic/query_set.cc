@@ -1,4 +1,4 @@
-#include "traffic/roster.h"
+#include "traffic/query_set.h"
 
 #include <fmt/format.h>
 
@@ -33,9 +33,9 @@ std::string TemplateName(const DrawnQuery& query) {
 
 }  // namespace
 
-Roster::Roster(const Network& network) : network_(network), model_(network) {
+QuerySet::QuerySet(const Network& network) : network_(network), model_(network) {
   const QuerySettings& settings = network.settings.queries;
-  Random random(Key(network.settings.seed, Topic::kRoster));
+  Random random(Key(network.settings.seed, Topic::kQuerySet));
   for (const uint32_t kind : ShuffledIndices(kKinds, random)) {
     if (std::ssize(kinds_) < settings.count) kinds_.push_back(static_cast<Kind>(kind));
   }
@@ -53,24 +53,24 @@ Roster::Roster(const Network& network) : network_(network), model_(network) {
   for (uint32_t turn = 0; turn < slots_.size(); ++turn) slots_[slot_by_turn_[turn]].turn = turn;
 }
 
-int64_t Roster::ChangesUntil(int64_t window) const {
+int64_t QuerySet::ChangesUntil(int64_t window) const {
   if (window <= 0 || slots_.empty()) return 0;
   const Settings& settings = network_.settings;
   return std::llround(window * settings.WindowSeconds() * settings.queries.changes_per_minute / 60);
 }
 
 // Replacements run half a round ahead of the rest.
-uint32_t Roster::TurnOf(int64_t change) const {
+uint32_t QuerySet::TurnOf(int64_t change) const {
   return (change / kSteps + (change % kSteps == kReplace ? slots_.size() / 2 : 0)) % slots_.size();
 }
 
-int64_t Roster::Times(Step step, const Slot& slot, int64_t changes) const {
+int64_t QuerySet::Times(Step step, const Slot& slot, int64_t changes) const {
   const int64_t round = std::ssize(slots_);
   const int64_t first = (slot.turn + round - TurnOf(step)) % round * kSteps + step;
   return changes <= first ? 0 : (changes - 1 - first) / (round * kSteps) + 1;
 }
 
-int64_t Roster::AlertThreshold(Kind kind, const Scope& scope, Random& random) const {
+int64_t QuerySet::AlertThreshold(Kind kind, const Scope& scope, Random& random) const {
   const KindInfo& info = Describe(kind);
   double threshold = info.fixed_threshold;
   if (info.weigh != nullptr && (info.fixed_threshold == 0 || !scope.customer)) {
@@ -81,7 +81,7 @@ int64_t Roster::AlertThreshold(Kind kind, const Scope& scope, Random& random) co
   return std::llround(std::clamp(threshold, 1.0, kMaxThreshold));
 }
 
-DrawnQuery Roster::Draw(uint32_t slot_index, int64_t changes) const {
+DrawnQuery QuerySet::Draw(uint32_t slot_index, int64_t changes) const {
   const Slot& slot = slots_[slot_index];
   const int64_t serial = Times(kAdd, slot, changes) * std::ssize(slots_) + slot_index + 1;
   DrawnQuery query = {.kind = slot.kind,
@@ -107,7 +107,7 @@ DrawnQuery Roster::Draw(uint32_t slot_index, int64_t changes) const {
   }
 }
 
-DrawnQuery Roster::Listed(uint32_t index) const {
+DrawnQuery QuerySet::Listed(uint32_t index) const {
   const ListedQuery& listed = network_.settings.listed_queries[index];
   Random random(Key(network_.settings.seed, Topic::kQuery, HashBytes(listed.name)));
   return {
@@ -115,7 +115,7 @@ DrawnQuery Roster::Listed(uint32_t index) const {
       listed.threshold > 0 ? listed.threshold : AlertThreshold(listed.kind, listed.scope, random)};
 }
 
-std::vector<DrawnQuery> Roster::Initial() const {
+std::vector<DrawnQuery> QuerySet::Initial() const {
   std::vector<DrawnQuery> queries;
   for (uint32_t i = 0; i < network_.settings.listed_queries.size(); ++i) {
     queries.push_back(Listed(i));
@@ -124,7 +124,7 @@ std::vector<DrawnQuery> Roster::Initial() const {
   return queries;
 }
 
-std::vector<QueryChange> Roster::ChangesAt(int64_t window) const {
+std::vector<QueryChange> QuerySet::ChangesAt(int64_t window) const {
   std::vector<QueryChange> changes;
   for (int64_t change = ChangesUntil(window - 1); change < ChangesUntil(window); ++change) {
     const DrawnQuery query = Draw(slot_by_turn_[TurnOf(change)], change + 1);
@@ -134,7 +134,7 @@ std::vector<QueryChange> Roster::ChangesAt(int64_t window) const {
   return changes;
 }
 
-DrawnQuery Roster::DrawTarget(Kind kind, int64_t first, int64_t last, Random& random) const {
+DrawnQuery QuerySet::DrawTarget(Kind kind, int64_t first, int64_t last, Random& random) const {
   const int64_t before = ChangesUntil(first);
   const int64_t after = ChangesUntil(last);
   std::pair<int, uint64_t> best = {-1, 0};
@@ -152,7 +152,7 @@ DrawnQuery Roster::DrawTarget(Kind kind, int64_t first, int64_t last, Random& ra
   return Draw(chosen, before);
 }
 
-std::string Roster::Source(const std::vector<DrawnQuery>& queries) const {
+std::string QuerySet::Source(const std::vector<DrawnQuery>& queries) const {
   std::map<std::pair<uint32_t, bool>, std::string> constants;
   std::string body;
   for (const DrawnQuery& query : queries) {

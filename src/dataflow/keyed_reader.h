@@ -164,6 +164,7 @@ class KeyedReader : public Reader {
 
   int64_t BoundToProve(const KeyRecord& key) const;
   int64_t BoundToPass(const KeyRecord& key) const;
+  bool MayBeAbsent(const KeyRecord& key) const;
   bool IsWorthTightening(const KeyRecord& key) const;
   bool HasFewSpills(const CellRecord& cell) const;
   bool NeighboursMayClear(const KeyRecord& key) const;

@@ -56,7 +56,8 @@ void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const pipe
   enough_ = aim.enough;
   record.likely_pinned = led.IsPinned();
   record.likely_under = aim.under > 0 ? SampledProvingAtMost(aim.under, record.shift) : 0;
-  if (own == led.key && switches() == leader.switches())
+  // Most keys of a surge are victims, which a glance does not rule out.
+  if (own == led.key && switches() == leader.switches() && (!triage_ || IsDistinct()))
     record.likely_at = leader.MainSwitches(led);
 }
 
@@ -175,6 +176,11 @@ int64_t KeyedReader::BoundToPass(const KeyRecord& key) const {
   return MostElements(key.likely_under + 1, key.shift) - 1;
 }
 
+// Switches are silent about a pinned key that they did not see, even at a cutoff of 0.
+bool KeyedReader::MayBeAbsent(const KeyRecord& key) const {
+  return key.likely_pinned && key.weight == 0 && key.tightenings == 0;
+}
+
 // What may be handed out as cutoffs, where `shown` of `bound` is taken.
 uint64_t KeyedReader::RoomForCutoffs(int64_t bound, int64_t shown) {
   const double room = kTighteningShare * static_cast<double>(bound - shown) -
@@ -183,10 +189,9 @@ uint64_t KeyedReader::RoomForCutoffs(int64_t bound, int64_t shown) {
 }
 
 bool KeyedReader::IsWorthTightening(const KeyRecord& key) const {
+  if (MayBeAbsent(key)) return true;
   if (RoomForCutoffs(BoundToProve(key), static_cast<int64_t>(key.weight)) == 0) return false;
   if (style_.scans) return key.tightenings == 0;
-  // Where a pinned key has nothing, a reading is as silent as any cutoff.
-  if (key.likely_pinned && key.weight == 0) return false;
   if (!triage_ && open_keys_ < kFewestKeysToTighten) return false;
   // Some switches gave no bound if their answers were cut off before they came to the key.
   return key.tightenings < 2 || std::ranges::any_of(askable_, [&](uint32_t s) {
@@ -339,23 +344,22 @@ void KeyedReader::Tighten(KeyRecord& key, RoundBuilder& round) {
       key.tightenings > 0 && !std::ranges::all_of(unread, is_bounded) && !style_.scans;
   if (resumes) std::erase_if(unread, is_bounded);
   const int64_t seen = Size(key.estimate.seen);
-  int64_t bound = BoundToProve(key);
+  int64_t bound = MayBeAbsent(key) ? 0 : BoundToProve(key);
   for (const uint32_t s : askable_) {
     if (bound <= 0 || round.rehearsal() || std::ranges::binary_search(unread, s)) continue;
     bound -= static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
   }
   // Also if the grant runs out partway, or the first switches would be asked the same for ever.
   if (!round.rehearsal() && !resumes) ++key.tightenings;
+  key.read_in_full |= !round.rehearsal() && bound == 0;
   Probe(key, unread, RoomForCutoffs(bound, seen), resumes ? 1 : ChanceOfAnswer(), round);
 }
 
 void KeyedReader::Read(KeyRecord& key, RoundBuilder& round) {
   std::vector<uint32_t> unread = Unread(key);
-  // A follower that its main switches did not see is unlikely to be elsewhere.
-  const bool unseen = key.likely_pinned && key.weight == 0 && !key.cutoffs.empty();
-  if (triage_ && !unseen) unread = WorthReadingFirst(key, std::move(unread));
+  if (triage_) unread = WorthReadingFirst(key, std::move(unread));
   key.read_in_full |= !round.rehearsal();
-  Probe(key, unread, 0, unseen ? kChanceOfAnswerInTriage : 1, round);
+  Probe(key, unread, 0, 1, round);
 }
 
 void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& round) {

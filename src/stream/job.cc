@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <algorithm>
 
+#include "stream/run_setup.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -186,14 +188,19 @@ int64_t Job::Booking() const {
   return std::min(demand_.round, std::max({Need(), context_.switches() / 8 + 1, least_useful_}));
 }
 
+// Parts that share cannot move, so they go right after the light results: first those that have had
+// least for each result, and among them the one with fewest rounds.
+int64_t Job::Rank() const {
+  if (Sharers() == 1) return Price();
+  return kLightRuns * PartSize(context_) + shared_->tuples() / Sharers() + rounds_ + 1;
+}
+
 Claim Job::MakeClaim() const {
   const Timing& timing = context_.timing;
   const int64_t need = (Need() + Sharers() - 1) / Sharers();
   const Nanos left = DeadlineIf(true) - context_.clock.Trace() - timing.round_trip;
-  // Of those that share, the one with fewest rounds goes next.
-  const int64_t price = shared_ ? shared_->SharedPrice(member_, Price()) + rounds_ : Price();
   // Late results live off what the others leave.
-  Claim claim{.price = price + (late_ ? context_.budget.share() : 0),
+  Claim claim{.price = Rank() + (late_ ? context_.budget.share() : 0),
               .need = need,
               .reserved = late_ ? 0 : std::max<int64_t>(reserved_ - spent_, 0),
               .capacity = context_.budget.Capacity(left),

@@ -88,6 +88,7 @@ class Job {
   int64_t InFlight() const;
   int64_t Estimate(const dataflow::Demand& demand) const;
   int64_t Expected() const;
+  int64_t Rank() const;
   int64_t Booking() const;
   bool AwaitsTurn() const;
   void Overhear();

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace needlepoint::stream {
-namespace {
-
-// Parts that share stay where they are, so those that can move give way to them.
-constexpr int64_t kPrecedence = 4;
-
-}  // namespace
 
 std::optional<LeadingView> LeadingView::Of(const dataflow::RunSetup& setup) {
   const dataflow::Layout& layout = setup.layouts[0];
@@ -33,13 +27,7 @@ bool LeadingView::IsAskedBy(const pipeline::Ask& ask) const {
 
 uint32_t SharedReads::Join(LeadingView view) {
   members_.push_back(std::move(view));
-  prices_.push_back(0);
   return members_.size() - 1;
-}
-
-int64_t SharedReads::SharedPrice(uint32_t member, int64_t price) {
-  prices_[member] = price;
-  return std::ranges::max(prices_) / members() / (members() > 1 ? kPrecedence : 1);
 }
 
 bool SharedReads::MustWait(uint32_t member) const {
@@ -75,7 +63,10 @@ void SharedReads::Record(uint32_t member, uint32_t switch_index,
     for (const pipeline::Section& section : sections) {
       if (section.ask == i) answer.sections = {section};
     }
-    for (pipeline::Section& section : answer.sections) section.ask = 0;
+    for (pipeline::Section& section : answer.sections) {
+      section.ask = 0;
+      tuples_ += section.Tuples();
+    }
   }
 }
 

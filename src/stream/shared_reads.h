@@ -47,8 +47,7 @@ class SharedReads {
   int64_t members() const { return std::ssize(members_); }
   const LeadingView& ViewOf(uint32_t member) const { return members_[member]; }
 
-  // Notes the price of the member's result. Returns the price by which all members rank.
-  int64_t SharedPrice(uint32_t member, int64_t price);
+  int64_t tuples() const { return tuples_; }
 
   // Members take turns, or they would ask for the same records at once. A turn lasts while a round
   // is built, and until its questions about the view are answered or overdue.
@@ -64,9 +63,9 @@ class SharedReads {
  private:
   const Context& context_;
   std::vector<LeadingView> members_;
-  std::vector<int64_t> prices_;  // By member.
   std::deque<Answer> answers_;
-  uint32_t turn_ = 0;  // Whose it is or was.
+  int64_t tuples_ = 0;  // In those.
+  uint32_t turn_ = 0;   // Whose it is or was.
   std::weak_ptr<void> building_;
   std::vector<std::weak_ptr<SwitchRequest>> requests_;
 };

@@ -17,7 +17,8 @@ other, and otherwise reach to the next close.
 
 The price is a few steps, a commit and a reading in every window, where fast windows used to share commits. A capture of
 430 windows with one packet each took 9.2, 8.7 and 7.9 s on 819c209, against 2.2 and 2.1 s on f68aea8, timed alternately on an idle
-32-core machine. Where those 20 ms a window go has not been profiled. A third run of f68aea8 did not finish its first replay in 90 s.
+32-core machine. Two thirds of the CPU time is etcd's: an empty window makes eight transactions and four watch messages, through its JSON gateway.
+Fewer threads or rarer garbage collection in etcd gained nothing beyond the noise of a busy machine. A third run of f68aea8 did not finish its first replay in 90 s.
 
 The scenario in `tests/fast_replay_test.py` stopped giving results on f68aea8 in four runs of four, and ends in under 20 s on 1e8aad9.
 

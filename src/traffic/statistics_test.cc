@@ -1,4 +1,4 @@
-// The generated traffic has the statistics that docs/scenarios.md states for the Kestrel network.
+// The generated traffic has the statistics that journal/traffic-model.md states for Kestrel.
 #include <absl/container/flat_hash_map.h>
 #include <gtest/gtest.h>
 

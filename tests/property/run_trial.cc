@@ -7,6 +7,7 @@
 #include "pipeline/limits.h"
 #include "pipeline/match.h"
 #include "planning/planner.h"
+#include "property/shared_runs.h"
 #include "property/whole_price.h"
 #include "query/compile.h"
 #include "reference/evaluator.h"
@@ -187,8 +188,16 @@ class Runner {
       return ++reads > kMaxReads ? nullptr : snapshots_[{index, w}].get();
     };
     const bool in_parts = trial_.helpers > 0 && window % 2 == 0;
-    dataflow::LocalOutcome local = (in_parts ? dataflow::RunInParts : dataflow::RunLocally)(
-        SetUp(planned, window), snapshot_at, budget, trial_.grant, trial_.max_rows, trial_.helpers);
+    dataflow::LocalOutcome local;
+    if (trial_.shared) {
+      Dice dice(Mix(trial_.seed, window));
+      local.outcome = RunShared(SetUp(planned, window), snapshot_at, budget,
+                                in_parts ? trial_.helpers : 1, dice, tally_["overheard"]);
+    } else {
+      local = (in_parts ? dataflow::RunInParts : dataflow::RunLocally)(
+          SetUp(planned, window), snapshot_at, budget, trial_.grant, trial_.max_rows,
+          trial_.helpers);
+    }
     dataflow::Outcome& outcome = local.outcome;
     tally_["parts"] += static_cast<int64_t>(local.parts);
     if (reads > kMaxReads) return Broken("{} never ends in window {}", planned.name, window);

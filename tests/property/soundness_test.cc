@@ -51,6 +51,10 @@ TEST(Results, HoldTheTruthWhenSwitchesSkipDifferentElements) {
            {"odd skips", "skips chosen", "skips ended", "parts", "exact, with rows"});
 }
 
+TEST(Results, HoldTheTruthWhenRunsShareTheirReads) {
+  RunSeeds(SharedTrial, 300, {"overheard", "exact, with rows", "degraded, with rows"});
+}
+
 TEST(Results, HoldTheTruthUnderHarshLimits) {
   RunSeeds(HarshTrial, 300,
            {"exact, with rows", "degraded, with rows", "refused", "pins", "zooms", "refining",

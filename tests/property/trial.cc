@@ -148,6 +148,14 @@ Trial DividedTrial(uint64_t seed) {
   return trial;
 }
 
+Trial SharedTrial(uint64_t seed) {
+  constexpr std::array kKinds = {AmpleTrial, CrowdedTrial, DividedTrial, SkippingTrial};
+  Trial trial = kKinds[seed % kKinds.size()](seed);
+  trial.shared = true;
+  trial.must_be_exact = false;  // Its runs have small grants, and few turns.
+  return trial;
+}
+
 Trial SkippingTrial(uint64_t seed) {
   Dice dice(Mix(seed, 5));
   Trial trial = RandomTrial(seed, dice);

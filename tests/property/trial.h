@@ -35,6 +35,7 @@ struct Trial {
   size_t helpers = 0;     // Nodes that may take parts of a run.
   bool squeezed = false;  // Each plan's regions are cut down at random before switches get it.
   bool skipping = false;  // Distinct tables get skip entries, and switches lists of their own.
+  bool shared = false;    // Each query runs twice, and the two runs share their reads.
   bool must_be_exact = false;
 };
 
@@ -52,6 +53,9 @@ Trial DividedTrial(uint64_t seed);
 
 // Distinct counts whose switches skip elements: those that runs choose, and others at random.
 Trial SkippingTrial(uint64_t seed);
+
+// One of the three above or an ample one, with runs that share their reads.
+Trial SharedTrial(uint64_t seed);
 
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(pipeline::Program& program, Dice& dice);

@@ -10,6 +10,7 @@ LEVERS = (
     "local_bounds",
     "standing_bounds",
     "pins",
+    "look_ahead",
     "sampled_distinct",
     "solver",
     "replan",

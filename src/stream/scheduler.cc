@@ -1,6 +1,7 @@
 #include "stream/scheduler.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 namespace needlepoint::stream {
@@ -25,7 +26,9 @@ int64_t NamingRank(const Claim& claim, const Supply& supply) {
 class Allotment {
  public:
   Allotment(std::span<const Claim> claims, const Supply& supply, std::vector<Ration>& rations)
-      : claims_(claims), supply_(supply), rations_(rations), firm_(claims.size()) {}
+      : claims_(claims), supply_(supply), rations_(rations), firm_(claims.size()) {
+    for (const Claim& claim : claims) taken_[claim.capacity] = 0;
+  }
 
   // Returns what is firmly each claim's.
   std::vector<int64_t> Run(std::span<const size_t> cheapest_first) && {
@@ -48,11 +51,20 @@ class Allotment {
   }
 
  private:
-  int64_t Left(size_t i) const { return std::max<int64_t>(claims_[i].capacity - taken_, 0); }
+  // Runs with later deadlines can wait, as far as their own capacity allows.
+  int64_t Left(size_t i) const {
+    int64_t left = claims_[i].capacity;
+    int64_t taken = 0;
+    for (const auto& [capacity, tuples] : taken_) {
+      taken += tuples;
+      if (capacity >= claims_[i].capacity) left = std::min(left, capacity - taken);
+    }
+    return std::max<int64_t>(left, 0);
+  }
 
   void Give(size_t i, int64_t tuples) {
     firm_[i] += tuples;
-    taken_ += tuples;
+    taken_[claims_[i].capacity] += tuples;
   }
 
   void FinishIfRoom(size_t i) {
@@ -99,7 +111,7 @@ class Allotment {
   const Supply& supply_;
   std::vector<Ration>& rations_;
   std::vector<int64_t> firm_;
-  int64_t taken_ = 0;
+  std::map<int64_t, int64_t> taken_;  // By the claims' capacity.
 };
 
 }  // namespace

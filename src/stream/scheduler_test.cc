@@ -37,6 +37,14 @@ TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
   EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(800, 800, 1'502));
 }
 
+TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
+  Claim earlier = Ready(800);
+  earlier.capacity = 1'000;
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(700), earlier}), ElementsAre(true, true));
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(700), Ready(780), Ready(790), earlier}),
+              ElementsAre(true, true, true, false));
+}
+
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
   Claim waiting = Ready(200);
   waiting.round = waiting.least = 0;

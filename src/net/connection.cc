@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kLengthBytes = 4;
 constexpr size_t kIdleBufferBytes = 4'096;  // Small, as a stream node has one for every switch.
+// Two of TCP's timeouts take longer, and a node with many peers spares itself a system call each.
+constexpr Nanos kQuickestLoss = 500 * kMillisecond;
 
 }  // namespace
 
@@ -56,7 +58,7 @@ void Connection::Write(std::string frames) {
 void Connection::Flush() {
   std::exchange(queued_, {}).swap(writing_);
   if (writing_.empty()) return;
-  unconfirmed_ = true;
+  if (!std::exchange(unconfirmed_, true)) next_check_ = SteadyNow() + kQuickestLoss;
   asio::async_write(
       *socket_, asio::buffer(writing_),
       [this](ErrorCode error, size_t written) {
@@ -68,11 +70,12 @@ void Connection::Flush() {
       });
 }
 
-void Connection::CheckPath() {
-  if (!NeedsCheck()) return;
+void Connection::CheckPath(Nanos now) {
+  if (!NeedsCheck() || now < next_check_) return;
   const Socket::Path path = socket_->CheckPath();
   if (path == Socket::Path::kLost) return Lose();
-  unconfirmed_ = path == Socket::Path::kInFlight || !writing_.empty();
+  if (path == Socket::Path::kInFlight) next_check_ = now + kQuickestLoss;
+  unconfirmed_ = path != Socket::Path::kClear || !writing_.empty();
 }
 
 void Connection::Close() {

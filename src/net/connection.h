@@ -39,7 +39,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Nanos last_progress() const { return last_progress_; }
 
   // Gives up on a path that has stopped delivering, rather than wait out TCP's back-off.
-  void CheckPath();
+  void CheckPath(Nanos now);
   bool NeedsCheck() const { return unconfirmed_ && !closed_; }
 
   void Close();
@@ -55,6 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t max_frame_bytes_;
   bool closed_ = false;
   bool unconfirmed_ = false;  // Something was written since the path was last clear.
+  Nanos next_check_ = 0;
 
   std::string input_;
   size_t input_bytes_ = 0;

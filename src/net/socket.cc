@@ -247,6 +247,7 @@ Socket::Path Socket::CheckPath() {
   if (getsockopt(tcp_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
     return Path::kLost;
   if (info.tcpi_retransmits >= kTimeoutsOfLostPath) return Path::kLost;
+  if (info.tcpi_retransmits > 0) return Path::kTimedOutOnce;
   return info.tcpi_unacked > 0 ? Path::kInFlight : Path::kClear;
 }
 

@@ -69,7 +69,7 @@ class Socket {
   void Abort();
 
   // What became of the data written so far. A paused peer's kernel still acknowledges it.
-  enum class Path : uint8_t { kClear, kInFlight, kLost };
+  enum class Path : uint8_t { kClear, kInFlight, kTimedOutOnce, kLost };
   Path CheckPath();
 
   // While on, the peer's host must answer the kernel's probes within kCloseSilenceLimit. That tells

@@ -267,26 +267,28 @@ void Transport::Sweep() {
   queued_at_most_ = QueuedBytes();
   const bool crowded = queued_at_most_ > kMaxTotalQueuedBytes / 2;
   dials_since_sweep_ = 0;
-  // Those that have waited longest dial first, so that dead peers cannot take every turn.
-  std::ranges::sort(watched_, {}, [this](NodeId id) { return peers_.at(id).last_dial; });
+  const Nanos now = SteadyNow();
+  std::multimap<Nanos, NodeId> to_dial;
   for (const NodeId id : std::exchange(watched_, {})) {
     Peer& peer = peers_.at(id);
     if (crowded) DropStalled(id, peer);
     bool in_flight = false;
     for (const auto& connection : {peer.dialed, peer.accepted}) {
       if (!connection) continue;
-      connection->CheckPath();
+      connection->CheckPath(now);
       in_flight |= connection->NeedsCheck();
     }
-    DialIfDue(id, peer);
     peer.watched = false;
     const bool connected = peer.Current() != nullptr;
+    if (peer.wanted && !connected) to_dial.emplace(peer.last_dial, id);
     if (in_flight || (peer.wanted && !connected)) {
       Watch(id);
     } else if (!connected) {
       peers_.erase(id);  // Observers come and go under ever new numbers.
     }
   }
+  // Those that have waited longest dial first, so that dead peers cannot take every turn.
+  for (const auto& [last_dial, id] : to_dial) DialIfDue(id, peers_.at(id));
 }
 
 }  // namespace needlepoint::net

@@ -47,11 +47,24 @@ absl::Status RunRole(const std::string& role, const Options& options, const Runn
   }
 }
 
+// Each window needs about as much memory as the last. If that went back to the system in between,
+// the page faults would take a quarter of a switch's time, most of it around the close.
+void KeepFreedMemory() {
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The most that it allows.
+  mallopt(M_TRIM_THRESHOLD, 128 << 20);
+}
+
 // A switch builds its tables and snapshots on whichever thread is free. With an arena for each
 // thread, every arena grows to the size of a whole program, which costs a fifth more memory.
 absl::Status RunSwitch(launch::ClusterFile cluster, uint32_t index) {
   mallopt(M_ARENA_MAX, 1);
+  KeepFreedMemory();
   return launch::RunSwitch(std::move(cluster), index);
+}
+
+absl::Status RunStream(launch::ClusterFile cluster, uint32_t index) {
+  KeepFreedMemory();
+  return launch::RunStream(std::move(cluster), index);
 }
 
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,
@@ -74,8 +87,7 @@ void AddRoleCommands(CLI::App& program) {
   const auto options = std::make_shared<Options>();
   AddRole(program, "planner", "Run one planner in the foreground", "0", options,
           launch::RunPlanner);
-  AddRole(program, "stream", "Run one stream node in the foreground", "17", options,
-          launch::RunStream);
+  AddRole(program, "stream", "Run one stream node in the foreground", "17", options, RunStream);
   AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options, RunSwitch);
   CLI::App& etcd = AddRole(
       program, "etcd", "Run one etcd member in the foreground, guarded against a stale disk",

@@ -80,7 +80,10 @@ void PlanFollower::ForgetBefore(Window window) {
   if (kept == slots_.end() || !kept->second.plan) return;
   for (auto slot = slots_.begin(); slot != kept; ++slot) {
     // One that At is waiting for is about to be used.
-    if (slot->second.current) slot->second = {.head = slot->second.head};
+    if (!slot->second.current) continue;
+    // Freeing thousands of queries would hold up the role for tens of milliseconds.
+    environment_.Offload([plan = std::move(slot->second.plan)]() mutable { plan.reset(); }, [] {});
+    slot->second = {.head = slot->second.head};
   }
 }
 

@@ -30,6 +30,7 @@ struct Context {
 
   int64_t switches() const { return std::ssize(roster.switches); }
   int64_t nodes() const { return std::ssize(roster.nodes); }
+  Nanos PullLead() const { return timing.PullLead(switches()); }
   Nanos SinceClose(Window window) const { return environment.Now() - timing.Close(window); }
 };
 

@@ -221,7 +221,7 @@ Claim Job::MakeClaim() const {
   }
   if (parked_at_) claim.reserved = claim.naming = 0;
   const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
-                     context_.SinceClose(pending_.window) >= -timing.pull_lead;
+                     context_.SinceClose(pending_.window) >= -context_.PullLead();
   if (!ready || !puller_.BetweenRounds()) return claim;
   claim.round = Booking();
   claim.least = std::min(claim.round, std::max(WorthwhileGrant(context_), least_useful_));

@@ -13,6 +13,7 @@ constexpr int kMaxWindowsListedAtOnce = 1'000;
 // With so many results of a query open, the audits have stopped, and every node makes its own.
 constexpr size_t kOpenWithoutAudits = 6;
 constexpr size_t kMarks = 2;  // The floor and the settled mark, which go with every reading.
+constexpr size_t kOtherReads = kMarks + 1;  // And the look for a newer plan.
 
 }  // namespace
 
@@ -289,7 +290,7 @@ void PendingResults::ReadNearIfDue(Window closed) {
     // A new owner needs the old one's last commit for its own first.
     const bool inherits = near->rank == 0 && near != state->open.begin();
     const Nanos overdue =
-        timing.Close(near->window) + (inherits ? -timing.pull_lead : timing.overdue);
+        timing.Close(near->window) + (inherits ? -context_.PullLead() : timing.overdue);
     // After a clock step, the last reading may seem to lie ahead.
     const Nanos seen = state->read_at > now ? 0 : state->read_at;
     due |= now >= (seen < overdue ? overdue : seen + timing.poll_interval);
@@ -299,7 +300,7 @@ void PendingResults::ReadNearIfDue(Window closed) {
   near_read_ = now;
   size_t first = 0;
   do {
-    const size_t end = std::min(first + store::kMaxTxnOperations - kMarks, names.size());
+    const size_t end = std::min(first + store::kMaxTxnOperations - kOtherReads, names.size());
     ReadNear({names.data() + first, names.data() + end}, closed);
     first = end;
   } while (first < names.size());
@@ -311,19 +312,22 @@ void PendingResults::ReadNear(std::vector<std::string> names, Window closed) {
   for (size_t i = 0; i < names.size(); ++i) {
     reads[kMarks + i].modified_after = queries_.at(names[i]).read_revision;
   }
-  Run({{plans_.Guard(closed)}, reads, reads},
-      [this, names = std::move(names),
-       asked = context_.clock.Trace()](absl::StatusOr<store::TxnResult> result) {
-        --reads_;
-        if (!result.ok()) return;
-        if (!result->succeeded) plans_.Refresh();
-        for (const std::string& name : names) {
-          if (const auto state = queries_.find(name); state != queries_.end()) {
-            state->second.read_at = asked;
-          }
-        }
-        MergeNear(names, *result, false);
-      });
+  // As a condition, it would need every read in both branches, which doubles etcd's parsing.
+  const store::Condition guard = plans_.Guard(closed);
+  reads.push_back(
+      {.range = guard.range, .limit = 1, .keys_only = true, .modified_after = guard.revision});
+  Run({.then = std::move(reads)}, [this, names = std::move(names), asked = context_.clock.Trace()](
+                                      absl::StatusOr<store::TxnResult> result) {
+    --reads_;
+    if (!result.ok()) return;
+    if (!result->entries.back().empty()) plans_.Refresh();
+    for (const std::string& name : names) {
+      if (const auto state = queries_.find(name); state != queries_.end()) {
+        state->second.read_at = asked;
+      }
+    }
+    MergeNear(names, *result, false);
+  });
 }
 
 }  // namespace needlepoint::stream

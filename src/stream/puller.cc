@@ -71,7 +71,7 @@ void Puller::NoteLoss(Link& link, SwitchRequest& request) {
 // A pull that leaves before the close waits at the switch.
 Nanos Puller::AnswerableAt(Window window) const {
   return context_.clock.Awake() +
-         std::clamp<Nanos>(-context_.SinceClose(window), 0, context_.timing.pull_lead);
+         std::clamp<Nanos>(-context_.SinceClose(window), 0, context_.PullLead());
 }
 
 bool Puller::BetweenRounds() const {
@@ -199,7 +199,7 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
   if (!sent.parts.empty()) {
     sent.round = round_;
     ++round_pulls_;
-    round_due_ = answerable + context_.timing.round_trip / 2;
+    round_due_ = answerable + context_.timing.round_trip;
   }
   context_.budget.Grant(sent.grant);
   int64_t items = 1;
@@ -238,7 +238,10 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   if (found == sent_.end() || found->second.switch_index != switch_index) return;
   const Sent sent = std::move(sent_.extract(found).mapped());
   context_.budget.Release(sent.grant);
-  if (sent.round == round_ && !sent.parts.empty() && --round_pulls_ == 0) context_.wake();
+  if (sent.round == round_ && !sent.parts.empty()) {
+    round_due_ = context_.clock.Awake() + context_.timing.answer_gap;
+    if (--round_pulls_ == 0) context_.wake();
+  }
   if (!context_.clock.Compare({messages::Role::kSwitch, switch_index}, sent.clock, report.clock)) {
     return;
   }

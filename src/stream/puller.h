@@ -46,8 +46,8 @@ class Puller {
   // Sends one pull to each switch that needs one, as far as the budget allows.
   void Flush();
 
-  // Whether the last pulls that began a round are answered, or overdue. Rounds that wait for this
-  // share their pulls, each of which costs a tuple.
+  // Whether the last pulls that began a round are answered, or their answers have stopped coming.
+  // Rounds that wait for this share their pulls, each of which costs a tuple.
   bool BetweenRounds() const;
 
   // Frees lapsed grants, and marks silent switches.

@@ -16,6 +16,11 @@ struct Timing {
   // When a replay's nodes start. They then have time to check their clocks.
   Nanos FirstMoment(Window first) const { return Close(first) - std::max(window, 3 * kSecond); }
 
+  // First pulls leave so long before the close, and wait for it. Each takes time to build and send.
+  Nanos PullLead(int64_t switches) const {
+    return std::clamp(Short(120) + Short(150) * switches / 1'000, Short(150), longest_pull_lead);
+  }
+
   Nanos window;
 
   // After a window's close, in proportion to the window.
@@ -29,11 +34,12 @@ struct Timing {
   Nanos tick = std::max(Short(20), kMillisecond);
   Nanos one_way = Short(40);  // To a switch, as a replay charges it.
   Nanos round_trip = Short(200);
-  Nanos pull_lead = Short(150);   // First pulls leave so long before the close, and wait for it.
+  Nanos longest_pull_lead = Short(270);
   Nanos place_lead = Short(400);  // Parts are placed so long before it.
   // The open window is looked at between these times before its close.
   Nanos look_lead = pipeline::PreviewLead(window) - one_way;
   Nanos last_look_lead = OfWindow(300) + 3 * one_way;
+  Nanos answer_gap = Short(60);  // Once a round's answers pause so long, others need not wait.
   Nanos probe_interval = Short(300);
   Nanos straggler_wait = Short(600);
   Nanos silent_after = Short(2'000);

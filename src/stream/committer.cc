@@ -145,18 +145,22 @@ void Committer::Announce(const std::set<Window>& busy) {
     const Window window = news->first;
     const auto holds = [&](const auto& queue) { return queue.second.results.contains(window); };
     const bool more_coming = busy.contains(window) || std::ranges::any_of(held_, holds);
-    // After the soft deadline, switches are about to build the tables that the focus is for.
-    const bool urgent = context_.clock.Awake() - news->second.since >= timing.announce_delay ||
-                        context_.SinceClose(window) >= timing.soft_deadline;
-    if (more_coming && !urgent) {
-      ++news;
-      continue;
+    News& held = news->second;
+    // Focus takes a message to every switch, so it waits for more as long as it can.
+    const bool focus_due = std::ranges::any_of(timing.focus_times, [&](Nanos time) {
+      return announced_ < timing.Close(window) + time && context_.SinceClose(window) >= time;
+    });
+    if (!held.focus.empty() && (focus_due || !more_coming)) {
+      TellSwitches(window + kFocusLag, std::exchange(held.focus, {}));
     }
-    if (!news->second.focus.empty())
-      TellSwitches(window + kFocusLag, std::move(news->second.focus));
-    ReportUsage(window, std::move(news->second.entries));
-    news = news_.erase(news);
+    const bool usage_due = context_.clock.Awake() - held.since >= timing.announce_delay;
+    if (!more_coming || (usage_due && !held.entries.empty())) {
+      ReportUsage(window, std::exchange(held.entries, {}));
+      held.since = context_.clock.Awake();
+    }
+    news = more_coming ? std::next(news) : news_.erase(news);
   }
+  announced_ = context_.environment.Now();
   if (results_.TakeRelease()) TellSwitches(results_.settled(), {});
 }
 

@@ -76,6 +76,7 @@ class Committer {
   Nanos retry_at_ = 0;  // In awake time.
   std::map<Window, News> news_;
   Nanos last_report_ = 0;
+  Nanos announced_ = 0;  // When Announce last ran.
 };
 
 }  // namespace needlepoint::stream

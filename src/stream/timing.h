@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "base/time.h"
 #include "pipeline/preview.h"
@@ -29,6 +30,9 @@ struct Timing {
   Nanos last_moment = OfWindow(5'200);    // Those do too, so as to commit within two windows.
   Nanos least_run = OfWindow(1'000);      // The time that a run gets, however late it begins.
   Nanos next_in_line = OfWindow(900);     // Between successors that stop trusting a live owner.
+  // Focus that waits for other runs is sent before switches build the tables that it is for, and
+  // again in the last moment, with that of the runs that ended at the soft deadline.
+  std::array<Nanos, 2> focus_times = {OfWindow(2'300), OfWindow(2'800)};
 
   // These depend on the network: they shrink with shorter windows, but do not grow.
   Nanos tick = std::max(Short(20), kMillisecond);

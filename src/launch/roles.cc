@@ -20,8 +20,9 @@ namespace {
 
 using messages::Role;
 
-constexpr size_t kPlannerThreads = 12;  // Planning can hold eight at once.
-constexpr size_t kSpareThreads = 1;     // Plans are decoded off the role's thread.
+constexpr size_t kPlannerThreads = 12;   // Planning can hold eight at once.
+constexpr size_t kSpareThreads = 1;      // Plans are decoded off the role's thread.
+constexpr size_t kPreparingThreads = 1;  // A switch builds the next window's tables beside packets.
 // A store at its quota refuses any transaction with a put, and deleting results takes one.
 constexpr int64_t kQuotaPerRetainedByte = 4;
 constexpr Nanos kHealthPeriod = 100 * kMillisecond;
@@ -87,8 +88,9 @@ class ReplayedPlanner : public net::Node {
 
 absl::Status RunSwitch(ClusterFile file, uint32_t index) {
   const auto threads = static_cast<size_t>(file.switches[index].threads);
-  NP_ASSIGN_OR_RETURN(const auto self, Participant::Join(std::move(file), {Role::kSwitch, index},
-                                                         threads + kSpareThreads));
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kSwitch, index},
+                                        threads + kSpareThreads + kPreparingThreads));
   const SwitchEntry& entry = self->cluster().switches[index];
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   NP_ASSIGN_OR_RETURN(net::Cluster cluster, AwaitOrigin(*self, plans));

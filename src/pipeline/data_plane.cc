@@ -18,8 +18,11 @@ constexpr size_t kMostFocusWaiting = 1 << 16;
 class SealedWindow final : public Snapshot {
  public:
   SealedWindow(std::shared_ptr<const ProgramLayout> layout, std::vector<SealedTable> tables,
-               std::vector<bool> partial)
-      : layout_(std::move(layout)), tables_(std::move(tables)), partial_(std::move(partial)) {}
+               std::vector<bool> partial, std::vector<double> slot_read_times)
+      : layout_(std::move(layout)),
+        tables_(std::move(tables)),
+        partial_(std::move(partial)),
+        slot_read_times_(std::move(slot_read_times)) {}
 
   std::optional<Section> Answer(const Ask& ask) override {
     const auto found = layout_->views.find(ask.view);
@@ -33,6 +36,19 @@ class SealedWindow final : public Snapshot {
     return section;
   }
 
+  std::vector<RegisterRun> TotalsOf(uint64_t id) const override {
+    const auto found = layout_->views.find(id);
+    if (found == layout_->views.end()) return {};
+    const View& view = *found->second;
+    std::vector<RegisterRun> runs;
+    for (const uint32_t index : view.regions) {
+      const RegionLayout& region = tables_[view.table].refinement().regions()[index];
+      const double time = slot_read_times_[view.table] * (region.cells + region.pins);
+      runs.push_back({uint64_t{view.table} << 32 | index, static_cast<Nanos>(time)});
+    }
+    return runs;
+  }
+
   void MarkPartial() override { partial_.assign(tables_.size(), true); }
 
   int64_t Bytes() const override {
@@ -44,7 +60,8 @@ class SealedWindow final : public Snapshot {
  private:
   std::shared_ptr<const ProgramLayout> layout_;
   std::vector<SealedTable> tables_;
-  std::vector<bool> partial_;  // By table.
+  std::vector<bool> partial_;  // By table, like the next.
+  std::vector<double> slot_read_times_;
 };
 
 class Emulator final : public DataPlane {
@@ -125,7 +142,8 @@ class Emulator final : public DataPlane {
     tables.reserve(states_.size());
     for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
     NotePairs();
-    return std::make_unique<SealedWindow>(layout_, std::move(tables), std::move(partial));
+    return std::make_unique<SealedWindow>(layout_, std::move(tables), std::move(partial),
+                                          slot_read_times_);
   }
 
  private:
@@ -160,9 +178,11 @@ class Emulator final : public DataPlane {
     for (Worker& worker : workers_) worker.kernels.clear();
     states_.clear();
     layout_ = std::move(layout);
+    slot_read_times_.clear();
     size_t bytes = 0;
     size_t update_words = 0;
     for (const TableLayout& table : layout_->tables) {
+      slot_read_times_.push_back(static_cast<double>(ReadTime(table.table, limits_)) / table.slots);
       bytes += TableState::BytesOf(table, workers_.size());
       update_words = std::max(update_words, UpdateWords(table));
     }
@@ -196,6 +216,7 @@ class Emulator final : public DataPlane {
 
   std::shared_ptr<const ProgramLayout> layout_;
   int64_t running_bank_bytes_ = 0;
+  std::vector<double> slot_read_times_;  // By table, in nanoseconds.
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
   std::atomic<int64_t> payload_room_ = 0;

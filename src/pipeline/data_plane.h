@@ -11,6 +11,12 @@
 
 namespace needlepoint::pipeline {
 
+// The totals of one region's cells and pins.
+struct RegisterRun {
+  uint64_t id = 0;  // Unique in its snapshot.
+  Nanos read_time = 0;
+};
+
 // A sealed window: its registers and its spills. Not thread-safe.
 class Snapshot {
  public:
@@ -19,6 +25,9 @@ class Snapshot {
   // Safe on any ask; one that makes no sense gets kUnknown. `ask.window` is not looked at.
   virtual std::optional<Section> Answer(const Ask& ask) = 0;
 
+  // What the agent must have read before it answers an ask about the view.
+  virtual std::vector<RegisterRun> TotalsOf(uint64_t /*view*/) const { return {}; }
+
   // Makes every later answer kPartial.
   virtual void MarkPartial() = 0;
 
@@ -26,7 +35,8 @@ class Snapshot {
 };
 
 // Call Begin, Process and Seal in turn for each window. Only Process may run on several threads at
-// once, each with a `worker` number of its own.
+// once, each with a `worker` number of its own. One more thread may call Install, Apply and Prepare
+// at any time between two calls of Begin.
 class DataPlane {
  public:
   static std::unique_ptr<DataPlane> Create(const SwitchLimits& limits, Nanos window_length,

@@ -287,16 +287,20 @@ int64_t PerWindow(int64_t per_second, Nanos window_length) {
   return static_cast<int64_t>(std::min<absl::int128>(amount, int64_t{1} << 62));
 }
 
-Nanos ReadTime(const Program& program, const SwitchLimits& limits) {
+Nanos ReadTime(const Table& table, const SwitchLimits& limits) {
   int64_t bits = 0;
-  for (const Table& table : program.tables) {
-    for (const Array& array : ArraysOf(table, limits)) {
-      if (array.holds == Array::Holds::kTotals) bits += array.cell_bits * array.cells;
-    }
+  for (const Array& array : ArraysOf(table, limits)) {
+    if (array.holds == Array::Holds::kTotals) bits += array.cell_bits * array.cells;
   }
   const double rate =
       static_cast<double>(std::max<int64_t>(1, limits.register_read_bytes_per_second));
   return static_cast<Nanos>(static_cast<double>(bits) / 8 / rate * kSecond);
+}
+
+Nanos ReadTime(const Program& program, const SwitchLimits& limits) {
+  Nanos time = 0;
+  for (const Table& table : program.tables) time += ReadTime(table, limits);
+  return time;
 }
 
 int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length) {

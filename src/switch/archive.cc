@@ -14,7 +14,7 @@ constexpr Nanos kLongestWait = 86'400 * kSecond;
 
 }  // namespace
 
-void Archive::Add(Window window, Sealed sealed, Nanos read_time) {
+void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) {
   const int64_t bytes = sealed.snapshot->Bytes();
   NP_CHECK(snapshots_.try_emplace(window, Held{std::move(sealed), bytes}).second);
   bytes_ += bytes;
@@ -24,9 +24,10 @@ void Archive::Add(Window window, Sealed sealed, Nanos read_time) {
     spdlog::debug("dropping window {} unreleased, for lack of memory", snapshots_.begin()->first);
     Erase(snapshots_.begin(), std::next(snapshots_.begin()));
   }
-  if (read_time <= 0) return;
-  being_read_.insert(window);
-  environment_.After(read_time, [this, window] {
+  const Nanos left = read_time - std::max<Nanos>(environment_.Now() - swapped, 0);
+  if (left <= 0) return;
+  being_read_.emplace(window, RegisterReader(swapped));
+  environment_.After(left, [this, window] {
     being_read_.erase(window);
     AnswerWaiting();
   });
@@ -38,7 +39,7 @@ void Archive::ExpectFrom(Window window) {
 }
 
 bool Archive::IsReady(Window window) const {
-  return window < expected_ && (being_read_.empty() || window < *being_read_.begin());
+  return window < expected_ && (being_read_.empty() || window < being_read_.begin()->first);
 }
 
 void Archive::Answer(messages::NodeId from, messages::Pull pull) {
@@ -51,7 +52,10 @@ void Archive::Answer(messages::NodeId from, messages::Pull pull) {
   const uint64_t lifetime = static_cast<uint64_t>(pull.expires) - static_cast<uint64_t>(pull.sent);
   environment_.After(std::min<uint64_t>(lifetime, kLongestWait),
                      [this, arrival = arrivals_] { waiting_.erase(arrival); });
-  waiting_.emplace(arrivals_++, Waiting{from, std::move(pull)});
+  const pipeline::Snapshot* snapshot = BeingRead(pull.window);
+  waiting_.emplace(arrivals_, Waiting{from, std::move(pull), environment_.Now()});
+  if (snapshot != nullptr) LineUp(arrivals_, *snapshot);
+  ++arrivals_;
 }
 
 void Archive::AnswerWaiting() {
@@ -61,6 +65,45 @@ void Archive::AnswerWaiting() {
     Enqueue(std::move(at->second));
     waiting_.erase(at);
   }
+  LineUpWaiting();
+}
+
+const pipeline::Snapshot* Archive::BeingRead(Window window) const {
+  const auto held = snapshots_.find(window);
+  const bool is_first = !being_read_.empty() && being_read_.begin()->first == window;
+  return is_first && window < expected_ && held != snapshots_.end()
+             ? held->second.sealed.snapshot.get()
+             : nullptr;
+}
+
+// The nodes that need least go first. That is the same order at every switch, so they have all
+// their answers early. One node's pulls keep their order, from which it tells that one was lost.
+void Archive::LineUpWaiting() {
+  const pipeline::Snapshot* snapshot =
+      being_read_.empty() ? nullptr : BeingRead(being_read_.begin()->first);
+  if (snapshot == nullptr) return;
+  std::vector<std::pair<messages::NodeId, uint64_t>> arrivals;
+  std::map<messages::NodeId, Nanos> needs;
+  for (const auto& [arrival, waiting] : waiting_) {
+    if (waiting.in_line || BeingRead(waiting.pull.window) == nullptr) continue;
+    arrivals.emplace_back(waiting.from, arrival);
+    needs[waiting.from] += RegisterReader::TimeFor(*snapshot, waiting.pull.asks);
+  }
+  std::ranges::sort(arrivals, {},
+                    [&](const auto& one) { return std::pair(needs[one.first], one); });
+  for (const auto& [from, arrival] : arrivals) LineUp(arrival, *snapshot);
+}
+
+void Archive::LineUp(uint64_t arrival, const pipeline::Snapshot& snapshot) {
+  Waiting& waiting = waiting_.at(arrival);
+  waiting.in_line = true;
+  line_.push_back(arrival);
+  const Nanos due =
+      being_read_.at(waiting.pull.window).Read(snapshot, waiting.pull.asks, waiting.arrived);
+  environment_.After(std::clamp<Nanos>(due - environment_.Now(), 0, kLongestWait), [this] {
+    if (auto first = waiting_.extract(line_.front())) Enqueue(std::move(first.mapped()));
+    line_.pop_front();
+  });
 }
 
 void Archive::Enqueue(Waiting ready) {

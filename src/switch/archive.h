@@ -8,10 +8,10 @@
 #include <limits>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "net/environment.h"
 #include "pipeline/data_plane.h"
+#include "switch/register_reader.h"
 
 namespace needlepoint::switches {
 
@@ -29,8 +29,9 @@ class Archive {
   Archive(net::Environment& environment, int64_t memory_bytes)
       : environment_(environment), memory_bytes_(memory_bytes) {}
 
-  // Pulls wait `read_time` longer for this window, while the agent reads its registers.
-  void Add(Window window, Sealed sealed, Nanos read_time);
+  // The agent reads the window's totals from `swapped` on, which takes `read_time` in all. A pull
+  // waits for those that it asks about.
+  void Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time);
 
   // Replaces the last. Looks at any other window find nothing.
   void SetPreview(Window window, std::unique_ptr<pipeline::Preview> preview) {
@@ -57,11 +58,16 @@ class Archive {
   struct Waiting {
     messages::NodeId from;
     messages::Pull pull;
+    Nanos arrived = 0;
+    bool in_line = false;  // For the registers.
   };
   using Snapshots = std::map<Window, Held>;
 
   bool IsReady(Window window) const;
   void AnswerWaiting();
+  const pipeline::Snapshot* BeingRead(Window window) const;
+  void LineUpWaiting();
+  void LineUp(uint64_t arrival, const pipeline::Snapshot& snapshot);
   void Enqueue(Waiting ready);
   void AnswerNext();
   std::optional<pipeline::Section> SectionFor(const pipeline::Ask& ask);
@@ -73,7 +79,8 @@ class Archive {
   Snapshots snapshots_;
   std::pair<Window, std::unique_ptr<pipeline::Preview>> preview_;
   int64_t bytes_ = 0;
-  std::set<Window> being_read_;
+  std::map<Window, RegisterReader> being_read_;
+  std::deque<uint64_t> line_;  // Arrivals. A timer is due for each, in this order.
   Window expected_ = std::numeric_limits<Window>::min();
   Window last_read_ = std::numeric_limits<Window>::min();
   std::map<uint64_t, Waiting> waiting_;  // In the order of their arrival.

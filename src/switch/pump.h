@@ -40,7 +40,8 @@ class Pump {
   int64_t packets() const;
 
   // Makes the change for the next window, and then opens that if there is an `opening`. `done` is
-  // told why, if the program was refused; the last one then stays.
+  // told why, if the program was refused; the last one then stays. Without an `opening`, it may
+  // overlap calls of other functions.
   void Prepare(Change change, std::optional<Opening> opening,
                std::function<void(absl::Status)> done);
   // With no window open, empties the lanes that cannot wait of their packets before `until`.

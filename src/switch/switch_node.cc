@@ -20,7 +20,7 @@ constexpr int64_t kPacketsWorthWaking = 200'000;
 constexpr int64_t kPacketsInLastSlices = 20'000;
 constexpr int64_t kSlicesToAwaitPlan = 10;
 // The next window's tables take longer to build than a seal and its answers, so they are built in
-// this last part of a window, when nobody waits for the switch.
+// this last part of a window, beside its packets. The seal does not wait for them.
 constexpr int64_t kPreparingFraction = 10;
 constexpr Window kWindowsAheadToRewind = 3;
 constexpr size_t kMaxFocusMessages = 4'096;
@@ -139,7 +139,7 @@ void SwitchNode::StepOnClock() {
     const Nanos end = StartOf(window_ + 1);
     const Nanos prepare_at = end - length / kPreparingFraction;
     if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
-      return Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
+      Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
     }
     const int64_t gathered = open_->next_prepared ? kPacketsInLastSlices : kPacketsWorthWaking;
     const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
@@ -149,6 +149,10 @@ void SwitchNode::StepOnClock() {
     return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
   }
   if (now < next_packet) return AwaitWindow(now, slice);
+  if (preparing_) {
+    idle_ = true;
+    return;
+  }
   // Packets wait in their lanes, so a plan that is a little late still gets its whole window.
   std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
   if (!plan && now - next_packet >= std::min(kSlicesToAwaitPlan * slice, length / 4)) {
@@ -205,7 +209,9 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const planning::Pl
   Pump::Change change{.focus = TakeFocus(window)};
   const bool changes = plan != nullptr && std::exchange(offered_, plan) != plan;
   if (changes) change.program = {plan, &plan->program};
+  preparing_ = true;
   pump_.Prepare(std::move(change), opening, [=, this](const absl::Status& installed) {
+    preparing_ = false;
     if (!installed.ok()) {
       spdlog::error("refusing the plan from window {}: {}", offered_->from,
                     std::string(installed.message()));
@@ -213,7 +219,7 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const planning::Pl
       installed_ = {offered_->from, pipeline::ReadTime(offered_->program, cluster_.config.limits)};
     }
     if (opening) running_ = installed_;
-    Step();
+    if (opening || std::exchange(idle_, false)) Step();
   });
 }
 
@@ -249,26 +255,25 @@ void SwitchNode::Peek() {
 }
 
 void SwitchNode::Seal(Window next) {
-  pump_.Seal([this, next,
-              swapped = environment_.Now()](std::unique_ptr<pipeline::Snapshot> sealed) {
-    const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
-    if (!whole) sealed->MarkPartial();
-    const Nanos now = environment_.Now();
-    if (!cluster_.unpaced) {
-      spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
-                    packets() - open_->packets_before, whole ? "" : " (partial)",
-                    (now - StartOf(window_ + 1)) / kMillisecond);
-    }
-    const Nanos still_reading =
-        cluster_.unpaced ? 0 : running_.read_time - std::max<Nanos>(now - swapped, 0);
-    archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, still_reading);
-    open_.reset();
-    MoveTo(next);
-    if (cluster_.unpaced && window_ > allowed_) {
-      environment_.Send(conductor_, messages::Done{allowed_, packets()});
-    }
-    Step();
-  });
+  pump_.Seal(
+      [this, next, swapped = environment_.Now()](std::unique_ptr<pipeline::Snapshot> sealed) {
+        const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
+        if (!whole) sealed->MarkPartial();
+        const Nanos now = environment_.Now();
+        if (!cluster_.unpaced) {
+          spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
+                        packets() - open_->packets_before, whole ? "" : " (partial)",
+                        (now - StartOf(window_ + 1)) / kMillisecond);
+        }
+        archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, swapped,
+                     cluster_.unpaced ? 0 : running_.read_time);
+        open_.reset();
+        MoveTo(next);
+        if (cluster_.unpaced && window_ > allowed_) {
+          environment_.Send(conductor_, messages::Done{allowed_, packets()});
+        }
+        Step();
+      });
 }
 
 }  // namespace needlepoint::switches

@@ -15,7 +15,7 @@ namespace needlepoint::switches {
 // A window is answered as complete only if all its packets went through the data plane.
 class SwitchNode : public net::Node {
  public:
-  // The environment needs `workers` threads to offload to, and one more. With `reopen`, the
+  // The environment needs `workers` threads to offload to, and two more. With `reopen`, the
   // switch recovers from a read error, and from a clock that was far ahead. The caller starts
   // `plans`.
   SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
@@ -53,6 +53,7 @@ class SwitchNode : public net::Node {
   void StepUnderConductor();
   void StepAfter(Nanos delay);
   void Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan);
+  // Except this one, if it opens no window.
   void Prepare(Window window, const std::shared_ptr<const planning::Plan>& plan,
                std::optional<Pump::Opening> opening);
   void Run(Nanos until);
@@ -82,18 +83,19 @@ class SwitchNode : public net::Node {
   Nanos counting_since_ = 0;
   Nanos clock_ = 0;  // As last seen.
   bool must_reopen_ = false;
+  bool idle_ = false;  // No call of Step is due.
   absl::Status status_;
 
   std::shared_ptr<const planning::Plan> offered_;  // To the data plane, which may have refused it.
   Installed installed_;                            // The last that it took.
   Installed running_;
+  bool preparing_ = false;
   std::deque<messages::Committed> focus_;
 
   // Under a conductor.
   messages::NodeId conductor_;
   Window allowed_ = kBeforeAll;
   store::Revision plans_due_ = 0;  // With no clock, the word to run can overtake a plan.
-  bool idle_ = false;
 };
 
 }  // namespace needlepoint::switches

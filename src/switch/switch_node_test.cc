@@ -70,9 +70,13 @@ class SwitchNodeTest : public testing::Test {
   }
 
   void Publish(Window from, uint64_t view = 0, uint32_t cells = 4) {
-    planning::Plan plan{kFirst + from, *Placed(pipeline::ProgramOf({pipeline::CountBy(
-                                           {{Field::kIpDst}}, {.cells = cells, .pins = 1})}))};
-    plan.program.views[0].id = view;
+    pipeline::Program program =
+        pipeline::ProgramOf({pipeline::CountBy({{Field::kIpDst}}, {.cells = cells, .pins = 1})});
+    program.views[0].id = view;
+    Publish(from, program);
+  }
+  void Publish(Window from, const pipeline::Program& program) {
+    const planning::Plan plan{kFirst + from, *Placed(program)};
     const store::Publication publication =
         store::PreparePlan(plan, {}, head_ ? &*head_ : nullptr, from + 100);
     for (const store::Txn& txn : publication.body) ASSERT_TRUE(database_.Apply(txn).ok());
@@ -378,7 +382,7 @@ TEST_F(SwitchNodeTest, KeepsTheOldProgramIfTheNewOneBreaksALimit) {
 }
 
 TEST_F(SwitchNodeTest, TakesTimeToReadRegisters) {
-  cluster_.config.limits.register_read_bytes_per_second = 45;  // The totals, in one second.
+  cluster_.config.limits.register_read_bytes_per_second = 36;  // Four cells, in one second.
   Publish(0);
   Start();
   Pull(0, 2 * kLength);
@@ -386,6 +390,37 @@ TEST_F(SwitchNodeTest, TakesTimeToReadRegisters) {
   EXPECT_TRUE(sent_.empty());
   RunTo(1.34);
   EXPECT_EQ(sent_.size(), 1);
+}
+
+TEST_F(SwitchNodeTest, AnswersEachNodeOnceItsOwnTotalsAreRead) {
+  cluster_.config.limits.register_read_bytes_per_second = 900;  // A cell takes 10 ms.
+  pipeline::Program program =
+      pipeline::ProgramOf({pipeline::CountBy({{Field::kIpDst}}, {.cells = 60}),
+                           pipeline::CountBy({{Field::kIpSrc}}, {.cells = 30})});
+  program.views[0].id = 60;
+  program.views[1].id = 30;
+  Publish(0, program);
+  Start();
+  const auto pull = [&](uint64_t id, uint32_t node, std::vector<pipeline::Ask> asks) {
+    node_->Receive(
+        {Role::kStream, node},
+        messages::Pull{id, kFirst, time_.Now(), time_.Now() + 2 * kLength, std::move(asks)}, 0);
+  };
+  const auto answered_by = [&](double windows) {
+    RunTo(windows);
+    std::vector<uint64_t> ids;
+    for (const auto& message : sent_) ids.push_back(std::get<messages::Report>(message).id);
+    return ids;
+  };
+  pull(1, 0, {{.view = 60, .window = kFirst}});
+  pull(2, 0, {});  // A probe must not overtake the node's asks.
+  pull(3, 1, {{.view = 30, .window = kFirst}});
+  pull(4, 2, {{.view = 30, .window = kFirst}});
+  EXPECT_EQ(answered_by(1.09), std::vector<uint64_t>{});
+  EXPECT_EQ(answered_by(1.11), (std::vector<uint64_t>{3, 4}));
+  pull(5, 0, {});
+  EXPECT_EQ(answered_by(1.29), (std::vector<uint64_t>{3, 4}));
+  EXPECT_EQ(answered_by(1.31), (std::vector<uint64_t>{3, 4, 1, 2, 5}));
 }
 
 TEST_F(SwitchNodeTest, DropsTheOldestSnapshotsWhenMemoryRunsOut) {

@@ -20,8 +20,10 @@ constexpr int64_t kPacketsWorthWaking = 200'000;
 constexpr int64_t kPacketsInLastSlices = 20'000;
 constexpr int64_t kSlicesToAwaitPlan = 10;
 // The next window's tables take longer to build than a seal and its answers, so they are built in
-// this last part of a window, beside its packets. The seal does not wait for them.
+// this last part of a window, or twice that if they were slow, beside its packets. The seal does
+// not wait for them.
 constexpr int64_t kPreparingFraction = 10;
+constexpr int64_t kPausingFraction = 20;
 constexpr Window kWindowsAheadToRewind = 3;
 constexpr size_t kMaxFocusMessages = 4'096;
 
@@ -137,7 +139,8 @@ void SwitchNode::StepOnClock() {
   if (open_) {
     if (open_->read_until >= PreviewTime() && !open_->previewed) return Peek();
     const Nanos end = StartOf(window_ + 1);
-    const Nanos prepare_at = end - length / kPreparingFraction;
+    const Nanos prepare_at = end - std::clamp(2 * preparing_took_, length / kPreparingFraction,
+                                              2 * length / kPreparingFraction);
     if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
       Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
     }
@@ -210,8 +213,10 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const planning::Pl
   const bool changes = plan != nullptr && std::exchange(offered_, plan) != plan;
   if (changes) change.program = {plan, &plan->program};
   preparing_ = true;
+  const Nanos began = environment_.Now();
   pump_.Prepare(std::move(change), opening, [=, this](const absl::Status& installed) {
     preparing_ = false;
+    if (!opening) preparing_took_ = environment_.Now() - began;
     if (!installed.ok()) {
       spdlog::error("refusing the plan from window {}: {}", offered_->from,
                     std::string(installed.message()));
@@ -267,12 +272,16 @@ void SwitchNode::Seal(Window next) {
         }
         archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, swapped,
                      cluster_.unpaced ? 0 : running_.read_time);
+        const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
         open_.reset();
         MoveTo(next);
         if (cluster_.unpaced && window_ > allowed_) {
           environment_.Send(conductor_, messages::Done{allowed_, packets()});
         }
-        Step();
+        // The first answers then have the CPU to themselves.
+        const Nanos pause =
+            std::min(running_.read_time, cluster_.config.window_length / kPausingFraction);
+        packets_can_wait ? StepAfter(pause) : Step();
       });
 }
 

@@ -90,6 +90,7 @@ class SwitchNode : public net::Node {
   Installed installed_;                            // The last that it took.
   Installed running_;
   bool preparing_ = false;
+  Nanos preparing_took_ = 0;  // The last time that it was done ahead.
   std::deque<messages::Committed> focus_;
 
   // Under a conductor.

@@ -76,7 +76,7 @@ void PendingResults::List(Window closed) {
       Pending pending{next_, plan, &query, guard, succession, succession.RankOf(context_.index)};
       if (Stands(pending)) queries_[query.name].open.push_back(std::move(pending));
     }
-    ++next_;
+    listed_end_ = std::max(listed_end_, ++next_);
     watched_.reset();
   }
   context_.wake();

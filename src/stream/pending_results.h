@@ -79,7 +79,8 @@ class PendingResults {
   // Every result before this window is committed.
   Window settled() const { return settled_; }
   // No result that is owed, now or later, reads an earlier window.
-  Window OldestNeeded() const { return settled_ - longest_lookback_; }
+  // How far queries look back is known only from the plans of the windows that it has listed.
+  Window OldestNeeded() const { return std::min(settled_, listed_end_) - longest_lookback_; }
 
   // Runs a transaction, and judges the store's health by it.
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done);
@@ -118,6 +119,7 @@ class PendingResults {
   Window settled_ = 0;
   Window next_ = 0;  // The first window whose results are not listed.
   int longest_lookback_ = 0;
+  Window listed_end_ = 0;
 
   bool doubted_ = false;
   int reads_ = 0;              // Under way.

@@ -11,8 +11,10 @@ namespace {
 // A switch stands out if it may hold this many times more of a key than the median one.
 constexpr uint64_t kStandingOut = 4;
 
-// Cells are flooded if their incumbents hold less than this part of them.
+// Cells are flooded if their incumbents hold less than this part of them, and fewer packets than
+// this on average. With more, they are only short of room for heavy keys, which pins will cure.
 constexpr uint64_t kFloodDivisor = 16;
+constexpr uint64_t kSmallKeyPackets = 16;
 
 // Switches hold less of a key than their bounds allow, so a reading asks this many times more of
 // them than those suggest, and at least this part.
@@ -55,15 +57,20 @@ bool KeyedReader::HasLostTooMuch() const {
 bool KeyedReader::HasOnlySmallKeys() const {
   uint64_t named = 0;
   uint64_t listed = 0;
+  uint64_t packets = 0;
+  uint64_t readings = 0;
   for (const KeyRecord& key : ledger_.keys()) {
     for (const auto& [s, at] : key.at) {
-      if (!at.counted.empty()) named += at.counted[style_.measure];
+      if (at.counted.empty()) continue;
+      named += at.counted[style_.measure];
+      packets += at.counted[0];
+      ++readings;
     }
   }
   for (const CellRecord& cell : ledger_.cells()) {
     for (const auto& [s, at] : cell.at) listed += at.largest;
   }
-  return named < listed / kFloodDivisor;
+  return named < listed / kFloodDivisor && packets <= kSmallKeyPackets * readings;
 }
 
 // Of those that a scan has yet to ask, the ones that withhold far larger entries than the rest.

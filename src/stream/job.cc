@@ -31,6 +31,8 @@ constexpr int64_t kMostGrowth = 2;        // Of what a run has shown so far.
 constexpr int64_t kMostUsualSeconds = 4;  // Of the share. Dearer results do not keep their place.
 constexpr int64_t kMarginFraction = 4;    // Of what a run is expected to take.
 
+constexpr int64_t kSharingPrecedence = 4;
+
 int64_t WorthwhileGrant(const Context& context) {
   const int64_t switches = context.switches();
   return std::clamp(context.budget.share() / 4, kSmallestGrant * switches,
@@ -188,11 +190,12 @@ int64_t Job::Booking() const {
   return std::min(demand_.round, std::max({Need(), context_.switches() / 8 + 1, least_useful_}));
 }
 
-// Parts that share cannot move, so they go right after the light results: first those that have had
-// least for each result, and among them the one with fewest rounds.
+// Parts that share rank by what they have had so far for each result, as if a fraction of the nodes
+// took that much, since they cannot move. Among them, the one with fewest rounds goes next.
 int64_t Job::Rank() const {
-  if (Sharers() == 1) return Price();
-  return kLightRuns * PartSize(context_) + shared_->tuples() / Sharers() + rounds_ + 1;
+  if (Sharers() == 1 || !names_) return Price();
+  const int64_t had = shared_->tuples() * context_.nodes() / kSharingPrecedence / Sharers();
+  return kLightRuns * PartSize(context_) + had + rounds_ + 1;
 }
 
 Claim Job::MakeClaim() const {

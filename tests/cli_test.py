@@ -270,6 +270,18 @@ class StandingClusterTest(ClusterTestCase):
         ):
             self.assert_runs("syn_flood")
 
+    def test_a_typed_folder_beats_the_variables_for_every_node_and_command(self) -> None:
+        other = self.folder / "other"
+        variables = {"NEEDLEPOINT_CLUSTER": f"{other}.toml", "NEEDLEPOINT_DIR": str(other)}
+        with mock.patch.dict(os.environ, variables):
+            self.succeed("up", "--scenario", DEMO)
+            self.assertEqual({process["state"] for process in self.status()["processes"]}, {"up"})
+            self.succeed("backup", self.folder / "saved")
+            self.succeed("restore", self.folder / "saved")
+            self.assert_runs("syn_flood")
+            self.assertIn(f"{other}.toml", needlepoint("status").stderr)
+        self.assertFalse(other.exists())
+
     def test_query_run_ends_when_its_query_is_removed(self):
         self.succeed("up", "--scenario", DEMO)
         count = "packets | reduce n = count()"

@@ -36,7 +36,7 @@ void AddHostCommand(CLI::App& program) {
       program, "host", "Run one host's nodes in the foreground, and restart those that die",
       "needlepoint host --cluster cluster.toml --name c1 --dir /var/lib/needlepoint",
       [=] { return Host(*cluster, net::WithoutFinalDot(*name)); });
-  AddClusterOptions(command, *cluster);
+  AddNodeOptions(command, *cluster);
   command.add_option("--name", *name, "This host, as the cluster file names it")
       ->type_name("HOST")
       ->required();

@@ -1,5 +1,7 @@
 #include "cli/inputs.h"
 
+#include <cstdlib>
+
 namespace needlepoint::cli {
 
 void AddInputOptions(CLI::App& command, launch::InputOptions& options) {
@@ -37,18 +39,34 @@ absl::StatusOr<launch::ClusterFile> ClusterChoice::Read() const {
   return launch::ReadClusterFile(Path());
 }
 
+std::string Variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// The variables are defaults. CLI11's own envname() also applies to the commands that were not
+// typed, and so would overwrite what was typed for another that shares `choice`.
 void AddDirOption(CLI::App& command, ClusterChoice& choice) {
-  command.add_option("--dir", choice.dir, "Where the cluster's state lives on this machine")
+  if (const std::string dir = Variable(kDirVariable); !dir.empty()) choice.dir = dir;
+  command
+      .add_option("--dir", choice.dir,
+                  "Where the cluster's state lives on this machine; or set NEEDLEPOINT_DIR")
       ->type_name("DIR")
-      ->envname(kDirVariable)
       ->capture_default_str();
 }
 
-void AddClusterOptions(CLI::App& command, ClusterChoice& choice) {
+void AddNodeOptions(CLI::App& command, ClusterChoice& choice) {
   AddDirOption(command, choice);
-  command.add_option("--cluster", choice.file, "The cluster file of a deployment")
-      ->type_name("FILE")
-      ->envname(kClusterVariable);
+  choice.file = Variable(kClusterVariable);
+  command.add_option("--cluster", choice.file, "A deployment's file; or set NEEDLEPOINT_CLUSTER")
+      ->type_name("FILE");
+}
+
+void AddClusterOptions(CLI::App& command, ClusterChoice& choice) {
+  AddNodeOptions(command, choice);
+  command.get_option("--dir")->each([&command, &choice](const std::string& /*dir*/) {
+    if (command.count("--cluster") == 0) choice.file.clear();
+  });
 }
 
 }  // namespace needlepoint::cli

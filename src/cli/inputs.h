@@ -27,8 +27,14 @@ struct ClusterChoice {
   std::filesystem::path Path() const;
 };
 
-// --dir alone, and --dir with --cluster.
+// Empty if it is not set.
+std::string Variable(const char* name);
+
+// --dir alone.
 void AddDirOption(CLI::App& command, ClusterChoice& choice);
+// --dir for a node's state, and --cluster.
+void AddNodeOptions(CLI::App& command, ClusterChoice& choice);
+// The same, but a typed --dir also chooses its cluster over NEEDLEPOINT_CLUSTER.
 void AddClusterOptions(CLI::App& command, ClusterChoice& choice);
 
 }  // namespace needlepoint::cli

@@ -4,8 +4,6 @@
 #include <absl/strings/strip.h>
 #include <sys/stat.h>
 
-#include <cstdlib>
-
 #include "cli/result_text.h"
 #include "net/credentials.h"
 
@@ -13,11 +11,6 @@ namespace needlepoint::cli {
 namespace {
 
 constexpr double kMaxTimeoutSeconds = 3'600;
-
-std::string Variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
 
 // Also as the URL that `up` prints. The credentials decide on TLS.
 absl::StatusOr<net::Address> ParseApiAddress(absl::string_view text) {

@@ -74,7 +74,7 @@ CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string&
       AddCommand(program, role, description,
                  fmt::format("needlepoint {} --cluster cluster.toml --id {}", role, example_id),
                  [=] { return RunRole(role, *options, run); });
-  AddClusterOptions(command, options->cluster);
+  AddNodeOptions(command, options->cluster);
   command.add_option("--id", options->id, "A switch's name; for other roles, a number from 0")
       ->type_name("ID")
       ->required();

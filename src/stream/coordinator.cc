@@ -14,6 +14,8 @@ constexpr int64_t kMostFindings = 100'000;  // They must fit in a message.
 constexpr int64_t kAdvanceFraction = 16;
 constexpr int64_t kMarginFraction = 4;
 constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
+constexpr int64_t kMostPriceLag =
+    2;  // A price that falls stays within this factor of the last cost.
 constexpr int kMostRestarts = 2;
 constexpr size_t kRowsWorthAThread = 500;
 
@@ -79,9 +81,8 @@ void Coordinator::Advance() {
     if (IsRemote(part)) {
       Watch(part);
     } else if (part.holder && !part.looked_in &&
-               context_.SinceClose(pending_.window) >= context_.timing.window -
-                                                           context_.timing.place_lead -
-                                                           context_.timing.ping_interval) {
+               context_.SinceClose(pending_.window) >=
+                   context_.timing.window - context_.timing.place_lead - 2 * context_.timing.tick) {
       // The next window's parts are about to be cut by what this one has shown.
       part.looked_in = true;
       Ask(*part.holder);
@@ -115,6 +116,9 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
   }
   // A key has a tuple at each switch at most, and may have a row in each of two answers.
   part.piece.findings = std::max(part.piece.findings, 2 * report.spent / context_.switches());
+  // One that was throttled may have turned light, and may not end before the next is placed.
+  if (report.spent > 0 && record_ != Record::kSteady)
+    part.piece.tuples = std::min(part.piece.tuples, kMostPriceLag * (report.spent + report.unmet));
   if (report.state != State::kReady) return;
   part.piece.findings = report.size;
   const bool is_news = !holder.ready_since;
@@ -144,7 +148,7 @@ void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
   const bool tried = part.findings->usage.rounds > 0;
   piece.tuples = !tried ? std::max(took - took / (2 * kMarginFraction),
                                    std::min(took, context_.budget.share()))
-                        : std::max(took, std::min((piece.tuples + took) / 2, 2 * took));
+                        : std::max(took, std::min((piece.tuples + took) / 2, kMostPriceLag * took));
   piece.findings = report.size;
   if (tried) piece.divisible = report.divisible;
   piece.node = node;

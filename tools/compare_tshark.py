@@ -38,7 +38,7 @@ LINK_LAYERS = set(
     """
     geninfo frame eth raw null sll ppp chdlc fr juniper nflog pflog enc ipnet ppi erf clip ipoib
     netanalyzer vlan ieee8021ad ieee8021ah ieee8021cb etag vntag cmd avsp hsr cfp isl trill macsec
-    vmlab nsh llc pppoes mpls pwach pwethcw pwethnocw pwethheuristic
+    vmlab nsh llc pppoes mpls pwach pwethcw pwethnocw pwethheuristic pkt_comment
     """.split()
 )
 

@@ -112,6 +112,16 @@ bool CaptureReader::EndPiece(bool inside_record) {
   return false;
 }
 
+// A record that runs past the end was cut short, unless its header shows that it is no record.
+bool CaptureReader::NeedRestOfPcapRecord(std::string_view& bytes) {
+  bytes = file_.Peek(record_bytes_);
+  if (bytes.size() >= record_bytes_) return true;
+  if (Read32(bytes, 4) > section_->interfaces[0].ticks_per_second) {
+    return Fail("a record is damaged, or of another dialect; `editcap FILE NEW` converts those");
+  }
+  return EndPiece(/*inside_record=*/true);
+}
+
 bool CaptureReader::OpenPiece(size_t piece) {
   absl::StatusOr<InputFile> file = InputFile::Open(pieces_[piece]);
   status_.Update(file.status());

@@ -102,6 +102,7 @@ class CaptureReader {
   bool Fail(std::string_view problem);
   bool FailTooLarge(uint32_t captured);
   bool Need(size_t count, std::string_view& bytes);
+  bool NeedRestOfPcapRecord(std::string_view& bytes);
   bool EndPiece(bool inside_record);
   bool OpenPiece(size_t piece);
   bool ReadFileHeader();
@@ -158,7 +159,7 @@ inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   const uint32_t captured = Read32(bytes, 8);
   if (captured > kMaxFrameBytes) return FailTooLarge(captured);
   record_bytes_ = header_bytes + captured;
-  if (!Need(record_bytes_, bytes)) return false;
+  if (bytes.size() < record_bytes_ && !NeedRestOfPcapRecord(bytes)) return false;
   const Nanos tick = section_->interfaces[0].ticks_per_second == kSecond ? 1 : 1'000;
   record.time = Read32(bytes, 0) * kSecond + Read32(bytes, 4) * tick;
   record.frame.bytes = {bytes.data() + header_bytes, captured};

@@ -91,6 +91,7 @@ TEST_F(CaptureReaderTest, DamageNamesTheFileAndThePlace) {
       {"plain text", "0: not a pcap"},
       {kLittlePcap.substr(0, 20), "0: the file ends inside its header"},
       {kLittlePcap + Hex("00000000 00000000 ffffff7f 00000000"), "42: a packet of 2147483647"},
+      {kLittlePcap + Hex("00000000 d2793954 00010000 00000000"), "42: a record is damaged"},
       {Gzip(kLittlePcap).substr(0, Gzip(kLittlePcap).size() - 4) + "size",
        "0 after decompression: incorrect length"},
       {start + Hex("00000006 0000000c 00000010"), "48: the lengths"},

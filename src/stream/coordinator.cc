@@ -212,9 +212,10 @@ void Coordinator::Place(Part& part) {
           ? tools_.placer.Choose(pending_, part.piece, IsLight(context_, Rank()), part.tried)
           : Placer::Offer{context_.index, std::numeric_limits<int64_t>::max()};
   part.tried.push_back(offer.node);
-  spdlog::trace("{} in window {}: part {:x}, of {} tuples, is offered to node {}",
-                pending_.query->name, pending_.window, part.piece.slices, part.piece.tuples,
-                offer.node);
+  spdlog::trace(
+      "{} in window {} on node {}, after {} ms: part {:x}, of {} tuples, is offered to node {}",
+      pending_.query->name, pending_.window, context_.index, since_close / kMillisecond,
+      part.piece.slices, part.piece.tuples, offer.node);
   const Nanos awake = context_.clock.Awake();
   part.holder = {offer.node, context_.environment.Random(), grant, since_close, awake, awake};
   if (IsRemote(part)) context_.budget.Grant(grant + kPartMessagesPerSecond);

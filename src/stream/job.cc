@@ -253,10 +253,13 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   const int64_t budget =
       finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance * Sharers(), ration.grant);
   being_built_ = ration.grant;
-  spdlog::trace("{} in window {}, after {} ms: spent {}, needs {}, {}, is granted {}",
-                pending_.query->name, pending_.window,
-                context_.SinceClose(pending_.window) / kMillisecond, spent_, Need(),
-                finishes_ ? "can finish" : "cannot finish", ration.grant);
+  spdlog::trace(
+      "{} in window {} on node {}, after {} ms: spent {}, needs {}, {}, is granted {}; price {}, "
+      "reserved {}, free {}",
+      pending_.query->name, pending_.window, context_.index,
+      context_.SinceClose(pending_.window) / kMillisecond, spent_, Need(),
+      finishes_ ? "can finish" : "cannot finish", ration.grant, Price(), reserved_,
+      context_.budget.Available());
   const auto build = [=](dataflow::QueryRun& run) {
     const int64_t wanted = run.Wanted(budget);
     return wanted > 0 ? std::optional(run.Next(std::min(wanted, limit))) : std::nullopt;

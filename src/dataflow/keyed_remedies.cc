@@ -137,6 +137,7 @@ void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& 
     const int64_t limit = std::clamp<int64_t>(std::min(most, round.room() - 1), 1, held.Left());
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
+    round.NoteHeld(limit);
     pipeline::Fetch& fetch = ask->fetches.emplace_back(pipeline::Fetch{
         pipeline::Fetch::Of::kCell, cell.name, held.fetched, static_cast<uint32_t>(limit)});
     for (const KeyRecord* key : cell.keys) {

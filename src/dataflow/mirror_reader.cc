@@ -120,6 +120,7 @@ void MirrorReader::Pursue(const Proposal& /*proposal*/, RoundBuilder& round) {
     const int64_t limit = std::min(wanted, std::max<int64_t>(round.room() - 1, 1));
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
+    if (summary) round.NoteHeld(limit);
     ask->summary = true;
     ask->usual.emplace();
     ask->fetches = {{.skip = fetched_[s], .limit = static_cast<uint32_t>(limit)}};

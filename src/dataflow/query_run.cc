@@ -117,6 +117,7 @@ class Run : public QueryRun {
     Demand demand{
         round, 0, false,
         proposals_.size() >= kFewestDoubtsToDivide || std::ranges::any_of(proposals_, scans)};
+    demand.held = std::min(held_, round);
     KeyedReader* leader = readers_.leader();
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
     const int64_t entries = leader->ScanPrice();
@@ -221,6 +222,7 @@ class Run : public QueryRun {
     const RoundBuilder round = Build(budget, true);
     starved_ = round.forgone();
     price_ = round.granted();
+    held_ = round.held();
   }
 
   void SetTriage(bool triage) {
@@ -303,6 +305,7 @@ class Run : public QueryRun {
   int triage_rounds_ = 0;
   std::optional<int64_t> priced_for_;  // A budget.
   int64_t price_ = 0;
+  int64_t held_ = 0;  // Of the price: see Demand.
   bool starved_ = false;
   bool triage_ = false;  // See keyed_triage.cc.
   bool began_triage_ = false;

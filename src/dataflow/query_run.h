@@ -83,6 +83,7 @@ struct Demand {
   int64_t withheld = 0;    // Tuples for the entries that switches had no room to list.
   bool futile = false;     // Its cells are full of small keys, which no question can rule out.
   bool divisible = false;  // It is about many keys, so parts would each take less.
+  int64_t held = 0;        // Of `round`: spills and packets that switches have said they hold.
 };
 
 // No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that

@@ -69,11 +69,15 @@ class RoundBuilder {
     return is_first || (use == Use::kFetchOneKey && claim->second == use);
   }
 
+  // Notes that so many of the records that were bought are known to be at their switch.
+  void NoteHeld(int64_t records) { held_ += records; }
+
   // Notes that something useful was left out for want of budget.
   void Forgo() { forgone_ = true; }
 
   int64_t room() const { return grant_ - round_.granted; }
   int64_t granted() const { return round_.granted; }
+  int64_t held() const { return held_; }
   bool rehearsal() const { return rehearsal_; }
   bool forgone() const { return forgone_; }
   Round Finish() && { return round_.granted > 0 ? std::move(round_) : Round{}; }
@@ -94,6 +98,7 @@ class RoundBuilder {
   int64_t grant_;
   bool rehearsal_;
   bool forgone_ = false;
+  int64_t held_ = 0;
   Round round_;
   absl::flat_hash_map<std::pair<const void*, bool>, Use> claims_;
   std::span<const uint32_t> among_;

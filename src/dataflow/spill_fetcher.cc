@@ -273,6 +273,7 @@ void SpillFetcher::Take(KeyRecord& key, const FetchStep& step, RoundBuilder& rou
         sure || !fits ? round.Buy(s, blank_, limit) : round.Expect(s, blank_, expected);
     if (ask == nullptr) break;
     asked = true;
+    if (sure && read) round.NoteHeld(limit);
     if (round.rehearsal()) continue;
     fetch.skip = at != nullptr && step.shift == 0 ? at->spills.fetched : 0;
     fetch.limit = static_cast<uint32_t>(limit);

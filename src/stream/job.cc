@@ -129,8 +129,12 @@ int64_t Job::Need() const {
 int64_t Job::Estimate(const dataflow::Demand& demand) const {
   if (rounds_ == 0) return 0;
   // A scan's limits say less than the switches' own counts.
-  if (demand.withheld > 0) return demand.withheld;
-  return std::min(std::max(kRoundGrowth * spent_, context_.switches()), (demand.round + 1) / 2);
+  if (demand.withheld > 0) return std::max(demand.withheld, demand.held);
+  // A fetch is booked whole, with its headers, or each round would take only half of what is left.
+  const int64_t sure =
+      std::min(demand.round, demand.held > 0 ? demand.held + context_.switches() : 0);
+  return sure + std::min(std::max(kRoundGrowth * spent_, context_.switches()),
+                         (demand.round - sure + 1) / 2);
 }
 
 void Job::Advance() {

@@ -52,7 +52,7 @@ void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& re
   CutDown(*request,
           std::clamp<int64_t>(context_.budget.share() - 1, 1, MostTuples(links_[switch_index])));
   links_[switch_index].requests.push_back(request);
-  has_new_ = true;
+  has_new_ = has_unsent_ = true;
 }
 
 int64_t Puller::MostTuples(const Link& link) const {
@@ -79,6 +79,8 @@ bool Puller::BetweenRounds() const {
 }
 
 void Puller::Flush() {
+  // The node looks for work far more often than a walk over a thousand switches finds any.
+  if (!std::exchange(ticked_, false) && !has_unsent_) return;
   const std::vector<uint32_t>& serving = context_.roster.switches;
   if (!serving.empty() && serving.back() >= links_.size()) links_.resize(serving.back() + 1);
   if (links_.empty()) return;
@@ -91,6 +93,7 @@ void Puller::Flush() {
   // Half of what nobody has booked saves a second pull where answers are larger than expected.
   const int64_t slack = std::max<int64_t>(context_.budget.Available() - Backlog() - held_, 0) / 2 /
                         std::ssize(links_);
+  has_unsent_ = false;
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
@@ -103,6 +106,9 @@ void Puller::Flush() {
       room = false;
       first_in_turn_ = index;
     }
+    has_unsent_ = has_unsent_ || std::ranges::any_of(link.requests, [](const auto& request) {
+                    return request.lock()->pull == 0;
+                  });
   }
   SendProbes();
 }
@@ -215,6 +221,7 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
 }
 
 void Puller::Tick() {
+  ticked_ = true;
   const Nanos awake = context_.clock.Awake();
   const Nanos life = context_.timing.grant_life;
   for (auto pull = sent_.begin(); pull != sent_.end() && awake - pull->second.awake > life;) {
@@ -265,6 +272,7 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
         (sent.parts.empty() || sent.awake - request->last_sent > context_.timing.probe_interval)) {
       if (request->pull != 0) NoteLoss(link, *request);
       request->pull = 0;
+      has_unsent_ = true;
       context_.wake();
     }
   }
@@ -302,6 +310,7 @@ void Puller::Deliver(const Sent& sent, messages::Report report) {
       request->fill = 1;
       request->retried = true;
       request->pull = 0;
+      has_unsent_ = true;
       request->first_sent.reset();
       context_.wake();
     }
@@ -309,6 +318,7 @@ void Puller::Deliver(const Sent& sent, messages::Report report) {
 }
 
 int64_t Puller::Backlog() const {
+  if (!has_unsent_) return 0;
   double firm = 0;
   double yielding = 0;
   for (const Link& link : links_) {

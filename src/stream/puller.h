@@ -124,6 +124,8 @@ class Puller {
   uint64_t round_ = 0;  // Rises with each Flush that has new requests.
   int64_t held_ = 0;
   bool has_new_ = false;
+  bool has_unsent_ = false;  // Some request may be waiting to be sent.
+  bool ticked_ = true;       // Since the last Flush.
   int64_t round_pulls_ = 0;  // That are not answered.
   Nanos round_due_ = 0;      // In awake time.
   uint32_t first_in_turn_ = 0;

@@ -23,13 +23,16 @@ constexpr size_t kMaxWatchBufferBytes = 8 << 20;
 constexpr char kRestored[] = "the store was restored from an earlier state";
 constexpr char kCompacted[] = "etcdserver: mvcc: required revision has been compacted";
 
+// Fields at their defaults are left out, as parsing requests is a quarter of etcd's work.
 json ToJson(const KeyRange& range) {
-  return {{"key", absl::Base64Escape(range.first)}, {"range_end", absl::Base64Escape(range.end)}};
+  json fields = {{"key", absl::Base64Escape(range.first)}};
+  if (!range.end.empty()) fields["range_end"] = absl::Base64Escape(range.end);
+  return fields;
 }
 
 json ToJson(const Condition& condition) {
   json compare = ToJson(condition.range);
-  compare["result"] = condition.kind == Condition::Kind::kModifiedBefore ? "LESS" : "EQUAL";
+  if (condition.kind == Condition::Kind::kModifiedBefore) compare["result"] = "LESS";  // Or EQUAL.
   if (condition.kind == Condition::Kind::kValueEquals) {
     compare.update({{"target", "VALUE"}, {"value", absl::Base64Escape(condition.value)}});
   } else {
@@ -46,7 +49,8 @@ json ToJson(const Operation& operation) {
   }
   json range = ToJson(operation.range);
   if (operation.kind == Operation::Kind::kDelete) return {{"request_delete_range", range}};
-  range.update({{"limit", std::to_string(operation.limit)}, {"keys_only", operation.keys_only}});
+  if (operation.limit != 0) range["limit"] = std::to_string(operation.limit);
+  if (operation.keys_only) range["keys_only"] = true;
   // Any explicit order makes etcd read the whole range before it applies the limit.
   if (operation.descending) range["sort_order"] = "DESCEND";
   if (operation.modified_after > 0) {

@@ -8,6 +8,8 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int kMaxTxnsInFlight = 4;
+// With more, the nodes' backlogs would queue in the store for so long that their calls time out.
+constexpr size_t kMostOperationsInFlight = store::kMaxTxnOperations / 2;
 constexpr size_t kMaxHeldBytes = 256'000'000;
 constexpr size_t kOverheadBytes = 1'000;  // Of a result's keys, conditions and cursor.
 static_assert(store::kMaxResultBytes + 2 * kOverheadBytes < store::kMaxTxnBytes);
@@ -38,7 +40,8 @@ bool Committer::Full() const { return held_bytes_ > kMaxHeldBytes; }
 
 void Committer::Flush() {
   DropSpent();
-  while (in_flight_ < kMaxTxnsInFlight && context_.clock.Awake() >= retry_at_) {
+  while (in_flight_ < kMaxTxnsInFlight && operations_in_flight_ <= kMostOperationsInFlight &&
+         context_.clock.Awake() >= retry_at_) {
     Batch batch;
     for (auto& [query, queue] : held_) {
       if (!queue.in_flight) AddTurn(query, queue, batch);
@@ -99,10 +102,14 @@ void Committer::Send(Batch batch) {
   batch.txn.conditions.push_back(results_.plans().Guard(batch.latest));
   batch.txn.otherwise = store::CursorReadsOf(NamesOf(batch.moves));
   ++in_flight_;
-  results_.Run(std::move(batch.txn), [this, moves = std::move(batch.moves)](const auto& result) {
-    --in_flight_;
-    Conclude(moves, result);
-  });
+  const size_t operations = batch.txn.then.size();
+  operations_in_flight_ += operations;
+  results_.Run(std::move(batch.txn),
+               [this, operations, moves = std::move(batch.moves)](const auto& result) {
+                 --in_flight_;
+                 operations_in_flight_ -= operations;
+                 Conclude(moves, result);
+               });
 }
 
 void Committer::Conclude(const std::map<std::string, store::Cursor>& moves,

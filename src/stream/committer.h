@@ -73,6 +73,7 @@ class Committer {
   std::map<std::string, Queue> held_;
   size_t held_bytes_ = 0;
   int in_flight_ = 0;
+  size_t operations_in_flight_ = 0;
   Nanos retry_at_ = 0;  // In awake time.
   std::map<Window, News> news_;
   Nanos last_report_ = 0;

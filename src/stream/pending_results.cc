@@ -12,6 +12,7 @@ namespace {
 constexpr int kMaxWindowsListedAtOnce = 1'000;
 // With so many results of a query open, the audits have stopped, and every node makes its own.
 constexpr size_t kOpenWithoutAudits = 6;
+constexpr Window kWindowsToRecover = 10;  // From trouble with the store.
 constexpr size_t kMarks = 2;  // The floor and the settled mark, which go with every reading.
 constexpr size_t kOtherReads = kMarks + 1;  // And the look for a newer plan.
 
@@ -213,6 +214,13 @@ bool PendingResults::AuditIsDue(Window closed) const {
   // Half a window after each close. Where all make their own, they do so one after another.
   const Nanos turn = timing.window / 2 + timing.window / 4 * place / std::max(context_.nodes(), 1L);
   const Window window = WindowOf(now - turn, timing.window);
+  // A backlog looks like audits that have stopped. So that the store can take it in, the nodes
+  // then audit in quick turns.
+  if (now - last_trouble_ < kWindowsToRecover * timing.window && Stalled(kOpenWithoutAudits)) {
+    const int64_t poll = now / timing.poll_interval;
+    return poll % std::max(context_.nodes(), 1L) == place &&
+           poll != audited_ / timing.poll_interval;
+  }
   if (next_ <= closed && now - audited_ > timing.poll_interval && Stalled(kMaxOpenWindows))
     return true;
   if (window == WindowOf(audited_ - turn, timing.window)) return false;
@@ -295,6 +303,8 @@ void PendingResults::ReadNearIfDue(Window closed) {
     const Nanos seen = state->read_at > now ? 0 : state->read_at;
     due |= now >= (seen < overdue ? overdue : seen + timing.poll_interval);
   }
+  // It lists no more windows until it learns that others have settled some.
+  due |= next_ <= closed && now - near_read_ > timing.poll_interval && Stalled(kMaxOpenWindows);
   // The marks and the plans are checked once a window in any case.
   if (!due && std::abs(now - near_read_) < timing.window + timing.overdue) return;
   near_read_ = now;

@@ -14,15 +14,13 @@ namespace {
 
 using pipeline::View;
 
-// A key is worth a pin if one switch has seen this part of the threshold. The divisor grows with
-// the switches that a key's traffic can be spread over, up to the second.
-constexpr int64_t kCutoffDivisorPerSwitch = 8;
-constexpr int64_t kMostCutoffDivisor = 48;
+// A key is worth a pin if one switch has seen this part of the threshold; see also Preview.
+constexpr int64_t kCutoffDivisor = 8;
 
 // A leap in a view's pairs is a flood if one switch's adds this part of the threshold to each cell.
 constexpr uint64_t kFloodDivisor = 256;
 
-constexpr uint32_t kPinsPerPart = 1'024;
+constexpr uint32_t kKeysPerPart = 1'024;
 constexpr uint32_t kFirstSightings = 2;  // From each switch.
 
 // Switches see the same flood, so each round asks only 2^kWideningBits times as many as the last.
@@ -33,6 +31,13 @@ std::vector<uint32_t> AllOperands(const pipeline::Table& table) {
   std::vector<uint32_t> operands(table.keys.size());
   std::iota(operands.begin(), operands.end(), 0);
   return operands;
+}
+
+uint32_t CellsOf(const View& view, const pipeline::Program& program) {
+  uint32_t cells = 0;
+  for (const uint32_t region : view.regions)
+    cells += program.tables[view.table].regions[region].cells;
+  return cells;
 }
 
 // True only if every packet that passes `narrow` passes `wide`.
@@ -60,8 +65,6 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
     const auto found = views.find({leaf.view, leaf.tap});
     return found != views.end() && leaf.origins.empty() ? found->second : nullptr;
   };
-  const int64_t divisor = std::min(
-      kCutoffDivisorPerSwitch * std::max<int64_t>(std::ssize(switches_), 1), kMostCutoffDivisor);
   std::map<std::tuple<uint32_t, std::vector<uint32_t>, uint8_t, bool>, Watch> all;
   for (const SplitQuery* query : queries) {
     const auto leader =
@@ -73,7 +76,8 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
       WatchElements(*view, threshold, all[{view->table, view->regions, measure, true}]);
     Watch& watch = all[{view->table, view->regions, measure, false}];
     watch.view = view;
-    watch.look = {view->id, measure, std::min<uint64_t>(watch.look.cutoff, threshold / divisor)};
+    watch.look = {view->id, measure,
+                  std::min<uint64_t>(watch.look.cutoff, threshold / kCutoffDivisor)};
     const std::vector<pipeline::Operand>& keys = program.tables[view->table].keys;
     for (const Leaf& leaf : query->leaves) {
       const View* own = view_of(leaf);
@@ -95,8 +99,8 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
   uint32_t turn = 0;
   for (auto& [place, watch] : all) {
     pipeline::Look& look = watch.look;
-    const uint32_t most = look.for_elements ? watch.most_elements : watch.view->pin_quota;
-    look.parts = std::clamp(most / kPinsPerPart, 1U, post.count);
+    const uint32_t most = look.for_elements ? watch.most_elements : CellsOf(*watch.view, program);
+    look.parts = std::clamp(most / kKeysPerPart, 1U, post.count);
     look.part = (post.index + turn++) % post.count;
     if (look.part >= look.parts) continue;
     const pipeline::Table& table = program.tables[watch.view->table];
@@ -112,8 +116,7 @@ Lookout::Lookout(const pipeline::Program& program, std::span<const SplitQuery* c
 // What is skipped for one view of some regions is skipped for all, so the lowest threshold decides.
 void Lookout::WatchElements(const View& view, int64_t threshold, Watch& watch) const {
   const pipeline::Table& table = program_.tables[view.table];
-  uint64_t cells = 0;
-  for (const uint32_t region : view.regions) cells += table.regions[region].cells;
+  const uint64_t cells = CellsOf(view, program_);
   const uint64_t cutoff = std::min<uint64_t>(threshold, ~0U) * cells / kFloodDivisor;
   if (cutoff >= watch.look.cutoff) return;
   watch = {.view = &view,

@@ -17,7 +17,7 @@ using testing::UnorderedElementsAre;
 using testing::UnorderedElementsAreArray;
 
 constexpr uint32_t kSwitches = 8;
-constexpr int64_t kThreshold = 4'800;
+constexpr int64_t kThreshold = 800;
 enum Tap : uint8_t { kOpens, kCloses, kAll, kOtherPort };
 
 // One query leads from packets to port 80 and follows with resets. Two others count all packets and
@@ -48,6 +48,7 @@ class LookoutTest : public testing::Test {
           pipeline::DataPlane::Create(limits_, pipeline::kTestWindow, pipeline::kTestTopology, 0);
       ASSERT_EQ(plane->Install(program_), absl::OkStatus());
       plane->Apply({.tap = kOpens, .pins = pins});
+      if (!usual_.empty()) pipeline::RunWindow(*plane, -1, usual_);
       plane->Begin(0);
       for (const auto& [host, count] : packets) {
         batch->size = count;
@@ -67,6 +68,7 @@ class LookoutTest : public testing::Test {
     return pins;
   }
 
+  std::vector<Packet> usual_;  // The window before.
   SwitchLimits limits_;
   std::shared_ptr<const pipeline::Program> program_;
   std::vector<SplitQuery> queries_;
@@ -82,6 +84,15 @@ TEST_F(LookoutTest, PinsAHeavyKeyWhereverItIsCountedOrFollowed) {
   for (const Tap tap : {kOpens, kCloses, kAll})
     EXPECT_THAT(pins[tap], UnorderedElementsAre(Key{7}));
   EXPECT_THAT(pins[kOtherPort], IsEmpty());
+}
+
+TEST_F(LookoutTest, ReportsSmallerKeysOnlyWherePacketsHaveLeapt) {
+  Plan(1'024);
+  usual_.assign(40, pipeline::TcpTo(1));
+  Count({{1, 10}, {7, 30}});
+  EXPECT_THAT(Pins(), IsEmpty());
+  Count({{1, 10}, {7, 30}, {8, 30}, {9, 30}});
+  EXPECT_THAT(Pins()[kOpens], UnorderedElementsAre(Key{7}, Key{8}, Key{9}));
 }
 
 TEST_F(LookoutTest, TakesNoTuplesWhenHeavyKeysArePinnedAlready) {
@@ -111,7 +122,7 @@ TEST_F(LookoutTest, TakesAFloodFromOneSwitchAndNotFromEach) {
 }
 
 TEST_F(LookoutTest, PostsDivideTheKeysOfALargeView) {
-  Plan(1'024);
+  Plan(4'096);
   std::map<uint32_t, int> flood;
   for (uint32_t host = 1; host <= 40; ++host) flood[host] = 150;
   Count(flood);

@@ -78,7 +78,7 @@ bool Skipper::IsFlooded(int64_t quiet) const {
 }
 
 void Skipper::Seek(int64_t quiet, std::span<const uint32_t> askable, RoundBuilder& round) {
-  if (!Chooses() || rounds_ == kSwitchesByRound.size()) return;
+  if (!Chooses() || rounds_ == std::ssize(kSwitchesByRound)) return;
   most_hot_ = MostSkips(map_.table(), quiet);
   const int64_t lacking = most_hot_ - std::ssize(hot_);
   if (lacking <= 0 || (rounds_ == 0 && lists_.size() < 2 && !IsFlooded(quiet))) return;

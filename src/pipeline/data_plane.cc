@@ -141,7 +141,7 @@ class Emulator final : public DataPlane {
     std::vector<SealedTable> tables;
     tables.reserve(states_.size());
     for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
-    NotePairs();
+    NotePairs(tables);
     return std::make_unique<SealedWindow>(layout_, std::move(tables), std::move(partial),
                                           slot_read_times_);
   }
@@ -158,12 +158,25 @@ class Emulator final : public DataPlane {
     return std::make_shared<ProgramLayout>(std::move(program), topology_, switch_index_, limits_);
   }
 
-  void NotePairs() {
+  void NotePairs(const std::vector<SealedTable>& tables) {
+    std::vector<std::vector<uint64_t>> by_region(tables.size());
+    for (size_t t = 0; t < tables.size(); ++t) {
+      const TableState& state = states_[t];
+      for (const RegionLayout& region : state.refinement->regions()) {
+        const uint32_t index = by_region[t].size();
+        uint64_t& packets = by_region[t].emplace_back();
+        if (state.layout.table.skip_entries > 0) {
+          packets = state.Pairs(index);
+          continue;
+        }
+        const auto [first, end] = tables[t].EntriesIn(region.first_slot, region.FirstPin());
+        for (uint32_t entry = first; entry < end; ++entry) packets += tables[t].Total(entry, 0);
+      }
+    }
     last_pairs_.clear();
     for (const View& view : layout_->program->views) {
-      const TableState& state = states_[view.table];
-      if (state.layout.table.skip_entries == 0) continue;
-      for (const uint32_t region : view.regions) last_pairs_[view.tap] += state.Pairs(region);
+      for (const uint32_t region : view.regions)
+        last_pairs_[view.tap] += by_region[view.table][region];
     }
   }
 

@@ -18,6 +18,10 @@ constexpr uint32_t kFewestSpillsOfKey = 4;
 // Pairs have leapt by what they are over this many times the last window's.
 constexpr uint64_t kLeapFactor = 2;
 
+// One large flow lies at one switch, but a flood's victim is spread over many. So where a view's
+// packets have leapt, this much less at one switch shows a heavy key.
+constexpr double kFloodedCutoffDivisor = 8;
+
 struct Candidate {
   double excess = 0;  // Its likely count, as a multiple of the cutoff.
   Sighting sighting;
@@ -35,7 +39,15 @@ class Search {
         known_(look.known.begin(), look.known.end()),
         found_(found) {}
 
-  void Run(const View& view) {
+  void Run(const View& view, std::optional<uint64_t> last_packets) {
+    uint64_t packets = 0;
+    for (const uint32_t region : view.regions) {
+      const auto [first, end] = CellsOf(table_.refinement->regions()[region]);
+      for (size_t cell = first; cell < end; ++cell)
+        packets += table_.totals[cell * layout_.measures];
+    }
+    const bool flooded = last_packets && packets > kLeapFactor * *last_packets;
+    cutoff_ = 1 + static_cast<double>(look_.cutoff) / (flooded ? kFloodedCutoffDivisor : 1);
     for (const uint32_t region : view.regions) SearchCells(table_.refinement->regions()[region]);
     if (!contested_.empty()) SearchSpills();
   }
@@ -59,11 +71,16 @@ class Search {
     uint32_t spills = 0;  // Of other keys than the incumbent.
   };
 
+  std::pair<size_t, size_t> CellsOf(const RegionLayout& region) const {
+    const auto from = [&](uint32_t slot) {
+      return std::ranges::lower_bound(table_.slots, slot) - table_.slots.begin();
+    };
+    return {from(region.first_slot), from(region.FirstPin())};
+  }
+
   void SearchCells(const RegionLayout& region) {
-    const double unit = std::ldexp(1, static_cast<int>(region.sample_shift)) /
-                        (1 + static_cast<double>(look_.cutoff));
-    size_t cell = std::ranges::lower_bound(table_.slots, region.first_slot) - table_.slots.begin();
-    for (; cell < table_.slots.size() && table_.slots[cell] < region.FirstPin(); ++cell) {
+    const double unit = std::ldexp(1, static_cast<int>(region.sample_shift)) / cutoff_;
+    for (auto [cell, end] = CellsOf(region); cell < end; ++cell) {
       const size_t at = cell * layout_.measures + look_.measure;
       const double total = unit * static_cast<double>(table_.totals[at]);
       if (total < 1) continue;
@@ -114,6 +131,7 @@ class Search {
 
   const Look& look_;
   const uint32_t index_;
+  double cutoff_ = 1;
   const TableLayout& layout_;
   const TablePreview& table_;
   const absl::flat_hash_set<Key> known_;
@@ -132,10 +150,11 @@ std::optional<Section> Preview::Answer(const Ask& ask) const {
     const TableLayout& layout = layout_->tables[view->second->table];
     if (look.part >= look.parts || look.measure >= layout.measures) continue;
     Search search(look, i, layout, tables_[view->second->table], found);
+    const auto last = last_pairs_.find(view->second->tap);
     if (!look.for_elements) {
-      search.Run(*view->second);
-    } else if (const auto last = last_pairs_.find(view->second->tap);
-               last != last_pairs_.end() && layout.table.skip_entries > 0) {
+      search.Run(*view->second,
+                 last != last_pairs_.end() ? std::optional(last->second) : std::nullopt);
+    } else if (last != last_pairs_.end() && layout.table.skip_entries > 0) {
       search.RunForElements(*view->second, last->second);
     }
   }

@@ -29,7 +29,7 @@ struct TablePreview {
   std::vector<uint64_t> pairs;    // By region, if it has skip entries; see TableState::Pairs.
 };
 
-// Of the views that can skip elements: their pairs in the last window.
+// The packets in each view's cells in the last window. If it can skip elements, those count too.
 using PairsByTap = absl::flat_hash_map<uint64_t, uint64_t>;
 
 class Preview {

@@ -69,6 +69,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
 void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
   shared_ = std::move(shared);
   member_ = shared_->Join(std::move(view));
+  if (names_ && !steady_) shared_->NoteFruit();
 }
 
 bool Job::AwaitsTurn() const {
@@ -197,7 +198,7 @@ int64_t Job::Booking() const {
 // Parts that share rank by what they have had so far for each result, as if a fraction of the nodes
 // took that much, since they cannot move. Among them, the one with fewest rounds goes next.
 int64_t Job::Rank() const {
-  if (Sharers() == 1 || !names_) return Price();
+  if (Sharers() == 1 || !Names()) return Price();
   const int64_t had = shared_->tuples() * context_.nodes() / kSharingPrecedence / Sharers();
   return kLightRuns * PartSize(context_) + had + rounds_ + 1;
 }
@@ -216,13 +217,13 @@ Claim Job::MakeClaim() const {
   if (claim.reserved > 0) claim.reserved += reserved_ / kMarginFraction;
   if (steady_ && !late_ && price_ <= kMostUsualSeconds * context_.budget.share())
     claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
-  if (names_ && !late_ && !Futile())
+  if (Names() && !late_ && !Futile())
     claim.naming = std::max<int64_t>(
         std::min(spent_ / Sharers() + need, claim.capacity * kNamingFraction) / kNamingFraction -
             spent_ / Sharers(),
         0);
   // One that is given nothing else still gets an early look at how things stand.
-  if (rounds_ == 0 && !names_) {
+  if (rounds_ == 0 && !Names()) {
     claim.naming = std::min(need, FirstLook(context_));
     claim.looks = true;
   }

@@ -88,6 +88,8 @@ class Job {
   int64_t InFlight() const;
   int64_t Estimate(const dataflow::Demand& demand) const;
   int64_t Expected() const;
+  // Another's reads may be all that it lacks for its rows.
+  bool Names() const { return names_ || (shared_ && shared_->bears_fruit()); }
   int64_t Rank() const;
   int64_t Booking() const;
   bool AwaitsTurn() const;

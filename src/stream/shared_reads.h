@@ -47,6 +47,10 @@ class SharedReads {
   int64_t members() const { return std::ssize(members_); }
   const LeadingView& ViewOf(uint32_t member) const { return members_[member]; }
 
+  // Whether a member's last result was throttled, yet had rows for its tuples.
+  bool bears_fruit() const { return bears_fruit_; }
+  void NoteFruit() { bears_fruit_ = true; }
+
   int64_t tuples() const { return tuples_; }
 
   // Members take turns, or they would ask for the same records at once. A turn lasts while a round
@@ -65,7 +69,8 @@ class SharedReads {
   std::vector<LeadingView> members_;
   std::deque<Answer> answers_;
   int64_t tuples_ = 0;  // In those.
-  uint32_t turn_ = 0;   // Whose it is or was.
+  bool bears_fruit_ = false;
+  uint32_t turn_ = 0;  // Whose it is or was.
   std::weak_ptr<void> building_;
   std::vector<std::weak_ptr<SwitchRequest>> requests_;
 };

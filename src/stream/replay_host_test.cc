@@ -36,6 +36,22 @@ TEST_F(ReplayTest, QueriesThatMoveToAnotherNodeInEveryWindowAreAllCommitted) {
   EXPECT_EQ(Results("b").size(), kWindows);
 }
 
+// A window takes a commit, an audit and the settled mark. Each node also reads cursors once.
+TEST_F(ReplayTest, ALightWindowTakesTwoWritesAndOneReadingANode) {
+  constexpr int kWindows = 200;
+  constexpr int kNodes = 4;
+  cluster_.timeline.stretches = {{kFirst, kFirst + kWindows - 1}};
+  Publish(kFirst, {Query("a", 0, 0)});
+  Launch(kNodes, 1);
+  const store::Revision plans = database_.revision();
+  Replay();
+  EXPECT_EQ(Results("a").size(), kWindows);
+  EXPECT_LE(database_.revision() - plans, 2 * kWindows);
+  int transactions = 0;
+  for (const Host& host : hosts_) transactions += host.process->store->transactions();
+  EXPECT_LE(transactions, (3 + kNodes) * kWindows);
+}
+
 TEST_F(ReplayTest, PeersRunPartsAndReportTheTuples) {
   cluster_.config.budget = 8'000;
   Publish(kFirst, {Divisible("wide", 0)});

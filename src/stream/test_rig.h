@@ -111,12 +111,16 @@ class FallibleStore : public store::MemoryStore {
   FallibleStore(net::Environment& environment, store::MemoryDatabase& database, const bool& down)
       : MemoryStore(environment, database), down_(down) {}
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override {
+    ++transactions_;
     if (!down_) return MemoryStore::Run(std::move(txn), std::move(done));
     MemoryStore::Run({}, [done](const auto&) { done(absl::UnavailableError("no leader")); });
   }
 
+  int transactions() const { return transactions_; }
+
  private:
   const bool& down_;
+  int transactions_ = 0;
 };
 
 class Rig : public testing::Test {

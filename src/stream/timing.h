@@ -25,8 +25,8 @@ struct Timing {
   Nanos window;
 
   // After a window's close, in proportion to the window.
-  Nanos soft_deadline = OfWindow(2'700);  // Runs that cannot be exact end.
-  Nanos hard_deadline = OfWindow(3'200);  // So do the others, unless a fault has held them up.
+  Nanos soft_deadline = OfWindow(2'600);  // Runs that cannot be exact end.
+  Nanos hard_deadline = OfWindow(2'850);  // So do the others, unless a fault has held them up.
   Nanos last_moment = OfWindow(5'200);    // Those do too, so as to commit within two windows.
   Nanos least_run = OfWindow(1'000);      // The time that a run gets, however late it begins.
   Nanos next_in_line = OfWindow(900);     // Between successors that stop trusting a live owner.

@@ -56,9 +56,7 @@ std::vector<pipeline::Focus> MergeFocus(std::span<const Findings* const> parts,
     const auto view = std::ranges::find(program.views, tap, &pipeline::View::tap);
     if (view == program.views.end()) continue;
     all.push_back({tap, Interleave(lists, view->pin_quota)});
-    for (const pipeline::Focus* list : lists) {
-      if (list->skips) all.back().skips = list->skips;
-    }
+    for (const pipeline::Focus* list : lists) all.back().TakeSkips(*list);
   }
   return all;
 }

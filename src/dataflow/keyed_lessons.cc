@@ -66,13 +66,13 @@ std::vector<std::pair<double, pipeline::Key>> KeyedReader::PinCandidates() const
 }
 
 void KeyedReader::SeekHotElements(RoundBuilder& round) {
-  if (quiet_ > 0) skipper_.Seek(*quiet_, askable_, round);
+  skipper_.Seek(quiet_.value_or(0), askable_, round);
 }
 
 pipeline::Focus KeyedReader::Focus() const {
   pipeline::Focus focus{.tap = map_.view().tap,
-                        .pins = Largest(PinCandidates(), map_.view().pin_quota),
-                        .skips = skipper_.NewList()};
+                        .pins = Largest(PinCandidates(), map_.view().pin_quota)};
+  skipper_.AddTo(focus, quiet_.value_or(0), askable_);
   if (!map_.Zooms()) return focus;
 
   // A zoomed prefix counts nothing itself, so it lives on through what its parts count.
@@ -184,7 +184,14 @@ ReaderHints KeyedReader::Lessons() const {
     hints.top_threshold = static_cast<int64_t>(
         kTopThresholdShare * static_cast<double>(std::min(KthWeight(), quiet_.value_or(kHighest))));
   hints.enough = enough_;
-  if (quiet_ > 0) hints.skipping = skipper_.Learn(*quiet_);
+  if (quiet_ > 0) hints.skipping = skipper_.Learn(*quiet_, unsettled_.empty());
+  // The flood is about to be skipped, so the next windows will be like those before it.
+  if (hints.skipping.flooded && setup_.hints != nullptr && setup_.hints->slices == slices()) {
+    hints.switches = setup_.hints->switches;
+    hints.switches.resize(switches());
+    hints.cutoff_share = setup_.hints->cutoff_share;
+    return hints;
+  }
   if (allowance_ == 0) return hints;
   LearnCutoffs(hints);
   if (setup_.run->levers.standing_bounds) LearnStandingBounds(hints);

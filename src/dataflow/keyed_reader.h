@@ -58,6 +58,7 @@ class KeyedReader : public Reader {
 
   // keyed_lessons.cc
   void Report(LeafUsage& usage) override;
+  bool SeeksHotElements() const { return skipper_.Seeks(quiet_.value_or(0), askable_); }
   void SeekHotElements(RoundBuilder& round);
   pipeline::Focus Focus() const;
   ReaderHints Lessons() const override;
@@ -186,6 +187,7 @@ class KeyedReader : public Reader {
   void AskAbout(const ReaderHints::Watched& watched, KeyRecord& key, RoundBuilder& round);
 
   // keyed_triage.cc
+  Skipper::Fill FillOfCells() const { return skipper_.FillOfCells(quiet_.value_or(0)); }
   bool HasOnlySmallKeys() const;
   bool HasLostTooMuch() const;
   void CheckForFlood();

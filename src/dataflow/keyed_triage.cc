@@ -37,7 +37,10 @@ void KeyedReader::SetTriage(bool triage) {
 }
 
 void KeyedReader::CheckForFlood() {
-  flooded_ = Leads() && ScanPrice() > 0 && (triage_ || HasLostTooMuch()) && HasOnlySmallKeys();
+  const Skipper::Fill fill = FillOfCells();
+  flooded_ = Leads() && ScanPrice() > 0 && fill != Skipper::Fill::kUsual &&
+             (triage_ || fill == Skipper::Fill::kHopeless || HasLostTooMuch()) &&
+             HasOnlySmallKeys();
 }
 
 // Whether the average cell has lost more packets to the meters than the quiet bound allows.

@@ -120,13 +120,14 @@ class Run : public QueryRun {
     demand.held = std::min(held_, round);
     KeyedReader* leader = readers_.leader();
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
+    if (leader->IsFlooded() && leader->SeeksHotElements()) return {.round = round};
     const int64_t entries = leader->ScanPrice();
     const int64_t each = leader->IsDistinct() ? kTuplesPerSampledEntry : kTuplesPerEntry;
     demand.withheld = entries * each;
     if (entries > tuples_) {
       leader->SetTriage(true);
-      demand.futile = leader->IsFlooded();
-      demand.divisible = !demand.futile;
+      demand.futile = leader->IsFlooded() && !leader->SeeksHotElements();
+      demand.divisible = !leader->IsFlooded();
       leader->SetTriage(triage_);
     }
     return demand;

@@ -295,7 +295,6 @@ void ReaderSet::AddFocus(std::vector<pipeline::Focus>& all) const {
     const bool follows = same_keys || (first != nullptr && query_.leaves[leaf_of_[i]].follows);
     pipeline::Focus wanted = follows ? pipeline::Focus{} : FocusOf(readers_of_[leaf_of_[i]]);
     if (same_keys) wanted.zooms = led.zooms;
-    if (reader == first) wanted.skips = led.skips;
     for (size_t k = 0; follows && k < led.pins.size(); ++k) {
       if (auto key = KeyFor(*reader, *first, led.pins[k])) wanted.pins.push_back(*std::move(key));
     }
@@ -303,7 +302,7 @@ void ReaderSet::AddFocus(std::vector<pipeline::Focus>& all) const {
     if (focus == all.end()) focus = all.insert(all.end(), {reader->map().view().tap});
     Append(focus->pins, wanted.pins, reader->map().view().pin_quota);
     Append(focus->zooms, wanted.zooms, reader->map().view().pin_quota);
-    if (!focus->skips) focus->skips = std::move(wanted.skips);
+    focus->TakeSkips(reader == first ? led : wanted);
   }
   std::erase_if(all, [](const pipeline::Focus& focus) {
     return focus.pins.empty() && focus.zooms.empty() && !focus.skips;

@@ -6,10 +6,11 @@
 namespace needlepoint::dataflow {
 namespace {
 
-// Cells are flooded if they hold this many times their calm load, or this part of the quiet bound.
+// Cells are flooded if they hold this many times their calm load.
 constexpr double kFloodFactor = 2;
 constexpr double kFloodFactorWhileSkipping = 1.25;
-constexpr double kFloodedShare = 0.5;
+// Parts of the quiet bound, in the mean cell.
+constexpr double kHopelessShare = 0.75;
 constexpr double kFloodedShareWithNoHistory = 0.25;
 
 // The list takes at most this part of the quiet bound.
@@ -47,15 +48,21 @@ bool Skipper::Absorb(uint32_t s, const pipeline::Ask& ask, const pipeline::Secti
     at.pairs = static_cast<double>(pairs) * Cells() / map_.CellsIn(ask.slices);
   }
   for (const pipeline::Key& element : section.hot) {
-    if (std::ssize(hot_) < most_hot_ && is_hot_.insert(element).second) hot_.push_back(element);
+    if (is_hot_.insert(element).second) hot_.push_back(element);
   }
   if (ask.hot) at.drained = section.hot.size() < ask.hot->limit;
-  if (!section.skipped) return false;
-  at.hits = static_cast<double>(section.skipped->hits);
-  // Lists that differ may have no element in common, so their sizes add up.
-  if (!lists_.insert(section.skipped->hash).second) return false;
-  uncounted_ += section.skipped->elements;
-  if (lists_.size() == 1) blank_.known_skips = section.skipped->hash;
+  if (section.skipped) at.hits = static_cast<double>(section.skipped->hits);
+  // The ask may have been another reader's.
+  const std::optional<pipeline::Skipped>& list =
+      section.skipped ? section.skipped : ask.known_skips;
+  return list && AllowFor(*list);
+}
+
+// Lists that differ may have no element in common, so their sizes add up.
+bool Skipper::AllowFor(const pipeline::Skipped& list) {
+  if (!lists_.insert(list.hash).second) return false;
+  uncounted_ += list.elements;
+  if (!blank_.known_skips) blank_.known_skips = list;
   return true;
 }
 
@@ -70,19 +77,30 @@ double Skipper::Sum(double AtSwitch::*part) const {
   return sum;
 }
 
-bool Skipper::IsFlooded(int64_t quiet) const {
-  const double share = Load() / static_cast<double>(quiet);
-  if (!last_.calm_load) return share > kFloodedShareWithNoHistory;
+Skipper::Fill Skipper::FillOfCells(int64_t quiet) const {
+  if (switches_.empty()) return Fill::kUnknown;
+  const double share = Load() / static_cast<double>(std::max<int64_t>(quiet, 1));
   const double factor = lists_.empty() ? kFloodFactor : kFloodFactorWhileSkipping;
-  return share > kFloodedShare || Load() > std::max(factor * *last_.calm_load, kHotPairsPerCell);
+  const bool leapt = last_.calm_load
+                         ? Load() > std::max(factor * *last_.calm_load, kHotPairsPerCell)
+                         : share > kFloodedShareWithNoHistory;
+  if (share > kHopelessShare) return Fill::kHopeless;
+  return leapt ? Fill::kFlooded : Fill::kUsual;
+}
+
+bool Skipper::Seeks(int64_t quiet, std::span<const uint32_t> askable) const {
+  const int64_t most = MostSkips(map_.table(), quiet);
+  if (!Chooses() || rounds_ == std::ssize(kSwitchesByRound) || std::ssize(hot_) >= most ||
+      std::ranges::all_of(askable, [&](uint32_t s) { return switches_[s].drained; })) {
+    return false;
+  }
+  const bool untidy = lists_.size() > 1 || (!lists_.empty() && uncounted_ > most);
+  return rounds_ > 0 || untidy || FillOfCells(quiet) >= Fill::kFlooded;
 }
 
 void Skipper::Seek(int64_t quiet, std::span<const uint32_t> askable, RoundBuilder& round) {
-  if (!Chooses() || rounds_ == std::ssize(kSwitchesByRound)) return;
-  most_hot_ = MostSkips(map_.table(), quiet);
-  const int64_t lacking = most_hot_ - std::ssize(hot_);
-  if (lacking <= 0 || (rounds_ == 0 && lists_.size() < 2 && !IsFlooded(quiet))) return;
-
+  if (!Seeks(quiet, askable)) return;
+  const int64_t most = MostSkips(map_.table(), quiet);
   const auto volume = [&](uint32_t s) { return switches_[s].pairs + switches_[s].hits; };
   std::vector<uint32_t> due(askable.begin(), askable.end());
   std::erase_if(due, [&](uint32_t s) { return switches_[s].drained; });
@@ -95,8 +113,8 @@ void Skipper::Seek(int64_t quiet, std::span<const uint32_t> askable, RoundBuilde
 
   const double all = std::max(1.0, Sum(&AtSwitch::pairs) + Sum(&AtSwitch::hits));
   const double least =
-      std::max(kHotPairsPerCell * Cells(), kHotShare * all / static_cast<double>(most_hot_));
-  const int64_t limit = std::min(lacking, room / std::ssize(due) - 1);
+      std::max(kHotPairsPerCell * Cells(), kHotShare * all / static_cast<double>(most));
+  const int64_t limit = std::min(most - std::ssize(hot_), room / std::ssize(due) - 1);
   for (const uint32_t s : due) {
     pipeline::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr || round.rehearsal()) continue;
@@ -106,20 +124,27 @@ void Skipper::Seek(int64_t quiet, std::span<const uint32_t> askable, RoundBuilde
   if (!round.rehearsal()) ++rounds_;
 }
 
-std::optional<std::vector<pipeline::Key>> Skipper::NewList() const {
-  if (!hot_.empty()) return hot_;
-  // The flood is over once the skipped pairs would not flood the cells.
-  const bool idle = Sum(&AtSwitch::hits) <= (kFloodFactor - 1) * Sum(&AtSwitch::pairs);
-  return Chooses() && !lists_.empty() && idle ? std::optional(hot_) : std::nullopt;
+void Skipper::AddTo(pipeline::Focus& focus, int64_t quiet,
+                    std::span<const uint32_t> askable) const {
+  if (!Chooses()) return;
+  if (!hot_.empty()) {
+    focus.skips = hot_;
+    focus.skips->resize(std::min(std::ssize(hot_), MostSkips(map_.table(), quiet)));
+    // A search that was cut short may have missed some that the switches already skip.
+    focus.adds_skips = Seeks(quiet, askable);
+  } else if (!lists_.empty() &&
+             Sum(&AtSwitch::hits) <= (kFloodFactor - 1) * Sum(&AtSwitch::pairs)) {
+    focus.skips.emplace();  // What is skipped would no longer flood the cells.
+  }
 }
 
-Skipper::Lessons Skipper::Learn(int64_t quiet) const {
+Skipper::Lessons Skipper::Learn(int64_t quiet, bool exact) const {
   if (switches_.empty()) return {};
-  // Growth that no few elements explain is here to stay.
-  const bool spread = rounds_ > 0 && hot_.empty();
-  const bool calm =
-      std::ranges::all_of(switches_, &AtSwitch::heard) && (spread || !IsFlooded(quiet));
-  return {calm ? Load() : last_.calm_load, lists_.size() == 1 ? uncounted_ : 0};
+  // Growth that does no harm, or that no few elements explain, is here to stay.
+  const bool stays = hot_.empty() && (exact || rounds_ > 0);
+  const bool flooded = !stays && FillOfCells(quiet) != Fill::kUsual;
+  const bool measured = !flooded && std::ranges::all_of(switches_, &AtSwitch::heard);
+  return {measured ? Load() : last_.calm_load, lists_.size() == 1 ? uncounted_ : 0, flooded};
 }
 
 }  // namespace needlepoint::dataflow

@@ -25,6 +25,7 @@ class Skipper {
   struct Lessons {
     std::optional<double> calm_load;  // Pairs in the mean cell when there is no flood.
     int64_t uncounted = 0;
+    bool flooded = false;
   };
 
   // The references outlive it.
@@ -38,14 +39,22 @@ class Skipper {
   // At least that. Cutoffs that leave room for it need not be lowered when the switches tell.
   int64_t LikelyUncounted() const { return std::max(uncounted_, last_.uncounted); }
 
-  // If a flood fills the cells, asks some more of the switches for its elements. It does so within
-  // the round's room, and only for a few rounds.
+  enum class Fill : uint8_t {
+    kUnknown,  // The table cannot skip.
+    kUsual,
+    kFlooded,
+    kHopeless,  // Flooded so far that no reading could clear the cells.
+  };
+  Fill FillOfCells(int64_t quiet) const;
+
+  // Whether a new list is called for, and a few more rounds would add to it.
+  bool Seeks(int64_t quiet, std::span<const uint32_t> askable) const;
+  // If so, asks some more of the switches for their hot elements, within the round's room.
   void Seek(int64_t quiet, std::span<const uint32_t> askable, RoundBuilder& round);
 
-  // For pipeline::Focus::skips.
-  std::optional<std::vector<pipeline::Key>> NewList() const;
+  void AddTo(pipeline::Focus& focus, int64_t quiet, std::span<const uint32_t> askable) const;
 
-  Lessons Learn(int64_t quiet) const;
+  Lessons Learn(int64_t quiet, bool exact) const;
 
  private:
   // For the whole view.
@@ -56,11 +65,11 @@ class Skipper {
     bool drained = false;  // It has sent all its hot elements.
   };
 
+  bool AllowFor(const pipeline::Skipped& list);
   bool Chooses() const;
   double Sum(double AtSwitch::*part) const;
   double Cells() const { return map_.CellsIn(pipeline::kAllSlices); }
   double Load() const { return Sum(&AtSwitch::pairs) / Cells(); }
-  bool IsFlooded(int64_t quiet) const;
 
   const ViewMap& map_;
   pipeline::Ask& blank_;
@@ -69,7 +78,6 @@ class Skipper {
   absl::flat_hash_set<uint64_t> lists_;  // By their hashes.
   int64_t uncounted_;
   int rounds_ = 0;
-  int64_t most_hot_ = 0;
   std::vector<pipeline::Key> hot_;
   absl::flat_hash_set<pipeline::Key> is_hot_;
 };

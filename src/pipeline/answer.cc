@@ -365,7 +365,8 @@ class Answerer {
 
   void TellOfSkips() {
     const std::optional<Skipped> skipped = SkippedIn(table_, view_);
-    if (skipped && skipped->hash != ask_.known_skips) section_.skipped = skipped;
+    if (skipped && (!ask_.known_skips || skipped->hash != ask_.known_skips->hash))
+      section_.skipped = skipped;
     if (!ask_.hot) return;
     section_.hot = HotElementsIn(table_, view_, *ask_.hot);
     section_.hot.resize(std::min<size_t>(section_.hot.size(), room_));

@@ -58,7 +58,7 @@ std::optional<Skipped> SkippedIn(const SealedTable& table, const View& view) {
   Skipped skipped;
   for (const SkipList::Run& run : skips.RunsOf(view)) {
     skipped.elements = std::max(skipped.elements, run.end - run.first);
-    skipped.hash = Mix(Mix(skipped.hash, skips.entries()[run.first].group), run.hash) | 1;
+    skipped.hash = Mix(Mix(skipped.hash, skips.entries()[run.first].group), run.hash);
     for (uint32_t i = run.first; i < run.end; ++i) skipped.hits += UnsampledHits(table, i);
   }
   return skipped.elements > 0 ? std::optional(skipped) : std::nullopt;

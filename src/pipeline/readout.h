@@ -77,6 +77,13 @@ struct Sighting {
   Key key;
 };
 
+// The skip lists of the view's regions in that window. No pair with such an element was counted.
+struct Skipped {
+  uint32_t elements = 0;  // In the longest.
+  uint64_t hash = 0;      // Of them all.
+  uint64_t hits = 0;      // Packets of all slices, in unsampled units.
+};
+
 // Asks a table with skip entries for the elements that most pairs have, the most first. It goes by
 // the hit counters of those that it skipped, and by the held spills for the others.
 struct HotElements {
@@ -115,7 +122,7 @@ struct Ask {
   // If there are any, only `window` and `limit` matter besides, and silence proves nothing.
   std::vector<Look> looks;
 
-  uint64_t known_skips = 0;  // A Skipped::hash that the reader has allowed for.
+  std::optional<Skipped> known_skips;  // Lists that the reader allows for in any case.
   std::optional<HotElements> hot;
 
   // A measure of its size.
@@ -170,13 +177,6 @@ struct Withheld {
   uint32_t resume_at = 0;  // The Fetch::skip with which the first of those fetches would go on.
 };
 
-// The skip lists of the view's regions in that window. No pair with such an element was counted.
-struct Skipped {
-  uint32_t elements = 0;  // In the longest.
-  uint64_t hash = 0;      // Of them all. Never 0.
-  uint64_t hits = 0;      // Packets of all slices, in unsampled units.
-};
-
 // The answer to one Ask: its records, and a header only if there is more to say than that the ask
 // was answered in full. With neither it is left out, so silence means that everything is within its
 // cutoff.
@@ -223,6 +223,11 @@ struct Focus {
   std::optional<std::vector<Key>> skips;
   bool adds_skips = false;  // Or besides those.
 
+  void TakeSkips(const Focus& other) {
+    if (!other.skips) return;
+    skips = other.skips;
+    adds_skips = other.adds_skips;
+  }
   int64_t Items() const { return std::ssize(pins) + (skips ? std::ssize(*skips) : 0); }
 };
 

@@ -59,10 +59,10 @@ TEST_F(SkipListTest, ASwitchThatSkipsIsSilentOnlyToAReaderThatKnowsItsList) {
   EXPECT_EQ(first.elements, 2);
   EXPECT_EQ(first.hits, 30);
   EXPECT_EQ(Answer({}).Tuples(), 1);
-  EXPECT_EQ(snapshot_->Answer({.known_skips = first.hash}), std::nullopt);
+  EXPECT_EQ(snapshot_->Answer({.known_skips = first}), std::nullopt);
   plane_->Apply({.skips = Keys{{3}, {8}}});
   Run();
-  EXPECT_TRUE(Answer({.known_skips = first.hash}).skipped);
+  EXPECT_TRUE(Answer({.known_skips = first}).skipped);
 }
 
 TEST_F(SkipListTest, AListLastsUntilItIsReplacedOrAddedTo) {

@@ -148,4 +148,4 @@ Each result had the same entry twice, and now has it once. That halves the count
 | Skip destinations that repeat within the window, and add their number to each bound. | Pairs count until their victim is learned, and one victim lost to a collision adds about 230 to every cell. It also needs two more units for each table. |
 | Skip known victims from the third window, as `port_scan` skips common ports. | Sound, and the most promising. Every answer must then say what its switch skipped, and the first two windows still cover all keys. |
 
-None of these was built.
+The last was [built later](flooded-distinct-counts.md).

@@ -1,0 +1,74 @@
+# Distinct counts that a SYN surge floods
+
+## Problem
+
+In the full-size surge (seed 501, commit fb6a874), two kinds of query stayed degraded in every window of the surge.
+
+| query | degraded results a window | cause |
+|---|---|---|
+| `carpet_bombing` | about 9 of customers; the network-wide one named 100 of 168 rows | A /24's eight victims evicted each other from the cache of pairs. Their repeats drained the meters, and a count with a lost spill has no upper bound. |
+| `superspreader` | about 20, nearly all with an entry that covers all keys | Spoofed sources put more than the threshold in every cell. |
+
+## Method
+
+`tuples_bench` on `kestrel-surge.toml`, seed 501, at a twentieth of the packet rate, planned with all 500 queries and run for
+the kinds in question. Then real processes, unpaced, at a fortieth. At such rates no /24 has 65 live hosts, so
+those runs had 500,000 destinations, which gives about 178 true rows. No figure here is from the full rate.
+
+## Bitmaps
+
+A /24 has 256 hosts, so a pinned one needs 256 bits to know which it has seen. No pair evicts another, and the agent can read
+the hosts from the register, so no meter is involved. The stream side did not change.
+
+| | cache | bitmaps |
+|---|---|---|
+| network-wide report, in the bench: /24s in doubt in the third and fourth windows | 117 and 159 | none |
+| its tuples a window | 243,000 | about 240,000 |
+| the table's register bits for this, at full size | 4.5 million | 2.0 million |
+
+| rival, not built | why not |
+|---|---|
+| A larger cache, or more ways | Three victims in one set still drain a meter. It only gets rarer. |
+| Skipping the victims, as below | Their number would widen a count whose threshold is 64, and they count towards it. |
+| A bitmap for each cell's incumbent, for the first window | It gives lower bounds only, so it would name rows and make no result exact. |
+| Sending a bitmap as one tuple | Each host is a record by our counting rules. |
+
+IPv6 networks have too many hosts for a bitmap, and keep the cache.
+
+## Skips
+
+Skipping a destination takes all its pairs out of the cells, and adds one to each upper bound. Of 32 queries, the surge floods 19.
+
+| step | degraded in the second window | in later ones |
+|---|---|---|
+| before | 19 | 19 |
+| runs find the hot elements; a list may take a quarter of the threshold | 19 | 4 |
+| half the threshold, and views of several regions | 19 | 0 |
+| the lookout finds them too | 0 | 0 |
+| the same, in real processes | 7 | 2, then 1 |
+| a flooded run finishes its search, and its price and cutoffs are forgotten | 0 | 0 |
+
+The 32 queries take about 205,000 tuples a window while they skip, against 117,000 in calm, as less of the threshold is left for
+cutoffs. Finding the elements takes about 5,000 for the lookout, and a flooded network-wide run takes 13,000 to 28,000 in all.
+
+Choices:
+
+- **One list for all switches.** If each agent chose its own, the bound would need the union, and the sum of 200 lengths is far over a customer's threshold.
+- **No reading of hit counters in a steady flood.** The header has their sum, which is enough to know when to empty the list. They
+  are read one by one only when the cells are flooded again, so that the new list keeps what is still hot.
+- **The lookout adds and the run replaces.** The lookout asks at most 21 switches in depth, so it cannot know what to drop.
+- **A flood is a leap, not a level.** Calm cells hold from a sixteenth to half of the threshold, by plan. The lookout has no
+  history, so there the switch compares with its own last window.
+
+Wrong guesses:
+
+- We took every table that is keyed by source to have one region for each view. The network-wide ones are cut by source prefix.
+- The bench showed nothing left to do. In real processes the scheduler ended a flooded run as futile after one round. Its part list then replaced the
+  lookout's whole one, and its price of 3 million tuples kept the next window's run from starting.
+
+## What is left
+
+- In `kestrel-hostile.toml` half the victims change in the middle of every second window. Of the 27 queries that it floods, the bench had 27, 1, 21
+  and 14 degraded in its first four windows.
+- The lookout picks switches by how many sightings they withhold. With no query that leads by destination, it picks badly, and 5 of the 19 wait for the third window.
+- The network-wide `carpet_bombing` takes 300,000 tuples and over 2 s, as switches that are asked at once send the same hosts.

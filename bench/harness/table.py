@@ -4,6 +4,7 @@ import json
 import math
 import os
 import platform
+import shutil
 import subprocess
 from collections.abc import Callable, Mapping
 from dataclasses import asdict, dataclass
@@ -45,7 +46,9 @@ def save(stem: Path, conditions: str, tables: list[Table], **figures: object) ->
 def machine() -> str:
     """The commit and hardware that figures belong to."""
     git = ["git", "-C", str(ROOT), "describe", "--always", "--dirty"]
-    commit = subprocess.run(git, capture_output=True, text=True, check=False).stdout.strip()
+    commit = ""
+    if shutil.which("git"):
+        commit = subprocess.run(git, capture_output=True, text=True, check=False).stdout.strip()
     facts = [line.partition(":") for line in Path("/proc/cpuinfo").read_text().splitlines()]
     models = [value.strip() for name, _, value in facts if name.strip() == "model name"]
     model = models[0] if models else platform.machine()

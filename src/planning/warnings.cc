@@ -140,6 +140,23 @@ bool IsLowered(const Expr& expr) {
   return expr.op == Op::kSuffix ? IsLowered(expr.args[0]) : expr.op == Op::kLower;
 }
 
+bool IsName(const Expr& expr) {
+  const bool derived = expr.op == Op::kSuffix || expr.op == Op::kLower;
+  return derived ? IsName(expr.args[0]) : expr.column == "dns.qry.name";
+}
+
+// As zone files and `dig` write names.
+bool ComparesNameWithFinalDot(const Expr& test) {
+  const auto has_final_dot = [](const Expr& expr) {
+    return std::ranges::any_of(expr.literals, [](const Value& literal) {
+      const auto* text = std::get_if<std::string>(&literal);
+      return text != nullptr && text->ends_with('.');
+    });
+  };
+  return IsCondition(test) && test.op != Op::kContains && std::ranges::any_of(test.args, IsName) &&
+         (has_final_dot(test) || std::ranges::any_of(test.args, has_final_dot));
+}
+
 }  // namespace
 
 std::vector<std::string> WarningsFor(const Query& query) {
@@ -166,6 +183,10 @@ std::vector<std::string> WarningsFor(const Query& query) {
           query::FormatExpr(part)));
     } else if (Compares(part, IsLowered, absl::ascii_isupper)) {
       warnings.push_back(fmt::format("`{}` looks for capitals, which `lower` never gives.",
+                                     query::FormatExpr(part)));
+    }
+    if (ComparesNameWithFinalDot(part)) {
+      warnings.push_back(fmt::format("`{}` looks for a final dot, which names do not have.",
                                      query::FormatExpr(part)));
     }
   }

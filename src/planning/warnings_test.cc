@@ -43,6 +43,9 @@ TEST(Warnings, PointOutTestsThatMissWhatTheyName) {
               ElementsAre(HasSubstr("`ip.dst` is never in 2001:db8::/32. `net.dst`")));
   EXPECT_THAT(Warnings("filter suffix(dns.qry.name, 2) in {\"example.com\"}"),
               ElementsAre(HasSubstr("lower(dns.qry.name)")));
+  EXPECT_THAT(Warnings("filter lower(dns.qry.name) in {\"example.com.\"}"),
+              ElementsAre(HasSubstr("final dot")));
+  EXPECT_THAT(Warnings("filter lower(dns.qry.name) contains \"www.\""), IsEmpty());
   EXPECT_THAT(Warnings("filter lower(dns.qry.name) == \"Example.com\""),
               ElementsAre(HasSubstr("capitals")));
   EXPECT_THAT(WarningsFor(CompileText("query q [alerts = \"no\"] { packets }")[0]),

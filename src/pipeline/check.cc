@@ -118,8 +118,9 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
     const int64_t spills = MostSpills(table);
     usage.spills += spills;
     if (KeepsPayloads(table)) usage.payload_bytes += spills * kTypicalPayloadBytes;
-    usage.snapshot_bytes += spills * SpillBytes(table);
   }
+  usage.spills += program.spill_pool;
+  usage.snapshot_bytes += MostSpillBytes(program);
   CountPerPacket(program, needs, usage);
   return usage;
 }

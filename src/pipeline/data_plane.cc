@@ -106,7 +106,9 @@ class Emulator final : public DataPlane {
     Prepare();
     writes_left_.reset();
     if (prepared_ != nullptr) Load(std::exchange(prepared_, nullptr));
-    for (size_t t = 0; t < states_.size(); ++t) states_[t].Begin(taps_.refinement(t), window);
+    spill_pool_ = layout_->program->spill_pool;
+    for (size_t t = 0; t < states_.size(); ++t)
+      states_[t].Begin(taps_.refinement(t), window, spill_pool_);
     taps_.Age();
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
     for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
@@ -233,6 +235,7 @@ class Emulator final : public DataPlane {
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
   std::atomic<int64_t> payload_room_ = 0;
+  std::atomic<int64_t> spill_pool_ = 0;
   std::vector<uint32_t> seal_scratch_;
   PairsByTap last_pairs_;
 };

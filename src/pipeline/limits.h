@@ -58,6 +58,9 @@ int64_t SpillBytes(const Table& table);
 // The table's quotas and its pool.
 int64_t MostSpills(const Table& table);
 
+// The agent's memory for all the spills of one window.
+int64_t MostSpillBytes(const Program& program);
+
 // The most that all tables' spills may add up to.
 int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length);
 

@@ -77,7 +77,8 @@ struct Region {
   // Above 1, the packets of keys that are not pinned bypass the cache, all count, and only one in
   // `thinning`, picked at random, is spilled.
   uint32_t thinning = 1;
-  // Once its quota is spent, it may spill this many more out of its table's pool.
+  // Once its quota is spent, it may spill this many more out of its table's pool and then the
+  // program's.
   uint32_t pool_draw = 0;
   // kDistinct: when both are spent, it may spill this many more. If it samples, they are of a
   // sample that is 2^kReserveShift times thinner, which still proves counts far over a threshold.
@@ -134,6 +135,7 @@ struct Table {
   uint8_t zoom_key = 0;
 
   uint32_t spill_pool = 0;  // Records a window, first come first served; see Region::pool_draw.
+  uint32_t switch_pool_draw = 0;  // The most that it takes from Program::spill_pool after those.
   // kDistinct: a cell is a bare counter with no incumbent, as spills name the keys. It is read
   // under a name of its own; see CellName.
   bool anonymous = false;
@@ -170,6 +172,9 @@ struct Program {
   uint64_t secret = 0;  // Seeds every hash. The same in all of a cluster's programs.
   std::vector<Table> tables;
   std::vector<View> views;
+  // Records a window, for tables whose own pools are spent. A table gets one only while it has had
+  // fewer than are left, so that a few flooded tables cannot take them all.
+  uint32_t spill_pool = 0;
 };
 
 }  // namespace needlepoint::pipeline

@@ -326,6 +326,16 @@ int64_t SpillBytes(const Table& table) {
   return kSpillHeaderBytes + 4 * (WordsOf(table.keys) + WordsOf(table.elements)) + 8 * counters;
 }
 
+int64_t MostSpillBytes(const Program& program) {
+  int64_t bytes = 0;
+  int64_t largest = 0;
+  for (const Table& table : program.tables) {
+    bytes += MostSpills(table) * SpillBytes(table);
+    if (table.switch_pool_draw > 0) largest = std::max(largest, SpillBytes(table));
+  }
+  return bytes + program.spill_pool * largest;
+}
+
 std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {
   std::vector<Array> arrays =
       ArraysWith(table, SumOver(table, &Region::cells), SumOver(table, &Region::pins),

@@ -45,11 +45,14 @@ TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t
       memory_(memory),
       copies_(CopiesFor(workers)) {}
 
-void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window) {
+void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
+                       std::atomic<int64_t>& switch_pool) {
   refinement = std::move(refined);
   skip_hits.assign(refinement->skips().entries().size(), 0);
   sample_seed = SampleSeed(layout.secret, window);
   pool_room = layout.table.spill_pool;
+  switch_pool_ = &switch_pool;
+  borrowed_ = 0;
   for (size_t region = 0; region < layout.regions.size(); ++region) {
     const RegionLayout& limits = layout.regions[region];
     spill_room[region].store(limits.MostSpills(), std::memory_order_relaxed);
@@ -104,6 +107,12 @@ int64_t TableState::TakeOne(std::atomic<int64_t>& room) const {
   return left;
 }
 
+bool TableState::MayBorrow() const {
+  return borrowed_.load(std::memory_order_relaxed) <
+         std::min<int64_t>(layout.table.switch_pool_draw,
+                           switch_pool_->load(std::memory_order_relaxed));
+}
+
 bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
   std::atomic<int64_t>& room = reserve_room[region];
   const int64_t left = room.load(std::memory_order_relaxed);
@@ -122,13 +131,18 @@ bool TableState::SpillsOnlyNewcomers(uint32_t region) const {
   const RegionLayout& limits = layout.regions[region];
   if (limits.spill_reserve == 0 || limits.sample_shift > 0) return false;
   const int64_t room = spill_room[region].load(std::memory_order_relaxed);
-  return room <= 0 || (room <= limits.pool_draw && pool_room.load(std::memory_order_relaxed) <= 0);
+  return room <= 0 || (room <= limits.pool_draw && pool_room.load(std::memory_order_relaxed) <= 0 &&
+                       !MayBorrow());
 }
 
 bool TableState::PassMeter(uint32_t region) {
   const int64_t room = TakeOne(spill_room[region]);
   if (room > layout.regions[region].pool_draw) return true;
-  return room > 0 && TakeOne(pool_room) > 0;
+  if (room <= 0) return false;
+  if (TakeOne(pool_room) > 0) return true;
+  if (!MayBorrow() || TakeOne(*switch_pool_) <= 0) return false;
+  borrowed_.fetch_add(1, std::memory_order_relaxed);
+  return true;
 }
 
 // Two incumbents meet as a packet meets one: votes cancel, and the loser's counts lose their name.

@@ -124,8 +124,10 @@ struct TableState {
   // Takes up to BytesOf bytes of the memory. They are all 0 again after each Seal.
   TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers);
 
-  void Begin(std::shared_ptr<const Refinement> refined, Window window);
   TablePreview Peek();
+  // `switch_pool` is what is left of Program::spill_pool.
+  void Begin(std::shared_ptr<const Refinement> refined, Window window,
+             std::atomic<int64_t>& switch_pool);
   SealedTable Seal(std::vector<uint32_t>& scratch);
 
   // A lone worker does without, as a locked instruction waits for all its cache misses.
@@ -142,7 +144,7 @@ struct TableState {
   // That a kDistinct region has counted, in unsampled units, as of the last Peek or Seal.
   uint64_t Pairs(uint32_t region) const;
 
-  // Takes one spill from the region's quota, or else from the pool.
+  // Takes one spill from the region's quota, or else from a pool.
   bool PassMeter(uint32_t region);
   // Takes one from its reserve, if the key-element pair is in the thinner sample.
   bool PassReserve(uint32_t region, uint32_t slot, Words pair);
@@ -166,6 +168,7 @@ struct TableState {
 
  private:
   bool HasOneWorker() const { return copies_.empty(); }
+  bool MayBorrow() const;
   int64_t TakeOne(std::atomic<int64_t>& room) const;
   bool InUse(const Copy& copy) const { return copy.offered > layout.slots; }
   int64_t FirstCreditOfCopy(size_t region) const;
@@ -178,6 +181,8 @@ struct TableState {
   alignas(kLineBytes) std::mutex mutex_;
   alignas(kLineBytes) RegisterMemory& memory_;
   std::vector<Copy> copies_;  // By worker, if there are several.
+  std::atomic<int64_t>* switch_pool_ = nullptr;
+  std::atomic<int64_t> borrowed_ = 0;  // From that.
 };
 
 }  // namespace needlepoint::pipeline

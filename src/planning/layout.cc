@@ -129,10 +129,16 @@ double LeakOf(const Tap& tap, double spare) {
   return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
 }
 
+double WorthOfSpills(const Tap& tap) {
+  if (tap.kept.spills > 0 && tap.load.rows > 0) return kWorthIfKept;
+  if (tap.load.struggled || tap.load.rows > 0) return kWorthWithRows;
+  return tap.role == Role::kFollower ? kWorthToFollower : 1;
+}
+
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
                     const Network& network) {
   const bool reduces = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce;
-  SpillClaim claim{.all_or_nothing = reduces, .worth = kWorthToFollower};
+  SpillClaim claim{.all_or_nothing = reduces, .worth = kRoundingError};
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
   for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
@@ -157,10 +163,8 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
           std::max<int64_t>(claim.steady, part(std::min(tap.want.spills, most), reader.share));
     }
     claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
-    if (tap.role != Role::kFollower) claim.worth = std::max(claim.worth, 1.0);
-    if (tap.load.struggled || tap.load.rows > 0)
-      claim.worth = std::max(claim.worth, kWorthWithRows);
-    if (tap.kept.spills > 0 && tap.load.rows > 0) claim.worth = kWorthIfKept;
+    // A wide query needs each of its many regions less than a narrow one needs its few.
+    claim.worth += std::sqrt(reader.share) * WorthOfSpills(tap);
     if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
   });
   return claim;
@@ -179,11 +183,8 @@ void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut, const N
                          UsableRegisterBits(config.limits) / pipeline::kBanks / 8;
   int64_t budget = pipeline::SpillsPerWindow(config.limits, config.window_length);
   for (;; budget = budget / 4 * 3) {
-    DivideSpills(claims, budget, program.tables);
-    int64_t bytes = 0;
-    for (const Table& table : program.tables)
-      bytes += pipeline::MostSpills(table) * pipeline::SpillBytes(table);
-    if (bytes <= memory || budget == 0) return;
+    DivideSpills(claims, budget, program);
+    if (pipeline::MostSpillBytes(program) <= memory || budget == 0) return;
   }
 }
 
@@ -272,7 +273,7 @@ void Keep(const pipeline::View& view, const Table& table, uint8_t cut, Tap& tap)
   const auto draws = [&](uint32_t region) { return table.regions[region].pool_draw > 0; };
   if (!std::ranges::all_of(view.regions, draws)) {
     tap.kept.spills = 0;
-  } else if (tap.kept.spills == 0 && tap.want.spills <= table.spill_pool) {
+  } else if (tap.kept.spills == 0 && tap.want.spills <= kPoolParts * table.spill_pool) {
     tap.kept.spills = tap.want.spills;
   }
 }

@@ -26,6 +26,9 @@ constexpr int64_t kPeaksAtOnce = 2;
 constexpr int64_t kPeaksDrawn = 2;
 constexpr int64_t kPoolDivisor = 3;
 
+// Claims on the switch's pool are for homes, peaks and attacks, which seldom meet at one switch.
+constexpr int64_t kSwitchBookings = 2;
+
 // Estimates can be far too low, so what nobody claims enlarges the pools, by up to this factor.
 constexpr double kMostEnlargement = 16;
 
@@ -38,7 +41,12 @@ struct Pool {
   int64_t usual = 0;
   int64_t headroom = 0;
   int64_t granted = 0;
+  double enlargement = 1;
   std::vector<uint32_t> regions;
+
+  int64_t Enlarged(int64_t spills) const {
+    return static_cast<int64_t>(enlargement * static_cast<double>(spills));
+  }
 
   int64_t PriceOf(const SpillClaim& claim) const {
     return Usual(claim) + std::max<int64_t>(0, Headroom(claim) - headroom);
@@ -52,12 +60,11 @@ struct Pool {
 
 class Divider {
  public:
-  Divider(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget)
-      : claims_(claims), left_(budget), pools_(claims.size()) {
+  Divider(const std::vector<std::vector<SpillClaim>>& claims, int64_t room)
+      : claims_(claims), left_(room), pools_(claims.size()) {
     for (uint32_t table = 0; table < claims.size(); ++table) {
       for (uint32_t region = 0; region < claims[table].size(); ++region) {
         const SpillClaim& claim = claims[table][region];
-        left_ -= claim.need;
         if (claim.peak <= claim.need) continue;
         if (claim.all_or_nothing) {
           waiting_.emplace_back(table, region);
@@ -181,36 +188,58 @@ void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
   }
 }
 
+// The pools that the claims would get out of `room`, which is what their needs leave of a budget.
+std::vector<Pool> PoolsWithin(const std::vector<std::vector<SpillClaim>>& claims, int64_t room) {
+  std::vector<Pool> pools = Divider(claims, room).Run();
+  int64_t granted = 1;
+  for (const Pool& pool : pools) granted += pool.granted;
+  const double factor =
+      std::clamp(static_cast<double>(room) / static_cast<double>(granted), 1.0, kMostEnlargement);
+  for (Pool& pool : pools) {
+    pool.enlargement = factor;
+    pool.granted = pool.Enlarged(pool.granted);
+  }
+  return pools;
+}
+
 }  // namespace
 
 void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
-                  std::vector<pipeline::Table>& tables) {
+                  pipeline::Program& program) {
+  std::vector<pipeline::Table>& tables = program.tables;
   budget = std::min(budget, kLargestBudget);
   budget -= SetReserves(claims, budget, tables);
   Shelter(claims, budget, [](const SpillClaim& claim) { return claim.measured ? claim.peak : 0; });
   Shelter(claims, budget, [](const SpillClaim& claim) { return claim.steady; });
-  const std::vector<Pool> pools = Divider(claims, budget).Run();
   int64_t room = budget;
-  int64_t granted = 1;
-  for (size_t t = 0; t < tables.size(); ++t) {
-    granted += pools[t].granted;
-    for (const SpillClaim& claim : claims[t]) room -= claim.need;
+  for (const std::vector<SpillClaim>& of_table : claims) {
+    for (const SpillClaim& claim : of_table) room -= claim.need;
   }
-  const double factor =
-      std::clamp(static_cast<double>(room) / static_cast<double>(granted), 1.0, kMostEnlargement);
-  const auto enlarged = [&](int64_t spills) {
-    return static_cast<int64_t>(factor * static_cast<double>(spills));
+  const std::vector<Pool> pools = PoolsWithin(claims, room);
+  // A mirror's spills take far more of the agent's memory, so it stays out of the switch's pool.
+  const auto counts = [](const pipeline::Table& table) {
+    return table.kind != pipeline::TableKind::kMirror;
   };
+  const auto shares = [&](size_t t) {
+    return counts(tables[t]) && std::ranges::count_if(tables, counts) > kPoolParts;
+  };
+  program.spill_pool = 0;
   for (size_t t = 0; t < tables.size(); ++t) {
-    const int64_t pool = enlarged(pools[t].granted);
-    tables[t].spill_pool = pool;
+    tables[t].spill_pool = pools[t].granted / (shares(t) ? kPoolParts : 1);
+    program.spill_pool += pools[t].granted - tables[t].spill_pool;
+  }
+  const std::vector<Pool> booked = PoolsWithin(claims, kSwitchBookings * room);
+  for (size_t t = 0; t < tables.size(); ++t) {
     for (size_t r = 0; r < claims[t].size(); ++r) {
       tables[t].regions[r].spill_quota = claims[t][r].need;
       tables[t].regions[r].pool_draw = 0;
     }
-    for (const uint32_t r : pools[t].regions) {
+    const Pool& pool = shares(t) ? booked[t] : pools[t];
+    const int64_t most = std::max(pools[t].granted, std::min(pool.granted, room));
+    tables[t].switch_pool_draw = most - tables[t].spill_pool;
+    for (const uint32_t r : pool.regions) {
       tables[t].regions[r].pool_draw =
-          std::clamp(enlarged(kPeaksDrawn * claims[t][r].peak), pool / kPoolDivisor, pool);
+          std::clamp(pool.Enlarged(kPeaksDrawn * claims[t][r].peak), most / kPoolDivisor, most);
     }
   }
 }

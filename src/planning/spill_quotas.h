@@ -3,7 +3,8 @@
 // Every switch runs the same program, but each is home to only a few regions, and sees ten or more
 // times their usual share. Quotas that covered every region's home would mostly lie idle. So a
 // region is guaranteed only what it needs, and draws the rest from a pool that its table's regions
-// share.
+// share. Tables in turn seldom peak together, so they keep only a part of their pools, and put the
+// rest in one for the whole switch.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +13,8 @@
 #include "pipeline/program.h"
 
 namespace needlepoint::planning {
+
+inline constexpr int64_t kPoolParts = 3;  // A table keeps one of them to itself.
 
 struct SpillClaim {
   int64_t need = 0;
@@ -28,6 +31,6 @@ struct SpillClaim {
 // fair shares of the rest, and the others are met in full, cheapest for their worth first. All
 // quotas, pools and reserves add up to at most `budget`, unless the needs alone exceed it.
 void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
-                  std::vector<pipeline::Table>& tables);
+                  pipeline::Program& program);
 
 }  // namespace needlepoint::planning

@@ -11,12 +11,16 @@ using pipeline::Table;
 using testing::ElementsAre;
 using testing::Field;
 
-std::vector<Table> Divide(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
-  std::vector<Table> tables;
+pipeline::Program Lay(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+  pipeline::Program program;
   for (const auto& regions : claims)
-    tables.push_back({.regions = std::vector<Region>(regions.size())});
-  DivideSpills(claims, budget, tables);
-  return tables;
+    program.tables.push_back({.regions = std::vector<Region>(regions.size())});
+  DivideSpills(claims, budget, program);
+  return program;
+}
+
+std::vector<Table> Divide(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+  return Lay(claims, budget).tables;
 }
 
 auto Pool(uint32_t size) { return Field(&Table::spill_pool, size); }
@@ -70,6 +74,14 @@ TEST(DivideSpills, SoDoesASteadyOneAsFarAsThereIsRoom) {
 TEST(DivideSpills, WorthOutweighsSize) {
   EXPECT_THAT(Divide({{{0, 600, 600, true, 1}}, {{0, 900, 900, true, 8}}}, 1'000),
               ElementsAre(Pool(100), Pool(900)));
+}
+
+TEST(DivideSpills, ManyTablesShareMostOfTheirPoolsAndMayEachDrawMore) {
+  const pipeline::Program program = Lay({10, {{0, 900, 900}}}, 3'000);
+  EXPECT_THAT(program.tables, testing::Each(Pool(100)));
+  EXPECT_EQ(program.tables[0].switch_pool_draw, 500);
+  EXPECT_EQ(program.spill_pool, 2'000);
+  EXPECT_EQ(program.tables[0].regions[0].pool_draw, 600);
 }
 
 TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {

@@ -1,9 +1,11 @@
 #include "stream/look_ahead.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "packet/timeline.h"
 #include "pipeline/limits.h"
+#include "planning/sizing.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -15,6 +17,16 @@ constexpr int64_t kMostPosts = 8;
 // Of the share. A round takes what is free, within these.
 constexpr int64_t kLeastRoundFraction = 16;
 constexpr int64_t kMostRoundFraction = 4;
+
+// A `top` has no threshold, so it is watched at the one that the plan expects it to find.
+dataflow::SplitQuery AsWatched(const planning::PlannedQuery& query) {
+  dataflow::SplitQuery split = query.split;
+  if (const planning::Tap* leader = planning::LeaderOf(query)) {
+    split.leaves[planning::MainLeafOf(*leader, query)].threshold = {leader->measure,
+                                                                    leader->threshold};
+  }
+  return split;
+}
 
 }  // namespace
 
@@ -58,8 +70,16 @@ void LookAhead::Begin(Window window) {
     read_time_ = pipeline::ReadTime(plan->program, config.limits);
   if (-context_.SinceClose(window) > context_.timing.look_lead - read_time_) return;
   window_ = window;
+  std::deque<dataflow::SplitQuery> tops;
   std::vector<const dataflow::SplitQuery*> queries;
-  for (const planning::PlannedQuery& query : plan_->queries) queries.push_back(&query.split);
+  for (const planning::PlannedQuery& query : plan_->queries) {
+    const auto has_threshold = [](const dataflow::Leaf& leaf) {
+      return leaf.threshold.has_value();
+    };
+    queries.push_back(std::ranges::any_of(query.split.leaves, has_threshold)
+                          ? &query.split
+                          : &tops.emplace_back(AsWatched(query)));
+  }
   std::vector<uint32_t> switches = context_.roster.switches;
   std::erase_if(switches, [&](uint32_t s) { return puller_.Silent(s); });
   requests_.clear();

@@ -152,7 +152,7 @@ void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoa
     };
     out.Add("query_info", "Always 1; carries a query's labels.", 1,
             {{"query", name}, {"customer", label("customer")}, {"severity", label("severity")}});
-    out.Add("query_coarse", "1 if a query runs at coarser refinement.", query->coarse,
+    out.Add("query_coarse", "1 if a query runs at coarser refinement.", query->IsCoarse(),
             {{"query", name}});
     if (const auto usage = node.usage().queries.find(name); usage != node.usage().queries.end()) {
       out.Add("query_tuples", "Tuples that a query's latest result took.",

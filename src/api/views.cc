@@ -99,7 +99,8 @@ Json TimelineJson(const ResultBoard& results) {
 
 Json Views::Status() const {
   const auto live = LiveQueries(plan_, node_.calendar().Current());
-  const auto coarse = std::ranges::count_if(live, [](const auto& q) { return q.second->coarse; });
+  const auto coarse =
+      std::ranges::count_if(live, [](const auto& q) { return q.second->IsCoarse(); });
   return {
       {"window", node_.calendar().Current()},
       {"window_seconds", ToSeconds(config().window_length)},
@@ -207,7 +208,7 @@ Json Views::Summary(const PlannedQuery& query) const {
                {"labels", query.labels},
                {"first_window", query.first_window},
                {"last_window", query.last_window == kNever ? Json() : Json(query.last_window)},
-               {"coarse", query.coarse},
+               {"coarse", query.IsCoarse()},
                {"owner", query.owner},
                {"reserved_tuples", query.reservation},
                {"expected_tuples", query.expected_tuples},

@@ -37,9 +37,11 @@ void KeyedReader::SetTriage(bool triage) {
 }
 
 void KeyedReader::CheckForFlood() {
+  // Anonymous cells name no key, however few they hold.
   const Skipper::Fill fill = FillOfCells();
   flooded_ = Leads() && ScanPrice() > 0 && fill != Skipper::Fill::kUsual &&
-             (triage_ || fill == Skipper::Fill::kHopeless || HasLostTooMuch()) &&
+             ((triage_ && !map_.table().anonymous) || fill == Skipper::Fill::kHopeless ||
+              HasLostTooMuch()) &&
              HasOnlySmallKeys();
 }
 

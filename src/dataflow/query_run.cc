@@ -122,7 +122,9 @@ class Run : public QueryRun {
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
     if (leader->IsFlooded() && leader->SeeksHotElements()) return {.round = round};
     const int64_t entries = leader->ScanPrice();
-    const int64_t each = leader->IsDistinct() ? kTuplesPerSampledEntry : kTuplesPerEntry;
+    const int64_t each = leader->IsDistinct() && !leader->map().table().anonymous
+                             ? kTuplesPerSampledEntry
+                             : kTuplesPerEntry;
     demand.withheld = entries * each;
     if (entries > tuples_) {
       leader->SetTriage(true);

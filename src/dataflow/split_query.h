@@ -15,6 +15,7 @@ namespace needlepoint::dataflow {
 struct Threshold {
   uint8_t measure = 0;
   int64_t value = 0;
+  bool operator==(const Threshold&) const = default;
 };
 
 // A join ties each key of a leaf's table to a key of another's, or to a prefix of it.

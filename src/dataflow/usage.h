@@ -37,6 +37,7 @@ struct Usage {
   bool exact = false;  // Leaving missing switches aside.
   bool throttled = false;
   std::vector<LeafUsage> leaves;
+  bool fell_back = false;  // It is of a coarser run than the query's own.
 };
 
 // On one line, for logs.

@@ -75,6 +75,16 @@ struct Pong {
   bool able = false;              // And the store too.
 };
 
+// How a run stands in the contest for tuples.
+struct Priority {
+  int64_t reserved = 0;
+  // Above 0: beyond its reservation it gets only what runs without one leave, and its price counts
+  // so many times.
+  int64_t handicap = 0;
+  bool all_or_nothing = false;  // It gets no tuples unless it can finish.
+  bool fallback = false;        // It has the thresholds of the query's fallback.
+};
+
 // A result's owner asks a node to run a part of it. The node answers at once, and when it is done.
 struct Assign {
   uint64_t id = 0;
@@ -83,9 +93,9 @@ struct Assign {
   int64_t plans = 0;  // The store's revision of the plans up to `window`.
   pipeline::Slices slices = pipeline::kAllSlices;
   int64_t last_place = 0;  // See RunSetup.
+  Priority priority;
   // In tuples.
   int64_t expected = 0;
-  int64_t reserved = 0;
   int64_t price = 0;        // Of the whole result. The cheapest goes first.
   int64_t max_load = 0;     // The node declines if the part would take its load over this.
   bool steady = false;      // The query's last result was not throttled.

@@ -225,7 +225,7 @@ Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, W
   const Versions kept = VersionsFrom(plan, from);
   for (const auto& [id, query] : wanted) {
     const auto found = kept.find(id);
-    if (found == kept.end() || (found->second->coarse && !query->coarse) ||
+    if (found == kept.end() || (found->second->IsCoarse() && !query->IsCoarse()) ||
         wire::Encode(found->second->split.steps) != wire::Encode(query->split.steps)) {
       return {};
     }

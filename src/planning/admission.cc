@@ -10,6 +10,7 @@
 #include "planning/coarse_forms.h"
 #include "planning/for_each.h"
 #include "planning/layout.h"
+#include "planning/reservations.h"
 #include "planning/sharing.h"
 #include "query/compile.h"
 
@@ -249,6 +250,31 @@ Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
   return verdict;
 }
 
+void ReserveFor(std::span<Verdict> verdicts, const Network& network, Plan& plan) {
+  absl::flat_hash_map<std::pair<std::string_view, int64_t>, Verdict*> admitted;
+  for (Verdict& verdict : verdicts) {
+    if (verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse)
+      admitted[{verdict.name, verdict.version}] = &verdict;
+  }
+  std::vector<size_t> newcomers;
+  for (size_t i = 0; i < plan.queries.size(); ++i) {
+    if (admitted.contains({plan.queries[i].name, plan.queries[i].version})) newcomers.push_back(i);
+  }
+  const std::vector<std::string> whys = Reserve(newcomers, plan.queries, network);
+  for (const size_t i : newcomers) {
+    const PlannedQuery& query = plan.queries[i];
+    if (!query.fallback) continue;
+    Verdict& verdict = *admitted.at({query.name, query.version});
+    verdict.kind = Verdict::Kind::kCoarse;
+    verdict.why =
+        query.coarse
+            ? fmt::format("{}; {}", whys[i], WhatItCatches(query))
+            : fmt::format(
+                  "{}; it is whole in the windows that have tuples to spare, and otherwise {}",
+                  whys[i], WhatItCatches(query));
+  }
+}
+
 Verdict Remove(const Change& change, Plan& plan) {
   const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
   if (latest == nullptr) return {.name = change.name, .kind = Verdict::Kind::kNotFound};
@@ -285,6 +311,7 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
     decision.drafts.push_back(draft.candidates ? std::make_shared<const Draft>(std::move(draft))
                                                : nullptr);
   }
+  ReserveFor(std::span(decision.verdicts).last(changes.size()), network, decision.plan);
 }
 
 }  // namespace needlepoint::planning

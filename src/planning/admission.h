@@ -17,6 +17,9 @@ struct Draft {
 
 Verdict VerdictOn(const Candidates& candidates, const Choice& choice);
 
+// Gives the newcomers, which are in the plan, their reservations, and amends their verdicts.
+void ReserveFor(std::span<Verdict> verdicts, const Network& network, Plan& plan);
+
 Verdict Remove(const Change& change, Plan& plan);
 
 // Adds queries of different names, and appends their verdicts and drafts. Whole candidates go

@@ -13,18 +13,26 @@ namespace needlepoint::planning {
 namespace {
 
 constexpr double kNodeBusyShare = 2.0 / 3;  // Of a window, for one query.
-// Round trips and the one-second spans leave about a fifth of the budget out of reach. The rest of
-// this is for surges.
-constexpr double kSurgeShare = 0.3;
-constexpr double kExpiringShare = 0.02;
-constexpr double kCoarseShare = 0.05;
+// Of the budget. Round trips and the one-second spans leave a fifth out of reach, and the replies'
+// own headers take some more.
+constexpr double kServedShare = 0.7;
+constexpr double kReservedShare = 0.25;
+// Prices are only estimates, so stream nodes get more queries to choose from than they can serve.
+constexpr double kAdmittedShare = 2;
+constexpr double kExpiringShare = 0.01;  // Of what is admitted, like the next.
+constexpr double kCoarseShare = 0.02;
 constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
 constexpr double kImbalance = 1.25;
+
+// What is more than a part goes to other nodes.
+int64_t WorkOf(const PlannedQuery& query, const Config& config) {
+  return std::min(query.expected_tuples, config.budget / config.stream_nodes / 2 + 1);
+}
 
 std::vector<int64_t> WorkOfNodes(const std::vector<PlannedQuery>& queries, const Config& config) {
   std::vector<int64_t> work(config.stream_nodes);
   for (const PlannedQuery& query : queries) {
-    if (query.owner < work.size()) work[query.owner] += query.expected_tuples;
+    if (query.owner < work.size()) work[query.owner] += WorkOf(query, config);
   }
   return work;
 }
@@ -41,9 +49,14 @@ Capacity CapacityOf(const Config& config) {
   const double seconds = static_cast<double>(config.window_length) / kSecond;
   const auto nodes = static_cast<double>(config.stream_nodes);
   const double node = static_cast<double>(config.budget) / nodes * seconds;
-  const double cluster = (1 - kSurgeShare) * node * std::max(1.0, nodes - 1);
-  const double kept = config.strategy == Strategy::kNeedlepoint ? kCoarseShare : 0;
-  return {static_cast<int64_t>(kNodeBusyShare * node), static_cast<int64_t>(cluster),
+  const double all = node * std::max(1.0, nodes - 1);
+  const bool falls_back = config.strategy == Strategy::kNeedlepoint;
+  const double cluster = (falls_back ? kAdmittedShare : kServedShare) * all;
+  const double kept = falls_back ? kCoarseShare : 0;
+  return {static_cast<int64_t>(kNodeBusyShare * node),
+          static_cast<int64_t>(kServedShare * all),
+          static_cast<int64_t>((falls_back ? kReservedShare : kServedShare) * all),
+          static_cast<int64_t>(cluster),
           static_cast<int64_t>(cluster * (1 - kExpiringShare)),
           static_cast<int64_t>(cluster * (1 - kExpiringShare - kept))};
 }
@@ -67,14 +80,14 @@ int64_t TuplesLeft(const std::vector<PlannedQuery>& queries, const PlannedQuery&
   std::map<std::string_view, const PlannedQuery*> largest;  // Two versions never run at once.
   for (const PlannedQuery& query : queries) {
     const PlannedQuery*& entry = largest[query.name];
-    if (entry == nullptr || entry->reservation < query.reservation) entry = &query;
+    if (entry == nullptr || entry->Demand() < query.Demand()) entry = &query;
   }
   Capacity left = CapacityOf(config);
   for (const auto& [name, query] : largest) {
-    left.cluster -= query->reservation;
+    left.cluster -= query->Demand();
     if (query->expires) continue;
-    left.standing -= query->reservation;
-    if (!query->coarse) left.whole -= query->reservation;
+    left.standing -= query->Demand();
+    if (!query->coarse) left.whole -= query->Demand();
   }
   if (newcomer.expires) return left.cluster;
   return std::min({left.cluster, left.standing, newcomer.coarse ? left.standing : left.whole});
@@ -123,7 +136,7 @@ void AssignOwners(std::vector<PlannedQuery>& queries, const Config& config) {
       if (std::pair(alike[node], work[node]) < std::pair(alike[best], work[best])) best = node;
     }
     query->owner = owners.try_emplace(query->name, best).first->second;
-    work[query->owner] += query->expected_tuples;
+    work[query->owner] += WorkOf(*query, config);
     ++alike[query->owner];
   }
 }
@@ -134,18 +147,18 @@ bool Rebalance(std::vector<PlannedQuery>& queries, const Config& config) {
   double mean = 0;
   for (const PlannedQuery& query : queries) {
     ++versions[query.name];
-    mean += static_cast<double>(query.expected_tuples) / static_cast<double>(work.size());
+    mean += static_cast<double>(WorkOf(query, config)) / static_cast<double>(work.size());
   }
   const double busy = std::max(kImbalance * mean,
                                kRelievedNodeShare * static_cast<double>(CapacityOf(config).node));
   bool moved = false;
   for (PlannedQuery& query : queries) {
     const auto idlest = std::ranges::min_element(work);
-    const bool helps = *idlest + query.expected_tuples <= static_cast<int64_t>(busy);
+    const bool helps = *idlest + WorkOf(query, config) <= static_cast<int64_t>(busy);
     if (work[query.owner] <= static_cast<int64_t>(busy) || !helps || versions[query.name] > 1)
       continue;
-    work[query.owner] -= query.expected_tuples;
-    *idlest += query.expected_tuples;
+    work[query.owner] -= WorkOf(query, config);
+    *idlest += WorkOf(query, config);
     query.owner = idlest - work.begin();
     moved = true;
   }

@@ -8,10 +8,12 @@
 
 namespace needlepoint::planning {
 
-// Tuples a window that may be reserved.
+// Tuples a window.
 struct Capacity {
   int64_t node = 0;      // For what one node must read alone.
-  int64_t cluster = 0;   // Less a lost node, and room for surges.
+  int64_t served = 0;    // That the nodes can surely take in, with one lost.
+  int64_t reserved = 0;  // That, less room for surges.
+  int64_t cluster = 0;   // For all the admitted queries' demands.
   int64_t standing = 0;  // The cluster's, less a reserve for queries that expire.
   int64_t whole = 0;     // That, less what is kept for coarse queries.
 };
@@ -20,11 +22,11 @@ Capacity CapacityOf(const Config& config);
 // The most that the query may reserve: what the nodes take that it can be divided among.
 int64_t MostTuplesOf(const PlannedQuery& query, const Config& config);
 
-// What queries like `newcomer` may still reserve beside `queries`; below 0 if those have too much.
+// What queries like `newcomer` may still demand beside `queries`; below 0 if those have too much.
 int64_t TuplesLeft(const std::vector<PlannedQuery>& queries, const PlannedQuery& newcomer,
                    const Config& config);
 
-// Whether the queries from `first_new` on can have their reservations. kResourceExhausted names the
+// Whether the queries from `first_new` on can be admitted. kResourceExhausted names the
 // limit, and what would fit.
 absl::Status CheckBudget(const std::vector<PlannedQuery>& queries, size_t first_new,
                          const Config& config);

@@ -16,7 +16,6 @@ namespace {
 constexpr double kSolverSeconds = 2;
 constexpr int kSolverRounds = 5;
 constexpr double kFirstUnitsPerUnit = 2;  // Arrays that no packet touches together share a unit.
-constexpr double kWorthWithRows = 3;
 constexpr double kMirrorWorth = 0.7;
 constexpr double kCoarseWorth = 0.3;
 constexpr double kMostCoarseRegisters = 0.02;
@@ -26,18 +25,6 @@ constexpr double kShrink = 0.75;
 constexpr uint8_t kFairCut = 12;
 // Each try is a layout of all the queries. Past this many, a batch that does not fit is given up.
 constexpr int kMaxTriesPerPass = 150;
-
-// A coarse alert still catches large attacks, but a query that usually has rows would lose those.
-// A mirror can be cheap in training, but an attack overflows it.
-double WorthOf(const PlannedQuery& candidate) {
-  if (candidate.coarse) return kCoarseWorth / candidate.coarseness;
-  const auto is_mirror = [](const Tap& tap) {
-    return tap.source.shape.kind == pipeline::TableKind::kMirror;
-  };
-  const Tap* leader = LeaderOf(candidate);
-  if (leader == nullptr && std::ranges::any_of(candidate.taps, is_mirror)) return kMirrorWorth;
-  return leader == nullptr || leader->load.rows > 0 ? kWorthWithRows : 1;
-}
 
 double TotalWorth(const std::vector<PlannedQuery>& queries) {
   double worth = 0;
@@ -81,6 +68,23 @@ std::vector<Choice> Afford(const Candidates& forms, std::vector<size_t> wanted,
 }
 
 }  // namespace
+
+// A coarse alert still catches large attacks, but a query that usually has rows would lose those.
+// A mirror can be cheap in training, but an attack overflows it.
+double WorthOf(const PlannedQuery& candidate) {
+  if (candidate.coarse) return kCoarseWorth / candidate.coarseness;
+  const auto is_mirror = [](const Tap& tap) {
+    return tap.source.shape.kind == pipeline::TableKind::kMirror;
+  };
+  const Tap* leader = LeaderOf(candidate);
+  if (leader == nullptr && std::ranges::any_of(candidate.taps, is_mirror)) return kMirrorWorth;
+  if (leader != nullptr && leader->load.rows == 0) return 1;
+  // Another leaf may well rule the leader's keys out, and training counts a pair's repeats.
+  const bool unsure =
+      leader != nullptr && (candidate.split.leaves.size() > 1 ||
+                            leader->source.shape.kind == pipeline::TableKind::kDistinct);
+  return unsure ? std::sqrt(kWorthWithRows) : kWorthWithRows;
+}
 
 bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among, const Config& config) {
   if (!candidate.coarse || candidate.coarseness == kCoarsest) return true;

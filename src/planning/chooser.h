@@ -16,6 +16,9 @@ using Candidates = std::vector<PlannedQuery>;  // Of one query, best first.
 // A coarse query that could be coarser still leaves budget for this many like it.
 inline constexpr int64_t kCoarseNewcomers = 8;
 
+// A query that usually has rows counts so many times as much as one that has none.
+inline constexpr int64_t kWorthWithRows = 8;
+
 struct Choice {
   std::optional<size_t> candidate;  // None fits.
   std::string why;                  // What stopped the first candidate, if something did.
@@ -30,6 +33,8 @@ uint8_t FairCut(const Plan& plan);
 
 // Whether it takes no more than a fair share of what is left for so many coarse queries.
 bool IsModest(const PlannedQuery& candidate, int64_t left, int64_t among, const Config& config);
+
+double WorthOf(const PlannedQuery& candidate);
 
 // Its parts of the budget and of the registers, as either may run out first, for what it is worth.
 double CostOf(const PlannedQuery& candidate, const Network& network);

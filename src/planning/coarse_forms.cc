@@ -102,15 +102,22 @@ std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& networ
   return forms;
 }
 
+LeafThresholds ThresholdsOf(const PlannedQuery& query) {
+  LeafThresholds thresholds;
+  for (const dataflow::Leaf& leaf : query.split.leaves) thresholds.push_back(leaf.threshold);
+  return thresholds;
+}
+
 std::string WhatItCatches(const PlannedQuery& query) {
-  for (const dataflow::Leaf& leaf : query.split.leaves) {
-    if (!leaf.threshold) continue;
+  for (size_t i = 0; i < query.split.leaves.size(); ++i) {
+    const dataflow::Leaf& leaf = query.split.leaves[i];
+    const auto& threshold = query.fallback ? (*query.fallback)[i] : leaf.threshold;
+    if (!threshold) continue;
     const pipeline::Table& shape = std::ranges::find(query.taps, leaf.tap, &Tap::id)->source.shape;
     const bool distinct = shape.kind == pipeline::TableKind::kDistinct;
-    return fmt::format(
-        "it still catches the keys whose {} is over {}",
-        distinct ? "distinct count" : NameOf(shape.measures[leaf.threshold->measure]),
-        leaf.threshold->value);
+    return fmt::format("it still catches the keys whose {} is over {}",
+                       distinct ? "distinct count" : NameOf(shape.measures[threshold->measure]),
+                       threshold->value);
   }
   return fmt::format("it still reads {} tuples a window, and bounds the rest", query.reservation);
 }

@@ -20,6 +20,8 @@ std::vector<Tap> SetQuietBound(PlannedQuery& query, const Network& network);
 // The sized query as it is, then its coarser forms, ever cheaper. Their steps are the same.
 std::vector<PlannedQuery> CoarserForms(PlannedQuery query, const Network& network);
 
+LeafThresholds ThresholdsOf(const PlannedQuery& query);
+
 // What a coarse query still catches, for a person.
 std::string WhatItCatches(const PlannedQuery& query);
 

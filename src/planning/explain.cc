@@ -157,7 +157,7 @@ std::string DescribeLeaf(const Plan& plan, const PlannedQuery& query, size_t ind
 std::string Describe(const Plan& plan, const PlannedQuery& query, const Network& network) {
   std::string text =
       fmt::format("{} version {}, from window {}{}\nIn the switches:\n", query.name, query.version,
-                  query.first_window, query.coarse ? ", at coarser refinement" : "");
+                  query.first_window, query.IsCoarse() ? ", at coarser refinement" : "");
   for (size_t i = 0; i < query.split.leaves.size(); ++i) {
     text += DescribeLeaf(plan, query, i, network);
   }

@@ -78,14 +78,21 @@ uint32_t PinQuota(const Tap& tap, double spare) {
   return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, spare));
 }
 
+// Of the room that the tap wants for a surge.
+double SurgeShare(const Tap& tap, double priority, double spare) {
+  return std::min(1.0, priority * std::max(spare, tap.kept_spare));
+}
+
 // The pins that a table has beyond its readers' own: for its share of a surge's victims.
 uint32_t PooledPins(const SharedTable& shared, double spare, const Network& network) {
   double pins = 0;
-  for (const Tap* tap : shared.taps) pins = std::max(pins, SurgePins(*tap, network));
+  for (const Tap* tap : shared.taps) {
+    pins = std::max(pins, SurgeShare(*tap, kPinPriority, spare) * SurgePins(*tap, network));
+  }
   double nets = 0;
   for (const Atom& atom : shared.atoms) nets += atom.net_share;
   // A narrow scope can get well over its share by chance.
-  return Quantize(std::min(1.0, kPinPriority * spare) * std::sqrt(nets) * pins);
+  return Quantize(std::sqrt(nets) * pins);
 }
 
 // Calls `visit` with each tap that has demands on the atom, and the atom's shares of them.
@@ -102,15 +109,15 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const
   const double spare = SpareShare(cut);
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = pipeline::kMaxSampleShift, .thinning = ~0U};
-  const auto for_surge = [&](double amount) {
-    return Quantize(std::min(1.0, kSurgePriority * spare) * atom.net_share * amount);
+  const auto for_surge = [&](const Tap& tap, double amount) {
+    return Quantize(SurgeShare(tap, kSurgePriority, spare) * atom.net_share * amount);
   };
   ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
     region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
-    region.cells = std::max(region.cells, for_surge(SurgeCells(tap, network)));
+    region.cells = std::max(region.cells, for_surge(tap, SurgeCells(tap, network)));
     region.cache_slots =
         std::max({region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)),
-                  for_surge(SurgeCacheSlots(tap, network))});
+                  for_surge(tap, SurgeCacheSlots(tap, network))});
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {
@@ -270,6 +277,7 @@ void Keep(const pipeline::View& view, const Table& table, uint8_t cut, Tap& tap)
   const double spare = SpareShare(std::max<uint8_t>(kShallowestKeptCut, cut + 1));
   for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
     tap.kept.*part = static_cast<int64_t>(Granted(tap, {}, part, spare) + kRoundingError);
+  tap.kept_spare = std::max(tap.kept_spare, spare);
   const auto draws = [&](uint32_t region) { return table.regions[region].pool_draw > 0; };
   if (!std::ranges::all_of(view.regions, draws)) {
     tap.kept.spills = 0;

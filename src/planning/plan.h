@@ -14,6 +14,8 @@ namespace needlepoint::planning {
 
 inline constexpr Window kNeverRevised = std::numeric_limits<Window>::min();
 
+using LeafThresholds = std::vector<std::optional<dataflow::Threshold>>;  // One for each leaf.
+
 struct PlannedQuery {
   std::string name;
   int64_t version = 1;
@@ -29,6 +31,9 @@ struct PlannedQuery {
   int64_t reservation = 0;      // Tuples a window that no other query can take.
   int64_t expected_tuples = 0;  // A window.
   bool coarse = false;
+  // If set, the reservation is only for a run with these thresholds. The query
+  // runs whole as far as the others leave it tuples.
+  std::optional<LeafThresholds> fallback;
 
   // For planners only.
   uint64_t meaning = 0;    // A hash of its steps and labels.
@@ -37,6 +42,11 @@ struct PlannedQuery {
   std::vector<Tap> taps;
   std::optional<int64_t> live_tuples;  // A window, when it was last revised.
   Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
+
+  // Whether its results may be coarse.
+  bool IsCoarse() const { return coarse || fallback; }
+  // What it counts for in admission.
+  int64_t Demand() const { return fallback ? expected_tuples : reservation; }
 };
 
 struct Plan {

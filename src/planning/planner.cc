@@ -12,6 +12,7 @@
 #include "planning/for_each.h"
 #include "planning/layout.h"
 #include "planning/replanner.h"
+#include "planning/reservations.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -59,6 +60,9 @@ class NetworkPlanner : public TrainedPlanner {
       choices = chooser_.AddMany(candidates, running);
     }
     std::ranges::transform(candidates, choices, std::back_inserter(decision.verdicts), VerdictOn);
+    // The first queries take no room for a surge from anyone.
+    if (Reserved(running) > CapacityOf(network_.config).served)
+      ReserveFor(decision.verdicts, network_, decision.plan);
     Finish(decision.plan);
     return decision;
   }

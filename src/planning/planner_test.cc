@@ -7,6 +7,7 @@
 #include "pipeline/limits.h"
 #include "planning/budget.h"
 #include "planning/layout.h"
+#include "planning/reservations.h"
 #include "planning/test_inputs.h"
 
 namespace needlepoint::planning {
@@ -63,10 +64,10 @@ class PlannerTest : public testing::Test {
                                    .crowded_cells = 100}}});
   }
   // Room for about `count` of EveryHost on one node.
-  void LimitBudgetTo(double count) {
+  void LimitBudgetTo(double count, int64_t Capacity::*limit = &Capacity::standing) {
     Start({EveryHost("probe")});
     config_.stream_nodes = 1;
-    const double per_budget = static_cast<double>(CapacityOf(config_).standing) / config_.budget;
+    const double per_budget = static_cast<double>(CapacityOf(config_).*limit) / config_.budget;
     config_.budget = static_cast<int64_t>(count * Find("probe").reservation / per_budget);
   }
 
@@ -80,6 +81,7 @@ class PlannerTest : public testing::Test {
     EXPECT_EQ(pipeline::Check(plan_.program, config_.limits, config_.window_length),
               absl::OkStatus());
     EXPECT_GE(TuplesLeft(plan_.queries, {.coarse = true}, config_), 0);
+    EXPECT_LE(Reserved(plan_.queries), CapacityOf(config_).served);
     for (const PlannedQuery& query : plan_.queries) {
       EXPECT_LE(query.reservation, MostTuplesOf(query, config_));
       EXPECT_LT(query.owner, config_.stream_nodes);
@@ -210,7 +212,7 @@ TEST_F(PlannerTest, AQueryThatExpiresHasAsManyResultsAsItAskedFor) {
 }
 
 TEST_F(PlannerTest, AFullBudgetCoarsensThenRefusesAndTakesNothingFromRunningQueries) {
-  LimitBudgetTo(2.5);
+  LimitBudgetTo(2.5, &Capacity::served);
   Start({EveryHost("a"), EveryHost("b")});
   const int64_t reserved = Find("a").reservation;
   const Verdict coarse = Add(EveryHost("c"), 12);
@@ -222,7 +224,7 @@ TEST_F(PlannerTest, AFullBudgetCoarsensThenRefusesAndTakesNothingFromRunningQuer
   }
   EXPECT_EQ(last.kind, Kind::kRefused);
   EXPECT_EQ(Find("a").reservation, reserved);
-  EXPECT_FALSE(Find("a").coarse);
+  EXPECT_FALSE(Find("a").IsCoarse());
   EXPECT_NE(Add(Syns("look", "10.0.0.0/8"), 12, 5).kind, Kind::kRefused)
       << "the reserve is for this";
 }
@@ -239,7 +241,8 @@ TEST_F(PlannerTest, WhatIsAdmittedWholeIsExpectedToFitWithANodeLostAndTheRestIsC
   EXPECT_GT(std::ranges::count(verdicts, Kind::kAdmitted, &Verdict::kind), 0);
   EXPECT_GT(std::ranges::count(verdicts, Kind::kCoarse, &Verdict::kind), 0);
   int64_t expected = 0;
-  for (const PlannedQuery& query : plan_.queries) expected += query.expected_tuples;
+  for (const PlannedQuery& query : plan_.queries)
+    expected += query.fallback ? query.reservation : query.expected_tuples;
   EXPECT_LT(expected, 3 * config_.budget / config_.stream_nodes * (config_.stream_nodes - 1));
 }
 
@@ -273,7 +276,8 @@ TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse)
         fmt::format("q{}", i)));
   }
   const auto whole = [&] {
-    return std::ranges::count(Start(queries), Kind::kAdmitted, &Verdict::kind);
+    Start(queries);
+    return std::ranges::count(plan_.queries, false, &PlannedQuery::coarse);
   };
   ASSERT_EQ(whole(), 32);
   int64_t reserved = 0;
@@ -299,6 +303,24 @@ TEST_F(PlannerTest, FreedRoomMakesACoarseQueryWhole) {
   Remove("a", 13);
   plan_ = planner_->Replan(plan_).value();
   EXPECT_FALSE(Find("c").coarse);
+}
+
+TEST_F(PlannerTest, LargeNewcomersLeaveRoomForASurgeUntilReservationsAreFreed) {
+  LimitBudgetTo(2.5, &Capacity::reserved);
+  Start({EveryHost("a")});
+  EXPECT_EQ(Add(EveryHost("b"), 12).kind, Kind::kAdmitted);
+  const Verdict third = Add(EveryHost("c"), 12);
+  EXPECT_EQ(third.kind, Kind::kCoarse);
+  EXPECT_THAT(third.why, HasSubstr("it is whole in the windows that have tuples to spare"));
+  EXPECT_FALSE(Find("c").coarse) << "its tables are whole";
+  EXPECT_LT(Find("c").reservation, Find("b").reservation / 4);
+  EXPECT_EQ(Add(Syns("small", "192.0.2.0/24"), 12).kind, Kind::kAdmitted);
+  EXPECT_FALSE(planner_->Replan(plan_));
+
+  Remove("a", 13);
+  plan_ = planner_->Replan(plan_).value();
+  EXPECT_FALSE(Find("c").IsCoarse());
+  EXPECT_EQ(Find("c").reservation, Find("b").reservation);
 }
 
 TEST_F(PlannerTest, ARefusedReplacementLeavesTheOldVersionRunning) {

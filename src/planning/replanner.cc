@@ -7,6 +7,7 @@
 #include "planning/chooser.h"
 #include "planning/coarse_forms.h"
 #include "planning/layout.h"
+#include "planning/reservations.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -45,7 +46,10 @@ PlannedQuery WithinNeeds(PlannedQuery revised, const PlannedQuery& before) {
 
 std::vector<PlannedQuery> WithBareNeeds(std::vector<PlannedQuery> queries) {
   for (PlannedQuery& query : queries) {
-    for (Tap& tap : query.taps) tap.kept = {};
+    for (Tap& tap : query.taps) {
+      tap.kept = {};
+      tap.kept_spare = 0;
+    }
   }
   return queries;
 }
@@ -163,6 +167,7 @@ std::optional<Plan> Replanner::WithRevisions(const Plan& current,
   bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
   if (changed) ApplyReservations(revisions, plan);
   changed |= Refine(plan);
+  changed |= DropFallbacks(plan.queries, network_);
   changed |= Rebalance(plan.queries, network_.config);
   if (!changed && current.spare_cut < kWorthwhileCutSteps) return std::nullopt;
 
@@ -231,7 +236,7 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, Plan& plan) co
            query.reservation;
   };
   std::ranges::stable_sort(revisions, {}, lack);
-  int64_t left = TuplesLeft(plan.queries, {}, network_.config);
+  int64_t left = TuplesToReserve(plan.queries, network_.config);
   auto waiting = std::ssize(revisions) + 1;  // One share stays free for newcomers.
   for (const Revised& one : revisions) {
     const int64_t more = std::max<int64_t>(0, std::min(lack(one), left / waiting--));
@@ -248,8 +253,9 @@ bool Replanner::Refine(Plan& plan) const {
   int64_t lacking = 0;  // Reservations grow only so far, so what is free on paper may be in use.
   for (size_t i = 0; i < plan.queries.size(); ++i) {
     PlannedQuery query = plan.queries[i];
-    lacking += std::max<int64_t>(0, query.expected_tuples - query.reservation);
+    lacking += std::max<int64_t>(0, query.expected_tuples - query.Demand());
     if (!query.coarse) continue;
+    query.fallback.reset();
     query.coarseness = 0;
     query.live_tuples.reset();
     query.revised_for = std::max(query.revised_for, plan.from);
@@ -270,12 +276,12 @@ bool Replanner::Refine(Plan& plan) const {
     const int64_t among = kCoarseNewcomers * waiting--;
     const auto form = std::ranges::find_if(forms, [&](const PlannedQuery& one) {
       return one.reservation <= MostTuplesOf(one, config) &&
-             (one.coarse ? IsModest(one, for_coarse + now.reservation, among, config)
+             (one.coarse ? IsModest(one, for_coarse + now.Demand(), among, config)
                          : one.reservation <= for_whole);
     });
     if (form == forms.end() || form->coarseness >= now.coarseness) continue;
     finer.emplace_back(index, &*form);
-    for_coarse -= form->reservation - now.reservation;
+    for_coarse -= form->reservation - now.Demand();
     for_whole = std::min(for_coarse, for_whole - (form->coarse ? 0 : form->reservation));
   }
   const auto with = [&](size_t count) {
@@ -286,7 +292,14 @@ bool Replanner::Refine(Plan& plan) const {
   const size_t count = MostThatFit(finer.size(), [&](size_t tried) {
     return CheckRoom(with(tried), FairCut(plan), training_, network_).ok();
   });
-  plan.queries = with(count);
+  // What was reserved for each stays, for a fallback to the form that it had.
+  std::vector<PlannedQuery> queries = with(count);
+  for (const auto& [index, form] : std::span(finer).first(count)) {
+    const PlannedQuery& before = plan.queries[index];
+    queries[index].fallback = before.fallback.value_or(ThresholdsOf(before));
+    queries[index].reservation = before.reservation;
+  }
+  plan.queries = std::move(queries);
   return count > 0;
 }
 

@@ -45,7 +45,7 @@ void ReleaseSurplus(std::vector<PlannedQuery>& queries, size_t nodes) {
 void FitReservations(std::vector<PlannedQuery>& queries, const Config& config) {
   double reserved = 0;
   for (const PlannedQuery& query : queries) reserved += static_cast<double>(query.reservation);
-  const auto room = static_cast<double>(CapacityOf(config).standing);
+  const auto room = static_cast<double>(CapacityOf(config).served);
   if (reserved <= room) return;
   for (PlannedQuery& query : queries) {
     query.reservation =

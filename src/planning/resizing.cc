@@ -184,8 +184,8 @@ bool DiffersMuch(const PlannedQuery& before, const PlannedQuery& after) {
 // The query with its room as it is, if its reservation no longer suits what it takes.
 std::optional<Revision> Reprice(PlannedQuery query, const PlannedQuery& revised,
                                 const Network& network) {
-  const int64_t error = std::abs(revised.reservation - query.reservation);
-  if (error * kPriceErrorDivisor <= query.reservation ||
+  const int64_t error = std::abs(revised.Demand() - query.Demand());
+  if (error * kPriceErrorDivisor <= query.Demand() ||
       error * kPriceErrorDivisor <= std::llround(network.Switches()) + kNoticeableTuples) {
     return std::nullopt;
   }

@@ -66,9 +66,10 @@ struct Tap {
   double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
   Load load;
 
-  Room need;  // Reserved: no later query takes from it.
-  Room kept;  // What it has had while running. Later queries leave it that too.
-  Room want;  // Given as far as there is room to spare.
+  Room need;              // Reserved: no later query takes from it.
+  Room kept;              // What it has had while running. Later queries leave it that too.
+  double kept_spare = 0;  // Likewise, its share of the room for a surge; see layout.cc.
+  Room want;              // Given as far as there is room to spare.
 
   bool isolated = false;  // It wants several cells for each key.
   uint8_t sample_shift = 0;

@@ -117,11 +117,16 @@ double Sightings(double packets, const Network& network) {
   return std::min(packets, 1 + (network.Switches() - 1) * strays);
 }
 
+int64_t FixedTuples(const Network& network) {
+  return kFewestTuples + std::llround(kLeastTuplesPerSwitch * network.Switches());
+}
+
 void PriceTuples(PlannedQuery& query, const Network& network) {
-  const double least = kFewestTuples + kLeastTuplesPerSwitch * network.Switches();
+  const auto least = static_cast<double>(FixedTuples(network));
   const double tuples =
       query.live_tuples ? static_cast<double>(*query.live_tuples) : ExpectedTuples(query, network);
   query.expected_tuples = std::llround(least + tuples);
+  if (query.fallback) return;
   query.reservation = std::llround(least + (query.live_tuples ? kReservedMargin : 1) * tuples);
 }
 

@@ -17,7 +17,10 @@ double PacketsPerSighting(const pipeline::Table& shape);
 // How many switches see a key that has so many packets, if each enters on its own.
 double Sightings(double packets, const Network& network);
 
-// Sets the query's reservation and expected tuples.
+// What any query costs.
+int64_t FixedTuples(const Network& network);
+
+// Sets the query's expected tuples, and its reservation unless that is for a fallback.
 void PriceTuples(PlannedQuery& query, const Network& network);
 
 }  // namespace needlepoint::planning

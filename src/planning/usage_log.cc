@@ -9,6 +9,7 @@ constexpr size_t kMaxHistories = 2 * query::kMaxQueries;
 
 void UsageLog::Add(const std::string& name, int64_t version, Window window,
                    const dataflow::Usage& usage) {
+  if (usage.fell_back) return;
   const std::scoped_lock lock(mutex_);
   // A planner that does not lead never replans, and so is never told which queries have ended.
   if (histories_.size() > kMaxHistories) histories_.clear();

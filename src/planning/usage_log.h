@@ -24,7 +24,7 @@ struct History {
 // Thread-safe.
 class UsageLog {
  public:
-  // Ignores a window that is not newer than the query's last.
+  // Ignores a window that is not newer than the query's last, and one that fell back.
   void Add(const std::string& name, int64_t version, Window window, const dataflow::Usage& usage);
 
   // One for each of the plan's queries. Forgets all others.

@@ -22,11 +22,12 @@ constexpr size_t kRowsWorthAThread = 500;
 }  // namespace
 
 Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
-                         dataflow::RunSetup setup)
+                         dataflow::RunSetup setup, messages::Priority priority)
     : context_(context),
       tools_(tools),
       pending_(std::move(pending)),
       setup_(std::move(setup)),
+      priority_(priority),
       record_(tools.partitions.RecordOf(*pending_.query)) {
   setup_.last_place = tools.partitions.LastPlace(*pending_.query);
   // They have yielded the result to this node, so they would not run its parts either.
@@ -110,7 +111,8 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
   if (report.state == State::kReturned) return TakeBack(part, report);
   part.piece.node = holder.node;
   part.unmet = report.unmet;
-  if (report.spent > 0 && report.spent + report.unmet > part.piece.tuples) {
+  if (!priority_.all_or_nothing && report.spent > 0 &&
+      report.spent + report.unmet > part.piece.tuples) {
     part.piece.tuples = report.spent + report.unmet;
     part.piece.divisible = report.divisible;
   }
@@ -146,9 +148,16 @@ void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
   Piece& piece = part.piece;
   const int64_t took = report.spent + report.unmet;
   const bool tried = part.findings->usage.rounds > 0;
-  piece.tuples = !tried ? std::max(took - took / (2 * kMarginFraction),
-                                   std::min(took, context_.budget.share()))
-                        : std::max(took, std::min((piece.tuples + took) / 2, kMostPriceLag * took));
+  if (priority_.all_or_nothing && tried) {
+    // What a run that was cut short still lacked is a generous guess.
+    const bool complete = !part.findings->usage.throttled;
+    piece.tuples = complete ? took : std::max(piece.tuples, report.spent + report.unmet * 3 / 4);
+  } else {
+    piece.tuples =
+        !tried
+            ? std::max(took - took / (2 * kMarginFraction), std::min(took, context_.budget.share()))
+            : std::max(took, std::min((piece.tuples + took) / 2, kMostPriceLag * took));
+  }
   piece.findings = report.size;
   if (tried) piece.divisible = report.divisible;
   piece.node = node;
@@ -176,7 +185,7 @@ void Coordinator::TakeBack(Part& part, const messages::PartReport& report) {
   if (!report.load || report.unmet == 0) return;
   // It had begun, and has proved too large, or too much for that node.
   ++part.restarts;
-  part.piece.tuples = report.spent + report.unmet;
+  if (report.spent > 0) part.piece.tuples = report.spent + report.unmet;
   part.piece.divisible = report.divisible;
   if (part.piece.tuples <= PartSize(context_) || part.findings) return;
   const std::vector<Piece> pieces = tools_.partitions.Subdivide(pending_, part.piece, shape());
@@ -209,7 +218,8 @@ void Coordinator::Place(Part& part) {
   if (!room && !no_time_for_peers && (parts_.size() > 1 || !part.tried.empty())) return;
   const Placer::Offer offer =
       room && !no_time_for_peers
-          ? tools_.placer.Choose(pending_, part.piece, IsLight(context_, Rank()), part.tried)
+          ? tools_.placer.Choose(pending_, part.piece, IsLight(context_, priority_, Rank()),
+                                 part.tried)
           : Placer::Offer{context_.index, std::numeric_limits<int64_t>::max()};
   part.tried.push_back(offer.node);
   spdlog::trace(
@@ -230,31 +240,33 @@ int64_t Coordinator::Price() const {
 
 // A guess must not put it ahead of the queries that are known to be light.
 int64_t Coordinator::Rank() const {
-  return Price() + (record_ == Record::kSteady ? 0 : PartSize(context_));
+  return Price() + (record_ == Record::kSteady || priority_.handicap > 0 ? 0 : PartSize(context_));
 }
 
 messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
   const double share = static_cast<double>(part.piece.tuples + 1) /
                        static_cast<double>(Price() + std::ssize(parts_));
-  return {
-      .id = part.holder->id,
-      .query = pending_.query->name,
-      .window = pending_.window,
-      .plans = pending_.guard,
-      .slices = part.piece.slices,
-      .last_place = part.piece.slices != pipeline::kAllSlices ? setup_.last_place : 0,
-      .expected = part.piece.tuples,
-      .reserved = static_cast<int64_t>(share * static_cast<double>(pending_.query->reservation)),
-      .price = Rank(),
-      .max_load = max_load,
-      .steady = part.restarts == 0 && record_ == Record::kSteady,
-      .names = record_ != Record::kFruitless,
-      .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
-                    parts_.size() < pipeline::kSlices && pending_.succession.size() > 1,
-      .may_move = !part.piece.fixed && part.restarts == 0 &&
-                  tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, Rank())),
-      .max_tuples = part.holder->grant,
-      .expires = context_.environment.Now() + context_.timing.pull_life};
+  messages::Priority priority = priority_;
+  priority.reserved = static_cast<int64_t>(share * static_cast<double>(priority.reserved));
+  return {.id = part.holder->id,
+          .query = pending_.query->name,
+          .window = pending_.window,
+          .plans = pending_.guard,
+          .slices = part.piece.slices,
+          .last_place = part.piece.slices != pipeline::kAllSlices ? setup_.last_place : 0,
+          .priority = priority,
+          .expected = part.piece.tuples,
+          .price = Rank(),
+          .max_load = max_load,
+          .steady = part.restarts == 0 && record_ == Record::kSteady,
+          .names = record_ != Record::kFruitless,
+          .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
+                        parts_.size() < pipeline::kSlices && pending_.succession.size() > 1,
+          .may_move =
+              !part.piece.fixed && part.restarts == 0 &&
+              tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Rank())),
+          .max_tuples = part.holder->grant,
+          .expires = context_.environment.Now() + context_.timing.pull_life};
 }
 
 void Coordinator::Watch(Part& part) {

@@ -27,7 +27,8 @@ class Coordinator {
     Puller& puller;
   };
 
-  Coordinator(const Context& context, Tools tools, Pending pending, dataflow::RunSetup setup);
+  Coordinator(const Context& context, Tools tools, Pending pending, dataflow::RunSetup setup,
+              messages::Priority priority);
   Coordinator(const Coordinator&) = delete;
   ~Coordinator();
 
@@ -104,6 +105,7 @@ class Coordinator {
   const Tools tools_;
   const Pending pending_;
   dataflow::RunSetup setup_;
+  const messages::Priority priority_;
   const Record record_;  // When it began.
   std::optional<Shape> shape_;
   std::list<Part> parts_;

@@ -28,7 +28,7 @@ Finished FinishResult(const dataflow::RunSetup& setup, std::span<const dataflow:
       NP_CHECK(line.ok());
     }
     if (!line.ok()) continue;
-    return {pending, *std::move(line), std::move(outcome.usage)};
+    return {pending, *std::move(line), std::move(outcome.usage), result.rows.size()};
   }
 }
 

@@ -12,6 +12,7 @@ struct Finished {
   Pending pending;
   store::PackedLine line;
   dataflow::Usage usage;
+  size_t rows = 0;
 };
 
 // Cuts the result down, if need be, until it fits in the store.

@@ -56,7 +56,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
       puller_(puller),
       pending_(std::move(pending)),
       expected_(terms.expected),
-      reserved_(terms.reserved),
+      priority_(terms.priority),
       price_(terms.price),
       steady_(terms.steady),
       names_(terms.names),
@@ -121,7 +121,8 @@ int64_t Job::Price() const {
 
 int64_t Job::Need() const {
   if (WantsNothing()) return 0;
-  const int64_t usual = Expected() + Expected() / kMarginFraction - spent_;
+  const int64_t usual =
+      Expected() + (priority_.all_or_nothing ? 0 : Expected() / kMarginFraction) - spent_;
   const int64_t shown = shown_ - (spent_ - spent_when_priced_);
   return std::max({usual, shown, int64_t{1}});
 }
@@ -192,7 +193,9 @@ int64_t Job::InFlight() const {
 
 // What the node's budget has to set aside for the next round.
 int64_t Job::Booking() const {
-  return std::min(demand_.round, std::max({Need(), context_.switches() / 8 + 1, least_useful_}));
+  return std::min(demand_.round,
+                  std::max({Need() + (priority_.all_or_nothing ? Expected() / kMarginFraction : 0),
+                            context_.switches() / 8 + 1, least_useful_}));
 }
 
 // Parts that share rank by what they have had so far for each result, as if a fraction of the nodes
@@ -210,11 +213,14 @@ Claim Job::MakeClaim() const {
   // Late results live off what the others leave.
   Claim claim{.price = Rank() + (late_ ? context_.budget.share() : 0),
               .need = need,
-              .reserved = late_ ? 0 : std::max<int64_t>(reserved_ - spent_, 0),
+              .reserved = late_ ? 0 : std::max<int64_t>(priority_.reserved - spent_, 0),
               .capacity = context_.budget.Capacity(left),
-              .in_flight = InFlight() + being_built_};
+              .in_flight = InFlight() + being_built_,
+              .begun = spent_ > context_.switches() || awaited_ > 0 || being_built_ > 0,
+              .handicap = priority_.handicap,
+              .all_or_nothing = priority_.all_or_nothing};
   // A reservation has no margin of its own.
-  if (claim.reserved > 0) claim.reserved += reserved_ / kMarginFraction;
+  if (claim.reserved > 0) claim.reserved += priority_.reserved / kMarginFraction;
   if (steady_ && !late_ && price_ <= kMostUsualSeconds * context_.budget.share())
     claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
   if (Names() && !late_ && !Futile())
@@ -227,12 +233,22 @@ Claim Job::MakeClaim() const {
     claim.naming = std::min(need, FirstLook(context_));
     claim.looks = true;
   }
-  if (parked_at_) claim.reserved = claim.naming = 0;
+  if (claim.all_or_nothing && !claim.begun) {
+    // It has to be over before the next window's runs begin.
+    const Nanos ample =
+        -context_.SinceClose(pending_.window + 1) - context_.PullLead() - timing.round_trip;
+    claim.capacity = ample > 0 ? context_.budget.Capacity(ample) : 0;
+  }
+  if (parked_at_ || claim.all_or_nothing) claim.reserved = claim.naming = 0;
   const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
                      context_.SinceClose(pending_.window) >= -context_.PullLead();
   if (!ready || !puller_.BetweenRounds()) return claim;
   claim.round = Booking();
   claim.least = std::min(claim.round, std::max(WorthwhileGrant(context_), least_useful_));
+  // Each piece of a round costs a header or two at every switch, so a run begins only
+  // once there is room for nearly all of it.
+  if (!claim.begun)
+    claim.opening = std::min(need - need / (kMarginFraction + 1), context_.budget.share() / 2);
   return claim;
 }
 
@@ -263,7 +279,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
       "reserved {}, free {}",
       pending_.query->name, pending_.window, context_.index,
       context_.SinceClose(pending_.window) / kMillisecond, spent_, Need(),
-      finishes_ ? "can finish" : "cannot finish", ration.grant, Price(), reserved_,
+      finishes_ ? "can finish" : "cannot finish", ration.grant, Price(), priority_.reserved,
       context_.budget.Available());
   const auto build = [=](dataflow::QueryRun& run) {
     const int64_t wanted = run.Wanted(budget);

@@ -104,7 +104,7 @@ class Job {
   Puller& puller_;
   const Pending pending_;
   const int64_t expected_;
-  const int64_t reserved_;
+  const messages::Priority priority_;
   const int64_t price_;
   const bool steady_;
   const bool names_;

@@ -85,26 +85,26 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
   if (!able && !IsOwn(part)) return Return(part, false);
   const Pending* pending = terms.window <= closed ? Find(terms) : nullptr;
   std::optional<dataflow::RunSetup> setup;
-  if (pending != nullptr) setup = SetUpRun(context_, results_.plans(), *pending);
+  if (pending != nullptr)
+    setup = SetUpRun(context_, results_.plans(), *pending, terms.priority.fallback);
   if (!setup) {
     // The owner's clock may be a little ahead, or it may have loaded a plan sooner.
     if (context_.clock.Awake() - part.heard > context_.timing.round_trip) Return(part, false);
     return;
   }
-  if (LoadIn(terms.window).For(IsLight(context_, terms.price)) +
-          std::min(terms.expected, 2 * PartSize(context_)) >
-      terms.max_load) {
+  if (LoadBefore(terms) + std::min(terms.expected, 2 * PartSize(context_)) > terms.max_load)
     return Return(part, true);
-  }
   setup->slices = terms.slices;
   setup->last_place = terms.last_place;
-  const auto memory = memories_.find({terms.query, pending->query->version, terms.slices});
+  const auto memory =
+      memories_.find({terms.query, pending->query->version, terms.slices, terms.priority.fallback});
   if (memory != memories_.end()) setup->hints = memory->second.hints;
   const std::optional<LeadingView> view = LeadingView::Of(*setup);
   std::unique_ptr<dataflow::QueryRun> run = make_run_(*std::move(setup));
   part.slices = std::popcount(terms.slices << (pipeline::kSlices - run->SliceCount()));
   part.job = std::make_unique<Job>(context_, puller_, *pending, terms, std::move(run));
-  if (view && terms.slices != pipeline::kAllSlices) part.job->Share(ReadsFor(*view), *view);
+  if (view && terms.slices != pipeline::kAllSlices && !pending->query->fallback)
+    part.job->Share(ReadsFor(*view), *view);
   part.asked = true;
 }
 
@@ -202,7 +202,8 @@ void PartRunner::End(Part& part) {
   report.unheard = part.job->Unheard();
   part.job->Finish([this, &part, report](dataflow::Conclusion conclusion) mutable {
     const Pending& pending = part.job->pending();
-    Memory& memory = memories_[{pending.query->name, pending.query->version, part.terms.slices}];
+    Memory& memory = memories_[{pending.query->name, pending.query->version, part.terms.slices,
+                                part.terms.priority.fallback}];
     if (pending.window >= memory.window && conclusion.findings.usage.rounds > 0) {
       memory = {pending.window, std::move(conclusion.hints)};
     }
@@ -256,8 +257,10 @@ void PartRunner::Drop(Part& part) {
   if (!IsOwn(part)) context_.budget.Release(kPartMessagesPerSecond);
   if (!part.job) return;
   Spending& spending = spent_[part.terms.window];
-  spending.load.Add(part.job->spent() / part.job->Sharers(), IsLight(context_, part.job->Price()));
-  if (part.job->finishes() && part.job->spent() <= PartSize(context_)) {
+  spending.load.Add(part.job->spent() / part.job->Sharers(),
+                    IsLight(context_, part.terms.priority, part.job->Price()));
+  if (part.terms.priority.handicap == 0 && part.job->finishes() &&
+      part.job->spent() <= PartSize(context_)) {
     spending.small += part.job->spent();
   }
   if (!IsOwn(part)) helped_ = std::max(helped_.value_or(part.terms.window), part.terms.window);
@@ -271,15 +274,32 @@ std::vector<Job*> PartRunner::Jobs() const {
   return jobs;
 }
 
+int64_t PartRunner::LoadOf(const Part& part) const {
+  const bool ends = part.ending || (part.terms.priority.all_or_nothing && !part.job->finishes());
+  return std::min((part.job->spent() + (ends ? 0 : part.job->Need())) / part.job->Sharers(),
+                  kMostLoadSeconds * context_.budget.share());
+}
+
 messages::Load PartRunner::LoadIn(Window window) const {
   const auto gone = spent_.find(window);
   messages::Load load = gone == spent_.end() ? messages::Load{} : gone->second.load;
   for (const Part& part : parts_) {
     if (!part.job || part.gone || part.terms.window != window) continue;
-    const int64_t tuples =
-        std::min((part.job->spent() + (part.ending ? 0 : part.job->Need())) / part.job->Sharers(),
-                 kMostLoadSeconds * context_.budget.share());
-    load.Add(tuples, IsLight(context_, part.job->Price()));
+    load.Add(LoadOf(part), IsLight(context_, part.terms.priority, part.job->Price()));
+  }
+  return load;
+}
+
+// That of the parts which this one would have to wait for.
+int64_t PartRunner::LoadBefore(const messages::Assign& terms) const {
+  if (terms.priority.handicap == 0)
+    return LoadIn(terms.window).For(IsLight(context_, terms.priority, terms.price));
+  const auto rank = [](const messages::Assign& one) { return one.price * one.priority.handicap; };
+  int64_t load = LoadIn(terms.window).all;
+  for (const Part& part : parts_) {
+    if (part.job && !part.gone && part.terms.window == terms.window && part.job->spent() == 0 &&
+        rank(part.terms) > rank(terms))
+      load -= LoadOf(part);
   }
   return load;
 }

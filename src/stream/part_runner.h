@@ -66,10 +66,13 @@ class PartRunner {
     messages::Load load;
     int64_t small = 0;
   };
-  using MemoryKey = std::tuple<std::string, int64_t, pipeline::Slices>;  // With the version.
+  // With the version, and whether it is of the fallback.
+  using MemoryKey = std::tuple<std::string, int64_t, pipeline::Slices, bool>;
 
   bool IsOwn(const Part& part) const { return part.owner == context_.index; }
   const Pending* Find(const messages::Assign& terms) const;
+  int64_t LoadOf(const Part& part) const;
+  int64_t LoadBefore(const messages::Assign& terms) const;
   void Consider(Part& part, Window closed, bool able);
   std::shared_ptr<SharedReads> ReadsFor(const LeadingView& view);
   void Tend(Part& part);

@@ -90,7 +90,12 @@ const Partitions::Memory* Partitions::Recall(const planning::PlannedQuery& query
 
 int64_t Partitions::Price(const planning::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
-  return memory != nullptr ? Sum(memory->pieces, &Piece::tuples) : query.expected_tuples;
+  if (memory != nullptr) return Sum(memory->pieces, &Piece::tuples);
+  if (of_fallbacks_) return query.reservation;
+  // A run is measured only if it is tried, so one that must win its tuples gets the benefit of the
+  // doubt.
+  return query.expected_tuples -
+         (query.fallback && !query.live_tuples ? query.expected_tuples / 4 : 0);
 }
 
 Record Partitions::RecordOf(const planning::PlannedQuery& query) const {
@@ -109,14 +114,19 @@ int64_t Partitions::LastPlace(const planning::PlannedQuery& query) const {
              : leader->threshold;
 }
 
+// One part without room would waste the others' tuples, so a query that has no reservation for them
+// is divided less.
+int64_t Partitions::SizeFor(const planning::PlannedQuery& query) const {
+  return query.fallback && !of_fallbacks_ ? std::max(context_.budget.share(), PartSize(context_))
+                                          : PartSize(context_);
+}
+
 // A run a little over the size stays whole.
-size_t Partitions::CountFor(int64_t tuples, size_t most) const {
-  const int64_t size = PartSize(context_);
+size_t Partitions::CountFor(int64_t tuples, int64_t size, size_t most) const {
   return std::clamp<size_t>((tuples + size / 2) / size, 1, std::max<size_t>(most, 1));
 }
 
-bool Partitions::StillSuits(const Memory& memory, size_t count) const {
-  const int64_t size = PartSize(context_);
+bool Partitions::StillSuits(const Memory& memory, int64_t size, size_t count) const {
   const int64_t mean = Sum(memory.pieces, &Piece::tuples) / static_cast<int64_t>(count);
   const auto too_large = [&](const Piece& piece) {
     return Used(piece.slices, memory.slices) > 1 &&
@@ -130,14 +140,14 @@ bool Partitions::StillSuits(const Memory& memory, size_t count) const {
 std::vector<Piece> Partitions::Divide(const Pending& pending,
                                       const std::function<Shape()>& find_shape) const {
   const Memory* memory = Recall(*pending.query);
-  std::vector<Piece> before = memory != nullptr
-                                  ? memory->pieces
-                                  : std::vector<Piece>{{.tuples = pending.query->expected_tuples}};
+  std::vector<Piece> before =
+      memory != nullptr ? memory->pieces : std::vector<Piece>{{.tuples = Price(*pending.query)}};
+  const int64_t size = SizeFor(*pending.query);
   int64_t tuples = 0;
-  for (const Piece& piece : before) tuples += DivisibleTuples(piece, PartSize(context_));
+  for (const Piece& piece : before) tuples += DivisibleTuples(piece, size);
   // Pieces that dividing does not help would only keep each other apart.
   if (std::ranges::none_of(before, &Piece::divisible)) tuples = 0;
-  size_t count = CountFor(tuples, pending.succession.size());
+  size_t count = CountFor(tuples, size, pending.succession.size());
   if (before.size() == 1 && count == 1) return before;
 
   const Shape shape = find_shape();
@@ -149,8 +159,7 @@ std::vector<Piece> Partitions::Divide(const Pending& pending,
                     .node = before[0].node};
   if (std::vector<Piece> fixed = FixedPieces(pending, whole, count, shape); !fixed.empty())
     return fixed;
-  if (known && tuples > PartSize(context_) && !before[0].fixed && StillSuits(*memory, count))
-    return before;
+  if (known && tuples > size && !before[0].fixed && StillSuits(*memory, size, count)) return before;
   if (count == 1) return {whole};
   std::vector<double> weights(shape.slices, 1);
   if (known) std::copy_n(memory->by_slice.begin(), shape.slices, weights.begin());
@@ -160,7 +169,7 @@ std::vector<Piece> Partitions::Divide(const Pending& pending,
 std::vector<Piece> Partitions::Subdivide(const Pending& pending, const Piece& piece,
                                          const Shape& shape) const {
   const size_t most = std::min<size_t>(pending.succession.size(), Used(piece.slices, shape.slices));
-  const size_t count = piece.divisible ? CountFor(piece.tuples, most) : 1;
+  const size_t count = piece.divisible ? CountFor(piece.tuples, SizeFor(*pending.query), most) : 1;
   if (count == 1) return {piece};
   if (std::vector<Piece> fixed = FixedPieces(pending, piece, count, shape); !fixed.empty())
     return fixed;

@@ -37,7 +37,9 @@ struct Shape {
 // Pieces stay as they are while they are of about the right size, so that their hints stay of use.
 class Partitions {
  public:
-  explicit Partitions(const Context& context) : context_(context) {}
+  // Of the queries' own runs, or of their fallbacks.
+  Partitions(const Context& context, bool of_fallbacks)
+      : context_(context), of_fallbacks_(of_fallbacks) {}
 
   // The tuples that the query's result is expected to take.
   int64_t Price(const planning::PlannedQuery& query) const;
@@ -70,11 +72,13 @@ class Partitions {
     std::optional<int64_t> last_place;
   };
 
+  int64_t SizeFor(const planning::PlannedQuery& query) const;
   const Memory* Recall(const planning::PlannedQuery& query) const;
-  size_t CountFor(int64_t tuples, size_t most) const;
-  bool StillSuits(const Memory& memory, size_t count) const;
+  size_t CountFor(int64_t tuples, int64_t size, size_t most) const;
+  bool StillSuits(const Memory& memory, int64_t size, size_t count) const;
 
   const Context& context_;
+  const bool of_fallbacks_;
   std::map<std::string, Memory> memories_;
 };
 

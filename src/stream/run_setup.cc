@@ -29,7 +29,7 @@ std::optional<dataflow::Layout> LayoutIn(Window window, const Context& context,
 }  // namespace
 
 std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
-                                           const Pending& pending) {
+                                           const Pending& pending, bool fallback) {
   const Config& config = context.cluster.config;
   const planning::Members& members = pending.plan->members;
   const int64_t own_queries = std::ssize(pending.plan->queries) / pending.succession.size();
@@ -38,7 +38,7 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
       .strategy = config.strategy,
       .levers = config.levers,
       .window = pending.window,
-      .coarse = pending.query->coarse,
+      .coarse = pending.query->coarse || fallback,
       .sparing = own_queries * context.switches() > context.budget.share() / 2};
   for (int lag = 0; lag <= Lookback(*pending.query); ++lag) {
     std::optional<dataflow::Layout> layout =
@@ -48,6 +48,12 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
       layout->outsiders.push_back(!member.Serves(pending.window - lag));
     }
     setup.layouts.push_back(*std::move(layout));
+  }
+  if (fallback && pending.query->fallback) {
+    auto coarser = std::make_shared<dataflow::SplitQuery>(pending.query->split);
+    for (size_t i = 0; i < coarser->leaves.size(); ++i)
+      coarser->leaves[i].threshold = pending.query->fallback->at(i);
+    setup.layouts[0].query = std::move(coarser);
   }
   if (!pending.plan->drained.empty()) setup.drained.resize(members.switches.size());
   for (const uint32_t index : pending.plan->drained) {

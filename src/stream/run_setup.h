@@ -15,13 +15,13 @@ using RunFactory = std::function<std::unique_ptr<dataflow::QueryRun>(dataflow::R
 
 // For the whole query, without hints. None while a plan is being loaded.
 std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
-                                           const Pending& pending);
+                                           const Pending& pending, bool fallback);
 
 // A run of more tuples than this is worth dividing. Each part costs some at every switch.
 int64_t PartSize(const Context& context);
 
-inline bool IsLight(const Context& context, int64_t price) {
-  return price <= kLightRuns * PartSize(context);
+inline bool IsLight(const Context& context, const messages::Priority& priority, int64_t price) {
+  return priority.handicap == 0 && price <= kLightRuns * PartSize(context);
 }
 
 }  // namespace needlepoint::stream

@@ -26,14 +26,15 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
       puller_(puller),
       committer_(committer),
       standby_(context, results, peers),
-      partitions_(context),
+      partitions_(context, false),
+      fallback_partitions_(context, true),
       placer_(context),
       parts_(context, make_run_, results, puller, standby_, committer) {}
 
 void Runner::Begin(Window closed, bool able) {
   std::erase_if(slots_, [&](const auto& entry) {
     const Slot& slot = entry.second;
-    return slot.ended || entry.first.first > closed ||
+    return slot.ended || entry.first.window > closed ||
            !results_.Stands(slot.coordinator->pending());
   });
   looming_.clear();
@@ -46,7 +47,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
     if (pending.window > closed) return;
     const Standby::Standing standing = standby_.StandingOf(state, pending);
     if (standing == Standby::Standing::kNotYet || committer_.Holds(pending)) continue;
-    if (slots_.contains({pending.window, pending.query->name})) {
+    if (slots_.contains({pending.window, pending.query->name, FallsBack(*pending.query)})) {
       ++backlog_runs;
       continue;
     }
@@ -55,19 +56,33 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
     if (!has_turn || !has_room) continue;
     if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(pending, able)) {
       ++backlog_runs;
-      const auto before = slots_.find({pending.window - 1, pending.query->name});
-      if (before != slots_.end()) before->second.coordinator->Remember();
-      if (auto setup = SetUpRun(context_, results_.plans(), pending)) {
-        slots_[{pending.window, pending.query->name}] = {std::make_unique<Coordinator>(
-            context_, Coordinator::Tools{make_run_, partitions_, placer_, puller_}, pending,
-            *std::move(setup))};
-      }
+      Open(pending);
     } else if (pending.window == closed && standby_.Looms(pending)) {
-      const int64_t price = std::max(partitions_.Price(*pending.query), pending.query->reservation);
+      const Partitions& partitions = pending.query->fallback ? fallback_partitions_ : partitions_;
+      const int64_t price = std::max(partitions.Price(*pending.query), pending.query->reservation);
       const int64_t need = std::min(2 * price, PartSize(context_));  // It will have no hints.
-      ;
       looming_.push_back({price, need, need, context_.budget.Capacity(context_.timing.least_run)});
     }
+  }
+}
+
+void Runner::Open(const Pending& pending) {
+  const planning::PlannedQuery& query = *pending.query;
+  for (const bool fallback : {true, false}) {
+    const auto before = slots_.find({pending.window - 1, query.name, fallback});
+    if (before != slots_.end()) before->second.coordinator->Remember();
+    if (fallback
+            ? !FallsBack(query)
+            : FallsBack(query) && !priorities_.IsWorthTrying(pending, partitions_.Price(query))) {
+      continue;
+    }
+    auto setup = SetUpRun(context_, results_.plans(), pending, fallback);
+    if (!setup) return;
+    const Coordinator::Tools tools{make_run_, fallback ? fallback_partitions_ : partitions_,
+                                   placer_, puller_};
+    slots_[{pending.window, query.name, fallback}] = {std::make_unique<Coordinator>(
+        context_, tools, pending, *std::move(setup),
+        priorities_.Of(query, fallback, tools.partitions.Price(query)))};
   }
 }
 
@@ -82,15 +97,39 @@ void Runner::Advance(Window closed, bool can_help) {
   for (auto& [key, slot] : slots_) slot.coordinator->Advance();
   parts_.Advance(closed, can_help);
   for (auto& [key, slot] : slots_) {
+    if (slot.ended) continue;
     slot.coordinator->Advance();
-    slot.coordinator->FinishIfComplete(std::bind_front(&Runner::Commit, this, std::ref(slot)));
+    slot.coordinator->FinishIfComplete(std::bind_front(&Runner::Conclude, this, key));
   }
   std::erase_if(slots_, [](const auto& entry) { return entry.second.ended; });
   Grant(closed);
 }
 
-void Runner::Commit(Slot& slot, Finished finished) {
+// A run that had all the tuples that it wanted is the result. Otherwise its fallback is, unless
+// that names fewer rows.
+void Runner::Conclude(const SlotKey& key, Finished finished) {
+  Slot& slot = slots_.at(key);
+  if (slot.ended) return;
+  priorities_.Note(finished, partitions_.Price(*finished.pending.query), key.fallback);
+  const bool served = !key.fallback && !finished.usage.throttled;
+  finished.usage.fell_back = FallsBack(*finished.pending.query) && !served;
+  if (const auto twin = slots_.find({key.window, key.query, !key.fallback}); twin != slots_.end()) {
+    std::optional<Finished>& other = twin->second.finished;
+    if (!served && !other) {
+      slot.finished = std::move(finished);
+      return;
+    }
+    const int64_t tuples = finished.usage.tuples + (other ? other->usage.tuples : 0);
+    if (!served && std::pair(other->rows, !key.fallback) > std::pair(finished.rows, key.fallback))
+      finished = *std::move(other);
+    if (!served) finished.usage.tuples = tuples;
+    twin->second.ended = true;
+  }
   slot.ended = true;
+  Commit(std::move(finished));
+}
+
+void Runner::Commit(Finished finished) {
   const Pending& pending = finished.pending;
   if (spdlog::should_log(spdlog::level::debug)) {
     spdlog::debug("{} in window {}, after {} ms: {}", pending.query->name, pending.window,
@@ -101,11 +140,15 @@ void Runner::Commit(Slot& slot, Finished finished) {
 }
 
 // What arrives now stays in the way for a second, and the next window may close in that time.
-int64_t Runner::Kept(Window closed) const {
+int64_t Runner::ClosesInReach(Window window) const {
   const Timing& timing = context_.timing;
+  const Nanos reach = context_.SinceClose(window) + context_.budget.span() + timing.round_trip;
+  return std::max<Nanos>(reach, 0) / timing.window;
+}
+
+int64_t Runner::Kept(Window closed) const {
   const int64_t share = context_.budget.share();
-  const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
-  const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
+  const int64_t closes = ClosesInReach(closed);
   const int64_t light = std::max(parts_.SmallTuples(closed), parts_.SmallTuples(closed - 1));
   return share / kSurpriseFraction * (looming_.empty() ? 1 : 4) +
          std::min(closes * (light + light / 4), share / 3);
@@ -116,8 +159,14 @@ void Runner::Grant(Window closed) {
   const int64_t share = context_.budget.share();
   std::vector<Claim> claims;
   int64_t unsent = puller_.Backlog();
+  // Runs that can wait leave the next window's light results room to begin together.
+  const int64_t light = std::min(parts_.LoadIn(closed).light, share - share / 4);
   for (const Job* job : jobs) {
-    claims.push_back(job->MakeClaim());
+    Claim& claim = claims.emplace_back(job->MakeClaim());
+    if (claim.all_or_nothing && !claim.begun) {
+      claim.capacity = std::max<int64_t>(claim.capacity - light, 0);
+      if (claim.opening > 0 && ClosesInReach(job->pending().window) > 0) claim.opening += light;
+    }
     unsent += job->being_built();
   }
   std::vector<size_t> firsts;
@@ -143,7 +192,8 @@ void Runner::Grant(Window closed) {
   std::vector<size_t> order(jobs.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t i) {
-    return std::tuple(!rations[i].assured, claims[i].price, -claims[i].reserved);
+    return std::tuple(!rations[i].assured, claims[i].handicap > 0, claims[i].price,
+                      -claims[i].reserved);
   });
   // A round that would never fit at once goes out switch by switch, in its turn.
   const auto first = std::ranges::find_if(order, [&](size_t i) { return claims[i].round > 0; });
@@ -163,7 +213,7 @@ void Runner::AbandonAll() {
 
 std::set<Window> Runner::Windows() const {
   std::set<Window> windows;
-  for (const auto& [key, slot] : slots_) windows.insert(key.first);
+  for (const auto& [key, slot] : slots_) windows.insert(key.window);
   for (const Job* job : parts_.Jobs()) windows.insert(job->pending().window);
   return windows;
 }

@@ -9,6 +9,7 @@
 #include "stream/committer.h"
 #include "stream/coordinator.h"
 #include "stream/part_runner.h"
+#include "stream/priorities.h"
 
 namespace needlepoint::stream {
 
@@ -34,12 +35,23 @@ class Runner {
  private:
   struct Slot {
     std::unique_ptr<Coordinator> coordinator;
+    std::optional<Finished> finished;  // While it waits for the result's other run.
     bool ended = false;
+  };
+  // A result has one slot, or two if it runs beside its fallback.
+  struct SlotKey {
+    Window window = 0;
+    std::string query;
+    bool fallback = false;
+    auto operator<=>(const SlotKey&) const = default;
   };
 
   void BeginFor(const QueryState& state, Window closed, bool able);
-  void Commit(Slot& slot, Finished finished);
+  void Open(const Pending& pending);
+  void Conclude(const SlotKey& key, Finished finished);
+  void Commit(Finished finished);
   void Grant(Window closed);
+  int64_t ClosesInReach(Window window) const;
   int64_t Kept(Window closed) const;
 
   const Context& context_;
@@ -49,9 +61,11 @@ class Runner {
   Committer& committer_;
   Standby standby_;
   Partitions partitions_;
+  Partitions fallback_partitions_;
+  Priorities priorities_;
   Placer placer_;
   PartRunner parts_;
-  std::map<std::pair<Window, std::string>, Slot> slots_;
+  std::map<SlotKey, Slot> slots_;
   std::vector<Claim> looming_;  // Of results that the node may be about to take over.
 };
 

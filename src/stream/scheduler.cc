@@ -14,12 +14,29 @@ constexpr int64_t kNamingFraction = 16;
 // `most_held`.
 constexpr int64_t kEarlyRuns = 16;
 
+bool FitsReservation(const Claim& claim) { return claim.need <= claim.reserved; }
+
 bool IsLight(const Claim& claim, const Supply& supply) {
-  return claim.price <= kLightRuns * supply.most_held;
+  return claim.handicap == 0 && claim.price <= kLightRuns * supply.most_held;
+}
+
+// What a run has spent would be lost if it gave way.
+int64_t RankOf(const Claim& claim) {
+  if (claim.all_or_nothing && claim.begun) return 0;
+  return claim.price * std::max<int64_t>(claim.handicap, 1);
 }
 
 int64_t NamingRank(const Claim& claim, const Supply& supply) {
-  return (claim.looks ? 0 : claim.price / kNamingFraction) + (kLightRuns + 1) * supply.most_held;
+  return (claim.looks ? 0 : RankOf(claim) / kNamingFraction) + (kLightRuns + 1) * supply.most_held;
+}
+
+// The order in time.
+std::pair<int, int64_t> TurnOf(const Claim& claim, const Ration& ration, const Supply& supply) {
+  const int last = claim.handicap > 0 ? 3 : 2;
+  if (!ration.finishes) return {last, NamingRank(claim, supply)};
+  if (FitsReservation(claim) || (claim.all_or_nothing && claim.begun)) return {0, claim.price};
+  const bool early = ration.assured && claim.price <= kEarlyRuns * supply.most_held;
+  return {early || IsLight(claim, supply) ? 1 : last, RankOf(claim)};
 }
 
 // Shares out what the node can take in, in one pass after another.
@@ -32,20 +49,15 @@ class Allotment {
 
   // Returns what is firmly each claim's.
   std::vector<int64_t> Run(std::span<const size_t> cheapest_first) && {
-    for (const size_t i : cheapest_first) {
-      if (IsLight(claims_[i], supply_)) FinishIfRoom(i);
-    }
-    for (const auto assured : {&Claim::reserved, &Claim::usual}) {
-      for (const size_t i : cheapest_first) {
-        if (claims_[i].need <= claims_[i].*assured) FinishIfRoom(i);
-        rations_[i].assured = rations_[i].finishes;
-      }
-    }
+    Assure(cheapest_first, FitsReservation);
+    const auto unhindered = static_cast<size_t>(std::ranges::count(claims_, 0, &Claim::handicap));
+    const std::span<const size_t> first = cheapest_first.first(unhindered);
+    Assure(first, [this](const Claim& claim) { return IsLight(claim, supply_); });
+    Assure(first, [](const Claim& claim) { return claim.need <= claim.usual; });
     ReserveForTheRest();
-    FinishOrName(cheapest_first);
-    const int64_t unfinished = std::ranges::count(rations_, false, &Ration::finishes);
-    for (size_t i = 0; i < claims_.size(); ++i) {
-      rations_[i].allowance = firm_[i] + Left(i) / (rations_[i].finishes ? 1 : unfinished);
+    for (const std::span<const size_t> some : {first, cheapest_first.subspan(unhindered)}) {
+      FinishOrName(some);
+      Allow(some);
     }
     return std::move(firm_);
   }
@@ -73,6 +85,13 @@ class Allotment {
     rations_[i].finishes = true;
   }
 
+  void Assure(std::span<const size_t> order, const auto& qualifies) {
+    for (const size_t i : order) {
+      if (qualifies(claims_[i])) FinishIfRoom(i);
+      rations_[i].assured = rations_[i].finishes;
+    }
+  }
+
   // With a surge or a failed node's work, reservations can add up to more than a node can take.
   // Those that do not finish their runs then leave half of the rest to whole results.
   void ReserveForTheRest() {
@@ -90,6 +109,21 @@ class Allotment {
       Give(i, std::min(parts[i], claims_[i].need - firm_[i]));
   }
 
+  // What is left goes in equal shares to those that do not finish. Later claims get none of it that
+  // is likely to name keys.
+  void Allow(std::span<const size_t> some) {
+    const auto is_unfinished = [&](size_t i) {
+      return !rations_[i].finishes && !claims_[i].all_or_nothing;
+    };
+    const int64_t unfinished = std::ranges::count_if(some, is_unfinished);
+    for (const size_t i : some)
+      rations_[i].allowance = firm_[i] + Left(i) / (is_unfinished(i) ? unfinished : 1);
+    for (const size_t i : some) {
+      if (is_unfinished(i) && claims_[i].naming > 0 && !claims_[i].looks)
+        taken_[claims_[i].capacity] += rations_[i].allowance - firm_[i];
+    }
+  }
+
   void FinishOrName(std::span<const size_t> cheapest_first) {
     std::vector<size_t> unnamed;
     std::ranges::copy_if(cheapest_first, std::back_inserter(unnamed),
@@ -98,7 +132,7 @@ class Allotment {
                              [&](size_t i) { return NamingRank(claims_[i], supply_); });
     auto next = unnamed.begin();
     for (const size_t i : cheapest_first) {
-      for (; next != unnamed.end() && NamingRank(claims_[*next], supply_) <= claims_[i].price;
+      for (; next != unnamed.end() && NamingRank(claims_[*next], supply_) <= RankOf(claims_[i]);
            ++next) {
         const int64_t wanted = std::min(claims_[*next].naming, claims_[*next].need) - firm_[*next];
         Give(*next, std::clamp<int64_t>(wanted, 0, Left(*next) / (unnamed.end() - next)));
@@ -119,38 +153,36 @@ class Allotment {
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply) {
   std::vector<size_t> order(claims.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](size_t i) { return claims[i].price; });
+  std::ranges::stable_sort(
+      order, {}, [&](size_t i) { return std::pair(claims[i].handicap > 0, RankOf(claims[i])); });
   std::vector<Ration> rations(claims.size());
   const std::vector<int64_t> firm = Allotment(claims, supply, rations).Run(order);
 
-  // In time too the lightest goes first, and room is held for its later rounds.
-  std::ranges::stable_sort(order, {}, [&](size_t i) {
-    const Claim& claim = claims[i];
-    if (!rations[i].finishes) return std::pair(true, NamingRank(claim, supply));
-    return std::pair(!(rations[i].assured && claim.price <= kEarlyRuns * supply.most_held) &&
-                         !IsLight(claim, supply),
-                     claim.price);
-  });
+  // Room is held for the later rounds of those that go first.
+  std::ranges::stable_sort(order, {},
+                           [&](size_t i) { return TurnOf(claims[i], rations[i], supply); });
   int64_t available = supply.available - supply.placing;
   int64_t unheld_needs = 0;
-  auto naming = std::ranges::count_if(
-      order, [&](size_t i) { return !rations[i].finishes && claims[i].round > 0; });
+  auto naming = std::ranges::count_if(order, [&](size_t i) {
+    return !rations[i].finishes && claims[i].round > 0 && claims[i].handicap == 0;
+  });
   for (const size_t i : order) {
     const Claim& claim = claims[i];
     Ration& ration = rations[i];
     if (ration.finishes) {
       const int64_t grant =
           std::min(claim.round, available + (IsLight(claim, supply) ? supply.placing / 2 : 0));
-      if (grant >= claim.least) ration.grant = grant;
+      if (grant >= claim.least && (claim.opening == 0 || available >= claim.opening))
+        ration.grant = grant;
       const int64_t later = firm[i] - claim.in_flight - ration.grant;
       ration.held = std::max<int64_t>(later - std::max<int64_t>(firm[i] - supply.most_held, 0), 0);
       unheld_needs += std::max<int64_t>(later, 0) - ration.held;
-      available -= std::max(ration.grant + ration.held, claim.least);
-    } else if (claim.round > 0) {
+      available -= std::max({ration.grant + ration.held, claim.least, claim.opening});
+    } else if (claim.round > 0 && !claim.all_or_nothing) {
       // Naming takes many rounds, so these all go at once.
       const int64_t room = available - supply.kept;
-      const int64_t grant =
-          std::max(std::min({claim.round, firm[i], room / naming--}), claim.least);
+      const int64_t grant = std::max(
+          std::min({claim.round, firm[i], room / std::max<int64_t>(naming--, 1)}), claim.least);
       if (firm[i] > 0 && grant <= room) ration.grant = grant;
       available -= ration.grant;
     }
@@ -161,7 +193,9 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
   for (const size_t i : order) {
     Ration& ration = rations[i];
     const int64_t grant = std::min(claims[i].round, ration.grant + available);
-    if (ration.finishes || grant < claims[i].least || grant <= ration.grant) continue;
+    if (ration.finishes || claims[i].all_or_nothing || grant < claims[i].least ||
+        grant <= ration.grant)
+      continue;
     available -= grant - ration.grant;
     ration.grant = grant;
     ration.allowance = std::max(ration.allowance, grant);

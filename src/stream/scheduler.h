@@ -23,6 +23,11 @@ struct Claim {
   int64_t usual = 0;   // What is left of enough for a run like the last, if that was exact.
   bool looks = false;  // `naming` is only for a first look, which goes early.
   int64_t naming = 0;  // What is likely to name its keys, if it cannot be exact.
+
+  bool begun = false;
+  int64_t opening = 0;   // It begins only when so much is available.
+  int64_t handicap = 0;  // See messages::Priority, as for the next.
+  bool all_or_nothing = false;
 };
 
 struct Supply {
@@ -40,9 +45,9 @@ struct Ration {
   int64_t grant = 0;      // For now: 0, or from its `least` up to its `round`.
 };
 
-// Light results and reservations come first, then runs that need no more than they usually do.
-// The rest goes
-// to the cheapest first: to finish a whole result, or to name the keys of one that is far dearer.
+// Runs that fit in their reservations come first, then light results, then runs that need no more
+// than they usually do. The rest goes to the cheapest first: to finish a whole result, or to name
+// the keys of one that is far dearer. Runs with a handicap come last.
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply);
 
 }  // namespace needlepoint::stream

@@ -45,6 +45,37 @@ TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
               ElementsAre(true, true, true, false));
 }
 
+TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {
+  std::vector claims(10, Ready(400));
+  claims.push_back(Ready(2'000, 2'000));
+  EXPECT_TRUE(Each(&Ration::finishes, claims).back());
+  EXPECT_EQ(Each(&Ration::grant, claims).back(), kSupply.available);
+}
+
+Claim Unreserved(int64_t need, int64_t handicap) {
+  Claim claim = Ready(need);
+  claim.opening = need;
+  claim.handicap = handicap;
+  claim.all_or_nothing = true;
+  return claim;
+}
+
+TEST(Schedule, ARunWithAHandicapGetsOnlyWhatNamingLeaves) {
+  Claim hit = Ready(90'000, 100);
+  hit.naming = 2'900;
+  EXPECT_THAT(Each(&Ration::grant, {Unreserved(200, 1), hit}), ElementsAre(0, 900));
+}
+
+TEST(Schedule, AResultWithRowsGoesBeforeACheaperEmptyOne) {
+  EXPECT_THAT(Each(&Ration::finishes, {Unreserved(1'000, 8), Unreserved(2'500, 1)}),
+              ElementsAre(false, true));
+}
+
+TEST(Schedule, ARunThatCanWaitBeginsOnlyWithRoomForAllOfIt) {
+  EXPECT_THAT(Each(&Ration::grant, {Unreserved(600, 1), Unreserved(700, 1), Unreserved(9'000, 1)}),
+              ElementsAre(600, 0, 0));
+}
+
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
   Claim waiting = Ready(200);
   waiting.round = waiting.least = 0;

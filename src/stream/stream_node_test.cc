@@ -172,6 +172,24 @@ TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   EXPECT_GT(PeakIntake(0), 1'500);
 }
 
+TEST_F(StreamNodeTest, AQueryWithAFallbackIsWholeUntilAnEarlierOneNeedsTheTuples) {
+  cluster_.config.budget = 2'000;
+  planning::PlannedQuery later = Query("later", 0, 250);
+  later.expected_tuples = 2'500;
+  later.reservation = 100;
+  later.fallback = {dataflow::Threshold{.value = 50}};
+  Publish(kFirst, {Query("earlier", 0), later});
+  Publish(kFirst + 3, {Query("earlier", 0, 390), later});
+  Publish(kFirst + 8, {Query("earlier", 0), later});
+  Launch(1, 10);
+  ExpectExact("earlier", 16, 3'300 * kMillisecond);
+  const std::vector<Delivery> results = Results("later");
+  ASSERT_GE(results.size(), 16);
+  for (const int i : {0, 1, 2, 14, 15}) EXPECT_TRUE(results[i].exact) << i;
+  for (const int i : {5, 6, 7}) EXPECT_FALSE(results[i].exact) << i;
+  EXPECT_LE(PeakIntake(0), 2'000);
+}
+
 TEST_F(StreamNodeTest, GluttonsLeaveALightQueryWhatItUsuallyNeeds) {
   cluster_.config.budget = 2'000;
   std::vector<planning::PlannedQuery> queries = {Query("unreserved", 0, 45)};

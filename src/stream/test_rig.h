@@ -17,7 +17,8 @@ namespace needlepoint::stream {
 inline constexpr uint64_t kDivisible = 1;
 
 // Needs so many records from every switch, over three rounds or more. The number travels in its
-// only leaf's view, and the leaf's tap says whether it is kDivisible.
+// only leaf's view, and the leaf's tap says whether it is kDivisible. A threshold divides the
+// number, and makes the run inexact.
 class ScriptedRun : public dataflow::QueryRun {
  public:
   ScriptedRun(const dataflow::RunSetup& setup, std::function<void()> on_round)
@@ -73,7 +74,7 @@ class ScriptedRun : public dataflow::QueryRun {
   }
   size_t SliceCount() const override { return leaf_.tap == kDivisible ? pipeline::kSlices : 1; }
   dataflow::Conclusion Finish(std::optional<query::Reason> stopped) override {
-    const bool exact = std::ranges::max(needed_) <= 0;
+    const bool exact = std::ranges::max(needed_) <= 0 && !leaf_.threshold;
     dataflow::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};
     if (!exact) {
       findings.seen = {dataflow::AnyRow({{"n"}})};
@@ -89,7 +90,8 @@ class ScriptedRun : public dataflow::QueryRun {
 
  private:
   int64_t AppetiteOf(pipeline::Slices slices) const {
-    return static_cast<int64_t>(leaf_.view * std::popcount(slices) / pipeline::kSlices);
+    const int64_t divisor = leaf_.threshold ? leaf_.threshold->value : 1;
+    return static_cast<int64_t>(leaf_.view * std::popcount(slices) / pipeline::kSlices) / divisor;
   }
 
   std::function<void()> on_round_;

@@ -1,0 +1,41 @@
+// How each result stands in the contest for tuples.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "stream/finished.h"
+
+namespace needlepoint::stream {
+
+// Whether the query has a coarser run, for the windows in which its own gets too few tuples.
+bool FallsBack(const planning::PlannedQuery& query);
+
+class Priorities {
+ public:
+  // Of the query's own run or of its fallback, which is expected to take `price`.
+  messages::Priority Of(const planning::PlannedQuery& query, bool fallback, int64_t price) const;
+
+  // Whether a run of that price is worth placing beside its fallback. One that is far dearer than
+  // any that was lately served is not, unless all were.
+  bool IsWorthTrying(const Pending& pending, int64_t price) const;
+
+  void Note(const Finished& finished, int64_t price, bool fallback);
+
+ private:
+  struct Latest {
+    Window window = 0;
+    bool has_rows = false;
+  };
+  struct Contest {
+    int64_t dearest_served = 0;  // A price, times its handicap.
+    bool all_served = true;
+  };
+
+  int64_t HandicapOf(const planning::PlannedQuery& query) const;
+
+  std::map<std::string, Latest> latest_;
+  std::map<Window, Contest> contests_;
+};
+
+}  // namespace needlepoint::stream

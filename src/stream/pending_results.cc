@@ -13,6 +13,7 @@ constexpr int kMaxWindowsListedAtOnce = 1'000;
 // With so many results of a query open, the audits have stopped, and every node makes its own.
 constexpr size_t kOpenWithoutAudits = 6;
 constexpr Window kWindowsToRecover = 10;  // From trouble with the store.
+constexpr Window kWindowsBetweenBacklogReads = 2;
 constexpr size_t kMarks = 2;  // The floor and the settled mark, which go with every reading.
 constexpr size_t kOtherReads = kMarks + 1;  // And the look for a newer plan.
 
@@ -214,9 +215,8 @@ bool PendingResults::AuditIsDue(Window closed) const {
   // Half a window after each close. Where all make their own, they do so one after another.
   const Nanos turn = timing.window / 2 + timing.window / 4 * place / std::max(context_.nodes(), 1L);
   const Window window = WindowOf(now - turn, timing.window);
-  // A backlog looks like audits that have stopped. So that the store can take it in, the nodes
-  // then audit in quick turns.
-  if (now - last_trouble_ < kWindowsToRecover * timing.window && Stalled(kOpenWithoutAudits)) {
+  // A backlog looks like audits that have stopped, but one node at a time is enough for it.
+  if (HasBacklog()) {
     const int64_t poll = now / timing.poll_interval;
     return poll % std::max(context_.nodes(), 1L) == place &&
            poll != audited_ / timing.poll_interval;
@@ -225,6 +225,12 @@ bool PendingResults::AuditIsDue(Window closed) const {
     return true;
   if (window == WindowOf(audited_ - turn, timing.window)) return false;
   return (!nodes.empty() && window % context_.nodes() == place) || Stalled(kOpenWithoutAudits);
+}
+
+// Results have piled up for the store, which then needs its time to take them in.
+bool PendingResults::HasBacklog() const {
+  return context_.clock.Trace() - last_trouble_ < kWindowsToRecover * context_.timing.window &&
+         Stalled(kOpenWithoutAudits);
 }
 
 bool PendingResults::Stalled(size_t open) const {
@@ -303,11 +309,16 @@ void PendingResults::ReadNearIfDue(Window closed) {
     const Nanos seen = state->read_at > now ? 0 : state->read_at;
     due |= now >= (seen < overdue ? overdue : seen + timing.poll_interval);
   }
-  // It lists no more windows until it learns that others have settled some.
-  due |= next_ <= closed && now - near_read_ > timing.poll_interval && Stalled(kMaxOpenWindows);
+  if (HasBacklog()) {
+    // Every cursor is overdue then, so only the marks are polled often.
+    if (std::abs(now - near_read_) < timing.poll_interval) return;
+    due = true;
+    if (std::abs(now - cursors_read_) < kWindowsBetweenBacklogReads * timing.window) names.clear();
+  }
   // The marks and the plans are checked once a window in any case.
   if (!due && std::abs(now - near_read_) < timing.window + timing.overdue) return;
   near_read_ = now;
+  if (!names.empty()) cursors_read_ = now;
   size_t first = 0;
   do {
     const size_t end = std::min(first + store::kMaxTxnOperations - kOtherReads, names.size());

@@ -100,6 +100,7 @@ class PendingResults {
   Window OldestOpen() const;
   void Move(const std::string& query, const store::Cursor& cursor, bool ours);
   void Settle(Window floor, Window settled);
+  bool HasBacklog() const;
   bool AuditIsDue(Window closed) const;
   bool Stalled(size_t open) const;
   void AuditIfRoom(Window closed);
@@ -134,6 +135,7 @@ class PendingResults {
   bool last_failed_ = false;
   bool store_works_ = false;
   Nanos last_trouble_ = 0;
+  Nanos cursors_read_ = 0;  // The last near reading that named any.
 };
 
 int Lookback(const planning::PlannedQuery& query);

@@ -33,6 +33,10 @@ the hosts from the register, so no meter is involved. The stream side did not ch
 | A bitmap for each cell's incumbent, for the first window | It gives lower bounds only, so it would name rows and make no result exact. |
 | Sending a bitmap as one tuple | Each host is a record by our counting rules. |
 
+Switches that are asked at once send the same hosts. Runs with many keys already asked in waves, but no part of a divided run had enough keys to
+count as one, and the first eight switches were always asked together. With both put right, the network-wide report took 190,000 tuples a window in real
+processes, against 460,000 to 500,000, and was exact one window sooner. In the one calm window that we timed, it came after 0.76 s, against 0.36 s.
+
 IPv6 networks have too many hosts for a bitmap, and keep the cache.
 
 ## Skips
@@ -71,4 +75,4 @@ Wrong guesses:
 - In `kestrel-hostile.toml` half the victims change in the middle of every second window. Of the 27 queries that it floods, the bench had 27, 1, 21
   and 14 degraded in its first four windows.
 - The lookout picks switches by how many sightings they withhold. With no query that leads by destination, it picks badly, and 5 of the 19 wait for the third window.
-- The network-wide `carpet_bombing` takes 300,000 tuples and over 2 s, as switches that are asked at once send the same hosts.
+- The network-wide `carpet_bombing` takes about 2 s, and is still throttled in the second window, with 170 of 178 rows.

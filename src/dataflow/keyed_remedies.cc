@@ -1,5 +1,6 @@
 // Settling one key or one cell: choosing a remedy, and asking for lower cutoffs or full readings.
 #include <algorithm>
+#include <bit>
 
 #include "dataflow/keyed_reader.h"
 #include "dataflow/sampling.h"
@@ -36,6 +37,11 @@ constexpr int64_t kSpillsPerProbe = 5;
 // each that the quiet bound allows.
 constexpr int64_t kNamingSpills = 4;
 
+// In the whole query, if this part of it has so many.
+bool AreMany(int64_t keys, const RunSetup& run) {
+  return keys * int64_t{pipeline::kSlices} >= kFewestKeysToTighten * std::popcount(run.slices);
+}
+
 }  // namespace
 
 int64_t KeyedReader::LeastOf(const Doubt& key) const {
@@ -69,7 +75,10 @@ void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
     pipeline::Ask* ask = IsAskable(s) ? round.Buy(s, blank_, 1) : nullptr;
     if (ask == nullptr) continue;
     ask->probes.push_back({key.key, 0});
-    const int64_t share = 2 * enough_ / std::ssize(key.likely_at) + 1;
+    // Switches send the same elements, so where keys are many only the first is asked for those.
+    const bool sparing = AreMany(open_keys_, *setup_.run);
+    if (sparing && !elements.from.empty()) continue;
+    const int64_t share = sparing ? enough_ : 2 * enough_ / std::ssize(key.likely_at) + 1;
     elements.from.push_back({s, static_cast<double>(share), std::min(share, enough_)});
   }
   if (enough_ > 0 && enough_ <= kMaxKnownElements && key.shift == 0)
@@ -245,7 +254,7 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {unread ? Act::kRead : Act::kNone};
   const FetchGoal goal{BoundToPass(key), unread, triage_, !style_.scans,
-                       open_keys_ >= kFewestKeysToTighten};
+                       AreMany(open_keys_, *setup_.run)};
   if (std::optional<FetchStep> step = fetcher_.Next(key, goal)) {
     const bool only_values =
         !ledger_.IsDistinct() && (!quiet_ || Size(key.estimate.seen) > QuietIn(key));

@@ -31,7 +31,6 @@ constexpr double kExpectedNewElements = 3;
 
 // Switches that are asked at once send many of the same elements. Where that matters, each step
 // asks 2^kWideningBits times as many as the last.
-constexpr int64_t kFirstSwitches = 4;
 constexpr int kWideningBits = 2;
 
 // Of a key's spills at a switch, how many are likely to be in a sample 2^extra times thinner.
@@ -169,16 +168,22 @@ std::optional<FetchStep> SpillFetcher::NewElements(const KeyRecord& key, int64_t
   const int64_t lacking = bound + 1 - std::ssize(key.elements);
   const int64_t share = std::max(kFewNewElements, kFewNewElements * lacking / std::ssize(askable_));
   const int64_t few = std::min(lacking, share << std::min(2 * key.fetches, 16));
-  int64_t unread_left = kFirstSwitches << std::min(kWideningBits * key.fetches, 16);
+  const int64_t at_once =
+      gradually ? int64_t{1} << std::min(kWideningBits * key.fetches, 16) : std::ssize(askable_);
+  std::vector<uint32_t> in_turn = Holders(key);
+  std::ranges::copy_if(askable_, std::back_inserter(in_turn), [&](uint32_t s) {
+    const KeyRecord::AtSwitch* at = key.at.Find(s);
+    return at == nullptr || at->spills.count == 0;
+  });
   FetchStep step;
-  for (const uint32_t s : askable_) {
+  for (const uint32_t s : in_turn) {
+    if (std::ssize(step.from) == at_once) break;
     const KeyRecord::AtSwitch* at = key.at.Find(s);
     if (HasSample(at, 0) || ledger_.UnseenAt(key, s, 0) == 0) continue;
     const bool read = at != nullptr && at->probed;
     if (read && at->spills.count <= Ledger::SpillsAccounted(*at)) continue;
     const double expected = read ? std::min<double>(at->spills.Left(), static_cast<double>(lacking))
                                  : kExpectedNewElements;
-    if (!read && gradually && unread_left-- <= 0) continue;
     step.from.push_back({s, expected, read ? lacking : few});
   }
   return step.from.empty() ? std::nullopt : std::optional(step);

@@ -67,10 +67,9 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<Cap
   StartSpansAtEarliestRecords(*index);
 
   index->lacking = losses.Finish();
-  index->copies = finder.Finish();
-  for (const Window doubtful : index->copies.doubtful()) index->lacking.add(doubtful);
   index->warnings = survey.Warnings();
-  std::ranges::copy(Warnings(index->copies), std::back_inserter(index->warnings));
+  index->copies = finder.Finish(index->warnings);
+  for (const Window doubtful : index->copies.doubtful()) index->lacking.add(doubtful);
   std::ranges::copy(losses.causes(), std::back_inserter(index->warnings));
   return index;
 }

@@ -164,6 +164,12 @@ TEST_F(CaptureIndexTest, WithoutDirectionsWhatMayBeAnotherPacketDegradesItsWindo
   EXPECT_EQ(Fate(Interface(1) + Record(1) + Record(1) + Record(1, kFrame, "", 1)), "kk- degraded");
 }
 
+TEST_F(CaptureIndexTest, WarnsIfInterfacesAreTooFarOutOfOrderToFindCopies) {
+  EXPECT_THAT(Index(Interface(1) + Record(5) + Record(1, kFrame, "", 1))->warnings,
+              ElementsAre(HasSubstr("reordercap")));
+  EXPECT_THAT(Index(Record(5) + Record(1))->warnings, IsEmpty());
+}
+
 TEST_F(CaptureIndexTest, GeneratedPacketsThatOnlyLookAlikeAllCount) {
   const auto bare = [](const std::string& ends, const std::string& ttl, uint32_t interface) {
     const std::string tcp = "04d2 0050 00000000 00000000 5002 2000 0000 0000";

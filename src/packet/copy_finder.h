@@ -24,7 +24,8 @@ class CopyFinder {
     }
   }
 
-  Copies Finish();
+  // Adds a sentence to `warnings` for each finding.
+  Copies Finish(std::vector<std::string>& warnings);
 
  private:
   void Check(const CaptureReader& reader, const CaptureReader::Record& record);
@@ -33,6 +34,8 @@ class CopyFinder {
   Copies copies_;
   DirectedCopies directed_;
   UndirectedCopies undirected_;
+  Nanos latest_ = 0;
+  bool out_of_order_ = false;
 
   // A capture of one interface is taken as it is, unless its start shows both sides of a router, as
   // a mirror port or a merged file may. Whether its author wants both to count cannot be known.
@@ -41,8 +44,5 @@ class CopyFinder {
   Copies on_one_link_;
   UndirectedCopies by_sender_;
 };
-
-// One sentence for each finding.
-std::vector<std::string> Warnings(const Copies& copies);
 
 }  // namespace needlepoint

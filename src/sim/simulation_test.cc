@@ -47,6 +47,8 @@ TEST_F(Simulation, EveryPromiseHolds) {
                            "parts: declined",
                            "parts: handed back",
                            "parts: of a top list",
+                           "parts: placed to share reads",
+                           "keys sighted before the close",
                            "parts: offered before the close",
                            "parts: waited for a grant",
                            "parts: whole queries moved",

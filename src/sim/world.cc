@@ -210,6 +210,13 @@ void World::Count(NodeId from, const messages::Message& message) {
     ++counters[time_.Now() < CloseOf(assign->window) ? "parts: offered before the close"
                                                      : "parts: offered after the close"];
     if (assign->slices == pipeline::kAllSlices) ++counters["parts: whole queries moved"];
+    // Any other part that is offered before the close may be divided.
+    if (assign->slices != pipeline::kAllSlices && !assign->may_divide &&
+        time_.Now() < CloseOf(assign->window)) {
+      const auto first =
+          fixed_parts_.try_emplace({assign->window, assign->slices}, assign->query).first;
+      if (first->second != assign->query) ++counters["parts: placed to share reads"];
+    }
     if (assign->last_place > 0) ++counters["parts: of a top list"];
   }
   if (const auto* part = PeerSays<messages::PartReport>(message)) {
@@ -223,6 +230,7 @@ void World::Count(NodeId from, const messages::Message& message) {
   if (const auto* report = std::get_if<messages::Report>(&message)) {
     for (const pipeline::Section& section : report->sections) {
       counters["spills fetched"] += std::ssize(section.spills) + section.mirrored.count;
+      counters["keys sighted before the close"] += std::ssize(section.sightings);
     }
     Window& plan_from = plan_from_.try_emplace(from, kFirstWindow).first->second;
     if (report->plan_from > plan_from) ++counters["program swaps"];

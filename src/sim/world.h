@@ -74,7 +74,8 @@ class World {
   std::shared_ptr<store::MemoryDatabase::Listener> listener_;
   std::map<std::pair<NodeId, NodeId>, Nanos> last_arrival_;
   std::set<std::pair<NodeId, uint64_t>> reports_seen_;
-  std::map<NodeId, Window> plan_from_;  // By switch.
+  std::map<NodeId, Window> plan_from_;                                      // By switch.
+  std::map<std::pair<Window, pipeline::Slices>, std::string> fixed_parts_;  // The first's query.
   std::map<NodeId, Host> hosts_;
 };
 

@@ -8,19 +8,12 @@
 #include <span>
 #include <vector>
 
-#include "dataflow/split_query.h"
-#include "pipeline/readout.h"
+#include "dataflow/watches.h"
 
 namespace needlepoint::dataflow {
 
-// Several lookouts divide the views, and the keys of a large view, among them.
 class Lookout {
  public:
-  struct Post {
-    uint32_t index = 0;
-    uint32_t count = 1;
-  };
-
   // The program and the queries outlive it.
   Lookout(const pipeline::Program& program, std::span<const SplitQuery* const> queries,
           Window window, std::vector<uint32_t> switches, Post post);
@@ -34,28 +27,12 @@ class Lookout {
   std::vector<pipeline::Focus> Focus() const;
 
  private:
-  // A table in which a watch's keys are to be pinned.
-  struct Target {
-    const pipeline::View* view = nullptr;
-    std::vector<uint32_t> operands;  // For each of its key operands, the watched table's.
-  };
-  // Serves all the queries that lead from the same regions of a table.
-  struct Watch {
-    const pipeline::View* view = nullptr;
-    pipeline::Look look;
-    std::vector<Target> targets;
-    absl::flat_hash_set<pipeline::Key> seen;  // Those of `look.known`.
-    uint32_t most_elements = 0;               // If it looks for elements to skip.
-  };
-
-  void WatchElements(const pipeline::View& view, int64_t threshold, Watch& watch) const;
-  static void AddTarget(Target target, Watch& watch);
-
   const pipeline::Program& program_;
   const Window window_;
   const std::vector<uint32_t> switches_;
   std::vector<Watch> watches_;
-  std::vector<std::pair<uint32_t, uint32_t>> withheld_;  // Sightings, and the switch.
+  absl::flat_hash_set<std::pair<uint32_t, pipeline::Key>> seen_;  // By watch: its look's `known`.
+  std::vector<std::pair<uint32_t, uint32_t>> withheld_;           // Sightings, and the switch.
   int rounds_ = 0;
 };
 

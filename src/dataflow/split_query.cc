@@ -40,6 +40,12 @@ std::optional<int64_t> LastPassing(int64_t high, const auto& passes) {
 
 }  // namespace
 
+const Leaf* LeafWithThreshold(const SplitQuery& query) {
+  const auto leaf =
+      std::ranges::find_if(query.leaves, [](const Leaf& one) { return one.threshold.has_value(); });
+  return leaf != query.leaves.end() ? &*leaf : nullptr;
+}
+
 std::vector<Relation> UnknownLeaves(const SplitQuery& query) {
   std::vector<Relation> leaves(query.leaves.size());
   for (const query::Step& step : query.steps) {

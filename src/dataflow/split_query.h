@@ -54,6 +54,9 @@ struct SplitQuery {
   Ceilings ceilings = {kMaxPacketsPerWindow, kHighest};  // Tighter ones decide more.
 };
 
+// Null if it has none, as where `top` leads.
+const Leaf* LeafWithThreshold(const SplitQuery& query);
+
 // Each stands for whatever its leaf could hold.
 std::vector<Relation> UnknownLeaves(const SplitQuery& query);
 

@@ -218,8 +218,7 @@ int64_t UsualTuples(const PlannedQuery& query, const History& history) {
 }
 
 bool HasFixedThreshold(const PlannedQuery& query) {
-  return std::ranges::any_of(query.split.leaves,
-                             [](const dataflow::Leaf& leaf) { return leaf.threshold.has_value(); });
+  return dataflow::LeafWithThreshold(query.split) != nullptr;
 }
 
 }  // namespace

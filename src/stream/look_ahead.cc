@@ -35,17 +35,20 @@ void LookAhead::Advance() {
   const Window open = WindowOf(context_.clock.Trace(), timing.window);
   const Nanos to_close = -context_.SinceClose(open);
   const bool has_time = to_close > timing.last_look_lead;
+  if (open != window_) Conclude();
   if (open != window_ && has_time && to_close <= timing.look_lead) Begin(open);
   if (!lookout_) return;
   const bool answered = std::ranges::all_of(requests_, &SwitchRequest::answered);
-  if (open == window_ && has_time) {
-    if (!answered && context_.clock.Awake() < round_due_) return;
+  if (!has_time) {
+    if (answered || to_close <= timing.last_look_lead - timing.round_trip / 2) Conclude();
+  } else if (answered || context_.clock.Awake() >= round_due_) {
     Ask();
-    if (!requests_.empty()) return;
-  } else if (open == window_ && !answered &&
-             to_close > timing.last_look_lead - timing.round_trip / 2) {
-    return;
+    if (requests_.empty()) Conclude();
   }
+}
+
+void LookAhead::Conclude() {
+  if (!lookout_) return;
   std::vector<pipeline::Focus> focus = lookout_->Focus();
   if (!focus.empty()) committer_.TellSwitches(*window_ + 1, std::move(focus));
   requests_.clear();
@@ -73,19 +76,14 @@ void LookAhead::Begin(Window window) {
   std::deque<dataflow::SplitQuery> tops;
   std::vector<const dataflow::SplitQuery*> queries;
   for (const planning::PlannedQuery& query : plan_->queries) {
-    const auto has_threshold = [](const dataflow::Leaf& leaf) {
-      return leaf.threshold.has_value();
-    };
-    queries.push_back(std::ranges::any_of(query.split.leaves, has_threshold)
+    queries.push_back(dataflow::LeafWithThreshold(query.split) != nullptr
                           ? &query.split
                           : &tops.emplace_back(AsWatched(query)));
   }
   std::vector<uint32_t> switches = context_.roster.switches;
   std::erase_if(switches, [&](uint32_t s) { return puller_.Silent(s); });
-  requests_.clear();
-  lookout_.emplace(
-      plan_->program, queries, window, std::move(switches),
-      dataflow::Lookout::Post{static_cast<uint32_t>(post), static_cast<uint32_t>(posts)});
+  lookout_.emplace(plan_->program, queries, window, std::move(switches),
+                   dataflow::Post{static_cast<uint32_t>(post), static_cast<uint32_t>(posts)});
 }
 
 void LookAhead::Ask() {

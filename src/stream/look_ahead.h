@@ -22,6 +22,7 @@ class LookAhead {
  private:
   void Begin(Window window);
   void Ask();
+  void Conclude();
 
   const Context& context_;
   PendingResults& results_;

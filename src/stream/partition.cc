@@ -108,8 +108,7 @@ int64_t Partitions::LastPlace(const planning::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
   if (memory != nullptr && memory->last_place) return *memory->last_place;
   const planning::Tap* leader = planning::LeaderOf(query);
-  const auto has_threshold = [](const dataflow::Leaf& leaf) { return leaf.threshold.has_value(); };
-  return leader == nullptr || std::ranges::any_of(query.split.leaves, has_threshold)
+  return leader == nullptr || dataflow::LeafWithThreshold(query.split) != nullptr
              ? 0
              : leader->threshold;
 }

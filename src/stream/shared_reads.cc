@@ -6,10 +6,8 @@ namespace needlepoint::stream {
 
 std::optional<LeadingView> LeadingView::Of(const dataflow::RunSetup& setup) {
   const dataflow::Layout& layout = setup.layouts[0];
-  const std::vector<dataflow::Leaf>& leaves = layout.query->leaves;
-  const auto leaf =
-      std::ranges::find_if(leaves, [](auto& one) { return one.threshold.has_value(); });
-  if (leaf == leaves.end() || leaf->lag > 0 || !layout.program) return std::nullopt;
+  const dataflow::Leaf* leaf = dataflow::LeafWithThreshold(*layout.query);
+  if (leaf == nullptr || leaf->lag > 0 || !layout.program) return std::nullopt;
   const auto view = std::ranges::find(layout.program->views, leaf->view, &pipeline::View::id);
   if (view == layout.program->views.end()) return std::nullopt;
   return LeadingView{layout.program, &*view, setup.window, leaf->threshold->measure, setup.slices};

@@ -147,7 +147,7 @@ TEST_P(Upgrade, TheClusterKeepsItsFirstWindow) {
   EXPECT_EQ(launch::ReadStart(loop, store).value().value().first_window, first_);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8"));
+INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8", "0.4.0"));
 
 }  // namespace
 }  // namespace needlepoint::sim

@@ -217,6 +217,7 @@ Claim Job::MakeClaim() const {
               .capacity = context_.budget.Capacity(left),
               .in_flight = InFlight() + being_built_,
               .begun = spent_ > context_.switches() || awaited_ > 0 || being_built_ > 0,
+              .fruitless = !names_,
               .handicap = priority_.handicap,
               .all_or_nothing = priority_.all_or_nothing};
   // A reservation has no margin of its own.
@@ -245,9 +246,9 @@ Claim Job::MakeClaim() const {
   if (!ready || !puller_.BetweenRounds()) return claim;
   claim.round = Booking();
   claim.least = std::min(claim.round, std::max(WorthwhileGrant(context_), least_useful_));
-  // Each piece of a round costs a header or two at every switch, so a run begins only
+  // Each piece of a round costs a header or two at every switch, so a run that can wait begins only
   // once there is room for nearly all of it.
-  if (!claim.begun)
+  if (claim.all_or_nothing && !claim.begun)
     claim.opening = std::min(need - need / (kMarginFraction + 1), context_.budget.share() / 2);
   return claim;
 }

@@ -60,7 +60,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
     } else if (pending.window == closed && standby_.Looms(pending)) {
       const Partitions& partitions = pending.query->fallback ? fallback_partitions_ : partitions_;
       const int64_t price = std::max(partitions.Price(*pending.query), pending.query->reservation);
-      const int64_t need = std::min(2 * price, PartSize(context_));  // It will have no hints.
+      const int64_t need = PartSize(context_);  // Its price here may be out of date.
       looming_.push_back({price, need, need, context_.budget.Capacity(context_.timing.least_run)});
     }
   }

@@ -170,9 +170,12 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
     const Claim& claim = claims[i];
     Ration& ration = rations[i];
     if (ration.finishes) {
+      // What it takes is gone for a second, and the runs before it may be only between rounds.
+      const bool yields = claim.fruitless && !ration.assured && claim.handicap == 0;
+      const int64_t room = available - (yields ? unheld_needs : 0);
       const int64_t grant =
-          std::min(claim.round, available + (IsLight(claim, supply) ? supply.placing / 2 : 0));
-      if (grant >= claim.least && (claim.opening == 0 || available >= claim.opening))
+          std::min(claim.round, room + (IsLight(claim, supply) ? supply.placing / 2 : 0));
+      if (grant >= claim.least && (claim.opening == 0 || room >= claim.opening))
         ration.grant = grant;
       const int64_t later = firm[i] - claim.in_flight - ration.grant;
       ration.held = std::max<int64_t>(later - std::max<int64_t>(firm[i] - supply.most_held, 0), 0);

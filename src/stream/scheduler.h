@@ -25,8 +25,9 @@ struct Claim {
   int64_t naming = 0;  // What is likely to name its keys, if it cannot be exact.
 
   bool begun = false;
-  int64_t opening = 0;   // It begins only when so much is available.
-  int64_t handicap = 0;  // See messages::Priority, as for the next.
+  bool fruitless = false;  // Its last result was throttled, and had too few rows for its tuples.
+  int64_t opening = 0;     // It begins only when so much is available.
+  int64_t handicap = 0;    // See messages::Priority, as for the next.
   bool all_or_nothing = false;
 };
 

@@ -76,6 +76,15 @@ TEST(Schedule, ARunThatCanWaitBeginsOnlyWithRoomForAllOfIt) {
               ElementsAre(600, 0, 0));
 }
 
+TEST(Schedule, AFruitlessRunLeavesAllThatAnEarlierOneStillNeeds) {
+  Claim waiting = Ready(700);
+  waiting.round = waiting.least = 0;
+  Claim dear = Ready(2'000);
+  EXPECT_THAT(Each(&Ration::grant, {dear, waiting}), ElementsAre(750, 0));
+  dear.fruitless = true;
+  EXPECT_THAT(Each(&Ration::grant, {dear, waiting}), ElementsAre(300, 0));
+}
+
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
   Claim waiting = Ready(200);
   waiting.round = waiting.least = 0;

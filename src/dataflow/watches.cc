@@ -17,7 +17,7 @@ using pipeline::View;
 constexpr int64_t kCutoffDivisor = 8;
 
 // A leap in a view's pairs is a flood if one switch's adds this part of the threshold to each cell.
-constexpr uint64_t kFloodDivisor = 256;
+constexpr uint64_t kFloodDivisor = 1'024;
 
 constexpr uint32_t kKeysPerPart = 1'024;
 

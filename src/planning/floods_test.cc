@@ -76,7 +76,7 @@ TEST(Floods, TheHostsOfFloodedNetworksAreCountedExactlyOncePinned) {
     let spread = packets | distinct ip.dst
       | reduce hosts = count() by net = prefix(ip.dst, 24) | filter hosts > 16;
     flooded | join spread on net | map net })",
-                                        5);
+                                        5, "register_bits_per_stage = 100_000");
   EXPECT_THAT(course.results, testing::EndsWith("rr"));
 }
 

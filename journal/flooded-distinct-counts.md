@@ -72,7 +72,7 @@ Wrong guesses:
 
 ## What is left
 
-- In `kestrel-hostile.toml` half the victims change in the middle of every second window. Of the 27 queries that it floods, the bench had 27, 1, 21
-  and 14 degraded in its first four windows.
-- The lookout picks switches by how many sightings they withhold. With no query that leads by destination, it picks badly, and 5 of the 19 wait for the third window.
+- In `kestrel-hostile.toml` half the victims change in the middle of every second window, and those windows stay degraded. Of the 27 queries that it
+  floods, real processes had 27, 3, 20 and 2 degraded in its first four windows. When the lookout needed a leap four times as large, they had 27, 5, 21 and 9.
+- The network-wide query of `small-surge.toml` has a threshold of 268 against 800 victims, so no list can help it.
 - The network-wide `carpet_bombing` takes about 2 s, and is still throttled in the second window, with 170 of 178 rows.

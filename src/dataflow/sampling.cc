@@ -1,5 +1,7 @@
 #include "dataflow/sampling.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -54,9 +56,17 @@ int64_t SampledProvingAtMost(int64_t elements, int shift) {
          1;
 }
 
+// It is a search within a search, and a run asks the same for every key and switch.
 int64_t SampledProvingMoreThan(int64_t elements, int shift) {
-  return FirstFailing(elements >> shift, elements + 1,
-                      [&](int64_t k) { return FewestElements(k, shift) <= elements; });
+  constexpr size_t kMostRemembered = 4'096;
+  thread_local absl::flat_hash_map<std::pair<int64_t, int>, int64_t> remembered;
+  if (remembered.size() == kMostRemembered) remembered.clear();
+  const auto [answer, is_new] = remembered.try_emplace({elements, shift});
+  if (is_new) {
+    answer->second = FirstFailing(elements >> shift, elements + 1,
+                                  [&](int64_t k) { return FewestElements(k, shift) <= elements; });
+  }
+  return answer->second;
 }
 
 }  // namespace needlepoint::dataflow

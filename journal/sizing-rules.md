@@ -1,0 +1,86 @@
+# How the planner sizes tables
+
+The rules behind the manual's [summary](../docs/planner.md#room). [planner.md](planner.md) has the reasons for the design.
+
+## Room
+
+Each leaf has a *need*, which is reserved, and a *want*, which it gets as far as registers are spare.
+When they are short, the largest wants are cut first. Once a query runs, it keeps most of the spare room
+that it has: see [admission](../docs/planner.md#admission).
+
+| Room | Grows with |
+|---|---|
+| cells | the leaf's volume divided by its threshold; without a threshold, its keys |
+| pins | the keys within a factor of 8 of the threshold, or with some chance of passing it; without a threshold, the busiest |
+| cache | the pairs at the busiest switch. Near its threshold, a leaf that counts most packets goes first. |
+| spills | those pairs, or the keys at that switch, plus an attack's |
+
+A table keyed by destination also has room for a surge, spread by live networks and not by traffic: a
+[pool of pins](../docs/switch-model.md#pins), and cells if a query reads all of it. Default switches plan for about 4,000
+victims, and others in proportion to their registers. A table behind a narrow filter starts with a fifth of the pins.
+
+A leading distinct count that is only compared with a threshold is made cheaper in up to three ways.
+
+| Way | When |
+|---|---|
+| Its pairs are [sampled](../docs/architecture.md#distinct-counts), so that 2,048 to 4,096 stand for the threshold; as few as 256 if a node's budget is small. | The threshold is at least twice that many. |
+| Up to 32 values of its element are skipped, and added to every upper bound. | A few values carry most packets, such as the usual ports in `port_scan`, and the threshold is 96 or more. |
+| Its cells are [anonymous](../docs/switch-model.md#tables) 16-bit counters, many more of them, behind a small cache. A cell in doubt is settled by fetching its spills, which name its keys. | The threshold is under 4,096 and under 20 a switch, no value is skipped, and the filter passes neither ACKs nor UDP, as in a customer's `superspreader`. |
+
+If it counts destinations by something else, its table also gets [skip entries](../docs/switch-model.md#skips) for a flood's victims.
+
+A host is *close* if it shows 0.35 to 1.25 times a sampled threshold, two windows running. The next plan samples up to four
+such hosts of a leaf more densely, as far as 60% of a node's capacity allows and unless registers are very short. At the default budget
+on 64 nodes, 19,000 to 37,000 samples then stand for the threshold.
+
+On a small network, or without training, every leaf gets a fair share of registers and spills, and
+none of the three applies. A network is small if its busiest switch's packets would take at most an
+eighth of the mirror rate. That makes small captures exact from the first window.
+
+## Spills
+
+Every switch runs the same program, but sees much traffic for only a few regions, so large quotas would mostly lie idle. A region's
+quota is therefore only its need, and it draws the rest from its table's pool.
+
+- A pool holds its regions' usual spills at a busy switch, plus twice the largest peak.
+- One region may draw twice its own peak or a third of the pool, whichever is more.
+- Both grow up to threefold for a distinct count whose cache was cut.
+
+The pools divide what `mirrors_per_second` and the agent's memory leave after the quotas:
+
+| Claim | Gets |
+|---|---|
+| distinct counts, mirrors and leaves without a threshold, which can use any amount | equal shares by table, up to what each wants |
+| other `reduce` leaves, whose spills help only if none is dropped | all that they want, cheapest for their worth first; 40% is kept for them. Leaves that have rows or were inexact are worth most, and followers least. |
+
+A leaf that was inexact for several windows is sized from its measured spills. Its small regions get
+quotas that others cannot drain, out of a tenth of what is spare, and its others may book a pool up to
+three times over. What no claim takes enlarges the pools, up to sixteenfold.
+
+Tables seldom peak together. So where more than three of them count, each puts two thirds of its pool into one for the whole
+switch, and regions may draw as if there were twice as much to divide.
+
+## Replanning
+
+Stream nodes report each leaf's volume, spills and doubts. A new plan changes only layout, never a
+query's steps or version.
+
+| Seen | Done |
+|---|---|
+| a new query's traffic differs much from training, or there was none | it is sized again at once |
+| two windows crowded or throttled, or three inexact | more cells for the crowded prefixes, more pins and spills |
+| still inexact, with keys that change every window | several cells for each key, if that is affordable |
+| a host is close to a sampled threshold | it gets a denser sample |
+| a want has doubled or fallen to a quarter | it is sized again, at most every 10 windows |
+| its tuples differ from its reservation by a fifth | the reservation follows, as far as the budget is free |
+| room was freed | coarse queries become finer, and wants are met further |
+| a stream node has far more than its share | queries move |
+
+A plan takes effect about four windows after the usage that it rests on, so exactness returns within ten
+windows of a lasting change in traffic, if the switches and the budget have room for it.
+
+Needs grow only up to 65% of the registers, so that a surge does not shut out new queries. Where growth would take spare room from other queries, a
+query's cells, cache and spills at most double in one plan.
+
+When the traffic of eight or more queries grows fourfold at once, and that of most does not, the planner
+takes it for a surge. For 16 windows, queries then grow only into free room.

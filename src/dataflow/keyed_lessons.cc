@@ -36,8 +36,6 @@ constexpr double kTopThresholdShare = 0.95;
 // A key that has shown these parts of the quiet bound may soon drift to where its sample cannot
 // decide it. Up to two fifths of it lie unseen at the silent switches.
 constexpr double kLeastCloseShare = 0.35;
-// The largest key is the likeliest to, and can get there sooner than a plan can follow.
-constexpr double kLeastCloseShareOfLargest = 0.22;
 constexpr double kMostCloseShare = 1.25;
 constexpr size_t kMaxCloseHosts = 8;
 
@@ -201,18 +199,17 @@ ReaderHints KeyedReader::Lessons() const {
 }
 
 std::vector<Prefix> KeyedReader::CloseHosts() const {
-  if (!quiet_ || map_.table().keys.size() != 1 || !pipeline::RoutedKey(map_.table())) return {};
-  std::vector<std::pair<double, Prefix>> hosts;
+  std::vector<Prefix> hosts;
+  if (!quiet_ || map_.table().keys.size() != 1 || !pipeline::RoutedKey(map_.table())) return hosts;
   for (const KeyRecord& key : ledger_.keys()) {
+    if (key.shift == 0 || hosts.size() == kMaxCloseHosts) continue;
     const double share =
         std::ldexp(static_cast<double>(key.weight), key.shift) / static_cast<double>(*quiet_);
-    if (key.shift > 0 && share > kLeastCloseShareOfLargest && share < kMostCloseShare)
-      hosts.emplace_back(share, std::get<Prefix>(map_.Unpack(key.key)[0]));
+    if (share > kLeastCloseShare && share < kMostCloseShare) {
+      hosts.push_back(std::get<Prefix>(map_.Unpack(key.key)[0]));
+    }
   }
-  const auto is_close = [](const auto& host) { return host.first > kLeastCloseShare; };
-  const size_t count =
-      std::clamp<size_t>(std::ranges::count_if(hosts, is_close), 1, kMaxCloseHosts);
-  return Largest(std::move(hosts), count);
+  return hosts;
 }
 
 void KeyedReader::Report(LeafUsage& usage) {

@@ -30,3 +30,9 @@ were, and 15 of the last 57 against 42. Each then cost about 36,000 tuples a win
 A node reads about 37,000 samples for one verdict, so above that threshold a band remains. A host that is
 truly over by less than the band gives a non-empty answer that is not exact. A query whose only rows are such
 hosts can therefore still score badly over its non-empty answers.
+
+## Starting earlier did not help
+
+Most undecided counts are of hosts that reach the band before their denser sample does. So we gave a leaf's largest host one from 0.22 of the threshold, in
+the commit "Sample a leaf's largest host densely before it is close". With the 31 `many_source_ddos` queries of `kestrel-calm` alone, at the full rate on
+seed 501, 5 results of 620 were undecided against 4 without it. The same hosts missed in the same windows, so it was taken back.

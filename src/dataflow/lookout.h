@@ -14,7 +14,7 @@ namespace needlepoint::dataflow {
 
 class Lookout {
  public:
-  // The program and the queries outlive it.
+  // The program outlives it.
   Lookout(const pipeline::Program& program, std::span<const SplitQuery* const> queries,
           Window window, std::vector<uint32_t> switches, Post post);
 

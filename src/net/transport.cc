@@ -177,11 +177,17 @@ void Transport::Accepted(std::shared_ptr<Socket> socket) {
     return Complain("dropped a connection: too many have not said who they are");
   const auto from = std::make_shared<std::optional<NodeId>>();
   const auto kind = std::make_shared<std::shared_ptr<bool>>(unnamed_);
-  const auto on_frame = [this, from, kind](Connection& via, std::string_view payload) {
+  const auto unlisted = std::make_shared<std::optional<NodeId>>();
+  const auto on_frame = [this, from, kind, unlisted](Connection& via, std::string_view payload) {
     if (*from) return Deliver(**from, via, payload);
+    if (*unlisted) return HearUnlisted(**unlisted, via, payload);
     const absl::StatusOr<NodeId> sender = ReadHello(payload);
     if (!sender.ok()) return Refuse(via, sender.status());
     const bool observes = sender->role == messages::Role::kConductor;
+    if (!observes && !options_.addresses.contains(*sender)) {
+      *unlisted = *sender;
+      return;
+    }
     if (observes && !HasRoom(observers_))
       return Refuse(via, OverLimit("there are too many observers"));
     *kind = observes ? observers_ : nullptr;
@@ -213,11 +219,23 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) const {
   if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
   // Roles index their tables by the sender, so it has to be a node of the cluster.
   // An observer may number the nodes as its own cluster file does.
-  const bool agrees = hello.from.role == messages::Role::kConductor
-                          ? hello.to.role == options_.self.role
-                          : hello.to == options_.self && options_.addresses.contains(hello.from);
+  const bool may_join =
+      hello.from.role == messages::Role::kStream && hello.to.role == messages::Role::kPlanner;
+  const bool agrees =
+      hello.from.role == messages::Role::kConductor
+          ? hello.to.role == options_.self.role
+          : hello.to == options_.self && (may_join || options_.addresses.contains(hello.from));
   if (!agrees) return BadInput("it has another list of the cluster's nodes");
   return hello.from;
+}
+
+// It may ask to join, and then has to dial again.
+void Transport::HearUnlisted(NodeId from, Connection& connection, std::string_view payload) {
+  connection.Close();
+  absl::StatusOr<messages::Message> message = wire::Decode<messages::Message>(payload);
+  if (message.ok() && std::holds_alternative<messages::Enroll>(*message)) {
+    receiver_(from, *std::move(message), payload.size());
+  }
 }
 
 void Transport::Deliver(NodeId from, Connection& connection, std::string_view payload) {

@@ -90,6 +90,7 @@ class Transport {
   void Dialed(messages::NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket);
   void Accepted(std::shared_ptr<Socket> socket);
   absl::StatusOr<messages::NodeId> ReadHello(std::string_view payload) const;
+  void HearUnlisted(messages::NodeId from, Connection& connection, std::string_view payload);
   void Deliver(messages::NodeId from, Connection& connection, std::string_view payload);
   void Forget(messages::NodeId id, const Connection& connection);
   bool HasRoom(const std::shared_ptr<bool>& kind) const;

@@ -13,6 +13,16 @@ constexpr int64_t kPassRecords = 16 * kPageRecords;  // In memory, where each pa
 // lengthens its stride over empty stretches.
 constexpr Window kSpanGrowth = 16;
 constexpr Window kOpenEndedSpan = 1'000;
+constexpr size_t kScanBytes = 1 << 20;
+
+// Each reading visits a whole window's keys, so small records are read in larger pages.
+int64_t ScanLimitAfter(const std::vector<store::Entry>& entries, int64_t limit) {
+  size_t bytes = 0;
+  for (const store::Entry& entry : entries) bytes += entry.value.size();
+  if (bytes > kScanBytes) return kPageRecords;
+  const bool has_room = std::ssize(entries) == limit && 2 * bytes <= kScanBytes;
+  return has_room ? std::min(2 * limit, kPassRecords) : limit;
+}
 
 absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_entry) {
   NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(floor_entry));
@@ -118,12 +128,13 @@ void Subscription::BeginScan(const Callback<Page>& done) {
 // Records are written once, so leaving out those committed after the pass began makes its pages
 // one snapshot.
 void Subscription::ContinueScan(const Callback<Page>& done) {
+  scan_limit_ = std::max(scan_limit_, kPageRecords);
   store::KeyRange range = feed_.log_.keys.From(0);
   range.first = feed_.log_.keys.Key(at_.window, at_.query);
   const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
   const Window end = open ? kNever : at_.window + span_;
   if (!open) range.end = feed_.log_.keys.Key(end, "");
-  Read({.then = {store::kFloor.Read(), {.range = range, .limit = kPageRecords}}}, done,
+  Read({.then = {store::kFloor.Read(), {.range = range, .limit = scan_limit_}}}, done,
        [this, done, end](const store::TxnResult& read) { done(TakeScanned(read, end)); });
 }
 
@@ -141,7 +152,7 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
     const size_t had = at_.LinesHad(record);
     Deliver(std::make_shared<const Record>(std::move(record)), had, page);
   }
-  if (std::ssize(read.entries[1]) == kPageRecords) {
+  if (std::ssize(read.entries[1]) == scan_limit_) {
     span_ = 1;
   } else if (end == kNever) {
     EndPass();
@@ -149,6 +160,7 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
     at_ = {at_.low, at_.done, at_.through, end};
     if (std::ssize(read.entries[1]) < kPageRecords / kSpanGrowth) span_ *= kSpanGrowth;
   }
+  scan_limit_ = ScanLimitAfter(read.entries[1], scan_limit_);
   return page;
 }
 

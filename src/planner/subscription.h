@@ -61,7 +61,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Feed& feed_;
   Position at_;
   const std::set<std::string> queries_;
-  Window span_ = 1;  // Windows that the next page of a scan covers.
+  Window span_ = 1;         // Windows that the next page of a scan covers.
+  int64_t scan_limit_ = 0;  // And the most records in it.
 };
 
 }  // namespace needlepoint::planner

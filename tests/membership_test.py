@@ -2,6 +2,7 @@
 
 import json
 import re
+import socket
 import unittest
 from pathlib import Path
 from typing import Any
@@ -189,6 +190,23 @@ class ClusterFileTest(MembershipTestCase):
         self.watched_from = self.status()["window"] + 2
         self.await_window(self.watched_from)
         self.assert_canaries(self.watched_from)
+
+    def test_a_stream_node_that_only_its_own_file_lists_joins(self) -> None:
+        self.succeed("up", "--scenario", self.scenario, "--threads", 1)
+        founders = len(self.processes("stream"))
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            address = f"127.0.0.1:{free.getsockname()[1]}"
+        text = re.sub(
+            r'(?m)^(stream = \[[^]]*"),?\s*\]', rf'\1, "{address}"]', self.file.read_text()
+        )
+        own_file = self.dir / "edited.toml"
+        own_file.write_text(
+            re.sub(rf"(\[stream\][^[]*nodes = ){founders}", rf"\g<1>{founders + 1}", text)
+        )
+        self.background("stream", "--cluster", own_file, "--id", founders, "--dir", self.dir)
+        eventually(
+            lambda: [p["state"] for p in self.processes("stream")] == ["up"] * (founders + 1)
+        )
 
     def test_changes_outlast_a_restart_with_the_old_file(self) -> None:
         (name,) = self.start_without(1)

@@ -119,12 +119,16 @@ int64_t Job::Price() const {
   return price_ - expected_ + std::max({Expected(), spent_, spent_when_priced_ + shown_});
 }
 
+int64_t Job::Shown() const { return std::max<int64_t>(shown_ - (spent_ - spent_when_priced_), 0); }
+
+int64_t Job::Unmet() const {
+  return WantsNothing() ? 0 : std::max({Expected() - spent_, Shown(), int64_t{1}});
+}
+
+// A fetch of what the switches have counted needs no margin.
 int64_t Job::Need() const {
-  if (WantsNothing()) return 0;
-  const int64_t usual =
-      Expected() + (priority_.all_or_nothing ? 0 : Expected() / kMarginFraction) - spent_;
-  const int64_t shown = shown_ - (spent_ - spent_when_priced_);
-  return std::max({usual, shown, int64_t{1}});
+  if (WantsNothing() || demand_.held > 0 || priority_.all_or_nothing) return Unmet();
+  return std::max(Expected() + Expected() / kMarginFraction - spent_, Unmet());
 }
 
 // Before any answer, only the query's history tells anything.

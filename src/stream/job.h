@@ -27,11 +27,13 @@ class Job {
   int64_t being_built() const { return being_built_; }
 
   // The tuples that it still takes to be exact, as far as is known.
+  int64_t Unmet() const;
+  // The same with a margin, for the scheduler. A price must not include that, or it would grow.
   int64_t Need() const;
   // Of its whole result, with what this run has shown beyond what was expected.
   int64_t Price() const;
-  // What the switches' answers have shown it to need, when it was last priced.
-  int64_t shown() const { return shown_; }
+  // What the switches' answers have shown that it still needs.
+  int64_t Shown() const;
   bool divisible() const { return demand_.divisible; }
 
   // Gives up on stragglers for the time being if that ends the round, and prices the next one.

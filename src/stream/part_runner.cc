@@ -238,7 +238,7 @@ messages::PartReport PartRunner::Describe(const Part& part, State state) const {
     const Job& job = *part.job;
     report.spent = job.spent();
     // Once it has asked, the switches know better than its history.
-    report.unmet = job.spent() > 0 ? job.shown() : part.terms.expected;
+    report.unmet = job.spent() > 0 ? job.Shown() : part.terms.expected;
     report.divisible = job.divisible() || job.WantsNothing();
   }
   return report;
@@ -246,7 +246,7 @@ messages::PartReport PartRunner::Describe(const Part& part, State state) const {
 
 void PartRunner::Return(Part& part, bool able) {
   messages::PartReport report = Describe(part, State::kReturned);
-  if (part.job) report.unmet = part.job->Need();
+  if (part.job) report.unmet = part.job->Unmet();
   if (!able) report.load.reset();
   Drop(part);
   context_.tell(part.owner, std::move(report));

@@ -41,7 +41,7 @@ No run had a wrong, missing, doubled, reordered or late result, a lost query, or
 | 4 | A switch did not empty its capture ring before its first window, and the drops marked that window. | Fixed by e20fef1. |
 | 5 | Newcomers take the spare registers and the budget that running queries would use in a surge. One query was also `refining` in 13 calm windows. | Open. Admission has since been lowered from 90% to 70%. |
 | 6 | A stream node that was cut from the switches at the close gave a result that named all 20. | 1e8aad9 is meant to fix it. |
-| 7 | A switch failed just after the close, and a heavy result that came at about 5 s named healthy switches too. | Not known to be fixed. |
+| 7 | A switch failed just after the close, and a heavy result that came at about 5 s named healthy switches too. | [Fixed](failures-in-a-surge.md) in 0.5.0. |
 
 Also, on fb6a874 one heavy query was `throttled` in 9 of `full`'s 50 calm windows, with a single key left in doubt. No check fails on that.
 

@@ -20,6 +20,10 @@ The price is a few steps, a commit and a reading in every window, where fast win
 32-core machine. Two thirds of the CPU time is etcd's: an empty window makes eight transactions and four watch messages, through its JSON gateway.
 Fewer threads or rarer garbage collection in etcd gained nothing beyond the noise of a busy machine. A third run of f68aea8 did not finish its first replay in 90 s.
 
+Of the eight, one is the commit. The others are each node's reading of cursors, an audit, the settled mark and the alerts' cursor. So sharing commits
+among windows would gain little, as successors must still see each commit within 0.7 s of virtual time. The cure is a store in memory at the
+conductor, written to etcd in batches. It is not built. A test keeps the count from growing.
+
 The scenario in `tests/fast_replay_test.py` stopped giving results on f68aea8 in four runs of four, and ends in under 20 s on 1e8aad9.
 
 ## Cursors

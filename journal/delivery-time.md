@@ -73,7 +73,7 @@ Half of etcd's CPU is its JSON gateway, and 7% the transactions themselves. A cl
 
 ## 320 stream nodes
 
-`kestrel-1000-wide`, with two stream nodes on a host, had a median of 4.1 s and 6 late results, and **only 23% were exact**. An
+`kestrel-1000-wide`, with two stream nodes on a host, had a median of 4.1 s, 6 late results and a switch named in every window, and **only 23% were exact**. An
 earlier run, with four nodes on a host, had 2.2 s, 244 late and 87% exact. One round is 320,000 pulls. A host of 25 switches passed over 50,000 packets a
 second, with its tunnel at 0.8 to 0.9 of a core, and first answers took over a second. A pull lives for 0.8 s, so many were probably sent
 again. Whether the earlier first pulls made that worse is not known. The next bottleneck is that every node asks every switch.

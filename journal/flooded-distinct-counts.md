@@ -73,6 +73,7 @@ Wrong guesses:
 ## What is left
 
 - In `kestrel-hostile.toml` half the victims change in the middle of every second window, and those windows stay degraded. Of the 27 queries that it
-  floods, real processes had 27, 3, 20 and 2 degraded in its first four windows. When the lookout needed a leap four times as large, they had 27, 5, 21 and 9.
+  floods, real processes had 27, 4, 19, 10, 23, 19 and 14 degraded in its seven windows. So the windows between changes often fail too, and we did not find out why.
+  We cut the leap that the lookout needs to a quarter, but have no whole run from before, so that gain is unproved.
 - The network-wide query of `small-surge.toml` has a threshold of 268 against 800 victims, so no list can help it.
 - The network-wide `carpet_bombing` takes about 2 s, and is still throttled in the second window, with 170 of 178 rows.

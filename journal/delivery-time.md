@@ -66,6 +66,9 @@ All three members were killed and started again, under 1,000 switches and 2,000 
 | 2 | 30 s | over 50 s |
 | 8 | 5 minutes | commits about 35 s; the reader had the last result after 108 s |
 
+No result was lost or wrong. After the 5 minutes, 9,434 of 279,878 named switches as missing, nearly all every switch, and more in the older windows. The guess is
+that they were run again after their snapshots had been dropped.
+
 A backlog made every node read all cursors in every window, and keep four full transactions in flight. Nodes now audit in turns, and send one.
 Two later changes are not measured: a backlog's cursors are polled every second window, and a reader that is behind takes larger pages.
 

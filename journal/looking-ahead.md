@@ -13,7 +13,7 @@ The checked figures are in docs/performance.md.
 |---|---|
 | Each switch pins its own heavy keys, with no message at all | A result is exact only if all 200 switches pin the key. A small victim has about 40 packets at a quiet switch by the time of the look, among 8 others in its cell, so some switch always misses it. An attack that enters at four switches is seen nowhere else. Worked out, not built. |
 | Each query's owner looks | The least new code, but one more pull between every node and every switch: 12,800 tuples a window, and 320,000 in the wide form. Not built. |
-| Up to eight nodes look for all queries, and take turns | Chosen. A calm window costs 1,600 reports and about 2,000 sightings. The surge's first costs 7,250 sightings for 4,000 victims. |
+| Up to eight nodes look for all queries, and take turns | Chosen. A calm window costs 1,600 reports. The surge's first costs 7,250 sightings for 4,000 victims. |
 
 Switches all see the same flood. So the first round takes two keys from each and a count of the rest, and later rounds ask 1, 4 and 16 switches
 for what is not yet known.
@@ -34,6 +34,8 @@ In `hostile`, every second window went from about 60 degraded results with rows 
 
 ## What failed, and wrong guesses
 
+- **One cutoff for calm and flood.** At a 48th of the threshold, a calm window pinned 2,400 single flows, and requests to switches rose by a quarter. The cutoff is now an eighth, and
+  a 64th where a view's packets have doubled. That took back half of the rise. Most of the rest came from asking every post about every view, which only large views now are.
 - **A victim behind a heavier one** is never its cell's incumbent. The latest spills name it, so the preview keeps 32,768 of them for each table.
 - **We took the remaining `overflow` results for a full pool of pins.** The pins were there. A pinned key with no packets has no entry, so a follower did not know that
   it was pinned, read its cell in place of the key, and took the cell's rest as the bound. It struck only pairs of victims in one cell.
@@ -46,3 +48,6 @@ Only a pin proves that, or whole spills, and a switch spills 750,000 in all.
 
 Slots that a key claims in the pipeline would help the plain counts, 17 of the 76, and only if the flood starts with the window, before the meters run dry.
 Joined counts, which are 32, would still lack the packets from before the claim. We did not build them.
+
+A cheaper form needs no new register: an incumbent's votes tell how many packets its cell had before it was seated, and if those were all spilled, its count is exact.
+It fails for any customer with two victims in one cell, so we put it at 10 results of 1,955, and left it.

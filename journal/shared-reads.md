@@ -38,6 +38,10 @@ rows from 11,000 to 15,400.
 - **We thought that views of the same regions had one id.** Each includes its query's name, so the first version shared nothing, and no test failed.
 - **Four sharers counted four times in a node's load.** Every node then declined other queries' parts, and five of one query ended on its owner, which starved its fixed part.
 - **Ranking sharers by the price of the whole result.** A throttled window overstates it twofold, and the two distinct counts, which named one row, went first.
+- **Ranking all sharers alike.** On seed 502 a distinct count has 4,000 victims just over its threshold, which no sample can decide. It took 1.6 million tuples a window ahead of
+  a steady report and of the SYN counts. Sharers now give way as they take more, a distinct count eight times as fast. That took the third and fourth windows from
+  6 degraded results with rows each to 1.
+- **Judging each sharer by its own rows.** `syn_flood` named few rows for the group's tuples, was ranked last as fruitless, and then named 30. One member's fruit now counts for all.
 - **Naming before values in a part that seems able to finish** gained nothing measurable by itself: 8,900 rows in the first window against 7,000 and 9,100 without it.
   It is kept, as the later rounds of a follower depend on it to skip their glance.
 

@@ -32,6 +32,8 @@ constexpr int64_t kMostUsualSeconds = 4;  // Of the share. Dearer results do not
 constexpr int64_t kMarginFraction = 4;    // Of what a run is expected to take.
 
 constexpr int64_t kSharingPrecedence = 4;
+// What a distinct count has listed calls for many times as much in samples, so it gives way sooner.
+constexpr int64_t kDistinctWeight = 8;
 
 int64_t WorthwhileGrant(const Context& context) {
   const int64_t switches = context.switches();
@@ -69,7 +71,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
 void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
   shared_ = std::move(shared);
   member_ = shared_->Join(std::move(view));
-  if (names_ && !steady_) shared_->NoteFruit();
+  if (names_ && !steady_ && !CountsDistinct()) shared_->NoteFruit();
 }
 
 bool Job::AwaitsTurn() const {
@@ -202,12 +204,20 @@ int64_t Job::Booking() const {
                             context_.switches() / 8 + 1, least_useful_}));
 }
 
-// Parts that share rank by what they have had so far for each result, as if a fraction of the nodes
-// took that much, since they cannot move. Among them, the one with fewest rounds goes next.
+// Parts that share rank by what they have had so far for each result, as if a
+// fraction of the nodes took that much, since they cannot move. Among them, the one with fewest
+// rounds goes next.
 int64_t Job::Rank() const {
   if (Sharers() == 1 || !Names()) return Price();
-  const int64_t had = shared_->tuples() * context_.nodes() / kSharingPrecedence / Sharers();
-  return kLightRuns * PartSize(context_) + had + rounds_ + 1;
+  const int64_t had =
+      CountsDistinct() ? kDistinctWeight * (shared_->tuples() + Booking()) : shared_->tuples();
+  return kLightRuns * PartSize(context_) + had * context_.nodes() / kSharingPrecedence / Sharers() +
+         rounds_ + 1;
+}
+
+bool Job::CountsDistinct() const {
+  const LeadingView& led = shared_->ViewOf(member_);
+  return led.program->tables[led.view->table].kind == pipeline::TableKind::kDistinct;
 }
 
 Claim Job::MakeClaim() const {

@@ -92,6 +92,7 @@ class Job {
   int64_t Expected() const;
   // Another's reads may be all that it lacks for its rows.
   bool Names() const { return names_ || (shared_ && shared_->bears_fruit()); }
+  bool CountsDistinct() const;  // Needs shared reads.
   int64_t Rank() const;
   int64_t Booking() const;
   bool AwaitsTurn() const;

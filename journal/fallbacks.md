@@ -50,6 +50,20 @@ The gain is from choosing better, not from taking in more: 46% of the budget is 
 A scan that a grant cut short was taken for a flood in every anonymous table, since its cells name no key. That ended `superspreader`
 runs as `throttled` and priced them at eight tuples an entry. The wide scenario had 1,591 such throttled results.
 
+## The twins still differ
+
+| `faults twins --sample 5`, on a loaded machine | fewer exact; 38 are allowed | rows: beside greedy queries, alone | verdict |
+|---|---|---|---|
+| before (all queries sampled) | 63 | 5,867; 24,475 | Failed on 10 counts. |
+| a third reserved; three runs | 39; 28; 56 | 13,458 to 30,944; 25,876 to 32,807 | Failed on 3, 1 and 4. |
+| a quarter | 28 | 19,748; 27,226 | Failed on 2. |
+| naming goes before all runs with a fallback | 3 | 21,110; 27,997 | Passed. |
+| as landed; two runs | 26; 26 | 28,076 and 29,225; 30,350 and 32,780 | **Failed** on 2 and 3. |
+
+One more run broke off when its stream of alerts ended. The surge's own changes landed between these rows. What still fails is the rule for single
+queries: one that the surge hits gets next to nothing for most of it, most often `carpet_bombing_24`. That also happened in a twin without newcomers.
+The likely cause is that a throttled run's price stays too high, so that it ranks last and is never measured again.
+
 ## What failed
 
 - **Filling the budget.** A run of 2,500 tuples that gets them in four pieces pays a header at every switch for each. Headers were 27%

@@ -38,7 +38,15 @@ Skipper::Skipper(const ViewMap& map, pipeline::Ask& blank, size_t switches, Less
       uncounted_(std::ssize(map.table().common_elements)) {}
 
 bool Skipper::Absorb(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
-  if (switches_.empty()) return false;
+  if (!switches_.empty()) NoteLoad(s, ask, section);
+  // A switch that has missed a plan may skip though this table cannot, and the ask may have been
+  // another reader's.
+  const std::optional<pipeline::Skipped>& list =
+      section.skipped ? section.skipped : ask.known_skips;
+  return list && AllowFor(*list);
+}
+
+void Skipper::NoteLoad(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section) {
   AtSwitch& at = switches_[s];
   if (const auto& summary = section.summary ? section.summary : ask.usual) {
     at.heard = true;
@@ -52,10 +60,6 @@ bool Skipper::Absorb(uint32_t s, const pipeline::Ask& ask, const pipeline::Secti
   }
   if (ask.hot) at.drained = section.hot.size() < ask.hot->limit;
   if (section.skipped) at.hits = static_cast<double>(section.skipped->hits);
-  // The ask may have been another reader's.
-  const std::optional<pipeline::Skipped>& list =
-      section.skipped ? section.skipped : ask.known_skips;
-  return list && AllowFor(*list);
 }
 
 // Lists that differ may have no element in common, so their sizes add up.

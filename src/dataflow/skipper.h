@@ -65,6 +65,7 @@ class Skipper {
     bool drained = false;  // It has sent all its hot elements.
   };
 
+  void NoteLoad(uint32_t s, const pipeline::Ask& ask, const pipeline::Section& section);
   bool AllowFor(const pipeline::Skipped& list);
   bool Chooses() const;
   double Sum(double AtSwitch::*part) const;

@@ -72,6 +72,16 @@ TEST_F(SkipperTest, SilenceToAnotherReadersAskMayHideTheListThatItNamed) {
   EXPECT_EQ(skipper_.Uncounted(), 5);
 }
 
+// A view keeps its id when a new plan takes its table's skip entries away.
+TEST_F(SkipperTest, ASwitchThatMissedAPlanMaySkipThoughTheTableCannot) {
+  pipeline::Program program = program_;
+  program.tables[0].skip_entries = 0;
+  const ViewMap map(program, program.views[0], pipeline::kTestTopology);
+  Skipper skipper(map, blank_, switches_.size(), {});
+  EXPECT_TRUE(skipper.Absorb(1, {}, {.skipped = {{.elements = 3, .hash = 7}}}));
+  EXPECT_EQ(skipper.Uncounted(), 3);
+}
+
 TEST_F(SkipperTest, CalmCellsCallForNoSearch) {
   Hear(kCalmPairs);
   EXPECT_EQ(Seek(), 0);

@@ -258,9 +258,10 @@ void ExpectSummary(const Table& table, const View& view, const std::map<Key, Key
   if (summary.packets != kUnbounded && table.kind != TableKind::kDistinct) {
     EXPECT_EQ(summary.packets, packets);
   }
-  if (view.regions.size() > 1 || table.pin_bitmaps) return;  // Bitmaps pass no meter.
+  if (view.regions.size() > 1) return;
   const Region& region = table.regions[view.regions[0]];
   EXPECT_GE(summary.spills_held, std::min<uint64_t>(summary.spills_wanted, region.spill_quota));
+  if (table.pin_bitmaps) return;  // They pass no meter.
   EXPECT_LE(summary.spills_held, region.spill_quota + std::min(region.pool_draw, table.spill_pool));
   if (region.thinning == 1) {
     EXPECT_EQ(summary.spills_whole, !saturated && summary.spills_held == summary.spills_wanted);

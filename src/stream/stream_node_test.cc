@@ -159,7 +159,7 @@ TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   Launch(1, 10);
   ExpectExact("modest", 5, kSecond);
   EXPECT_FALSE(Results("glutton").back().exact);
-  EXPECT_LT(Results("glutton").back().delay, 2'800 * kMillisecond);
+  EXPECT_LT(Results("glutton").back().delay, 2'700 * kMillisecond);
 
   time_.RunUntil(Close(kFirst + 5) + 50 * kMillisecond);
   Boot(0);
@@ -182,7 +182,7 @@ TEST_F(StreamNodeTest, AQueryWithAFallbackIsWholeUntilAnEarlierOneNeedsTheTuples
   Publish(kFirst + 3, {Query("earlier", 0, 390), later});
   Publish(kFirst + 8, {Query("earlier", 0), later});
   Launch(1, 10);
-  ExpectExact("earlier", 16, 3'300 * kMillisecond);
+  ExpectExact("earlier", 16, 2'950 * kMillisecond);
   const std::vector<Delivery> results = Results("later");
   ASSERT_GE(results.size(), 16);
   for (const int i : {0, 1, 2, 14, 15}) EXPECT_TRUE(results[i].exact) << i;
@@ -431,7 +431,7 @@ TEST_F(StreamNodeTest, QueriesThatCrowdOneNodeMoveToOthers) {
     for (int i = 0; i < 5; ++i) {
       const Delivery result = Results(query.name).at(i);
       EXPECT_TRUE(result.exact || i == 0) << query.name << i;
-      EXPECT_LT(result.delay, 3'300 * kMillisecond) << query.name << i;
+      EXPECT_LT(result.delay, 2'950 * kMillisecond) << query.name << i;
     }
   }
   for (uint32_t index = 0; index < 8; ++index) EXPECT_LE(PeakIntake(index), 1'000);

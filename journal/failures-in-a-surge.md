@@ -1,4 +1,4 @@
-# Six ways in which a failover cost a result
+# Why a failover cost results
 
 **Problem.** The simulator failed 12 of 8,000 seeds, and the short fault test about one run in 27. On the wall clock the worst delivery
 was 4.6 s, with a fault and without. The guess was that successors were short of budget. A trace of every grant
@@ -37,6 +37,10 @@ Each copy takes 0.7 s of a share, and six or seven of them meet on three nodes.
 The guess was that successors do badly because they know only the plan's price: 32 tuples, where the truth was 1,300. Knowing it made things
 worse, so the price was not added to the cursors. Parts then moved more, and each move added a quarter to their price, until they looked hopeless.
 That is mended, and the shortcut was not tried again. Most of the 18 had over 1,000 of their 1,300 tuples when time ran out.
+
+The fault test then failed again, with 52 of 59 exact. The scheduler had begun to serve reservations before light runs, and an owner
+claimed room for its peers' findings as a reservation: 2,322 of a node's 3,236 tuples, for a result that could not be exact. As a usual need,
+that claim follows light runs again. In 72 failures, 22 results were degraded before this change, and 6 after it.
 
 A query that was throttled and has turned light can still get no tuples at all for a window or two after a failure.
 

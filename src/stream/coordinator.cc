@@ -330,6 +330,7 @@ bool Coordinator::AwaitsGrant(const Part& part) const {
          part.holder->grant < part.piece.findings;
 }
 
+// They rank as usual needs. As reservations, a flooded result's findings would starve light runs.
 std::vector<Claim> Coordinator::MakeClaims() const {
   if (!InvolvesPeers()) return {};
   const Timing& timing = context_.timing;
@@ -345,7 +346,12 @@ std::vector<Claim> Coordinator::MakeClaims() const {
     if (AwaitsGrant(part)) {
       const int64_t more =
           std::max<int64_t>(std::min(part.piece.findings, most) - part.holder->grant, 1);
-      claims.push_back({price, more, more, capacity, more, more});
+      claims.push_back({.price = price,
+                        .need = more,
+                        .capacity = capacity,
+                        .round = more,
+                        .least = more,
+                        .usual = more});
     } else if (IsUnplaced(part)) {
       coming.need += kLeastPartGrant;
     } else if (IsRemote(part) && left < budget.span() + timing.least_run / 2) {
@@ -353,7 +359,7 @@ std::vector<Claim> Coordinator::MakeClaims() const {
       coming.need += std::max<int64_t>(part.piece.findings - part.holder->grant, 0);
     }
   }
-  coming.reserved = coming.need;
+  coming.usual = coming.need;
   claims.push_back(coming);
   return claims;
 }

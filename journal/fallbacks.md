@@ -62,7 +62,8 @@ runs as `throttled` and priced them at eight tuples an entry. The wide scenario 
 
 One more run broke off when its stream of alerts ended. The surge's own changes landed between these rows. What still fails is the rule for single
 queries: one that the surge hits gets next to nothing for most of it, most often `carpet_bombing_24`. That also happened in a twin without newcomers.
-The likely cause is that a throttled run's price stays too high, so that it ranks last and is never measured again.
+We first blamed a stale price. A traced run, which failed too (41 fewer exact), showed otherwise: beside the newcomers, five of that query's flooded networks had no pin in most
+windows, so it needed thousands of spills in place of a few hundred tuples. Why they lost their pins is not known. The newcomers also took about 7,000 tuples a window.
 
 ## What failed
 

@@ -85,6 +85,22 @@ int64_t HighestFloor(const auto& parts) {
   return floor;
 }
 
+// Parts leave out the rows that are not over the floor, and raise the lower bounds of those that
+// may not be. Unless the list fills without them, such a row may be in it with a lower rank.
+void AllowForRowsUnder(int64_t floor, const query::Step& top, Relation& all) {
+  const uint32_t rank = RankColumn(top);
+  const auto is_over = [&](const Row& row) {
+    return row.fewest > 0 && row.cells[rank].low() > floor;
+  };
+  if (std::ranges::count_if(all.rows, is_over) >= top.limit) return;
+  const Bound under = Bound::Between(kLowest, floor);
+  for (Row& row : all.rows) {
+    if (row.fewest == 0 && row.cells[rank].low() <= floor + 1) row.cells[rank].Widen(under);
+  }
+  all.rows.push_back(AnyRow(all.columns));
+  all.rows.back().cells[rank] = under;
+}
+
 class Assembly {
  public:
   Assembly(const RunSetup& setup, std::span<const Findings> parts)
@@ -136,10 +152,8 @@ class Assembly {
       if (all.key != part->key) all.key.reset();
     }
     if (!division_) return all;
-    if (const int64_t floor = HighestFloor(parts_); floor > 0 && division_->Top() != nullptr) {
-      all.rows.push_back(AnyRow(all.columns));
-      all.rows.back().cells[RankColumn(*division_->Top())] = Bound::Between(kLowest, floor);
-    }
+    if (const int64_t floor = HighestFloor(parts_); floor > 0 && division_->Top() != nullptr)
+      AllowForRowsUnder(floor, *division_->Top(), all);
     std::vector<Relation> leaves;
     leaves.push_back(std::move(all));
     return Evaluate(division_->owner, std::move(leaves));

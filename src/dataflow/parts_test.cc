@@ -8,6 +8,7 @@
 #include "dataflow/view_map.h"
 #include "packet/make_packet.h"
 #include "pipeline/limits.h"
+#include "reference/judge.h"
 
 namespace needlepoint::dataflow {
 namespace {
@@ -93,18 +94,24 @@ class SurgeTest : public testing::Test {
         kRegions);
   }
 
-  Findings Find(pipeline::Slices slices, int64_t last_place = 0) {
+  // Switches from `heard` on never answer, and are not blamed for it.
+  Findings Find(pipeline::Slices slices, int64_t last_place = 0, uint32_t heard = kSwitches) {
     const auto run = QueryRun::Create(
         {.topology = &topology_, .layouts = {layout_}, .slices = slices, .last_place = last_place});
     while (const int64_t wanted = run->Wanted(100'000)) {
       const Round round = run->Next(wanted);
       for (uint32_t s = 0; s < round.asks.size(); ++s) {
         if (round.asks[s].empty()) continue;
+        if (s >= heard) {
+          run->GiveUp(s);
+          continue;
+        }
         const auto section = snapshots_[s]->Answer(round.asks[s].at(0));
         run->Absorb(s, round.asks[s],
                     section ? std::vector{*section} : std::vector<pipeline::Section>{});
       }
     }
+    for (uint32_t s = heard; s < kSwitches; ++s) run->Withdraw(s);
     return run->Finish(std::nullopt).findings;
   }
 
@@ -164,6 +171,18 @@ TEST_F(SurgeTest, RowsUnderTheFloorOfATopListAreUnknown) {
   EXPECT_EQ(result.rows.size(), 353 - TopFloor(20, 410));
   EXPECT_FALSE(result.affected.empty());
   EXPECT_TRUE(FindLastPlace(setup, parts)->missed);
+}
+
+TEST_F(SurgeTest, ARowThatMayBeUnderTheFloorIsNotBoundedByIt) {
+  Ask("top 20 by n");
+  const query::Result truth = Answer(100'000, 0).outcome.result;
+  const RunSetup setup{.topology = &topology_, .layouts = {layout_}, .last_place = 410};
+  for (uint32_t heard = 3; heard < kSwitches; ++heard) {
+    const std::vector parts{Find(kFirstHalf, setup.last_place, heard),
+                            Find(~kFirstHalf, setup.last_place, heard)};
+    const query::Result result = Assemble(setup, parts, 1'000).result;
+    EXPECT_EQ(reference::FindFault(result, truth), std::nullopt) << heard;
+  }
 }
 
 TEST_F(SurgeTest, AMissingPartIsUnknownAndARepeatedOneCountsOnce) {

@@ -4,6 +4,33 @@ These comparisons were not repeated after the stream node was rebuilt. They are 
 otherwise, on virtual machines with AMD EPYC CPUs, and each run was made once. The unpaced clock then charged nothing
 for a round trip, and cursors were not counted. Missed targets are bold. [Performance](../docs/performance.md) has today's figures.
 
+## Release 0.4.0
+
+This section is from commit fb6a874, under today's counting rules.
+
+| the storm on seed 501 | queries and changes refused | exact share | attack rows named | thousand tuples a second |
+|---|---|---|---|---|
+| `tofino2` | 0 | 99.2% | 97.7% | 247 |
+| `tofino1` | 115 | 76.0% | 51.7% | 299 |
+
+The storm on 200 switches with more queries, at 100 million packets a second, unpaced, for 8 windows on seed 501. Attacked queries and 5% of the rest
+were compared with the reference, and no result was left undecided. At the full rate a query takes about 1.7 times the tuples, so fewer fit.
+
+```sh
+bench/score.py kestrel-storm --seed 501 --windows 8 --packets-per-second 1e8 --set queries.count=3000 --set queries.network_wide=120
+```
+
+| queries | 1,500 | 2,000 | 2,500 | 3,000 |
+|---|---|---|---|---|
+| exact share, %: f68aea8 → 0.4.0 | 98.7 → 99.9 | 98.8 → 99.8 | 96.3 → 99.3 | 96.7 → 98.1 |
+| thousand tuples a second | 608 → 502 | 752 → 615 | 1,036 → 1,095 | 1,135 → 1,198 |
+
+So the most that are 98% exact rose from 2,000 to about 3,000, the most that was tried. None was refused or admitted coarser. At 3,000 every window has
+`throttled` results, while 40% of the budget is idle.
+
+On the wall clock, `kestrel-1000-wide` at 40 million packets a second had a median of 2.23 s, a p99 of 5.71 s and **244 late** results, with four stream nodes on a host.
+`kestrel-storm` ran at the full rate for 100 windows, with faults: 1.2007 trillion packets, and at least 97.6% exact.
+
 ## Against other plans
 
 `make bench ARGS='sonata sampling --size full --seeds 401'`.

@@ -31,6 +31,9 @@ shares its cells. A fixed part whose node is silent is placed like any other.
 In `hostile`, asking a follower about pinned keys without waiting for the scan, and ranking sharers by what they have had so far, took the second window's
 rows from 11,000 to 15,400.
 
+**These gains held only in part on fresh seeds.** The table is from seed 501, on which the changes were made. On seeds 601 to 603, 24 of 99 results of the
+network-wide SYN counts were exact after the surge's first window, though most victims were named. The cause of the gap is not known.
+
 ## What failed, and wrong guesses
 
 - **Sharing alone named fewer rows.** With fixed places a result needs every node, and slices of equal cells still held from 0 to 250 victims: customers' regions have many

@@ -83,3 +83,18 @@ finish. It counts no cursors and charges no round trips, which favours it. Each 
 | `small-surge` | 1,806-1,807; 1,792-1,801 | 19,488-19,514; 16,533-16,908 | 7.7-8.3; 9.2-10.7 | 68-74; 69-73 | 116-128; 82-84 |
 
 So eight nodes gain no exactness from spreading: `small-surge` needs over twice their whole budget.
+
+## Open: 320 nodes use half of their budget
+
+`kestrel-1000-wide` was 81.0% exact on fb6a874 (seed 501) and 69.5% on df37932 (seed 601). No run has both commits on one seed. The two runs' records show:
+
+| | fb6a874 | df37932 |
+|---|---|---|
+| degraded results in the first three windows | 263, 207, 169 | 953, 421, 267 |
+| the same, in each later window | 168 to 194 | 165 to 205 |
+| `throttled` in the sixteenth window: `superspreader`, `carpet_bombing` | 75, 23 | 34, 45 |
+| tuples a window at the median node, of 93,750; at the busiest | 46,600; 50,600 | 46,000; 48,900 |
+
+So the start is worse, and later the losses have moved from queries that are mostly empty to ones with rows. We guessed that fixed placement had made some nodes hot.
+It had not: the load is even, and in both releases every node stops at half of its budget. What holds it there is not known. A fifth of the size
+(1,000 switches, 64 nodes, 400 queries) had 1,998 of 1,999 results exact, so it does not show the problem.

@@ -27,13 +27,6 @@ std::vector<uint32_t> AllOperands(const pipeline::Table& table) {
   return operands;
 }
 
-uint32_t CellsOf(const View& view, const pipeline::Program& program) {
-  uint32_t cells = 0;
-  for (const uint32_t region : view.regions)
-    cells += program.tables[view.table].regions[region].cells;
-  return cells;
-}
-
 // True only if every packet that passes `narrow` passes `wide`.
 bool Covers(const pipeline::Match& wide, const pipeline::Match& narrow) {
   return std::ranges::all_of(narrow, [&](const pipeline::Rule& rule) {
@@ -48,10 +41,7 @@ bool Covers(const pipeline::Match& wide, const pipeline::Match& narrow) {
 // A key that is pinned for one view of some regions is pinned for all.
 void AddTarget(Watch::Target target, Watch& watch) {
   for (Watch::Target& other : watch.targets) {
-    if (other.view->table != target.view->table || other.view->regions != target.view->regions ||
-        other.operands != target.operands) {
-      continue;
-    }
+    if (!HaveSameCells(*other.view, *target.view) || other.operands != target.operands) continue;
     if (target.view->pin_quota > other.view->pin_quota) other.view = target.view;
     return;
   }
@@ -100,7 +90,7 @@ class WatchList {
     for (auto& [place, watch] : all_) {
       pipeline::Look& look = watch.look;
       const uint32_t most =
-          look.for_elements ? watch.most_elements : CellsOf(*watch.view, program_);
+          look.for_elements ? watch.most_elements : CellsOf(TableOf(*watch.view), *watch.view);
       look.parts = std::clamp(most / kKeysPerPart, 1U, post.count);
       look.part = (post.index + turn++) % post.count;
       if (look.part >= look.parts) continue;
@@ -130,8 +120,8 @@ class WatchList {
   // What is skipped for one view of some regions is skipped for all, so the lowest threshold
   // decides.
   void WatchElements(const View& view, int64_t threshold, Watch& watch) const {
-    const pipeline::Table& table = program_.tables[view.table];
-    const uint64_t cells = CellsOf(view, program_);
+    const pipeline::Table& table = TableOf(view);
+    const uint64_t cells = CellsOf(table, view);
     const uint64_t cutoff = std::min<uint64_t>(threshold, ~0U) * cells / kFloodDivisor;
     if (cutoff >= watch.look.cutoff) return;
     watch = {.view = &view,

@@ -168,6 +168,16 @@ struct View {
   uint32_t pooled_pins = 0;
 };
 
+inline bool HaveSameCells(const View& one, const View& other) {
+  return one.table == other.table && one.regions == other.regions;
+}
+
+inline uint32_t CellsOf(const Table& table, const View& view) {
+  uint32_t cells = 0;
+  for (const uint32_t region : view.regions) cells += table.regions[region].cells;
+  return cells;
+}
+
 struct Program {
   uint64_t secret = 0;  // Seeds every hash. The same in all of a cluster's programs.
   std::vector<Table> tables;

@@ -82,11 +82,9 @@ std::string FormatLevels(const Table& table, const pipeline::View& view) {
     return fmt::format("/{}, with room to zoom into {} prefixes",
                        fmt::join(table.zoom_levels, ", /"), view.pin_quota);
   }
-  int64_t cells = 0;
-  for (const uint32_t region : view.regions) cells += table.regions[region].cells;
   return fmt::format(
       "{} region{}, {} hashed cells{}, {} pinned keys and up to {} from the table's pool",
-      view.regions.size(), view.regions.size() == 1 ? "" : "s", cells,
+      view.regions.size(), view.regions.size() == 1 ? "" : "s", CellsOf(table, view),
       table.anonymous ? "" : " that each name their heaviest key",
       view.pin_quota - view.pooled_pins, view.pooled_pins);
 }

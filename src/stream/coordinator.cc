@@ -14,8 +14,8 @@ constexpr int64_t kMostFindings = 100'000;  // They must fit in a message.
 constexpr int64_t kAdvanceFraction = 16;
 constexpr int64_t kMarginFraction = 4;
 constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
-constexpr int64_t kMostPriceLag =
-    2;  // A price that falls stays within this factor of the last cost.
+// A price that falls stays within this factor of the last cost.
+constexpr int64_t kMostPriceLag = 2;
 constexpr int kMostRestarts = 2;
 constexpr size_t kRowsWorthAThread = 500;
 
@@ -57,7 +57,7 @@ const Shape& Coordinator::shape() {
     const std::unique_ptr<dataflow::QueryRun> run = tools_.make_run(setup_);
     shape_ = {run->SliceCount()};
     const std::optional<LeadingView> led = LeadingView::Of(setup_);
-    const auto same = [&](const pipeline::View& view) { return led->HasSameCells(view); };
+    const auto same = [&](const pipeline::View& view) { return HaveSameCells(*led->view, view); };
     if (led && std::ranges::count_if(led->program->views, same) > 1)
       shape_->shared_table = led->view->table;
   }

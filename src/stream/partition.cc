@@ -58,9 +58,9 @@ std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size
 // their reads. None if this one is the only such query, or needs too few parts.
 std::vector<Piece> FixedPieces(const Pending& pending, const Piece& whole, size_t count,
                                const Shape& shape) {
+  if (!shape.shared_table || count < 2) return {};
   const std::vector<uint32_t>& nodes = pending.succession.nodes();
   std::vector<pipeline::Slices> sets(std::min(nodes.size(), shape.slices));
-  if (!shape.shared_table || count < 2) return {};
   for (size_t i = 0; i < pipeline::kSlices; ++i) sets[i % sets.size()] |= pipeline::SliceOf(i);
   std::vector<Piece> pieces;
   pipeline::Slices left = whole.slices;

@@ -54,8 +54,8 @@ bool Priorities::IsWorthTrying(const Pending& pending, int64_t price) const {
 void Priorities::Note(const Finished& finished, int64_t price, bool fallback) {
   const Window window = finished.pending.window;
   const planning::PlannedQuery* query = finished.pending.query;
-  const int64_t handicap = HandicapOf(*query);
-  if (Of(*query, false, price).handicap == 0) return;
+  const int64_t handicap = Of(*query, false, price).handicap;
+  if (handicap == 0) return;
   const bool served = !fallback && !finished.usage.throttled;
   if (served || finished.rows > 0) latest_[query->name] = {window, finished.rows > 0};
   if (fallback) return;

@@ -21,7 +21,7 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
 int64_t PartSize(const Context& context);
 
 inline bool IsLight(const Context& context, const messages::Priority& priority, int64_t price) {
-  return priority.handicap == 0 && price <= kLightRuns * PartSize(context);
+  return IsLight(price, priority.handicap, PartSize(context));
 }
 
 }  // namespace needlepoint::stream

@@ -17,7 +17,7 @@ constexpr int64_t kEarlyRuns = 16;
 bool FitsReservation(const Claim& claim) { return claim.need <= claim.reserved; }
 
 bool IsLight(const Claim& claim, const Supply& supply) {
-  return claim.handicap == 0 && claim.price <= kLightRuns * supply.most_held;
+  return stream::IsLight(claim.price, claim.handicap, supply.most_held);
 }
 
 // What a run has spent would be lost if it gave way.

@@ -10,6 +10,10 @@ namespace needlepoint::stream {
 // A result is light if it takes no more than so many times Supply::most_held.
 inline constexpr int64_t kLightRuns = 5;
 
+constexpr bool IsLight(int64_t price, int64_t handicap, int64_t most_held) {
+  return handicap == 0 && price <= kLightRuns * most_held;
+}
+
 // All in tuples.
 struct Claim {
   int64_t price = 0;     // Of the whole result, so that all nodes rank it alike.

@@ -15,7 +15,7 @@ std::optional<LeadingView> LeadingView::Of(const dataflow::RunSetup& setup) {
 
 bool LeadingView::ReadsLike(const LeadingView& other) const {
   return program == other.program && window == other.window && measure == other.measure &&
-         slices == other.slices && HasSameCells(*other.view);
+         slices == other.slices && HaveSameCells(*view, *other.view);
 }
 
 bool LeadingView::IsAskedBy(const pipeline::Ask& ask) const {

@@ -18,9 +18,6 @@ namespace needlepoint::stream {
 struct LeadingView {
   static std::optional<LeadingView> Of(const dataflow::RunSetup& setup);
 
-  bool HasSameCells(const pipeline::View& other) const {
-    return other.table == view->table && other.regions == view->regions;
-  }
   bool ReadsLike(const LeadingView& other) const;
   bool IsAskedBy(const pipeline::Ask& ask) const;
 

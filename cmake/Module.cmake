@@ -4,7 +4,8 @@ include(GoogleTest)
 #
 # Builds the current folder as np_NAME, and its *_test.cc files as NAME_test. A folder sees only
 # the headers of the folders that it USES, directly or not, so the layering cannot be bypassed.
-# WALL_CLOCK marks tests with real timeouts, which run while no other test does.
+# WALL_CLOCK marks tests with real timeouts, which run while no other test does. A test with
+# KnownBug in its name shows an open bug, and must fail.
 function(needlepoint_module name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "WALL_CLOCK" "" "USES;LIBRARIES;EXCLUDE")
   file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
@@ -38,9 +39,11 @@ function(needlepoint_module name)
     target_link_libraries(${name}_test np_${name} GTest::gmock GTest::gtest_main)
     target_compile_definitions(${name}_test PRIVATE NEEDLEPOINT_SOURCE_DIR="${CMAKE_SOURCE_DIR}")
     add_dependencies(tests ${name}_test)
-    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES
-                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-                         PROPERTIES LABELS unit TIMEOUT 1800 RUN_SERIAL ${arg_WALL_CLOCK})
+    set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+    set(properties LABELS unit TIMEOUT 1800 RUN_SERIAL ${arg_WALL_CLOCK})
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER -*KnownBug* PROPERTIES ${properties})
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER *KnownBug*
+                         PROPERTIES ${properties} WILL_FAIL ON)
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS *_bench.cc)

@@ -39,6 +39,7 @@ LinkState ParseLink(std::string_view message) {
     if (attribute.rta_type == IFLA_STATS64) {
       const auto counts = Take<rtnl_link_stats64>(value);
       state.missed = counts.rx_missed_errors + counts.rx_fifo_errors + counts.rx_over_errors;
+      state.dropped = counts.rx_dropped;
     }
     rest = After(rest, RTA_ALIGN(attribute.rta_len));
   }

@@ -14,7 +14,8 @@ struct LinkState {
   uint16_t hardware_type = 0;  // An ARPHRD_ number.
   bool has_carrier = false;    // And is up.
   uint32_t carrier_changes = 0;
-  uint64_t missed = 0;  // Frames that the device had no room for.
+  uint64_t missed = 0;   // Frames that the device had no room for.
+  uint64_t dropped = 0;  // More of those, and frames of a protocol that the kernel does not know.
 };
 
 // Asks in the network namespace in which it was made.

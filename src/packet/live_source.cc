@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
@@ -65,6 +66,7 @@ class LiveSource : public PacketSource {
   }
 
   void SkipTo(Nanos time) override {
+    if (time < opened_) ++lost_;
     if (time > read_until_) skip_until_ = read_until_ = time;
   }
 
@@ -104,14 +106,25 @@ class LiveSource : public PacketSource {
   absl::Status CheckLink() {
     const absl::StatusOr<LinkState> now = watcher_.State();
     if (!now.ok()) return Failure(interface_.name, now.status());
-    if (now->index != state_.index) return Failure(interface_.name, "it was replaced");
+    if (now->index != state_.index || !ring_->IsBound())
+      return Failure(interface_.name, "it was replaced");
     const LinkState before = std::exchange(state_, *now);
-    if (ring_->TakeOutage() || !before.has_carrier || !now->has_carrier ||
+    const bool dropped = DroppedUnseen(now->dropped - before.dropped);
+    if (ring_->TakeOutage() || dropped || !before.has_carrier || !now->has_carrier ||
         now->carrier_changes != before.carrier_changes || now->missed != before.missed) {
       ++lost_;
     }
     if (now->has_carrier != before.has_carrier) LogCarrier();
     return absl::OkStatus();
+  }
+
+  // Whether the kernel has dropped more than the frames that it showed the ring first. It may count
+  // one of those only by the next look.
+  bool DroppedUnseen(uint64_t dropped) {
+    const uint64_t arrived = ring_->TakeUnhandled();
+    const uint64_t seen = uncounted_ + arrived;
+    uncounted_ = std::min(arrived, seen - std::min(seen, dropped));
+    return dropped > seen;
   }
 
   void LogCarrier() const {
@@ -137,9 +150,12 @@ class LiveSource : public PacketSource {
   const LinkWatcher watcher_;
   LinkState state_;
   const std::unique_ptr<ReceiveRing> ring_;
+  const Nanos opened_ =
+      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   Nanos skip_until_ = 0;
   Nanos read_until_ = 0;
   uint64_t lost_ = 0;
+  uint64_t uncounted_ = 0;
 
   // Since the last look for warnings.
   FrameSurvey survey_;

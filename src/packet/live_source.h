@@ -19,7 +19,8 @@ struct LiveInterface {
 // Captures what the interface receives, for any address; needs CAP_NET_RAW. Packets carry the
 // wall clock's time, and Read does not wait: call it for times that have passed. A packet that
 // reaches the capture after its window was read is given the next window's start as its time.
-// Lost() rises on drops, on frames that offload has merged, and while the link is down.
+// Lost() rises on drops, on frames that offload has merged, while the link is down, and on a skip
+// to a time before it was opened.
 absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface& interface);
 
 }  // namespace needlepoint

@@ -4,6 +4,7 @@
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <linux/ethtool.h>
+#include <linux/if_packet.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/udp.h>
@@ -12,6 +13,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <future>
 #include <span>
 #include <thread>
 
@@ -143,6 +145,62 @@ TEST(LiveSource, LosesPacketsWhileTheLinkIsDownHoweverBriefly) {
     Ip("link delete near");
     const auto batch = std::make_unique<PacketBatch>();
     EXPECT_FALSE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
+  });
+}
+
+TEST(LiveSource, FailsOnceItsInterfaceHasLeftEvenIfThatIsBack) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    const pid_t home = gettid();
+    std::promise<pid_t> away;
+    std::promise<void> moved;
+    std::thread other([&] {
+      EXPECT_EQ(unshare(CLONE_NEWNET), 0);
+      away.set_value(gettid());
+      moved.get_future().wait();
+      Ip(fmt::format("link set near netns {}", home));
+    });
+    Ip(fmt::format("link set near netns {}", away.get_future().get()));
+    moved.set_value();
+    other.join();
+    Ip("link set near up");
+    const auto batch = std::make_unique<PacketBatch>();
+    EXPECT_FALSE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
+  });
+}
+
+TEST(LiveSource, HasLostWhatCameBeforeItWasOpen) {
+  const Nanos before = absl::GetCurrentTimeNanos();
+  OnAPairOfItsOwn([before](PacketSource& source) {
+    source.SkipTo(before);
+    EXPECT_GT(source.Lost(), 0);
+  });
+}
+
+// Like a frame that finds the kernel's backlog full, one that is too long counts only as dropped.
+TEST(LiveSource, AFrameThatTheKernelDropsBeforeTheCaptureIsALoss) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    Ip("link set near mtu 500");
+    const std::string payload(1'000, 'x');
+    const std::string frame = WriteFrame(MakeUdp(kFlow, payload), payload);
+    const Descriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
+    const sockaddr_ll to = {AF_PACKET, 0, static_cast<int>(if_nametoindex("far"))};
+    sendto(sender.number(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+           sizeof(to));
+    EXPECT_TRUE(LosesPackets(source));
+    EXPECT_FALSE(LosesPackets(source));
+  });
+}
+
+TEST(LiveSource, AFrameThatTheKernelDropsAfterTheCaptureIsNoLoss) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    const std::string addresses(12, '\x02');
+    const std::string unknown_protocol = "\x88\xb5" + std::string(50, 'x');
+    const Nanos before = absl::GetCurrentTimeNanos();
+    Inject("far", addresses + unknown_protocol);
+    Inject("far", addresses + std::string("\x81\0\0\x07", 4) + unknown_protocol);
+    EXPECT_THAT(UdpPayloads(source, before), ElementsAre());
+    EXPECT_THAT(UdpPayloads(source, absl::GetCurrentTimeNanos()), ElementsAre());
+    EXPECT_EQ(source.Lost(), 0);
   });
 }
 

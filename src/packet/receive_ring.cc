@@ -6,8 +6,11 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstring>
+#include <utility>
 
 #include "packet/protocols.h"
 
@@ -22,13 +25,16 @@ constexpr size_t kSlotBytes = kBlockBytes / kSlotsPerBlock / TPACKET_ALIGNMENT *
 constexpr size_t kSlots = kRingBytes / kBlockBytes * kSlotsPerBlock;
 // A virtio_net_hdr comes just before each frame. Its second byte is the kind of merging.
 constexpr size_t kOffloadHeaderBytes = 10;
+constexpr std::array kHandledProtocols = {ETH_P_IP, ETH_P_IPV6, ETH_P_ARP, ETH_P_8021Q,
+                                          ETH_P_8021AD};
 
 template <typename T>
 bool SetOption(const Descriptor& socket, int option, const T& value) {
   return setsockopt(socket.number(), SOL_PACKET, option, &value, sizeof(value)) == 0;
 }
 
-tpacket2_hdr& SlotAt(char* slots, size_t slot) {
+tpacket2_hdr& SlotAt(char* slots, uint64_t frame) {
+  const size_t slot = frame % kSlots;
   return *reinterpret_cast<tpacket2_hdr*>(slots + slot / kSlotsPerBlock * kBlockBytes +
                                           slot % kSlotsPerBlock * kSlotBytes);
 }
@@ -72,17 +78,35 @@ absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(int interface_ind
 
 ReceiveRing::~ReceiveRing() { munmap(slots_, kRingBytes); }
 
+bool ReceiveRing::NoteArrival() {
+  if (arrived_ == read_ + kSlots) return false;
+  tpacket2_hdr& slot = SlotAt(slots_, arrived_);
+  const uint32_t status = std::atomic_ref(slot.tp_status).load(std::memory_order_acquire);
+  if ((status & TP_STATUS_USER) == 0) return false;
+  ++arrived_;
+  if ((status & TP_STATUS_VLAN_VALID) == 0) return true;
+  const auto* from = reinterpret_cast<const sockaddr_ll*>(reinterpret_cast<const char*>(&slot) +
+                                                          TPACKET_ALIGN(sizeof(slot)));
+  unhandled_ += std::ranges::count(kHandledProtocols, ntohs(from->sll_protocol)) == 0 ? 1 : 0;
+  return true;
+}
+
+uint64_t ReceiveRing::TakeUnhandled() {
+  while (NoteArrival()) {
+  }
+  return std::exchange(unhandled_, 0);
+}
+
 const ReceiveRing::Received* ReceiveRing::Peek() {
   if (shown_) return &*shown_;
-  tpacket2_hdr& slot = SlotAt(slots_, next_slot_);
-  const uint32_t status = std::atomic_ref(slot.tp_status).load(std::memory_order_acquire);
-  if ((status & TP_STATUS_USER) == 0) return nullptr;
+  if (read_ == arrived_ && !NoteArrival()) return nullptr;
+  tpacket2_hdr& slot = SlotAt(slots_, read_);
   char* const bytes = reinterpret_cast<char*>(&slot) + slot.tp_mac;
   Received& received =
       shown_.emplace(Received{.time = slot.tp_sec * kSecond + slot.tp_nsec,
                               .frame = {link_, {bytes, slot.tp_snaplen}, slot.tp_len},
                               .merged = (bytes - kOffloadHeaderBytes)[1] != 0});
-  if ((status & TP_STATUS_VLAN_VALID) != 0 && link_ == Link::kEthernet) {
+  if ((slot.tp_status & TP_STATUS_VLAN_VALID) != 0 && link_ == Link::kEthernet) {
     RestoreVlanTag(slot, bytes, received.frame);
   }
   return &received;
@@ -90,9 +114,8 @@ const ReceiveRing::Received* ReceiveRing::Peek() {
 
 void ReceiveRing::Advance() {
   shown_.reset();
-  std::atomic_ref(SlotAt(slots_, next_slot_).tp_status)
+  std::atomic_ref(SlotAt(slots_, read_++).tp_status)
       .store(TP_STATUS_KERNEL, std::memory_order_release);
-  next_slot_ = (next_slot_ + 1) % kSlots;
 }
 
 uint64_t ReceiveRing::TakeDrops() {
@@ -101,6 +124,13 @@ uint64_t ReceiveRing::TakeDrops() {
   const bool known =
       getsockopt(socket_.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) == 0;
   return known ? counts.tp_drops : 1;
+}
+
+bool ReceiveRing::IsBound() const {
+  sockaddr_ll address = {};
+  socklen_t size = sizeof(address);
+  return getsockname(socket_.number(), reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+         address.sll_ifindex > 0;
 }
 
 bool ReceiveRing::TakeOutage() {

@@ -33,15 +33,24 @@ class ReceiveRing {
   uint64_t TakeDrops();
   // Whether the interface was taken down since the last call, however briefly.
   bool TakeOutage();
+  // False for good once the interface has left the network namespace, even if it is back.
+  bool IsBound() const;
+  // The tagged frames of other protocols than IP and ARP that have arrived since the last call,
+  // read or not. The kernel counts them as dropped, though only after the ring has had them.
+  uint64_t TakeUnhandled();
 
  private:
   ReceiveRing(Descriptor socket, char* slots, Link link)
       : socket_(std::move(socket)), slots_(slots), link_(link) {}
 
+  bool NoteArrival();
+
   const Descriptor socket_;
   char* const slots_;
   const Link link_;
-  size_t next_slot_ = 0;
+  uint64_t read_ = 0;  // Frames.
+  uint64_t arrived_ = 0;
+  uint64_t unhandled_ = 0;
   std::optional<Received> shown_;
 };
 

@@ -1,14 +1,13 @@
 #include "planner/result_view.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
 
 #include "packet/field.h"
 #include "packet/prefix.h"
+#include "planner/typed_key.h"
 
 namespace needlepoint::planner {
 namespace {
@@ -67,14 +66,19 @@ bool AllHold(const Json& patterns, const Json& inner) {
   return true;
 }
 
-// A result does not give its columns' types, but a column that is named after a field has that
-// one's.
-bool CanHold(const std::string& column, const Json& value) {
-  const std::optional<Field> field = FindField(column);
-  if (!field || value == "null") return true;
-  const Type type = Info(*field).type;
-  return type == Type::kText ||
-         (type == Type::kNumber ? AsNumber(value).has_value() : AsPrefix(value).has_value());
+// A result does not give its columns' types. A column that is named after a field has that one's,
+// and any other is known by its values. Text can hold anything, so it stands for an unknown type.
+Type TypeOf(const Json& result, const std::string& column) {
+  if (const std::optional<Field> field = FindField(column)) return Info(*field).type;
+  std::set<Type> types;
+  const auto note = [&](const Json& cells) {
+    const Json cell = cells.value(column, Json());
+    if (cell.is_null()) return;
+    types.insert(!cell.is_string() ? Type::kNumber : AsPrefix(cell) ? Type::kPrefix : Type::kText);
+  };
+  for (const Json& row : result["rows"]) note(row);
+  for (const Json& entry : result["affected"]) note(entry["keys"]);
+  return types.size() == 1 ? *types.begin() : Type::kText;
 }
 
 Json RowsWith(const Json& rows, const Json& key) {
@@ -123,26 +127,15 @@ const Json* ResultView::Covering(const Json& key) const {
 }
 
 absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
-  const std::vector<std::string> columns = json_["keys"];
-  const int commas = std::max(0, static_cast<int>(columns.size()) - 1);
-  const std::vector<std::string> parts =
-      absl::StrSplit(text, absl::MaxSplits(',', commas), absl::SkipWhitespace());
-  Json key = Json::object();
-  for (size_t i = 0; i < parts.size() && i < columns.size(); ++i) {
-    const std::string part(absl::StripAsciiWhitespace(parts[i]));
-    const std::pair<std::string, std::string> named = absl::StrSplit(part, absl::MaxSplits('=', 1));
-    const bool has_name = named.first != part && std::ranges::count(columns, named.first) > 0;
-    key[has_name ? named.first : columns[i]] = has_name ? named.second : part;
+  std::vector<query::Column> columns;
+  for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(json_, name)});
+  NP_ASSIGN_OR_RETURN(const std::vector<Json> readings, ReadingsOfKey(columns, text));
+  auto found = std::ranges::find_if(
+      readings, [this](const Json& key) { return !RowsWith(rows(), key).empty(); });
+  if (found == readings.end()) {
+    found = std::ranges::find_if(readings, [this](const Json& key) { return Covering(key); });
   }
-  if (key.size() != columns.size()) {
-    return BadInput("the key needs a value for each of: {}", absl::StrJoin(columns, ", "));
-  }
-  // A mistyped key would otherwise be "certainly absent".
-  for (const auto& [column, value] : key.items()) {
-    if (!CanHold(column, value))
-      return BadInput("`{}` is not a value of {}", value.get<std::string>(), column);
-  }
-  return key;
+  return found == readings.end() ? readings.front() : *found;
 }
 
 Json ResultView::Why(const Json& key) const {

@@ -26,7 +26,8 @@ class ResultView {
   // may be anything.
   const Json* Covering(const Json& key) const;
 
-  // Reads "192.0.2.7", "192.0.2.7,53" or "ip.dst=192.0.2.7,udp.srcport=53" as a whole key.
+  // Reads "192.0.2.7", "192.0.2.7,53" or "ip.dst=192.0.2.7,udp.srcport=53" as a whole key. If
+  // the text can be read in several ways, it is the key that is present, or else one in doubt.
   absl::StatusOr<Json> ParseKey(const std::string& text) const;
 
   // {"answer": "present", "absent" or "unknown", ...} with the rows and the bounds.

@@ -97,18 +97,9 @@ absl::StatusOr<Token> ReadWord(const SourceFile& file, size_t begin) {
 
 // Reads the escape whose backslash is at `at`, and moves `at` to its last character.
 absl::StatusOr<char> ReadEscape(const SourceFile& file, size_t& at) {
-  constexpr std::string_view kLetters = "nrt\"\\";
-  constexpr std::string_view kBytes = "\n\r\t\"\\";
-  const std::string_view rest = std::string_view(file.text).substr(at + 1, 3);
-  if (!rest.empty() && kLetters.find(rest[0]) != std::string::npos) {
-    at += 1;
-    return kBytes[kLetters.find(rest[0])];
-  }
-  uint8_t byte = 0;
-  if (rest.size() == 3 && rest[0] == 'x' &&
-      std::from_chars(rest.begin() + 1, rest.end(), byte, 16).ptr == rest.end()) {
-    at += 3;
-    return static_cast<char>(byte);
+  if (const std::optional<Escape> escape = LeadingEscape(std::string_view(file.text).substr(at))) {
+    at += escape->length - 1;
+    return escape->byte;
   }
   return ErrorAt({&file, at, at + 1}, "unknown escape", R"(use \\, \", \n, \r, \t or \xHH)");
 }
@@ -166,6 +157,22 @@ absl::StatusOr<Token> ReadSymbol(const SourceFile& file, size_t begin) {
 }
 
 }  // namespace
+
+std::optional<Escape> LeadingEscape(std::string_view text) {
+  constexpr std::string_view kLetters = "nrt\"\\";
+  constexpr std::string_view kBytes = "\n\r\t\"\\";
+  if (text.size() < 2 || text[0] != '\\') return std::nullopt;
+  if (const size_t letter = kLetters.find(text[1]); letter != std::string::npos) {
+    return Escape{kBytes[letter], 2};
+  }
+  uint8_t byte = 0;
+  const std::string_view hex = text.substr(2, 2);
+  if (text[1] != 'x' || hex.size() < 2 ||
+      std::from_chars(hex.begin(), hex.end(), byte, 16).ptr != hex.end()) {
+    return std::nullopt;
+  }
+  return Escape{static_cast<char>(byte), 4};
+}
 
 absl::StatusOr<std::vector<Token>> Tokenize(const SourceFile& file) {
   std::vector<Token> tokens;

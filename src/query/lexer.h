@@ -1,6 +1,7 @@
 // From text to tokens.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "query/diagnostic.h"
@@ -16,6 +17,14 @@ struct Token {
   Value value;  // Of a literal.
   Type type = Type::kNumber;
 };
+
+struct Escape {
+  char byte = 0;
+  size_t length = 0;  // As written, with its backslash.
+};
+
+// The escape that a text literal's `text` begins with, if it does.
+std::optional<Escape> LeadingEscape(std::string_view text);
 
 // The last token is kEnd.
 absl::StatusOr<std::vector<Token>> Tokenize(const SourceFile& file);

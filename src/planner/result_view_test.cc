@@ -1,0 +1,74 @@
+#include "planner/result_view.h"
+
+#include <gtest/gtest.h>
+
+#include "planner/test_support.h"
+
+namespace needlepoint::planner {
+namespace {
+
+ResultView View(const query::Result& result) {
+  return ResultView::Parse(query::FormatResult(result)).value();
+}
+
+std::string Ask(const query::Result& result, const std::string& typed) {
+  const ResultView view = View(result);
+  const absl::StatusOr<Json> key = view.ParseKey(typed);
+  return key.ok() ? view.Why(*key)["answer"] : "error";
+}
+
+TEST(WhyTest, AnswersPresentAbsentOrUnknownWithTheNarrowestBounds) {
+  const ResultView result = View(TestResult("q", 0, {{"192.0.2.7", 5}, {"2001:db8::1", 6}},
+                                            {"10.0.0.0/8", "10.1.2.0/24", "10.1.0.0/16"}));
+  const auto why = [&](const std::string& key) { return result.Why(result.ParseKey(key).value()); };
+  EXPECT_EQ(why("192.0.2.7")["rows"][0]["n"], 5);
+  EXPECT_EQ(why("ip.dst=2001:DB8:0::1")["answer"], "present");
+  EXPECT_EQ(why("192.0.2.8")["answer"], "absent");
+  EXPECT_EQ(why("10.1.2.3")["answer"], "unknown");
+  EXPECT_EQ(why("10.1.2.3")["affected"]["bounds"]["n"][1], 24);
+  EXPECT_EQ(why("192.0.2.0/24")["answer"], "present");
+  EXPECT_EQ(why("10.0.0.0/7")["answer"], "unknown");
+  EXPECT_FALSE(result.ParseKey("").ok());
+  EXPECT_FALSE(result.ParseKey("192.0.2.777").ok());
+}
+
+TEST(WhyTest, FindsATextHoweverItIsSpelled) {
+  const query::Result result{.columns = {{"payload", Type::kText}},
+                             .rows = {{"root\r\n"}, {" "}, {""}, {"\xff\\x41"}, {"a=b"}}};
+  for (const std::string typed : {"root\r\n", "payload=root\r\n", R"(root\x0d\x0a)", R"(root\r\n)",
+                                  " ", "payload=", "\xff\\x41", R"(\xff\x5cx41)", "a=b"}) {
+    EXPECT_EQ(Ask(result, typed), "present") << typed;
+  }
+  EXPECT_EQ(Ask(result, "root"), "absent");
+  EXPECT_EQ(Ask(result, ""), "error");
+}
+
+TEST(WhyTest, FindsATextWithCommasInAnyColumn) {
+  const query::Result result{.columns = {{"name", Type::kText}, {"client", Type::kAddress}},
+                             .rows = {{"a,b.example", *ParsePrefix("192.0.2.1")}}};
+  for (const std::string typed :
+       {"a,b.example,192.0.2.1", "name=a,b.example, client=192.0.2.1",
+        R"(a\x2cb.example,192.0.2.1)", "client=192.0.2.1, name=a,b.example"}) {
+    EXPECT_EQ(Ask(result, typed), "present") << typed;
+  }
+  EXPECT_EQ(Ask(result, "a,c.example,192.0.2.1"), "absent");
+  EXPECT_EQ(Ask(result, "a,b.example"), "error");
+  EXPECT_EQ(Ask(result, std::string(10'000, ',') + "192.0.2.1"), "error");
+}
+
+TEST(WhyTest, RefusesWhatARenamedColumnCannotHold) {
+  query::Result result{.columns = {{"net", Type::kPrefix}, {"port", Type::kNumber}},
+                       .rows = {{*ParsePrefix("198.51.100.0/24"), int64_t{80}}}};
+  EXPECT_EQ(Ask(result, "198.51.100.7, 80"), "present");
+  EXPECT_EQ(Ask(result, "198.51.101.7, 80"), "absent");
+  EXPECT_EQ(Ask(result, "198.51.100.7/24,80"), "error");
+  EXPECT_EQ(Ask(result, "ip.dst=198.51.100.7,80"), "error");
+  EXPECT_EQ(Ask(result, "198.51.100.7,http"), "error");
+  result.affected.push_back({.keys = {{"net", result.rows[0][0]}}});
+  result.rows.clear();
+  EXPECT_EQ(Ask(result, "198.51.100.7,80"), "unknown");
+  EXPECT_EQ(Ask(result, "198.51.100.7/24,80"), "error");
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

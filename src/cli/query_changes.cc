@@ -1,13 +1,12 @@
 #include "cli/query_changes.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <regex>
 
 #include "api/limits.h"
 #include "base/wire.h"
+#include "cli/expression.h"
 #include "cli/text_table.h"
 #include "net/credentials.h"
 
@@ -17,7 +16,6 @@ namespace {
 using planning::Verdict;
 
 constexpr size_t kRunNameBytes = 4;
-constexpr size_t kExpressionHeadBytes = 256;
 
 absl::StatusOr<std::vector<query::SourceFile>> ReadAll(const std::vector<std::string>& paths) {
   std::vector<query::SourceFile> sources;
@@ -93,20 +91,6 @@ absl::Status StatusOf(const planner::Answer& answer) {
                     answer.verdicts.size());
   }
   return absl::OkStatus();
-}
-
-// A fresh name even for a whole query, so that a standing one is never replaced by accident.
-std::string WrapExpression(const std::string& name, const std::string& expression) {
-  static const std::regex kWhole(R"(^\s*query\s+\w+)");
-  static const std::regex kTemplateCall(R"(^\s*(?!previous\b)\w+\s*\()");
-  const std::string start = expression.substr(0, kExpressionHeadBytes);
-  if (std::smatch match; std::regex_search(start, match, kWhole)) {
-    return "query " + name + expression.substr(match.length());
-  }
-  const std::string head = fmt::format("query {} [alerts = \"off\"]", name);
-  if (!std::regex_search(start, kTemplateCall)) return head + " {\n" + expression + "\n}\n";
-  const std::string call(absl::StripAsciiWhitespace(expression));
-  return head + " =\n" + call + (call.ends_with(';') ? "\n" : ";\n");
 }
 
 // Fails once the query has left the plan and its last result is overdue. `gone_from` remembers a

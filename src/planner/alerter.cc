@@ -24,6 +24,25 @@ absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries
   return open;
 }
 
+std::set<std::string> RunningIn(const store::Catalog& catalog, Window window) {
+  std::set<std::string> names;
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (query.first_window <= window && window <= query.last_window) names.insert(query.name);
+  }
+  return names;
+}
+
+void ReadCatalogOf(store::Store& store, Window window, const Callback<store::Catalog>& done) {
+  const store::KeyRange heads{store::PlanHeads().first, store::PlanHeadKey(window + 1)};
+  store.Run(
+      {.then = {store::GetLast(heads)}}, [&store, done](absl::StatusOr<store::TxnResult> read) {
+        if (!read.ok()) return done(read.status());
+        if (read->entries[0].empty()) return done(absl::NotFoundError("the window has no plan"));
+        const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(read->entries[0][0]);
+        head.ok() ? store::LoadCatalog(store, *head, done) : done(head.status());
+      });
+}
+
 }  // namespace
 
 void ReadOpenAlerts(store::Store& store, Callback<OpenAlerts> done) {
@@ -38,18 +57,24 @@ void Alerter::SetActive(bool active) {
   beat_due_ = true;
   if (!active || std::exchange(running_, true)) return;
   context_.store.Run(
-      {.then = {store::Get({kAlertCursorKey}), store::Get(store::PrefixRange(kStatePrefix))}},
+      {.then = {store::Get({kAlertCursorKey}), store::Get(store::PrefixRange(kStatePrefix)),
+                kEventLog.settled.Read()}},
       [this](absl::StatusOr<store::TxnResult> read) {
         if (!read.ok()) return Stop();
-        if (const absl::Status loaded = Load(*read); !loaded.ok()) {
-          spdlog::error("alerts are stopped: {}", std::string(loaded.message()));
-          Stop();
-        }
+        if (const absl::Status loaded = Load(*read); !loaded.ok()) Fail(loaded);
       });
 }
 
 absl::Status Alerter::Load(const store::TxnResult& read) {
   NP_ASSIGN_OR_RETURN(open_, DecodeStates(read.entries[1]));
+  stored_settled_ = DecodeSettled(read.entries[2]);
+  awaited_.clear();
+  for (const auto& [query, alerts] : open_) {
+    Window had = stored_settled_ - 1;
+    for (const auto& [key, alert] : alerts.by_key)
+      had = std::max({had, alert.since, alert.announced});
+    awaited_[query] = WindowAfter(had);
+  }
   std::optional<Position> position;
   cursor_revision_ = 0;
   if (!read.entries[0].empty()) {
@@ -58,7 +83,7 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
   }
   Subscription::Open(results_, {.position = position, .from = 0, .from_oldest = true},
                      [this](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
-                       if (!subscription.ok()) return Stop();
+                       if (!subscription.ok()) return Fail(subscription.status());
                        subscription_ = *std::move(subscription);
                        position_ = subscription_->position();
                        stored_low_ = position_.Oldest();
@@ -71,37 +96,38 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
 void Alerter::Pump() {
   if (!active_) return Stop();
   Batch batch;
-  for (; !pending_.empty(); pending_.pop_front()) {
-    const Record& record = *pending_.front().record;
-    if (const auto result = ResultView::Parse(pending_.front().line()); result.ok()) {
-      const auto open = open_.find(record.query);
-      QueryAlerts next = open == open_.end() ? QueryAlerts{} : open->second;
-      auto events =
-          AdvanceAlerts(context_.cluster.config, record.query, record.window, *result, next);
-      if (!Add(batch, record.query, record.window, std::move(next), std::move(events))) break;
-    }
-    position_ = pending_.front().after;
-    unstored_ = true;
-  }
-  bool due = false;
-  if (pending_.empty()) {
-    position_ = subscription_->position();
-    if (std::exchange(beat_due_, false)) {
-      EndRemoved(batch);
-      due = unstored_;
-    }
-  }
-  if (due || !batch.writes.empty() || position_.Oldest() > stored_low_) {
-    return Commit(std::move(batch));
+  TakePending(batch);
+  if (pending_.empty()) position_ = subscription_->position();
+  if (!batch.writes.empty()) return Commit(std::move(batch));
+  if (const auto passed = Passed(); !passed.empty()) return AskResults(passed);
+  if (position_.Oldest() > stored_low_ || Settled() > stored_settled_) return Commit({});
+  if (beat_due_ && std::exchange(unstored_, false)) return Commit({});
+  if (std::exchange(beat_due_, false)) {
+    if (const auto unplanned = Unplanned(); !unplanned.empty()) return AskPlan(unplanned);
   }
   subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
-    if (!page.ok()) {
-      spdlog::error("alerts are stopped: {}", std::string(page.status().message()));
-      return Stop();
-    }
+    if (!page.ok()) return Fail(page.status());
     pending_.assign(page->begin(), page->end());
     Pump();
   });
+}
+
+// Stops when the batch is full, or before a result that may follow a gap in its query's.
+void Alerter::TakePending(Batch& batch) {
+  for (; !pending_.empty(); pending_.pop_front()) {
+    const Record& record = *pending_.front().record;
+    const auto open = open_.find(record.query);
+    if (open != open_.end() && awaited_.at(record.query) < record.window) return;
+    if (const auto result = ResultView::Parse(pending_.front().line()); result.ok()) {
+      QueryAlerts next = open == open_.end() ? QueryAlerts{} : open->second;
+      auto events =
+          AdvanceAlerts(context_.cluster.config, record.query, record.window, *result, next);
+      if (!Add(batch, record.query, record.window, std::move(next), std::move(events))) return;
+    }
+    if (open_.contains(record.query)) awaited_[record.query] = WindowAfter(record.window);
+    position_ = pending_.front().after;
+    unstored_ = true;
+  }
 }
 
 // False if the batch has no room; then nothing has changed.
@@ -124,55 +150,119 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
   batch.writes[query] = std::move(writes);
   if (next.by_key.empty()) {
     open_.erase(query);
+    awaited_.erase(query);
   } else {
     open_[query] = std::move(next);
   }
   return true;
 }
 
-// A removed query's alerts end once all its results have been seen. When no query is left, nothing
-// moves the settled window, and only the clock can tell.
-void Alerter::EndRemoved(Batch& batch) {
-  const SharedSnapshot& latest = latest_.Cached();
-  if (!latest) return;
-  const Window overdue = calendar_.Current() - kOverdueWindows;
-  const bool quiet = std::ranges::none_of(
-      latest->plan->queries, [overdue](const auto& query) { return query.last_window >= overdue; });
-  std::map<std::string, Window> removed;
-  for (const auto& [query, alerts] : open_) {
-    const planning::PlannedQuery* planned = FindQuery(*latest->plan, query);
-    if (planned == nullptr) {
-      removed[query] = removed_.contains(query) ? removed_[query] : latest->head.from;
-    } else if (planned->last_window != kNever) {
-      removed[query] = planned->last_window + 1;
-    }
+Window Alerter::WindowAfter(Window window) const {
+  return context_.cluster.timeline.AtOrAfter(window + 1);
+}
+
+Window Alerter::OldestAwaited() const {
+  Window oldest = kNever;
+  for (const auto& [query, window] : awaited_) oldest = std::min(oldest, window);
+  return oldest;
+}
+
+// The queries whose awaited window the log has passed. Either it has no result, or that was read
+// before this planner took the lead.
+std::vector<std::string> Alerter::Passed() const {
+  std::map<std::string, Window> coming;
+  for (const Delivery& delivery : pending_) {
+    coming.try_emplace(delivery.record->query, delivery.record->window);
   }
-  removed_ = std::move(removed);
-  for (const auto& [query, end] : removed_) {
-    if (position_.Oldest() < end && !(quiet && end <= overdue)) continue;
-    const Window window = std::max(end, position_.Oldest());
-    QueryAlerts next = open_[query];
-    const bool failed = latest->catalog.failed.contains(query);
+  std::vector<std::string> passed;
+  for (const auto& [query, window] : awaited_) {
+    const auto next = coming.find(query);
+    if (window < (next == coming.end() ? position_.Oldest() : next->second))
+      passed.push_back(query);
+    if (passed.size() == kMaxBatchQueries) break;
+  }
+  return passed;
+}
+
+void Alerter::AskResults(const std::vector<std::string>& queries) {
+  store::Txn txn;
+  for (const std::string& query : queries) {
+    txn.then.push_back(store::GetKeys({kResultLog.keys.Key(awaited_.at(query), query)}));
+  }
+  context_.store.Run(std::move(txn), [this, queries](absl::StatusOr<store::TxnResult> read) {
+    if (!read.ok()) return Stop();
+    std::vector<std::string> ended;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      Window& window = awaited_.at(queries[i]);
+      if (read->entries[i].empty()) {
+        ended.push_back(queries[i]);
+      } else {
+        window = WindowAfter(window);
+      }
+    }
+    End(ended);
+  });
+}
+
+// When no query is left, nothing moves the log past the first window without results. Only that
+// window's plan can then tell whether they are late, or will never come.
+std::vector<std::string> Alerter::Unplanned() const {
+  const Window window = OldestAwaited();
+  if (!latest_.Cached() || window > calendar_.Current() - kOverdueWindows) return {};
+  const std::set<std::string> running = RunningIn(latest_.Cached()->catalog, window);
+  std::vector<std::string> unplanned;
+  for (const auto& [query, awaited] : awaited_) {
+    if (awaited == window && !running.contains(query)) unplanned.push_back(query);
+  }
+  return unplanned;
+}
+
+void Alerter::AskPlan(const std::vector<std::string>& queries) {
+  const Window window = awaited_.at(queries.front());
+  ReadCatalogOf(context_.store, window, [=, this](const absl::StatusOr<store::Catalog>& catalog) {
+    if (!catalog.ok()) return Pump();
+    std::vector<std::string> ended;
+    std::ranges::set_difference(queries, RunningIn(*catalog, window), std::back_inserter(ended));
+    End(ended);
+  });
+}
+
+// Those that do not fit in one transaction are found again.
+void Alerter::End(const std::vector<std::string>& queries) {
+  Batch batch;
+  for (const std::string& query : queries) {
+    const Window window = awaited_.at(query);
+    const bool failed = latest_.Cached() && latest_.Cached()->catalog.failed.contains(query);
+    QueryAlerts next = open_.at(query);
     auto events = EndAlerts(context_.cluster.config, query, window,
                             failed ? "query_failed" : "query_removed", next);
-    Add(batch, query, window, std::move(next), std::move(events));
+    if (!Add(batch, query, window, std::move(next), std::move(events))) break;
   }
+  batch.writes.empty() ? Pump() : Commit(std::move(batch));
 }
 
 void Alerter::Commit(Batch batch) {
   store::Txn txn{.conditions = {{.range = {kAlertCursorKey}, .revision = cursor_revision_}},
                  .then = {store::Put(kAlertCursorKey, position_.ToString()),
-                          kEventLog.settled.Put(position_.Oldest())}};
+                          kEventLog.settled.Put(Settled())}};
   for (auto& [query, writes] : batch.writes) {
     std::ranges::move(writes, std::back_inserter(txn.then));
   }
   context_.store.Run(std::move(txn), [this](absl::StatusOr<store::TxnResult> result) {
-    if (!result.ok() || !result->succeeded) return Stop();
+    if (!result.ok()) return Fail(result.status());
+    if (!result->succeeded) return Stop();
+    stored_settled_ = Settled();
     cursor_revision_ = result->revision;
     stored_low_ = position_.Oldest();
     unstored_ = position_.done < position_.through;
+    beat_due_ &= !unstored_;
     Pump();
   });
+}
+
+void Alerter::Fail(const absl::Status& status) {
+  spdlog::error("alerts are stopped: {}", std::string(status.message()));
+  Stop();
 }
 
 void Alerter::Stop() {

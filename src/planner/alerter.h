@@ -5,6 +5,9 @@
 //
 // Events, states and the cursor are written in one transaction that checks the cursor, so each
 // event is stored exactly once, however planners crash or overlap.
+//
+// A query's alerts end at the first window that has no result of it. The event log's settled mark
+// stays at or before that window until they have, so the `end` events have a key of their own.
 #pragma once
 
 #include <deque>
@@ -39,11 +42,20 @@ class Alerter {
 
   absl::Status Load(const store::TxnResult& read);
   void Pump();
+  void TakePending(Batch& batch);
   bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
            std::vector<std::string> events);
-  void EndRemoved(Batch& batch);
+  Window WindowAfter(Window window) const;
+  Window OldestAwaited() const;
+  Window Settled() const { return std::min(position_.Oldest(), OldestAwaited()); }
+  std::vector<std::string> Passed() const;
+  std::vector<std::string> Unplanned() const;
+  void AskResults(const std::vector<std::string>& queries);
+  void AskPlan(const std::vector<std::string>& queries);
+  void End(const std::vector<std::string>& queries);
   void Commit(Batch batch);
   void Stop();
+  void Fail(const absl::Status& status);
 
   const Context& context_;
   const Calendar& calendar_;
@@ -55,8 +67,10 @@ class Alerter {
   std::shared_ptr<Subscription> subscription_;
   std::deque<Delivery> pending_;
   OpenAlerts open_;
-  std::map<std::string, Window> removed_;  // Queries with alerts, by the end of their results.
+  // For each of those, its first window that is not known to have a result.
+  std::map<std::string, Window> awaited_;
   Position position_;
+  Window stored_settled_ = 0;
   Window stored_low_ = 0;
   bool unstored_ = false;  // The stored cursor does not yet cover every result that was read.
   store::Revision cursor_revision_ = 0;

@@ -2,12 +2,17 @@
 
 #include "base/time_format.h"
 #include "base/wire.h"
+#include "store/store.h"
 
 namespace needlepoint::planner {
 namespace {
 
 constexpr const char* kOverflowKey = "null";
 constexpr const char* kSwitchLabel = "alerts";
+// Values get longer after their alert has begun. Past this, an alert keeps those that it has.
+constexpr size_t kMaxGrownBytes = 2 * kMaxAlertBytesPerQuery;
+static_assert(2 * (kMaxGrownBytes + kMaxAlertBytesPerQuery) < store::kMaxTxnBytes,
+              "One transaction holds a query's alerts and their events");
 
 std::string StartOf(const Config& config, Window window) {
   return FormatInstant(window * config.window_length);
@@ -25,9 +30,9 @@ std::string MembersOf(const Config& config, const std::string& query, const Quer
 bool Doubled(const std::string& before, const Json& now) {
   const Json old = Json::parse(before, nullptr, false);
   for (const auto& [column, value] : now.items()) {
-    if (!value.is_number() || !old.contains(column) || !old[column].is_number()) continue;
-    const double was = old[column];
-    if (was > 0 && value.get<double>() >= 2 * was) return true;
+    if (!value.is_number() || !old.contains(column)) continue;
+    const double was = old[column].is_number() ? old[column].get<double>() : 0;
+    if (was >= 0 && value > was && value >= 2 * was) return true;
   }
   return false;
 }
@@ -46,7 +51,15 @@ class Step {
       : config_(config), query_(query), window_(window), alerts_(alerts) {}
 
   void Take(const ResultView& result) {
-    const std::map<std::string, Json> present = Present(result);
+    std::map<std::string, Json> present = Present(result);
+    if (present.contains(kOverflowKey)) {
+      // Keys that only wait in doubt make way for those that are in the rows.
+      std::erase_if(alerts_.by_key, [&](const auto& entry) {
+        return !entry.second.started && !present.contains(entry.first);
+      });
+      present = Present(result);
+    }
+    bytes_ = KeptBytes();
     for (const auto& [key, values] : present) See(key, values);
     for (auto entry = alerts_.by_key.begin(); entry != alerts_.by_key.end();) {
       auto& [key, alert] = *entry;
@@ -65,11 +78,16 @@ class Step {
   std::vector<std::string> events;
 
  private:
+  size_t KeptBytes() const {
+    size_t bytes = 0;
+    for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
+    return bytes;
+  }
+
   // Keys that already have an alert keep it; new ones get what room is left.
   std::map<std::string, Json> Present(const ResultView& result) const {
     size_t count = alerts_.by_key.size();
-    size_t bytes = 0;
-    for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
+    size_t bytes = KeptBytes();
     std::map<std::string, Json> present;
     int64_t left_out = 0;
     for (const Json& row : result.rows()) {
@@ -94,9 +112,16 @@ class Step {
     const bool due = alert.started ? Doubled(alert.values, values) ||
                                          Span(alert.announced) > kAlertReminderInterval
                                    : Span(alert.since) >= config_.alert_start_hold;
-    if (due || added) alert.values = values.dump();
-    if (!due) return;
-    Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
+    if (!due && !added) return;
+    std::string text = values.dump();
+    const size_t bytes = bytes_ + (added ? key.size() : 0) + text.size() - alert.values.size();
+    if (added || bytes <= kMaxGrownBytes) {
+      bytes_ = bytes;
+      alert.values = std::move(text);
+    } else if (alert.started) {
+      return;
+    }
+    if (due) Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
   }
 
   // True if the alert is over.
@@ -129,6 +154,7 @@ class Step {
   const Window window_;
   const std::string start_ = StartOf(config_, window_);
   QueryAlerts& alerts_;
+  size_t bytes_ = 0;  // Of its keys and values.
 };
 
 }  // namespace

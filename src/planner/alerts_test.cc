@@ -1,6 +1,8 @@
 #include "planner/alerts.h"
 
-#include "planner/test_planners.h"
+#include <gmock/gmock.h>
+
+#include "planner/test_support.h"
 
 namespace needlepoint::planner {
 namespace {
@@ -91,65 +93,43 @@ TEST_F(AlertRulesTest, ALabelTurnsThemOff) {
   EXPECT_THAT(AdvanceAlerts(config_, "q", 0, View(result), alerts_), IsEmpty());
 }
 
-TEST(WhyTest, AnswersPresentAbsentOrUnknownWithTheNarrowestBounds) {
-  const ResultView result = View(TestResult("q", 0, {{"192.0.2.7", 5}, {"2001:db8::1", 6}},
-                                            {"10.0.0.0/8", "10.1.2.0/24", "10.1.0.0/16"}));
-  const auto why = [&](const std::string& key) { return result.Why(result.ParseKey(key).value()); };
-  EXPECT_EQ(why("192.0.2.7")["rows"][0]["n"], 5);
-  EXPECT_EQ(why("ip.dst=2001:DB8:0::1")["answer"], "present");
-  EXPECT_EQ(why("192.0.2.8")["answer"], "absent");
-  EXPECT_EQ(why("10.1.2.3")["answer"], "unknown");
-  EXPECT_EQ(why("10.1.2.3")["affected"]["bounds"]["n"][1], 24);
-  EXPECT_EQ(why("192.0.2.0/24")["answer"], "present");
-  EXPECT_EQ(why("10.0.0.0/7")["answer"], "unknown");
-  EXPECT_FALSE(result.ParseKey("").ok());
-  EXPECT_FALSE(result.ParseKey("192.0.2.777").ok());
+TEST_F(AlertRulesTest, KeysThatWaitInDoubtLeaveRoomForAnAttack) {
+  config_.alert_start_hold = 6 * kSecond;
+  query::Result pulses = TestResult("q", 0, {}, {"0.0.0.0/0"});
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) pulses.rows.push_back({Prefix::V4(i), 1});
+  ASSERT_THAT(AdvanceAlerts(config_, "q", 0, View(pulses), alerts_), IsEmpty());
+  const ResultView attack = View(TestResult("q", 1, kFlood, {"0.0.0.0/0"}));
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, attack, alerts_), IsEmpty());
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 2, attack, alerts_),
+              ElementsAre(testing::HasSubstr("192.0.2.7")));
 }
 
-class AlerterTest : public PlannersTest {
- protected:
-  void Commit(Window window, const std::map<std::string, int64_t>& rows) {
-    time_.RunUntil((window + 1) * kLength);
-    PutResults(database_, {TestResult("q", window, rows)}, window);
+TEST_F(AlertRulesTest, AValueThatBeganAsZeroOrUnknownIsUpdated) {
+  for (const Value& first : {Value(int64_t{0}), Value()}) {
+    alerts_ = {};
+    query::Result result = TestResult("q", 0, kFlood);
+    result.rows[0][1] = first;
+    ASSERT_EQ(AdvanceAlerts(config_, "q", 0, View(result), alerts_).size(), 1);
+    EXPECT_THAT(AdvanceAlerts(config_, "q", 1, View(result), alerts_), IsEmpty());
+    EXPECT_THAT(AdvanceAlerts(config_, "q", 2, View(TestResult("q", 2, kFlood)), alerts_),
+                ElementsAre(testing::HasSubstr("update")));
   }
-  std::vector<std::string> Story() {
-    time_.RunFor(10 * kLength);
-    std::vector<std::string> story;
-    for (const store::Entry& entry : Stored(kEventLog.keys.From(0))) {
-      const Record record = kEventLog.Decode(entry).value();
-      for (const std::string& line : record.lines) {
-        story.push_back(Json::parse(line).value("reason", Json::parse(line)["event"]));
-      }
-    }
-    return story;
-  }
-};
-
-TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
-  Start();
-  Change(TestChange(TestSource("q")));
-  int writes = 0;
-  const auto count = std::make_shared<store::MemoryDatabase::Listener>(
-      [&](const store::Entry& entry) { writes += entry.key.starts_with("events/") ? 1 : 0; });
-  database_.Listen(count);
-  planners_[0]->store.lose_reply_to = "events/";
-  for (Window window = kFirst + 1; window < kFirst + 20; ++window) {
-    Commit(window, window < kFirst + 12 ? kFlood : decltype(kFlood){});
-    if (window == kFirst + 4) Restart(0), Restart(1), Restart(2);
-    if (window == kFirst + 12) planners_[0]->environment.Pause();
-    if (window == kFirst + 16) planners_[0]->environment.Resume();
-  }
-  EXPECT_THAT(Story(), ElementsAre("start", "cleared"));
-  EXPECT_EQ(writes, 2);
 }
 
-TEST_F(AlerterTest, RemovingAQueryEndsItsAlerts) {
-  Start();
-  Change(TestChange(TestSource("q")));
-  Commit(kFirst + 1, kFlood);
-  Change({"q"});
-  Commit(kFirst + 2, kFlood);
-  EXPECT_THAT(Story(), ElementsAre("start", "query_removed"));
+TEST_F(AlertRulesTest, ValuesThatGrowStayWithinWhatTheStoreTakes) {
+  query::Result result = TestResult("q", 0);
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  for (query::Row& row : result.rows) row[1] = int64_t{2};
+  for (int i = 0; i < 60; ++i) {
+    result.columns.push_back({fmt::format("n{}", i), Type::kNumber, true});
+    for (query::Row& row : result.rows) row.emplace_back(INT64_MAX);
+  }
+  AdvanceAlerts(config_, "q", 1, View(result), alerts_);
+  size_t bytes = 0;
+  for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
+  EXPECT_EQ(alerts_.by_key.size(), kMaxAlertsPerQuery);
+  EXPECT_LE(bytes, 2 * kMaxAlertBytesPerQuery);
 }
 
 }  // namespace

@@ -4,37 +4,51 @@
 
 #include <algorithm>
 
+#include "store/etcd_store.h"
+#include "store/keys.h"
+
 namespace needlepoint::planner {
-namespace {
-
-size_t BytesOf(const Record& record) {
-  size_t bytes = sizeof(Record) + record.query.size();
-  for (const std::string& line : record.lines) bytes += sizeof(std::string) + line.size();
-  return bytes;
-}
-
-}  // namespace
 
 void Feed::Start() { ReadMark(); }
 
+std::vector<store::Operation> Feed::MarkReads() const {
+  return {store::kFloor.Read(), log_.settled.Read(), store::Get({store::kEpochKey})};
+}
+
+void Feed::TakeMarks(const store::TxnResult& read) {
+  if (read.revision < read_) return;
+  read_ = read.revision;
+  // A scan meets a damaged floor itself.
+  floor_ = store::WindowMark::Decode(read.entries[0]).value_or(0);
+  if (const std::vector<store::Entry>& found = read.entries[1]; !found.empty()) {
+    settled_[found[0].modified] = DecodeSettled(found);
+  }
+  while (settled_.size() > 1) {
+    const auto [revision, window] = *std::next(settled_.begin());
+    if (revision > start_ && window > floor_) break;
+    settled_.erase(settled_.begin());
+  }
+  epoch_ = read.entries[2].empty() ? "" : read.entries[2][0].value;
+}
+
+Window Feed::SettledAt(store::Revision revision) const {
+  const auto later = settled_.upper_bound(revision);
+  return later == settled_.begin() ? 0 : std::prev(later)->second;
+}
+
 // The first read also gives the revision that the tail starts from.
 void Feed::ReadMark() {
-  store_.Run({.then = {log_.settled.Read(), store::kFloor.Read()}},
-             [this](absl::StatusOr<store::TxnResult> read) {
-               if (read.ok()) {
-                 const std::vector<store::Entry>& found = read->entries[0];
-                 mark_ = {found.empty() ? 0 : found[0].modified, DecodeSettled(found)};
-                 // A scan meets a damaged floor itself.
-                 floor_ = store::WindowMark::Decode(read->entries[1]).value_or(0);
-                 read_ = read->revision;
-                 if (through_ == 0) {
-                   start_ = through_ = read->revision;
-                   Tail();
-                 }
-               }
-               environment_.After(kBeat, [this] { ReadMark(); });
-               Wake();
-             });
+  store_.Run({.then = MarkReads()}, [this](absl::StatusOr<store::TxnResult> read) {
+    if (read.ok()) {
+      TakeMarks(*read);
+      if (through_ == 0) {
+        start_ = through_ = read->revision;
+        Tail();
+      }
+    }
+    environment_.After(kBeat, [this] { ReadMark(); });
+    Wake();
+  });
 }
 
 void Feed::Tail() {
@@ -65,12 +79,12 @@ void Feed::Take(store::Changes changes) {
     }
     const SharedRecord& record =
         recent_.emplace_back(std::make_shared<const Record>(*std::move(decoded)));
-    recent_bytes_ += BytesOf(*record);
+    recent_bytes_ += record->Bytes();
     for (const auto& observer : observers_) observer(record);
   }
   through_ = std::max(through_, changes.through);
   for (; recent_bytes_ > kMaxRecentBytes; recent_.pop_front()) {
-    recent_bytes_ -= BytesOf(*recent_.front());
+    recent_bytes_ -= recent_.front()->Bytes();
     start_ = std::max(start_, recent_.front()->revision);
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -29,14 +30,18 @@ class Feed {
     observers_.push_back(std::move(observer));
   }
 
+  // A window before which every record was committed by that revision.
+  Window SettledAt(store::Revision revision) const;
+
+  // Differs after a restore, which takes the revisions back. Known once a subscription is open.
+  const std::string& epoch() const { return epoch_; }
+
  private:
   friend class Subscription;
 
-  struct Mark {
-    store::Revision revision = 0;
-    Window settled = 0;
-  };
-
+  // The floor, the log's settled mark and the epoch.
+  std::vector<store::Operation> MarkReads() const;
+  void TakeMarks(const store::TxnResult& read);
   void Tail();
   void Take(store::Changes changes);
   void ReadMark();
@@ -53,7 +58,8 @@ class Feed {
   size_t recent_bytes_ = 0;
   store::Revision start_ = 0;
   store::Revision through_ = 0;
-  Mark mark_;
+  std::map<store::Revision, Window> settled_;  // The mark as it was read, by when it was put.
+  std::string epoch_;
   Window floor_ = 0;          // As last read, which was
   store::Revision read_ = 0;  // at this revision.
 

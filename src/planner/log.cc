@@ -1,17 +1,33 @@
 #include "planner/log.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+
+#include <boost/algorithm/string/replace.hpp>
 
 #include "planner/packed_record.h"
 
 namespace needlepoint::planner {
 namespace {
 
+constexpr const char* kNoLabels = "{}";
+
+// All of a record's events have the same labels, which can be far longer than the rest of one. So
+// they are stored once. In a record without `labels`, each event has its own.
 struct EventLines {
   std::vector<std::string> events;
+  std::string labels = kNoLabels;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventLines, events)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventLines, events, labels)
+
+void ReplaceLabels(std::vector<std::string>& events, const std::string& from,
+                   const std::string& to) {
+  const std::string member = R"("labels":)";
+  for (std::string& event : events) {
+    boost::replace_first(event, member + from, member + to);
+  }
+}
 
 }  // namespace
 
@@ -28,6 +44,7 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   NP_ASSIGN_OR_RETURN(Record record, DecodeKey(entry));
   if (entry.key.starts_with(kEventLog.keys.prefix)) {
     NP_ASSIGN_OR_RETURN(EventLines lines, UnpackRecord<EventLines>(entry.value));
+    ReplaceLabels(lines.events, kNoLabels, lines.labels);
     record.lines = std::move(lines.events);
   } else {
     NP_ASSIGN_OR_RETURN(store::StoredResult result, store::DecodeResult(entry));
@@ -38,7 +55,15 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
 }
 
 std::string EncodeEvents(std::vector<std::string> lines) {
-  return PackRecord(EventLines{std::move(lines)});
+  const std::string labels = nlohmann::ordered_json::parse(lines.front()).at("labels").dump();
+  ReplaceLabels(lines, labels, kNoLabels);
+  return PackRecord(EventLines{std::move(lines), labels});
+}
+
+size_t Record::Bytes() const {
+  size_t bytes = sizeof(Record) + query.size();
+  for (const std::string& line : lines) bytes += sizeof(std::string) + line.size();
+  return bytes;
 }
 
 Window DecodeSettled(const std::vector<store::Entry>& found) {
@@ -48,6 +73,11 @@ Window DecodeSettled(const std::vector<store::Entry>& found) {
 absl::Status PastRetention(Window window, Window oldest_kept) {
   return absl::OutOfRangeError(
       fmt::format("window {} is past the retention; the oldest kept is {}", window, oldest_kept));
+}
+
+absl::Status FromAnotherStore() {
+  return BadInput(
+      "that event id is from another cluster, or from before a restore: start again from a window");
 }
 
 size_t Position::LinesHad(const Record& record) const {
@@ -67,7 +97,7 @@ absl::StatusOr<Position> Position::Parse(const std::string& text) {
   if (parts.size() != 6 || !absl::SimpleAtoi(parts[0], &at.low) ||
       !absl::SimpleAtoi(parts[1], &at.done) || !absl::SimpleAtoi(parts[2], &at.through) ||
       !absl::SimpleAtoi(parts[3], &at.window) || !absl::SimpleAtoi(parts[4], &at.lines) ||
-      at.done > at.through) {
+      at.done > at.through || !std::ranges::all_of(parts[5], absl::ascii_isgraph)) {
     return BadInput("that is not the id of an event from this API");
   }
   at.query = parts[5];

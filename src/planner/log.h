@@ -14,6 +14,8 @@
 namespace needlepoint::planner {
 
 struct Record {
+  size_t Bytes() const;  // In memory.
+
   store::Revision revision = 0;
   Window window = 0;
   std::string query;
@@ -33,12 +35,14 @@ struct Log {
 inline constexpr Log kResultLog{store::kResults, store::kSettled};
 inline constexpr Log kEventLog{{"events/"}, {"alerts/settled"}};
 
+// One or more events, with the same labels.
 std::string EncodeEvents(std::vector<std::string> lines);
 
 // 0 if the mark is damaged: that claims nothing, so it is always safe.
 Window DecodeSettled(const std::vector<store::Entry>& found);
 
 absl::Status PastRetention(Window window, Window oldest_kept);
+absl::Status FromAnotherStore();
 
 // What a reader has had. It means the same at every planner, and outlives compaction.
 //

@@ -13,13 +13,17 @@ constexpr int64_t kPassRecords = 16 * kPageRecords;  // In memory, where each pa
 // lengthens its stride over empty stretches.
 constexpr Window kSpanGrowth = 16;
 constexpr Window kOpenEndedSpan = 1'000;
-constexpr size_t kScanBytes = 1 << 20;
+constexpr size_t kScanBytes = 1 << 20;  // As stored.
+constexpr int64_t kFirstScanRecords = 16;
+constexpr int64_t kLeastScanRecords = 2;  // The first may be the last of the page before.
+// A page ends with the record that takes it past this, as it is made and sent on the event loop.
+constexpr size_t kPageBytes = 1 << 20;
 
 // Each reading visits a whole window's keys, so small records are read in larger pages.
 int64_t ScanLimitAfter(const std::vector<store::Entry>& entries, int64_t limit) {
   size_t bytes = 0;
   for (const store::Entry& entry : entries) bytes += entry.value.size();
-  if (bytes > kScanBytes) return kPageRecords;
+  if (bytes > kScanBytes) return std::max(limit / 2, kLeastScanRecords);
   const bool has_room = std::ssize(entries) == limit && 2 * bytes <= kScanBytes;
   return has_room ? std::min(2 * limit, kPassRecords) : limit;
 }
@@ -35,7 +39,7 @@ absl::StatusOr<Position> StartOf(const Subscription::Options& options,
   Position at{std::max(floor, DecodeSettled(read.entries[1])), read.revision, read.revision};
   if (options.position) {
     at = *options.position;
-    if (at.through > read.revision) return BadInput("that event id is from another cluster");
+    if (at.through > read.revision) return FromAnotherStore();
   } else if (options.from) {
     at = {.low = std::max<Window>(*options.from, options.from_oldest ? floor : 0)};
   }
@@ -54,9 +58,10 @@ void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Su
     return feed.environment_.After(0, [done, resumed = std::make_shared<Subscription>(
                                                  feed, *at, options.queries)] { done(resumed); });
   }
-  feed.store_.Run({.then = {store::kFloor.Read(), feed.log_.settled.Read()}},
+  feed.store_.Run({.then = feed.MarkReads()},
                   [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
                     if (!read.ok()) return done(read.status());
+                    feed.TakeMarks(*read);
                     const absl::StatusOr<Position> at = StartOf(options, *read);
                     if (!at.ok()) return done(at.status());
                     done(std::make_shared<Subscription>(feed, *at, options.queries));
@@ -99,18 +104,20 @@ void Subscription::FromRecent(const Callback<Page>& done) {
   std::copy_if(first, after(at_.through), std::back_inserter(owed), [&](const auto& record) {
     return Wants(record->query) && at_.LinesHad(*record) < record->lines.size();
   });
-  const auto page_end = owed.begin() + std::min(kPageRecords, std::ssize(owed));
-  std::ranges::partial_sort(owed, page_end, {}, [](const SharedRecord& record) {
+  const auto sorted_end = owed.begin() + std::min(kPageRecords, std::ssize(owed));
+  std::ranges::partial_sort(owed, sorted_end, {}, [](const SharedRecord& record) {
     return std::tie(record->window, record->query);
   });
   Page page;
-  std::for_each(owed.begin(), page_end,
-                [&](const SharedRecord& record) { Deliver(record, at_.LinesHad(*record), page); });
+  auto page_end = owed.begin();
+  for (size_t bytes = 0; page_end != sorted_end && bytes < kPageBytes; ++page_end) {
+    bytes += Deliver(*page_end, at_.LinesHad(**page_end), page);
+  }
   if (page_end == owed.end()) {
     if (after(at_.through) == recent.end()) at_.through = std::max(at_.through, feed_.through_);
     EndPass();
   }
-  if (at_.done >= feed_.mark_.revision) at_.low = std::max(at_.low, feed_.mark_.settled);
+  at_.low = std::max(at_.low, feed_.SettledAt(at_.through));
   done(std::move(page));
 }
 
@@ -128,7 +135,7 @@ void Subscription::BeginScan(const Callback<Page>& done) {
 // Records are written once, so leaving out those committed after the pass began makes its pages
 // one snapshot.
 void Subscription::ContinueScan(const Callback<Page>& done) {
-  scan_limit_ = std::max(scan_limit_, kPageRecords);
+  if (scan_limit_ == 0) scan_limit_ = kFirstScanRecords;
   store::KeyRange range = feed_.log_.keys.From(0);
   range.first = feed_.log_.keys.Key(at_.window, at_.query);
   const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
@@ -142,7 +149,13 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
                                                              Window end) {
   NP_RETURN_IF_ERROR(CheckKept(at_.window, read.entries[0]));
   Page page;
+  size_t bytes = 0;
+  const int64_t limit = std::exchange(scan_limit_, ScanLimitAfter(read.entries[1], scan_limit_));
   for (const store::Entry& entry : read.entries[1]) {
+    if (bytes >= kPageBytes) {
+      span_ = 1;
+      return page;
+    }
     NP_ASSIGN_OR_RETURN(Record record, feed_.log_.DecodeKey(entry));
     if (record.revision <= at_.done || record.revision > at_.through || !Wants(record.query)) {
       at_ = {at_.low, at_.done, at_.through, record.window, record.query};
@@ -150,9 +163,9 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
     }
     NP_ASSIGN_OR_RETURN(record, feed_.log_.Decode(entry));
     const size_t had = at_.LinesHad(record);
-    Deliver(std::make_shared<const Record>(std::move(record)), had, page);
+    bytes += Deliver(std::make_shared<const Record>(std::move(record)), had, page);
   }
-  if (std::ssize(read.entries[1]) == scan_limit_) {
+  if (std::ssize(read.entries[1]) == limit) {
     span_ = 1;
   } else if (end == kNever) {
     EndPass();
@@ -160,7 +173,6 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
     at_ = {at_.low, at_.done, at_.through, end};
     if (std::ssize(read.entries[1]) < kPageRecords / kSpanGrowth) span_ *= kSpanGrowth;
   }
-  scan_limit_ = ScanLimitAfter(read.entries[1], scan_limit_);
   return page;
 }
 
@@ -177,7 +189,7 @@ void Subscription::Read(store::Txn txn, const Callback<Page>& done,
              });
 }
 
-void Subscription::Deliver(const SharedRecord& record, size_t first_line, Page& page) {
+size_t Subscription::Deliver(const SharedRecord& record, size_t first_line, Page& page) {
   at_.window = record->window;
   at_.query = record->query;
   at_.lines = first_line;
@@ -185,6 +197,7 @@ void Subscription::Deliver(const SharedRecord& record, size_t first_line, Page& 
     const size_t index = at_.lines++;
     page.push_back({record, index, at_});
   }
+  return at_.lines > first_line ? record->Bytes() : 0;
 }
 
 void Subscription::EndPass() { at_ = {at_.low, at_.through, at_.through}; }

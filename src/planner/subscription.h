@@ -52,7 +52,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   absl::StatusOr<Page> TakeScanned(const store::TxnResult& read, Window end);
   void Read(store::Txn txn, const Callback<Page>& done,
             std::function<void(const store::TxnResult&)> then);
-  void Deliver(const SharedRecord& record, size_t first_line, Page& page);
+  // Gives the bytes that it adds.
+  size_t Deliver(const SharedRecord& record, size_t first_line, Page& page);
   void EndPass();
   bool Wants(const std::string& query) const {
     return queries_.empty() || queries_.contains(query);

@@ -151,9 +151,55 @@ TEST_F(SubscriptionTest, AReaderOfAQuietQueryStaysInsideTheRetention) {
   EXPECT_THAT(seen["rare"], ElementsAre(kFirst + 30));
 }
 
+TEST_F(SubscriptionTest, AReaderThatStaysALittleBehindStaysInsideTheRetention) {
+  cluster_.config.retention = 10 * kLength;
+  Start();
+  const auto reader = Open({}).value();
+  for (Window window = kFirst; window < kFirst + 30; ++window) {
+    for (int half = 0; half < 2; ++half) {
+      std::vector<query::Result> results;
+      for (int i = 0; i < 48; ++i) {
+        results.push_back(TestResult(fmt::format("q{}_{}", half, i), window));
+      }
+      PutResults(database_, results, window);
+    }
+    time_.RunFor(kLength);
+    if (window >= kFirst + 2) Next(*reader).value();
+  }
+  EXPECT_GE(reader->position().Oldest(), kFirst + 20);
+  Restart(1);
+  Seen seen;
+  ReadAll(*Open({reader->position()}, 1).value(), seen);
+}
+
+TEST_F(SubscriptionTest, APageOfLargeResultsIsShort) {
+  Start();
+  const Position before = Open({}).value()->position();
+  constexpr size_t kResultBytes = 1'000'000;
+  constexpr Window kWindows = 24;
+  for (Window window = kFirst; window < kFirst + kWindows; ++window) {
+    query::Result result = TestResult("q", window);
+    result.labels["padding"] = std::string(kResultBytes, 'x');
+    PutResults(database_, {result});
+  }
+  time_.RunFor(kBeat);
+  Restart(1);  // So this one reads from the store, and the other from memory.
+  for (const int planner : {0, 1}) {
+    const auto reader = Open({before}, planner).value();
+    Window next = kFirst;
+    for (int pages = 0; next < kFirst + kWindows && pages < 100; ++pages) {
+      const Subscription::Page page = Next(*reader).value();
+      EXPECT_LE(page.size(), 2);
+      for (const Delivery& got : page) EXPECT_EQ(got.record->window, next++);
+    }
+    EXPECT_EQ(next, kFirst + kWindows);
+  }
+}
+
 TEST_F(SubscriptionTest, RefusesAPositionThatItDidNotGive) {
   Start();
   EXPECT_FALSE(Position::Parse("12").ok());
+  EXPECT_FALSE(Position::Parse("0-0-0-0-0-q\n\ndata: forged").ok());
   EXPECT_TRUE(absl::IsInvalidArgument(Open({Position{0, 9'999, 9'999}}).status()));
 }
 

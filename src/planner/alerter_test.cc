@@ -1,0 +1,124 @@
+#include <random>
+
+#include "planner/test_planners.h"
+
+namespace needlepoint::planner {
+namespace {
+
+using testing::ElementsAre;
+
+const std::map<std::string, int64_t> kFlood = {{"192.0.2.7", 1'000}};
+
+class AlerterTest : public PlannersTest {
+ protected:
+  void Commit(Window window, const std::map<std::string, int64_t>& rows) {
+    time_.RunUntil((window + 1) * kLength);
+    PutResults(database_, {TestResult("q", window, rows)}, window);
+  }
+  std::vector<Json> Events() {
+    time_.RunFor(10 * kLength);
+    std::vector<Json> events;
+    for (const store::Entry& entry : Stored(kEventLog.keys.From(0))) {
+      const Record record = kEventLog.Decode(entry).value();
+      for (const std::string& line : record.lines) events.push_back(Json::parse(line));
+    }
+    return events;
+  }
+  // Each event's reason or kind, and its window.
+  std::vector<std::string> Story() {
+    std::vector<std::string> story;
+    for (const Json& event : Events()) {
+      story.push_back(fmt::format("{} {}", event.value<std::string>("reason", event["event"]),
+                                  event["window"].get<Window>() - kFirst));
+    }
+    return story;
+  }
+};
+
+TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  int writes = 0;
+  const auto count = std::make_shared<store::MemoryDatabase::Listener>(
+      [&](const store::Entry& entry) { writes += entry.key.starts_with("events/") ? 1 : 0; });
+  database_.Listen(count);
+  planners_[0]->store.lose_reply_to = "events/";
+  for (Window window = kFirst + 1; window < kFirst + 20; ++window) {
+    Commit(window, window < kFirst + 12 ? kFlood : decltype(kFlood){});
+    if (window == kFirst + 4) Restart(0), Restart(1), Restart(2);
+    if (window == kFirst + 12) planners_[0]->environment.Pause();
+    if (window == kFirst + 16) planners_[0]->environment.Resume();
+  }
+  EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 13"));
+  EXPECT_EQ(writes, 2);
+}
+
+TEST_F(AlerterTest, RemovingAQueryEndsItsAlerts) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  ASSERT_EQ(Change({"q"}).first_window, kFirst + 3);
+  Commit(kFirst + 2, kFlood);
+  EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3"));
+}
+
+TEST_F(AlerterTest, TheLastQuerysAlertsEndOnlyAfterItsLateResults) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  ASSERT_EQ(Change({"q"}).first_window, kFirst + 3);
+  time_.RunFor(2 * kLength);
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());  // A later plan, which says nothing of the query.
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+  PutResults(database_, {TestResult("q", kFirst + 2, kFlood)}, kFirst + 3);
+  EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3"));
+}
+
+TEST_F(AlerterTest, AQueryThatComesBackBeginsNewAlertsEvenIfNoPlannerSawItGo) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  Commit(kFirst + 2, kFlood);
+  time_.RunFor(2 * kBeat);
+  for (auto& planner : planners_) planner.reset();
+  Commit(kFirst + 4, kFlood);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3", "start 4"));
+}
+
+TEST_F(AlerterTest, ANewQuerysAlertsOutlastTheLeaderWhileOtherResultsAreLate) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  PutResults(database_, {TestResult("q", kFirst + 1, kFlood)}, kFirst);
+  time_.RunFor(2 * kBeat);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  Commit(kFirst + 2, kFlood);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+}
+
+TEST_F(AlerterTest, AGapInTheTimelineEndsNothing) {
+  cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5}}};
+  Start();
+  Change(TestChange(TestSource("q")));
+  for (const Window window : {kFirst + 1, kFirst + 5, kFirst + 6}) Commit(window, kFlood);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+}
+
+TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  query::Result result = TestResult("q", kFirst + 1);
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+  for (int i = 0; i < 16; ++i) {
+    std::string& label = result.labels[fmt::format("note{}", i)];
+    while (label.size() < 1'024) label += static_cast<char>(random() % 128);
+  }
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  PutResults(database_, {result});
+  const std::vector<Json> events = Events();
+  ASSERT_EQ(events.size(), kMaxAlertsPerQuery);
+  EXPECT_EQ(events.back()["labels"], Json::parse(query::FormatResult(result))["labels"]);
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

@@ -20,7 +20,6 @@ constexpr Nanos kFirstPatience = 2 * kSecond;
 constexpr Nanos kPatiencePerMegabyte = 100 * kSecond;
 constexpr Nanos kFirstStreamPatience = 4 * kHeartbeatInterval;
 constexpr Nanos kMaxStreamPatience = 4 * kFirstStreamPatience;
-constexpr Nanos kUnreachableTimeout = 3 * kSecond;
 constexpr Nanos kOutageNotice = 5 * kSecond;
 constexpr Nanos kPauseBetweenRounds = 100 * kMillisecond;
 constexpr size_t kRequestIdBytes = 16;
@@ -110,9 +109,6 @@ absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
     }
     if (!WorthRetrying(body.status())) return body.status();
     if (Since(start) >= endpoint_.timeout) return NoPlanner(body.status());
-    if (!reached_ && Since(start) >= kUnreachableTimeout && current_ + 1 == planners_.size()) {
-      return NoPlanner(body.status());
-    }
     if (absl::IsDeadlineExceeded(body.status()) && ++timeouts % planners_.size() == 0)
       patience *= 2;
   }
@@ -156,7 +152,7 @@ absl::Status Client::Watch(const std::string& log, const QueryString& query,
       patience = std::min(2 * patience, kMaxStreamPatience);
     }
     if (!ended.ok() && !WorthRetrying(ended)) return ended;
-    if (last_id.empty() && Since(heard) >= (reached_ ? endpoint_.timeout : kUnreachableTimeout)) {
+    if (last_id.empty() && Since(heard) >= endpoint_.timeout) {
       return NoPlanner(ended);
     }
     if (notify && Since(heard) >= kOutageNotice && !std::exchange(noticed, true)) {

@@ -1,5 +1,6 @@
 #include "api/event_stream.h"
 
+#include "base/wire.h"
 #include "planner/subscription.h"
 
 namespace needlepoint::api {
@@ -10,10 +11,11 @@ using planner::Subscription;
 class EventStream : public Stream {
  public:
   EventStream(const planner::Leadership& leadership, std::shared_ptr<Subscription> subscription,
-              std::string name)
+              std::string name, std::string suffix)
       : leadership_(leadership),
         subscription_(std::move(subscription)),
         name_(std::move(name)),
+        suffix_(std::move(suffix)),
         sent_(subscription_->position()) {}
 
   void Next(std::function<void(Piece)> done) override {
@@ -21,8 +23,8 @@ class EventStream : public Stream {
       if (!page.ok()) return done(Failure(page.status()));
       std::string text;
       for (const planner::Delivery& delivery : *page) {
-        fmt::format_to(std::back_inserter(text), "id: {}\nevent: {}\ndata: {}\n\n",
-                       delivery.after.ToString(), name_, delivery.line());
+        fmt::format_to(std::back_inserter(text), "id: {}{}\nevent: {}\ndata: {}\n\n",
+                       delivery.after.ToString(), suffix_, name_, delivery.line());
       }
       sent_ = subscription_->position();
       done({std::move(text)});
@@ -33,7 +35,7 @@ class EventStream : public Stream {
   Piece Heartbeat() override {
     // Another planner may still reach the store.
     const bool cut_off = std::exchange(begun_, true) && !leadership_.StoreReachable();
-    return {fmt::format("id: {}\n\n", sent_.ToString()), cut_off};
+    return {fmt::format("id: {}{}\n\n", sent_.ToString(), suffix_), cut_off};
   }
 
  private:
@@ -45,15 +47,30 @@ class EventStream : public Stream {
   const planner::Leadership& leadership_;
   const std::shared_ptr<Subscription> subscription_;
   const std::string name_;
+  const std::string suffix_;  // Of each id.
   planner::Position sent_;
   bool begun_ = false;
 };
 
+// An event's id is a position, and then this. A position means nothing in another store, or in the
+// same one after a restore. The ids of 0.5.0 have no suffix.
+constexpr char kSuffixMark = '@';
+std::string SuffixOf(const planner::PlannerNode& node, const planner::Feed& feed) {
+  const Window first = node.context().cluster.timeline.AtOrAfter(0);
+  return fmt::format("{}{:08x}", kSuffixMark,
+                     static_cast<uint32_t>(wire::Fingerprint(first, feed.epoch())));
+}
+
+std::string LastId(const Call& call) {
+  const std::string header = call.Header("last-event-id");
+  return header.empty() ? call.Parameter("after") : header;
+}
+
 absl::StatusOr<Subscription::Options> ReadOptions(const Call& call) {
   Subscription::Options options;
-  const std::string header = call.Header("last-event-id");
-  if (const std::string id = header.empty() ? call.Parameter("after") : header; !id.empty()) {
-    NP_ASSIGN_OR_RETURN(options.position, planner::Position::Parse(id));
+  if (const std::string id = LastId(call); !id.empty()) {
+    NP_ASSIGN_OR_RETURN(options.position,
+                        planner::Position::Parse(id.substr(0, id.find(kSuffixMark))));
   }
   if (call.Parameter("from") == "oldest") {
     options.from = 0;
@@ -73,16 +90,22 @@ void OpenEventStream(planner::PlannerNode& node, planner::Feed& feed, const std:
                      const Call& call, const Respond& respond) {
   absl::StatusOr<Subscription::Options> options = ReadOptions(call);
   if (!options.ok()) return respond(Reply::Error(options.status()));
-  const bool resumes = options->position.has_value();
   Subscription::Open(
       feed, *std::move(options),
-      [&node, name, respond, resumes](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
+      [&node, &feed, name, respond,
+       id = LastId(call)](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
         if (!subscription.ok()) return respond(Reply::Error(subscription.status()));
-        if (resumes && !node.leadership().StoreReachable() && !(*subscription)->HasPageInMemory()) {
+        const std::string suffix = SuffixOf(node, feed);
+        if (id.find(kSuffixMark) != std::string::npos && !id.ends_with(suffix)) {
+          return respond(Reply::Error(planner::FromAnotherStore()));
+        }
+        if (!id.empty() && !node.leadership().StoreReachable() &&
+            !(*subscription)->HasPageInMemory()) {
           return respond(Reply::Error(absl::UnavailableError("this planner has lost the store")));
         }
         respond({.content_type = kEventStreamType,
-                 .stream = std::make_shared<EventStream>(node.leadership(), *subscription, name)});
+                 .stream = std::make_shared<EventStream>(node.leadership(), *subscription, name,
+                                                         suffix)});
       });
 }
 

@@ -21,6 +21,10 @@ struct Call {
   std::map<std::string, std::string> headers;          // By lower-case name.
   std::string body;
 
+  // Set by the screen, from the route.
+  bool opens_stream = false;
+  bool writes = false;
+
   // Empty if it is not there.
   std::string Header(const std::string& name) const;
   std::string Parameter(const std::string& name) const;

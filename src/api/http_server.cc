@@ -147,10 +147,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     call_.peer = socket_->tcp().remote_endpoint(gone).address().to_string();
     call_.from_another_user = net::IsFromAnotherUser(*socket_);
     if (std::optional<Reply> refusal = server_->handlers.screen(call_)) return Send(*refusal);
-    if (parser_->is_done()) return Answer();
+    if (parser_->is_done() || call_.method == "GET") return Answer();
 
     const size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
-    if (server_->body_bytes + bytes > kMaxBytesInAllBodies) {
+    if (server_->body_bytes + bytes >
+        kMaxBytesInAllBodies - (call_.writes ? 0 : kBodyBytesKeptForChanges)) {
       return Send(Reply::Error(429, absl::UnavailableError("too many large requests at once")));
     }
     server_->body_bytes += body_bytes_ = bytes;
@@ -163,8 +164,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void Answer() {
     deadline_.cancel();
-    call_.body = std::move(parser_->get().body());
-    server_->handlers.answer(std::move(call_), [self = shared_from_this()](Reply reply) {
+    Call call = call_;
+    call.body = std::move(parser_->get().body());
+    server_->handlers.answer(std::move(call), [self = shared_from_this()](Reply reply) {
       self->Send(std::move(reply));
     });
   }
@@ -175,7 +177,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       reply = Reply::Error(
           429, absl::UnavailableError(fmt::format("{} streams are open already", kMaxStreams)));
     }
-    if (parser_->get()[http::field::accept] == kEventStreamType) AskToRetryStream(reply);
+    if (call_.opens_stream && parser_->get()[http::field::accept] == kEventStreamType) {
+      AskToRetryStream(reply);
+    }
     const bool keep_alive = parser_->is_done() && parser_->keep_alive() && !reply.stream;
     serializer_.reset();
     response_ = MakeResponse(reply, keep_alive);

@@ -11,6 +11,7 @@ inline constexpr size_t kMaxBodyBytes = 8 << 20;
 inline constexpr int kMaxBodyDepth = 8;
 inline constexpr size_t kMaxBodyValues = 50'000;
 inline constexpr size_t kMaxBytesInAllBodies = 128 << 20;  // Being read or worked on.
+inline constexpr size_t kBodyBytesKeptForChanges = kMaxBytesInAllBodies / 2;
 inline constexpr size_t kMaxConnections = 1'024;
 inline constexpr size_t kMaxStreams = 256;
 inline constexpr int kMaxPlansAtOnce = 4;           // Dry runs, which a read token may ask for.

@@ -94,6 +94,10 @@ Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSou
 
 std::optional<Reply> Routes::Screen(Call& call) {
   const Route* route = FindRoute(call.path);
+  if (route != nullptr) {
+    call.opens_stream = route->handler == &Routes::Results || route->handler == &Routes::Events;
+    call.writes = route->access == Access::kWrite;
+  }
   const Nanos now =
       std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
   if (auto refusal = access_control_.Check(call, route ? route->access : Access::kRead, now))
@@ -130,15 +134,17 @@ Health Routes::JudgeCluster(const planner::Snapshot* snapshot) const {
   return JudgeHealth(nodes, snapshot->catalog, results_.LatestWindows(), due);
 }
 
-// Only once someone looks, as it reads a hundred windows of every query.
-void Routes::RecallHistory() {
-  if (std::exchange(recalled_, true)) return;
-  const Window latest = results_.window > 0 ? results_.window : started_;
+// Only once someone looks, as it reads a hundred windows of every query. While the store is away,
+// `then` gets what there is.
+void Routes::WithHistory(std::function<void()> then) {
+  const Window first = std::max(results_.window, started_ - 1) - planner::kUsageHistoryWindows + 1;
+  if (recalled_ || first >= started_ || !node_.leadership().StoreReachable()) return then();
+  awaiting_history_.push_back(std::move(then));
+  if (awaiting_history_.size() > 1) return;
   planner::Subscription::Open(
-      node_.results(), {.from = latest - planner::kUsageHistoryWindows + 1, .from_oldest = true},
+      node_.results(), {.from = first, .from_oldest = true},
       [this](absl::StatusOr<std::shared_ptr<planner::Subscription>> subscription) {
-        recalled_ = subscription.ok();
-        if (!recalled_) return;
+        if (!subscription.ok()) return EndRecall();
         history_ = *std::move(subscription);
         RecallPage();
       });
@@ -146,14 +152,19 @@ void Routes::RecallHistory() {
 
 void Routes::RecallPage() {
   history_->Next([this](absl::StatusOr<planner::Subscription::Page> page) {
-    recalled_ = page.ok();
-    if (!recalled_) return history_.reset();
+    if (!page.ok() || !node_.leadership().StoreReachable()) return EndRecall();
     for (const planner::Delivery& delivery : *page) {
       results_.NoteEarlier(delivery.record, node_.context().WindowLength());
     }
     const planner::Position& at = history_->position();
-    at.done > 0 && at.done == at.through ? history_.reset() : RecallPage();
+    recalled_ = at.done > 0 && at.done == at.through;
+    recalled_ ? EndRecall() : RecallPage();
   });
+}
+
+void Routes::EndRecall() {
+  history_.reset();
+  for (const auto& then : std::exchange(awaiting_history_, {})) then();
 }
 
 // From memory, so that it answers when the store does not.
@@ -174,8 +185,7 @@ void Routes::Switches(const Call& /*call*/, const Respond& respond) {
 }
 
 void Routes::Timeline(const Call& /*call*/, const Respond& respond) {
-  RecallHistory();
-  respond(Reply::Of(TimelineJson(results_)));
+  WithHistory([this, respond] { respond(Reply::Of(TimelineJson(results_))); });
 }
 
 void Routes::Queries(const Call& /*call*/, const Respond& respond) {
@@ -206,7 +216,8 @@ void Routes::Query(const Call& call, const Respond& respond) {
         },
         respond);
   };
-  node_.latest().Read(OrFail<SharedSnapshot>(respond, answer));
+  WithHistory(
+      [this, respond, answer] { node_.latest().Read(OrFail<SharedSnapshot>(respond, answer)); });
 }
 
 void Routes::WithResult(const Call& call, const Respond& respond,

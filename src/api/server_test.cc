@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "net/credentials.h"
 #include "net/test_users.h"
+#include "store/etcd_store.h"
 
 namespace needlepoint::api {
 namespace {
@@ -49,6 +50,22 @@ TEST_F(ServerTest, TheClientMovesOnFromADeadPlannerAndASilentOne) {
   addresses_.insert(addresses_.begin(), {{"127.0.0.1", dead.local_endpoint().port()},
                                          {"127.0.0.1", silent.local_endpoint().port()}});
   EXPECT_TRUE(Connect()->Change(Adding("q")).ok());
+}
+
+TEST_F(ServerTest, TheClientWaitsItsWholeTimeoutForAPlannerToListen) {
+  const net::asio::ip::tcp::socket dead(client_io_, {net::asio::ip::address_v4::loopback(), 0});
+  const Endpoint endpoint{.addresses = {{"127.0.0.1", dead.local_endpoint().port()}},
+                          .timeout = 4 * kSecond};
+  const auto takes = [&](const std::function<absl::Status(Client&)>& call) {
+    const Nanos began = net::SteadyNow();
+    EXPECT_TRUE(absl::IsUnavailable(call(*Client::Open(endpoint).value())));
+    return net::SteadyNow() - began;
+  };
+  auto watch =
+      std::async(takes, [](Client& client) { return client.Watch("results", {}, nullptr); });
+  EXPECT_GE(takes([](Client& client) { return client.Get({"status"}).status(); }),
+            endpoint.timeout);
+  EXPECT_GE(watch.get(), endpoint.timeout);
 }
 
 TEST_F(ServerTest, BadInputIsExplainedAndChangesNothing) {
@@ -204,84 +221,71 @@ TEST_F(ServerTest, MetricsShowOnlyTheLargestRows) {
   EXPECT_THAT(metrics, testing::Not(HasSubstr("0.0.0.90")));
 }
 
-TEST_F(ServerTest, AWebhookGetsEachEventInOrderDespiteFailures) {
-  std::vector<std::string> taken;
-  std::promise<void> ended;
-  int calls = 0;
-  const auto receive = [&](const Call& call, const Respond& respond) {
-    EXPECT_EQ(call.Parameter("to"), "noc");
-    EXPECT_EQ(call.Header("authorization"), "Basic YTpi");
-    if (++calls % 3 != 0) return respond({.status = 503});
-    taken.push_back(Json::parse(call.body)["event"]);
-    respond({});
-    if (taken.size() == 2) ended.set_value();
-  };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
-  cluster_.config.webhooks = {fmt::format("http://a:b@127.0.0.1:{}?to=noc", receiver->port())};
-  Start();
-  Commit({TestResult("q", first_, {{"192.0.2.7", 500}})});
-  Commit({TestResult("q", first_ + 1)});
-  Commit({TestResult("q", first_ + 2)});
-  ended.get_future().wait();
-  TearDown();
-  EXPECT_THAT(taken, ElementsAre("start", "end"));
-  EXPECT_FALSE(Webhook::Create(loop_.io(), planners_[0]->node, "file:///tmp/events").ok());
-}
-
-TEST_F(ServerTest, ABatchThatIsRejectedLosesOnlyTheEventAtFault) {
-  std::vector<std::string> taken;
-  std::promise<void> ended;
-  const auto receive = [&](const Call& call, const Respond& respond) {
-    if (call.body.find("192.0.2.3") != std::string::npos) return respond({.status = 422});
-    for (const Json& event : Json::parse(call.body)) taken.push_back(event["key"]["ip.dst"]);
-    respond({});
-    if (taken.back() == "192.0.2.5") ended.set_value();
-  };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
-  cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
-  Start();
-  std::map<std::string, int64_t> rows;
-  for (int i = 1; i <= 5; ++i) rows[fmt::format("192.0.2.{}", i)] = 500;
-  Commit({TestResult("q", first_, rows)});
-  ended.get_future().wait();
-  TearDown();
-  EXPECT_THAT(taken, ElementsAre("192.0.2.1", "192.0.2.2", "192.0.2.4", "192.0.2.5"));
-}
-
-TEST_F(ServerTest, ASuccessorRepeatsAtMostTheUnsavedEventsAndLosesNone) {
-  std::vector<std::string> taken;
-  std::set<std::string> different;
-  std::promise<void> ended;
-  const auto receive = [&](const Call& call, const Respond& respond) {
-    taken.push_back(call.body);
-    if (taken.size() == 100) planners_[0]->store.cut_off = true;
-    respond({});
-    if (different.insert(call.body).second && different.size() == 1'800) ended.set_value();
-  };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
-  cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
-  Start();
-  std::map<std::string, int64_t> rows;
-  for (int i = 0; i < 900; ++i) rows[fmt::format("10.0.{}.{}", i / 256, i % 256)] = 500;
-  Commit({TestResult("q", first_, rows), TestResult("r", first_, rows)});
-  ended.get_future().wait();
-  TearDown();
-  EXPECT_GT(taken.size(), 1'800);
-  EXPECT_LE(taken.size(), 1'800 + kMaxUnsavedEvents);
-}
-
 TEST_F(ServerTest, AnEventSourceIsToldToRetryWhileTheStoreIsAway) {
   Start();
   OnLoop([&] { planners_[0]->store.cut_off = true; });
   EXPECT_THAT(Http("GET /v1/results"), Status(503));
   EXPECT_THAT(Http("GET /v1/results", "Accept: text/event-stream\r\n"),
               testing::AllOf(Status(200), HasSubstr("text/event-stream"), HasSubstr("\nretry: ")));
+}
+
+TEST_F(ServerTest, AFailedChangeIsAnErrorWhateverTheClientAccepts) {
+  Start();
+  OnLoop([&] { planners_[0]->store.cut_off = true; });
+  net::asio::ip::tcp::socket socket =
+      Send("POST /v1/changes HTTP/1.1\r\nHost: localhost\r\nAccept: text/event-stream\r\n" + kJson +
+           "Content-Length: 17\r\n\r\n" + R"({"remove": ["q"]})");
+  std::string text;
+  net::asio::read_until(socket, net::asio::dynamic_buffer(text), "\r\n");
+  EXPECT_THAT(text, Status(503));
+  EXPECT_THAT(Http("GET /v1/queries", "Accept: text/event-stream\r\n"), Status(503));
+}
+
+TEST_F(ServerTest, BodiesThatNeedNoWriteTokenLeaveRoomForAChange) {
+  Start();
+  std::vector<net::asio::ip::tcp::socket> idle;
+  for (const std::string line : {"GET /", "POST /v1/plans"}) {
+    for (size_t i = 0; i < kMaxBytesInAllBodies / kMaxBodyBytes; ++i) {
+      idle.push_back(Send(fmt::format(
+          "{} HTTP/1.1\r\nHost: localhost\r\n{}Expect: 100-continue\r\nContent-Length: {}\r\n\r\n",
+          line, kJson, kMaxBodyBytes)));
+      std::string text;
+      net::asio::read_until(idle.back(), net::asio::dynamic_buffer(text), "\r\n");
+    }
+    EXPECT_THAT(Http("POST /v1/changes", kJson, R"({"drain": ["ams-1"]})"), Status(200)) << line;
+  }
+}
+
+TEST_F(ServerTest, AStreamDoesNotResumeAcrossARestore) {
+  Start();
+  net::asio::ip::tcp::socket socket = Send("GET /v1/results HTTP/1.1\r\nHost: localhost\r\n\r\n");
+  std::string text;
+  net::asio::read_until(socket, net::asio::dynamic_buffer(text), "\n\n");
+  const std::string id = SseParser().Feed(text.substr(text.find("id: "))).at(0).id;
+  EXPECT_THAT(Http("HEAD /v1/results?after=" + id), Status(200));
+  OnLoop([&] {
+    ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, "restored")}}).ok());
+    planners_.push_back(std::make_unique<Process>(*this, 2));
+    addresses_[0].port = planners_.back()->server->port();
+  });
+  EXPECT_THAT(Http("HEAD /v1/results?after=" + id), Status(400));
+  EXPECT_THAT(Http("HEAD /v1/results?after=1-1-1-0-0-"), Status(200));  // As 0.5.0 gave them.
+}
+
+TEST_F(ServerTest, APlannerThatStartsLateShowsTheEarlierResults) {
+  Start();
+  ASSERT_TRUE(Connect()->Change(Adding("q")).ok());
+  for (Window window = first_ - 5; window < first_; ++window) Commit({TestResult("q", window)});
+  const auto restart = [&] {
+    OnLoop([&] {
+      planners_.push_back(std::make_unique<Process>(*this, 2));
+      addresses_[0].port = planners_.back()->server->port();
+    });
+  };
+  restart();
+  EXPECT_EQ(Connect()->Get({"queries", "q"}).value()["history"].size(), 5);
+  restart();
+  EXPECT_THAT(Connect()->Get({"timeline"}).value()["queries"].dump(), HasSubstr("eeeee"));
 }
 
 TEST(OpenApiTest, DescribesExactlyTheRoutes) {

@@ -6,6 +6,7 @@
 #include <boost/url/parse.hpp>
 
 #include "api/limits.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::api {
 namespace {
@@ -14,9 +15,14 @@ using planner::Position;
 using planner::Subscription;
 
 constexpr Nanos kPatience = 10 * kSecond;
+constexpr Nanos kPatiencePerEvent = 40 * kMillisecond;
 constexpr Nanos kFirstRetry = 250 * kMillisecond;
 constexpr int kMaxRetryDoublings = 7;
 constexpr int kMaxRejections = 3;
+
+Nanos PatienceFor(size_t events) {
+  return kPatience + kPatiencePerEvent * static_cast<Nanos>(events);
+}
 
 // Only these blame the event itself; sending it for ever would hold up all the later ones.
 bool Rejects(int status) { return status == 400 || status == 413 || status == 422; }
@@ -120,28 +126,32 @@ void Webhook::Post() {
     request.body += line;
   }
   if (batched_) request.body += ']';
-  client_.Send(std::move(request), kPatience,
-               [this, events](const auto& response) { Posted(events, response); });
+  client_.Send(std::move(request), PatienceFor(events),
+               [this, events, began = net::SteadyNow()](const auto& response) {
+                 Posted(events, net::SteadyNow() - began, response);
+               });
 }
 
-void Webhook::Posted(size_t events, const absl::StatusOr<net::HttpResponse>& response) {
+void Webhook::Posted(size_t events, Nanos took, const absl::StatusOr<net::HttpResponse>& response) {
   const int status = response.ok() ? response->status : 0;
-  if (Rejects(status) && events > 1) {
+  if ((Rejects(status) || absl::IsDeadlineExceeded(response.status())) && events > 1) {
     batch_events_ = events / 2;
     return Pump();
   }
   if (status / 100 != 2) {
-    const bool give_up = ++failures_ >= kMaxRejections && Rejects(status);
+    const bool give_up = Rejects(status) && ++rejections_ >= kMaxRejections;
     spdlog::warn("the webhook at {} failed ({}); {}", client_.address().ToString(),
                  response.ok() ? std::to_string(status) : std::string(response.status().message()),
                  give_up ? "skipping this event" : "will retry");
     if (!give_up) {
       return node_.context().environment.After(
-          kFirstRetry << std::min(failures_ - 1, kMaxRetryDoublings), [this] { Pump(); });
+          kFirstRetry << std::min(failures_++, kMaxRetryDoublings), [this] { Pump(); });
     }
   }
-  failures_ = 0;
-  if (batched_) batch_events_ = std::min(2 * batch_events_, kMaxBatchEvents);
+  failures_ = rejections_ = 0;
+  if (batched_ && events == batch_events_ && 2 * took < PatienceFor(events)) {
+    batch_events_ = std::min(2 * batch_events_, kMaxBatchEvents);
+  }
   saved_ = std::move(pending_[events - 1].after);
   pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(events));
   cursor_.Advance(saved_, events);

@@ -28,7 +28,7 @@ class Webhook {
   void Pump();
   void ReadPage();
   void Post();
-  void Posted(size_t events, const absl::StatusOr<net::HttpResponse>& response);
+  void Posted(size_t events, Nanos took, const absl::StatusOr<net::HttpResponse>& response);
   void Restart();
 
   planner::PlannerNode& node_;
@@ -40,8 +40,10 @@ class Webhook {
   std::deque<planner::Delivery> pending_;
   planner::Position saved_;  // The last that the cursor was given.
   bool awaits_cursor_ = false;
-  size_t batch_events_;  // Halved while the receiver rejects batches, to find the event at fault.
-  int failures_ = 0;     // Of the first pending event.
+  // Halved while the receiver rejects batches, to find the event at fault, or is too slow for them.
+  size_t batch_events_;
+  int failures_ = 0;  // Of the first pending event, like the next.
+  int rejections_ = 0;
 };
 
 }  // namespace needlepoint::api

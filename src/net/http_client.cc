@@ -90,7 +90,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (on_body_ && patience_if_slow_ > patience_) ProbeClosely();
     NoteProgress();
     http::async_write(*socket_, request_, [self = shared_from_this()](ErrorCode error, size_t) {
-      self->Continue(error);
+      // A server may refuse a request by its header and hang up, so its answer is still read.
+      self->write_error_ = error;
+      self->Continue(error == asio::error::timed_out ? error : ErrorCode());
     });
   }
 
@@ -165,6 +167,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       parser_->put_eof(error);
     }
     if (error == asio::error::timed_out) pool_->CloseIdle();
+    if (!error && parser_->is_header_done() && parser_->get().result_int() < 300)
+      error = write_error_;
     if (error) return Fail(Error(absl::StatusCode::kAborted, error.message()));
     if (done_ && on_body_ && parser_->is_header_done() && parser_->get().result_int() == 200) {
       on_body_(std::exchange(parser_->get().body(), {}));
@@ -181,7 +185,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void Finish() {
-    const Done done = End(parser_->keep_alive());
+    const Done done = End(parser_->keep_alive() && !write_error_);
     if (!done) return;
     done(HttpResponse{static_cast<int>(parser_->get().result_int()),
                       std::move(parser_->get().body())});
@@ -202,6 +206,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   const std::function<void(std::string_view)> on_body_;
   std::shared_ptr<Socket> socket_;
   bool reading_ = false;
+  ErrorCode write_error_;
   http::request<http::string_body> request_;
   boost::beast::flat_buffer buffer_;
   std::optional<http::response_parser<http::string_body>> parser_;

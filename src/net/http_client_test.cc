@@ -122,6 +122,21 @@ TEST_F(HttpClientTest, ABurstSharesAFewHandshakes) {
   EXPECT_LT(connections_, 50);
 }
 
+TEST_F(HttpClientTest, GetsARefusalThatComesBeforeTheRequestIsWritten) {
+  const auto listener =
+      Must(Listener::Open(server_.io(), {"127.0.0.1", 0}, nullptr, [](auto caller) {
+        static constexpr std::string_view kAnswer =
+            "HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\n\r\n";
+        asio::async_write(*caller, asio::buffer(kAnswer), [caller](auto...) { caller->Close(); });
+      }));
+  HttpClient client(loop_.io(), {"127.0.0.1", listener->port()}, nullptr);
+  std::optional<int> status;
+  client.Send({.target = "/", .body = std::string(32 << 20, 'x')}, kPatient,
+              [&](const auto& response) { status = response.ok() ? response->status : 0; });
+  RunBoth([&] { return status.has_value(); });
+  EXPECT_EQ(status, 413);
+}
+
 TEST(BackoffTest, GrowsWithTheTroubleAndSpreadsClientsOut) {
   Backoff backoff(kSecond);
   EXPECT_EQ(backoff.Next(0, 0), Backoff::kShortest);

@@ -1,0 +1,126 @@
+#include "api/limits.h"
+#include "api/test_server.h"
+
+namespace needlepoint::api {
+namespace {
+
+using planner::TestResult;
+using testing::ElementsAre;
+
+TEST_F(ServerTest, AWebhookGetsEachEventInOrderDespiteFailures) {
+  std::vector<std::string> taken;
+  std::promise<void> ended;
+  int calls = 0;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    EXPECT_EQ(call.Parameter("to"), "noc");
+    EXPECT_EQ(call.Header("authorization"), "Basic YTpi");
+    if (++calls % 3 != 0) return respond({.status = 503});
+    taken.push_back(Json::parse(call.body)["event"]);
+    respond({});
+    if (taken.size() == 2) ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.webhooks = {fmt::format("http://a:b@127.0.0.1:{}?to=noc", receiver->port())};
+  Start();
+  Commit({TestResult("q", first_, {{"192.0.2.7", 500}})});
+  Commit({TestResult("q", first_ + 1)});
+  Commit({TestResult("q", first_ + 2)});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_THAT(taken, ElementsAre("start", "end"));
+  EXPECT_FALSE(Webhook::Create(loop_.io(), planners_[0]->node, "file:///tmp/events").ok());
+}
+
+TEST_F(ServerTest, ABatchThatIsRejectedLosesOnlyTheEventAtFault) {
+  std::vector<std::string> taken;
+  std::promise<void> ended;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    if (call.body.find("192.0.2.3") != std::string::npos) return respond({.status = 422});
+    for (const Json& event : Json::parse(call.body)) taken.push_back(event["key"]["ip.dst"]);
+    respond({});
+    if (taken.back() == "192.0.2.5") ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  std::map<std::string, int64_t> rows;
+  for (int i = 1; i <= 5; ++i) rows[fmt::format("192.0.2.{}", i)] = 500;
+  Commit({TestResult("q", first_, rows)});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_THAT(taken, ElementsAre("192.0.2.1", "192.0.2.2", "192.0.2.4", "192.0.2.5"));
+}
+
+TEST_F(ServerTest, ASuccessorRepeatsAtMostTheUnsavedEventsAndLosesNone) {
+  std::vector<std::string> taken;
+  std::set<std::string> different;
+  std::promise<void> ended;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    taken.push_back(call.body);
+    if (taken.size() == 100) planners_[0]->store.cut_off = true;
+    respond({});
+    if (different.insert(call.body).second && different.size() == 1'800) ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  std::map<std::string, int64_t> rows;
+  for (int i = 0; i < 900; ++i) rows[fmt::format("10.0.{}.{}", i / 256, i % 256)] = 500;
+  Commit({TestResult("q", first_, rows), TestResult("r", first_, rows)});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_GT(taken.size(), 1'800);
+  EXPECT_LE(taken.size(), 1'800 + kMaxUnsavedEvents);
+}
+
+TEST_F(ServerTest, OnlyRejectionsCountTowardsSkippingAnEvent) {
+  std::vector<int> answers = {200, 400, 503, 503};
+  std::vector<std::string> posted;
+  std::promise<void> ended;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    if (answers.empty()) return respond({});
+    posted.push_back(Json::parse(call.body)["key"]["ip.dst"]);
+    respond({.status = answers.back()});
+    answers.pop_back();
+    if (answers.empty()) ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  Commit({TestResult("q", first_, {{"192.0.2.1", 500}, {"192.0.2.2", 500}})});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_THAT(posted, testing::Each("192.0.2.1"));
+}
+
+TEST_F(ServerTest, ABatchThatGetsNoAnswerInTimeIsSentAgainInSmallerOnes) {
+  std::vector<size_t> sizes;
+  std::vector<Respond> unanswered;
+  std::promise<void> ended;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    sizes.push_back(Json::parse(call.body).size());
+    sizes.size() == 1 ? unanswered.push_back(respond) : respond({});
+    if (sizes.size() == 2) ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  Commit({TestResult("q", first_, {{"192.0.2.1", 500}, {"192.0.2.2", 500}})});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_EQ(sizes[0], 2);
+  EXPECT_EQ(sizes[1], 1);
+}
+
+}  // namespace
+}  // namespace needlepoint::api

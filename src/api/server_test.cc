@@ -14,7 +14,6 @@ namespace {
 
 using planner::TestResult;
 using planner::TestSource;
-using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::StartsWith;
 

@@ -42,6 +42,8 @@ struct Pull {
   // Of all the sections. Most asks get silence, so this may be far less than their limits add up
   // to.
   int64_t max_tuples = std::numeric_limits<int64_t>::max();
+  // If the switch's clock is before this or past `expires` on arrival, it reports only its clock.
+  Nanos earliest = std::numeric_limits<Nanos>::min();
 };
 
 // One tuple, besides its sections.
@@ -54,7 +56,8 @@ struct Report {
   std::vector<pipeline::Section> sections;
   // Asks that were answered as if they had this lower limit, which was all that the grant had left.
   std::vector<std::pair<uint32_t, uint32_t>> lowered_limits;
-  uint32_t asks_left = 0;  // The last ones, from the first whose section did not fit.
+  uint32_t asks_left = 0;   // The last ones, from the first whose section did not fit.
+  bool only_clock = false;  // The pull came too early or too late, and gets no other answer.
 };
 
 // Stream node to switch, after a window's runs or an audit.

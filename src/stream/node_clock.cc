@@ -35,10 +35,13 @@ bool NodeClock::Tick() {
   const Nanos now = environment_.Now();
   awake_ = std::max(Awake(), awake_at_tick_ + timing_.tick);
   const Nanos leap = (now - now_at_tick_) - (awake_ - awake_at_tick_);
+  if (leapt) leapt_at_ = now;
   now_at_tick_ = now;
   awake_at_tick_ = awake_;
 
-  unconfirmed_leap_ += leap - std::clamp<Nanos>(leap, 0, std::exchange(worked_, 0));
+  const Nanos unexplained = leap - std::clamp<Nanos>(leap, 0, std::exchange(worked_, 0));
+  unconfirmed_leap_ += unexplained;
+  leap_from_switches_ += unexplained;
   const bool lost = std::abs(unconfirmed_leap_) > std::max(timing_.window, kSecond);
   if (lost) {
     standing_ = Standing::kSuspect;
@@ -57,26 +60,41 @@ bool NodeClock::Tick() {
 bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading) {
   const Nanos now = environment_.Now();
   // Whatever transit and pauses took, the reading was made between then and now.
-  const bool agrees =
-      sent - timing_.clock_tolerance <= reading && reading <= now + timing_.clock_tolerance;
+  const auto fits = [&](Nanos time) {
+    return sent - timing_.clock_tolerance <= time && time <= now + timing_.clock_tolerance;
+  };
+  const bool agrees = fits(reading);
   // An exchange that spans a step of this clock fits almost any reading.
   const bool prompt = now >= sent && now - sent <= timing_.grant_life;
   if (!prompt) return agrees;
+  if (agrees) witnessed_ = std::max(witnessed_, reading);
 
+  // Switches draw the windows' boundaries, and peers may share this node's host and its error.
+  const bool is_switch = witness.role == messages::Role::kSwitch;
+  if (is_switch) {
+    CountVote(witness, agrees);
+  } else if (!votes_.empty()) {
+    return agrees;
+  }
+  if (agrees && (margin_ > 0 || votes_.empty())) {
+    standing_ = Standing::kConfirmed;
+    unconfirmed_leap_ = 0;
+    if (is_switch && sent >= leapt_at_ && !Leaping()) leap_from_switches_ = 0;
+  }
+  const bool leap_explains_it = !agrees && fits(reading + leap_from_switches_);
+  if (standing_ != Standing::kSuspect && margin_ <= (leap_explains_it ? -1 : -kConfirmedVotes)) {
+    spdlog::warn("this node's clock disagrees with the switches', so it leaves results to others");
+    standing_ = Standing::kSuspect;
+  }
+  return agrees;
+}
+
+void NodeClock::CountVote(messages::NodeId witness, bool agrees) {
   if (const auto old = votes_.find(witness); old != votes_.end()) {
     margin_ -= old->second.agrees ? 1 : -1;
   }
   votes_[witness] = {agrees, Awake()};
   margin_ += agrees ? 1 : -1;
-  if (agrees && margin_ > 0) {
-    standing_ = Standing::kConfirmed;
-    unconfirmed_leap_ = 0;
-  } else if (standing_ != Standing::kSuspect && margin_ <= -kConfirmedVotes) {
-    spdlog::warn("this node's clock disagrees with the others', so it leaves results to them");
-    standing_ = Standing::kSuspect;
-  }
-  if (agrees) witnessed_ = std::max(witnessed_, reading);
-  return agrees;
 }
 
 bool NodeClock::Trusted() const {

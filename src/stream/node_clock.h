@@ -48,6 +48,8 @@ class NodeClock {
     Nanos awake = 0;
   };
 
+  void CountVote(messages::NodeId witness, bool agrees);
+
   net::Environment& environment_;
   const Timing& timing_;
 
@@ -56,10 +58,12 @@ class NodeClock {
   mutable Nanos awake_ = 0;
 
   Standing standing_ = Standing::kUnchecked;
-  Nanos unconfirmed_leap_ = 0;  // What the clock has gained on Awake since a witness last agreed.
-  Nanos worked_ = 0;            // Since the last tick.
-  std::map<messages::NodeId, Vote> votes_;
-  int margin_ = 0;  // Votes for, less votes against.
+  Nanos unconfirmed_leap_ = 0;    // What the clock has gained on Awake since a witness last agreed.
+  Nanos leap_from_switches_ = 0;  // And since a switch did.
+  Nanos leapt_at_ = 0;            // The clock just after its last leap.
+  Nanos worked_ = 0;              // Since the last tick.
+  std::map<messages::NodeId, Vote> votes_;  // Of switches.
+  int margin_ = 0;                          // Votes for, less votes against.
   Nanos witnessed_ = 0;
 };
 

@@ -210,9 +210,13 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
   context_.budget.Grant(sent.grant);
   int64_t items = 1;
   for (const pipeline::Ask& ask : asks) items += ask.Items();
-  messages::Pull pull{next_id_,        sent.window,
-                      sent.clock,      sent.clock + context_.timing.pull_life,
-                      std::move(asks), sent.grant - 1};
+  messages::Pull pull{next_id_,
+                      sent.window,
+                      sent.clock,
+                      sent.clock + context_.timing.pull_life,
+                      std::move(asks),
+                      sent.grant - 1,
+                      sent.clock - context_.timing.clock_tolerance};
   context_.budget.NoteRequest(items, pull.id % kPullsPerSizeSample == 0
                                          ? kPullsPerSizeSample * wire::Encode(pull).size()
                                          : 0);
@@ -250,8 +254,11 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
     if (--round_pulls_ == 0) context_.wake();
   }
   if (!context_.clock.Compare({messages::Role::kSwitch, switch_index}, sent.clock, report.clock)) {
+    // The switch does answer, and it may be this node that is wrong.
+    if (!context_.clock.Trusted()) ForgiveSilence();
     return;
   }
+  if (report.only_clock) return;
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
   link.heard = context_.clock.Awake();

@@ -98,6 +98,7 @@ void ReplayHost::Send(messages::NodeId to, messages::Message message) {
 
 void ReplayHost::Launch(Flight& flight) {
   flight.sent = flight.pull.sent = real_.Now();
+  flight.pull.earliest = messages::Pull{}.earliest;
   flight.pull.expires = flight.sent + kPullLife;
   real_.Send(flight.to, flight.pull);
 }

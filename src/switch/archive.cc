@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kLeastLoweredLimit = 3;  // With less room, an ask waits for the next pull.
 constexpr Nanos kLongestWait = 86'400 * kSecond;
+constexpr Nanos kClockReportGap = 200 * kMillisecond;
 
 }  // namespace
 
@@ -43,6 +44,9 @@ bool Archive::IsReady(Window window) const {
 }
 
 void Archive::Answer(messages::NodeId from, messages::Pull pull) {
+  if (const Nanos now = environment_.Now(); now < pull.earliest || now > pull.expires) {
+    return ReportClock(from, pull);
+  }
   if (IsReady(pull.window)) {
     if (ready_.size() < kMaxWaitingPulls) Enqueue({from, std::move(pull)});
     return;
@@ -56,6 +60,15 @@ void Archive::Answer(messages::NodeId from, messages::Pull pull) {
   waiting_.emplace(arrivals_, Waiting{from, std::move(pull), environment_.Now()});
   if (snapshot != nullptr) LineUp(arrivals_, *snapshot);
   ++arrivals_;
+}
+
+// Silence would look like this switch's failure, though the sender's clock may be the wrong one.
+// Pulls that piled up during a pause get one report in all, as their grants have lapsed.
+void Archive::ReportClock(messages::NodeId to, const messages::Pull& pull) {
+  if (!told_clock_.insert(to).second) return;
+  environment_.After(kClockReportGap, [this, to] { told_clock_.erase(to); });
+  environment_.Send(
+      to, messages::Report{.id = pull.id, .clock = environment_.Now(), .only_clock = true});
 }
 
 void Archive::AnswerWaiting() {

@@ -8,6 +8,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "net/environment.h"
 #include "pipeline/data_plane.h"
@@ -64,6 +65,7 @@ class Archive {
   using Snapshots = std::map<Window, Held>;
 
   bool IsReady(Window window) const;
+  void ReportClock(messages::NodeId to, const messages::Pull& pull);
   void AnswerWaiting();
   const pipeline::Snapshot* BeingRead(Window window) const;
   void LineUpWaiting();
@@ -85,7 +87,8 @@ class Archive {
   Window last_read_ = std::numeric_limits<Window>::min();
   std::map<uint64_t, Waiting> waiting_;  // In the order of their arrival.
   uint64_t arrivals_ = 0;
-  std::deque<Waiting> ready_;  // A call of AnswerNext is due while there are any.
+  std::deque<Waiting> ready_;              // A call of AnswerNext is due while there are any.
+  std::set<messages::NodeId> told_clock_;  // Just now.
 };
 
 }  // namespace needlepoint::switches

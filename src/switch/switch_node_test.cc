@@ -217,12 +217,22 @@ TEST_F(RunningSwitchTest, OtherWorkDoesNotWaitForAllThePulls) {
   EXPECT_EQ(sent_.size(), 10);
 }
 
-TEST_F(RunningSwitchTest, NeverAnswersAnExpiredPull) {
+TEST_F(RunningSwitchTest, NeverAnswersAPullThatExpiresWhileItWaits) {
   RunTo(1.5);
   Pull(1, kSecond);
-  Pull(0, -1);
   RunTo(3);
   EXPECT_TRUE(sent_.empty());
+}
+
+TEST_F(RunningSwitchTest, PullsThatComeExpiredGetOneReportOfTheClock) {
+  RunTo(1.5);
+  const Nanos now = time_.Now();
+  for (int i = 0; i < 3; ++i) Pull(0, -1);
+  RunTo(3);
+  ASSERT_EQ(sent_.size(), 1);
+  const auto& report = std::get<messages::Report>(sent_[0]);
+  EXPECT_TRUE(report.only_clock && report.sections.empty());
+  EXPECT_EQ(report.clock, now);
 }
 
 TEST_F(RunningSwitchTest, ChangesProgramOnlyAtItsBoundary) {

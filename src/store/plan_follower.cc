@@ -74,6 +74,11 @@ Condition PlanFollower::Guard(Window window) const {
 
 Window PlanFollower::FirstFrom() const { return slots_.empty() ? kNever : slots_.begin()->first; }
 
+Window PlanFollower::NextFrom(Window window) const {
+  const auto next = slots_.upper_bound(window);
+  return next == slots_.end() ? kNever : next->first;
+}
+
 void PlanFollower::ForgetBefore(Window window) {
   const auto kept = Find(slots_, window);
   // The fallback of LatestLoaded stays until its successor is loaded.

@@ -48,6 +48,8 @@ class PlanFollower {
 
   // Where the oldest plan starts; kNever if there is none.
   Window FirstFrom() const;
+  // Where the plan after that of `window` starts; kNever if there is none.
+  Window NextFrom(Window window) const;
 
   // Frees the plans that end before `window`. At can load them again.
   void ForgetBefore(Window window);

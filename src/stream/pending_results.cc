@@ -9,7 +9,8 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr int kMaxWindowsListedAtOnce = 1'000;
+constexpr int kMostPlansListed = 100;  // They all stay in memory.
+constexpr Window kWindowsUntilLate = 2;
 // With so many results of a query open, the audits have stopped, and every node makes its own.
 constexpr size_t kOpenWithoutAudits = 6;
 constexpr Window kWindowsToRecover = 10;  // From trouble with the store.
@@ -55,33 +56,85 @@ bool PendingResults::Stands(const Pending& pending) const {
 void PendingResults::Relist() {
   for (auto& [name, state] : queries_) state.open.clear();
   next_ = settled_;
+  listed_for_.reset();
 }
 
 void PendingResults::List(Window closed) {
-  const Timeline& timeline = context_.cluster.timeline;
   if (plans_.FirstFrom() == kNever) return;
-  for (int listed = 0; listed < kMaxWindowsListedAtOnce; ++listed) {
-    next_ = timeline.AtOrAfter(std::max(next_, plans_.FirstFrom()));
-    if (next_ > closed) return;
-    const auto full = [](const auto& entry) {
-      return std::ssize(entry.second.open) >= kMaxOpenWindows;
-    };
-    const auto plan = plans_.At(next_);
-    if (!plan || std::ranges::any_of(queries_, full)) return;
-    const store::Revision guard = plans_.Guard(next_).revision;
-    const auto nodes =
-        std::make_shared<const std::vector<uint32_t>>(plan->members.StreamsIn(next_));
-    for (const planning::PlannedQuery& query : plan->queries) {
-      longest_lookback_ = std::max(longest_lookback_, Lookback(query));
-      if (next_ < query.first_window || next_ > query.last_window || nodes->empty()) continue;
-      const Succession succession(query, nodes);
-      Pending pending{next_, plan, &query, guard, succession, succession.RankOf(context_.index)};
-      if (Stands(pending)) queries_[query.name].open.push_back(std::move(pending));
-    }
-    listed_end_ = std::max(listed_end_, ++next_);
-    watched_.reset();
+  const auto runs_low = [](const auto& entry) {
+    return entry.second.has_unlisted && std::ssize(entry.second.open) <= kMaxOpenWindows / 2;
+  };
+  if (std::exchange(listed_for_, closed) == closed &&
+      (next_ > closed || std::ranges::none_of(queries_, runs_low))) {
+    return;
   }
-  context_.wake();
+  for (auto& [name, state] : queries_) state.has_unlisted = false;
+  const Timeline& timeline = context_.cluster.timeline;
+  Window first = timeline.AtOrAfter(std::max(next_, plans_.FirstFrom()));
+  Window unlisted = kNever;
+  for (int plans = 0; first <= closed && plans < kMostPlansListed && plans_.At(first); ++plans) {
+    const Window last = std::min(closed, plans_.NextFrom(first) - 1);
+    unlisted = std::min(unlisted, ListUnderOnePlan(first, last));
+    listed_end_ = std::max(listed_end_, last + 1);
+    first = timeline.AtOrAfter(last + 1);
+  }
+  next_ = std::min(first, unlisted);
+  HandOverLate(closed);
+  watched_.reset();
+}
+
+Window PendingResults::ListUnderOnePlan(Window first, Window last) {
+  const Timeline& timeline = context_.cluster.timeline;
+  const auto plan = plans_.At(first);
+  const store::Revision guard = plans_.Guard(first).revision;
+  std::map<Window, Succession::Nodes> members;
+  Window unlisted = kNever;
+  for (const planning::PlannedQuery& query : plan->queries) {
+    longest_lookback_ = std::max(longest_lookback_, Lookback(query));
+    const Window end = std::min(last, query.last_window);
+    Window window = timeline.AtOrAfter(std::max({first, query.first_window, NextOf(query.name)}));
+    for (; window <= end; window = timeline.AtOrAfter(window + 1)) {
+      Succession::Nodes& nodes = members[window];
+      if (!nodes) nodes = std::make_shared<std::vector<uint32_t>>(plan->members.StreamsIn(window));
+      if (nodes->empty()) continue;
+      QueryState& state = queries_[query.name];
+      state.has_unlisted = std::ssize(state.open) >= kMaxOpenWindows;
+      if (state.has_unlisted) {
+        unlisted = std::min(unlisted, window);
+        break;
+      }
+      const Succession succession(query, nodes);
+      state.open.push_back(
+          {window, plan, &query, guard, succession, succession.RankOf(context_.index)});
+    }
+  }
+  return unlisted;
+}
+
+// The first window of the query that is neither listed nor committed.
+Window PendingResults::NextOf(const std::string& query) const {
+  const auto state = queries_.find(query);
+  if (state != queries_.end() && !state->second.open.empty()) {
+    return state->second.open.back().window + 1;
+  }
+  const auto cursor = cursors_.by_query.find(query);
+  return cursor == cursors_.by_query.end() ? settled_ : cursor->second.last + 1;
+}
+
+// The members of a window may all be gone for good, so a late result passes to later members.
+void PendingResults::HandOverLate(Window closed) {
+  const Window late = closed - kWindowsUntilLate;
+  const auto plan = plans_.LatestLoaded(closed);
+  if (!plan) return;
+  const auto nodes = std::make_shared<const std::vector<uint32_t>>(plan->members.StreamsIn(late));
+  if (nodes->empty()) return;
+  for (auto& [name, state] : queries_) {
+    for (Pending& pending : state.open) {
+      if (pending.window > late) break;
+      pending.succession = Succession(*pending.query, nodes);
+      pending.rank = pending.succession.RankOf(context_.index);
+    }
+  }
 }
 
 const std::vector<const QueryState*>& PendingResults::Watched() const {

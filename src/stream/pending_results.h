@@ -17,7 +17,7 @@
 
 namespace needlepoint::stream {
 
-// Windows are computed at most this far beyond the oldest one that still lacks a result.
+// A query's windows are computed at most this far beyond its oldest that still lacks a result.
 inline constexpr int64_t kMaxOpenWindows = 100;
 
 // One result that is not known to be committed.
@@ -36,7 +36,8 @@ inline Nanos FarPatience(const Timing& timing, uint32_t rank) {
 }
 
 struct QueryState {
-  std::deque<Pending> open;  // In window order, with none left out.
+  std::deque<Pending> open;   // In window order, with none left out.
+  bool has_unlisted = false;  // More are owed than fit in `open`.
   // When its cursor was last read: the first of `open` was still open then.
   Nanos read_at = 0;
   store::Revision read_revision = 0;
@@ -97,6 +98,10 @@ class PendingResults {
  private:
   void Relist();
   void List(Window closed);
+  // Returns the first window that a query had no room for, or kNever.
+  Window ListUnderOnePlan(Window first, Window last);
+  Window NextOf(const std::string& query) const;
+  void HandOverLate(Window closed);
   Window OldestOpen() const;
   void Move(const std::string& query, const store::Cursor& cursor, bool ours);
   void Settle(Window floor, Window settled);
@@ -118,7 +123,8 @@ class PendingResults {
   mutable std::optional<std::vector<const QueryState*>> watched_;  // Unset when out of date.
 
   Window settled_ = 0;
-  Window next_ = 0;  // The first window whose results are not listed.
+  Window next_ = 0;                   // The first window whose results are not all listed.
+  std::optional<Window> listed_for_;  // The `closed` of the last listing.
   int longest_lookback_ = 0;
   Window listed_end_ = 0;
 

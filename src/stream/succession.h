@@ -12,17 +12,19 @@ namespace needlepoint::stream {
 
 // Up to this rank, a node checks on a query in every window. The rest look only after an audit.
 inline constexpr uint32_t kNearRank = 3;
-inline constexpr uint32_t kNoRank = ~uint32_t{0};  // Of a node that does not serve in the window.
+inline constexpr uint32_t kNoRank = ~uint32_t{0};  // Of a node that is not in line.
 
 // The owner has rank 0. The others follow in a ring from a place that the query's name picks, so
 // one node's queries go to many.
 class Succession {
  public:
-  // `nodes` are those that serve in the window, in order. There is at least one.
-  Succession(const planning::PlannedQuery& query,
-             std::shared_ptr<const std::vector<uint32_t>> nodes)
+  using Nodes = std::shared_ptr<const std::vector<uint32_t>>;
+
+  // `nodes` are in order, and there is at least one. If the owner has left, the name picks another.
+  Succession(const planning::PlannedQuery& query, Nodes nodes)
       : nodes_(std::move(nodes)),
-        owner_(PlaceOf(query.owner) % size()),
+        owner_(std::ranges::binary_search(*nodes_, query.owner) ? PlaceOf(query.owner)
+                                                                : HashBytes(query.name) % size()),
         skip_(size() > 1 ? HashBytes(query.name) % (size() - 1) : 0) {}
 
   const std::vector<uint32_t>& nodes() const { return *nodes_; }
@@ -46,7 +48,7 @@ class Succession {
     return std::ranges::lower_bound(nodes(), node) - nodes().begin();
   }
 
-  std::shared_ptr<const std::vector<uint32_t>> nodes_;
+  Nodes nodes_;
   uint32_t owner_;
   uint32_t skip_;
 };

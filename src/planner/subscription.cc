@@ -41,7 +41,9 @@ absl::StatusOr<Position> StartOf(const Subscription::Options& options,
     at = *options.position;
     if (at.through > read.revision) return FromAnotherStore();
   } else if (options.from) {
-    at = {.low = std::max<Window>(*options.from, options.from_oldest ? floor : 0)};
+    // Its first pass begins at once, so that the next sweep takes nothing from it.
+    const Window first = std::max<Window>(*options.from, options.from_oldest ? floor : 0);
+    at = {.low = std::max(at.low, first), .through = read.revision, .window = first};
   }
   NP_RETURN_IF_ERROR(CheckKept(at.Oldest(), read.entries[0]));
   return at;
@@ -141,8 +143,17 @@ void Subscription::ContinueScan(const Callback<Page>& done) {
   const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
   const Window end = open ? kNever : at_.window + span_;
   if (!open) range.end = feed_.log_.keys.Key(end, "");
-  Read({.then = {store::kFloor.Read(), {.range = range, .limit = scan_limit_}}}, done,
-       [this, done, end](const store::TxnResult& read) { done(TakeScanned(read, end)); });
+  const store::Txn txn{.then = {store::kFloor.Read(), {.range = range, .limit = scan_limit_}}};
+  Read(txn, done, [=, this](const store::TxnResult& read) {
+    const absl::Status kept = CheckKept(at_.window, read.entries[0]);
+    if (kept.ok()) return done(TakeScanned(read, end));
+    // A sweep has passed the reader, but the store remembers what it held for a few sweeps more.
+    store::Txn earlier = txn;
+    for (store::Operation& get : earlier.then) get.as_of = at_.through;
+    feed_.Read(std::move(earlier), [=, weak = weak_from_this()](const auto& then) {
+      if (const auto self = weak.lock()) done(then.ok() ? self->TakeScanned(*then, end) : kept);
+    });
+  });
 }
 
 absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnResult& read,

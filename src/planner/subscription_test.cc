@@ -1,5 +1,6 @@
 #include "planner/subscription.h"
 
+#include <numeric>
 #include <random>
 
 #include "planner/test_planners.h"
@@ -170,6 +171,27 @@ TEST_F(SubscriptionTest, AReaderThatStaysALittleBehindStaysInsideTheRetention) {
   Restart(1);
   Seen seen;
   ReadAll(*Open({reader->position()}, 1).value(), seen);
+}
+
+TEST_F(SubscriptionTest, AReaderFromTheOldestIsNotOvertakenByASweep) {
+  Start();
+  Play(kFirst, kFirst + 10);
+  const auto sweep = [&](Window floor) {
+    ASSERT_TRUE(Await<store::Revision>([&](auto done) {
+                  store::DeleteResultsBefore(planners_[0]->store, floor, done);
+                }).ok());
+  };
+  sweep(kFirst + 1);
+  const auto reader = Open({.from = 0, .from_oldest = true}).value();
+  sweep(kFirst + 3);
+  const Subscription::Page first = Next(*reader).value();
+  ASSERT_EQ(first.size(), 1);
+  sweep(kFirst + 8);
+  Seen seen = {{"q", {first[0].record->window}}};
+  ReadAll(*reader, seen);
+  std::vector<Window> unbroken(kFirst + 10 - first[0].record->window);
+  std::iota(unbroken.begin(), unbroken.end(), first[0].record->window);
+  EXPECT_EQ(seen["q"], unbroken);
 }
 
 TEST_F(SubscriptionTest, APageOfLargeResultsIsShort) {

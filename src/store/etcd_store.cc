@@ -50,6 +50,7 @@ json ToJson(const Operation& operation) {
   json range = ToJson(operation.range);
   if (operation.kind == Operation::Kind::kDelete) return {{"request_delete_range", range}};
   if (operation.limit != 0) range["limit"] = std::to_string(operation.limit);
+  if (operation.as_of > 0) range["revision"] = std::to_string(operation.as_of);
   if (operation.keys_only) range["keys_only"] = true;
   // Any explicit order makes etcd read the whole range before it applies the limit.
   if (operation.descending) range["sort_order"] = "DESCEND";

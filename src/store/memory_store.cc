@@ -10,6 +10,8 @@ bool Contains(const KeyRange& range, const std::string& key) {
   return range.end.empty() ? key == range.first : range.first <= key && key < range.end;
 }
 
+absl::Status Compacted() { return absl::OutOfRangeError("the revision is compacted away"); }
+
 absl::Status Validate(const Txn& txn) {
   if (std::max({txn.conditions.size(), txn.then.size(), txn.otherwise.size()}) >
       kMaxTxnOperations) {
@@ -45,6 +47,7 @@ absl::StatusOr<TxnResult> MemoryDatabase::Apply(const Txn& txn) {
     std::vector<Entry>& found = result.entries.emplace_back();
     switch (operation.kind) {
       case Operation::Kind::kGet:
+        if (operation.as_of > 0 && operation.as_of < compacted_) return Compacted();
         found = Get(operation);
         break;
       case Operation::Kind::kPut:
@@ -52,8 +55,9 @@ absl::StatusOr<TxnResult> MemoryDatabase::Apply(const Txn& txn) {
         Put({operation.range.first, operation.value, next});
         break;
       case Operation::Kind::kDelete:
-        if (const auto doomed = Select(operation.range); !doomed.empty()) {
+        if (const auto doomed = Select(entries_, operation.range); !doomed.empty()) {
           revision_ = next;
+          for (const auto& [key, entry] : doomed) gone_.emplace_back(next, entry);
           entries_.erase(doomed.begin(), doomed.end());
         }
         break;
@@ -64,7 +68,7 @@ absl::StatusOr<TxnResult> MemoryDatabase::Apply(const Txn& txn) {
 }
 
 absl::StatusOr<Changes> MemoryDatabase::ChangesAfter(const KeyRange& range, Revision after) const {
-  if (after + 1 < compacted_) return absl::OutOfRangeError("the revision is compacted away");
+  if (after + 1 < compacted_) return Compacted();
   Changes changes{.through = std::max(after, revision_)};
   std::copy_if(std::ranges::upper_bound(puts_, after, {}, &Entry::modified), puts_.end(),
                std::back_inserter(changes.puts),
@@ -76,14 +80,26 @@ absl::Status MemoryDatabase::Compact(Revision revision) {
   if (revision > revision_) return absl::OutOfRangeError("the revision is in the future");
   compacted_ = std::max(compacted_, revision);
   while (!puts_.empty() && puts_.front().modified < compacted_) puts_.pop_front();
+  while (!gone_.empty() && gone_.front().first <= compacted_) gone_.pop_front();
   return absl::OkStatus();
 }
 
 boost::iterator_range<MemoryDatabase::Entries::const_iterator> MemoryDatabase::Select(
-    const KeyRange& range) const {
-  const auto first = entries_.lower_bound(range.first);
-  if (range.end.empty()) return {first, entries_.upper_bound(range.first)};
-  return {first, range.end <= range.first ? first : entries_.lower_bound(range.end)};
+    const Entries& entries, const KeyRange& range) {
+  const auto first = entries.lower_bound(range.first);
+  if (range.end.empty()) return {first, entries.upper_bound(range.first)};
+  return {first, range.end <= range.first ? first : entries.lower_bound(range.end)};
+}
+
+MemoryDatabase::Entries MemoryDatabase::AsOf(Revision revision, const KeyRange& range) const {
+  Entries then;
+  for (const auto& [key, entry] : Select(entries_, range)) {
+    if (entry.modified <= revision) then[key] = entry;
+  }
+  for (const auto& [until, entry] : gone_) {
+    if (entry.modified <= revision && revision < until) then[entry.key] = entry;
+  }
+  return then;
 }
 
 bool MemoryDatabase::Holds(const Condition& condition) const {
@@ -98,14 +114,15 @@ bool MemoryDatabase::Holds(const Condition& condition) const {
     }
     return false;
   };
-  const auto selected = Select(condition.range);
+  const auto selected = Select(entries_, condition.range);
   if (selected.empty()) return passes(Entry{});
   return std::ranges::all_of(selected, passes, &Entries::value_type::second);
 }
 
 std::vector<Entry> MemoryDatabase::Get(const Operation& operation) const {
   std::vector<Entry> found;
-  const auto selected = Select(operation.range);
+  const Entries then = operation.as_of > 0 ? AsOf(operation.as_of, operation.range) : Entries();
+  const auto selected = Select(operation.as_of > 0 ? then : entries_, operation.range);
   for (auto low = selected.begin(), high = selected.end(); low != high;) {
     const Entry& entry = (operation.descending ? --high : low++)->second;
     if (entry.modified <= operation.modified_after) continue;
@@ -118,7 +135,8 @@ std::vector<Entry> MemoryDatabase::Get(const Operation& operation) const {
 void MemoryDatabase::Put(Entry entry) {
   std::erase_if(listeners_, [](const auto& listener) { return listener.expired(); });
   for (const auto& listener : listeners_) (*listener.lock())(entry);
-  entries_[entry.key] = entry;
+  Entry old = std::exchange(entries_[entry.key], entry);
+  if (old.modified > 0) gone_.emplace_back(entry.modified, std::move(old));
   puts_.push_back(std::move(entry));
 }
 

@@ -28,7 +28,9 @@ class MemoryDatabase {
  private:
   using Entries = std::map<std::string, Entry>;
 
-  boost::iterator_range<Entries::const_iterator> Select(const KeyRange& range) const;
+  static boost::iterator_range<Entries::const_iterator> Select(const Entries& entries,
+                                                               const KeyRange& range);
+  Entries AsOf(Revision revision, const KeyRange& range) const;
   bool Holds(const Condition& condition) const;
   std::vector<Entry> Get(const Operation& operation) const;
   void Put(Entry entry);
@@ -36,7 +38,8 @@ class MemoryDatabase {
   Revision revision_ = 1;
   Revision compacted_ = 0;
   Entries entries_;
-  std::deque<Entry> puts_;  // From revision `compacted_` on.
+  std::deque<Entry> puts_;                       // From revision `compacted_` on.
+  std::deque<std::pair<Revision, Entry>> gone_;  // Likewise, by when each was replaced or deleted.
   std::vector<std::weak_ptr<Listener>> listeners_;
 };
 

@@ -45,6 +45,7 @@ struct Operation {
   bool keys_only = false;
   bool descending = false;
   Revision modified_after = 0;  // kGet leaves out the other keys.
+  Revision as_of = 0;  // kGet reads the store as it was then, and fails if that is compacted away.
 };
 
 struct Txn {

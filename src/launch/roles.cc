@@ -38,7 +38,10 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
 // The batches' switch and site do not matter: the data plane knows its own.
 absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const SwitchEntry& node,
                                  const Timeline& timeline) {
-  if (!node.capture.empty()) return OpenCapture(node.capture, file.config.window_length, 0, 0);
+  const std::vector<uint32_t> core_ports =
+      MakeTopology(file.config, {node.name}).switches[0].core_ports;
+  if (!node.capture.empty())
+    return OpenCapture(node.capture, file.config.window_length, 0, 0, core_ports);
   if (!node.interface.empty()) {
     Lanes lanes(1);
     NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface}));

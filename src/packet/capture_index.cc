@@ -2,7 +2,6 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "packet/copy_finder.h"
 #include "packet/frame_survey.h"
 #include "packet/timeline.h"
 
@@ -32,8 +31,9 @@ void StartSpansAtEarliestRecords(CaptureIndex& index) {
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<CapturePiece> pieces,
-                                                                 Nanos window_length) {
+absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
+    std::vector<CapturePiece> pieces, Nanos window_length,
+    const std::vector<uint32_t>& core_ports) {
   SortByFirstPacket(pieces);
   auto index = std::make_shared<CaptureIndex>();
   for (const CapturePiece& piece : pieces) index->pieces.push_back(piece.path);
@@ -48,7 +48,7 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<Cap
     losses.Add(note);
   });
 
-  CopyFinder finder(window_length);
+  CopyFinder finder;
   FrameSurvey survey;
   CaptureIndex::Span* span = nullptr;
   Window window = 0;  // Of `span`.
@@ -68,8 +68,9 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<Cap
 
   index->lacking = losses.Finish();
   index->warnings = survey.Warnings();
-  index->copies = finder.Finish(index->warnings);
-  for (const Window doubtful : index->copies.doubtful()) index->lacking.add(doubtful);
+  NP_ASSIGN_OR_RETURN(index->copies, finder.Finish(index->pieces, window_length, core_ports));
+  for (const Window doubtful : index->copies.windows_in_doubt) index->lacking.add(doubtful);
+  std::ranges::copy(index->copies.Warnings(), std::back_inserter(index->warnings));
   std::ranges::copy(losses.causes(), std::back_inserter(index->warnings));
   return index;
 }

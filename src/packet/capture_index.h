@@ -7,7 +7,7 @@
 
 #include "packet/capture_files.h"
 #include "packet/capture_reader.h"
-#include "packet/copies.h"
+#include "packet/copy_finder.h"
 #include "packet/loss_finder.h"
 
 namespace needlepoint {
@@ -28,7 +28,8 @@ struct CaptureIndex {
 };
 
 // Reads the whole capture, so any damage is found here.
-absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(std::vector<CapturePiece> pieces,
-                                                                 Nanos window_length);
+absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
+    std::vector<CapturePiece> pieces, Nanos window_length,
+    const std::vector<uint32_t>& core_ports = {});
 
 }  // namespace needlepoint

@@ -28,6 +28,10 @@ const std::string kFrame = kMacs + "0800" + kSyn;
 
 std::string Numbered(std::string ip) { return ip.replace(10, 4, "1234"); }
 
+std::string FirstFragment(const std::string& ends) {
+  return Numbered(Ipv4("06", kTcp.substr(0, 37), ends, "3f")).replace(15, 4, "2000");
+}
+
 std::string LastFragment(const std::string& ends) {
   return Numbered(Ipv4("06", "00000000", ends, "3f")).replace(15, 4, "0002");
 }
@@ -48,18 +52,22 @@ std::string Statistics(int64_t second, uint64_t drops, uint32_t option = 5) {
       5, fmt::format("00000000 {:016x} {:04x} 0008 {:016x}", second * 1'000'000, option, drops));
 }
 
+constexpr uint32_t kCooked = 113, kCooked2 = 276;
+const std::string kInbound = "0002 0004 00000001";
+const std::string kOutbound = "0002 0004 00000002";
+
 enum class Way : uint8_t { kIn = 0, kOut = 4 };
 
 std::string Cooked(uint32_t interface, Way way, const std::string& ip, int neighbor = 1) {
-  return Record(1, fmt::format("0800 0000 {:08x} 0001 {:02x} 06 {:012x}0000 {}", interface,
-                               static_cast<int>(way), neighbor, ip));
+  return Record(1, fmt::format("0800 0000 {:08x} 0001 {:02x} {:02x} {:012x}0000 {}", interface,
+                               static_cast<int>(way), neighbor == 0 ? 0 : 6, neighbor, ip));
 }
 
 class CaptureIndexTest : public TestWithFolder {
  protected:
   std::shared_ptr<const CaptureIndex> Index(const std::string& blocks, uint32_t link_type = 1) {
-    const auto index =
-        IndexCapture({{Save("a", kBigSection + Interface(link_type) + blocks)}}, kSecond);
+    const auto index = IndexCapture({{Save("a", kBigSection + Interface(link_type) + blocks)}},
+                                    kSecond, core_ports_);
     EXPECT_TRUE(index.ok()) << index.status();
     return index.value_or(std::make_shared<CaptureIndex>());
   }
@@ -83,9 +91,7 @@ class CaptureIndexTest : public TestWithFolder {
     return index->lacking.empty() ? marks : marks + " degraded";
   }
 
-  int64_t Copies(const std::string& blocks, uint32_t link_type = 276) {
-    return Index(blocks, link_type)->copies.count();
-  }
+  std::vector<uint32_t> core_ports_;
 };
 
 TEST_F(CaptureIndexTest, RecordedDropsMarkTheWindowsThatTheyMayBeIn) {
@@ -108,66 +114,90 @@ TEST_F(CaptureIndexTest, ACaptureThatIsCutShortLacksAllThatMayHaveFollowed) {
 
 TEST_F(CaptureIndexTest, AForwardedPacketCountsOnceAndTheHostsOwnStay) {
   const std::string in = Cooked(2, Way::kIn, kSyn);
-  const std::string out = Cooked(3, Way::kOut, Ipv4("06", kTcp, "c0000201 c6336407", "3f"));
-  EXPECT_EQ(Copies(in + in + out + out), 2);
-  EXPECT_EQ(Copies(in + Cooked(3, Way::kOut, Ipv4("06", kTcp, "0a000001 c6336407"))), 1);
-  EXPECT_EQ(Copies(in + Cooked(2, Way::kOut, Ipv4("06", kTcp, "c6336407 c0000201"))), 0);
-  EXPECT_EQ(Copies(out + out), 0);
-  EXPECT_EQ(Copies(Record(1, kFrame, "0002 0004 00000001") +
-                       Record(1, kFrame, "0002 0004 00000002") + Record(1, kFrame),
-                   1),
-            1);
+  const std::string out = Cooked(3, Way::kOut, Ipv4("06", kTcp, kEnds, "3f"));
+  const std::string reply =
+      Ipv4("06", "0050 04d2 00000009 00000002 5012 2000 0000 0000", "c6336407 c0000201", "3f");
+  EXPECT_EQ(Fate(in + in + out + out, kCooked2), "kk--");
+  EXPECT_EQ(Fate(in + Cooked(3, Way::kOut, reply), kCooked2), "kk");
+  EXPECT_EQ(Fate(out + out, kCooked2), "kk");
+  EXPECT_EQ(Fate(Record(1, kFrame, kInbound) + Record(1, kFrame, kOutbound)), "k-");
 }
 
-TEST_F(CaptureIndexTest, APacketOnStackedInterfacesCountsOnce) {
+TEST_F(CaptureIndexTest, AnIdentificationOrOneAddressInCommonProvesNothing) {
+  const std::string in = Numbered(kSyn);
+  const std::string own = "04d2 0050 00000007 00000000 5002 2000 0000 0000";
+  EXPECT_EQ(Fate(Cooked(2, Way::kIn, in) +
+                     Cooked(3, Way::kOut, Numbered(Ipv4("06", own, kOtherEnds, "3f"))),
+                 kCooked2),
+            "kk");
+  const std::string like = Cooked(3, Way::kOut, Ipv4("06", own, "0a000001 c6336407", "3f"));
+  EXPECT_EQ(Fate(Cooked(2, Way::kIn, in) + like, kCooked2), "k- degraded");
+  EXPECT_EQ(Fate(Cooked(2, Way::kIn, in) + Cooked(3, Way::kOut, in) + like, kCooked2), "k-k");
+  EXPECT_EQ(Fate(Cooked(3, Way::kIn, in) + like, kCooked2), "kk");
+}
+
+TEST_F(CaptureIndexTest, OneFrameOnStackedInterfacesCountsOnce) {
+  const std::string port = Cooked(2, Way::kIn, kSyn);
   const std::string bond = Cooked(9, Way::kIn, kSyn);
-  EXPECT_EQ(Copies(Cooked(2, Way::kIn, kSyn) + bond + Cooked(3, Way::kIn, kSyn) + bond), 2);
-  EXPECT_EQ(Copies(Cooked(2, Way::kIn, kSyn) + Cooked(3, Way::kIn, kSyn, 2)), 0);
+  EXPECT_EQ(Fate(port + bond, kCooked2), "k-");
+  EXPECT_EQ(Fate(port + Cooked(3, Way::kIn, kSyn, 2), kCooked2), "kk");
+  EXPECT_EQ(Fate(port + bond + port + bond, kCooked2), "k-k- degraded");
+  EXPECT_EQ(Fate(port + Cooked(5, Way::kIn, kSyn, /*neighbor=*/0), kCooked2), "k- degraded");
+  core_ports_ = {9};
+  EXPECT_EQ(Fate(port + bond, kCooked2), "-k");
 }
 
-TEST_F(CaptureIndexTest, APacketThatWasTranslatedAtBothEndsOrCutInPiecesCountsOnce) {
+TEST_F(CaptureIndexTest, PiecesOfAPacketAreItsCopiesAndATranslatedOneMayBe) {
   const std::string in = Cooked(2, Way::kIn, Numbered(kSyn));
-  const std::string translated = Numbered(Ipv4("06", kTcp, kOtherEnds, "3f"));
-  EXPECT_EQ(Copies(in + Cooked(3, Way::kOut, translated)), 1);
-  EXPECT_EQ(Copies(in + Cooked(3, Way::kOut, Numbered(Ipv4("06", kTcp, kOtherEnds)))), 0);
-  EXPECT_EQ(Copies(in + Cooked(3, Way::kOut, LastFragment(kEnds)) +
-                   Cooked(3, Way::kOut, LastFragment(kOtherEnds))),
-            2);
+  const auto out = [](const std::string& ip) { return Cooked(3, Way::kOut, ip); };
+  EXPECT_EQ(Fate(in + out(FirstFragment(kEnds)) + out(LastFragment(kEnds)), kCooked2), "k--");
+  EXPECT_EQ(Fate(in + out(FirstFragment(kOtherEnds)) + out(LastFragment(kOtherEnds)), kCooked2),
+            "k-- degraded");
+  EXPECT_EQ(Fate(in + out(Numbered(Ipv4("06", kTcp, kOtherEnds, "3f"))), kCooked2), "k- degraded");
+}
+
+TEST_F(CaptureIndexTest, SegmentsOfAMergedFrameDoNotCountAgain) {
+  const auto data = [](int sequence, const std::string& bytes, const std::string& ttl) {
+    const std::string tcp = fmt::format("04d2 0050 {:08x} 00000077 5010 2000 0000 0000", sequence);
+    return kMacs + "0800" + Ipv4("06", tcp + bytes, kEnds, ttl);
+  };
+  const auto both_sides = [&](const std::string& in, const std::string& out) {
+    return Interface(1) + Record(1, data(1, "616263", "40"), in) +
+           Record(1, data(1, "61", "3f"), out, 1) + Record(1, data(2, "62", "3f"), out, 1) +
+           Record(1, data(3, "63", "3f"), out, 1);
+  };
+  EXPECT_EQ(Fate(both_sides(kInbound, kOutbound)), "k---");
+  EXPECT_EQ(Fate(both_sides("", "")), "k--- degraded");
 }
 
 TEST_F(CaptureIndexTest, RepeatsAreInDoubtIfTheCookedHeaderNamesNoInterface) {
-  const auto cooked = [](const std::string& ip) {
-    return Record(1, "0000 0001 0006 0200000000020000 0800" + ip);
+  const auto cooked = [](int64_t second) {
+    return Record(second, "0000 0001 0006 0200000000020000 0800" + kSyn);
   };
-  EXPECT_EQ(Fate(cooked(Numbered(kSyn)) + cooked(Numbered(kSyn)), 113), "k- degraded");
-  EXPECT_EQ(Fate(cooked(kSyn) + cooked(kSyn), 113), "kk");
+  EXPECT_EQ(Fate(cooked(1) + cooked(1), kCooked), "k- degraded");
+  EXPECT_EQ(Fate(cooked(1) + cooked(2), kCooked), "kk");
 }
 
-TEST_F(CaptureIndexTest, WithoutDirectionsAPacketCountsWhereItEntered) {
-  const std::string second = Interface(1);
-  const std::string in = Record(1, kFrame, "", 1);
-  const std::string routed = Record(1, kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f"));
-  EXPECT_EQ(Fate(second + in + routed + in + routed), "k-k-");
-  EXPECT_EQ(Fate(second + routed + routed + in + in), "--kk");
-  EXPECT_EQ(Fate(second + Record(2) + in), "-k");
-  EXPECT_EQ(Fate(second + in + Record(3)), "kk");
-  EXPECT_EQ(Fate(second + in + Record(1, kOtherMacs + "0800" + kSyn)), "kk");
+TEST_F(CaptureIndexTest, WithoutDirectionsWhatMayBeACopyDegradesItsWindow) {
+  const std::string in = Interface(1) + Record(1, kFrame, "", 1);
+  const auto out = [](const std::string& rest) { return Record(1, kOtherMacs + rest); };
+  const std::string routed = out("0800" + Ipv4("06", kTcp, kEnds, "3f"));
+  EXPECT_EQ(Fate(in + routed + routed), "k-- degraded");
+  EXPECT_EQ(Fate(in + out("0800" + Ipv4("06", kTcp, kOtherEnds, "3f"))), "k- degraded");
+  EXPECT_EQ(Fate(in + Record(2, kOtherMacs + "8847 000c813f" + kSyn)), "k- degraded");
+  EXPECT_EQ(Fate(in + Record(1)), "-- degraded");  // Either may be where it came in.
+  EXPECT_EQ(Fate(in + Record(3)), "kk");
+  EXPECT_EQ(Fate(Interface(1) + routed + Record(9) + Record(1, kFrame, "", 1)), "-kk degraded");
 }
 
-TEST_F(CaptureIndexTest, WithoutDirectionsWhatMayBeAnotherPacketDegradesItsWindow) {
-  const std::string in = Interface(1) + Record(1, kMacs + "0800" + Numbered(kSyn), "", 1);
-  const auto out = [](const std::string& ip) { return Record(1, kOtherMacs + "0800" + ip); };
-  const std::string translated = out(Numbered(Ipv4("06", kTcp, kOtherEnds, "3f")));
-  EXPECT_EQ(Fate(in + translated), "k- degraded");
-  EXPECT_EQ(Fate(in + out(LastFragment(kEnds))), "k- degraded");
-  EXPECT_EQ(Fate(in + out(LastFragment(kOtherEnds))), "kk");
-  EXPECT_EQ(Fate(Interface(1) + Record(1) + Record(1) + Record(1, kFrame, "", 1)), "kk- degraded");
-}
-
-TEST_F(CaptureIndexTest, WarnsIfInterfacesAreTooFarOutOfOrderToFindCopies) {
-  EXPECT_THAT(Index(Interface(1) + Record(5) + Record(1, kFrame, "", 1))->warnings,
-              ElementsAre(HasSubstr("reordercap")));
-  EXPECT_THAT(Index(Record(5) + Record(1))->warnings, IsEmpty());
+TEST_F(CaptureIndexTest, ACorePortOrAFilterSettlesWhatDirectionsDoNot) {
+  const std::string routed = kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f");
+  const std::string inbound = Block(1, "0001 0000 00000000 000b 0008 00696e626f756e64");
+  EXPECT_EQ(Fate(inbound + inbound + Record(1, kFrame, "", 1) + Record(1, routed, "", 2)), "kk");
+  core_ports_ = {0};
+  const std::string in = Interface(1) + Record(1, kFrame, "", 1);
+  EXPECT_EQ(Fate(in + Record(1, routed)), "k-");
+  EXPECT_EQ(Fate(in + Record(1)), "-- degraded");
 }
 
 TEST_F(CaptureIndexTest, GeneratedPacketsThatOnlyLookAlikeAllCount) {
@@ -175,16 +205,13 @@ TEST_F(CaptureIndexTest, GeneratedPacketsThatOnlyLookAlikeAllCount) {
     const std::string tcp = "04d2 0050 00000000 00000000 5002 2000 0000 0000";
     return Record(1, kMacs + "0800" + Ipv4("06", tcp, ends, ttl), "", interface);
   };
-  EXPECT_EQ(
-      Fate(Interface(1) + bare(kEnds, "40", 0) + bare(kEnds, "40", 1) + bare(kOtherEnds, "3f", 1)),
-      "kkk");
+  EXPECT_EQ(Fate(Interface(1) + bare(kEnds, "40", 0) + bare(kOtherEnds, "3f", 1)), "kk");
 }
 
-TEST_F(CaptureIndexTest, OneInterfaceIsTakenAsItIsUnlessItShowsBothSidesOfARouter) {
+TEST_F(CaptureIndexTest, EveryFrameOfOneLinkCountsUnlessARouterMayHaveSentItOn) {
   const std::string routed = Record(1, kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f"));
-  EXPECT_EQ(Fate(Record(1) + Record(1)), "kk");
-  EXPECT_EQ(Fate(Record(1) + routed), "k- degraded");
-  EXPECT_EQ(Fate(Record(1) + Record(1) + Record(1) + Record(1) + routed), "kkkkk");
+  EXPECT_EQ(Fate(Record(1) + Record(1) + Record(1, kOtherMacs + "0800" + kSyn)), "kkk");
+  EXPECT_EQ(Fate(Record(1) + Record(1) + Record(1) + Record(1) + routed), "kkkk- degraded");
 }
 
 TEST_F(CaptureIndexTest, WarnsOfMirrorSessionsAndCountsUnreadableFrames) {

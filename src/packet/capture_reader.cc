@@ -32,7 +32,7 @@ enum BlockType : uint32_t {
 
 constexpr uint64_t kUnknownCount = ~uint64_t{0};
 constexpr uint32_t kEndOfOptions = 0;
-enum InterfaceOption : uint32_t { kTimeResolution = 9, kTimeOffset = 14 };
+enum InterfaceOption : uint32_t { kTimeResolution = 9, kFilter = 11, kTimeOffset = 14 };
 enum StatisticsOption : uint32_t { kStartTime = 2, kInterfaceDrops = 5, kSystemDrops = 7 };
 enum PacketOption : uint32_t { kPacketFlags = 2, kDropCount = 4 };
 
@@ -77,6 +77,11 @@ absl::StatusOr<CaptureReader> CaptureReader::Open(std::vector<std::filesystem::p
 bool CaptureReader::StartsLikeCapture(const std::filesystem::path& path) {
   absl::StatusOr<InputFile> file = InputFile::Open(path);
   return file.ok() && IsCaptureStart(file->Peek(4));
+}
+
+absl::Status CaptureReader::Changed() const {
+  if (!status_.ok()) return status_;
+  return BadInput("{} changed while it was being replayed", pieces_[piece_].string());
 }
 
 void CaptureReader::Seek(const Position& position) {
@@ -238,6 +243,8 @@ bool CaptureReader::ReadInterface(std::string_view body) {
       const std::optional<uint64_t> rate = TicksPerSecond(Load8(value, 0));
       if (!rate) Fail("an interface's clock is impossibly fine");
       interface.ticks_per_second = rate.value_or(1);
+    } else if (code == kFilter && After(value, 1) == "inbound") {
+      interface.direction = Direction::kIn;
     } else if (code == kTimeOffset && value.size() == 8) {
       interface.offset_seconds = static_cast<int64_t>(Read64(value, 0));
     }
@@ -297,7 +304,7 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
   if (time < 0 || time > kLatestTime) return Fail("a packet's time is outside 1970 to 2116");
   record.time = static_cast<Nanos>(time);
   record.frame.bytes = {body.data() + header_bytes, captured};
-  record.direction = Direction::kUnknown;
+  record.direction = interface.direction;
   record.follows_drops =
       type == kObsoletePacketBlock && Read16(body, 2) != 0 && Read16(body, 2) != 0xffff;
   const std::string_view options = After(body, header_bytes + (size_t{captured} + 3) / 4 * 4);

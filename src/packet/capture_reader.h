@@ -26,7 +26,8 @@ class CaptureReader {
  public:
   struct Record {
     Nanos time = 0;
-    Frame frame;  // Valid until the reader is next used.
+    Frame frame;             // Valid until the reader is next used.
+    uint32_t interface = 0;  // In its section.
     Direction direction = Direction::kUnknown;
     bool follows_drops = false;  // Since its interface's last record.
   };
@@ -49,6 +50,7 @@ class CaptureReader {
     uint32_t snap_length = 0;
     uint64_t ticks_per_second = 1'000'000;
     int64_t offset_seconds = 0;
+    Direction direction = Direction::kUnknown;  // If its capture filter lets only one pass.
   };
 
   // What the records at some place in a file depend on.
@@ -79,12 +81,14 @@ class CaptureReader {
     ++record_;
   }
   const absl::Status& status() const { return status_; }
+  // The error for a record that is not as an earlier pass found it.
+  absl::Status Changed() const;
 
   // From now on, Peek tells `listener` of the notes that it passes.
   void Listen(std::function<void(const Note&)> listener) { listener_ = std::move(listener); }
 
   uint64_t record() const { return record_; }
-  bool HasSeveralInterfaces() const { return section_->interfaces.size() > 1; }
+  const Section& section() const { return *section_; }
   Position Tell() const { return {record_, piece_, file_.offset(), section_}; }
   // Takes a position from any reader of the same pieces. A failure shows in the next Peek.
   void Seek(const Position& position);
@@ -148,7 +152,10 @@ inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
 inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   const Interface& interface = section_->interfaces[number];
   record.frame.link = interface.link;
-  record.frame.in_port = number;
+  record.interface = record.frame.in_port = number;
+  if (interface.link == Link::kLinuxCooked2 && record.frame.bytes.size() >= 8) [[unlikely]] {
+    record.frame.in_port = std::min<uint32_t>(Load32(record.frame.bytes, 4), UINT16_MAX);
+  }
   return interface.link != Link::kUnknown || ReadPseudoHeader(interface.link_type, record);
 }
 

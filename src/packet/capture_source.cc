@@ -64,10 +64,7 @@ class CaptureSource : public PacketSource {
     NP_RETURN_IF_ERROR(reader_.status());
     CaptureReader::Record record;
     for (; !batch.Full() && reader_.record() <= span.last_record; reader_.Advance()) {
-      if (!reader_.Peek(record) || changed_) {
-        NP_RETURN_IF_ERROR(reader_.status());
-        return BadInput("{} changed while it was being replayed", index_->pieces[0].string());
-      }
+      if (!reader_.Peek(record) || changed_) return reader_.Changed();
       if (record.time < from_ || index_->copies.Has(reader_.record())) continue;
       if (record.time >= end) {
         Hold(record);

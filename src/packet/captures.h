@@ -20,6 +20,7 @@ absl::StatusOr<Traffic> OpenCaptures(const std::filesystem::path& path, Nanos wi
 
 // One switch's packets, from a Capture's `path`.
 absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, Nanos window_length,
-                                  uint32_t switch_index, uint32_t site_index);
+                                  uint32_t switch_index, uint32_t site_index,
+                                  const std::vector<uint32_t>& core_ports = {});
 
 }  // namespace needlepoint

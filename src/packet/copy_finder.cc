@@ -2,48 +2,126 @@
 
 #include <fmt/core.h>
 
+#include "packet/link_layer.h"
+
 namespace needlepoint {
 namespace {
 
-constexpr uint64_t kRecordsAtStart = 2'000;
+// Holds each period's sightings until it and its neighbours are decided. That is three periods,
+// unless the capture is out of order.
+class Periods {
+ public:
+  Periods(const std::map<int64_t, uint64_t>& last_records, Nanos window_length, Copies& copies)
+      : last_records_(last_records),
+        next_(last_records.begin()),
+        window_length_(window_length),
+        copies_(copies) {}
+
+  void Add(const Sighting& seen) {
+    held_[WindowOf(seen.time, kLongestForwarding)].push_back(seen);
+    for (; next_ != last_records_.end() && IsReadAround(next_->first, seen.record); ++next_) {
+      Decide(next_->first);
+    }
+  }
+
+ private:
+  bool IsReadAround(int64_t period, uint64_t record) const {
+    return std::all_of(next_, last_records_.upper_bound(period + 1),
+                       [&](const auto& last) { return last.second <= record; });
+  }
+
+  void Decide(int64_t period) {
+    held_.erase(held_.begin(), held_.lower_bound(period - 1));
+    std::vector<Sighting*> around;
+    for (auto at = held_.begin(); at != held_.end() && at->first <= period + 1; ++at) {
+      for (Sighting& seen : at->second) around.push_back(&seen);
+    }
+    if (!std::ranges::is_sorted(around, {}, &Sighting::time)) {
+      std::ranges::sort(around, {},
+                        [](const Sighting* seen) { return std::pair(seen->time, seen->record); });
+    }
+    DecideFates(around, period * kLongestForwarding, (period + 1) * kLongestForwarding);
+    for (const Sighting& seen : held_[period]) {
+      if (seen.fate == Fate::kCounts) continue;
+      copies_.records[seen.record] = true;
+      const bool in_doubt = seen.fate == Fate::kInDoubt && !seen.place.is_core;
+      ++(in_doubt ? copies_.doubtful : copies_.certain);
+      if (in_doubt) copies_.windows_in_doubt.insert(WindowOf(seen.time, window_length_));
+    }
+  }
+
+  const std::map<int64_t, uint64_t>& last_records_;
+  std::map<int64_t, uint64_t>::const_iterator next_;  // To be decided.
+  const Nanos window_length_;
+  Copies& copies_;
+  std::map<int64_t, std::vector<Sighting>> held_;
+};
 
 }  // namespace
 
-void CopyFinder::Check(const CaptureReader& reader, const CaptureReader::Record& record) {
-  out_of_order_ |= reader.HasSeveralInterfaces() && record.time < latest_ - kLongestForwarding;
-  latest_ = std::max(latest_, record.time);
-  if (directed_.Add(record, reader.record(), copies_)) return;
-  if (reader.HasSeveralInterfaces()) {
-    undirected_.Add(record, reader.record(), record.frame.in_port, copies_);
-  } else if (searching_one_link_ && record.frame.link == Link::kEthernet) {
-    const std::string_view sender = After(record.frame.bytes, 6).substr(0, 6);
-    by_sender_.Add(record, reader.record(), MixBytes(0, sender), on_one_link_);
-    if (++searched_on_one_link_ == kRecordsAtStart) {
-      searching_one_link_ = ShowsBothSidesOfARouter();
-    }
+std::vector<std::string> Copies::Warnings() const {
+  std::vector<std::string> warnings;
+  if (certain > 0) {
+    warnings.push_back(
+        fmt::format("{} frames show a packet for the second time, and are left out", certain));
   }
+  if (doubtful > 0) {
+    warnings.push_back(fmt::format(
+        "{} frames may show a packet for the second time, so they are left out and their windows "
+        "are degraded; to be sure, capture with `tcpdump -i any -y LINUX_SLL2 -Q in`",
+        doubtful));
+  }
+  return warnings;
 }
 
-Copies CopyFinder::Finish(std::vector<std::string>& warnings) {
-  if (searching_one_link_ &&
-      (searched_on_one_link_ >= kRecordsAtStart || ShowsBothSidesOfARouter())) {
-    copies_.Add(on_one_link_);
+void CopyFinder::NotePlace(const CaptureReader::Record& record) {
+  const std::string_view bytes = record.frame.bytes;
+  if (record.frame.link != Link::kEthernet || record.direction != Direction::kUnknown ||
+      bytes.size() < kEthernetHeaderBytes) {
+    has_several_places_ = true;
+    return;
   }
-  if (copies_.count() > 0) {
-    warnings.push_back(fmt::format("{} frames show a packet for the second time, and are left out",
-                                   copies_.count()));
+  const std::pair place(record.interface, uint64_t{Load32(bytes, 6)} << 16 | Load16(bytes, 10));
+  if (records_ == 1) first_place_ = place;
+  has_several_places_ = place != first_place_;
+}
+
+template <typename Visit>
+absl::Status CopyFinder::ReadAgain(const std::vector<std::filesystem::path>& pieces,
+                                   Visit visit) const {
+  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(pieces));
+  for (CaptureReader::Record record; reader.record() < records_; reader.Advance()) {
+    if (!reader.Peek(record)) return reader.Changed();
+    const auto last = last_records_.find(WindowOf(record.time, kLongestForwarding));
+    if (last == last_records_.end() || last->second < reader.record()) return reader.Changed();
+    visit(record, reader.record());
   }
-  if (!copies_.doubtful().empty()) {
-    warnings.emplace_back(
-        "some of those may be other packets, so their windows are degraded; to be sure, capture "
-        "with `tcpdump -i any -y LINUX_SLL2`, or only what comes in");
-  }
-  if (out_of_order_) {
-    warnings.emplace_back(
-        "its interfaces are out of time order, so a packet that crossed two may count twice; "
-        "`reordercap` sorts it");
-  }
-  return std::move(copies_);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Copies> CopyFinder::Finish(const std::vector<std::filesystem::path>& pieces,
+                                          Nanos window_length,
+                                          const std::vector<uint32_t>& core_ports) const {
+  Copies copies;
+  if (!has_several_places_) return copies;
+  size_t depth = kMaxFrameBytes;
+  const auto limit_depth = [&](const CaptureReader::Record& record, uint64_t /*number*/) {
+    const Unwrapped frame = Unwrap(record.frame);
+    if (frame.rest.CutBefore(frame.rest.length)) {
+      depth = std::min(depth, frame.cut ? 0 : frame.rest.bytes.size());
+    }
+  };
+  if (has_cut_frames_) NP_RETURN_IF_ERROR(ReadAgain(pieces, limit_depth));
+
+  copies.records.resize(records_);
+  Periods periods(last_records_, window_length, copies);
+  NP_RETURN_IF_ERROR(ReadAgain(pieces, [&](const CaptureReader::Record& record, uint64_t number) {
+    Sighting seen = Sight(record, depth);
+    seen.record = number;
+    seen.place.is_core = std::ranges::count(core_ports, record.frame.in_port) > 0;
+    periods.Add(seen);
+  }));
+  return copies;
 }
 
 }  // namespace needlepoint

@@ -3,46 +3,59 @@
 // bond, bridge or VLAN interface that it passes.
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
+#include <vector>
 
-#include "packet/directed_copies.h"
-#include "packet/undirected_copies.h"
+#include "packet/copy_rules.h"
+#include "packet/timeline.h"
 
 namespace needlepoint {
 
-// Takes the records in the capture's order.
+// The records that are left out of a replay.
+struct Copies {
+  bool Has(uint64_t record) const { return record < records.size() && records[record]; }
+  std::vector<std::string> Warnings() const;
+
+  std::vector<bool> records;
+  uint64_t certain = 0;
+  uint64_t doubtful = 0;
+  std::set<Window> windows_in_doubt;  // Where a record that would count may have been no copy.
+};
+
 class CopyFinder {
  public:
-  explicit CopyFinder(Nanos window_length)
-      : copies_(window_length), on_one_link_(window_length, /*doubt_all=*/true) {}
-
-  // Takes the record that the reader shows.
+  // Takes the record that the reader shows, for each in the capture's order.
   void Add(const CaptureReader& reader, const CaptureReader::Record& record) {
-    if (record.frame.link != Link::kEthernet || record.direction != Direction::kUnknown ||
-        reader.HasSeveralInterfaces() || searching_one_link_) [[unlikely]] {
-      Check(reader, record);
+    if (const Nanos into = record.time - period_ * kLongestForwarding;
+        last_record_ == nullptr || into < 0 || into >= kLongestForwarding) [[unlikely]] {
+      period_ = WindowOf(record.time, kLongestForwarding);
+      last_record_ = &last_records_[period_];
     }
+    *last_record_ = reader.record();
+    records_ = reader.record() + 1;
+    has_cut_frames_ |= record.frame.bytes.size() < record.frame.wire_length;
+    if (!has_several_places_) NotePlace(record);
   }
 
-  // Adds a sentence to `warnings` for each finding.
-  Copies Finish(std::vector<std::string>& warnings);
+  // Reads the capture again, unless all its frames are from one sender on one link.
+  absl::StatusOr<Copies> Finish(const std::vector<std::filesystem::path>& pieces,
+                                Nanos window_length, const std::vector<uint32_t>& core_ports) const;
 
  private:
-  void Check(const CaptureReader& reader, const CaptureReader::Record& record);
-  bool ShowsBothSidesOfARouter() const { return 4 * on_one_link_.count() > searched_on_one_link_; }
+  void NotePlace(const CaptureReader::Record& record);
+  // Calls visit(record, number) for those that Add took, though the capture may have grown since.
+  template <typename Visit>
+  absl::Status ReadAgain(const std::vector<std::filesystem::path>& pieces, Visit visit) const;
 
-  Copies copies_;
-  DirectedCopies directed_;
-  UndirectedCopies undirected_;
-  Nanos latest_ = 0;
-  bool out_of_order_ = false;
-
-  // A capture of one interface is taken as it is, unless its start shows both sides of a router, as
-  // a mirror port or a merged file may. Whether its author wants both to count cannot be known.
-  bool searching_one_link_ = true;
-  uint64_t searched_on_one_link_ = 0;
-  Copies on_one_link_;
-  UndirectedCopies by_sender_;
+  std::map<int64_t, uint64_t> last_records_;  // By period of kLongestForwarding.
+  int64_t period_ = 0;
+  uint64_t* last_record_ = nullptr;  // Of that period.
+  uint64_t records_ = 0;
+  bool has_cut_frames_ = false;
+  bool has_several_places_ = false;
+  std::pair<uint32_t, uint64_t> first_place_;  // Its interface and sender.
 };
 
 }  // namespace needlepoint

@@ -33,7 +33,7 @@ void LossFinder::Settle(const CaptureReader::Record& record, Window window) {
   most_windows_late_ = std::max(most_windows_late_, latest_ - window);
   if (open_from_) Mark(*std::exchange(open_from_, std::nullopt), window);
   if (record.follows_drops) {
-    const Window last = last_at_[record.frame.in_port];
+    const Window last = last_at_[record.interface];
     Mark(last == kNever ? earliest_in_section_ : last, window);
     causes_.insert(kRecordsDrops);
   }

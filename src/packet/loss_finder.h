@@ -24,7 +24,7 @@ class LossFinder {
     if (window != settled_in_ || record.follows_drops) [[unlikely]] {
       Settle(record, window);
     }
-    last_at_[record.frame.in_port] = window;
+    last_at_[record.interface] = window;
   }
   void Add(const CaptureReader::Note& note);
 

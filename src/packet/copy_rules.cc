@@ -1,0 +1,235 @@
+#include "packet/copy_rules.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/hash.h"
+
+namespace needlepoint {
+namespace {
+
+constexpr Nanos kLongestBetweenStackedInterfaces = kMillisecond;
+constexpr size_t kMostPlacesCompared = 2'048;
+
+using Group = std::span<Sighting* const>;  // In the order of time and record.
+
+// How much later than its original a copy may be.
+struct Delay {
+  Nanos least = 0;
+  Nanos most = kLongestForwarding;
+  bool ties_go_by_record = false;  // Else each of two at one time may be the other's copy.
+};
+constexpr Delay kLater = {};
+constexpr Delay kEitherOrder = {.least = -kLongestForwarding};
+
+// Of interfaces that lie on top of each other, a packet counts at the first in this order.
+auto StackOrder(const Place& place) { return std::pair(!place.is_core, place.interface); }
+
+std::optional<Delay> Forwarded(const Place& original, const Place& copy) {
+  if (original.direction != Direction::kIn || copy.direction != Direction::kOut ||
+      original.ttl < copy.ttl) {
+    return std::nullopt;
+  }
+  return original.ttl > copy.ttl ? kEitherOrder : kLater;
+}
+
+// Every frame on a link counts, unless a router on it may have sent the packet on.
+std::optional<Delay> OnOneLink(const Place& original, const Place& copy, Likeness likeness) {
+  if (original == copy || (copy.sender != 0 && copy.sender == original.sender) ||
+      likeness == Likeness::kBareContent) {
+    return std::nullopt;
+  }
+  const bool switched = (original.has_label || copy.has_label) && likeness == Likeness::kPacket;
+  if (original.ttl == copy.ttl + 1 || (switched && original.ttl > copy.ttl)) return kEitherOrder;
+  return switched && original.ttl == copy.ttl ? std::optional(kLater) : std::nullopt;
+}
+
+// One went out and the other came in.
+std::optional<Delay> AcrossDirections(const Place& original, const Place& copy, Likeness likeness) {
+  if (copy.names_interface && copy.interface == original.interface) return std::nullopt;
+  // The host's own packet may come back, as through a pair of virtual interfaces.
+  if (copy.direction == Direction::kIn) {
+    return likeness == Likeness::kPacket ? std::optional(kLater) : std::nullopt;
+  }
+  // What looks like the host's own may be an arrival that it has changed.
+  if (original.went_out) return std::nullopt;
+  return Forwarded(original, copy).value_or(kLater);
+}
+
+std::optional<Delay> InOneDirection(const Place& original, const Place& copy, Likeness likeness) {
+  const bool one_frame = original.ttl == copy.ttl && (original.sender == copy.sender ||
+                                                      original.sender == 0 || copy.sender == 0);
+  if (!copy.names_interface && one_frame && likeness == Likeness::kPacket) {
+    return Delay{.most = kLongestBetweenStackedInterfaces, .ties_go_by_record = true};
+  }
+  if (copy.interface == original.interface) return OnOneLink(original, copy, likeness);
+  return one_frame && StackOrder(original) < StackOrder(copy) ? std::optional(kEitherOrder)
+                                                              : std::nullopt;
+}
+
+std::optional<Delay> MayBeCopy(const Place& original, const Place& copy, Likeness likeness) {
+  const bool directed =
+      original.direction != Direction::kUnknown && copy.direction != Direction::kUnknown;
+  if (directed && original.direction != copy.direction) {
+    return AcrossDirections(original, copy, likeness);
+  }
+  if (likeness >= Likeness::kSource) return std::nullopt;
+  if (directed) return InOneDirection(original, copy, likeness);
+  if (copy.interface == original.interface) return OnOneLink(original, copy, likeness);
+  if (original.ttl < copy.ttl) return std::nullopt;
+  return original.ttl > copy.ttl ? kEitherOrder : kLater;
+}
+
+// Whether one of `others` is from `earliest` to `latest`. Gives the first.
+const Sighting* FirstBetween(Group others, Nanos earliest, Nanos latest) {
+  const auto found = std::ranges::lower_bound(others, earliest, {}, &Sighting::time);
+  return found != others.end() && (*found)->time <= latest ? *found : nullptr;
+}
+
+bool HasOriginal(const Sighting& copy, Group originals, Delay delay) {
+  const Sighting* first = FirstBetween(originals, copy.time - delay.most, copy.time - delay.least);
+  return first != nullptr &&
+         (!delay.ties_go_by_record || first->time < copy.time || first->record < copy.record);
+}
+
+// Many packets share a datagram's or a stream's key. It means something only if one of them starts
+// at another place with another length.
+bool ShowsPacketInPieces(Group group, Likeness likeness) {
+  absl::flat_hash_map<uint64_t, const Sighting*> by_start;
+  return std::ranges::any_of(group, [&](const Sighting* seen) {
+    const Sighting* other = by_start.try_emplace(seen->start, seen).first->second;
+    return seen->start != 0 && other->length != seen->length && other->place != seen->place &&
+           (likeness == Likeness::kStream || seen->is_fragment || other->is_fragment);
+  });
+}
+
+// Calls visit(group) for each set of two or more sightings that are alike.
+template <typename Visit>
+void ForEachGroup(Group all, Likeness likeness, bool with_addresses, Visit visit) {
+  std::vector<std::pair<uint64_t, size_t>> keys;
+  for (size_t i = 0; i < all.size(); ++i) {
+    const uint64_t key = all[i]->Key(likeness);
+    if (key != 0) keys.emplace_back(with_addresses ? Mix(key, all[i]->addresses) : key, i);
+  }
+  std::ranges::sort(keys);
+  const bool of_pieces = likeness == Likeness::kDatagram || likeness == Likeness::kStream;
+  std::vector<Sighting*> group;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    group.push_back(all[keys[i].second]);
+    if (i + 1 < keys.size() && keys[i + 1].first == keys[i].first) continue;
+    if (group.size() > 1 && (!of_pieces || ShowsPacketInPieces(group, likeness))) visit(group);
+    group.clear();
+  }
+}
+
+// Calls visit(originals, copies, delay) for each two places for which `rule` gives a delay. False
+// if there are too many.
+template <typename Rule, typename Visit>
+bool ForEachPairOfPlaces(Group group, Rule rule, Visit visit) {
+  std::map<Place, std::vector<Sighting*>> by_place;
+  for (Sighting* seen : group) {
+    if (seen->fate == Fate::kCounts || seen->fate == Fate::kInDoubt) {
+      by_place[seen->place].push_back(seen);
+    }
+  }
+  if (by_place.size() > kMostPlacesCompared) return false;
+  for (const auto& [from, originals] : by_place) {
+    for (const auto& [to, copies] : by_place) {
+      if (const std::optional<Delay> delay = rule(from, to)) visit(originals, copies, *delay);
+    }
+  }
+  return true;
+}
+
+void FindForwarded(Group group) {
+  ForEachPairOfPlaces(group, Forwarded, [](Group arrivals, Group departures, Delay delay) {
+    for (Sighting* departure : departures) {
+      if (HasOriginal(*departure, arrivals, delay)) departure->fate = Fate::kForwarded;
+    }
+    for (Sighting* arrival : arrivals) {
+      arrival->place.went_out |= FirstBetween(departures, arrival->time + delay.least,
+                                              arrival->time + delay.most) != nullptr;
+    }
+  });
+}
+
+// Whether these equal packets, close in time, are one frame that each interface shows once.
+bool IsOneFrame(std::vector<Sighting*>& run) {
+  const auto frame = [](const Sighting* seen) {
+    return std::tuple(seen->place.direction, seen->place.sender, seen->place.ttl);
+  };
+  const auto order = [](const Sighting* seen) { return StackOrder(seen->place); };
+  std::ranges::sort(run, {}, order);
+  const Place& first = run.front()->place;
+  return first.direction != Direction::kUnknown && first.sender != 0 &&
+         std::ranges::adjacent_find(run, {}, order) == run.end() &&
+         std::ranges::adjacent_find(run, std::not_equal_to(), frame) == run.end();
+}
+
+template <typename SetFate>
+void FindStacked(Group group, SetFate set_fate) {
+  std::vector<std::vector<Sighting*>> runs;
+  for (Sighting* seen : group) {
+    if (seen->fate == Fate::kForwarded) continue;
+    if (runs.empty() || seen->time - runs.back().back()->time > kLongestBetweenStackedInterfaces) {
+      runs.emplace_back();
+    }
+    runs.back().push_back(seen);
+  }
+  for (std::vector<Sighting*>& run : runs) {
+    if (!IsOneFrame(run)) continue;
+    for (Sighting* seen : Group(run).subspan(1)) set_fate(*seen, Fate::kStacked);
+  }
+}
+
+template <typename SetFate>
+void FindDoubtful(Group group, Likeness likeness, SetFate set_fate) {
+  const bool compared = ForEachPairOfPlaces(
+      group, [&](const Place& from, const Place& to) { return MayBeCopy(from, to, likeness); },
+      [&](Group originals, Group copies, Delay delay) {
+        for (Sighting* copy : copies) {
+          if (copy->fate == Fate::kCounts && HasOriginal(*copy, originals, delay)) {
+            set_fate(*copy, Fate::kInDoubt);
+          }
+        }
+      });
+  if (compared) return;
+  for (Sighting* seen : group) {
+    if (likeness < Likeness::kSource || seen->place.direction == Direction::kOut) {
+      set_fate(*seen, Fate::kInDoubt);
+    }
+  }
+}
+
+}  // namespace
+
+void DecideFates(Group sightings, Nanos from, Nanos until) {
+  const auto set_fate = [&](Sighting& seen, Fate fate) {
+    if (seen.time >= from && seen.time < until && seen.fate == Fate::kCounts) seen.fate = fate;
+  };
+  const bool directed = std::ranges::any_of(
+      sightings, [](const Sighting* seen) { return seen->place.direction != Direction::kUnknown; });
+  if (directed) {
+    for (const Likeness likeness : {Likeness::kPacket, Likeness::kDatagram, Likeness::kStream}) {
+      ForEachGroup(sightings, likeness, /*with_addresses=*/true, FindForwarded);
+    }
+    ForEachGroup(sightings, Likeness::kPacket, /*with_addresses=*/false,
+                 [&](Group group) { FindStacked(group, set_fate); });
+  }
+  const bool fragments = std::ranges::any_of(sightings, &Sighting::is_fragment);
+  for (size_t i = 0; i < kLikenesses; ++i) {
+    const auto likeness = static_cast<Likeness>(i);
+    if (likeness == Likeness::kDatagram ? !fragments : likeness >= Likeness::kSource && !directed) {
+      continue;
+    }
+    ForEachGroup(sightings, likeness, /*with_addresses=*/false,
+                 [&](Group group) { FindDoubtful(group, likeness, set_fate); });
+  }
+}
+
+}  // namespace needlepoint

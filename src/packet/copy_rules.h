@@ -1,0 +1,20 @@
+// Decides which records show a packet for the second time.
+//
+// A record is a copy only if the capture says so: the packet came in and went out, or one frame of
+// one sender passed interfaces that lie on top of each other. Any other record that may be a copy
+// is in doubt. Those that are left count on every reading of the capture.
+#pragma once
+
+#include <span>
+
+#include "packet/sighting.h"
+
+namespace needlepoint {
+
+inline constexpr Nanos kLongestForwarding = kSecond;
+
+// Sets the fate of the sightings from `from` to before `until`. Needs all those within
+// kLongestForwarding of them, in the order of time and record, and the earlier ones decided.
+void DecideFates(std::span<Sighting* const> sightings, Nanos from, Nanos until);
+
+}  // namespace needlepoint

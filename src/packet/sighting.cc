@@ -1,0 +1,115 @@
+#include "packet/sighting.h"
+
+#include "base/hash.h"
+#include "packet/link_layer.h"
+
+namespace needlepoint {
+namespace {
+
+constexpr size_t kArpBytes = 28;
+constexpr size_t kPayloadBytes = 32;
+constexpr size_t kLinkAddressBytes = 6;
+
+std::string_view Part(std::string_view bytes, size_t at, size_t count) {
+  return After(bytes, at).substr(0, count);
+}
+
+bool IsZero(std::string_view bytes) { return bytes.find_first_not_of('\0') == bytes.npos; }
+
+// Fills in what the link's header says. Gives whether the link is a host's loopback.
+bool ReadLinkHeader(const CaptureReader::Record& record, Place& place) {
+  constexpr uint32_t kOutgoing = 4, kLoopbackDevice = 772;
+  const std::string_view bytes = record.frame.bytes;
+  const bool second = record.frame.link == Link::kLinuxCooked2;
+  if (record.frame.link == Link::kEthernet) {
+    place.sender = HashBytes(Part(bytes, kLinkAddressBytes, kLinkAddressBytes));
+  }
+  if ((!second && record.frame.link != Link::kLinuxCooked) || bytes.size() < 16) {
+    return record.frame.link == Link::kLoopback;
+  }
+  place.direction = Load8(bytes, second ? 10 : 1) == kOutgoing ? Direction::kOut : Direction::kIn;
+  place.names_interface = second;
+  if (Load8(bytes, second ? 11 : 5) != 0) {
+    place.sender = HashBytes(Part(bytes, second ? 12 : 6, kLinkAddressBytes));
+  }
+  return Load16(bytes, second ? 8 : 2) == kLoopbackDevice;
+}
+
+// Others, such as those of groups, are used by many hosts at once.
+bool IsOfOneHost(std::string_view address) {
+  return !IsZero(address) && Load8(address, 0) < (address.size() == 4 ? 224U : 255U);
+}
+
+void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
+  const uint32_t protocol = Load8(ip, v4 ? 9 : 6);
+  const bool tcp = protocol == kProtoTcp;
+  const bool udp = protocol == kProtoUdp;
+  const size_t header_bytes = v4 ? (Load8(ip, 0) & 0xf) * 4 : kIpv6HeaderBytes;
+  const size_t stated = Load16(ip, v4 ? 2 : 4);  // 0 if it is left to segmentation offload.
+  seen.length = stated == 0 || v4 ? stated : header_bytes + stated;
+  const std::string_view transport =
+      After(stated == 0 ? ip : ip.substr(0, seen.length), header_bytes);
+  const uint32_t identification = v4 ? Load16(ip, 4) : 0;
+  const uint32_t fragment = v4 ? Load16(ip, 6) & 0x3fff : 0;  // The offset and "more fragments".
+  const uint64_t number = Mix(protocol, identification);
+  seen.place.ttl = static_cast<int>(Load8(ip, v4 ? 8 : 7));
+  seen.is_fragment = fragment != 0;
+
+  // Translation changes the ports, the checksums and the identifier of a ping.
+  const std::string_view data =
+      tcp ? Part(transport, 4, 8) : Part(transport, udp ? 8 : 6, kPayloadBytes);
+  const std::string_view flags = Part(transport, tcp ? 12 : 0, udp ? 0 : 2);
+  const uint64_t content =
+      HashBytes(flags, HashBytes(data, Mix(number, uint64_t{seen.length} << 16 | fragment)));
+  const size_t width = v4 ? 4 : 16;
+  const std::string_view addresses = ip.substr(v4 ? 12 : 8, 2 * width);
+  seen.addresses = HashBytes(addresses);
+  seen.Key(Likeness::kPacket) =
+      HashBytes(Part(transport, 0, tcp || udp ? 4 : 0), Mix(content, seen.addresses));
+  if (!IsZero(data)) {
+    seen.Key(Likeness::kContent) = content;
+  } else if (identification > 1) {  // Some senders give all their packets 0 or 1.
+    seen.Key(Likeness::kBareContent) = content;
+  }
+
+  if ((fragment & 0x1fff) == 0) {
+    seen.start = HashBytes(Part(transport, tcp || udp ? 4 : 0, tcp ? 4 : 2));
+  }
+  if (v4) seen.Key(Likeness::kDatagram) = number;
+  if (tcp && fragment == 0 && transport.size() > 12 &&
+      seen.length != header_bytes + size_t{Load8(transport, 12) >> 4} * 4) {
+    seen.Key(Likeness::kStream) = HashBytes(Part(transport, 8, 4));  // The acknowledgement.
+  }
+
+  const std::string_view source = addresses.substr(0, width);
+  const std::string_view destination = addresses.substr(width);
+  if (IsOfOneHost(source)) seen.Key(Likeness::kSource) = HashBytes(source);
+  if (IsOfOneHost(destination)) seen.Key(Likeness::kDestination) = HashBytes(destination);
+}
+
+}  // namespace
+
+Sighting Sight(const CaptureReader::Record& record, size_t depth) {
+  const Unwrapped frame = Unwrap(record.frame);
+  Sighting seen = {.time = record.time,
+                   .place = {.interface = uint64_t{record.interface} << 32 | record.frame.in_port,
+                             .direction = record.direction,
+                             .has_label = frame.has_label}};
+  const bool loopback = ReadLinkHeader(record, seen.place);
+  const std::string_view bytes = frame.rest.bytes.substr(0, depth);
+  const bool v4 = frame.type == kEtherIpv4;
+  const bool ip = v4 || frame.type == kEtherIpv6;
+  const size_t header_bytes = v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes;
+  if (ip && bytes.size() >= header_bytes) {
+    ReadIp(bytes, v4, seen);
+  } else if (depth == 0 || (ip && depth < header_bytes)) {
+    seen.Key(Likeness::kBareContent) = 1;  // It may be any packet.
+  } else {
+    seen.Key(Likeness::kPacket) = HashBytes(bytes.substr(0, kArpBytes), frame.type);
+  }
+  // What a host sends to itself goes nowhere else.
+  if (loopback) seen.keys = {seen.Key(Likeness::kPacket)};
+  return seen;
+}
+
+}  // namespace needlepoint

@@ -1,0 +1,58 @@
+// One record of a capture: where it was taken, and the marks by which its packet may be recognized
+// after a host has passed it on.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "packet/capture_reader.h"
+
+namespace needlepoint {
+
+// What two records may have in common.
+enum class Likeness : uint8_t {
+  kPacket,       // All that forwarding leaves alone.
+  kContent,      // All that translation leaves alone too, with a sequence number or a payload.
+  kBareContent,  // The same, with nothing but an IPv4 identification to tell it from others.
+  kDatagram,     // What a packet shares with its fragments.
+  kStream,       // What a TCP frame that offload has merged shares with its segments.
+  kSource,
+  kDestination,
+};
+inline constexpr size_t kLikenesses = static_cast<size_t>(Likeness::kDestination) + 1;
+
+// Where a record was taken, and in what state.
+struct Place {
+  uint64_t interface = 0;
+  uint64_t sender = 0;  // Its link address, or 0 if the link has none.
+  int ttl = 0;          // 0 if it is not IP.
+  Direction direction = Direction::kUnknown;
+  bool names_interface = true;  // A Linux cooked header of version 1 does not.
+  bool is_core = false;
+  bool has_label = false;  // A router that swaps an MPLS label leaves the TTL alone.
+  bool went_out = false;   // It came in, and was seen to leave unchanged.
+
+  auto operator<=>(const Place&) const = default;
+};
+
+enum class Fate : uint8_t { kCounts, kForwarded, kStacked, kInDoubt };
+
+// Its hashes are equal in every process, so that all find the same copies.
+struct Sighting {
+  uint64_t& Key(Likeness likeness) { return keys[static_cast<size_t>(likeness)]; }
+
+  Nanos time = 0;
+  uint64_t record = 0;
+  Place place;
+  std::array<uint64_t, kLikenesses> keys = {};  // 0 for a likeness that it cannot have.
+  uint64_t addresses = 0;
+  uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
+  uint32_t length = 0;
+  bool is_fragment = false;
+  Fate fate = Fate::kCounts;
+};
+
+// Reads `depth` bytes behind the link's headers, as many as the snap length left of every frame.
+Sighting Sight(const CaptureReader::Record& record, size_t depth);
+
+}  // namespace needlepoint

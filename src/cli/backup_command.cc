@@ -27,10 +27,6 @@ absl::StatusOr<net::Tls> StoreTls(const launch::ClusterFile& cluster) {
 
 absl::Status Backup(const Options& options) {
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
-  if (fs::exists(options.file) && (!fs::is_regular_file(options.file) ||
-                                   fs::equivalent(options.file, options.cluster.Path()))) {
-    return BadInput("{} cannot be replaced by a backup: name another file", options.file);
-  }
   NP_ASSIGN_OR_RETURN(std::string text, ReadFile(options.cluster.Path(), kMaxConfigBytes));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
   const store::BackupHeader header{cluster.id, std::move(text), options.cluster.file.empty(),
@@ -77,20 +73,38 @@ absl::Status RestoreDeployment(const Options& options, const store::BackupHeader
   return absl::OkStatus();
 }
 
-absl::Status RestoreLocal(const Options& options, const store::BackupHeader& header) {
+// The folder must be empty, or hold the backup's own cluster.
+absl::Status CheckFolder(const Options& options, const store::BackupHeader& header) {
   const launch::StateFolder folder{options.cluster.dir};
+  const bool has_file = fs::exists(options.cluster.Path());
+  if (!has_file && !header.local) {
+    return BadInput("{} is of a deployment: give its cluster file with --cluster", options.file);
+  }
+  if (!has_file && folder.InUse()) {
+    return BadInput("{} is in use: run `needlepoint down`, or choose another --dir",
+                    options.cluster.dir);
+  }
+  if (!has_file) return folder.CheckStoresAreOf(header.cluster_id);
   const absl::StatusOr<launch::ClusterFile> earlier = options.cluster.Read();
-  if (earlier.ok() && earlier->id != header.cluster_id) {
+  if (!earlier.ok()) {
+    return BadInput("{}\nCorrect that file, or move it away to restore the backup's",
+                    std::string(earlier.status().message()));
+  }
+  if (earlier->id != header.cluster_id) {
     return BadInput(
         "{} holds another cluster: choose another --dir, or discard it with "
         "`needlepoint down --purge`",
         options.cluster.dir);
   }
-  if (!earlier.ok() && !header.local) {
-    return BadInput("{} is of a deployment: give its cluster file with --cluster", options.file);
-  }
-  NP_RETURN_IF_ERROR(MakeFolder(folder.path));
+  return folder.CheckStoresAreOf(header.cluster_id);
+}
+
+absl::Status RestoreLocal(const Options& options, const store::BackupHeader& header) {
+  const launch::StateFolder folder{options.cluster.dir};
+  if (header.local) NP_RETURN_IF_ERROR(MakeFolder(folder.path));
+  if (!fs::exists(folder.path)) return CheckFolder(options, header);
   NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn(folder));
+  NP_RETURN_IF_ERROR(CheckFolder(options, header));
   NP_RETURN_IF_ERROR(folder.StopAll().status());
   // The file lists the nodes that the plans of that time name.
   if (header.local) {

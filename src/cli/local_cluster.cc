@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "cli/output_file.h"
+#include "cli/standing_cluster.h"
 #include "launch/await_webhooks.h"
 #include "launch/layout.h"
 #include "launch/supervisor.h"
@@ -23,6 +24,8 @@ absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recor
                      absl::Status& posted) {
   const TemporaryFolder temporary;
   const launch::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
+  NP_RETURN_IF_ERROR(MakeFolder(folder.path));
+  NP_ASSIGN_OR_RETURN(std::optional<Descriptor> turn, TakeTurn(folder));
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(cluster, folder.path, ports));
@@ -43,6 +46,7 @@ absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recor
   for (const launch::NodeName& node : launch::ListNodes(cluster)) {
     NP_RETURN_IF_ERROR(supervisor.Start(node));
   }
+  turn.reset();
   NP_RETURN_IF_ERROR(recording.Follow(*self));
   posted = launch::AwaitWebhooks(*self);
   return absl::OkStatus();
@@ -66,7 +70,6 @@ void AddClusterInputs(CLI::App& command, ClusterOptions& options) {
 
 absl::Status ClaimFolder(const launch::StateFolder& folder) {
   NP_RETURN_IF_ERROR(folder.Claim());
-  NP_RETURN_IF_ERROR(MakeFolder(folder.path));
   if (std::filesystem::space(folder.path).available >= store::kMinFreeBytes)
     return absl::OkStatus();
   return absl::UnavailableError(

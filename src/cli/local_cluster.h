@@ -29,6 +29,7 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
                       const std::string& dir);
 
 // Readies the folder for a new cluster, whose store would wait for ever on a disk without room.
+// The caller has taken its turn.
 absl::Status ClaimFolder(const launch::StateFolder& folder);
 
 bool HasSwitch(const launch::ClusterFile& cluster, const std::string& name);

@@ -20,6 +20,9 @@ constexpr Nanos kStoreTimeout = 15 * kSecond;
 
 absl::StatusOr<Descriptor> TakeTurn(const launch::StateFolder& folder) {
   Descriptor turn(open(folder.path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(turn.number(), LOCK_EX | LOCK_NB) == 0) return turn;
+  ProgressLine progress;
+  progress.Show("Waiting for another command in " + folder.path.string());
   if (flock(turn.number(), LOCK_EX) != 0) return SystemError("cannot lock " + folder.path.string());
   return turn;
 }

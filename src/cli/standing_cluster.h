@@ -9,7 +9,7 @@
 
 namespace needlepoint::cli {
 
-// Waits until no other command is starting processes in the folder, which must exist.
+// Waits until no other command is starting or stopping processes in the folder, which must exist.
 absl::StatusOr<Descriptor> TakeTurn(const launch::StateFolder& folder);
 
 class StandingCluster {

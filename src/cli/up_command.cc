@@ -76,21 +76,29 @@ absl::Status Up(const Options& options) {
       NP_RETURN_IF_ERROR(CheckSameInputs(options, existing));
       return Start(folder, /*is_new=*/false);
     }
-    NP_RETURN_IF_ERROR(prepare());
   }
+  if (!fresh) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(*fresh, folder.path, ports));
   absl::Status started = Start(folder, /*is_new=*/true);
   // A cluster that never ran must not stand in the way of corrected inputs.
-  if (!started.ok() && !folder.InUse()) folder.Clear();
+  if (!started.ok()) folder.Clear().IgnoreError();
   return started;
 }
 
 absl::Status Down(const ClusterChoice& cluster, bool purge) {
   const launch::StateFolder folder{cluster.dir};
-  NP_ASSIGN_OR_RETURN(const size_t stopped, folder.StopAll());
-  if (purge) folder.Clear();
+  size_t stopped = 0;
+  if (fs::exists(folder.path)) {
+    NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn(folder));
+    NP_ASSIGN_OR_RETURN(stopped, folder.StopAll());
+    if (stopped == 0 && folder.InUse()) {
+      return BadInput("what runs in {} is not a local cluster: stop it where it was started",
+                      cluster.dir);
+    }
+    if (purge) NP_RETURN_IF_ERROR(folder.Clear());
+  }
   fmt::print("{} in {}.\n", stopped == 0 ? "Nothing was running" : "Stopped the cluster",
              cluster.dir);
   return absl::OkStatus();

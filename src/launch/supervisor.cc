@@ -5,10 +5,8 @@
 
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "base/file.h"
-#include "launch/roles.h"
 
 namespace needlepoint::launch {
 namespace {
@@ -17,8 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr Nanos kCheckPeriod = 100 * kMillisecond;
 constexpr Nanos kLeastLife = kSecond;  // Between two starts of one node.
-constexpr Nanos kStopTimeout = 30 * kSecond;
-constexpr Nanos kStopPoll = 5 * kMillisecond;
 constexpr std::streamoff kLastWordsBytes = 2'000;
 constexpr int kBadInputStatus = 2;
 
@@ -30,83 +26,7 @@ std::string LastWords(const fs::path& log) {
   return words;
 }
 
-std::vector<pid_t> LockHolders(const fs::path& folder) {
-  std::vector<fs::path> locks;
-  std::error_code missing;
-  for (const auto& file : fs::directory_iterator(folder / "locks", missing)) locks.push_back(file);
-  for (const auto& file : fs::directory_iterator(folder, missing)) {
-    if (file.path().filename().string().starts_with(kEtcdRole)) {
-      locks.push_back(store::EtcdLock(file));
-    }
-  }
-  std::vector<pid_t> holders;
-  for (const fs::path& lock : locks) {
-    if (const std::optional<pid_t> holder = LockHolder(lock)) holders.push_back(*holder);
-  }
-  return holders;
-}
-
 }  // namespace
-
-fs::path StateFolder::Log(const NodeName& node) const {
-  return path / "logs" / (node.FileStem() + ".log");
-}
-
-fs::path StateFolder::Lock(const NodeName& node) const { return path / "locks" / node.FileStem(); }
-
-std::optional<pid_t> StateFolder::Worker(const NodeName& node) const {
-  return LockHolder(node.role == kEtcdRole ? store::EtcdLock(EtcdFolder(path, node.index))
-                                           : Lock(node));
-}
-
-bool StateFolder::InUse() const { return !LockHolders(path).empty(); }
-
-void StateFolder::Clear() const {
-  const absl::StatusOr<ClusterFile> cluster = ReadClusterFile(path / kClusterFileName);
-  if (!cluster.ok()) return;
-  for (const NodeName& node : ListNodes(*cluster)) {
-    if (node.role == kEtcdRole) fs::remove_all(EtcdFolder(path, node.index));
-    fs::remove(Log(node));
-    fs::remove(Lock(node));
-  }
-  // Stream nodes that were added later are not in the file.
-  std::error_code missing;
-  for (const fs::path& lock :
-       std::vector<fs::path>(fs::directory_iterator(path / "locks", missing), {})) {
-    if (!lock.filename().string().starts_with("stream-")) continue;
-    fs::remove(path / "logs" / (lock.filename().string() + ".log"));
-    fs::remove(lock);
-  }
-  fs::remove(path / kClusterFileName);
-}
-
-absl::Status StateFolder::Claim() const {
-  const absl::StatusOr<ClusterFile> earlier = ReadClusterFile(path / kClusterFileName);
-  const bool leftovers = earlier.ok() && earlier->scratch;
-  if (InUse() || (!leftovers && fs::exists(path / kClusterFileName))) {
-    return BadInput("{} holds another cluster: choose another --dir", path.string());
-  }
-  Clear();
-  return absl::OkStatus();
-}
-
-// Every role is built to be killed, so there is no gentler way to stop one.
-absl::StatusOr<size_t> StateFolder::StopAll() const {
-  std::vector<pid_t> holders = LockHolders(path);
-  const size_t count = holders.size();
-  for (const Nanos began = net::SteadyNow(); !holders.empty(); holders = LockHolders(path)) {
-    if (net::SteadyNow() - began > kStopTimeout) {
-      return absl::DeadlineExceededError(fmt::format("process {} will not end", holders[0]));
-    }
-    for (const pid_t holder : holders) {
-      if (kill(holder, SIGKILL) != 0 && errno != ESRCH) {
-        return SystemError(fmt::format("cannot stop process {}", holder));
-      }
-    }
-    std::this_thread::sleep_for(std::chrono::nanoseconds(kStopPoll));
-  }
-  return count;
-}
 
 Supervisor::Supervisor(net::EventLoop& loop, Options options)
     : loop_(loop), options_(std::move(options)) {
@@ -123,12 +43,7 @@ Supervisor::~Supervisor() {
   }
   children_.clear();
   // An etcd server is its guard's child, and follows it a moment later.
-  const Nanos began = net::SteadyNow();
-  for (const NodeName& node : stopped) {
-    while (options_.folder.Worker(node) && net::SteadyNow() - began < kStopTimeout) {
-      std::this_thread::sleep_for(std::chrono::nanoseconds(kStopPoll));
-    }
-  }
+  options_.folder.AwaitEnd(stopped);
 }
 
 absl::Status Supervisor::Start(const NodeName& node) {

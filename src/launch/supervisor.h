@@ -4,31 +4,10 @@
 #include <list>
 
 #include "base/process.h"
-#include "launch/node_name.h"
+#include "launch/state_folder.h"
 #include "net/event_loop.h"
 
 namespace needlepoint::launch {
-
-// Where the nodes on one machine keep their logs, locks and data.
-struct StateFolder {
-  std::filesystem::path path;
-
-  std::filesystem::path Log(const NodeName& node) const;
-  std::filesystem::path Lock(const NodeName& node) const;
-
-  // The process that does the node's work: for etcd, the server rather than its guard.
-  std::optional<pid_t> Worker(const NodeName& node) const;
-
-  // Ends every process that was started in this folder, and gives their number.
-  absl::StatusOr<size_t> StopAll() const;
-  bool InUse() const;
-
-  // Deletes what a stopped cluster left here, and nothing else.
-  void Clear() const;
-
-  // For a new cluster. A finished replay's leftovers are cleared; any other cluster is an error.
-  absl::Status Claim() const;
-};
 
 // Its processes end with it, and with this process however that ends, unless they are detached.
 class Supervisor {

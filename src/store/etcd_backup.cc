@@ -10,7 +10,7 @@
 #include "base/file.h"
 #include "store/etcd_alone.h"
 #include "store/etcd_database.h"
-#include "store/etcd_guard.h"
+#include "store/etcd_folder.h"
 #include "store/record.h"
 
 namespace needlepoint::store {
@@ -105,14 +105,31 @@ absl::Status Download(net::EventLoop& loop, net::HttpClient member,
   return absl::AbortedError(member.address().ToString() + " broke off its copy of the store");
 }
 
+std::string ReadFirstLine(std::istream& in) {
+  std::string line(kMaxHeaderBytes, '\0');
+  in.getline(line.data(), kMaxHeaderBytes);
+  return line.substr(0, line.find('\0'));
+}
+
+// Even a damaged backup is one.
+absl::Status CheckReplaceable(const fs::path& file) {
+  if (!fs::exists(file)) return absl::OkStatus();
+  if (fs::is_regular_file(file)) {
+    std::ifstream in(file, std::ios::binary);
+    if (fs::is_empty(file) || ParseRecord<BackupHeader>(ReadFirstLine(in)).ok()) {
+      return absl::OkStatus();
+    }
+  }
+  return BadInput("{} cannot be replaced by a backup, as it is not one: name another file",
+                  file.string());
+}
+
 // Passes the database to `take`.
 absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
                                         const std::function<void(std::string_view)>& take) {
   std::ifstream in(file, std::ios::binary);
   if (!in || !fs::is_regular_file(file)) return BadInput("cannot read {}", file.string());
-  std::string block(kMaxHeaderBytes, '\0');
-  in.getline(block.data(), kMaxHeaderBytes);
-  const std::string line = block.substr(0, block.find('\0'));
+  const std::string line = ReadFirstLine(in);
   absl::StatusOr<BackupHeader> header = ParseRecord<BackupHeader>(line);
   if (absl::IsFailedPrecondition(header.status())) {
     return BadInput("{} is from a later release", file.string());
@@ -120,6 +137,7 @@ absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
   if (!header.ok()) return BadInput("{} is not from `needlepoint backup`", file.string());
   Digest digest;
   digest.Add(line + '\n');
+  std::string block(kBlockBytes, '\0');
   const auto read = [&](uint64_t bytes) {
     in.read(block.data(), static_cast<std::streamsize>(bytes));
     return std::string_view(block.data(), in.gcount());
@@ -141,6 +159,7 @@ absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
 absl::StatusOr<uint64_t> SaveBackup(net::EventLoop& loop, const EtcdOptions& options,
                                     const net::Tls& tls, const BackupHeader& header,
                                     const fs::path& file) {
+  NP_RETURN_IF_ERROR(CheckReplaceable(file));
   const fs::path partial = fmt::format("{}.{}.partial", file.string(), getpid());
   const absl::Cleanup tidy = [&] { unlink(partial.c_str()); };
   EtcdAdmin admin(loop, options, tls);
@@ -191,10 +210,7 @@ absl::Status RestoreBackup(net::EventLoop& loop, const EtcdOptions& options, con
   LoneEtcd alone(loop, staged, tls);
   NP_RETURN_IF_ERROR(alone.Found());
   NP_RETURN_IF_ERROR(alone.Supersede());
-  if (fs::exists(options.DataFolder())) {
-    fs::remove_all(options.folder / "replaced");
-    fs::rename(options.DataFolder(), options.folder / "replaced");
-  }
+  SetDataAside(options);
   MoveDurably(staged.DataFolder(), options.DataFolder());
   fs::remove_all(staged.folder);
   return absl::OkStatus();

@@ -18,8 +18,8 @@ struct BackupHeader {
   std::string time;
 };
 
-// Has every write that was acknowledged before the call. The file is replaced only by a whole
-// backup, and only its owner can read it. Gives its size.
+// Has every write that was acknowledged before the call. It replaces only an earlier backup,
+// and only by a whole one. Only its owner can read it. Gives its size.
 absl::StatusOr<uint64_t> SaveBackup(net::EventLoop& loop, const EtcdOptions& options,
                                     const net::Tls& tls, const BackupHeader& header,
                                     const std::filesystem::path& file);

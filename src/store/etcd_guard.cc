@@ -9,6 +9,7 @@
 #include "net/connection.h"
 #include "store/etcd_admin.h"
 #include "store/etcd_alone.h"
+#include "store/etcd_folder.h"
 
 namespace needlepoint::store {
 namespace {
@@ -28,7 +29,6 @@ constexpr uint64_t kAttemptsBeforeRebuilding = 2;
 constexpr uint64_t kMaxFailedStarts = 4;
 static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
 constexpr Nanos kScratchStartTimeout = 60 * kSecond;
-constexpr size_t kMaxMarkBytes = 4'096;
 constexpr size_t kQuorum = 2;
 
 bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
@@ -327,19 +327,6 @@ class Guard {
 };
 
 }  // namespace
-
-// Another cluster's log would count as this one's, and could even be the furthest.
-absl::Status ClaimEtcdFolder(const EtcdOptions& options) {
-  NP_RETURN_IF_ERROR(MakeFolder(options.folder));
-  const fs::path mark = options.folder / "cluster-id";
-  const absl::StatusOr<std::string> owner = ReadFile(mark, kMaxMarkBytes);
-  if (owner.ok() && *owner == options.cluster_id) return absl::OkStatus();
-  if (owner.ok() && fs::exists(options.DataFolder())) {
-    return BadInput("{} holds another cluster's store: choose another --dir, or delete it",
-                    options.folder.string());
-  }
-  return ReplaceFile(mark, options.cluster_id);
-}
 
 absl::Status GuardEtcd(net::EventLoop& loop, const EtcdOptions& options, Override override) {
   NP_RETURN_IF_ERROR(ClaimEtcdFolder(options));

@@ -21,9 +21,6 @@ enum class Override : uint8_t {
   kStartAlone,  // Make this disk the whole cluster, for the others to join.
 };
 
-// The folder then belongs to this cluster. Bad input if it holds another's store.
-absl::Status ClaimEtcdFolder(const EtcdOptions& options);
-
 // Returns when the loop is stopped, a signal kills etcd, or etcd cannot start. After etcd's other
 // failures, such as a full disk, it starts over.
 absl::Status GuardEtcd(net::EventLoop& loop, const EtcdOptions& options,

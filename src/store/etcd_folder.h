@@ -1,0 +1,28 @@
+// An etcd member's folder, and whose it is.
+//
+//   cluster-id   the cluster that it belongs to
+//   data         etcd's own
+//   replaced     the data that a restore has displaced
+#pragma once
+
+#include "store/etcd_server.h"
+
+namespace needlepoint::store {
+
+// Whether the folder's mark names this cluster.
+bool IsEtcdFolderOf(const std::filesystem::path& folder, std::string_view cluster_id);
+
+// Bad input if the folder holds a store that is not known to be this cluster's.
+absl::Status CheckEtcdFolder(const std::filesystem::path& folder, std::string_view cluster_id);
+
+// After that check, the folder belongs to this cluster.
+absl::Status ClaimEtcdFolder(const EtcdOptions& options);
+
+// Moves a stopped member's data, if it has any, to `replaced`.
+void SetDataAside(const EtcdOptions& options);
+
+// Gives all that is in the folder to the user who runs the member: the owner of the folder, or else
+// of the one above it. Root may have put files there that this user could not read.
+absl::Status ReturnToOwner(const std::filesystem::path& folder);
+
+}  // namespace needlepoint::store

@@ -1,11 +1,14 @@
 """`backup` and `restore` bring back the queries and results of one moment."""
 
 import json
+import os
 import shutil
 import stat
 from pathlib import Path
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+
+NOBODY = 65534
 
 
 class BackupTest(ClusterTestCase):
@@ -66,6 +69,28 @@ class BackupTest(ClusterTestCase):
         self.assert_restored()
         after = self.processes("stream") + self.processes("switch") + self.processes("planner")
         self.assertEqual([p["pid"] for p in after], [p["pid"] for p in nodes])
+
+    def test_a_restore_outranks_a_pair_that_serves_and_belongs_to_the_folders_owner(self) -> None:
+        def states() -> list[str]:
+            return [process["state"] for process in self.processes("etcd")]
+
+        logs = [self.dir / "logs" / f"etcd-{member}.log" for member in (1, 2)]
+        self.kill("etcd", 0)
+        eventually(lambda: any("member 0 is lost" in log.read_text() for log in logs))
+        self.kill("etcd", 1, 2)
+        disk = self.dir / "etcd-0"
+        if os.geteuid() == 0:
+            os.chown(disk, NOBODY, NOBODY)
+        self.succeed("restore", self.file, "--cluster", self.dir / "cluster.toml", "--id", 0)
+        self.assertEqual({path.stat().st_uid for path in disk.rglob("*")}, {disk.stat().st_uid})
+        for member in 1, 2:
+            self.background("etcd", "--id", member, "--dir", self.dir)
+        eventually(lambda: states() == ["down", "up", "up"])
+        self.background("etcd", "--id", 0, "--dir", self.dir)
+        eventually(lambda: states() == ["up"] * 3)
+        eventually(lambda: "forgotten" not in self.succeed("query", "ls"))
+        self.assert_runs("precious")
+        self.assertEqual(len(list(self.dir.glob("etcd-*/replaced"))), 3)
 
     def test_a_bad_file_changes_nothing(self) -> None:
         whole = self.file.read_bytes()

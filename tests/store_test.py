@@ -8,7 +8,7 @@ import subprocess
 import unittest.mock
 from pathlib import Path
 
-from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+from local_cluster import DEMO, PATIENCE_SECONDS, ClusterTestCase, eventually, needlepoint
 
 
 class BadDiskTest(ClusterTestCase):
@@ -206,6 +206,21 @@ class BadDiskTest(ClusterTestCase):
         shutil.rmtree(self.data(1).parent)
         self.restart_and_expect_a_quorum(1)
         self.assertIn("copying it to member 1", self.log(0))
+
+    def test_an_operator_can_trust_a_disk_that_was_removed_before_the_other_host_was_lost(self):
+        self.lose_member_2()
+        self.add_query("precious")
+        self.kill("etcd", 0, 1)
+        self.guard(0, "--trust-disk")
+        self.guard(2, "--trust-disk")
+        eventually(lambda: self.states() == ["up", "down", "up"])
+        self.assert_runs("precious")
+
+    def test_no_member_starts_alone_beside_a_store_that_serves(self):
+        self.lose_member_2()
+        guard = self.guard(2, "--start-alone")
+        self.assertEqual(guard.wait(PATIENCE_SECONDS), 2)
+        self.assertIn(b"serves the store", guard.stderr.read())
 
     def test_another_clusters_disk_is_refused(self):
         self.kill("etcd", 1)

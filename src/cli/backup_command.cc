@@ -9,6 +9,7 @@
 #include "net/credentials.h"
 #include "store/etcd_admin.h"
 #include "store/etcd_backup.h"
+#include "store/etcd_folder.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -115,6 +116,10 @@ absl::Status RestoreLocal(const Options& options, const store::BackupHeader& hea
     NP_RETURN_IF_ERROR(net::IssueCredentials(cluster.StoreCredentials(), {}));
   }
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, 0));
+  // Or two of them could serve the old store until they hear of member 0.
+  for (size_t other = 1; other < cluster.etcd.size(); ++other) {
+    store::SetDataAside(cluster.EtcdOptionsOf(other, launch::EtcdFolder(folder.path, other)));
+  }
   fmt::print("Restored the store to {}.\n", header.time);
   std::fflush(stdout);
   execl(ThisProgram().c_str(), ThisProgram().c_str(), "up", "--dir", folder.path.c_str(), nullptr);

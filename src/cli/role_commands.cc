@@ -99,7 +99,7 @@ void AddRoleCommands(CLI::App& program) {
                                                      : store::Override::kNone);
       });
   auto* trust = etcd.add_flag("--trust-disk", options->trust_disk,
-                              "Start without comparing disks. Can lose acknowledged changes");
+                              "Go on without the third disk. Can lose acknowledged changes");
   etcd.add_flag("--start-alone", options->start_alone,
                 "Make this disk the whole store. Can lose acknowledged changes")
       ->excludes(trust);

@@ -44,10 +44,11 @@ absl::StatusOr<json> EtcdAdmin::Send(size_t member, net::HttpRequest request, Na
       [&](auto done) { client_.member(member).Send(std::move(request), patience, done); }));
 }
 
-bool EtcdAdmin::HasQuorum(size_t member) {
-  if (!Send(member, QuorumProbe()).ok()) return false;
+std::optional<uint64_t> EtcdAdmin::QuorumTerm(size_t member) {
+  const absl::StatusOr<json> answer = Send(member, QuorumProbe());
+  if (!answer.ok()) return std::nullopt;
   healthy_ = member;
-  return true;
+  return NumberField(Child(*answer, "header"), "raft_term");
 }
 
 GuardStates EtcdAdmin::AskGuards() {
@@ -93,6 +94,11 @@ absl::StatusOr<size_t> EtcdAdmin::CountVoters() {
   return std::ranges::count_if(Child(list, "members"), [](const json& listed) {
     return Child(listed, "isLearner") != true;
   });
+}
+
+absl::StatusOr<bool> EtcdAdmin::IsVoter(size_t member) {
+  NP_ASSIGN_OR_RETURN(const json listed, Find(member));
+  return !listed.is_null() && Child(listed, "isLearner") != true;
 }
 
 absl::Status EtcdAdmin::Remove(size_t member) {
@@ -141,6 +147,7 @@ void EtcdAdmin::ClearSpaceAlarm() {
   // nothing is written. It is slow, so it is done once for each revision.
   const uint64_t revision = NumberField(Child(before, "header"), "revision");
   if (revision != defragmented_at_) {
+    spdlog::error("the store has reached store_quota_bytes, and takes no write until it has room");
     const json compaction = {{"revision", std::to_string(revision)}, {"physical", true}};
     Call(self, "/v3/kv/compaction", compaction, kMaintenancePatience).IgnoreError();
     if (!Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience).ok())

@@ -12,7 +12,8 @@ class EtcdAdmin {
   EtcdAdmin(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls);
 
   // Whether the member can serve a linearizable read.
-  bool HasQuorum(size_t member);
+  bool HasQuorum(size_t member) { return QuorumTerm(member).has_value(); }
+  std::optional<uint64_t> QuorumTerm(size_t member);  // The term in which it has served one.
 
   // Every member's guard, in order.
   GuardStates AskGuards();
@@ -25,6 +26,7 @@ class EtcdAdmin {
 
   // These go through the member that last had a quorum.
   absl::StatusOr<size_t> CountVoters();
+  absl::StatusOr<bool> IsVoter(size_t member);
   absl::Status Remove(size_t member);
   absl::StatusOr<std::vector<size_t>> Add(size_t member, bool as_learner);  // Gives the members.
   absl::Status PromoteSelf();  // Fails until it has caught up.

@@ -2,6 +2,7 @@
 
 #include "net/credentials.h"
 #include "net/port_reservations.h"
+#include "store/etcd_folder.h"
 
 namespace needlepoint::store {
 namespace {
@@ -12,14 +13,15 @@ constexpr size_t kTokenBytes = 8;
 }  // namespace
 
 absl::Status LoneEtcd::PairWith(size_t partner) {
+  NP_RETURN_IF_ERROR(MarkPartner(options_, partner));
   NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder()));
   return Run(EtcdStart::kAlone,
              [&](EtcdAdmin& admin) { return admin.Add(partner, /*as_learner=*/false).status(); });
 }
 
-absl::Status LoneEtcd::Supersede() {
-  // A term rises by one for an election, so it never catches up with the clock.
-  NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder(), net::WallNow() / kMillisecond));
+absl::Status LoneEtcd::Supersede(uint64_t term) {
+  NP_RETURN_IF_ERROR(MarkPartner(options_, std::nullopt));
+  NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder(), term));
   return Run(EtcdStart::kAlone, [](EtcdAdmin& admin) { return admin.BeginEpoch(); });
 }
 

@@ -17,8 +17,8 @@ class LoneEtcd {
   // For a disk that has every acknowledged write. There is a quorum once the partner has joined.
   absl::Status PairWith(size_t partner);
 
-  // For a disk that may not. It begins an epoch, and its log then counts as further than any other.
-  absl::Status Supersede();
+  // For a disk that may not. It begins an epoch, in a term from SupersedingTerm.
+  absl::Status Supersede(uint64_t term);
 
   // Gives an identity and a log to a folder that has only a database.
   absl::Status Found();

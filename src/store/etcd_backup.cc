@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "net/socket.h"
 #include "store/etcd_alone.h"
 #include "store/etcd_database.h"
 #include "store/etcd_folder.h"
@@ -154,6 +155,40 @@ absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
   return header;
 }
 
+// A restore must also mend a disk that cannot be read.
+uint64_t TermOf(const EtcdOptions& options) {
+  try {
+    return ReadLog(options.DataFolder()).end.term;
+  } catch (const fs::filesystem_error&) {
+    return 0;
+  }
+}
+
+absl::Status ReplaceData(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
+                         const fs::path& file) {
+  const uint64_t old_term = TermOf(options);
+  EtcdOptions staged = options;
+  staged.folder = options.folder / "restoring";
+  fs::remove_all(staged.folder);
+  const fs::path database = staged.DataFolder() / "member" / "snap" / "db";
+  NP_RETURN_IF_ERROR(MakeFolder(database.parent_path()));
+  for (fs::path inner = database.parent_path(); inner != staged.folder;
+       inner = inner.parent_path()) {
+    fs::permissions(inner, fs::perms::owner_all);
+  }
+  Output out(database);
+  NP_RETURN_IF_ERROR(ReadBackup(file, [&](std::string_view bytes) { out.Write(bytes); }).status());
+  NP_RETURN_IF_ERROR(out.Sync());
+  NP_RETURN_IF_ERROR(ForgetLogPosition(database));
+  LoneEtcd alone(loop, staged, tls);
+  NP_RETURN_IF_ERROR(alone.Found());
+  NP_RETURN_IF_ERROR(alone.Supersede(SupersedingTerm(net::WallNow(), old_term, options.self)));
+  SetDataAside(options);
+  MoveDurably(staged.DataFolder(), options.DataFolder());
+  fs::remove_all(staged.folder);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> SaveBackup(net::EventLoop& loop, const EtcdOptions& options,
@@ -193,27 +228,18 @@ absl::StatusOr<BackupHeader> CheckBackup(const fs::path& file) {
 
 absl::Status RestoreBackup(net::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
                            const fs::path& file) {
-  NP_RETURN_IF_ERROR(ClaimEtcdFolder(options));
-  EtcdOptions staged = options;
-  staged.folder = options.folder / "restoring";
-  fs::remove_all(staged.folder);
-  const fs::path database = staged.DataFolder() / "member" / "snap" / "db";
-  NP_RETURN_IF_ERROR(MakeFolder(database.parent_path()));
-  for (fs::path inner = database.parent_path(); inner != staged.folder;
-       inner = inner.parent_path()) {
-    fs::permissions(inner, fs::perms::owner_all);
+  NP_RETURN_IF_ERROR(CheckEtcdFolder(options.folder, options.cluster_id));
+  // While this port is held, the member's guard cannot run.
+  const auto port = net::Listener::Open(loop.io(), options.members[options.self].guard, tls,
+                                        [](const auto& /*socket*/) {});
+  if (!port.ok() || LockHolder(EtcdLock(options.folder))) {
+    return absl::FailedPreconditionError(
+        fmt::format("etcd {} is running: stop every member before a restore", options.self));
   }
-  Output out(database);
-  NP_RETURN_IF_ERROR(ReadBackup(file, [&](std::string_view bytes) { out.Write(bytes); }).status());
-  NP_RETURN_IF_ERROR(out.Sync());
-  NP_RETURN_IF_ERROR(ForgetLogPosition(database));
-  LoneEtcd alone(loop, staged, tls);
-  NP_RETURN_IF_ERROR(alone.Found());
-  NP_RETURN_IF_ERROR(alone.Supersede());
-  SetDataAside(options);
-  MoveDurably(staged.DataFolder(), options.DataFolder());
-  fs::remove_all(staged.folder);
-  return absl::OkStatus();
+  absl::Status restored = ClaimEtcdFolder(options);
+  if (restored.ok()) restored = ReplaceData(loop, options, tls, file);
+  restored.Update(ReturnToOwner(options.folder));
+  return restored;
 }
 
 }  // namespace needlepoint::store

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/file.h"
 
 namespace needlepoint::store {
@@ -13,6 +15,8 @@ namespace fs = std::filesystem;
 
 constexpr char kMark[] = "cluster-id";
 constexpr char kReplaced[] = "replaced";
+constexpr char kRejoining[] = "rejoining";
+constexpr char kPartner[] = "partner";
 constexpr size_t kMaxMarkBytes = 4'096;
 
 }  // namespace
@@ -41,6 +45,28 @@ absl::Status ClaimEtcdFolder(const EtcdOptions& options) {
   if (IsEtcdFolderOf(options.folder, options.cluster_id)) return absl::OkStatus();
   NP_RETURN_IF_ERROR(MakeFolder(options.folder));
   return ReplaceFile(options.folder / kMark, options.cluster_id);
+}
+
+Disk ReadDisk(const EtcdOptions& options) {
+  Disk disk{ReadLog(options.DataFolder()), fs::exists(options.folder / kRejoining)};
+  if (LogEnd end; std::ifstream(options.folder / kRejoining) >> end.term >> end.index) {
+    disk.copy_of = end;
+  }
+  if (size_t partner = 0; std::ifstream(options.DataFolder() / kPartner) >> partner) {
+    if (partner < options.members.size() && partner != options.self) disk.partner = partner;
+  }
+  return disk;
+}
+
+absl::Status MarkRejoining(const EtcdOptions& options, std::optional<LogEnd> copy_of) {
+  return ReplaceFile(options.folder / kRejoining,
+                     copy_of ? fmt::format("{} {}", copy_of->term, copy_of->index) : "");
+}
+
+void MarkRejoined(const EtcdOptions& options) { fs::remove(options.folder / kRejoining); }
+
+absl::Status MarkPartner(const EtcdOptions& options, std::optional<size_t> partner) {
+  return ReplaceFile(options.DataFolder() / kPartner, partner ? std::to_string(*partner) : "");
 }
 
 void SetDataAside(const EtcdOptions& options) {

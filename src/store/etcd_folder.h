@@ -3,8 +3,11 @@
 //   cluster-id   the cluster that it belongs to
 //   data         etcd's own
 //   replaced     the data that a restore has displaced
+//   rejoining    exists from when the guard wipes the data until the member votes again
+//   data/partner the member that this one last set out to pair with
 #pragma once
 
+#include "store/etcd_recovery.h"
 #include "store/etcd_server.h"
 
 namespace needlepoint::store {
@@ -17,6 +20,14 @@ absl::Status CheckEtcdFolder(const std::filesystem::path& folder, std::string_vi
 
 // After that check, the folder belongs to this cluster.
 absl::Status ClaimEtcdFolder(const EtcdOptions& options);
+
+// What the folder says of a stopped member. Throws as ReadLog does.
+Disk ReadDisk(const EtcdOptions& options);
+
+// These set what ReadDisk gives.
+absl::Status MarkRejoining(const EtcdOptions& options, std::optional<LogEnd> copy_of);
+void MarkRejoined(const EtcdOptions& options);
+absl::Status MarkPartner(const EtcdOptions& options, std::optional<size_t> partner);
 
 // Moves a stopped member's data, if it has any, to `replaced`.
 void SetDataAside(const EtcdOptions& options);

@@ -10,6 +10,7 @@
 #include "store/etcd_admin.h"
 #include "store/etcd_alone.h"
 #include "store/etcd_folder.h"
+#include "store/etcd_guard_rules.h"
 
 namespace needlepoint::store {
 namespace {
@@ -30,25 +31,6 @@ constexpr uint64_t kMaxFailedStarts = 4;
 static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
 constexpr Nanos kScratchStartTimeout = 60 * kSecond;
 constexpr size_t kQuorum = 2;
-
-bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
-
-// Whether some guard has decided that this stop may end.
-bool IsCalled(uint64_t stop_id, const GuardStates& states) {
-  return std::ranges::any_of(states, [&](const std::optional<GuardState>& state) {
-    return state && (state->admitted == stop_id || std::ranges::count(state->invited, stop_id) > 0);
-  });
-}
-
-// Two rounds that agree show that there was an instant when all of those were stopped.
-Disks StoppedDisks(const GuardStates& now, const GuardStates& earlier) {
-  Disks disks(now.size());
-  for (size_t i = 0; i < earlier.size(); ++i) {
-    if (!IsStopped(now[i]) || !earlier[i] || earlier[i]->stop_id != now[i]->stop_id) continue;
-    if (!IsCalled(now[i]->stop_id, now)) disks[i] = now[i]->disk;
-  }
-  return disks;
-}
 
 class Guard {
  public:
@@ -77,9 +59,6 @@ class Guard {
   }
 
  private:
-  // Exists from when the guard wipes the disk until the member votes again.
-  fs::path RejoiningMark() const { return options_.folder / "rejoining"; }
-
   void NoteStarted(bool voting) {
     state_.stop_id = 0;
     state_.voting = voting;
@@ -88,37 +67,56 @@ class Guard {
   absl::StatusOr<Process> Start(Override override) {
     // An etcd whose guard was killed may take a moment to follow it.
     while (LockHolder(EtcdLock(options_.folder))) NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
-    if (override == Override::kNone && everyone_.size() > 1) return StartSafely();
-    while (!HasRoom()) NP_RETURN_IF_ERROR(loop_.Sleep(kRestartDelay));
     if (override != Override::kNone && !ReadLog(options_.DataFolder()).end.HasData()) {
       return BadInput("{} holds no data to start from", options_.DataFolder().string());
     }
+    trusted_ |= override == Override::kTrustDisk;
+    if (override != Override::kStartAlone && everyone_.size() > 1) return StartSafely();
+    while (!HasRoom()) NP_RETURN_IF_ERROR(loop_.Sleep(kRestartDelay));
     NoteStarted(/*voting=*/true);
-    needs_epoch_ |= override == Override::kTrustDisk;
-    if (override == Override::kStartAlone) NP_RETURN_IF_ERROR(alone_.Supersede());
+    needs_epoch_ |= trusted_;
+    if (override == Override::kStartAlone) NP_RETURN_IF_ERROR(Supersede());
     return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
+  }
+
+  absl::Status Supersede() {
+    for (const size_t other : everyone_) {
+      if (other == options_.self || !admin_.HasQuorum(other)) continue;
+      return BadInput(
+          "etcd {} serves the store: stop the other members, or leave out --start-alone", other);
+    }
+    uint64_t old_term = ReadLog(options_.DataFolder()).end.term;
+    for (const std::optional<GuardState>& state : admin_.AskGuards()) {
+      if (state) old_term = std::max(old_term, state->term);
+    }
+    state_.term = SupersedingTerm(net::WallNow(), old_term, options_.self);
+    return alone_.Supersede(state_.term);
   }
 
   absl::StatusOr<Process> StartSafely() {
     NoteStopped();
     last_notice_ = net::SteadyNow();
     for (GuardStates earlier;;) {
+      if (state_.disk.full == HasRoom()) NoteStopped();
       GuardStates states = admin_.AskGuards();
-      const Recovery recovery = PlanRecovery(StoppedDisks(states, earlier), peer_urls_,
-                                             failed_attempts_ >= kAttemptsBeforeRebuilding);
+      const Recovery recovery =
+          PlanRecovery(states, earlier, peer_urls_, failed_attempts_ >= kAttemptsBeforeRebuilding);
       if (!recovery.members.empty() && recovery.members.front() == options_.self && HasRoom()) {
         if (recovery.rebuild) return Rebuild(recovery.members[1], *states[recovery.members[1]]);
         for (const size_t member : recovery.members)
           state_.invited.push_back(states[member]->stop_id);
       }
       states[options_.self] = state_;
-      if (IsCalled(state_.stop_id, states) && HasRoom()) return StartAsCalled(states);
-      if (OthersHaveQuorum(states)) {
-        const absl::StatusOr<std::vector<size_t>> members = Enlist();
+      if (const auto caller = CallerOf(state_.stop_id, states); caller && HasRoom()) {
+        return StartAsCalled(*caller, *states[*caller]);
+      }
+      if (const std::optional<uint64_t> term = QuorumOfOthers(states)) {
+        const absl::StatusOr<std::vector<size_t>> members = Enlist(states, *term);
         if (members.ok()) return StartEtcd(options_, EtcdStart::kJoin, *members);
         Notice(fmt::format("cannot rejoin yet: {}", std::string(members.status().message())));
       } else if (!recovery.obstacle.empty()) {
-        Notice("there is no quorum: " + recovery.obstacle);
+        Notice(fmt::format("there is no quorum: {}. This disk's log ends at term {}, index {}",
+                           recovery.obstacle, state_.disk.log.end.term, state_.disk.log.end.index));
       }
       earlier = std::move(states);
       NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
@@ -126,31 +124,44 @@ class Guard {
   }
 
   void NoteStopped() {
-    state_.disk = {ReadLog(options_.DataFolder()), fs::exists(RejoiningMark())};
-    state_.stop_id = loop_.Random() | 1;
-    state_.invited.clear();
-    state_.admitted = 0;
+    Disk disk = ReadDisk(options_);
+    disk.trusted = trusted_;
+    disk.full = !HasRoom();
+    state_ = {.cluster_id = options_.cluster_id,
+              .stop_id = loop_.Random() | 1,
+              .disk = disk,
+              .term = disk.log.end.term};
   }
 
-  absl::StatusOr<Process> StartAsCalled(const GuardStates& states) {
-    const uint64_t stop_id = state_.stop_id;
-    NoteStarted(/*voting=*/true);
-    for (const size_t other : everyone_) {
-      if (!states[other] || states[other]->admitted != stop_id) continue;
-      spdlog::info("joining member {}, whose disk has every acknowledged write", other);
-      if (state_.disk.log.end.HasData()) NP_RETURN_IF_ERROR(ReplaceFile(RejoiningMark(), ""));
-      fs::remove_all(options_.DataFolder());
-      return StartEtcd(options_, EtcdStart::kJoin, {other, options_.self});
-    }
+  // What was acknowledged beside a later store is in no copy of that, so it is kept.
+  void Wipe() {
+    if (std::exchange(superseded_, false)) SetDataAside(options_);
+    fs::remove_all(options_.DataFolder());
+  }
+
+  absl::StatusOr<Process> StartAsCalled(size_t caller, const GuardState& caller_state) {
+    const bool joins = caller_state.admitted == state_.stop_id;
     const LogEnd end = state_.disk.log.end;
+    NoteStarted(/*voting=*/true);
+    state_.term = caller_state.term;
+    needs_epoch_ |= trusted_;
+    if (joins) {
+      spdlog::info("joining member {}, whose disk has every acknowledged write", caller);
+      if (end.HasData() || state_.disk.rejoining) {
+        NP_RETURN_IF_ERROR(MarkRejoining(options_, caller_state.disk.log.end));
+      }
+      Wipe();
+      return StartEtcd(options_, EtcdStart::kJoin, {caller, options_.self});
+    }
     spdlog::info("starting on this disk, whose log ends at term {}, index {}", end.term, end.index);
-    if (!end.HasData()) fs::remove_all(options_.DataFolder());
+    if (!end.HasData()) Wipe();
     return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
   absl::StatusOr<Process> Rebuild(size_t partner, const GuardState& partner_state) {
     spdlog::warn("no other disk can vote beside this one: copying it to member {}", partner);
     NoteStarted(/*voting=*/true);
+    needs_epoch_ |= trusted_;
     NP_RETURN_IF_ERROR(alone_.PairWith(partner));
     NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(options_, EtcdStart::kAsIs, everyone_));
     const LogState log = ReadLog(options_.DataFolder());
@@ -162,26 +173,36 @@ class Guard {
     return etcd;
   }
 
-  // A guard of another release cannot be understood, so a silent one's member may serve.
-  bool OthersHaveQuorum(const GuardStates& states) {
+  // Its term, unless there is none or a later store supersedes it. A guard of another release
+  // cannot be understood, so a silent one's member may serve.
+  std::optional<uint64_t> QuorumOfOthers(const GuardStates& states) {
     const auto stopped =
         std::ranges::count_if(states, IsStopped) - IsStopped(states[options_.self]);
-    return std::ranges::any_of(everyone_, [&](size_t other) {
+    for (const size_t other : everyone_) {
       const bool may_serve = states[other] ? states[other]->serving : stopped == 0;
-      return other != options_.self && may_serve && admin_.HasQuorum(other);
-    });
+      if (other == options_.self || !may_serve) continue;
+      const std::optional<uint64_t> term = admin_.QuorumTerm(other);
+      if (term && !IsSuperseded(*term, states)) return term;
+    }
+    return std::nullopt;
   }
 
   // The disk is wiped only after the others have committed the removal, and so all before it.
-  absl::StatusOr<std::vector<size_t>> Enlist() {
+  absl::StatusOr<std::vector<size_t>> Enlist(const GuardStates& states, uint64_t term) {
+    NP_ASSIGN_OR_RETURN(const bool votes, admin_.IsVoter(options_.self));
+    if (votes && !MayRemoveVoter(states, options_.self, options_.self)) {
+      return absl::UnavailableError("another guard is silent, or may be removing a member");
+    }
     NP_RETURN_IF_ERROR(admin_.Remove(options_.self));
-    NP_RETURN_IF_ERROR(ReplaceFile(RejoiningMark(), ""));
-    fs::remove_all(options_.DataFolder());
+    NP_RETURN_IF_ERROR(MarkRejoining(options_, std::nullopt));
+    Wipe();
+    trusted_ = false;
     NoteStopped();
     if (!HasRoom()) return absl::ResourceExhaustedError("the disk is full");
     spdlog::info("the others have a quorum: rejoining as a learner");
     NP_ASSIGN_OR_RETURN(auto members, admin_.Add(options_.self, /*as_learner=*/true));
     NoteStarted(/*voting=*/false);
+    state_.term = term;
     return members;
   }
 
@@ -191,7 +212,15 @@ class Guard {
       NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
       if (const std::optional<Exit> exit = etcd.Poll()) return NoteExit(*exit);
       if (state_.serving && net::SteadyNow() - last_quorum < kTendPeriod) continue;
-      if (admin_.HasQuorum(options_.self)) {
+      const std::optional<uint64_t> term = admin_.QuorumTerm(options_.self);
+      state_.term = std::max(state_.term, term.value_or(0));
+      const GuardStates states = everyone_.size() > 1 ? admin_.AskGuards() : GuardStates(1);
+      if (IsSuperseded(state_.term, states)) {
+        spdlog::warn("another member was restored or started alone: stopping, to copy its store");
+        superseded_ = true;
+        return absl::OkStatus();
+      }
+      if (term) {
         if (!state_.serving) last_whole_ = net::SteadyNow();
         TendInQuorum();
         last_quorum = net::SteadyNow();
@@ -202,11 +231,12 @@ class Guard {
         return absl::DeadlineExceededError("etcd has started, but does not answer");
       }
       if (everyone_.size() == 1) continue;
-      const GuardStates states = admin_.AskGuards();
-      if (!state_.serving && OthersHaveQuorum(states)) {
+      const auto read_log = [this] { return ReadLog(options_.DataFolder()); };
+      if (!state_.serving && QuorumOfOthers(states)) {
         last_quorum = net::SteadyNow();
         Promote();
-      } else if (const bool stuck = without > QuorumPatience(); MustStop(states, stuck)) {
+      } else if (const bool stuck = without > QuorumPatience();
+                 MustStop(states, options_.self, read_log, peer_urls_, stuck)) {
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
         if (stuck && !state_.serving) ++failed_attempts_;
         return absl::OkStatus();
@@ -234,7 +264,8 @@ class Guard {
   }
 
   void TendInQuorum() {
-    if (!state_.serving) fs::remove(RejoiningMark());
+    if (!state_.serving) MarkRejoined(options_);
+    trusted_ = superseded_ = state_.removing = false;
     state_.serving = state_.voting = true;
     failed_attempts_ = failed_starts_ = 0;
     if (needs_epoch_) needs_epoch_ = !admin_.BeginEpoch().ok();
@@ -259,8 +290,14 @@ class Guard {
     const bool due =
         admin_.WasRefusedBy(member) ||
         net::SteadyNow() - last_whole_ > kElectionsBeforeRemoval * options_.election_timeout;
-    if (due && may_remove() && admin_.Remove(member).ok()) {
+    if (!due) return;
+    // If the call fails it may still take effect, so this stays until the next round in a quorum.
+    state_.removing = true;
+    if (!MayRemoveVoter(admin_.AskGuards(), options_.self, member) || !may_remove()) {
+      state_.removing = false;
+    } else if (admin_.Remove(member).ok()) {
       spdlog::warn("member {} is lost: removed it until it returns", member);
+      state_.removing = false;
     }
   }
 
@@ -268,23 +305,6 @@ class Guard {
   Nanos QuorumPatience() const {
     return kElectionsBeforeStopping * options_.election_timeout
            << std::min<uint64_t>(failed_attempts_, kMaxStopDoublings);
-  }
-
-  // Only if another guard waits, too few members run to form a quorum, and a comparison of disks
-  // can follow. A learner lets the voters go first.
-  bool MustStop(const GuardStates& states, bool stuck) const {
-    size_t voters = 0;
-    bool awaited = false;
-    std::vector<bool> present;
-    for (const std::optional<GuardState>& state : states) {
-      present.push_back(state.has_value());
-      const bool called = IsStopped(state) && IsCalled(state->stop_id, states);
-      awaited |= IsStopped(state) && !called;
-      voters += called || (state && state->voting) ? 1 : 0;
-    }
-    if (!awaited || (!stuck && voters >= (state_.voting ? kQuorum : 1))) return false;
-    const LogState log = ReadLog(options_.DataFolder());
-    return (stuck || !IsSoleVoter(log)) && HoldEveryWrite(present, log, peer_urls_);
   }
 
   bool HasRoom() {
@@ -322,6 +342,8 @@ class Guard {
   uint64_t failed_attempts_ = 0;
   uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
   bool needs_epoch_ = false;
+  bool trusted_ = false;                 // By --trust-disk, until the member serves.
+  bool superseded_ = false;              // It ran while there was a later store.
   Nanos last_whole_ = net::SteadyNow();  // When no member was last found to be lost.
   Nanos last_notice_ = 0;
 };

@@ -3,6 +3,7 @@
 // A disk cannot tell whether it is current, so a member never just starts on it:
 //   - If the others form a quorum, it is removed, rejoins empty as a learner, and is promoted.
 //   - If not, the members stop and compare their logs, as etcd_recovery.h describes.
+// A member that was restored or started alone supersedes the others, even if they serve.
 // The leader's guard also removes a member that is lost, so that the other two no longer need it.
 #pragma once
 
@@ -17,7 +18,7 @@ inline constexpr uint64_t kMinFreeBytes = 192 << 20;
 // What an operator may decide when the rule above cannot be met. Either can lose writes.
 enum class Override : uint8_t {
   kNone,
-  kTrustDisk,   // Start on this disk without comparing.
+  kTrustDisk,   // This disk is not old, so two such can compare without the third.
   kStartAlone,  // Make this disk the whole cluster, for the others to join.
 };
 

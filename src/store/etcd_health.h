@@ -23,6 +23,9 @@ struct GuardState {
   ResourceUse use;        // Of the etcd process.
   bool voting = false;    // That process votes, or will once it has a leader.
   bool serving = false;   // That process has been part of a quorum.
+  // The latest that it knows of the store that its disk, or that process, belongs to.
+  uint64_t term = 0;
+  bool removing = false;  // It may be about to remove a member.
 };
 
 using GuardStates = std::vector<std::optional<GuardState>>;  // None for a guard that is silent.

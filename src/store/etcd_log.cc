@@ -133,14 +133,22 @@ uint64_t ParseHex(std::string_view text) {
 // the index that they start at or stand for.
 std::map<uint64_t, fs::path> FilesByIndex(const fs::path& folder, std::string_view extension) {
   std::map<uint64_t, fs::path> files;
-  std::error_code missing;
-  for (const auto& file : fs::directory_iterator(folder, missing)) {
+  if (!fs::exists(folder)) return files;
+  for (const auto& file : fs::directory_iterator(folder)) {
     const std::string name = file.path().stem();
     if (file.path().extension() != extension) continue;
     fs::path& newest = files[ParseHex(name.substr(name.find('-') + 1))];
     newest = std::max(newest, file.path());
   }
   return files;
+}
+
+// Empty if a running etcd has just deleted it.
+std::string ReadLogFile(const fs::path& path) {
+  absl::StatusOr<std::string> bytes = ReadFile(path, kMaxSegmentBytes);
+  const std::error_code error(errno, std::generic_category());
+  if (!bytes.ok() && fs::exists(path)) throw fs::filesystem_error("cannot read", path, error);
+  return std::move(bytes).value_or("");
 }
 
 // From the segment that holds the entry after `index`, or an earlier one.
@@ -155,7 +163,7 @@ Replay ReplayAfter(const fs::path& data_folder, uint64_t index) {
   Replay replay;
   for (const fs::path& segment : segments) {
     replay.segment = segment;
-    ReadSegment(ReadFile(segment, kMaxSegmentBytes).value_or(""), replay);
+    ReadSegment(ReadLogFile(segment), replay);
   }
   return replay;
 }
@@ -167,9 +175,8 @@ LoggedMember ParseMember(uint64_t id, std::string_view attributes) {
 }
 
 // A snapshot holds the members in a tree of JSON. Throws if it is damaged.
-std::vector<LoggedMember> ReadMembers(const fs::path& snapshot) {
-  const std::string file = ReadFile(snapshot, kMaxSegmentBytes).value_or("");
-  const json tree = json::parse(ParseFields(ParseFields(file).bytes).bytes);
+std::vector<LoggedMember> ReadMembers(std::string_view snapshot) {
+  const json tree = json::parse(ParseFields(ParseFields(snapshot).bytes).bytes);
   std::vector<LoggedMember> members;
   for (const auto& [id, node] :
        tree.at("/Root/Children/0/Children/members/Children"_json_pointer).items()) {
@@ -234,8 +241,10 @@ LogState ReadLog(const fs::path& data_folder) {
   const uint64_t snapshot = snapshots.empty() ? 0 : snapshots.rbegin()->first;
   const Replay replay = ReplayAfter(data_folder, snapshot);
   LogState log{.end = replay.end, .id = replay.id, .has_snapshot = replay.has_snapshot};
+  log.damaged = !log.end.HasData() && (snapshot > 0 || (!replay.segment.empty() && log.id == 0));
+  const std::string members = snapshot > 0 ? ReadLogFile(snapshots.at(snapshot)) : "";
   try {
-    if (snapshot > 0) log.members = ReadMembers(snapshots.at(snapshot));
+    if (snapshot > 0) log.members = ReadMembers(members);
     for (const auto& [index, change] : replay.changes) {
       if (index > snapshot) ApplyChange(change, index <= replay.committed, log.members);
     }

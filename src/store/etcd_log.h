@@ -39,12 +39,14 @@ struct LogState {
   uint64_t id = 0;                    // Whose log it is.
   std::vector<LoggedMember> members;  // None if they cannot be read.
   bool has_snapshot = false;          // A new member is then sent the database, not the whole log.
+  bool damaged = false;               // It has files of a store, and no entry is intact.
 
   // Null if that is not a member.
   const LoggedMember* Find(uint64_t member) const;
 };
 
-// Zeros if the folder holds no log. etcd may be running.
+// Zeros if the folder holds no log. etcd may be running. Throws
+// std::filesystem::filesystem_error if a file cannot be read: that is not an empty disk.
 LogState ReadLog(const std::filesystem::path& data_folder);
 
 // For a stopped member that is about to start alone, and would then drop the entries that it does

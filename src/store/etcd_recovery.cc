@@ -7,6 +7,11 @@ namespace {
 
 using Standing = LoggedMember::Standing;
 
+// A term rises by one for an election, so it never catches up with the clock's milliseconds.
+constexpr uint64_t kTermsPerSecond = 1'000;
+constexpr uint64_t kTermsPerMember = 300;  // Sets apart stores that are made in the same second.
+constexpr uint64_t kLeastLead = 100;
+
 bool MayVote(const LoggedMember& member) { return member.standing != Standing::kLearner; }
 
 // None for one that was removed. A log whose members cannot be read is given the benefit.
@@ -16,7 +21,8 @@ std::optional<Standing> StandingIn(const LogState& log, uint64_t id) {
   return member != nullptr ? std::optional(member->standing) : std::nullopt;
 }
 
-// The members with data, the furthest first, and among equals those that are surely voters.
+// The members with data, the furthest first, and among equals those that are surely voters and
+// have room.
 // No write was acknowledged for being on a learner's disk.
 std::vector<size_t> RankLogs(const Disks& disks) {
   std::vector<size_t> ranked;
@@ -28,13 +34,15 @@ std::vector<size_t> RankLogs(const Disks& disks) {
   }
   std::ranges::stable_sort(ranked, std::greater(), [&](size_t member) {
     const LogState& log = disks[member]->log;
-    return std::pair(log.end, StandingIn(log, log.id) == Standing::kVoter);
+    return std::tuple(log.end, StandingIn(log, log.id) == Standing::kVoter, !disks[member]->full);
   });
   return ranked;
 }
 
-std::vector<size_t> ChooseStarters(const Disks& disks, const std::vector<size_t>& ranked) {
+std::vector<size_t> ChooseStarters(const Disks& disks, std::vector<size_t> ranked) {
   const LogState& furthest = disks[ranked.front()]->log;
+  std::stable_partition(ranked.begin() + 1, ranked.end(),
+                        [&](size_t member) { return !disks[member]->full; });
   std::vector<size_t> starters;
   for (const size_t member : ranked) {
     const LogState& log = disks[member]->log;
@@ -45,8 +53,36 @@ std::vector<size_t> ChooseStarters(const Disks& disks, const std::vector<size_t>
   return starters;
 }
 
+// A sole voter that was stopped as it took a partner. It will take no other, so whatever was
+// acknowledged later is on that partner's disk too.
+std::optional<size_t> PromisedPartner(const Disk& disk) {
+  return IsSoleVoter(disk.log) ? disk.partner : std::nullopt;
+}
+
+// Whether one of the disks has every acknowledged write, given that `furthest` has the furthest
+// log.
+bool AreEnough(const Disks& disks, const Disk& furthest,
+               const std::vector<std::string>& peer_urls) {
+  std::vector<bool> present;
+  size_t trusted = 0;
+  LogState log = furthest.log;
+  if (const auto partner = PromisedPartner(furthest))
+    log.members.push_back({0, peer_urls.at(*partner)});
+  for (const std::optional<Disk>& disk : disks) {
+    present.push_back(disk.has_value());
+    trusted += disk && disk->trusted ? 1 : 0;
+    // A disk that was wiped no longer shows that the other's members are out of date.
+    if (disk && disk->rejoining && !(disk->copy_of && *disk->copy_of <= log.end))
+      log.members.clear();
+  }
+  return trusted > 1 || HoldEveryWrite(present, log, peer_urls);
+}
+
 // The one with the least to lose, as it is wiped.
 size_t ChoosePartner(const Disks& disks, size_t source) {
+  if (const auto promised = PromisedPartner(*disks[source]); promised && disks[*promised]) {
+    return *promised;
+  }
   std::optional<size_t> partner;
   for (size_t member = 0; member < disks.size(); ++member) {
     if (member == source || !disks[member]) continue;
@@ -57,7 +93,19 @@ size_t ChoosePartner(const Disks& disks, size_t source) {
 
 }  // namespace
 
-bool IsSoleVoter(const LogState& log) { return std::ranges::count_if(log.members, MayVote) == 1; }
+bool IsSoleVoter(const LogState& log) {
+  const LoggedMember* own = log.Find(log.id);
+  return own != nullptr && MayVote(*own) && std::ranges::count_if(log.members, MayVote) == 1;
+}
+
+uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member) {
+  // The clock may be behind the one that made the old store.
+  const uint64_t second =
+      std::max<uint64_t>(wall_now / kSecond, old_term / kTermsPerSecond + 1) + 1;
+  return second * kTermsPerSecond + member * kTermsPerMember;
+}
+
+bool Supersedes(uint64_t term, uint64_t other) { return term > other + kLeastLead; }
 
 bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
                     const std::vector<std::string>& peer_urls) {
@@ -71,24 +119,22 @@ bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
 }
 
 Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_urls, bool rebuild) {
-  std::vector<bool> present;
   size_t with_data = 0;
-  size_t rejoining = 0;
   size_t lost = 0;
+  bool damaged = false;
   for (const std::optional<Disk>& disk : disks) {
-    present.push_back(disk.has_value());
     if (!disk) continue;
     with_data += disk->log.end.HasData() ? 1 : 0;
-    rejoining += disk->rejoining ? 1 : 0;
     lost += !disk->rejoining && !disk->log.end.HasData() ? 1 : 0;
+    damaged |= disk->log.damaged;
   }
   const std::vector<size_t> ranked = RankLogs(disks);
-  const LogState none;
-  const LogState& furthest = ranked.empty() ? none : disks[ranked.front()]->log;
-  // A disk that was wiped no longer shows that the other's members are out of date.
-  if (!HoldEveryWrite(present, rejoining > 0 ? none : furthest, peer_urls)) {
+  const Disk first = ranked.empty() ? Disk{} : *disks[ranked.front()];
+  const LogState& furthest = first.log;
+  if (!AreEnough(disks, first, peer_urls)) {
     return {.obstacle = "waiting for all three members, to compare their disks"};
   }
+  if (with_data == 0 && damaged) return {.obstacle = "no disk has an intact log: restore a backup"};
   if (with_data == 0) return {.members = {0, 1, 2}};
   const std::optional<Standing> own = StandingIn(furthest, furthest.id);
   if (ranked.empty() || !own || own == Standing::kLeaving || (lost > 1 && !IsSoleVoter(furthest))) {

@@ -4,12 +4,15 @@
 // all three disks, or just two if the third member was removed: each write is then on both.
 // The members with the furthest log start, and at most one other, which cannot be elected without
 // a vote that they would refuse.
+//
+// A restore or `--start-alone` makes a new store, whose term is far above that of every older disk.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "store/etcd_log.h"
 
 namespace needlepoint::store {
@@ -17,6 +20,11 @@ namespace needlepoint::store {
 struct Disk {
   LogState log;
   bool rejoining = false;  // Its guard wiped it, and it has not voted since.
+  // If so, a log that had all that the wiped one had. None if that is not known.
+  std::optional<LogEnd> copy_of;
+  std::optional<size_t> partner;  // The member that it last set out to pair with.
+  bool trusted = false;           // An operator says that it is not old.
+  bool full = false;              // It has no room for etcd to start.
 };
 
 // By member. None for one that is not known to be stopped.
@@ -37,6 +45,12 @@ Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_u
 bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
                     const std::vector<std::string>& peer_urls);
 
-bool IsSoleVoter(const LogState& log);
+bool IsSoleVoter(const LogState& log);  // Its own member is.
+
+// The term of a new store that this member makes, on a disk that had reached `old_term`.
+uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member);
+
+// Whether the term is of a later store than the other, and not just a few elections ahead.
+bool Supersedes(uint64_t term, uint64_t other);
 
 }  // namespace needlepoint::store

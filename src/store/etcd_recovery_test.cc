@@ -96,5 +96,51 @@ TEST(RecoveryTest, ALearnersDiskNeitherLeadsNorIsTakenForANewStore) {
   EXPECT_EQ(Plan({kEmpty, kEmpty, learner}).members, Members{});
 }
 
+TEST(RecoveryTest, ADiskThatWasWipedForACopyVouchesForALogAtLeastAsFar) {
+  const Disk copying{.rejoining = true, .copy_of = LogEnd{3, 9}};
+  EXPECT_EQ(Plan({DiskOf(10, {4, 12}, kTwo), copying, std::nullopt}).members, (Members{0, 1}));
+  EXPECT_EQ(Plan({DiskOf(10, {3, 8}, kTwo), copying, std::nullopt}).members, Members{});
+}
+
+TEST(RecoveryTest, ASoleVoterThatWasTakingAPartnerNeedsThatOneAndTakesNoOther) {
+  Disk sole = DiskOf(10, {3, 9}, {{10, "a"}});
+  sole.partner = 1;
+  EXPECT_EQ(Plan({sole, kEmpty, std::nullopt}).members, (Members{0, 1}));
+  EXPECT_EQ(Plan({sole, std::nullopt, kEmpty}).members, Members{});
+  EXPECT_EQ(Plan({sole, DiskOf(11, {2, 5}), kEmpty}).members, (Members{0, 1}));
+}
+
+TEST(RecoveryTest, TwoTrustedDisksNeedNoThirdEvenIfOneWasRemoved) {
+  Disk voter = DiskOf(10, {3, 9}, {{10, "a"}, {12, "c"}});
+  Disk removed = DiskOf(11, {3, 5});
+  voter.trusted = true;
+  EXPECT_EQ(Plan({voter, removed, std::nullopt}).members, Members{});
+  removed.trusted = true;
+  const Recovery recovery = Plan({voter, removed, std::nullopt});
+  EXPECT_EQ(recovery.members, (Members{0, 1}));
+  EXPECT_TRUE(recovery.rebuild);
+}
+
+TEST(RecoveryTest, AFullDiskHoldsUpTheOthersOnlyIfItIsAhead) {
+  Disk full = DiskOf(10, {3, 9});
+  full.full = true;
+  EXPECT_EQ(Plan({full, DiskOf(11, {3, 9}), DiskOf(12, {3, 8})}).members, (Members{1, 2, 0}));
+  EXPECT_EQ(Plan({full, DiskOf(11, {3, 8}), DiskOf(12, {3, 8})}).members, (Members{0, 1}));
+}
+
+TEST(RecoveryTest, DamagedDisksAreNotTakenForANewStore) {
+  EXPECT_EQ(Plan({kEmpty, Disk{{.damaged = true}}, kEmpty}).members, Members{});
+}
+
+TEST(RecoveryTest, ANewStoreSupersedesTheOldOneWhateverTheClockSays) {
+  const Nanos now = 1'800'000'000 * kSecond;
+  const uint64_t first = SupersedingTerm(now, 7, 2);
+  EXPECT_TRUE(Supersedes(first, 7));
+  EXPECT_FALSE(Supersedes(first + 20, first));
+  EXPECT_TRUE(Supersedes(first, SupersedingTerm(now, 7, 1)));
+  EXPECT_TRUE(Supersedes(SupersedingTerm(now + kSecond, 0, 0), first));
+  EXPECT_TRUE(Supersedes(SupersedingTerm(now / 2, first, 0), first));
+}
+
 }  // namespace
 }  // namespace needlepoint::store

@@ -260,7 +260,7 @@ TEST_F(EtcdStoreTest, ADiskThatStartsAloneKeepsItsLastWriteAndFencesEarlierClien
   ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(2); }));
   etcd_.members.clear();
   LoneEtcd alone(loop_, etcd_.options, etcd_.endpoints.tls);
-  ASSERT_EQ(alone.Supersede(), absl::OkStatus());
+  ASSERT_EQ(alone.Supersede(SupersedingTerm(net::WallNow(), 0, 0)), absl::OkStatus());
   const auto member = StartEtcd(etcd_.options, EtcdStart::kAsIs, {2});
   ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(2); }));
   EXPECT_TRUE(

@@ -1,0 +1,62 @@
+#include "store/etcd_guard_rules.h"
+
+#include <gtest/gtest.h>
+
+namespace needlepoint::store {
+namespace {
+
+const std::vector<std::string> kPeers = {"a", "b", "c"};
+const std::vector<LoggedMember> kThree = {{10, "a"}, {11, "b"}, {12, "c"}};
+const std::vector<LoggedMember> kFirstTwo = {{10, "a"}, {11, "b"}};
+const std::vector<LoggedMember> kLastTwo = {{11, "b"}, {12, "c"}};
+const GuardState kServing{.voting = true, .serving = true};
+
+GuardState Stopped(const LogState& log) {
+  return {.stop_id = log.id, .disk = {log}, .term = log.end.term};
+}
+
+TEST(GuardRulesTest, APairDoesNotStartBesideARestoredMember) {
+  const uint64_t term = SupersedingTerm(kSecond, 0, 0);
+  const GuardState restored = Stopped({{term, 4}, 7, {{7, "a"}}});
+  const GuardStates without = {std::nullopt, Stopped({{3, 9}, 11, kLastTwo}),
+                               Stopped({{3, 9}, 12, kLastTwo})};
+  const auto starters = [](const GuardStates& now, const GuardStates& earlier) {
+    return PlanRecovery(now, earlier, kPeers, /*rebuild=*/false).members;
+  };
+  EXPECT_EQ(starters(without, without), (std::vector<size_t>{1, 2}));
+  GuardStates with = without;
+  with[0] = restored;
+  EXPECT_TRUE(starters(with, without).empty());
+  EXPECT_EQ(starters(with, with), (std::vector<size_t>{0, 1}));
+  with[0] = GuardState{.voting = true, .term = term};
+  EXPECT_TRUE(starters(with, with).empty());
+}
+
+TEST(GuardRulesTest, AMemberThatIsCatchingUpStopsForItsWaitingPartner) {
+  const GuardStates states = {Stopped({{3, 9}, 10, kFirstTwo}), GuardState{.voting = true},
+                              std::nullopt};
+  const auto must_stop = [&](const LogState& own) {
+    return MustStop(
+        states, 1, [&] { return own; }, kPeers, /*stuck=*/false);
+  };
+  EXPECT_TRUE(must_stop({}));
+  EXPECT_TRUE(must_stop({{2, 5}, 11, kThree}));
+  EXPECT_TRUE(must_stop({{2, 5}, 11, {{10, "a"}}}));
+  // The waiting disk is the old one, and no comparison could follow.
+  EXPECT_FALSE(must_stop({{3, 20}, 11, kThree}));
+}
+
+TEST(GuardRulesTest, NoTwoGuardsRemoveAVoterAtOnce) {
+  const GuardState stopped = Stopped({{3, 9}, 11, kThree});
+  GuardState removing = kServing;
+  removing.removing = true;
+  EXPECT_TRUE(MayRemoveVoter({kServing, stopped, kServing}, 1, 1));
+  EXPECT_FALSE(MayRemoveVoter({removing, stopped, kServing}, 1, 1));
+  EXPECT_FALSE(MayRemoveVoter({std::nullopt, stopped, kServing}, 1, 1));
+  EXPECT_TRUE(MayRemoveVoter({removing, kServing, std::nullopt}, 0, 2));
+  EXPECT_FALSE(MayRemoveVoter({removing, stopped, std::nullopt}, 0, 2));
+  EXPECT_FALSE(MayRemoveVoter({removing, removing, std::nullopt}, 0, 2));
+}
+
+}  // namespace
+}  // namespace needlepoint::store

@@ -279,6 +279,19 @@ class EtcdProgramTest(ClusterTestCase):
 
 
 class SettingsTest(ClusterTestCase):
+    def test_each_kind_of_node_refuses_an_edited_window(self):
+        self.succeed("up", "--scenario", DEMO)
+        text = (self.dir / "cluster.toml").read_text()
+        edited = self.dir / "edited.toml"
+        edited.write_text(text.replace('window = "3s"', 'window = "1s"'))
+        for role in "switch", "stream", "planner":
+            name = self.processes(role)[1]["id"]
+            self.kill(role, 1)
+            node = self.background(role, "--id", name, "--cluster", edited)
+            self.assertEqual(node.wait(PATIENCE_SECONDS), 2)
+            self.assertIn(b"was begun with window 3s", node.stderr.read())
+        self.assertIn("was begun with window 3s", str(self.status("--cluster", edited)["problems"]))
+
     def test_an_empty_config_is_refused(self):
         done = needlepoint("run", "--scenario", DEMO, "--config", self.write("empty.toml", "\n"))
         self.assertEqual(done.returncode, 2)

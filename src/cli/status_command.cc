@@ -5,6 +5,7 @@
 #include "cli/result_text.h"
 #include "cli/terminal.h"
 #include "cli/text_table.h"
+#include "launch/fixed_settings.h"
 #include "launch/participant.h"
 #include "launch/supervisor.h"
 #include "packet/timeline.h"
@@ -70,6 +71,7 @@ absl::Status ReadProgress(launch::Participant& self, Progress& progress) {
   net::EventLoop& loop = self.loop();
   loop.AfterWall(kStoreTimeout, [&loop] { loop.Stop(absl::DeadlineExceededError("no answer")); });
   NP_ASSIGN_OR_RETURN(const auto start, launch::ReadStart(loop, self.store()));
+  if (start) NP_RETURN_IF_ERROR(launch::CheckFixedSettings(loop, self.store(), cluster, *start));
   if (!start || cluster.speed == 0) return absl::OkStatus();
   const Nanos now = start->ClockOf(cluster).At(net::WallNow());
   progress.window = std::max(start->first_window, WindowOf(now, cluster.config.window_length));

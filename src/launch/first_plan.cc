@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "launch/fixed_settings.h"
 #include "launch/node_name.h"
 #include "store/plan_log.h"
 
@@ -55,6 +56,7 @@ absl::Status Commit(Participant& self, planning::Decision decision) {
     store::Publication publication = store::PreparePlan(
         decision.plan, store::MakeCatalog(decision.plan), nullptr, loop.Random());
     publication.commit.then.push_back(PutStart(start));
+    publication.commit.then.push_back(PutFixedSettings(self.cluster()));
     const auto published = loop.Await<absl::StatusOr<store::TxnResult>>(
         [&](auto done) { store::Publish(self.store(), std::move(publication), done); });
     if (published.ok() && published->succeeded && self.cluster().speed > 0) {

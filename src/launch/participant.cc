@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/process.h"
+#include "launch/fixed_settings.h"
 
 namespace needlepoint::launch {
 namespace {
@@ -163,7 +164,11 @@ absl::StatusOr<std::vector<NodeId>> Participant::AwaitStage(Stage stage, Nanos t
 absl::StatusOr<net::Cluster> Participant::AwaitCluster() {
   MarkReady();
   NP_ASSIGN_OR_RETURN(StartRecord start, AwaitStart(loop_, store_));
-  if (relay_) relay_->SetOrigin({start.first_window, start.wall, store_.epoch()});
+  NP_RETURN_IF_ERROR(CheckFixedSettings(loop_, store_, cluster_, start));
+  if (self_.role == Role::kPlanner) AdoptFixedSettings(store_, cluster_);
+  if (relay_)
+    relay_->SetOrigin(
+        {start.first_window, start.wall, store_.epoch(), DescribeFixedSettings(cluster_)});
   return TakeStart(std::move(start));
 }
 

@@ -73,7 +73,8 @@ class Participant {
   // that had not by the timeout.
   absl::StatusOr<std::vector<messages::NodeId>> AwaitStage(Stage stage, Nanos timeout);
 
-  // Waits for the cluster's start, and sets the loop's clock by it.
+  // Waits for the cluster's start, and sets the loop's clock by it. Bad input if the file
+  // has other fixed settings than the store.
   absl::StatusOr<net::Cluster> AwaitCluster();
   // The same for a node that has heard of the start from another.
   net::Cluster TakeStart(StartRecord start);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "launch/fixed_settings.h"
 #include "packet/timeline.h"
 
 namespace needlepoint::launch {
@@ -69,6 +70,7 @@ absl::StatusOr<net::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscr
     return plans.origin() ? "" : "waiting for a planner or a stream node to start the cluster";
   }));
   const messages::Origin origin = plans.origin().value_or(messages::Origin{});
+  NP_RETURN_IF_ERROR(CheckFixedSettings(self.cluster(), origin.settings));
   net::Cluster cluster = self.TakeStart({origin.first_window, origin.wall});
   plans.NeedFrom(cluster.unpaced ? 0 : WindowOf(self.loop().Now(), cluster.config.window_length));
   return cluster;

@@ -56,7 +56,10 @@ StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now) {
     most = std::max(most, ++by_host[address.host]);
   const int64_t nodes = std::ssize(cluster.switches) + std::ssize(cluster.streams);
   const Nanos lead = kLeastLead + kLeadPerNode * nodes + kLeadPerNeighbour * most;
-  const Nanos earliest = std::max(wall_now + lead, cluster.start.value_or(0));
+  return StartAt(cluster, std::max(wall_now + lead, cluster.start.value_or(0)));
+}
+
+StartRecord StartAt(const ClusterFile& cluster, Nanos earliest) {
   if (!cluster.timeline.stretches.empty()) return {cluster.timeline.AtOrAfter(0), earliest};
   const Window first = WindowOf(earliest - 1, cluster.config.window_length) + 1;
   return {first, cluster.speed == 1 ? first * cluster.config.window_length : earliest};
@@ -66,17 +69,24 @@ store::Operation PutStart(const StartRecord& start) {
   return store::Put(kStartKey, store::FormatRecord(start));
 }
 
-absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store::Store& store) {
-  NP_ASSIGN_OR_RETURN(const store::TxnResult read, ReadKey(loop, store));
+absl::StatusOr<std::optional<store::Entry>> AwaitEntry(net::EventLoop& loop, store::Store& store,
+                                                       const store::Operation& get) {
+  NP_ASSIGN_OR_RETURN(const store::TxnResult read, ReadKey(loop, store, get));
   if (read.entries.at(0).empty()) return std::nullopt;
-  return store::ParseRecord<StartRecord>(read.entries[0][0].value);
+  return read.entries[0][0];
+}
+
+absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store::Store& store) {
+  NP_ASSIGN_OR_RETURN(const auto entry, AwaitEntry(loop, store, store::Get({kStartKey})));
+  if (!entry) return std::nullopt;
+  return store::ParseRecord<StartRecord>(entry->value);
 }
 
 absl::StatusOr<store::PlanHead> AwaitLatestHead(net::EventLoop& loop, store::Store& store) {
-  NP_ASSIGN_OR_RETURN(const store::TxnResult read,
-                      ReadKey(loop, store, store::GetLast(store::PlanHeads())));
-  if (read.entries.at(0).empty()) return absl::NotFoundError("there is no plan yet");
-  return store::ParsePlanHead(read.entries[0][0]);
+  NP_ASSIGN_OR_RETURN(const auto entry,
+                      AwaitEntry(loop, store, store::GetLast(store::PlanHeads())));
+  if (!entry) return absl::NotFoundError("there is no plan yet");
+  return store::ParsePlanHead(*entry);
 }
 
 absl::StatusOr<StartRecord> AwaitStart(net::EventLoop& loop, store::Store& store) {

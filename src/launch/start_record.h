@@ -22,6 +22,7 @@ struct StartRecord {
 
 // The earliest start that leaves every node time to load the plan.
 StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now);
+StartRecord StartAt(const ClusterFile& cluster, Nanos earliest);
 
 store::Operation PutStart(const StartRecord& start);
 
@@ -29,7 +30,9 @@ store::Operation PutStart(const StartRecord& start);
 absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store::Store& store);
 absl::StatusOr<StartRecord> AwaitStart(net::EventLoop& loop, store::Store& store);
 
-// Runs the loop until the store answers.
+// These run the loop until the store answers. The first gives the first entry that `get` finds.
+absl::StatusOr<std::optional<store::Entry>> AwaitEntry(net::EventLoop& loop, store::Store& store,
+                                                       const store::Operation& get);
 absl::StatusOr<store::PlanHead> AwaitLatestHead(net::EventLoop& loop, store::Store& store);
 
 }  // namespace needlepoint::launch

@@ -192,8 +192,9 @@ struct WatchPlans {
 };
 struct Origin {
   Window first_window = 0;
-  Nanos wall = 0;     // When that window begins.
-  std::string epoch;  // Changes when the store is restored.
+  Nanos wall = 0;        // When that window begins.
+  std::string epoch;     // Changes when the store is restored.
+  std::string settings;  // Those that every node's cluster file must have.
   bool operator==(const Origin&) const = default;
 };
 struct PlanList {

@@ -6,7 +6,7 @@
 
 #include <fstream>
 
-#include "launch/start_record.h"
+#include "launch/fixed_settings.h"
 #include "packet/make_packet.h"
 #include "query/compile.h"
 #include "sim/world.h"
@@ -145,6 +145,16 @@ TEST_P(Upgrade, TheClusterKeepsItsFirstWindow) {
   net::EventLoop loop;
   store::MemoryStore store(loop, world_->database());
   EXPECT_EQ(launch::ReadStart(loop, store).value().value().first_window, first_);
+}
+
+TEST_P(Upgrade, OnlyAFileWithTheClustersOwnWindowIsTaken) {
+  net::EventLoop loop(1);
+  store::MemoryStore store(loop, world_->database());
+  launch::ClusterFile file{.timeline = workload_.cluster.timeline};
+  const launch::StartRecord start = launch::ReadStart(loop, store).value().value();
+  EXPECT_EQ(launch::CheckFixedSettings(loop, store, file, start), absl::OkStatus());
+  file.config.window_length = kSecond;
+  EXPECT_TRUE(absl::IsInvalidArgument(launch::CheckFixedSettings(loop, store, file, start)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8", "0.4.0"));

@@ -5,6 +5,7 @@ import json
 import os
 import ssl
 import threading
+import time
 import unittest
 from typing import Any
 from unittest import mock
@@ -29,6 +30,12 @@ class Pager(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, *_):
         pass
+
+
+class SlowPager(Pager):
+    def do_POST(self):
+        time.sleep(1.5)
+        super().do_POST()
 
 
 class HttpsWebhookTest(ClusterTestCase):
@@ -78,9 +85,9 @@ class HttpsWebhookTest(ClusterTestCase):
 
 
 class ReplayTest(ClusterTestCase):
-    def replay(self, windows: int) -> list[tuple[str, str, Any]]:
+    def replay(self, windows: int, pager=Pager) -> list[tuple[str, str, Any]]:
         """The posts of a query whose only alert starts in the first window."""
-        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Pager))
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), pager))
         calls: list[tuple[str, str, Any]] = []
         vars(server)["calls"] = calls
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -101,6 +108,9 @@ class ReplayTest(ClusterTestCase):
         self.assertIn(("any", "start"), [(event["query"], event["event"]) for event in single])
         self.assertCountEqual(single, batched)
         self.assertEqual({login for _, login, _ in calls}, {"Basic dG9rZW46"})  # "token:"
+
+    def test_a_replay_waits_for_a_slow_receiver(self) -> None:
+        self.assertEqual({path for path, _, _ in self.replay(1, SlowPager)}, {"/one", "/many"})
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ class LatestResult {
     if (columns.is_null() || window < alert.announced) return nullptr;
     const auto row = rows_.find(key);
     const bool found = row != rows_.end();
-    const bool exact = result_.Covering(columns) == nullptr;
+    const bool exact = !covered_.Contains(columns);
     return {{"window", window},
             {"answer", found   ? "present"
                        : exact ? "absent"
@@ -26,6 +26,7 @@ class LatestResult {
 
  private:
   const planner::ResultView result_;
+  const planner::CoveredKeys covered_{result_};
   std::map<std::string, const Json*> rows_;  // By key.
 };
 

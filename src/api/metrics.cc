@@ -146,7 +146,7 @@ void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoa
   const auto live = LiveQueries(plan, node.calendar().Current());
   out.Add("queries", "Queries running.", live.size());
   for (const auto& [name, query] : live) {
-    if (query->last_window != kNever) continue;  // Each has a new name, and so new series.
+    if (query->expires) continue;  // Each has a new name, and so new series.
     const auto label = [query = query](const std::string& key) {
       return query->labels.contains(key) ? query::EscapeText(query->labels.at(key)) : "";
     };

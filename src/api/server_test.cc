@@ -220,6 +220,13 @@ TEST_F(ServerTest, MetricsShowOnlyTheLargestRows) {
   EXPECT_THAT(metrics, testing::Not(HasSubstr("0.0.0.90")));
 }
 
+TEST_F(ServerTest, AQueryKeepsItsMetricsUntilItsScheduledRemoval) {
+  Start();
+  ASSERT_TRUE(Connect()->Change(Adding("q")).ok());
+  ASSERT_TRUE(Connect()->Change({.remove = {"q"}, .window = first_ + 50}).ok());
+  EXPECT_THAT(Http("GET /metrics"), HasSubstr(R"(needlepoint_query_coarse{query="q"})"));
+}
+
 TEST_F(ServerTest, AnEventSourceIsToldToRetryWhileTheStoreIsAway) {
   Start();
   OnLoop([&] { planners_[0]->store.cut_off = true; });

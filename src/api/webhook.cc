@@ -3,9 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/url/parse.hpp>
-
 #include "api/limits.h"
+#include "config/webhook_url.h"
 #include "net/trace_clock.h"
 
 namespace needlepoint::api {
@@ -42,25 +41,15 @@ net::Tls PublicTls() {
 absl::StatusOr<std::unique_ptr<Webhook>> Webhook::Create(net::asio::io_context& io,
                                                          planner::PlannerNode& node,
                                                          const std::string& url) {
-  const auto parsed = boost::urls::parse_absolute_uri(url);
-  const bool secure = parsed && parsed->scheme_id() == boost::urls::scheme::https;
-  if (!parsed || parsed->host_address().empty() || (parsed->has_port() && !parsed->port_number()) ||
-      (!secure && parsed->scheme_id() != boost::urls::scheme::http)) {
-    return BadInput("each webhook must be an http:// or https:// URL");
-  }
-  const uint16_t port = parsed->has_port() ? parsed->port_number() : secure ? 443 : 80;
-  net::HttpRequest request{.target = std::string(parsed->encoded_target()),
-                           .headers = {{"Content-Type", "application/json"}}};
-  // As the URL has it: some servers do not know their name with the default port added.
-  request.headers.emplace_back("Host", std::string(parsed->encoded_host_and_port()));
-  if (!request.target.starts_with('/')) request.target.insert(0, "/");
-  if (parsed->has_userinfo()) {
-    request.headers.emplace_back(
-        "Authorization", "Basic " + absl::Base64Escape(parsed->user() + ':' + parsed->password()));
-  }
+  const std::optional<WebhookUrl> to = ParseWebhookUrl(url);
+  if (!to) return BadInput("each webhook must be an http:// or https:// URL");
+  net::HttpRequest request{
+      .target = to->target,
+      .headers = {{"Content-Type", "application/json"}, {"Host", to->host_header}}};
+  if (to->login)
+    request.headers.emplace_back("Authorization", "Basic " + absl::Base64Escape(*to->login));
   return std::make_unique<Webhook>(
-      node, url,
-      net::HttpClient(io, {parsed->host_address(), port}, secure ? PublicTls() : nullptr),
+      node, url, net::HttpClient(io, {to->host, to->port}, to->secure ? PublicTls() : nullptr),
       std::move(request));
 }
 

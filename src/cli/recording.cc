@@ -72,9 +72,10 @@ absl::Status Recording::Follow(launch::Participant& self, int64_t windows) {
                                total == kNever ? "" : " of " + GroupDigits(total),
                                GroupDigits(statistics_.results())));
   };
-  return launch::Conductor(self, std::move(cluster), statistics_,
-                           {std::bind_front(&Recording::Deliver, this), progress})
-      .Run();
+  conductor_.emplace(
+      self, std::move(cluster), statistics_,
+      launch::Conductor::Hooks{std::bind_front(&Recording::Deliver, this), progress});
+  return conductor_->Run();
 }
 
 absl::Status Recording::Deliver(const std::vector<store::StoredResult>& page) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fstream>
+#include <optional>
 
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -47,6 +48,7 @@ class Recording {
   std::ofstream out_;
   std::ofstream stats_;
   ProgressLine progress_;
+  std::optional<launch::Conductor> conductor_;  // Its timers stay in the loop after it has run.
 };
 
 }  // namespace needlepoint::cli

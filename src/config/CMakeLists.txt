@@ -1,1 +1,2 @@
-needlepoint_module(config USES packet)
+find_package(Boost 1.81 REQUIRED COMPONENTS url)
+needlepoint_module(config USES packet LIBRARIES Boost::url)

@@ -10,6 +10,7 @@
 #include "base/suggest.h"
 #include "base/time_format.h"
 #include "config/toml_values.h"
+#include "config/webhook_url.h"
 
 namespace needlepoint {
 namespace {
@@ -129,10 +130,13 @@ absl::StatusOr<std::vector<T>> ReadList(const toml::node& node, std::string_view
 }
 
 absl::Status ReadValue(const toml::node& node, std::string_view key, Urls* urls) {
-  NP_ASSIGN_OR_RETURN(*urls, ReadList<std::string>(
-                                 node, key, "http:// or https:// URLs", [](const std::string& url) {
-                                   return url.starts_with("http://") || url.starts_with("https://");
-                                 }));
+  const auto is_valid = [](const std::string& url) { return ParseWebhookUrl(url).has_value(); };
+  NP_ASSIGN_OR_RETURN(
+      *urls,
+      ReadList<std::string>(
+          node, key,
+          "http:// or https:// URLs. Percent-encode a space, `#`, or `@` in a password, as in %40",
+          is_valid));
   return absl::OkStatus();
 }
 

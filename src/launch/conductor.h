@@ -23,7 +23,8 @@ class Conductor {
   // `self` has joined as conductor 0, and its clock is set. `cluster.timeline` may be cut short.
   Conductor(Participant& self, net::Cluster cluster, Statistics& statistics, Hooks hooks);
 
-  // Returns once every result of the timeline is delivered. The loop must not run again.
+  // Returns once every result of the timeline is delivered. The loop may run again only while this
+  // lives.
   absl::Status Run();
 
  private:

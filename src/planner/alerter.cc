@@ -24,6 +24,14 @@ absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries
   return open;
 }
 
+int64_t SkippedBefore(const Timeline& timeline, Window window) {
+  const auto& stretches = timeline.stretches;
+  const auto begun = std::ranges::find(stretches, window, &Timeline::Stretch::first);
+  return begun == stretches.end() || begun == stretches.begin()
+             ? 0
+             : window - std::prev(begun)->last - 1;
+}
+
 std::set<std::string> RunningIn(const store::Catalog& catalog, Window window) {
   std::set<std::string> names;
   for (const store::Catalog::Query& query : catalog.queries) {
@@ -120,8 +128,8 @@ void Alerter::TakePending(Batch& batch) {
     if (open != open_.end() && awaited_.at(record.query) < record.window) return;
     if (const auto result = ResultView::Parse(pending_.front().line()); result.ok()) {
       QueryAlerts next = open == open_.end() ? QueryAlerts{} : open->second;
-      auto events =
-          AdvanceAlerts(context_.cluster.config, record.query, record.window, *result, next);
+      auto events = AdvanceAlerts(context_.cluster.config, record.query, record.window, *result,
+                                  next, SkippedBefore(context_.cluster.timeline, record.window));
       if (!Add(batch, record.query, record.window, std::move(next), std::move(events))) return;
     }
     if (open_.contains(record.query)) awaited_[record.query] = WindowAfter(record.window);

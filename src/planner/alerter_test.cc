@@ -96,12 +96,12 @@ TEST_F(AlerterTest, ANewQuerysAlertsOutlastTheLeaderWhileOtherResultsAreLate) {
   EXPECT_THAT(Story(), ElementsAre("start 1"));
 }
 
-TEST_F(AlerterTest, AGapInTheTimelineEndsNothing) {
+TEST_F(AlerterTest, ASilenceThatIsSkippedClearsAlerts) {
   cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5}}};
   Start();
   Change(TestChange(TestSource("q")));
   for (const Window window : {kFirst + 1, kFirst + 5, kFirst + 6}) Commit(window, kFlood);
-  EXPECT_THAT(Story(), ElementsAre("start 1"));
+  EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 5", "start 5"));
 }
 
 TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {

@@ -37,11 +37,11 @@ bool Doubled(const std::string& before, const Json& now) {
   return false;
 }
 
-bool InDoubt(const ResultView& result, const std::string& key) {
+bool InDoubt(const ResultView& result, const CoveredKeys& covered, const std::string& key) {
   if (key == kOverflowKey || result.exact()) return !result.exact();
   // A key from an earlier version, with other columns, can be in none of this one's rows.
   const Json columns = Json::parse(key);
-  return result.KeyOf(columns) == columns && result.Covering(columns) != nullptr;
+  return result.KeyOf(columns) == columns && covered.Contains(columns);
 }
 
 // One query's step over one window.
@@ -61,11 +61,19 @@ class Step {
     }
     bytes_ = KeptBytes();
     for (const auto& [key, values] : present) See(key, values);
-    for (auto entry = alerts_.by_key.begin(); entry != alerts_.by_key.end();) {
-      auto& [key, alert] = *entry;
-      const bool over = !present.contains(key) && Miss(key, alert, InDoubt(result, key));
-      entry = over ? alerts_.by_key.erase(entry) : std::next(entry);
-    }
+    if (present.size() == alerts_.by_key.size()) return;
+    const CoveredKeys covered(result);
+    DropIf([&](const std::string& key, Alert& alert) {
+      return !present.contains(key) && Miss(key, alert, InDoubt(result, covered, key));
+    });
+  }
+
+  // The windows from `first` up to this one had no packets, and so no results.
+  void TakeSilence(Window first) {
+    DropIf([&](const std::string& key, Alert& alert) {
+      alert.absent_since = std::min(alert.absent_since, first);
+      return Miss(key, alert, /*in_doubt=*/false);
+    });
   }
 
   void EndAll(std::string_view reason) {
@@ -78,6 +86,12 @@ class Step {
   std::vector<std::string> events;
 
  private:
+  void DropIf(const std::function<bool(const std::string& key, Alert&)>& over) {
+    for (auto entry = alerts_.by_key.begin(); entry != alerts_.by_key.end();) {
+      entry = over(entry->first, entry->second) ? alerts_.by_key.erase(entry) : std::next(entry);
+    }
+  }
+
   size_t KeptBytes() const {
     size_t bytes = 0;
     for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
@@ -165,8 +179,8 @@ Json DescribeAlert(const Config& config, const std::string& query, const QueryAl
 }
 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
-                                       Window window, const ResultView& result,
-                                       QueryAlerts& alerts) {
+                                       Window window, const ResultView& result, QueryAlerts& alerts,
+                                       int64_t skipped) {
   Step step(config, query, window, alerts);
   const Json labels = result.json().value("labels", Json::object());
   alerts.version = result.json().value("version", 0);
@@ -174,6 +188,7 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   if (labels.value(kSwitchLabel, "") == "off") {
     step.EndAll("turned_off");
   } else {
+    if (skipped > 0) step.TakeSilence(window - skipped);
     step.Take(result);
   }
   if (alerts.by_key.empty()) alerts = {};

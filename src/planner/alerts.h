@@ -37,9 +37,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Alert, since, announced, started, absent_sinc
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryAlerts, version, labels, by_key)
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines.
+// `skipped` is the number of empty windows that a replay has left out just before it.
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
-                                       Window window, const ResultView& result,
-                                       QueryAlerts& alerts);
+                                       Window window, const ResultView& result, QueryAlerts& alerts,
+                                       int64_t skipped = 0);
 
 // Ends every alert of a query that no longer runs.
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,

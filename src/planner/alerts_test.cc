@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "planner/test_support.h"
 
 namespace needlepoint::planner {
@@ -102,6 +104,25 @@ TEST_F(AlertRulesTest, KeysThatWaitInDoubtLeaveRoomForAnAttack) {
   EXPECT_THAT(AdvanceAlerts(config_, "q", 1, attack, alerts_), IsEmpty());
   EXPECT_THAT(AdvanceAlerts(config_, "q", 2, attack, alerts_),
               ElementsAre(testing::HasSubstr("192.0.2.7")));
+}
+
+// Judging takes about as much CPU as reading the result, and not that for each alert.
+TEST_F(AlertRulesTest, ManyAlertsAreJudgedAgainstManyEntries) {
+  config_.alert_end_hold = 0;
+  query::Result result = TestResult("q", 0);
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  result = TestResult("q", 1, {}, {"0.0.0.0/25", "0.0.1.0/24", "0.0.2.7", "::/8"});
+  for (uint32_t i = 0; i < 30'000; ++i) {
+    result.affected.push_back({.keys = {{"ip.dst", Value(Prefix::V4(1'000'000 + i))}}});
+  }
+  const ResultView view = View(result);
+  const std::clock_t began = std::clock();
+  View(result);
+  const std::clock_t reading = std::clock() - began;
+  AdvanceAlerts(config_, "q", 1, view, alerts_);
+  EXPECT_LT(std::clock() - began, 10 * reading);
+  EXPECT_EQ(alerts_.by_key.size(), 128 + 256 + 1);
 }
 
 TEST_F(AlertRulesTest, AValueThatBeganAsZeroOrUnknownIsUpdated) {

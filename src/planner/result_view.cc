@@ -81,6 +81,16 @@ Type TypeOf(const Json& result, const std::string& column) {
   return types.size() == 1 ? *types.begin() : Type::kText;
 }
 
+std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells) {
+  std::string values;
+  for (const auto& [column, length] : shape) {
+    const Json cell = cells.value(column, Json());
+    const std::optional<Prefix> prefix = AsPrefix(cell);
+    values += (prefix ? FormatPrefix(prefix->Truncated(length)) : cell.dump()) + ',';
+  }
+  return values;
+}
+
 Json RowsWith(const Json& rows, const Json& key) {
   Json found = Json::array();
   for (const Json& row : rows) {
@@ -153,6 +163,24 @@ Json ResultView::Why(const Json& key) const {
   if (entry) why["affected"] = *entry;
   if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], key);
   return why;
+}
+
+CoveredKeys::CoveredKeys(const ResultView& result) {
+  for (const Json& entry : result.json()["affected"]) {
+    const Json& patterns = entry["keys"];
+    Shape shape;
+    for (const auto& [column, pattern] : patterns.items()) {
+      if (!pattern.is_array()) shape[column] = AsPrefix(pattern).value_or(Prefix()).length;
+    }
+    entries_[shape].emplace(ValuesIn(shape, patterns), &patterns);
+  }
+}
+
+bool CoveredKeys::Contains(const Json& key) const {
+  return std::ranges::any_of(entries_, [&](const auto& alike) {
+    const auto [first, end] = alike.second.equal_range(ValuesIn(alike.first, key));
+    return std::any_of(first, end, [&](const auto& entry) { return MayCover(*entry.second, key); });
+  });
 }
 
 }  // namespace needlepoint::planner

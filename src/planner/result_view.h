@@ -1,6 +1,7 @@
 // Asks a stored result about one key. It needs only the JSON, so it works on any version's results.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -37,6 +38,21 @@ class ResultView {
   explicit ResultView(Json json) : json_(std::move(json)) {}
 
   Json json_;
+};
+
+// Says of many keys whether an `affected` entry covers them, without a look at every entry.
+class CoveredKeys {
+ public:
+  explicit CoveredKeys(const ResultView& result);  // Which must outlive it.
+
+  // `key` is as KeyOf gives it.
+  bool Contains(const Json& key) const;
+
+ private:
+  // The columns in which an entry has a value, each with its prefix length if it has one.
+  using Shape = std::map<std::string, int>;
+
+  std::map<Shape, std::multimap<std::string, const Json*>> entries_;  // By their values there.
 };
 
 }  // namespace needlepoint::planner

@@ -58,6 +58,7 @@ struct Report {
   std::vector<std::pair<uint32_t, uint32_t>> lowered_limits;
   uint32_t asks_left = 0;   // The last ones, from the first whose section did not fit.
   bool only_clock = false;  // The pull came too early or too late, and gets no other answer.
+  Window holds_from = std::numeric_limits<Window>::min();  // It has no earlier window, for good.
 };
 
 // Stream node to switch, after a window's runs or an audit.
@@ -70,12 +71,14 @@ struct Committed {
 // Between stream nodes; each counts as one tuple. A node that doubts its clock does not answer.
 struct Ping {
   Nanos sent = 0;
+  std::vector<uint32_t> unheard;  // Some of the switches that do not answer the sender.
 };
 struct Pong {
   Nanos sent = 0;                 // The ping's.
   Nanos clock = 0;                // The answering node's.
-  bool reaches_switches = false;  // Most of them.
+  bool reaches_switches = false;  // Most of them, and any that a peer does.
   bool able = false;              // And the store too.
+  std::vector<uint32_t> heard;    // Those of the ping's switches that answer this node.
 };
 
 // How a run stands in the contest for tuples.

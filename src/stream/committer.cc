@@ -43,12 +43,23 @@ void Committer::Flush() {
   while (in_flight_ < kMaxTxnsInFlight && operations_in_flight_ <= kMostOperationsInFlight &&
          context_.clock.Awake() >= retry_at_) {
     Batch batch;
-    for (auto& [query, queue] : held_) {
-      if (!queue.in_flight) AddTurn(query, queue, batch);
-    }
+    for (auto* entry : InTurn()) AddTurn(entry->first, entry->second, batch);
     if (batch.moves.empty()) return;
     Send(std::move(batch));
   }
+}
+
+// Results that are still on time go first, and then the oldest.
+std::vector<Committer::Queues::value_type*> Committer::InTurn() {
+  std::vector<Queues::value_type*> queues;
+  for (auto& entry : held_) {
+    if (!entry.second.in_flight) queues.push_back(&entry);
+  }
+  std::ranges::stable_sort(queues, {}, [this](const Queues::value_type* entry) {
+    const Window window = entry->second.results.begin()->first;
+    return std::pair(context_.SinceClose(window + kWindowsUntilLate) > 0, window);
+  });
+  return queues;
 }
 
 void Committer::DropSpent() {

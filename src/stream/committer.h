@@ -48,6 +48,7 @@ class Committer {
     std::map<Window, Held> results;
     bool in_flight = false;
   };
+  using Queues = std::map<std::string, Queue>;
   struct Batch {
     store::Txn txn;
     size_t bytes = 0;
@@ -60,6 +61,7 @@ class Committer {
     std::vector<messages::UsageReport::Entry> entries;
   };
 
+  std::vector<Queues::value_type*> InTurn();
   void DropSpent();
   void AddTurn(const std::string& query, Queue& queue, Batch& batch);
   void Send(Batch batch);
@@ -70,7 +72,7 @@ class Committer {
 
   const Context& context_;
   PendingResults& results_;
-  std::map<std::string, Queue> held_;
+  Queues held_;
   size_t held_bytes_ = 0;
   int in_flight_ = 0;
   size_t operations_in_flight_ = 0;

@@ -328,7 +328,7 @@ void Job::Ask(dataflow::Round round, double fill) {
                       .window = pending_.window,
                       .on_answer = std::bind_front(&Job::Absorb, this, index),
                       .fill = fill,
-                      .assured = assured_ && steady_});
+                      .assured = assured_ && (steady_ || spent_ + Need() <= PartSize(context_))});
     puller_.Add(index, request);
     if (shared_) shared_->NoteRequest(request);
     questions_[index] = {std::move(request)};
@@ -402,7 +402,7 @@ bool Job::LacksMostSwitches() const {
     return question.Open() && (question.given_up || IsStraggler(question, awake));
   });
   if (lacking == 0) return false;
-  return !puller_.ReachesMostSwitches() ||
+  return !puller_.ReachesSwitches() ||
          2 * lacking + std::ssize(pending_.plan->drained) > context_.switches();
 }
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "stream/succession.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -31,7 +33,7 @@ Peers::Health Peers::Check(uint32_t node) {
   if (!peer.pinged || awake - *peer.pinged >= interval) {
     if (!peer.unanswered_since) peer.unanswered_since = awake;
     peer.pinged = awake;
-    context_.tell(node, messages::Ping{context_.environment.Now()});
+    context_.tell(node, messages::Ping{context_.environment.Now(), puller_.Unheard()});
   }
   if (peer.unanswered_since && awake - *peer.unanswered_since >= timing.pong_wait) {
     return Health::kSilent;
@@ -42,17 +44,26 @@ Peers::Health Peers::Check(uint32_t node) {
   return peer.health;
 }
 
-bool Peers::Slow(uint32_t node) const {
+Nanos Peers::Silence(uint32_t node) const {
   const auto peer = peers_.find(node);
-  if (peer == peers_.end()) return false;
-  const std::optional<Nanos>& since = peer->second.unanswered_since;
-  return since && context_.clock.Awake() - *since > context_.timing.round_trip;
+  if (peer == peers_.end() || !peer->second.unanswered_since) return 0;
+  return context_.clock.Awake() - *peer->second.unanswered_since;
+}
+
+void Peers::AskAboutUnheardSwitches() {
+  if (puller_.Unheard().empty()) return;
+  const std::vector<uint32_t>& nodes = context_.roster.nodes;
+  const size_t next = std::ranges::upper_bound(nodes, context_.index) - nodes.begin();
+  for (size_t i = 0; i < kNearRank && i + 1 < nodes.size(); ++i) {
+    Check(nodes[(next + i) % nodes.size()]);
+  }
 }
 
 void Peers::Receive(uint32_t node, const messages::Pong& pong) {
   // A node with another idea of the time cannot be relied on to close windows.
   if (!context_.clock.Compare({messages::Role::kStream, node}, pong.sent, pong.clock)) return;
   Peer& peer = peers_[node];
+  for (const uint32_t index : pong.heard) puller_.NoteHeardByPeer(index);
   peer.unanswered_since.reset();
   peer.ponged = context_.clock.Awake();
   peer.health = pong.able               ? Health::kAble

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "stream/context.h"
+#include "stream/puller.h"
 
 namespace needlepoint::stream {
 
@@ -15,13 +16,16 @@ class Peers {
   // The most pings and pongs that a node gets in a second.
   static int64_t MessagesPerSecond(const Timing& timing, int64_t nodes);
 
-  explicit Peers(const Context& context) : context_(context) {}
+  Peers(const Context& context, Puller& puller) : context_(context), puller_(puller) {}
 
   // Pings the node, if it is time.
   Health Check(uint32_t node);
 
-  // Its answer is overdue, though it may not count as silent yet.
-  bool Slow(uint32_t node) const;
+  // For how long it has owed an answer.
+  Nanos Silence(uint32_t node) const;
+
+  // Pings the next few nodes, if any switch does not answer this one, to learn if it answers them.
+  void AskAboutUnheardSwitches();
 
   void Receive(uint32_t node, const messages::Pong& pong);
 
@@ -38,6 +42,7 @@ class Peers {
   };
 
   const Context& context_;
+  Puller& puller_;
   std::map<uint32_t, Peer> peers_;
 };
 

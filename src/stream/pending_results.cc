@@ -10,7 +10,9 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int kMostPlansListed = 100;  // They all stay in memory.
-constexpr Window kWindowsUntilLate = 2;
+// Queries that are far behind stay so close to the slowest, as no result is deleted until that has
+// passed it.
+constexpr Window kMostLead = 1'000;
 // With so many results of a query open, the audits have stopped, and every node makes its own.
 constexpr size_t kOpenWithoutAudits = 6;
 constexpr Window kWindowsToRecover = 10;  // From trouble with the store.
@@ -62,19 +64,21 @@ void PendingResults::Relist() {
 void PendingResults::List(Window closed) {
   if (plans_.FirstFrom() == kNever) return;
   const auto runs_low = [](const auto& entry) {
-    return entry.second.has_unlisted && std::ssize(entry.second.open) <= kMaxOpenWindows / 2;
+    return entry.second.full && std::ssize(entry.second.open) <= kMaxOpenWindows / 2;
   };
   if (std::exchange(listed_for_, closed) == closed &&
       (next_ > closed || std::ranges::none_of(queries_, runs_low))) {
     return;
   }
-  for (auto& [name, state] : queries_) state.has_unlisted = false;
+  for (auto& [name, state] : queries_) state.has_unlisted = state.full = false;
   const Timeline& timeline = context_.cluster.timeline;
-  Window first = timeline.AtOrAfter(std::max(next_, plans_.FirstFrom()));
+  Window first = next_ = timeline.AtOrAfter(std::max(next_, plans_.FirstFrom()));
+  const Timeline::Stretch too_far{std::min(OldestOpen(), closed) + kMostLead,
+                                  closed - kMaxOpenWindows};
   Window unlisted = kNever;
   for (int plans = 0; first <= closed && plans < kMostPlansListed && plans_.At(first); ++plans) {
     const Window last = std::min(closed, plans_.NextFrom(first) - 1);
-    unlisted = std::min(unlisted, ListUnderOnePlan(first, last));
+    unlisted = std::min(unlisted, ListUnderOnePlan(first, last, too_far));
     listed_end_ = std::max(listed_end_, last + 1);
     first = timeline.AtOrAfter(last + 1);
   }
@@ -83,7 +87,7 @@ void PendingResults::List(Window closed) {
   watched_.reset();
 }
 
-Window PendingResults::ListUnderOnePlan(Window first, Window last) {
+Window PendingResults::ListUnderOnePlan(Window first, Window last, Timeline::Stretch too_far) {
   const Timeline& timeline = context_.cluster.timeline;
   const auto plan = plans_.At(first);
   const store::Revision guard = plans_.Guard(first).revision;
@@ -98,7 +102,8 @@ Window PendingResults::ListUnderOnePlan(Window first, Window last) {
       if (!nodes) nodes = std::make_shared<std::vector<uint32_t>>(plan->members.StreamsIn(window));
       if (nodes->empty()) continue;
       QueryState& state = queries_[query.name];
-      state.has_unlisted = std::ssize(state.open) >= kMaxOpenWindows;
+      state.full = std::ssize(state.open) >= kMaxOpenWindows;
+      state.has_unlisted |= state.full || (window >= too_far.first && window <= too_far.last);
       if (state.has_unlisted) {
         unlisted = std::min(unlisted, window);
         break;

@@ -19,6 +19,7 @@ namespace needlepoint::stream {
 
 // A query's windows are computed at most this far beyond its oldest that still lacks a result.
 inline constexpr int64_t kMaxOpenWindows = 100;
+inline constexpr Window kWindowsUntilLate = 2;
 
 // One result that is not known to be committed.
 struct Pending {
@@ -37,7 +38,8 @@ inline Nanos FarPatience(const Timing& timing, uint32_t rank) {
 
 struct QueryState {
   std::deque<Pending> open;   // In window order, with none left out.
-  bool has_unlisted = false;  // More are owed than fit in `open`.
+  bool has_unlisted = false;  // More are owed than the last listing put in `open`.
+  bool full = false;          // That was for lack of room there.
   // When its cursor was last read: the first of `open` was still open then.
   Nanos read_at = 0;
   store::Revision read_revision = 0;
@@ -98,8 +100,8 @@ class PendingResults {
  private:
   void Relist();
   void List(Window closed);
-  // Returns the first window that a query had no room for, or kNever.
-  Window ListUnderOnePlan(Window first, Window last);
+  // Returns the first window that it left out for any query, or kNever.
+  Window ListUnderOnePlan(Window first, Window last, Timeline::Stretch too_far);
   Window NextOf(const std::string& query) const;
   void HandOverLate(Window closed);
   Window OldestOpen() const;

@@ -37,5 +37,56 @@ TEST_F(PendingResultsTest, AQueryThatIsFarBehindHoldsUpNoOther) {
   for (const Delivery& result : Results("added")) EXPECT_LT(result.delay, kWindow);
 }
 
+TEST_F(PendingResultsTest, ABacklogThatBeginsAfterAnHourWithoutQueriesClears) {
+  planning::PlannedQuery added = Query("added", 0);
+  added.first_window = kFirst + 1'200;
+  Publish(kFirst, {});
+  Publish(added.first_window, {added});
+  time_.RunUntil(Close(added.first_window + 2 * kMaxOpenWindows));
+  Launch(1, 4);
+  time_.RunFor(20 * kWindow);
+  EXPECT_GE(Results("added").size(), 2 * kMaxOpenWindows + 20);
+}
+
+TEST_F(PendingResultsTest, ResultsHeldThroughAnOutageAreNotReplacedByEmptyOnes) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(4, 4);
+  for (FakeSwitch& fake : switches_) fake.windows_held = 5;
+  time_.RunFor(kWindow + kSecond);
+  for (Host& host : hosts_) host.store_down = true;
+  time_.RunFor(60 * kWindow);
+  // The store is swamped when it returns, and the owner's turn comes late.
+  for (Host& host : hosts_) host.store_down = &host == &hosts_.front();
+  time_.RunFor(10 * kWindow);
+  hosts_[0].store_down = false;
+  ExpectExact("a", 75, 75 * kWindow);
+}
+
+TEST_F(PendingResultsTest, AnOwnerThatDiesInAnOutageIsNotWaitedFor) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(4, 4);
+  time_.RunFor(kWindow + kSecond);
+  for (Host& host : hosts_) host.store_down = true;
+  time_.RunFor(60 * kWindow);
+  hosts_[0].process.reset();
+  for (Host& host : hosts_) host.store_down = false;
+  ExpectExact("a", 66, 66 * kWindow);
+}
+
+TEST_F(PendingResultsTest, WindowsThatNoSwitchHoldsCostNoQuestions) {
+  constexpr int kMissed = 2'000;
+  Publish(kFirst, {Query("a", 0)});
+  time_.RunFor(kMissed * kWindow);
+  Launch(2, 4);
+  for (FakeSwitch& fake : switches_) fake.windows_held = 5;
+  time_.RunUntil(Close(kFirst + kMissed + 2) + kSecond);
+  const std::vector<Delivery> results = Results("a");
+  ASSERT_EQ(results.size(), kMissed + 3);
+  for (int i = 0; i < kMissed + 3; ++i) EXPECT_EQ(results[i].window, kFirst + i);
+  EXPECT_EQ(results[kMissed / 2].missing, 4);
+  EXPECT_TRUE(results[kMissed - 2].exact);
+  EXPECT_LT(switches_[0].pulls, 100);
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

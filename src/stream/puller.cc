@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/wire.h"
+#include "packet/timeline.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -15,6 +16,7 @@ constexpr int64_t kMaxPullTuples = 30'000;
 constexpr int64_t kSafePullTuples = 512;
 // In a probe interval. When all switches are slow, probing them all would only slow them more.
 constexpr int64_t kMostVainProbes = 32;
+constexpr size_t kMostUnheard = 16;  // That peers are asked to probe.
 
 // The statistics take the size of one pull in so many, as that encodes it a second time.
 constexpr uint64_t kPullsPerSizeSample = 17;
@@ -183,13 +185,17 @@ bool Puller::NeedsProbe(const Link& link) const {
 }
 
 // A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
-// Any other names no window, and so is answered whatever this node's clock says.
+// One for a switch in doubt names the last closed window, which an answer shows to be sealed. Any
+// other names no window, and so is answered whatever this node's clock says.
 void Puller::Probe(uint32_t switch_index) {
   Sent probe{.switch_index = switch_index};
   for (const auto& weak : links_[switch_index].requests) {
     const Window window = weak.lock()->window;
     if (probe.window == 0 || context_.SinceClose(window) >= 0)
       probe.window = std::max(probe.window, window);
+  }
+  if (probe.window == 0 && links_[switch_index].doubted && !context_.clock.InDoubt()) {
+    probe.window = WindowOf(context_.clock.Trace(), context_.timing.window) - 1;
   }
   Send(std::move(probe), {});
 }
@@ -238,6 +244,31 @@ void Puller::Tick() {
     link.silent =
         link.unanswered_since && awake - *link.unanswered_since > context_.timing.silent_after;
   }
+  CompareWithPeers();
+}
+
+// A switch that has just come back answers one node a little sooner than another.
+void Puller::CompareWithPeers() {
+  const Timing& timing = context_.timing;
+  const Nanos awake = context_.clock.Awake();
+  unheard_.clear();
+  peers_reach_more_ = false;
+  for (const uint32_t index : context_.roster.switches) {
+    if (index >= links_.size()) break;
+    auto& heard = links_[index].heard_by_peers;
+    if (!Overdue(index) || (heard && awake - heard->second > timing.silent_after)) heard.reset();
+    peers_reach_more_ |= heard && heard->second - heard->first >= timing.straggler_wait;
+    if (Overdue(index)) unheard_.push_back(index);
+  }
+  if (!ReachesMostSwitches()) unheard_.clear();
+  unheard_.resize(std::min(unheard_.size(), kMostUnheard));
+}
+
+void Puller::NoteHeardByPeer(uint32_t switch_index) {
+  if (!Overdue(switch_index)) return;
+  auto& heard = links_[switch_index].heard_by_peers;
+  const Nanos awake = context_.clock.Awake();
+  heard = {heard ? heard->first : awake, awake};
 }
 
 void Puller::Receive(uint32_t switch_index, messages::Report report, size_t bytes) {
@@ -263,6 +294,7 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   Link& link = links_[switch_index];
   link.heard = context_.clock.Awake();
   link.doubted = false;
+  link.holds_from = report.holds_from;
   if (sent.window > 0 || link.requests.empty()) {
     if (Overdue(link, context_.clock.Awake()) && !ReachesMostSwitches()) ForgiveSilence();
     // The probe has ended a silence, and others may too.

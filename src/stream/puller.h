@@ -75,7 +75,17 @@ class Puller {
   // Whether the switch answers this node just now. If that is not known yet, it is probed.
   std::optional<bool> Answers(uint32_t switch_index);
 
-  bool ReachesMostSwitches() const;
+  // It has said that it no longer has the window.
+  bool HasDropped(uint32_t switch_index, Window window) const {
+    return switch_index < links_.size() && window < links_[switch_index].holds_from;
+  }
+
+  // Whether it reaches most switches, and every one that a peer is known to reach.
+  bool ReachesSwitches() const { return ReachesMostSwitches() && !peers_reach_more_; }
+
+  // A few of the overdue switches, unless most are.
+  const std::vector<uint32_t>& Unheard() const { return unheard_; }
+  void NoteHeardByPeer(uint32_t switch_index);
 
  private:
   struct Link {
@@ -88,6 +98,9 @@ class Puller {
     std::optional<Nanos> heard;  // Likewise.
     bool doubted = false;        // It is to be probed, though it owes no answer.
     bool silent = false;
+    Window holds_from = messages::Report{}.holds_from;
+    // The first and last times, in awake time, that a peer has heard it while it was overdue here.
+    std::optional<std::pair<Nanos, Nanos>> heard_by_peers;
   };
   struct Sent {
     struct Part {
@@ -107,6 +120,8 @@ class Puller {
   void NoteLoss(Link& link, SwitchRequest& request);
   Nanos AnswerableAt(Window window) const;
   bool Overdue(const Link& link, Nanos awake) const;
+  bool ReachesMostSwitches() const;
+  void CompareWithPeers();
   void ForgiveSilence();
   bool Yields(const SwitchRequest& request) const;
   bool SendRequests(uint32_t switch_index, int64_t slack);
@@ -120,6 +135,8 @@ class Puller {
   std::vector<Link> links_;
   std::map<uint64_t, Sent> sent_;
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
+  std::vector<uint32_t> unheard_;
+  bool peers_reach_more_ = false;
   uint64_t next_id_;
   uint64_t round_ = 0;  // Rises with each Flush that has new requests.
   int64_t held_ = 0;

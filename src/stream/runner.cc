@@ -9,6 +9,7 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int kBacklogRunsPerQuery = 3;  // More would only starve each other.
+constexpr int kMostBlanksAtOnce = 500;   // The node has other work too.
 
 // No round takes the room to place so many parts, or this fraction of the share if that is less.
 constexpr int64_t kPartsToPlace = 96;
@@ -38,6 +39,7 @@ void Runner::Begin(Window closed, bool able) {
            !results_.Stands(slot.coordinator->pending());
   });
   looming_.clear();
+  blanks_ = 0;
   for (const QueryState* state : results_.Watched()) BeginFor(*state, closed, able);
 }
 
@@ -51,12 +53,14 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
       ++backlog_runs;
       continue;
     }
-    const bool has_turn = pending.window == closed || backlog_runs < kBacklogRunsPerQuery;
+    const bool dropped = pending.window <= closed - kWindowsUntilLate && IsDropped(pending);
+    const bool has_turn = dropped ? blanks_ < kMostBlanksAtOnce
+                                  : pending.window == closed || backlog_runs < kBacklogRunsPerQuery;
     const bool has_room = !committer_.Full() || &pending == &state.open.front();
     if (!has_turn || !has_room) continue;
-    if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(pending, able)) {
-      ++backlog_runs;
-      Open(pending);
+    if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(state, pending, able)) {
+      backlog_runs += dropped ? 0 : 1;
+      dropped ? CommitBlank(pending) : Open(pending);
     } else if (pending.window == closed && standby_.Looms(pending)) {
       const Partitions& partitions = pending.query->fallback ? fallback_partitions_ : partitions_;
       const int64_t price = std::max(partitions.Price(*pending.query), pending.query->reservation);
@@ -64,6 +68,35 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
       looming_.push_back({price, need, need, context_.budget.Capacity(context_.timing.least_run)});
     }
   }
+}
+
+// Whether no switch could say anything about the window.
+bool Runner::IsDropped(const Pending& pending) const {
+  const planning::Plan& plan = *pending.plan;
+  int64_t margin = 0;  // Most must have said so, or this node may just be cut off.
+  for (uint32_t index = 0; index < plan.members.switches.size(); ++index) {
+    if (puller_.HasDropped(index, pending.window)) {
+      ++margin;
+    } else if (plan.members.switches[index].Serves(pending.window) &&
+               std::ranges::count(plan.drained, index) == 0) {
+      if (!puller_.Silent(index)) return false;
+      --margin;
+    }
+  }
+  return margin > 0;
+}
+
+// The result of a run that every switch has failed.
+void Runner::CommitBlank(const Pending& pending) {
+  const auto setup = SetUpRun(context_, results_.plans(), pending, false);
+  if (!setup) return;
+  ++blanks_;
+  const std::unique_ptr<dataflow::QueryRun> run = make_run_(*setup);
+  for (uint32_t index = 0; index < pending.plan->members.switches.size(); ++index) {
+    run->GiveUp(index);
+  }
+  const std::array findings = {run->Finish(std::nullopt).findings};
+  Commit(FinishResult(*setup, findings, pending, context_.timing.window));
 }
 
 void Runner::Open(const Pending& pending) {

@@ -47,6 +47,8 @@ class Runner {
   };
 
   void BeginFor(const QueryState& state, Window closed, bool able);
+  bool IsDropped(const Pending& pending) const;
+  void CommitBlank(const Pending& pending);
   void Open(const Pending& pending);
   void Conclude(const SlotKey& key, Finished finished);
   void Commit(Finished finished);
@@ -67,6 +69,7 @@ class Runner {
   PartRunner parts_;
   std::map<SlotKey, Slot> slots_;
   std::vector<Claim> looming_;  // Of results that the node may be about to take over.
+  int blanks_ = 0;              // Made in this call of Begin.
 };
 
 }  // namespace needlepoint::stream

@@ -56,15 +56,21 @@ void SharedReads::Record(uint32_t member, uint32_t switch_index,
                          const std::vector<pipeline::Section>& sections) {
   for (uint32_t i = 0; i < asks.size(); ++i) {
     if (!members_[member].IsAskedBy(asks[i])) continue;
-    Answer& answer = answers_.emplace_back(Answer{member, switch_index, asks[i]});
+    Answer answer{member, switch_index, asks[i]};
     // The last of several counts, as it does for the asker.
     for (const pipeline::Section& section : sections) {
       if (section.ask == i) answer.sections = {section};
+    }
+    // A switch that missed the asker's plan may well know the other members' views.
+    if (std::ranges::count(answer.sections, pipeline::Section::State::kUnknown,
+                           &pipeline::Section::state) > 0) {
+      continue;
     }
     for (pipeline::Section& section : answer.sections) {
       section.ask = 0;
       tuples_ += section.Tuples();
     }
+    answers_.push_back(std::move(answer));
   }
 }
 

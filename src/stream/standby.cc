@@ -1,6 +1,24 @@
 #include "stream/standby.h"
 
+#include "pipeline/limits.h"
+
 namespace needlepoint::stream {
+
+// After an outage of the store every result is late, and the owners need time to catch up.
+Nanos Standby::StuckSince(const QueryState& state, const Pending& pending) const {
+  return std::max(
+      {context_.timing.Close(pending.window), results_.LastStoreTrouble(), state.others_moved});
+}
+
+// The switches may have dropped the window, so a result that another node holds cannot be made
+// again. That node gets as long to commit it as it has had to wait.
+bool Standby::MayBeHeld(const QueryState& state, const Pending& pending) const {
+  const Nanos window = context_.timing.window;
+  const Nanos since = StuckSince(state, pending);
+  const Nanos waited = since - context_.timing.Close(pending.window);
+  return waited > pipeline::kSnapshotsHeld * window &&
+         context_.clock.Trace() - since < std::min(waited, kMaxOpenWindows * window);
+}
 
 Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pending) const {
   if (pending.rank == 0) return Standing::kDue;
@@ -9,14 +27,12 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   const Nanos close = timing.Close(pending.window);
   const Nanos seen_open = state.read_at;
 
-  // After an outage of the store every result is late, and the owners need time to catch up.
-  const Nanos stuck_since = std::max({close, results_.LastStoreTrouble(), state.others_moved});
-  const Nanos stuck_for = seen_open - stuck_since;
+  const Nanos stuck_for = seen_open - StuckSince(state, pending);
   // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
   const int64_t reluctance = pending.rank > kNearRank ? pending.rank - kNearRank : 1;
   const Nanos turn = timing.hard_deadline + timing.round_trip +
                      (pending.rank - 1) * reluctance * timing.next_in_line;
-  if (stuck_for >= turn) return Standing::kDue;
+  if (stuck_for >= turn && !MayBeHeld(state, pending)) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
   const bool overdue = pending.rank <= kNearRank
@@ -26,15 +42,19 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   return overdue || state.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 
-bool Standby::PredecessorsYield(const Pending& pending, bool able) {
+bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending, bool able) {
+  const bool may_be_held = MayBeHeld(state, pending);
   const bool outrank_unable =
       able && context_.clock.Trace() - results_.LastStoreTrouble() > context_.timing.store_patience;
   bool yield = true;
   // All are pinged at once, so that two dead nodes take no longer than one.
   for (uint32_t rank = 0; rank < pending.rank; ++rank) {
-    const Health health = peers_.Check(pending.succession.NodeAt(rank));
+    const uint32_t node = pending.succession.NodeAt(rank);
+    const Health health = peers_.Check(node);
     if (health == Health::kAble) return false;
-    yield &= health == Health::kSilent || (health != Health::kUnknown && outrank_unable);
+    yield &= may_be_held
+                 ? peers_.Silence(node) >= context_.timing.silent_after
+                 : health == Health::kSilent || (health != Health::kUnknown && outrank_unable);
   }
   return yield;
 }
@@ -42,7 +62,7 @@ bool Standby::PredecessorsYield(const Pending& pending, bool able) {
 bool Standby::Looms(const Pending& pending) const {
   if (pending.rank > kNearRank) return false;
   for (uint32_t rank = 0; rank < pending.rank; ++rank) {
-    if (!peers_.Slow(pending.succession.NodeAt(rank))) return false;
+    if (peers_.Silence(pending.succession.NodeAt(rank)) <= context_.timing.round_trip) return false;
   }
   return true;
 }

@@ -6,7 +6,8 @@
 
 namespace needlepoint::stream {
 
-// A wrong decision only costs tuples: the cursor's compare-and-swap lets one result through.
+// The cursor's compare-and-swap lets one result through. So a wrong decision only costs tuples, as
+// long as the switches hold the window.
 class Standby {
  public:
   Standby(const Context& context, const PendingResults& results, Peers& peers)
@@ -18,7 +19,7 @@ class Standby {
 
   // Pings the nodes before this one, if it is time. `able`: this node reaches the store and most
   // switches.
-  bool PredecessorsYield(const Pending& pending, bool able);
+  bool PredecessorsYield(const QueryState& state, const Pending& pending, bool able);
 
   // All the nodes before this one are slow to answer, so the pending may soon be this node's.
   bool Looms(const Pending& pending) const;
@@ -29,6 +30,9 @@ class Standby {
 
  private:
   using Health = Peers::Health;
+
+  Nanos StuckSince(const QueryState& state, const Pending& pending) const;
+  bool MayBeHeld(const QueryState& state, const Pending& pending) const;
 
   const Context& context_;
   const PendingResults& results_;

@@ -34,7 +34,7 @@ StreamNode::StreamNode(net::Cluster cluster, uint32_t index, net::Environment& e
                std::bind_front(&StreamNode::Tell, this)},
       results_(context_, store),
       puller_(context_),
-      peers_(context_),
+      peers_(context_, puller_),
       committer_(context_, results_),
       look_ahead_(context_, results_, puller_, committer_),
       runner_(context_, std::move(make_run), results_, puller_, peers_, committer_) {}
@@ -66,6 +66,7 @@ void StreamNode::Tick() {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   puller_.Tick();
+  if (clock_.Trusted()) peers_.AskAboutUnheardSwitches();
   AnswerPings();
   Step();
 }
@@ -116,10 +117,11 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, messages::PeerMessage message) {
 
 void StreamNode::AnswerPings() {
   if (pings_.empty() || !clock_.Trusted()) return;
-  const bool reaches = puller_.ReachesMostSwitches();
-  for (const auto& [peer, ping] : std::exchange(pings_, {})) {
+  const bool reaches = puller_.ReachesSwitches();
+  for (auto& [peer, ping] : std::exchange(pings_, {})) {
+    std::erase_if(ping.unheard, [this](uint32_t index) { return puller_.Answers(index) != true; });
     Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), reaches,
-                              reaches && results_.StoreWorks()});
+                              reaches && results_.StoreWorks(), std::move(ping.unheard)});
   }
 }
 
@@ -151,7 +153,7 @@ void StreamNode::Step() {
   if (clock_.Trusted()) {
     FollowMembers(closing);
     look_ahead_.Advance();
-    const bool reaches = puller_.ReachesMostSwitches();
+    const bool reaches = puller_.ReachesSwitches();
     runner_.Begin(closing, reaches && results_.StoreWorks());
     runner_.Advance(closing, reaches && held_for_earlier_process_ == 0);
   } else {

@@ -24,6 +24,7 @@ class ScriptedRun : public dataflow::QueryRun {
   ScriptedRun(const dataflow::RunSetup& setup, std::function<void()> on_round)
       : on_round_(std::move(on_round)),
         leaf_(setup.layouts[0].query->leaves[0]),
+        window_(setup.window),
         slices_(setup.slices),
         round_size_((AppetiteOf(setup.slices) + 2) / 3),
         needed_(setup.topology->switches.size(), AppetiteOf(setup.slices)),
@@ -51,7 +52,7 @@ class ScriptedRun : public dataflow::QueryRun {
     for (size_t i = 0; i < needed_.size(); ++i) {
       const int64_t limit = std::min({needed_[i], round_size_, grant / askable - 1});
       if (limit <= 0 || away_[i]) continue;
-      round.asks[i] = {{.limit = static_cast<uint32_t>(limit)}};
+      round.asks[i] = {{.window = window_, .limit = static_cast<uint32_t>(limit)}};
       round.granted += limit + 1;
       asked_[i] = true;
     }
@@ -59,12 +60,15 @@ class ScriptedRun : public dataflow::QueryRun {
   }
   void Absorb(uint32_t index, const std::vector<pipeline::Ask>& asks,
               const std::vector<pipeline::Section>& sections) override {
+    if (!sections.empty() && sections[0].state == pipeline::Section::State::kUnknown) {
+      return GiveUp(index);
+    }
     needed_[index] -= sections.empty() ? asks.at(0).limit : std::ssize(sections[0].entries);
     away_[index] = false;
     heard_[index] = true;
     listed_[index] = !sections.empty();
   }
-  void GiveUp(uint32_t index) override { away_[index] = true; }
+  void GiveUp(uint32_t index) override { asked_[index] = away_[index] = true; }
   void Withdraw(uint32_t index) override { asked_[index] = away_[index] = false; }
   dataflow::Demand Outlook() override {
     const int64_t round = Wanted(dataflow::kAmpleBudget);
@@ -96,6 +100,7 @@ class ScriptedRun : public dataflow::QueryRun {
 
   std::function<void()> on_round_;
   dataflow::Leaf leaf_;
+  Window window_;
   pipeline::Slices slices_;
   int rounds_ = 0;
   int64_t round_size_;
@@ -140,6 +145,7 @@ class Rig : public testing::Test {
     std::unique_ptr<Process> process;
     bool store_down = false;
     bool cut_from_switches = false;
+    std::optional<uint32_t> cut_from_switch;
     int runs = 0;
     int offers = 0;  // Of parts, sent to it.
     std::vector<std::pair<Nanos, int64_t>> intake;
@@ -149,6 +155,7 @@ class Rig : public testing::Test {
     Nanos loses_asks_until = 0;  // It still answers probes.
     Nanos clock_error = 0;
     Nanos slowness = 0;
+    Window windows_held = 1'000'000;
     bool quiet = false;  // Silence is its answer to every ask, and is as good as records.
     int pulls = 0;
   };
@@ -250,6 +257,7 @@ class Rig : public testing::Test {
       FakeSwitch& fake = switches_[to.index];
       ++fake.pulls;
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
+      if (hosts_[from].cut_from_switch == to.index) return;
       if (!pull->asks.empty() && time_.Now() < fake.loses_asks_until) return;
       const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
       if (wait > pull->expires - pull->sent) return;
@@ -260,6 +268,7 @@ class Rig : public testing::Test {
 
   void Answer(messages::NodeId from, uint32_t to, const messages::Pull& pull) {
     messages::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
+    report.holds_from = time_.Now() / kWindow - switches_[from.index].windows_held;
     int64_t tuples = 1;
     for (uint32_t ask = 0; ask < pull.asks.size() && !switches_[from.index].quiet; ++ask) {
       const int64_t room = pull.max_tuples - tuples;
@@ -270,7 +279,12 @@ class Rig : public testing::Test {
         break;
       }
       if (limit < pull.asks[ask].limit) report.lowered_limits.emplace_back(ask, limit);
-      report.sections.emplace_back(ask).entries.resize(limit);
+      pipeline::Section& section = report.sections.emplace_back(ask);
+      if (pull.asks[ask].window < report.holds_from) {
+        section.state = pipeline::Section::State::kUnknown;
+      } else {
+        section.entries.resize(limit);
+      }
       tuples += report.sections.back().Tuples();
     }
     if (tuples <= largest_report_) Post(from, to, std::move(report), tuples);

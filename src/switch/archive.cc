@@ -145,6 +145,7 @@ std::optional<pipeline::Section> Archive::SectionFor(const pipeline::Ask& ask) {
 void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
   if (environment_.Now() > pull.expires) return;
   messages::Report report{.id = pull.id, .window = pull.window};
+  report.holds_from = snapshots_.empty() ? expected_ : snapshots_.begin()->first;
   if (const auto held = snapshots_.find(pull.window); held != snapshots_.end()) {
     report.plan_from = held->second.sealed.plan_from;
     report.counting_since = held->second.sealed.counting_since;

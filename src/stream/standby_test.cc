@@ -1,0 +1,38 @@
+#include "stream/standby.h"
+
+#include "stream/test_rig.h"
+
+namespace needlepoint::stream {
+namespace {
+
+using StandbyTest = Rig;
+
+TEST_F(StandbyTest, AnOwnerThatLosesOneSwitchLeavesResultsToAPeerThatHasIt) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(3, 5);
+  time_.RunFor(kWindow + kSecond);
+  hosts_[0].cut_from_switch = 2;
+  ExpectExact("a", 8, kWindow);
+  hosts_[0].cut_from_switch.reset();
+  time_.RunFor(2 * kWindow);
+  const int runs_of_others = hosts_[1].runs + hosts_[2].runs;
+  ExpectExact("a", 14, kWindow);
+  EXPECT_EQ(hosts_[1].runs + hosts_[2].runs, runs_of_others);
+}
+
+TEST_F(StandbyTest, NodesThatEachLoseAnotherSwitchStillGiveResultsOnTime) {
+  Publish(kFirst, {Query("a", 0), Query("b", 1)});
+  Launch(2, 5);
+  time_.RunFor(kWindow + kSecond);
+  hosts_[0].cut_from_switch = 2;
+  hosts_[1].cut_from_switch = 3;
+  time_.RunUntil(Close(kFirst + 9));
+  ASSERT_GE(Results("a").size(), 8);
+  for (const Delivery& result : Results("a")) {
+    EXPECT_LE(result.missing, 1);
+    EXPECT_LT(result.delay, 2 * kWindow);
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

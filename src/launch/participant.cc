@@ -4,6 +4,7 @@
 
 #include "base/process.h"
 #include "launch/fixed_settings.h"
+#include "net/local_peer.h"
 
 namespace needlepoint::launch {
 namespace {
@@ -36,6 +37,11 @@ std::map<NodeId, net::Address> NodeAddresses(const ClusterFile& cluster) {
 absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(ClusterFile cluster, NodeId self,
                                                                size_t pool_threads) {
   RaiseOpenFileLimit();
+  if (cluster.credentials.empty() && !net::CanTellUsersApart()) {
+    return BadInput(
+        "this kernel lacks CONFIG_INET_DIAG, so only credentials can keep other users out: in the "
+        "cluster file, rename `store_credentials` to `credentials`");
+  }
   NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
                       net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual));
   net::Tls node_tls = cluster.credentials.empty() ? nullptr : store_tls;

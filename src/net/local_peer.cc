@@ -52,9 +52,8 @@ bool PeerIsAnotherUser(Socket& socket, uid_t user, bool dialed) {
   if (gone) return true;
   std::optional<uid_t> owner = OwnerOf(theirs, ours);
   if (!owner && dialed) owner = OwnerOf(theirs, {});  // The listener's.
-  if (owner) return *owner != user && *owner != 0;
-  // Either the peer has let go, or the kernel does not even know this end.
-  return OwnerOf(ours, theirs).has_value() || socket.tcp().remote_endpoint(gone) != theirs;
+  // With no owner, the peer has let go, or the kernel could not be asked.
+  return !owner || (*owner != user && *owner != 0);
 }
 
 }  // namespace

@@ -8,8 +8,8 @@ namespace needlepoint::net {
 // False on a kernel without socket diagnostics.
 bool CanTellUsersApart();
 
-// True for a plain connection that neither this user nor root holds open. Always false unless
-// CanTellUsersApart.
+// True for a plain connection that neither this user nor root holds open. Also if that
+// cannot be told.
 bool IsFromAnotherUser(Socket& socket);
 
 // The same for a connection that this process dialed, which its server may not have accepted yet.

@@ -286,6 +286,14 @@ void ClusterFile::Follow(const planning::Members& members) {
     return net::Address::Parse(member.address).value_or(net::Address{});
   };
   removed.clear();
+  // The plans know a member's id better than its place in the file does.
+  for (net::Address& address : streams) {
+    const auto is_here = [&](const planning::Member& member) {
+      return !member.IsRemoved() && member.address == address.ToString();
+    };
+    const bool in_plans = static_cast<size_t>(&address - streams.data()) < members.streams.size();
+    if (in_plans && std::ranges::any_of(members.streams, is_here)) address = {};
+  }
   for (uint32_t id = 0; id < members.streams.size(); ++id) {
     const planning::Member& member = members.streams[id];
     const bool listed = id < streams.size() && streams[id].port != 0;

@@ -39,6 +39,14 @@ class ClusterFileTest : public testing::Test {
                        .switches = {{.name = "ams \"1\"", .threads = 4, .capture = "/a.pcap"}}};
 };
 
+TEST_F(ClusterFileTest, FollowsThePlansIdsAfterAStreamNodesEntryIsDeleted) {
+  const std::vector<net::Address> streams = cluster_.streams;
+  const planning::Members members = cluster_.MakeMembers();
+  cluster_.streams.erase(cluster_.streams.begin());
+  cluster_.Follow(members);
+  EXPECT_EQ(cluster_.streams, streams);
+}
+
 TEST_F(ClusterFileTest, ReadsBackWithWindowsLineEnds) {
   const absl::StatusOr<ClusterFile> read = ReadEdited("\n", "\r\n");
   ASSERT_TRUE(read.ok()) << read.status();

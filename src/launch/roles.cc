@@ -87,6 +87,25 @@ class ReplayedPlanner : public net::Node {
   bool playing_ = false;
 };
 
+// Changes `seat` if the plans give the node another id.
+absl::Status RunStreamAs(ClusterFile file, uint32_t& seat) {
+  const uint32_t index = seat;
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
+  WatchStreamSeat(*self, seat);
+  self->ConnectToAll(Role::kSwitch);
+  NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
+  self->ConnectToAll(Role::kSwitch);  // Those that were not up then are due another try now.
+  self->ConnectToAll(Role::kPlanner);
+  self->ConnectToAll(Role::kStream);  // A surge or a takeover leaves no time for a handshake.
+  if (cluster.unpaced) {
+    stream::ReplayHost host(cluster, index, self->loop(), self->store());
+    return Serve(*self, host);
+  }
+  stream::StreamNode node(cluster, index, self->loop(), self->store());
+  return Serve(*self, node);
+}
+
 }  // namespace
 
 absl::Status RunSwitch(ClusterFile file, uint32_t index) {
@@ -118,20 +137,16 @@ absl::Status RunStream(ClusterFile file, uint32_t index) {
   if (index >= file.streams.size()) {
     NP_ASSIGN_OR_RETURN(file, AwaitStreamEntry(file, index));
   }
-  NP_ASSIGN_OR_RETURN(const auto self,
-                      Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
-  WatchStreamSeat(*self, index);
-  self->ConnectToAll(Role::kSwitch);
-  NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
-  self->ConnectToAll(Role::kSwitch);  // Those that were not up then are due another try now.
-  self->ConnectToAll(Role::kPlanner);
-  self->ConnectToAll(Role::kStream);  // A surge or a takeover leaves no time for a handshake.
-  if (cluster.unpaced) {
-    stream::ReplayHost host(cluster, index, self->loop(), self->store());
-    return Serve(*self, host);
+  const net::Address address = file.streams[index];
+  while (true) {
+    ClusterFile own = file;
+    std::ranges::replace(own.streams, address, net::Address{});
+    own.streams.resize(std::max<size_t>(own.streams.size(), index + 1));
+    own.streams[index] = address;
+    absl::Status ended = RunStreamAs(std::move(own), index);
+    if (!IsReseated(ended)) return ended;
+    spdlog::info("this node is stream {}, whatever its place in the cluster file", index);
   }
-  stream::StreamNode node(cluster, index, self->loop(), self->store());
-  return Serve(*self, node);
 }
 
 absl::Status RunPlanner(ClusterFile file, uint32_t index) {

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "launch/fixed_settings.h"
+#include "launch/stream_seat.h"
+#include "net/credentials.h"
 #include "packet/timeline.h"
 
 namespace needlepoint::launch {
@@ -12,8 +14,9 @@ using messages::Role;
 
 constexpr Nanos kNoticeGap = 15 * kSecond;
 constexpr Nanos kCheckPeriod = 500 * kMillisecond;
+constexpr Nanos kDialTimeout = 2 * kSecond;
 constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
-constexpr char kReseated[] = "the plans have given this switch a new id";
+constexpr char kReseated[] = "the plans have given this node a new id";
 
 // Runs the loop until `obstacle` gives nothing, and logs what it gives now and then.
 absl::Status AwaitClear(net::EventLoop& loop, const std::function<std::string()>& obstacle) {
@@ -55,6 +58,57 @@ class Retirement {
  private:
   bool was_needed_ = false;
   bool warned_ = false;
+};
+
+class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
+ public:
+  StreamSeat(Participant& self, uint32_t& id)
+      : self_(self), id_(id), address_(self.cluster().streams[id].ToString()) {}
+
+  void Check() {
+    const store::PlanRelay& relay = self_.relay();
+    if (!relay.latest()) return;
+    const std::vector<planning::Member>& streams = relay.latest()->members.streams;
+    bool may_move = false;
+    if (!seated_ && IsTakenByAnother(streams, id_, address_)) {
+      const std::optional<bool> gone = IsGone(streams[id_].address);
+      if (!gone) return;
+      may_move = *gone;
+    }
+    if (const uint32_t id = ChooseStreamId(streams, id_, address_, may_move); id != id_) {
+      id_ = id;
+      return self_.loop().Stop(absl::AbortedError(kReseated));
+    }
+    if (id_ < streams.size() && streams[id_].address == address_) {
+      seated_ = true;
+      retirement_.Check(self_.loop(), streams[id_], relay.FirstFrom());
+    } else {
+      SendToAnyPlanner(self_, {Role::kStream, std::to_string(id_), address_});
+    }
+  }
+
+ private:
+  // Whether this node's file does not list that address, and nothing answers there. None while it
+  // is being dialed.
+  std::optional<bool> IsGone(const std::string& holder) {
+    const net::Address address = net::Address::Parse(holder).value_or(net::Address{});
+    if (std::ranges::count(self_.cluster().streams, address) > 0) return false;
+    const auto [known, is_new] = gone_.try_emplace(holder);
+    if (!is_new) return known->second;
+    const auto tls = net::LoadTls(self_.cluster().credentials, net::TlsUse::kMutual);
+    net::Dial(self_.loop().io(), address, tls.value_or(nullptr), kDialTimeout,
+              [holder, seat = shared_from_this()](const auto& socket) {
+                seat->gone_[holder] = !socket.ok();
+              });
+    return std::nullopt;
+  }
+
+  Participant& self_;
+  uint32_t& id_;
+  const std::string address_;
+  bool seated_ = false;  // A plan has listed it under this id.
+  std::map<std::string, std::optional<bool>> gone_;
+  Retirement retirement_;
 };
 
 }  // namespace
@@ -128,20 +182,9 @@ void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
       });
 }
 
-void WatchStreamSeat(Participant& self, uint32_t id) {
-  const messages::Enroll enroll{Role::kStream, std::to_string(id),
-                                self.cluster().streams[id].ToString()};
-  self.loop().Every(kCheckPeriod, [&self, id, enroll, seated = std::make_shared<bool>(),
-                                   retirement = std::make_shared<Retirement>()] {
-    const store::PlanRelay& relay = self.relay();
-    if (!relay.latest()) return;
-    const std::vector<planning::Member>& streams = relay.latest()->members.streams;
-    if (id < streams.size() && !streams[id].address.empty()) {
-      *seated |= streams[id].address == enroll.address || streams[id].IsRemoved();
-      retirement->Check(self.loop(), streams[id], relay.FirstFrom());
-    }
-    if (!*seated) SendToAnyPlanner(self, enroll);
-  });
+void WatchStreamSeat(Participant& self, uint32_t& id) {
+  self.loop().Every(kCheckPeriod,
+                    [seat = std::make_shared<StreamSeat>(self, id)] { seat->Check(); });
 }
 
 bool IsRetired(const absl::Status& stopped) { return stopped.message() == kRetired; }

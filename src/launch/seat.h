@@ -22,11 +22,11 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
 // The file with the plans' stream nodes, once they include this one.
 absl::StatusOr<ClusterFile> AwaitStreamEntry(ClusterFile file, uint32_t id);
 
-// These stop the loop once the node has been removed and no result can need it, or a switch has
-// been given a new id.
+// These stop the loop once the node has been removed and no result can need it, or it has been
+// given a new id. For a stream node, `id` is then set to that.
 void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
                const switches::PlanSubscriber& plans);
-void WatchStreamSeat(Participant& self, uint32_t id);
+void WatchStreamSeat(Participant& self, uint32_t& id);
 
 bool IsRetired(const absl::Status& stopped);
 bool IsReseated(const absl::Status& stopped);

@@ -156,6 +156,11 @@ void EtcdAdmin::ClearSpaceAlarm() {
   }
   const auto size = static_cast<double>(NumberField(status(), "dbSize"));
   if (size == 0 || size >= kRoomyShare * static_cast<double>(options_.quota_bytes)) return;
+  LiftSpaceAlarm();
+}
+
+void EtcdAdmin::LiftSpaceAlarm() {
+  const size_t self = options_.self;
   // An alarm may name a member that has since been replaced. One that is still full raises it anew.
   const json raised = Call(self, "/v3/maintenance/alarm", {{"action", "GET"}}).value_or(json());
   for (json alarm : Child(raised, "alarms")) {

@@ -36,6 +36,7 @@ class EtcdAdmin {
 
   // If this member has hit its quota: frees what it can, and lifts the alarm once there is room.
   void ClearSpaceAlarm();
+  void LiftSpaceAlarm();  // Whether there is room or not.
 
  private:
   absl::StatusOr<nlohmann::json> Send(size_t member, net::HttpRequest request, Nanos patience = 0);

@@ -42,6 +42,10 @@ absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdA
   EtcdOptions hidden = options_;
   hidden.members[hidden.self].address = {"127.0.0.1", port};
   hidden.cluster_id = net::RandomHex(kTokenBytes);  // A founder's identity comes from it.
+  // A store that is full, or larger than today's quota, must still take this work's few writes.
+  std::error_code missing;
+  const auto bytes = static_cast<int64_t>(std::filesystem::file_size(hidden.Database(), missing));
+  hidden.quota_bytes += missing ? 0 : bytes;
   NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(hidden, how, {hidden.self}));
   EtcdAdmin& admin = admins_.emplace_back(loop_, hidden, tls_);
   while (!admin.HasQuorum(hidden.self)) {
@@ -50,6 +54,7 @@ absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdA
     }
     NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
   }
+  admin.LiftSpaceAlarm();
   // etcd has removed only the voters.
   for (size_t member = 0; member < hidden.members.size(); ++member) {
     if (member != hidden.self) NP_RETURN_IF_ERROR(admin.Remove(member));

@@ -170,7 +170,7 @@ absl::Status ReplaceData(net::EventLoop& loop, const EtcdOptions& options, const
   EtcdOptions staged = options;
   staged.folder = options.folder / "restoring";
   fs::remove_all(staged.folder);
-  const fs::path database = staged.DataFolder() / "member" / "snap" / "db";
+  const fs::path database = staged.Database();
   NP_RETURN_IF_ERROR(MakeFolder(database.parent_path()));
   for (fs::path inner = database.parent_path(); inner != staged.folder;
        inner = inner.parent_path()) {

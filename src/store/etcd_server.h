@@ -28,6 +28,7 @@ struct EtcdOptions {
   int entries_between_snapshots = 10'000;  // Held in memory, and replayed on a start.
 
   std::filesystem::path DataFolder() const { return folder / "data"; }
+  std::filesystem::path Database() const { return DataFolder() / "member" / "snap" / "db"; }
   std::string Url(const net::Address& address) const;
   std::string PeerUrl(size_t member) const { return Url(members[member].peer); }
   static std::string MemberName(size_t index) { return fmt::format("etcd-{}", index); }

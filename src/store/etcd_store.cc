@@ -20,7 +20,7 @@ constexpr Nanos kWatchIdleLimit = 2 * kSecond;
 constexpr size_t kStreamsPerWatch = 2;
 constexpr size_t kMaxWatchBufferBytes = 8 << 20;
 
-constexpr char kRestored[] = "the store was restored from an earlier state";
+constexpr char kRestored[] = "the store was restored from an earlier state, or replaced";
 constexpr char kCompacted[] = "etcdserver: mvcc: required revision has been compacted";
 
 // Fields at their defaults are left out, as parsing requests is a quarter of etcd's work.
@@ -286,10 +286,14 @@ void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done
                         {"success", ToJson(txn.then)},
                         {"failure", ToJson(txn.otherwise)}};
   client_.Call("/v3/kv/txn", request,
-               [this, fenced, done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
+               [this, fenced, seen = latest_,
+                done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
                  NoteOutcome(answer.status());
                  if (!answer.ok()) return done(answer.status());
                  TxnResult result = ToResult(*answer);
+                 // A store that was founded anew has no epoch to show it.
+                 if (result.revision < seen) return done(StartAgain());
+                 latest_ = std::max(latest_, result.revision);
                  if (!fenced || !result.succeeded) {
                    if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
                  }
@@ -302,7 +306,10 @@ absl::Status EtcdStore::TakeEpoch(TxnResult& result) {
   const std::string epoch = result.entries.back().empty() ? "" : result.entries.back()[0].value;
   result.entries.pop_back();
   if (!epoch_) epoch_ = epoch;
-  if (epoch == *epoch_) return absl::OkStatus();
+  return epoch == *epoch_ ? absl::OkStatus() : StartAgain();
+}
+
+absl::Status EtcdStore::StartAgain() {
   loop_.Stop(absl::AbortedError(kRestored));
   return absl::AbortedError(kRestored);
 }

@@ -20,7 +20,7 @@ inline constexpr char kEpochKey[] = "epoch";
 bool IsRestoredStore(const absl::Status& status);
 
 // No transaction succeeds in another epoch than the first that it saw. It stops the loop instead,
-// and its owner must start again from nothing.
+// and its owner must start again from nothing. So it does if the revisions go back.
 //
 // It must outlive the running of its loop.
 class EtcdStore : public Store {
@@ -43,12 +43,14 @@ class EtcdStore : public Store {
 
   // Removes the read of the epoch from the result.
   absl::Status TakeEpoch(TxnResult& result);
+  absl::Status StartAgain();
   void NoteOutcome(const absl::Status& status);
 
   net::EventLoop& loop_;
   EtcdClient client_;
   std::list<std::shared_ptr<Watch>> watches_;
   std::optional<std::string> epoch_;
+  Revision latest_ = 0;   // Of the answers so far.
   bool cut_off_ = false;  // The latest transaction got no answer.
 };
 

@@ -8,6 +8,7 @@
 
 #include "store/etcd_admin.h"
 #include "store/etcd_alone.h"
+#include "store/etcd_backup.h"
 #include "store/keys.h"
 #include "store/test_etcd.h"
 
@@ -273,6 +274,33 @@ TEST_F(EtcdStoreTest, ADiskThatStartsAloneKeepsItsLastWriteAndFencesEarlierClien
   });
   EXPECT_EQ(read.value().entries.at(0).size(), 1);
   EXPECT_EQ(read.value().entries.at(1).size(), 0);
+}
+
+TEST_F(EtcdStoreTest, AClientStartsAgainIfTheStoreIsFoundedAnew) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  Create("first");
+  etcd_.members.clear();
+  std::filesystem::remove_all(etcd_.options.DataFolder());
+  const auto member = StartEtcd(etcd_.options, EtcdStart::kAsIs, {0});
+  absl::Status read;
+  ASSERT_TRUE(Eventually([&] { return !absl::IsUnavailable(read = Run({}).status()); }));
+  EXPECT_TRUE(IsRestoredStore(read)) << read;
+}
+
+TEST_F(EtcdStoreTest, TheBackupOfAFullStoreCanBeRestored) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1, 4 << 20));
+  int puts = 0;
+  ASSERT_TRUE(Eventually([&] {
+    return absl::IsResourceExhausted(
+        Run({.then = {Put(Padded(puts++), std::string(500'000, 'x'))}}).status());
+  }));
+  const std::filesystem::path file = etcd_.folder.path() / "backup";
+  ASSERT_TRUE(SaveBackup(loop_, etcd_.options, etcd_.endpoints.tls, {}, file).ok());
+  etcd_.members.clear();
+  etcd_.options.folder = etcd_.folder.path() / "new";
+  etcd_.options.members[0].guard = etcd_.FreeAddress();
+  net::EventLoop loop;
+  EXPECT_EQ(RestoreBackup(loop, etcd_.options, etcd_.endpoints.tls, file), absl::OkStatus());
 }
 
 }  // namespace

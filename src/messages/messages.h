@@ -110,6 +110,7 @@ struct Assign {
   bool may_move = false;    // Or if it finds that it has no room.
   int64_t max_tuples = 0;   // Like a Collect's.
   Nanos expires = 0;
+  bool follows_failure = false;  // Of a node that had the result or one of its parts.
 };
 
 // Asks how a part stands, and grants its findings. A part that is not asked for is dropped.

@@ -32,7 +32,7 @@ Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
   setup_.last_place = tools.partitions.LastPlace(*pending_.query);
   // They have yielded the result to this node, so they would not run its parts either.
   for (uint32_t rank = 0; rank < pending_.rank; ++rank) {
-    tools.placer.NoteFailure(pending_.succession.NodeAt(rank));
+    NoteFailure(pending_.succession.NodeAt(rank));
   }
   if (!HasTimeForPeers()) {
     parts_.push_back({{.tuples = tools.partitions.Price(*pending_.query)}, kMostRestarts});
@@ -45,6 +45,11 @@ Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
 
 Coordinator::~Coordinator() {
   for (Part& part : parts_) Dismiss(part, true);
+}
+
+void Coordinator::NoteFailure(uint32_t node) {
+  tools_.placer.NoteFailure(node);
+  follows_failure_ = true;
 }
 
 bool Coordinator::HasTimeForPeers() const {
@@ -105,7 +110,7 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
   if (report.load) {
     tools_.placer.NoteLoad(holder.node, pending_.window, *report.load);
   } else if (holder.node != context_.index) {
-    tools_.placer.NoteFailure(holder.node);
+    NoteFailure(holder.node);
   }
   if (report.state == State::kDone) return TakeFindings(part, std::move(report));
   if (report.state == State::kReturned) return TakeBack(part, report);
@@ -138,7 +143,7 @@ void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
   const bool fits = report.findings && dataflow::Fits(*report.findings, setup);
   NP_CHECK(fits || remote);
   if (remote) other_tuples_ += report.Tuples();
-  if (!fits) return tools_.placer.NoteFailure(node);
+  if (!fits) return NoteFailure(node);
   if (part.findings) other_tuples_ += part.findings->usage.tuples;
   part.findings = std::move(report.findings);
   if (remote) part.unheard = std::move(report.unheard);
@@ -175,7 +180,7 @@ void Coordinator::CheckUnheard(Part& part) {
   }
   if (!known && !peers_fault && HasTimeForPeers()) return;
   part.unheard.clear();
-  if (peers_fault) tools_.placer.NoteFailure(*part.piece.node);
+  if (peers_fault) NoteFailure(*part.piece.node);
   part.done = !peers_fault || ++part.restarts > kMostRestarts;
 }
 
@@ -266,7 +271,8 @@ messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
               !part.piece.fixed && part.restarts == 0 &&
               tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Rank())),
           .max_tuples = part.holder->grant,
-          .expires = context_.environment.Now() + context_.timing.pull_life};
+          .expires = context_.environment.Now() + context_.timing.pull_life,
+          .follows_failure = follows_failure_};
 }
 
 void Coordinator::Watch(Part& part) {
@@ -275,7 +281,7 @@ void Coordinator::Watch(Part& part) {
   const Nanos awake = context_.clock.Awake();
   const Nanos since_close = context_.SinceClose(pending_.window);
   if (holder.unanswered_since && awake - *holder.unanswered_since >= timing.pong_wait) {
-    tools_.placer.NoteFailure(holder.node);
+    NoteFailure(holder.node);
     return Dismiss(part, true);
   }
   // Findings are taken as far as they fit, once waiting for more room would make them late.

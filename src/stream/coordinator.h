@@ -84,6 +84,7 @@ class Coordinator {
   static bool IsUnplaced(const Part& part) {
     return !part.holder && !part.done && part.unheard.empty();
   }
+  void NoteFailure(uint32_t node);
   bool HasTimeForPeers() const;
   bool AwaitsGrant(const Part& part) const;
   void Take(Part& part, messages::PartReport report);
@@ -111,6 +112,7 @@ class Coordinator {
   std::list<Part> parts_;
   int64_t other_tuples_ = 0;           // Of findings, and of parts that were begun again.
   std::optional<int64_t> last_place_;  // As the parts of a `top` found it.
+  bool follows_failure_ = false;
   bool finishing_ = false;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

@@ -62,6 +62,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
       price_(terms.price),
       steady_(terms.steady),
       names_(terms.names),
+      follows_failure_(terms.follows_failure),
       worker_(context, std::move(run)),
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
@@ -97,7 +98,10 @@ Nanos Job::DeadlineIf(bool finishes) const {
   const Timing& timing = context_.timing;
   if (late_) return began_ + timing.soft_deadline;
   const Nanos close = timing.Close(pending_.window);
-  const Nanos usual = close + (finishes ? timing.hard_deadline : timing.soft_deadline);
+  Nanos usual = close + (finishes ? timing.hard_deadline : timing.soft_deadline);
+  if (finishes && follows_failure_) {
+    usual = std::clamp(began_ + timing.hard_deadline, usual, close + timing.failover_deadline);
+  }
   return std::clamp(began_ + timing.least_run, usual, close + timing.last_moment);
 }
 

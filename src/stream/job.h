@@ -111,6 +111,7 @@ class Job {
   const int64_t price_;
   const bool steady_;
   const bool names_;
+  const bool follows_failure_;
   Worker worker_;
   std::shared_ptr<SharedReads> shared_;
   uint32_t member_ = 0;

@@ -88,5 +88,16 @@ TEST_F(PendingResultsTest, WindowsThatNoSwitchHoldsCostNoQuestions) {
   EXPECT_LT(switches_[0].pulls, 100);
 }
 
+// Each such window is still a key in the store, which then sets the pace.
+TEST_F(PendingResultsTest, KnownBugHoursThatNoSwitchHoldsTakeFewTransactions) {
+  constexpr int kMissed = 5'000;
+  Publish(kFirst, {Query("a", 0)});
+  time_.RunFor(kMissed * kWindow);
+  Launch(1, 4);
+  for (FakeSwitch& fake : switches_) fake.windows_held = 5;
+  time_.RunFor(2 * kWindow);
+  EXPECT_LT(hosts_[0].process->store->transactions(), kMissed / store::kMaxTxnOperations);
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

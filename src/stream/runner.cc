@@ -9,7 +9,9 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int kBacklogRunsPerQuery = 3;  // More would only starve each other.
-constexpr int kMostBlanksAtOnce = 500;   // The node has other work too.
+// Results of windows that no switch holds can be made at any time, so few are made ahead.
+constexpr int kBlanksAhead = 8;         // For each query.
+constexpr int kMostBlanksAtOnce = 500;  // The node has other work too.
 
 // No round takes the room to place so many parts, or this fraction of the share if that is less.
 constexpr int64_t kPartsToPlace = 96;
@@ -45,15 +47,23 @@ void Runner::Begin(Window closed, bool able) {
 
 void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
   int backlog_runs = 0;
-  for (const Pending& pending : state.open) {
+  const auto is_dropped = [&](const Pending& pending) {
+    return pending.window <= closed - kWindowsUntilLate && IsDropped(pending);
+  };
+  for (auto next = state.open.begin(); next != state.open.end();) {
+    const Pending& pending = *next++;
     if (pending.window > closed) return;
+    const bool dropped = is_dropped(pending);
+    if (dropped && next - state.open.begin() > kBlanksAhead) {
+      next = std::partition_point(next, state.open.end(), is_dropped);
+      continue;
+    }
     const Standby::Standing standing = standby_.StandingOf(state, pending);
     if (standing == Standby::Standing::kNotYet || committer_.Holds(pending)) continue;
     if (slots_.contains({pending.window, pending.query->name, FallsBack(*pending.query)})) {
       ++backlog_runs;
       continue;
     }
-    const bool dropped = pending.window <= closed - kWindowsUntilLate && IsDropped(pending);
     const bool has_turn = dropped ? blanks_ < kMostBlanksAtOnce
                                   : pending.window == closed || backlog_runs < kBacklogRunsPerQuery;
     const bool has_room = !committer_.Full() || &pending == &state.open.front();

@@ -34,5 +34,17 @@ TEST_F(StandbyTest, NodesThatEachLoseAnotherSwitchStillGiveResultsOnTime) {
   }
 }
 
+TEST_F(StandbyTest, AResultThatIsTakenOverGetsAsLongAsItHadWithItsOwner) {
+  cluster_.config.budget = 4'000;
+  planning::PlannedQuery query = Query("a", 0, 390);  // Just over two seconds of a share.
+  query.expected_tuples = 4'000;
+  Publish(kFirst, {query});
+  Launch(2, 10);
+  time_.RunUntil(Close(kFirst + 2));
+  hosts_[0].process.reset();
+  ExpectExact("a", 4, 4 * kSecond);
+  EXPECT_GT(Results("a")[2].delay, 3 * kSecond);
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

@@ -1,0 +1,13 @@
+# Packets that the kernel dropped left a live window `exact`
+
+**Found by.** The `inputs` tester, an independent model (`backlog_drops_unmarked`).
+
+**How it showed.** Up to 54% of a burst was lost in the receive backlog.
+
+**Cause.** Such drops count in `rx_dropped`, which the switch did not read.
+
+**Fix.** It does now. That counter also has frames that the capture did see: tagged ones of a protocol that the kernel does not know, such as spanning tree on a trunk. Taking those for losses would degrade every window there, so they are counted in the ring and allowed for.
+
+What cannot be known: a loss no larger than the number of such frames that arrive at the same moment, if the kernel does handle their protocol. A driver that hides or delays its drops. And a packet's time is the moment at which it reaches the capture, so one that is held up at a window's edge counts once, in the next window.
+
+**Test.** `LiveSource.AFrameThatTheKernelDropsBeforeTheCaptureIsALoss`, and `…AfterTheCaptureIsNoLoss` for the other side.

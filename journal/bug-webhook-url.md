@@ -1,0 +1,11 @@
+# A webhook URL that `init` accepted kept every planner from running
+
+**Found by.** A new independent model tester of the clients (`webhook_url_stops_planners`).
+
+**How it showed.** An `@` in the login was enough.
+
+**Cause.** The settings checked only the URL's first letters.
+
+**Fix.** The settings and the planner use one parser, so the error comes at once and names the line.
+
+**Test.** `Config.RefusesValuesOfTheWrongKindOrSize`.

@@ -15,7 +15,9 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.select import Select
+from selenium.webdriver.support.wait import WebDriverWait
 
 CHROMIUM_FLAGS = [
     "--headless",
@@ -89,6 +91,18 @@ class PageTestCase(ClusterTestCase):
     def type(self, selector, text):
         self.find(selector).clear()
         self.find(selector).send_keys(text)
+
+    def show_result(self, result):
+        script = """
+            const [result, done] = arguments;
+            import("./query_detail.js").then(({ showDetail }) => {
+              showDetail({ name: "q", window: 1, result }, { strip: () => "" });
+              done([...document.querySelectorAll("#result :is(td, p)")].map((e) => e.textContent));
+            });"""
+        return self.browser.execute_async_script(script, result)
+
+    def question(self):
+        return WebDriverWait(self.browser, 20).until(alert_is_present())
 
     def screenshot(self, name):
         if folder := os.environ.get("NEEDLEPOINT_SCREENSHOTS"):
@@ -177,9 +191,10 @@ class LiveViewTest(PageTestCase):
         self.follow("‹ Earlier")
         self.see("#detail", "Follow live")
         self.follow("Later ›")
-        text = "query total { packets | reduce bytes = sum(ip.len) }"
+        text = 'query total [team = "newer"] { packets | reduce bytes = sum(ip.len) }'
         self.succeed("query", "add", self.write("total.npq", text))
         self.see("#detail", "This result is of version 1")
+        self.assertNotIn("newer", self.texts("#detail")[0])
         self.assertNotIn("sum(ip.len)", self.texts("#detail")[0])
 
     def test_rows_in_doubt_are_marked_however_many_entries_there_are(self) -> None:
@@ -189,16 +204,53 @@ class LiveViewTest(PageTestCase):
         rows = [{"a": a, "n": n} for a, n in [("10.0.249.1", 3), ("192.0.2.1", 2), ("10.1.0.1", 1)]]
         result = {"window": 1, "version": 1, "start": "2027-01-05T10:40:00Z", "keys": ["a"]}
         result |= {"status": "degraded", "rows": rows, "affected": [*hosts, wide]}
-        script = """
-            const [result, done] = arguments;
-            import("./query_detail.js").then(({ showDetail }) => {
-              showDetail({ name: "q", window: 1, result }, { strip: () => "" });
-              done([...document.querySelectorAll("#result :is(td, p)")].map((e) => e.textContent));
-            });"""
-        texts = self.browser.execute_async_script(script, result)
+        texts = self.show_result(result)
         self.assertEqual(texts[1:6:2], ["≥ 3", "≥ 2", "1"])
         self.assertIn("refining250 entries. The switches did not yet count", texts[6])
         self.assertEqual(texts[8], "a 192.0.0.0/8")
+
+    def test_a_shown_rows_bounds_are_listed_however_many_entries_there_are(self):
+        self.start_quiet()
+        bounds = [{"n": [1, 7000 + i]} for i in range(250)]
+        affected = [
+            {"keys": {"a": f"10.0.{i}.1"}, "reason": "refining", "bounds": bounds[i]}
+            for i in range(250)
+        ]
+        result = {"window": 1, "version": 1, "start": "2027-01-05T10:40:00Z", "keys": ["a"]}
+        result |= {"status": "degraded", "rows": [{"a": "10.0.249.1", "n": 1}]}
+        self.assertIn("n 1 to 7,249", self.show_result(result | {"affected": affected}))
+
+    def test_alerts_show_lower_bounds_as_such(self):
+        self.start_quiet()
+        self.kill("switch", 1)
+        self.add_query("total")
+        self.see("#events", "n ≥ ")
+        self.kill("stream", 0, 1)
+        self.see("#alerts small", "n ≥ ")
+
+    def test_a_removed_query_leaves_no_figures(self):
+        self.start_quiet()
+        self.add_query("total")
+        self.see("#detail .badge", "exact")
+        self.succeed("query", "rm", "total")
+        with self.subTest("results"):
+            self.see("#tiles", "0 of the last 0")
+        with self.subTest("load"):
+            self.see("#tiles", "Tuples a second0of")
+        with self.subTest("switches"):
+            self.see("#tiles", "Switches in serviceUnknown")
+
+    def test_another_query_is_never_shown_under_this_ones_address(self):
+        self.start_quiet()
+        self.add_query("first")
+        self.add_query("second")
+        self.follow("first")
+        self.see("#detail", "Remove")
+        self.see("#queries", "second")
+        self.kill("etcd", 0)
+        self.follow("second")
+        self.see("#detail h2", "second")
+        self.assertEqual(self.texts("#detail [data-remove=first]"), [])
 
     def test_500_queries_can_be_filtered_sorted_and_paged(self):
         self.start_quiet("[queries]\ncount = 500\n")
@@ -300,6 +352,43 @@ class EditorTest(PageTestCase):
         self.browser.switch_to.alert.accept()
         self.see("#detail h2", "not running")
         self.assertNotIn("wide", self.succeed("query", "ls"))
+
+    def test_neither_a_draft_nor_a_running_query_is_replaced_unasked(self):
+        self.start_quiet()
+        self.add_query("total")
+        draft = "query total { packets | reduce bytes = sum(ip.len) }"
+        self.follow("Editor")
+        self.type("#source", draft)
+        with self.subTest("draft"):
+            self.follow("Live")
+            self.follow("Edit")
+            self.question().dismiss()
+            self.assertEqual(self.find("#source").get_property("value"), draft)
+        with self.subTest("query"):
+            self.type("#source", draft)
+            self.find("#add").click()
+            self.question().dismiss()
+            eventually(self.find("#add").is_enabled)
+            self.assertIn("count()", self.succeed("query", "show", "total"))
+            self.find("#add").click()
+            self.question().accept()
+            self.see("#outcome-title", "Submitted")
+            self.assertIn("sum(ip.len)", self.succeed("query", "show", "total"))
+
+    def test_a_change_whose_reply_is_lost_is_made_once_and_shown_as_made(self):
+        self.start_quiet()
+        self.follow("Editor")
+        self.browser.execute_script("""
+            const real = fetch;
+            window.fetch = async (url, options) => {
+              const response = await real(url, options);
+              if (!url.endsWith("changes")) return response;
+              window.fetch = real;
+              throw new TypeError("lost");
+            };""")
+        self.find("#add").click()
+        self.see("#outcome-title", "Submitted")
+        self.see("#outcome", "admitted syn_targets version 1")
 
 
 class TokenTest(PageTestCase):

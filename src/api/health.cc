@@ -10,6 +10,7 @@ namespace needlepoint::api {
 namespace {
 
 constexpr size_t kMaxNamed = 8;  // In one sentence.
+constexpr Nanos kMaxAlertLag = 60 * kSecond;
 
 std::string List(std::vector<std::string> names) {
   const size_t more = names.size() - std::min(names.size(), kMaxNamed);
@@ -49,8 +50,29 @@ std::optional<Window> DueWindow(const net::Cluster& cluster, Window current) {
   return cluster.unpaced || !cluster.timeline.Contains(due) ? std::nullopt : std::optional(due);
 }
 
+Nanos AlertLag(const net::Cluster& cluster, Window results_settled, Window events_settled) {
+  const Nanos length = cluster.config.window_length;
+  Nanos lag = 0;
+  for (const auto [first, last] : cluster.timeline.stretches) {
+    // The mark follows the results a window later.
+    const Window behind = std::min(last, results_settled - 1) - std::max(first, events_settled);
+    lag += std::max<Window>(behind, 0) * length;
+  }
+  return lag;
+}
+
 Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
-                   const std::map<std::string, Window>& latest_results, std::optional<Window> due) {
+                   const std::map<std::string, Window>& latest_results, std::optional<Window> due,
+                   Nanos alert_lag) {
+  if (NoneUp(nodes, "etcd") && std::ranges::any_of(nodes, &NodeHealth::reaches_store)) {
+    // What it knows of the store and of the results is wrong.
+    std::vector<NodeHealth> others = nodes;
+    std::erase_if(others, [](const NodeHealth& node) { return node.role == "etcd"; });
+    Health health = JudgeHealth(others, catalog, {}, std::nullopt);
+    health.problems.emplace_back(
+        "This planner is cut off from the store, which another one reaches.");
+    return health;
+  }
   size_t owed = 0;
   std::vector<std::string> overdue;
   for (const store::Catalog::Query& query : catalog.queries) {
@@ -71,6 +93,10 @@ Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& c
     health.results_stopped = false;
     if (!overdue.empty())
       problems.push_back(fmt::format("Results are overdue: {}.", List(overdue)));
+  }
+  if (alert_lag > kMaxAlertLag) {
+    problems.push_back(fmt::format(
+        "Alerts are {} s behind the results: see the leading planner's log.", alert_lag / kSecond));
   }
   AddNodeProblems(nodes, catalog.drained, problems);
   std::vector<std::string> failed;

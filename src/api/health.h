@@ -19,6 +19,7 @@ struct NodeHealth {
   std::string address;
   // "up", "starting", "no quorum", "unresponsive" or "down"; or "missing" from results.
   std::string state;
+  bool reaches_store = false;  // For another planner.
 };
 
 using NodeSource = std::function<std::vector<NodeHealth>()>;
@@ -33,8 +34,12 @@ struct Health {
 // The latest window whose results are past their deadline, while `current` is being counted.
 std::optional<Window> DueWindow(const net::Cluster& cluster, Window current);
 
+// How far alerts are behind the results, given the settled marks of both logs.
+Nanos AlertLag(const net::Cluster& cluster, Window results_settled, Window events_settled);
+
 // Results have stopped once none has come by its deadline, or as soon as none can.
 Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
-                   const std::map<std::string, Window>& latest_results, std::optional<Window> due);
+                   const std::map<std::string, Window>& latest_results, std::optional<Window> due,
+                   Nanos alert_lag = 0);
 
 }  // namespace needlepoint::api

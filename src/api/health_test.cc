@@ -50,6 +50,23 @@ TEST_F(HealthTest, OverdueResultsAreSeenThoughEveryNodeAnswers) {
   EXPECT_EQ(Judge().overdue_queries, 2);
 }
 
+TEST_F(HealthTest, APlannerThatIsCutOffBlamesNeitherTheStoreNorTheResults) {
+  nodes_[0].state = nodes_[1].state = nodes_[2].state = "unresponsive";
+  nodes_.push_back(
+      {.role = "planner", .id = "1", .address = "b:4", .state = "up", .reaches_store = true});
+  latest_.clear();
+  EXPECT_FALSE(Judge().results_stopped);
+  EXPECT_THAT(Judge().problems, ElementsAre(testing::HasSubstr("cut off from the store")));
+  nodes_.back().reaches_store = false;
+  EXPECT_TRUE(Judge().results_stopped);
+}
+
+TEST_F(HealthTest, SaysWhenAlertsLagBehindTheResults) {
+  EXPECT_THAT(JudgeHealth(nodes_, catalog_, latest_, 10, 10 * kSecond).problems, IsEmpty());
+  EXPECT_THAT(JudgeHealth(nodes_, catalog_, latest_, 10, 90 * kSecond).problems,
+              ElementsAre(testing::StartsWith("Alerts are 90 s behind")));
+}
+
 TEST(DueWindowTest, IsOnTheTimeline) {
   const net::Cluster cluster{.timeline = {{{100, 200}}}};
   EXPECT_EQ(DueWindow(cluster, 102), std::nullopt);

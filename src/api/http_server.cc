@@ -26,6 +26,10 @@ constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 absl::StatusOr<Call> ReadCall(const http::request<http::string_body>& request) {
   const auto url = boost::urls::parse_origin_form(request.target());
   if (!url) return BadInput("the request's target is not a valid path and query");
+  for (const std::string& segment : url->segments()) {
+    if (segment.find('/') != std::string::npos)
+      return absl::NotFoundError("no name has a `/` in it");
+  }
   Call call{.method = request.method_string(), .path = url->path()};
   if (request.method() == http::verb::head) call.method = "GET";
   boost::urls::encoding_opts form;

@@ -124,14 +124,18 @@ Health Routes::JudgeCluster(const planner::Snapshot* snapshot) const {
   std::vector<NodeHealth> nodes = nodes_ ? nodes_() : std::vector<NodeHealth>{};
   if (snapshot == nullptr) return JudgeHealth(nodes, {}, {}, std::nullopt);
   const planning::Members& members = snapshot->plan->members;
+  const net::Cluster& cluster = node_.context().cluster;
+  std::optional<Window> due = DueWindow(cluster, node_.calendar().Current());
   for (const std::string& name : results_.MissingSwitches()) {
+    if (results_.window < due) break;
     const std::optional<uint32_t> id = planning::FindSwitch(members.topology, name);
     if (!id || members.switches[*id].IsRemoved()) continue;
     nodes.push_back({"switch", name, members.switches[*id].address, "missing"});
   }
-  std::optional<Window> due = DueWindow(node_.context().cluster, node_.calendar().Current());
   if (due < started_) due.reset();
-  return JudgeHealth(nodes, snapshot->catalog, results_.LatestWindows(), due);
+  return JudgeHealth(
+      nodes, snapshot->catalog, results_.LatestWindows(), due,
+      AlertLag(cluster, node_.results().SettledAt(INT64_MAX), node_.events().SettledAt(INT64_MAX)));
 }
 
 // Only once someone looks, as it reads a hundred windows of every query. While the store is away,

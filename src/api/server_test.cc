@@ -203,6 +203,7 @@ TEST_F(ServerTest, SaysWhyAndWhatIsPastTheRetention) {
   EXPECT_TRUE(absl::IsNotFound(why(first_ + 2).status()));
   EXPECT_TRUE(absl::IsOutOfRange(why(first_).status()));
   EXPECT_EQ(client->Get({"queries", "q", "result"}).value()["window"], first_ + 1);
+  EXPECT_TRUE(absl::IsNotFound(client->Get({"queries", "q/result"}).status()));
   EXPECT_TRUE(absl::IsOutOfRange(
       client->Watch("results", {{"from", std::to_string(first_)}}, [](auto) { return false; })));
 }

@@ -92,7 +92,9 @@ std::string ResultText(const Json& result) {
 
 std::string EventText(const Json& event) {
   const std::string detail =
-      event.contains("reason") ? Plain(event["reason"]) : Pairs(event.at("values"));
+      event.contains("reason")
+          ? Plain(event["reason"])
+          : Pairs(event.at("values")) + (event.value("exact", true) ? "" : " (lower bounds)");
   return Printable(fmt::format("{}  {:<6}  {}  {}  {}  [{}]", Plain(event.at("start")),
                                Plain(event.at("event")), Plain(event.at("query")),
                                Pairs(event.at("key")), detail, Plain(event.at("id")))) +

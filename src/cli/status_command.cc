@@ -1,6 +1,7 @@
 #include <absl/strings/str_join.h>
 
 #include "api/health.h"
+#include "api/result_board.h"
 #include "cli/inputs.h"
 #include "cli/result_text.h"
 #include "cli/terminal.h"
@@ -22,6 +23,7 @@ using Stage = launch::Participant::Stage;
 constexpr Nanos kProbeTimeout = 600 * kMillisecond;
 constexpr Nanos kRemoteProbeTimeout = 2 * kSecond;
 constexpr Nanos kStoreTimeout = 4 * kSecond;
+constexpr int64_t kSampledResults = 4;
 
 struct Options {
   ClusterChoice cluster;
@@ -52,13 +54,40 @@ ordered_json DescribeProcess(launch::Participant& self, const launch::StateFolde
   return process;
 }
 
+absl::StatusOr<store::TxnResult> Run(launch::Participant& self, const store::Txn& txn) {
+  return self.loop().Await<absl::StatusOr<store::TxnResult>>(
+      [&](auto done) { self.store().Run(txn, done); });
+}
+
 // What the store says of the results. With no clock, or before the start, it has no window.
 struct Progress {
   std::optional<Window> window;
   std::optional<Window> due;
   store::Catalog catalog;
   std::map<std::string, Window> latest_results;
+  std::vector<std::string> missing_switches;
+  Nanos alert_lag = 0;
 };
+
+// A switch that misses a window is named by nearly all of its results, so a few tell.
+absl::Status ReadLatestResults(launch::Participant& self, const net::Cluster& cluster,
+                               const store::Cursors& cursors, Progress& progress) {
+  Window latest = 0;
+  for (const auto& [name, cursor] : cursors.by_query) latest = std::max(latest, cursor.last);
+  const store::Txn txn{.then = {{.range = store::kResults.From(latest), .limit = kSampledResults},
+                                planner::kEventLog.settled.Read()}};
+  NP_ASSIGN_OR_RETURN(const store::TxnResult read, Run(self, txn));
+  api::ResultBoard board;
+  for (const store::Entry& entry : read.entries[0]) {
+    NP_ASSIGN_OR_RETURN(planner::Record record, planner::kResultLog.Decode(entry));
+    board.NoteEarlier(std::make_shared<const planner::Record>(std::move(record)),
+                      cluster.config.window_length);
+  }
+  if (latest >= progress.due) progress.missing_switches = board.MissingSwitches();
+  progress.alert_lag =
+      api::AlertLag(cluster, cursors.settled, planner::DecodeSettled(read.entries[1]));
+  return absl::OkStatus();
+}
 
 absl::StatusOr<store::Catalog> ReadCatalog(launch::Participant& self, const store::Entry& entry) {
   NP_ASSIGN_OR_RETURN(const store::PlanHead head, store::ParsePlanHead(entry));
@@ -77,29 +106,33 @@ absl::Status ReadProgress(launch::Participant& self, Progress& progress) {
   progress.window = std::max(start->first_window, WindowOf(now, cluster.config.window_length));
   store::Txn txn{.then = store::CursorReads()};
   txn.then.push_back(store::GetLast(store::PlanHeads()));
+  store::Cursors cursors;
   // A change can replace the plan as it is read.
   for (absl::Status read = absl::NotFoundError(""); absl::IsNotFound(read);) {
-    NP_ASSIGN_OR_RETURN(const store::TxnResult result,
-                        loop.Await<absl::StatusOr<store::TxnResult>>(
-                            [&](auto done) { self.store().Run(txn, done); }));
+    NP_ASSIGN_OR_RETURN(const store::TxnResult result, Run(self, txn));
     if (result.entries.back().empty()) return absl::OkStatus();
-    NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(result));
+    NP_ASSIGN_OR_RETURN(cursors, store::DecodeCursors(result));
     for (const auto& [name, cursor] : cursors.by_query) progress.latest_results[name] = cursor.last;
     absl::StatusOr<store::Catalog> catalog = ReadCatalog(self, result.entries.back()[0]);
     read = catalog.status();
     if (!absl::IsNotFound(read)) NP_RETURN_IF_ERROR(read);
     if (read.ok()) progress.catalog = *std::move(catalog);
   }
-  progress.due = api::DueWindow({.timeline = start->TimelineOf(cluster)}, *progress.window);
-  return absl::OkStatus();
+  const net::Cluster running{.config = cluster.config, .timeline = start->TimelineOf(cluster)};
+  progress.due = api::DueWindow(running, *progress.window);
+  return ReadLatestResults(self, running, cursors, progress);
 }
 
 api::Health Judge(const ordered_json& processes, const Progress& progress) {
   std::vector<api::NodeHealth> nodes;
   for (const ordered_json& process : processes) {
     nodes.push_back({process["role"], process["id"], process["address"], process["state"]});
+    api::NodeHealth& node = nodes.back();
+    const bool counts = std::ranges::count(progress.missing_switches, node.id) == 0;
+    if (node.role == "switch" && node.state == "up" && !counts) node.state = "missing";
   }
-  return api::JudgeHealth(nodes, progress.catalog, progress.latest_results, progress.due);
+  return api::JudgeHealth(nodes, progress.catalog, progress.latest_results, progress.due,
+                          progress.alert_lag);
 }
 
 std::string Describe(const ordered_json& status) {

@@ -109,9 +109,13 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
  private:
   static constexpr size_t kReadBytes = 32 * 1'024;
+  static constexpr uint32_t kMaxHeaderBytes = 1 << 20;
   static constexpr Nanos kPatienceIfAbandoned = 30 * kSecond;
 
-  void ExpectResponse() { parser_.emplace().body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes); }
+  void ExpectResponse() {
+    parser_.emplace().body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes);
+    parser_->header_limit(kMaxHeaderBytes);
+  }
 
   Done End(bool keep_connection) {
     if (std::exchange(over_, true)) return nullptr;

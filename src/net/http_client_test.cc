@@ -34,13 +34,12 @@ class HttpClientTest : public testing::Test {
   }
 
   void Serve(const std::shared_ptr<Socket>& caller) {
-    static constexpr std::string_view kAnswer = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
     const auto in =
         std::make_shared<std::pair<boost::beast::flat_buffer, http::request<http::string_body>>>();
     http::async_read(*caller, in->first, in->second, [this, caller, in](ErrorCode error, size_t) {
       if (error) return;
       ++requests_;
-      asio::async_write(*caller, asio::buffer(kAnswer), [this, caller](auto...) { Serve(caller); });
+      asio::async_write(*caller, asio::buffer(answer_), [this, caller](auto...) { Serve(caller); });
     });
   }
 
@@ -69,6 +68,7 @@ class HttpClientTest : public testing::Test {
     RunBoth([&] { return --turns == 0; });
   }
 
+  std::string answer_ = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
   TemporaryFolder folder_;
   EventLoop server_;
   EventLoop loop_;
@@ -135,6 +135,13 @@ TEST_F(HttpClientTest, GetsARefusalThatComesBeforeTheRequestIsWritten) {
               [&](const auto& response) { status = response.ok() ? response->status : 0; });
   RunBoth([&] { return status.has_value(); });
   EXPECT_EQ(status, 413);
+}
+
+TEST_F(HttpClientTest, TakesAnAnswerWithLongHeaders) {
+  answer_ =
+      "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nPolicy: " + std::string(30'000, 'x') + "\r\n\r\n";
+  Send(kPatient);
+  EXPECT_TRUE(Outcome(/*server_runs=*/true).ok());
 }
 
 TEST(BackoffTest, GrowsWithTheTroubleAndSpreadsClientsOut) {

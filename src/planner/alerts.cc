@@ -22,9 +22,10 @@ std::string StartOf(const Config& config, Window window) {
 std::string MembersOf(const Config& config, const std::string& query, const QueryAlerts& alerts,
                       const std::string& key, const Alert& alert) {
   return fmt::format(R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
-                     R"("since_window":{},"since":"{}")",
+                     R"("exact":{},"since_window":{},"since":"{}")",
                      wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
-                     alerts.labels, key, alert.values, alert.since, StartOf(config, alert.since));
+                     alerts.labels, key, alert.values, alert.exact, alert.since,
+                     StartOf(config, alert.since));
 }
 
 bool Doubled(const std::string& before, const Json& now) {
@@ -60,9 +61,9 @@ class Step {
       present = Present(result);
     }
     bytes_ = KeptBytes();
-    for (const auto& [key, values] : present) See(key, values);
-    if (present.size() == alerts_.by_key.size()) return;
+    if (present.empty() && alerts_.by_key.empty()) return;
     const CoveredKeys covered(result);
+    for (const auto& [key, values] : present) See(key, values, !InDoubt(result, covered, key));
     DropIf([&](const std::string& key, Alert& alert) {
       return !present.contains(key) && Miss(key, alert, InDoubt(result, covered, key));
     });
@@ -119,7 +120,7 @@ class Step {
     return present;
   }
 
-  void See(const std::string& key, const Json& values) {
+  void See(const std::string& key, const Json& values, bool exact) {
     const auto [entry, added] = alerts_.by_key.try_emplace(key, Alert{.since = window_});
     Alert& alert = entry->second;
     alert.absent_since = kNever;
@@ -132,6 +133,7 @@ class Step {
     if (added || bytes <= kMaxGrownBytes) {
       bytes_ = bytes;
       alert.values = std::move(text);
+      alert.exact = exact;
     } else if (alert.started) {
       return;
     }

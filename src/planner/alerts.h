@@ -22,6 +22,7 @@ struct Alert {
   bool started = false;          // Or else it is waiting out the start hold.
   Window absent_since = kNever;  // The first of an unbroken run of windows certainly without it.
   std::string values;            // As of its latest event.
+  bool exact = false;            // Or else those are lower bounds.
   bool operator==(const Alert&) const = default;
 };
 
@@ -33,7 +34,8 @@ struct QueryAlerts {
   bool operator==(const QueryAlerts&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Alert, since, announced, started, absent_since, values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
+                                                values, exact)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryAlerts, version, labels, by_key)
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines.

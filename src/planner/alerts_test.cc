@@ -125,6 +125,14 @@ TEST_F(AlertRulesTest, ManyAlertsAreJudgedAgainstManyEntries) {
   EXPECT_EQ(alerts_.by_key.size(), 128 + 256 + 1);
 }
 
+TEST_F(AlertRulesTest, AnEventSaysWhetherItsValuesAreExact) {
+  const query::Result result =
+      TestResult("q", 0, {{"192.0.2.7", 1}, {"198.51.100.7", 1}}, {"192.0.2.0/24"});
+  const auto events = AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  EXPECT_EQ(Json::parse(events.at(0))["exact"], false);
+  EXPECT_EQ(Json::parse(events.at(1))["exact"], true);
+}
+
 TEST_F(AlertRulesTest, AValueThatBeganAsZeroOrUnknownIsUpdated) {
   for (const Value& first : {Value(int64_t{0}), Value()}) {
     alerts_ = {};

@@ -10,6 +10,7 @@ import { badge, code, note, queryLink, table } from "./widgets.js";
 const MAX_EVENTS = 100;
 const MAX_ALERTS_OF_QUERY = 3;
 const WINDOWS_BACK = 100;
+const RESTORED = 400;
 const GONE = 410;
 const EVENT_TONES = { start: "alarm", update: "degraded", end: "exact" };
 
@@ -17,19 +18,19 @@ const KEY = {
   title: "Key",
   cell: (alert) => (alert.key ? code(pairsText(alert.key, keyText)) : "too many keys to list"),
 };
-const VALUES = { title: "Values", cell: (alert) => pairsText(alert.values) };
+const valuesText = ({ values, exact }) => pairsText(values, exact === false ? atLeastText : valueText);
+const VALUES = { title: "Values", cell: valuesText };
 
 // An event has the values of its own window, but a firing alert should show the latest.
-function latestValues({ latest, values, values_window }, status) {
-  if (latest?.answer === "present" && !status.health.results_stopped) {
-    return pairsText(latest.values, latest.exact ? valueText : atLeastText);
-  }
-  const [known, window] = latest?.values ? [latest.values, latest.window] : [values, values_window];
+function latestValues(alert, status) {
+  const { latest } = alert;
+  if (latest?.answer === "present" && !status.health.results_stopped) return valuesText(latest);
+  const [known, window] = latest?.values ? [latest, latest.window] : [alert, alert.values_window];
   const now = { absent: badge("plain", "ending"), unknown: badge("degraded", "in doubt") };
-  const before = known && Object.keys(known).length > 0;
+  const before = Object.keys(known.values ?? {}).length > 0;
   return [
     now[latest?.answer],
-    before && html("small", {}, `${pairsText(known)} at ${windowStart(window, status)}`),
+    before && html("small", {}, `${valuesText(known)} at ${windowStart(window, status)}`),
   ];
 }
 
@@ -76,6 +77,7 @@ export class EventLog {
     } catch (error) {
       // The status poll reports any other failure.
       if (error.status === GONE) this.start = { from: "oldest" };
+      if (error.status === RESTORED) [this.start, this.events] = [null, []];
     } finally {
       this.following = false;
     }

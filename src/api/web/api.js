@@ -1,6 +1,9 @@
 // Calls the planner that served the page.
 
 const TIMEOUT_MS = 20_000;
+const CHANGE_TRIES = 3;
+const RETRY_MS = 1_000;
+const IN_DOUBT = [0, 503]; // No answer, or none from the store.
 const TOKEN_KEY = "token"; // In sessionStorage, so it goes when the tab closes.
 
 export class ApiError extends Error {
@@ -39,6 +42,24 @@ async function call(path, options, timeout = TIMEOUT_MS) {
 
 export const get = (path, timeout) => call(path, {}, timeout);
 export const post = (path, body) => call(path, { method: "POST", body: JSON.stringify(body) });
+
+export const isInDoubt = (error) => !(error instanceof ApiError) || IN_DOUBT.includes(error.status);
+
+// Every try has the same id, so the change is made once.
+export async function change(request) {
+  const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  for (let tries = 1; ; ++tries) {
+    try {
+      return await post("changes", { ...request, id });
+    } catch (error) {
+      if (!isInDoubt(error)) throw error;
+      if (tries === CHANGE_TRIES) {
+        throw new ApiError(0, `The change may or may not have been made: ${error.message}`);
+      }
+    }
+    await new Promise((resume) => setTimeout(resume, RETRY_MS));
+  }
+}
 
 // Yields server-sent events as {id, event, data}. EventSource cannot send a token.
 export async function* stream(path) {

@@ -22,13 +22,13 @@ function testOf(pattern) {
     outer && bits ? bits.startsWith(outer) || outer.startsWith(bits) : value === pattern;
 }
 
-// Gives a function that says whether any entry covers a row.
+// Gives a function that lists the entries that cover a row.
 export function doubtOf({ affected, keys }) {
   const entries = affected.map((entry) =>
     Object.entries(entry.keys).map(([name, pattern]) => [name, testOf(pattern)]));
   return (row) => {
     const cells = new Map(keys.map((name) => [name, { value: row[name], bits: bitsOf(row[name]) }]));
-    return entries.some((tests) => tests.every(([name, test]) => test(cells.get(name) ?? {})));
+    return affected.filter((_, i) => entries[i].every(([name, test]) => test(cells.get(name) ?? {})));
   };
 }
 

@@ -5,18 +5,18 @@ import { get } from "./api.js";
 import { byId, render } from "./dom.js";
 import { counted, duration, percent, short, whole, windowStart } from "./format.js";
 import { loadByWindow, loadView } from "./load.js";
-import { followRemoveClick, loadDetail, showDetail } from "./query_detail.js";
+import { followRemoveClick, loadDetail, showDetail, showLoading } from "./query_detail.js";
 import { QueryList } from "./query_list.js";
 import { switchTile } from "./switches.js";
 import { followStripClick, Timeline } from "./timeline.js";
 import { tile, toneOfUse } from "./widgets.js";
 
-function tiles(status, timeline, alerts) {
-  const { exact, all } = timeline.tally();
+function tiles(status, { timeline, alerts, queries: running }) {
+  const { exact, all } = timeline.tally(...running.map(({ name }) => name));
   const { queries, results, budget_tuples_per_second: budget } = status;
   const loads = loadByWindow(status);
   // Nodes may still be reporting on the latest window.
-  const load = loads.get(timeline.last - 1) ?? loads.get(timeline.last) ?? 0;
+  const load = queries.running && (loads.get(timeline.last - 1) ?? loads.get(timeline.last) ?? 0);
   const firing = new Set(alerts.map((alert) => alert.query)).size;
   if (status.health.results_stopped) {
     const latest = results.window > 0 ? `the latest is of ${windowStart(results.window, status)}` : "";
@@ -51,6 +51,10 @@ export class LiveView {
     byId("detail").addEventListener("click", followRemoveClick);
   }
 
+  enter({ query }) {
+    if (query && query !== this.shown?.detail?.name) showLoading(query);
+  }
+
   async load(status, place) {
     this.events.follow(status.window);
     const [{ queries, failed }, marks, { alerts }] = await Promise.all(
@@ -64,7 +68,7 @@ export class LiveView {
     this.status = status;
     if (!this.shown) return;
     const { timeline, alerts } = this.shown;
-    render(byId("tiles"), tiles(status, timeline, alerts));
+    render(byId("tiles"), tiles(status, this.shown));
     render(byId("load"), loadView(status, timeline));
     render(byId("alerts"), alertsView(alerts, status));
   }

@@ -1,5 +1,6 @@
 // Polls the planner, and shows the view that the URL names. A view has `load(status, place)`,
-// which fetches, and `show(loaded)`, which draws. Its `showStatus(status)` is called at each poll.
+// which fetches, and `show(loaded)`, which draws. Its `showStatus(status)` is called at each poll,
+// and its `enter(place)` as soon as the URL changes.
 
 import { get, hasToken, setToken } from "./api.js";
 import { byId, html, render } from "./dom.js";
@@ -83,6 +84,7 @@ async function refresh() {
 
 function navigate() {
   const { view } = currentPlace();
+  views[view].enter?.(currentPlace());
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.dataset.view === view ? "page" : null;
     byId(link.dataset.view).hidden = link.dataset.view !== view;

@@ -1,13 +1,13 @@
 // One query: a result, its zoom tree, its plan and its source.
 
-import { get, post } from "./api.js";
+import { change, get } from "./api.js";
 import { byId, html, render } from "./dom.js";
 import { doubtOf, REASONS, widestFirst } from "./doubt.js";
 import {
   atLeastText, boundsText, counted, isNumber, keyText, pairsText, timeOfDay, valueText,
 } from "./format.js";
 import { linkTo, queryPath } from "./place.js";
-import { badge, code, note, table } from "./widgets.js";
+import { badge, code, MAX_TABLE_ROWS, note, table } from "./widgets.js";
 import { zoomTree } from "./zoom_tree.js";
 
 const NOT_THERE = [404, 410];
@@ -54,24 +54,31 @@ const reasonsView = (entries) =>
     html("p", { class: "quiet" },
       badge("degraded", reason), `${counted(some.length, "entry", "entries")}. `, REASONS[reason]));
 
-function affectedTable(entries) {
+// The widest entries, and all that hold the bounds of a row on show.
+function affectedTable(entries, needed) {
   const reason = (entry) => [badge("degraded", entry.reason), entry.switches?.join(", ")];
   const columns = [
     { title: "Keys", cell: (entry) => code(pairsText(entry.keys, keyText) || "all keys") },
     { title: "Reason", cell: reason },
     { title: "Bounds", cell: (entry) => pairsText(entry.bounds, boundsText) },
   ];
-  return html("div", { class: "scroll" }, table(columns, widestFirst(entries)));
+  const shown = widestFirst(entries).filter((entry, i) => i < MAX_TABLE_ROWS || needed.has(entry));
+  const more = entries.length - shown.length;
+  return html("div", { class: "scroll" },
+    table(columns, shown, { limit: Infinity }), more > 0 && note(`and ${counted(more, "more row")}`));
 }
 
 function resultView(result) {
   const heading = (text, remark) => html("h3", {}, text, " ", html("small", {}, remark));
+  const covering = doubtOf(result);
+  const needed = new Set();
+  const isInDoubt = (row) => covering(row).filter((entry) => needed.add(entry)).length > 0;
   return [
-    rowsTable(result.rows, result, doubtOf(result)),
+    rowsTable(result.rows, result, isInDoubt),
     result.affected.length > 0 && [
       heading("Affected keys", "widest first; rows may be missing here, and ≥ marks a lower bound"),
       reasonsView(result.affected),
-      affectedTable(result.affected),
+      affectedTable(result.affected, needed),
     ],
     result.suspects?.length > 0 && [
       heading("Suspects", "the answer on the data seen"),
@@ -94,8 +101,8 @@ function windowControls({ name, window, result }) {
     window !== null && [link("Later ›", { window: window + 1 }), link("Follow live")]);
 }
 
-function titleView({ name, query }) {
-  const labels = Object.entries(query?.labels ?? {});
+function titleView({ name, query, result }) {
+  const labels = Object.entries((result ?? query)?.labels ?? {});
   return html("div", { class: "controls" },
     html("h2", { class: "grow" }, name, " ",
       labels.map((label) => badge("plain", label.join(": "))),
@@ -139,8 +146,13 @@ export function showDetail(detail, timeline) {
     query && planView(query, result));
 }
 
+export function showLoading(name) {
+  byId("detail").hidden = false;
+  render(byId("detail"), html("h2", {}, name), note("Loading…"));
+}
+
 export function followRemoveClick(event) {
   const name = event.target.dataset.remove;
   if (!name || !confirm(`Remove ${name}? Its alerts will end.`)) return;
-  post("changes", { remove: [name] }).catch((error) => alert(error.message));
+  change({ remove: [name] }).catch((error) => alert(error.message));
 }

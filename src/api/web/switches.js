@@ -13,10 +13,12 @@ const RESOURCES = {
   exact_entries: "Exact entries",
 };
 
-export function switchTile({ switches: { count, missing, drained }, health }) {
+export function switchTile({ switches: { count, missing, drained }, health, queries }) {
   if (health.results_stopped) {
     return tile("Switches in service", "Unknown", "results have stopped", "alarm");
   }
+  // Only results tell which switches are missing.
+  if (queries.running === 0) return tile("Switches in service", "Unknown", "no query is running");
   const reporting = count - new Set([...missing, ...drained]).size;
   return tile("Switches in service", `${whole(reporting)} of ${whole(count)}`,
     `${whole(missing.length)} missing, ${whole(drained.length)} drained`,
@@ -38,18 +40,19 @@ function stageTable({ stages, stage_limits: limits }) {
   return table([number, ...Object.entries(RESOURCES).map(useColumn)], stages);
 }
 
-function switchBadge({ name, missing, drained }) {
+function switchBadge({ name, missing, drained }, isKnown) {
   if (drained) return badge("plain", `${name} drained`);
+  if (!isKnown) return badge("plain", name);
   return missing ? badge("alarm", `${name} missing`) : badge("exact", name);
 }
 
 // Sites in trouble come first.
-function siteTable(switches) {
+function siteTable(switches, isKnown) {
   const missing = ([, members]) => members.filter((member) => member.missing).length;
   const sites = [...Map.groupBy(switches, (member) => member.site)];
   const columns = [
     { title: "Site", cell: ([site]) => site },
-    { title: "Switches", cell: ([, members]) => members.map(switchBadge) },
+    { title: "Switches", cell: ([, members]) => members.map((one) => switchBadge(one, isKnown)) },
   ];
   return table(columns, sites.sort((a, b) => missing(b) - missing(a)), { limit: Infinity });
 }
@@ -70,6 +73,7 @@ export class SwitchesView {
       useTile("Metadata bits", program.metadata_bits),
       useTile("Parsed field bits", program.parsed_field_bits));
     render(byId("stages"), stageTable(program));
-    render(byId("sites"), siteTable(program.switches));
+    const isKnown = status.queries.running > 0 && !status.health.results_stopped;
+    render(byId("sites"), siteTable(program.switches, isKnown));
   }
 }

@@ -25,9 +25,8 @@ export class Timeline {
     return (this.marks.get(query) ?? "").slice(-this.length).padStart(this.length, ".");
   }
 
-  // Of one query, or of all.
-  tally(query) {
-    const marks = query ? this.marksOf(query) : [...this.marks.values()].join("");
+  tally(...queries) {
+    const marks = queries.map((query) => this.marksOf(query)).join("");
     const exact = marks.replace(/[^eE]/g, "").length;
     return { exact, all: marks.replaceAll(".", "").length };
   }

@@ -4,7 +4,7 @@ import { html, svg } from "./dom.js";
 import { counted } from "./format.js";
 import { linkTo } from "./place.js";
 
-const MAX_TABLE_ROWS = 200;
+export const MAX_TABLE_ROWS = 200;
 const NEARLY_FULL = 0.85;
 
 export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);

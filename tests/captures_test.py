@@ -11,6 +11,8 @@ from local_cluster import ClusterTestCase, needlepoint
 IPV4 = bytes.fromhex("4500 0028 0000 0000 4006 0000 c0000201 c6336407")
 SYN = bytes(12) + b"\x08\0" + IPV4 + bytes.fromhex("04d2 0050 00000000 00000000 5002 2000 00000000")
 QUERIES = """
+query all { packets | reduce n = count() by switch }
+query gets { packets | filter payload contains "GET " | reduce n = count() by switch }
 query ports { packets | filter tcp.dstport == 80 | reduce n = count() by switch }
 query syns { packets | filter tcp.flags.syn == 1 | reduce n = count() by switch }
 """
@@ -28,7 +30,7 @@ def pcap(windows, frame=SYN, snap_length=65535):
 class CapturesTest(ClusterTestCase):
     def replay(self, files):
         traces = self.folder / "traces"
-        traces.mkdir()
+        traces.mkdir(exist_ok=True)
         for name, content in files.items():
             (traces / name).write_bytes(content)
         return needlepoint("run", "--traces", traces, "--queries", self.write("q.npq", QUERIES))
@@ -67,6 +69,26 @@ class CapturesTest(ClusterTestCase):
         self.assertEqual(self.outcomes(done, "ports"), [("exact", 1), ("exact", 1)])
         self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("degraded", 0)])
 
-    def test_frames_that_cannot_be_read_are_counted(self):
+    def test_frames_that_cannot_be_read_degrade_the_queries_that_they_could_match(self):
         done = self.replay({"edge.pcap": pcap([10, 10], bytes(12) + b"\x12\x34" + bytes(46))})
         self.assertIn("2 of 2 frames could not be read", done.stderr)
+        self.assertEqual(self.outcomes(done, "syns"), [("degraded", 0)])
+        self.assertEqual(self.outcomes(done, "all"), [("exact", 2)])
+
+    def test_a_cut_payload_degrades_only_the_queries_that_read_it(self):
+        frame = SYN[:17] + b"\x2c" + SYN[18:] + b"GET "
+        files = {"edge.pcap": pcap([10], frame), "edge.pcap1": pcap([11], frame, len(SYN) + 2)}
+        done = self.replay(files)
+        self.assertEqual(self.outcomes(done, "gets"), [("exact", 1), ("degraded", 0)])
+        self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 1)])
+
+    def test_a_damaged_stream_after_a_whole_one_is_not_taken_for_the_end(self):
+        for pack in (bz2.compress, lzma.compress):
+            with self.subTest(pack.__module__):
+                content = pack(pcap([10, 11])) + pack(pcap([12])[24:])[:3]
+                done = self.replay({"edge.pcap": content, "other.pcap": pcap([12])})
+                self.assertEqual(self.outcomes(done, "syns")[-1], ("degraded", 0))
+
+    def test_the_first_window_of_1970_is_exact(self):
+        done = self.replay({"edge.pcap": pcap([0, 1])})
+        self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 1)])

@@ -176,12 +176,16 @@ class RunTest(ClusterTestCase):
             self.assertEqual(done.returncode, 2)
             self.assertIn(f"did you mean {hint}", done.stderr)
 
-    def test_a_setting_for_an_unknown_switch_gets_a_warning(self):
-        config = self.write("ports.toml", "[core_ports]\nams = [1]\nasm = [2]")
-        done = needlepoint("run", *self.capture("ams", [3000]), "--config", config)
-        self.assertEqual(done.returncode, 0, done.stderr)
-        self.assertIn("[core_ports] names `asm`", done.stderr)
-        self.assertNotIn("`ams`", done.stderr)
+    def test_a_setting_that_cannot_apply_is_an_error(self):
+        inputs = self.capture("ams", [3000])
+        for setting, cause in (
+            ("[core_ports]\nasm = [0]", "[core_ports] names `asm`"),
+            ("[core_ports]\nams = [1]", "port 1 of `ams`"),
+            ('[sites]\nwest = ["asm"]', "[sites] names `asm`"),
+        ):
+            done = needlepoint("run", *inputs, "--config", self.write("ports.toml", setting))
+            self.assertEqual(done.returncode, 2, done.stderr)
+            self.assertIn(cause, done.stderr)
 
     def test_sites_and_core_ports_apply_over_a_scenario(self) -> None:
         config = self.write(

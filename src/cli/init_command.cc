@@ -7,6 +7,7 @@
 #include "launch/node_name.h"
 #include "launch/packing.h"
 #include "net/credentials.h"
+#include "packet/captures.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -42,7 +43,11 @@ absl::StatusOr<launch::ClusterFile> DescribeLiveCluster(Options& options) {
                                 .interface = text.substr(slash + 1)});
     options.hosts.switches.push_back(text.substr(equals + 1, slash - equals - 1));
   }
-  WarnOfUnknownSwitches(cluster);
+  std::vector<std::string> names;
+  std::ranges::transform(cluster.switches, std::back_inserter(names), &launch::SwitchEntry::name);
+  NP_RETURN_IF_ERROR(launch::CheckNamesOfSwitches(cluster.config, names));
+  for (const Topology::Switch& at : MakeTopology(cluster.config, names).switches)
+    NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(at));
   return cluster;
 }
 
@@ -83,12 +88,6 @@ absl::Status Init(Options options) {
   NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
                       options.live.empty() ? PrepareCluster(options.cluster, /*standing=*/true)
                                            : DescribeLiveCluster(options));
-  for (const auto& [name, ports] : cluster.config.core_ports) {
-    if (HasSwitch(cluster, name)) continue;
-    return BadInput(
-        "remove or correct `{}` in [core_ports]: a misspelt switch would count its transit packets",
-        name);
-  }
   if (options.packets_per_thread > 0) NP_RETURN_IF_ERROR(PackSwitches(options, cluster));
   cluster.start = ParseInstant(options.start);
   if (!cluster.start && !options.start.empty()) {

@@ -35,6 +35,11 @@ struct NodeLists {
 };
 
 // Each table's keys, for both reading and writing.
+void Fields(auto& field, CaptureExtent& extent) {
+  field("first", extent.first);
+  field("last", extent.last);
+  field("packets", extent.packets);
+}
 void Fields(auto& field, SwitchEntry& node) {
   field("name", node.name);
   field("address", node.address);
@@ -42,6 +47,7 @@ void Fields(auto& field, SwitchEntry& node) {
   field("capture", Path{node.capture});
   field("interface", node.interface);
   field("site", node.site);
+  field("captured", node.captured);
 }
 void Fields(auto& field, PlannerEntry& node) {
   field("address", node.address);

@@ -27,6 +27,8 @@ struct SwitchEntry {
   std::string capture;
   std::string interface;
   std::string site;  // In place of the config's [sites].
+  // What its capture held when the cluster was made. A switch that restarts sees what has gone.
+  std::optional<CaptureExtent> captured;
 
   bool operator==(const SwitchEntry&) const = default;
 };

@@ -12,10 +12,16 @@
 namespace needlepoint::launch {
 namespace {
 
-absl::StatusOr<Traffic> OpenFolder(const std::string& path, const Config& config) {
-  return OpenCaptures(path, config.window_length, [&](const std::vector<std::string>& names) {
-    return MakeTopology(config, names);
-  });
+absl::StatusOr<Traffic> OpenFolder(const std::string& path, const Config& config, CaptureUse use,
+                                   std::vector<CaptureExtent>* extents = nullptr) {
+  return OpenCaptures(path, config.window_length, std::bind_front(MakeTopology, std::cref(config)),
+                      use, extents);
+}
+
+std::vector<std::string> NamesOf(const Topology& topology) {
+  std::vector<std::string> names;
+  std::ranges::transform(topology.switches, std::back_inserter(names), &Topology::Switch::name);
+  return names;
 }
 
 // Training captures are matched to switches by name; the rest stand in for switches in turn.
@@ -72,6 +78,19 @@ absl::StatusOr<Config> LoadConfig(const InputOptions& options, const traffic::Sc
   return config;
 }
 
+absl::Status CheckNamesOfSwitches(const Config& config, const std::vector<std::string>& names) {
+  const auto check = [&](std::string_view table, const std::string& name) {
+    if (std::ranges::count(names, name) > 0) return absl::OkStatus();
+    return BadInput("[{}] names `{}`, which is not one of the switches: remove or correct it",
+                    table, name);
+  };
+  for (const auto& [name, ports] : config.core_ports) NP_RETURN_IF_ERROR(check("core_ports", name));
+  for (const auto& [site, members] : config.sites) {
+    for (const std::string& name : members) NP_RETURN_IF_ERROR(check("sites", name));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Inputs> LoadInputs(const InputOptions& options) {
   if (options.traces.empty() && options.scenario.empty()) {
     return BadInput("there is no traffic: give --traces DIR or --scenario FILE");
@@ -82,13 +101,16 @@ absl::StatusOr<Inputs> LoadInputs(const InputOptions& options) {
   NP_ASSIGN_OR_RETURN(inputs.config, LoadConfig(options, inputs.scenario.get()));
   if (inputs.scenario) {
     inputs.traffic = inputs.scenario->traffic();
-    std::vector<std::string> names;
-    for (const Topology::Switch& at : inputs.traffic.topology.switches) names.push_back(at.name);
-    inputs.traffic.topology = MakeTopology(inputs.config, names);
-    return inputs;
+    inputs.traffic.topology = MakeTopology(inputs.config, NamesOf(inputs.traffic.topology));
+    for (const Topology::Switch& at : inputs.traffic.topology.switches)
+      NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(at));
+  } else {
+    NP_ASSIGN_OR_RETURN(inputs.traffic, OpenFolder(options.traces, inputs.config,
+                                                   CaptureUse::kReplay, &inputs.extents));
+    inputs.traffic.timeline =
+        FirstWindows(inputs.traffic.timeline, options.windows.value_or(kNever));
   }
-  NP_ASSIGN_OR_RETURN(inputs.traffic, OpenFolder(options.traces, inputs.config));
-  inputs.traffic.timeline = FirstWindows(inputs.traffic.timeline, options.windows.value_or(kNever));
+  NP_RETURN_IF_ERROR(CheckNamesOfSwitches(inputs.config, NamesOf(inputs.traffic.topology)));
   return inputs;
 }
 
@@ -114,7 +136,8 @@ absl::StatusOr<TrafficSample> LoadTraining(const InputOptions& options, const Co
     AssignToSwitches(sample, scenario->training().topology, topology);
     return sample;
   }
-  NP_ASSIGN_OR_RETURN(const Traffic training, OpenFolder(options.train, config));
+  NP_ASSIGN_OR_RETURN(const Traffic training,
+                      OpenFolder(options.train, config, CaptureUse::kTraining));
   NP_ASSIGN_OR_RETURN(TrafficSample sample, SampleTraffic(training, kMaxTrainingPackets));
   AssignToSwitches(sample, training.topology, topology);
   return sample;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "packet/capture_files.h"
 #include "packet/source.h"
 #include "query/query.h"
 #include "traffic/scenario.h"
@@ -30,7 +31,11 @@ struct Inputs {
   Config config;
   Traffic traffic;
   std::shared_ptr<const traffic::Scenario> scenario;  // Null for captures.
+  std::vector<CaptureExtent> extents;                 // Of captures, by switch.
 };
+
+// A misspelt name under [core_ports] would have transit packets counted twice.
+absl::Status CheckNamesOfSwitches(const Config& config, const std::vector<std::string>& names);
 
 // Reads every capture once, to find the timeline.
 absl::StatusOr<Inputs> LoadInputs(const InputOptions& options);

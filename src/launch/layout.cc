@@ -64,6 +64,7 @@ absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const I
     }
     for (size_t i = 0; i < captures.size(); ++i) {
       cluster.switches[i].capture = Absolute(captures[i].path);
+      cluster.switches[i].captured = inputs.extents.at(i);
     }
   }
   NP_RETURN_IF_ERROR(CheckPathsAreUtf8(cluster));

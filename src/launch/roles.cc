@@ -37,11 +37,11 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
 
 // The batches' switch and site do not matter: the data plane knows its own.
 absl::StatusOr<Lanes> OpenSource(const ClusterFile& file, const SwitchEntry& node,
-                                 const Timeline& timeline) {
-  const std::vector<uint32_t> core_ports =
-      MakeTopology(file.config, {node.name}).switches[0].core_ports;
+                                 const Timeline& timeline, CaptureExtent& known) {
+  const Topology::Switch origin = MakeTopology(file.config, {node.name}).switches[0];
   if (!node.capture.empty())
-    return OpenCapture(node.capture, file.config.window_length, 0, 0, core_ports);
+    return OpenCapture(node.capture, file.config.window_length, origin, known);
+  NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(origin));
   if (!node.interface.empty()) {
     Lanes lanes(1);
     NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface}));
@@ -117,7 +117,8 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   NP_ASSIGN_OR_RETURN(net::Cluster cluster, AwaitOrigin(*self, plans));
   // This can be slow, or fail, so a new switch does it before it asks to join.
-  const auto open = [&] { return OpenSource(self->cluster(), entry, cluster.timeline); };
+  CaptureExtent known = entry.captured.value_or(CaptureExtent{});
+  const auto open = [&] { return OpenSource(self->cluster(), entry, cluster.timeline, known); };
   NP_ASSIGN_OR_RETURN(Lanes lanes, open());
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
   cluster.topology = seat.topology;

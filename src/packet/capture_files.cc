@@ -25,11 +25,14 @@ struct Name {
   std::string piece;
   std::optional<int64_t> number;
   bool has_extension = false;
+  int64_t first_number = 0;
 };
 
 Name SplitName(const fs::path& path) {
-  // edge.pcap, edge.pcap1 and edge.pcap.1. Other extensions stay in the switch's name.
-  static const std::regex kExtension(R"((.+?)(?:(\.pcap|\.pcapng)|(\.cap|\.dmp))\.?(\d*))");
+  // edge.pcap, edge.pcap1, edge.pcap.1 and edge.pcap-20231114. Other extensions stay in the
+  // switch's name.
+  static const std::regex kExtension(
+      R"((.+?)(?:(\.pcap|\.pcapng)|(\.cap|\.dmp))(?:\.?(\d*)|[-_.](\d{4}[-_.:T\d]{4,})))");
   // edge_00001_20231114221321, which is also written the other way round.
   static const std::regex kCounted(R"((.+)_(?:(\d{5,6})_\d{14}|\d{14}_(\d{5,6})))");
   // A date, perhaps with a time of day, or a Unix time.
@@ -42,12 +45,13 @@ Name SplitName(const fs::path& path) {
   Name name = {file, file};
   std::smatch parts;
   if (std::regex_match(file, parts, kExtension)) {
-    name = {parts.str(1) + parts.str(3), parts.str(1) + parts.str(3), parts.str(4)};
+    name = {parts.str(1) + parts.str(3), parts.str(1) + parts.str(3), parts.str(4) + parts.str(5)};
     name.has_extension = parts[2].matched;
     if (name.piece.size() <= kMostCountingDigits) name.number = std::stoll("0" + name.piece);
   }
   if (std::regex_match(name.whole, parts, kCounted)) {
     name.number = std::stoll(parts.str(2) + parts.str(3));
+    name.first_number = 1;
   } else if (std::regex_match(name.whole, parts, kTimed)) {
     name.number.reset();
   } else {
@@ -73,6 +77,23 @@ absl::Status Twins(const fs::path& a, const fs::path& b, const std::string& swit
                   std::max(a, b).string(), switch_name);
 }
 
+absl::Status RefusePipe(const fs::path& path) {
+  if (std::error_code absent; !fs::is_other(path, absent)) return absl::OkStatus();
+  return BadInput("{} is a pipe or a device, but a capture is read twice: save it to a file",
+                  path.string());
+}
+
+bool HoldsUnreadPackets(const fs::path& path) {
+  static const std::regex kUnread(
+      R"(.*\.(tar|tgz|tbz2?|txz|zip|7z|rar|cap|dmp|erf|snoop|etl|pkt|wpz)(\.(gz|bz2|lz4|xz|zst))?)",
+      std::regex::icase);
+  std::error_code error;
+  if (!fs::is_directory(path, error)) return std::regex_match(path.filename().string(), kUnread);
+  return std::ranges::any_of(
+      fs::recursive_directory_iterator(path, fs::directory_options::skip_permission_denied, error),
+      IsCapture);
+}
+
 Capture Alone(const fs::path& path) { return {SplitName(path).whole, path, {{path}}}; }
 
 }  // namespace
@@ -80,17 +101,15 @@ Capture Alone(const fs::path& path) { return {SplitName(path).whole, path, {{pat
 absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
   std::error_code error;
   if (fs::is_regular_file(path, error)) return std::vector{Alone(path)};
-  if (fs::is_other(path, error)) {
-    return BadInput("{} is a pipe or a device, but a capture is read twice: save it to a file",
-                    path.string());
-  }
+  NP_RETURN_IF_ERROR(RefusePipe(path));
   std::map<std::string, std::map<std::string, CapturePiece>> by_stem;
   for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     if (!IsCapture(*entry)) continue;
+    NP_RETURN_IF_ERROR(RefusePipe(*entry));
     const Name name = SplitName(*entry);
-    const auto [other, is_new] =
-        by_stem[name.stem].emplace(name.piece, CapturePiece{*entry, name.number});
+    const auto [other, is_new] = by_stem[name.stem].emplace(
+        name.piece, CapturePiece{*entry, name.number, name.first_number});
     if (!is_new) return Twins(other->second.path, *entry, name.whole);
   }
   if (error) return BadInput("cannot read {}: {}", path.string(), error.message());
@@ -103,7 +122,11 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
       continue;
     }
     captures.push_back({stem, path / (stem + '*')});
-    for (const auto& [name, piece] : pieces) captures.back().pieces.push_back(piece);
+    std::vector<CapturePiece>& listed = captures.back().pieces;
+    for (const auto& [name, piece] : pieces) listed.push_back(piece);
+    // Beside dated pieces, the one without a date is the newest.
+    if (pieces.contains("")) std::ranges::rotate(listed, listed.begin() + 1);
+    for (int64_t order = 0; CapturePiece & piece : listed) piece.name_order = order++;
   }
   std::ranges::sort(captures, {}, &Capture::switch_name);
   const auto twin = std::ranges::adjacent_find(captures, {}, &Capture::switch_name);
@@ -114,6 +137,7 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
 absl::StatusOr<std::vector<CapturePiece>> ListPieces(const fs::path& capture) {
   std::error_code absent;
   if (!capture.string().ends_with('*') || fs::exists(capture, absent)) {
+    NP_RETURN_IF_ERROR(RefusePipe(capture));
     return std::vector<CapturePiece>{{capture}};
   }
   NP_ASSIGN_OR_RETURN(const auto captures, ListCaptures(fs::absolute(capture).parent_path()));
@@ -123,7 +147,18 @@ absl::StatusOr<std::vector<CapturePiece>> ListPieces(const fs::path& capture) {
   return BadInput("no capture is named like {}", capture.string());
 }
 
-void WarnOfOtherFiles(const fs::path& folder, const std::vector<Capture>& captures) {
+std::map<fs::path, uintmax_t> SizesOfPieces(const fs::path& piece) {
+  const std::string stem = SplitName(piece).stem;
+  std::map<fs::path, uintmax_t> sizes;
+  std::error_code gone;
+  for (const fs::path& path : fs::directory_iterator(fs::absolute(piece).parent_path(), gone)) {
+    if (!path.filename().string().starts_with(stem) || SplitName(path).stem != stem) continue;
+    if (const uintmax_t size = fs::file_size(path, gone); !gone) sizes[path] = size;
+  }
+  return sizes;
+}
+
+absl::Status CheckOtherFiles(const fs::path& folder, const std::vector<Capture>& captures) {
   std::set<fs::path> others;
   std::error_code not_a_folder;
   for (const fs::path& path : fs::directory_iterator(folder, not_a_folder)) {
@@ -132,9 +167,17 @@ void WarnOfOtherFiles(const fs::path& folder, const std::vector<Capture>& captur
   for (const Capture& capture : captures) {
     for (const CapturePiece& piece : capture.pieces) others.erase(piece.path);
   }
-  if (others.empty()) return;
+  if (others.empty()) return absl::OkStatus();
+  if (const auto unread = std::ranges::find_if(others, HoldsUnreadPackets);
+      unread != others.end()) {
+    return BadInput(
+        "{} may hold packets that would not be counted: put them in {} as pcap or pcapng files, or "
+        "move it away",
+        unread->string(), folder.string());
+  }
   spdlog::warn("not a pcap or pcapng file, so left out: {}{}", others.begin()->string(),
                others.size() > 1 ? fmt::format(" and {} more", others.size() - 1) : "");
+  return absl::OkStatus();
 }
 
 }  // namespace needlepoint

@@ -2,17 +2,30 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace needlepoint {
 
 struct CapturePiece {
   std::filesystem::path path;
   std::optional<int64_t> number;  // If its name has one that counts the pieces.
+  int64_t first_number = 0;       // The highest at which such a count may start.
+  int64_t name_order = 0;         // Among the capture's pieces, by the dates in their names.
+};
+
+// What a capture held when it was read.
+struct CaptureExtent {
+  Nanos first = 0;  // The times of its packets.
+  Nanos last = 0;
+  uint64_t packets = 0;
+
+  bool operator==(const CaptureExtent&) const = default;
 };
 
 struct Capture {
@@ -29,7 +42,12 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const std::filesystem::path& p
 // Takes a Capture's `path`.
 absl::StatusOr<std::vector<CapturePiece>> ListPieces(const std::filesystem::path& capture);
 
-// An archive, a subfolder or another format may hold packets that the user expects to be counted.
-void WarnOfOtherFiles(const std::filesystem::path& folder, const std::vector<Capture>& captures);
+// The size of each file that is, by its name, a piece of the same capture as this one.
+std::map<std::filesystem::path, uintmax_t> SizesOfPieces(const std::filesystem::path& piece);
+
+// Refuses an archive, a capture of another format and a subfolder with captures, whose packets the
+// user expects to be counted. Warns of any other file.
+absl::Status CheckOtherFiles(const std::filesystem::path& folder,
+                             const std::vector<Capture>& captures);
 
 }  // namespace needlepoint

@@ -17,8 +17,9 @@ void SortByFirstPacket(std::vector<CapturePiece>& pieces) {
     CaptureReader::Record record;
     starts[piece.path] = {!reader.ok(), reader.ok() && reader->Peek(record) ? record.time : kNever};
   }
-  std::ranges::stable_sort(pieces, {},
-                           [&](const CapturePiece& piece) { return starts[piece.path]; });
+  std::ranges::stable_sort(pieces, {}, [&](const CapturePiece& piece) {
+    return std::pair(starts[piece.path], piece.number);
+  });
 }
 
 void StartSpansAtEarliestRecords(CaptureIndex& index) {
@@ -29,22 +30,30 @@ void StartSpansAtEarliestRecords(CaptureIndex& index) {
   }
 }
 
+void NotePort(const CaptureReader& reader, const CaptureReader::Record& record,
+              CaptureIndex& index) {
+  if (record.frame.link == Link::kLinuxCooked2) [[unlikely]] {
+    index.named_ports.insert(record.frame.in_port);
+  } else {
+    index.ports = std::max<uint32_t>(index.ports, reader.section().interfaces.size());
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
-    std::vector<CapturePiece> pieces, Nanos window_length,
-    const std::vector<uint32_t>& core_ports) {
+    std::vector<CapturePiece> pieces, Nanos window_length, const std::vector<uint32_t>& core_ports,
+    const CaptureExtent& before) {
   SortByFirstPacket(pieces);
   auto index = std::make_shared<CaptureIndex>();
   for (const CapturePiece& piece : pieces) index->pieces.push_back(piece.path);
-  index->first_records = {0};
+  index->sizes = SizesOfPieces(pieces[0].path);
   index->window_length = window_length;
   NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index->pieces));
-  LossFinder losses(std::move(pieces), window_length);
+  LossFinder losses(pieces, window_length);
+  bool starts_piece = true;
   reader.Listen([&](const CaptureReader::Note& note) {
-    if (note.kind == CaptureReader::Note::Kind::kNewPiece) {
-      index->first_records.push_back(reader.record());
-    }
+    starts_piece |= note.kind == CaptureReader::Note::Kind::kNewPiece;
     losses.Add(note);
   });
 
@@ -53,19 +62,32 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
   CaptureIndex::Span* span = nullptr;
   Window window = 0;  // Of `span`.
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
+    if (!record.has_time) {
+      return reader.Refuse("a simple packet block has no time, so it belongs to no window");
+    }
+    if (std::exchange(starts_piece, false)) index->known_times[reader.record()] = record.time;
     if (const Nanos into = record.time - window * window_length;
         span == nullptr || into < 0 || into >= window_length) {
       window = WindowOf(record.time, window_length);
-      span = &index->windows.try_emplace(window, CaptureIndex::Span{reader.Tell()}).first->second;
+      const auto [entry, is_new] =
+          index->windows.try_emplace(window, CaptureIndex::Span{reader.Tell()});
+      span = &entry->second;
+      if (is_new) index->known_times[reader.record()] = record.time;
     }
     span->last_record = reader.record();
+    span->last_time = record.time;
+    NotePort(reader, record, *index);
     losses.Add(record, window);
     survey.Add(record.frame);
     finder.Add(reader, record);
   }
   NP_RETURN_IF_ERROR(reader.status());
   StartSpansAtEarliestRecords(*index);
+  for (const auto& [key, last] : index->windows)
+    index->known_times[last.last_record] = last.last_time;
 
+  index->extent = losses.Extent(reader.record());
+  losses.Compare(before, index->extent);
   index->lacking = losses.Finish();
   index->warnings = survey.Warnings();
   NP_ASSIGN_OR_RETURN(index->copies, finder.Finish(index->pieces, window_length, core_ports));

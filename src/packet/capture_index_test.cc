@@ -97,7 +97,8 @@ class CaptureIndexTest : public TestWithFolder {
 TEST_F(CaptureIndexTest, RecordedDropsMarkTheWindowsThatTheyMayBeIn) {
   EXPECT_EQ(Lacking(Record(1) + Record(3) + Statistics(4, 0)), "........");
   EXPECT_EQ(Lacking(Record(1) + Record(3) + Statistics(4, 9)), ".xxxx...");
-  EXPECT_EQ(Lacking(Record(1) + Record(3) + Statistics(0, 9, 7)), ".xxx....");
+  EXPECT_EQ(Lacking(Record(1) + Record(3) + Statistics(0, 9, 7)), ".xxxxxxx");
+  EXPECT_EQ(Lacking(Record(2) + Record(3) + Statistics(1, 9)), ".xxxxxxx");
   EXPECT_EQ(Lacking(Record(1) + Record(3) + Statistics(3, 0) + Record(4) + Statistics(4, 9) +
                     Record(6) + Statistics(6, 9)),
             "...xx...");

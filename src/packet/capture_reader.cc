@@ -121,9 +121,7 @@ bool CaptureReader::EndPiece(bool inside_record) {
 bool CaptureReader::NeedRestOfPcapRecord(std::string_view& bytes) {
   bytes = file_.Peek(record_bytes_);
   if (bytes.size() >= record_bytes_) return true;
-  if (Read32(bytes, 4) > section_->interfaces[0].ticks_per_second) {
-    return Fail("a record is damaged, or of another dialect; `editcap FILE NEW` converts those");
-  }
+  if (Read32(bytes, 4) > section_->interfaces[0].ticks_per_second) return FailDamaged();
   return EndPiece(/*inside_record=*/true);
 }
 
@@ -170,6 +168,10 @@ bool CaptureReader::ReadFileHeader() {
   if (Read32(bytes, 0) == kPcapNanos) interface.ticks_per_second = kSecond;
   file_.Consume(kPcapHeaderBytes);
   return true;
+}
+
+bool CaptureReader::FailDamaged() {
+  return Fail("a record is damaged, or of another dialect; `editcap FILE NEW` converts those");
 }
 
 bool CaptureReader::FailTooLarge(uint32_t captured) {
@@ -303,6 +305,7 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
   }
   if (time < 0 || time > kLatestTime) return Fail("a packet's time is outside 1970 to 2116");
   record.time = static_cast<Nanos>(time);
+  record.has_time = type != kSimplePacketBlock;
   record.frame.bytes = {body.data() + header_bytes, captured};
   record.direction = interface.direction;
   record.follows_drops =

@@ -29,6 +29,7 @@ class CaptureReader {
     Frame frame;             // Valid until the reader is next used.
     uint32_t interface = 0;  // In its section.
     Direction direction = Direction::kUnknown;
+    bool has_time = true;        // A pcapng simple packet block has none.
     bool follows_drops = false;  // Since its interface's last record.
   };
 
@@ -81,6 +82,8 @@ class CaptureReader {
     ++record_;
   }
   const absl::Status& status() const { return status_; }
+  // An error that names the file and the place of the next record.
+  absl::Status Refuse(std::string_view problem) const { return file_.Damaged(problem); }
   // The error for a record that is not as an earlier pass found it.
   absl::Status Changed() const;
 
@@ -104,6 +107,7 @@ class CaptureReader {
 
   // These return false at the end or after Fail.
   bool Fail(std::string_view problem);
+  bool FailDamaged();
   bool FailTooLarge(uint32_t captured);
   bool Need(size_t count, std::string_view& bytes);
   bool NeedRestOfPcapRecord(std::string_view& bytes);
@@ -168,10 +172,14 @@ inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   record_bytes_ = header_bytes + captured;
   if (bytes.size() < record_bytes_ && !NeedRestOfPcapRecord(bytes)) return false;
   const Nanos tick = section_->interfaces[0].ticks_per_second == kSecond ? 1 : 1'000;
-  record.time = Read32(bytes, 0) * kSecond + Read32(bytes, 4) * tick;
+  const Nanos fraction = Read32(bytes, 4) * tick;
+  record.time = Read32(bytes, 0) * kSecond + fraction;
+  // A crash may leave a file's end filled with zeros.
+  if (fraction > kSecond || (captured == 0 && record.time == 0)) return FailDamaged();
   record.frame.bytes = {bytes.data() + header_bytes, captured};
   record.frame.wire_length = Read32(bytes, 12);
   record.direction = Direction::kUnknown;
+  record.has_time = true;
   record.follows_drops = false;
   return SetInterface(0, record);
 }

@@ -1,5 +1,7 @@
 #include "packet/capture_source.h"
 
+#include <spdlog/spdlog.h>
+
 #include "packet/frame_parser.h"
 #include "packet/memory_source.h"
 #include "packet/timeline.h"
@@ -17,14 +19,14 @@ class CaptureSource : public PacketSource {
         reader_(std::move(reader)),
         switch_index_(switch_index),
         site_index_(site_index),
-        max_held_bytes_(max_held_bytes) {
-    reader_.Listen([this](const CaptureReader::Note& note) {
-      changed_ |= note.kind == CaptureReader::Note::Kind::kNewPiece &&
-                  reader_.record() != index_->first_records[note.piece];
-    });
-  }
+        max_held_bytes_(max_held_bytes) {}
 
-  bool Lacks(Window window) const override { return boost::icl::contains(index_->lacking, window); }
+  bool Lacks(Window window) const override {
+    // Interfaces are written in turns, so what was added may be a little older than the last
+    // packet.
+    const bool is_late = window >= WindowOf(index_->extent.last - kSecond, index_->window_length);
+    return boost::icl::contains(index_->lacking, window) || (is_late && HasGrown());
+  }
 
   bool CanWait() const override { return true; }
 
@@ -50,6 +52,15 @@ class CaptureSource : public PacketSource {
   }
 
  private:
+  bool HasGrown() const {
+    const bool grown = !std::ranges::includes(index_->sizes, SizesOfPieces(index_->pieces[0]));
+    if (grown && !std::exchange(warned_, true)) {
+      spdlog::warn("{} is still being written, so results are degraded from its last packet on",
+                   index_->pieces.back().string());
+    }
+    return grown;
+  }
+
   void Enter(Window window, const CaptureIndex::Span& span) {
     while (!held_.empty() && held_.begin()->first < window) Forget(held_.begin());
     if (window >= first_unheld_ || reader_.record() < span.start.record) {
@@ -63,8 +74,13 @@ class CaptureSource : public PacketSource {
                         PacketBatch& batch) {
     NP_RETURN_IF_ERROR(reader_.status());
     CaptureReader::Record record;
+    auto known = index_->known_times.lower_bound(reader_.record());  // The span's last is one.
     for (; !batch.Full() && reader_.record() <= span.last_record; reader_.Advance()) {
-      if (!reader_.Peek(record) || changed_) return reader_.Changed();
+      if (!reader_.Peek(record)) return reader_.Changed();
+      if (reader_.record() == known->first) [[unlikely]] {
+        if (record.time != known->second) return reader_.Changed();
+        ++known;
+      }
       if (record.time < from_ || index_->copies.Has(reader_.record())) continue;
       if (record.time >= end) {
         Hold(record);
@@ -110,8 +126,8 @@ class CaptureSource : public PacketSource {
   const uint32_t site_index_;
   const size_t max_held_bytes_;
 
-  bool changed_ = false;  // A piece has more or fewer records than the index says.
-  Nanos from_ = 0;        // Every earlier packet has been yielded or skipped.
+  mutable bool warned_ = false;
+  Nanos from_ = 0;  // Every earlier packet has been yielded or skipped.
   std::map<Window, std::vector<MemoryPacket>> held_;
   size_t held_bytes_ = 0;
   Window first_unheld_ = kNever;  // From this window on, packets were passed over.

@@ -1,6 +1,7 @@
 #include "packet/captures.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <numeric>
 
@@ -39,6 +40,25 @@ class CapturesTest : public TestWithFolder {
     });
   }
 
+  Lanes Replay(const std::filesystem::path& capture) {
+    return *OpenCapture(capture, kWindow, {}, known_);
+  }
+
+  // A mark for each of the first windows.
+  static std::string Lacking(const Lanes& lanes, Window count) {
+    std::string marks;
+    for (Window window = 0; window < count; ++window) marks += lanes[0]->Lacks(window) ? 'x' : '.';
+    return marks;
+  }
+
+  // Pieces of three windows each, in the order of time. One without a name is not written.
+  void WritePieces(const std::vector<std::string>& names) {
+    for (Nanos start = 0; const std::string& name : names) {
+      if (!name.empty()) Write(name, {start, start + 1'000, start + 2'000});
+      start += 3'000;
+    }
+  }
+
   // Sorted.
   static std::vector<Nanos> ReadUntil(PacketSource& source, Nanos until) {
     std::vector<Nanos> times;
@@ -55,6 +75,7 @@ class CapturesTest : public TestWithFolder {
   }
 
   std::vector<std::string> names_;
+  CaptureExtent known_;
 };
 
 TEST_F(CapturesTest, NamesSwitchesAfterFilesAndSkipsLongGaps) {
@@ -95,28 +116,118 @@ TEST_F(CapturesTest, ThePiecesOfARotatedCaptureAreOneSwitch) {
   EXPECT_THAT(names_,
               ElementsAre("ams-1", "ams-2", "edge", "one_00001_20231114221321", "ring", "t"));
 
-  const Lanes lanes = *OpenCapture(ListCaptures(folder_)->at(2).path, kWindow, 0, 0);
+  const Lanes lanes = Replay(ListCaptures(folder_)->at(2).path);
   EXPECT_THAT(ReadUntil(*lanes[0], 1'000), ElementsAre(100, 900));
   EXPECT_THAT(ReadUntil(*lanes[0], kNever), ElementsAre(1'100, 1'200, 2'400, 2'500));
   EXPECT_FALSE(lanes[0]->Lacks(2));
 }
 
 TEST_F(CapturesTest, AMissingOrCutPieceLeavesItsWindowsLacking) {
-  Write("a.pcap1", {0, 1'000});
+  Write("a.pcap", {0});
+  Write("a.pcap1", {1'000});
   const auto cut = Write("a.pcap3", {3'000, 4'000, 5'000, 6'000});
   std::filesystem::resize_file(cut, std::filesystem::file_size(cut) - 1);
   Write("a.pcap4", {7'000, 8'000, 9'000});
   Save("a.pcap5", "");
-  const Lanes lanes = *OpenCapture(folder_ / "a*", kWindow, 0, 0);
-  std::string lacking;
-  for (Window window = 0; window < 11; ++window) lacking += lanes[0]->Lacks(window) ? 'x' : '.';
-  EXPECT_EQ(lacking, ".xxx.xxx.xx");
+  const Lanes lanes = Replay(folder_ / "a*");
+  EXPECT_EQ(Lacking(lanes, 11), ".xxx.xxx.xx");
   EXPECT_THAT(ReadUntil(*lanes[0], kNever), testing::SizeIs(8));
 }
 
+TEST_F(CapturesTest, APieceWithoutPacketsIsPlacedByItsName) {
+  WritePieces({"a.pcap", "", "a.pcap2", "", "a.pcap4"});
+  Save("a.pcap1", "");
+  Write("a.pcap3", {});
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 16), "..xxxxx.........");
+  WritePieces({"b.pcap", "", "", "b.pcap3"});
+  Write("b.pcap1", {});
+  known_ = {};
+  EXPECT_EQ(Lacking(Replay(folder_ / "b*"), 13), "..xxxxxxxx...");
+}
+
+TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
+  const std::vector<std::pair<std::vector<std::string>, std::string>> cases = {
+      {{"a.pcap2", "a.pcap3", "a.pcap0", "a.pcap1"}, "............."},
+      {{"b.pcap2", "b.pcap3", "", "b.pcap1"}, ".....xxxxx..."},
+      {{"c.pcap2", "", "c.pcap0", "c.pcap1"}, "..xxxxx......"},
+      {{"d.pcap.3", "", "d.pcap.1", "d.pcap"}, "..xxxxx......"},
+      {{"", "e.pcap1", "e.pcap2", "e.pcap3"}, "xxxx........."},
+      {{"f.pcap-20231114", "f.pcap-20231115.gz", "f.pcap-2023-11-16", "f.pcap"}, "............."},
+      {{"g-2023-11-14.pcap", "g-2023-11-15.pcap", "", "g-2023-11-17.pcap"}, ".....xxxxx..."}};
+  for (const auto& [names, lacking] : cases) {
+    WritePieces(names);
+    known_ = {};
+    EXPECT_EQ(Lacking(Replay(folder_ / (names[3].substr(0, 1) + '*')), 13), lacking) << names[3];
+  }
+  ASSERT_TRUE(Open().ok());
+  EXPECT_THAT(names_, ElementsAre("a", "b", "c", "d", "e", "f", "g"));
+}
+
+TEST_F(CapturesTest, TheWindowsOfALongLossAreReplayed) {
+  Write("a.pcap", {0});
+  Write("a.pcap2", {2'000 * kWindow});
+  EXPECT_EQ(CountWindows(Open()->timeline), 2'001);
+  Write("a.pcap2", {1'000'000 * kWindow});
+  EXPECT_EQ(CountWindows(Open()->timeline), 200);
+  EXPECT_TRUE(Open()->timeline.Contains(999'999));
+}
+
+TEST_F(CapturesTest, WhatHasGoneSinceAnEarlierReadingIsLacking) {
+  WritePieces({"a.pcap.3", "a.pcap.2", "a.pcap.1", "a.pcap"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 13), ".............");
+  std::filesystem::remove(folder_ / "a.pcap.3");
+  Write("a.pcap", {9'000, 10'000});
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 13), "xxxx......xx.");
+}
+
+TEST_F(CapturesTest, ACaptureThatGrowsLacksWhatFollowsItsLastPacket) {
+  const Window last = 5 * kSecond / kWindow;
+  for (const char* written : {"a.pcap", "a.pcap1"}) {
+    known_ = {};
+    const Lanes lanes = Replay(Write("a.pcap", {0, 5 * kSecond}));
+    EXPECT_FALSE(lanes[0]->Lacks(last));
+    Write(written, {0, 5 * kSecond, 6 * kSecond});
+    EXPECT_TRUE(lanes[0]->Lacks(last));
+    EXPECT_FALSE(lanes[0]->Lacks(0));
+  }
+}
+
+TEST_F(CapturesTest, APieceThatIsReplacedIsAnErrorBeforeItsWindowEnds) {
+  WritePieces({"a.pcap.1", "a.pcap"});
+  const Lanes lanes = Replay(folder_ / "a*");
+  Write("a.pcap", {6'000, 7'000, 8'000});
+  EXPECT_THAT(ReadUntil(*lanes[0], 3'000), ElementsAre(0, 1'000, 2'000));
+  EXPECT_THAT(lanes[0]->Read(4'000, *std::make_unique<PacketBatch>()).ToString(),
+              HasSubstr("changed"));
+}
+
+TEST_F(CapturesTest, RefusesAFolderWithPacketsThatItWouldNotCount) {
+  Write("a.pcap", {1});
+  std::filesystem::create_directory(folder_ / "more");
+  EXPECT_TRUE(Open().ok());
+  Write("more/b.pcap", {1});
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("more may hold packets"));
+  Save("b.tar.gz", "packed");
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("b.tar.gz may hold packets"));
+  ASSERT_EQ(mkfifo((folder_ / "live.pcap").c_str(), 0600), 0);
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("live.pcap is a pipe"));
+}
+
+TEST_F(CapturesTest, RefusesACorePortThatTheCaptureCannotHave) {
+  const auto capture = Write("a.pcap", {1});
+  EXPECT_TRUE(OpenCapture(capture, kWindow, {"a", 0, {0}}, known_).ok());
+  EXPECT_THAT(OpenCapture(capture, kWindow, {"a", 0, {3}}, known_).status().ToString(),
+              HasSubstr("port 3 of `a`, whose packets come in at port 0"));
+}
+
+TEST_F(CapturesTest, RefusesAPacketWithoutATime) {
+  Save("a.pcapng", kBigSection + Block(1, "0001 0000 00000000") + Block(3, "00000001 61000000"));
+  EXPECT_THAT(Open().status().ToString(),
+              HasSubstr("at byte 48: a simple packet block has no time"));
+}
+
 TEST_F(CapturesTest, YieldsPartOfAWindowAndSkipsIntoOne) {
-  const Lanes lanes =
-      *OpenCapture(Write("a", {1, 2, 3, 2'100, 1'000, 2'500, 2'200}), kWindow, 0, 0);
+  const Lanes lanes = Replay(Write("a", {1, 2, 3, 2'100, 1'000, 2'500, 2'200}));
   EXPECT_THAT(ReadUntil(*lanes[0], 3), ElementsAre(1, 2));
   EXPECT_THAT(ReadUntil(*lanes[0], 2'000), ElementsAre(3, 1'000));
   lanes[0]->SkipTo(2'200);

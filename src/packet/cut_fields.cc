@@ -14,15 +14,19 @@ uint32_t CutBitsOf(Field field) {
     case Field::kDnsQryName:
     case Field::kDnsQryType:
     case Field::kDnsA:
-      return headers | kCutDnsMessage;
+    case Field::kPayload:
+      return headers | kCutPayload;
     default:
       return headers;
   }
 }
 
 bool IsCut(Field field, const Packet& packet, std::string_view payload) {
-  if ((packet.words[kPresentWord] & CutBitsOf(field)) == 0) return false;
-  return Info(field).storage != Storage::kDeep || IsAbsent(ReadField(field, packet, payload));
+  const uint32_t cut = packet.words[kPresentWord] & CutBitsOf(field);
+  if (cut == 0 || Info(field).storage != Storage::kDeep || field == Field::kPayload)
+    return cut != 0;
+  const bool may_be_dns = cut != kCutPayload || packet.Has(field);
+  return may_be_dns && IsAbsent(ReadField(field, packet, payload));
 }
 
 }  // namespace needlepoint

@@ -6,7 +6,7 @@
 namespace needlepoint {
 
 // Whether the packet on the wire may have had another value for the field than was parsed, or may
-// have had one though none was. A payload is what was captured of it, so it is never too short.
+// have had one though none was. So it may in a frame that cannot be read.
 bool IsCut(Field field, const Packet& packet, std::string_view payload);
 
 // The bits of a packet's kPresentWord without which IsCut is false.

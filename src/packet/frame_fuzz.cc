@@ -28,7 +28,7 @@ void AsCutFrame(std::string_view bytes, Link link) {
   const std::string_view kept = ParseFrame({link, bytes.substr(0, snap_length), length}, cut);
   for (size_t i = 0; i < kFields.size(); ++i) {
     const auto field = static_cast<Field>(i);
-    if (kFields[i].storage == Storage::kOrigin || field == Field::kPayload) continue;
+    if (kFields[i].storage == Storage::kOrigin) continue;
     NP_CHECK(IsCut(field, cut, kept) ||
              ReadField(field, cut, kept) == ReadField(field, whole, payload));
   }

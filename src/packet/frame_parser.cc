@@ -39,7 +39,13 @@ class Parser {
   Parser(const Frame& frame, Packet& packet) : rest_(frame), packet_(packet) {}
 
   std::string_view Parse(const Frame& frame) {
-    if (!Network(LinkLayer(frame))) return {};
+    if (const uint32_t type = LinkLayer(frame); !Network(type)) {
+      // A frame that cannot be read may hold any packet.
+      if ((packet_.words[kPresentWord] & (kHasIp | kCutAnything)) == 0 && !IsLinkControl(type)) {
+        Add((kHasIp | kAnyTransport) << kCutShift);
+      }
+      return {};
+    }
     switch (packet_.Bits(Field::kNetProto)) {
       case kProtoTcp:
         return Tcp();
@@ -193,7 +199,8 @@ class Parser {
       Add(kHasTcpLen);
       packet_.SetBits(Field::kTcpLen, rest_.length - header_bytes);
     }
-    return After(rest_.bytes, header_bytes);
+    rest_.Skip(header_bytes);
+    return Payload();
   }
 
   std::string_view Udp() {
@@ -208,13 +215,17 @@ class Parser {
     if (length < kUdpHeaderBytes && !jumbogram) return {};
     rest_.Skip(kUdpHeaderBytes);
     if (IsOnDnsPort(packet_)) Dns();
+    return Payload();
+  }
+
+  std::string_view Payload() {
+    if (rest_.CutBefore(rest_.length)) Add(kCutPayload);
     return rest_.bytes;
   }
 
   void Dns() {
     ParseDnsHeader(rest_.bytes, packet_);
     if (Need(kDnsFlagsEnd, kHasDns)) Need(kDnsAnswersEnd, kHasDnsAnswers);
-    if (rest_.CutBefore(rest_.length)) Add(kCutDnsMessage);
   }
 
   static constexpr size_t kMaxIpBytes = (size_t{1} << Info(Field::kNetLen).width) - 1;

@@ -123,7 +123,7 @@ TEST(ParseFrame, AFieldIsKnownToBeCutOrHasItsTrueValue) {
     for (size_t snap_length = 0; snap_length < Hex(hex).size(); ++snap_length) {
       const Parsed cut(hex, FindLink(link_type), snap_length);
       for (const FieldInfo& field : kFields) {
-        if (field.storage == Storage::kOrigin || field.name == "payload") continue;
+        if (field.storage == Storage::kOrigin) continue;
         EXPECT_TRUE(IsCut(*FindField(field.name), cut.packet, cut.payload) ||
                     cut[field.name] == whole[field.name])
             << field.name << " of " << snap_length << " bytes of " << hex;
@@ -140,6 +140,16 @@ TEST(ParseFrame, OnlyWhatTheWireHadCanBeCut) {
   }
   const Parsed runt("4500 0018 0000 0000 4006 0000" + kV4Addresses + "04d2 0050");
   EXPECT_FALSE(IsCut(Field::kTcpFlagsSyn, runt.packet, {}));
+}
+
+TEST(ParseFrame, AFrameThatCannotBeReadMayHoldAnyPacket) {
+  for (const std::string& rest :
+       {"1234" + kIpv4Syn, "88e5 2c00 00000001" + kIpv4Syn, std::string("0800 45")}) {
+    const Parsed frame(kMacs + rest, Link::kEthernet);
+    EXPECT_TRUE(IsCut(Field::kTcpDstPort, frame.packet, {})) << rest;
+    EXPECT_FALSE(IsCut(Field::kFrameLen, frame.packet, {})) << rest;
+  }
+  EXPECT_FALSE(IsCut(Field::kIpSrc, Parsed(kMacs + "0806 0001", Link::kEthernet).packet, {}));
 }
 
 TEST(ParseFrame, AnIpv6LengthLeftToOffloadIsThatOnTheWire) {
@@ -240,6 +250,8 @@ void ExpectRoundTrip(const Packet& packet, std::string_view payload) {
   const std::string bytes = WriteFrame(packet, payload);
   Packet parsed;
   EXPECT_EQ(ParseFrame({Link::kEthernet, bytes, packet.Bits(Field::kFrameLen)}, parsed), payload);
+  parsed.words[kPresentWord] &=
+      ~kCutPayload | packet.words[kPresentWord];  // Only its start is written.
   EXPECT_EQ(parsed.words, packet.words);
 }
 

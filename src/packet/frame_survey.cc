@@ -64,8 +64,11 @@ void FrameSurvey::Sample(const Frame& frame) {
   ++sampled_;
   Packet packet;
   const std::string_view payload = ParseFrame(frame, packet);
-  for (size_t i = 0; i < kFields.size() && !cut_; ++i)
+  // Many captures keep only headers, so a payload that is cut is no news.
+  const bool is_short = frame.bytes.size() < frame.wire_length;
+  for (size_t i = 0; i < static_cast<size_t>(Field::kPayload) && is_short && !cut_; ++i) {
     cut_ = IsCut(static_cast<Field>(i), packet, payload);
+  }
   const Tunnel tunnel = TunnelOf(frame, packet);
   if (tunnel.name.empty()) return;
   ++tunneled_;
@@ -76,17 +79,19 @@ void FrameSurvey::Sample(const Frame& frame) {
 void FrameSurvey::CountIfUnreadable(const Frame& frame) {
   Packet packet;
   ParseFrame(frame, packet);
-  if (packet.Has(Field::kNetSrc) || (packet.words[kPresentWord] & kCutAnything) != 0) return;
-  const uint32_t type = Unwrap(frame).type;
-  if (!IsLinkControl(type) && unreadable_++ == 0) first_unreadable_type_ = type;
+  if (packet.Has(Field::kNetSrc)) return;
+  const Unwrapped inner = Unwrap(frame);
+  const bool is_ip = inner.type == kEtherIpv4 || inner.type == kEtherIpv6;
+  if (inner.cut || (is_ip && inner.rest.CutBefore(kIpv6HeaderBytes))) return;
+  if (!IsLinkControl(inner.type) && unreadable_++ == 0) first_unreadable_type_ = inner.type;
 }
 
 std::vector<std::string> FrameSurvey::Warnings() const {
   std::vector<std::string> warnings;
   if (unreadable_ > 0) {
     warnings.push_back(fmt::format(
-        "{} of {} frames could not be read, and count as packets with no IP fields{}", unreadable_,
-        frames_,
+        "{} of {} frames could not be read, so queries that read IP fields are degraded{}",
+        unreadable_, frames_,
         first_unreadable_type_ == kEtherExperimental
             ? ""
             : fmt::format("; the first has EtherType {:#06x}", first_unreadable_type_)));

@@ -29,7 +29,7 @@ class Writer {
     } else if (packet_.Has(Field::kIpv6Src)) {
       Ipv6();
     } else {
-      Put(kEtherExperimental, 2);
+      Put(kEtherArp, 2);  // Known to carry no IP.
     }
     Transport();
     out_ += payload;

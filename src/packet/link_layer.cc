@@ -362,6 +362,9 @@ bool IsLinkControl(uint32_t type) {
       0x0842 /* wake on LAN */, 0x2000 /* CDP */, 0x22f4 /* IS-IS */, 0x6002 /* DEC MOP */,
       0x8035 /* RARP, Cisco's keepalive */, 0x809b, 0x80f3 /* AppleTalk */, 0x8137 /* IPX */,
       0x8808 /* flow control */, 0x8863 /* PPPoE discovery */, 0x888e /* 802.1X */,
+      0x886d /* Intel ANS */, 0x8892 /* PROFINET */, 0x8899 /* Realtek */, 0x88a2 /* AoE */,
+      0x88a4 /* EtherCAT */, 0x88b8, 0x88ba /* IEC 61850 */, 0x88d9 /* LLTD */,
+      0x88e1, 0x8912 /* HomePlug */, 0x88e3 /* MRP */, 0x893a /* IEEE 1905 */,
       0x88cc /* LLDP */, 0x88f5 /* MVRP */, 0x88f7 /* PTP */, 0x8902 /* CFM */,
       0x8906, 0x8914 /* FCoE */, 0x9000 /* loop test */, 0xfefe /* OSI */});
   // clang-format on

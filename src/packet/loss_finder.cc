@@ -9,22 +9,12 @@ constexpr Window kEnd = kNever - 1;  // The set looks one past its members.
 constexpr const char* kRecordsDrops =
     "the capture records that it dropped packets, so results are degraded where it may have";
 
-// The numbers of a ring of files wrap around, so a step back is no gap.
-bool HasGapBefore(const std::vector<CapturePiece>& pieces, size_t piece) {
-  const std::optional<int64_t> before = pieces[piece - 1].number;
-  const std::optional<int64_t> after = pieces[piece].number;
-  if (!before || !after || std::abs(*after - *before) == 1) return false;
-  const auto is_there = [&](int64_t number) {
-    return std::ranges::count(pieces, number, &CapturePiece::number) > 0;
-  };
-  const int64_t step = *after > *before ? 1 : -1;
-  return !is_there(*before + step) && !is_there(*after - step);
-}
-
 }  // namespace
 
-LossFinder::LossFinder(std::vector<CapturePiece> pieces, Nanos window_length)
-    : pieces_(std::move(pieces)), window_length_(window_length), last_at_(kMaxInterfaces, kNever) {}
+LossFinder::LossFinder(const std::vector<CapturePiece>& pieces, Nanos window_length)
+    : window_length_(window_length), last_at_(kMaxInterfaces, kNever) {
+  for (const CapturePiece& piece : pieces) pieces_.push_back({piece});
+}
 
 void LossFinder::Settle(const CaptureReader::Record& record, Window window) {
   settled_in_ = window;
@@ -41,23 +31,26 @@ void LossFinder::Settle(const CaptureReader::Record& record, Window window) {
 
 void LossFinder::Add(const CaptureReader::Note& note) {
   using Kind = CaptureReader::Note::Kind;
-  const std::string name = pieces_[note.piece].path.filename();
+  piece_ = note.piece;
+  PieceSummary& piece = pieces_[piece_];
+  // Only its name tells when a piece without packets was written.
+  const bool is_timeless = pieces_.size() > 1 && !piece.HasPackets();
   switch (note.kind) {
     case Kind::kNewPiece:
-      if (HasGapBefore(pieces_, note.piece)) {
-        MarkFromHere(fmt::format("a file is missing before {}, so its time is degraded", name));
-      }
       break;
     case Kind::kNewSection:
       drops_.clear();
       earliest_in_section_ = settled_in_ = kNever;
       break;
     case Kind::kStatistics:
+      piece.lost_all |= is_timeless && note.drops.value_or(0) != 0;
       AddStatistics(note);
       break;
     case Kind::kCutShort:
-      MarkFromHere(
-          fmt::format("{} is cut short, so results are degraded from its last packet on", name));
+      piece.lost_all = is_timeless;
+      if (is_timeless) break;
+      MarkFromHere(fmt::format("{} is cut short, so results are degraded from its last packet on",
+                               piece.file.path.filename().string()));
       break;
   }
 }
@@ -72,12 +65,38 @@ void LossFinder::AddStatistics(const CaptureReader::Note& note) {
   if (*note.drops != known.count && *note.drops != 0) {
     Mark(known.as_of, std::max(stated, latest_));
     causes_.insert(kRecordsDrops);
+    // Without a time that can be believed, they may have gone on after the last packet. dumpcap
+    // states it in the wrong unit.
+    if (!note.time || stated < latest_) MarkFromHere(kRecordsDrops);
   }
   known = {*note.drops, std::min(stated, latest_)};
 }
 
 void LossFinder::Mark(Window a, Window b) {
   lacking_.add(WindowSet::interval_type(std::min(a, b), std::max(a, b)));
+}
+
+void LossFinder::Mark(const PieceGap& gap) {
+  Mark(WindowOf(gap.from, window_length_),
+       gap.to == kNever ? kEnd : WindowOf(gap.to, window_length_));
+  causes_.insert(gap.cause);
+}
+
+CaptureExtent LossFinder::Extent(uint64_t packets) const {
+  if (packets == 0) return {};
+  return {std::ranges::min(pieces_, {}, &PieceSummary::first).first,
+          std::ranges::max(pieces_, {}, &PieceSummary::last).last, packets};
+}
+
+void LossFinder::Compare(const CaptureExtent& before, const CaptureExtent& now) {
+  const std::string cause = "packets that it had before have gone, so their time is degraded";
+  if (before.packets == 0) return;
+  const bool same_ends = now.first == before.first && now.last == before.last;
+  if (now.packets == 0 || (same_ends && now.packets < before.packets)) {
+    return Mark({before.first, before.last, cause});
+  }
+  if (now.first > before.first) Mark({before.first, now.first, cause});
+  if (now.last < before.last) Mark({now.last, before.last, cause});
 }
 
 void LossFinder::MarkFromHere(std::string cause) {
@@ -88,6 +107,7 @@ void LossFinder::MarkFromHere(std::string cause) {
 
 WindowSet LossFinder::Finish() {
   if (open_from_) Mark(*open_from_, kEnd);
+  for (const PieceGap& gap : FindPieceGaps(pieces_, window_length_)) Mark(gap);
   return lacking_;
 }
 

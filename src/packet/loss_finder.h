@@ -7,8 +7,8 @@
 #include <set>
 #include <string>
 
-#include "packet/capture_files.h"
 #include "packet/capture_reader.h"
+#include "packet/piece_gaps.h"
 
 namespace needlepoint {
 
@@ -18,15 +18,25 @@ using WindowSet = boost::icl::interval_set<Window, std::less, boost::icl::closed
 // packets, so every window in which it may have is named.
 class LossFinder {
  public:
-  LossFinder(std::vector<CapturePiece> pieces, Nanos window_length);
+  LossFinder(const std::vector<CapturePiece>& pieces, Nanos window_length);
 
   void Add(const CaptureReader::Record& record, Window window) {
     if (window != settled_in_ || record.follows_drops) [[unlikely]] {
       Settle(record, window);
     }
     last_at_[record.interface] = window;
+    PieceSummary& piece = pieces_[piece_];
+    if (piece.HasPackets())
+      piece.longest_pause = std::max(piece.longest_pause, record.time - piece.last);
+    piece.first = std::min(piece.first, record.time);
+    piece.last = std::max(piece.last, record.time);
   }
   void Add(const CaptureReader::Note& note);
+
+  // Those of all the packets.
+  CaptureExtent Extent(uint64_t packets) const;
+  // Notes what has gone since the capture had that extent.
+  void Compare(const CaptureExtent& before, const CaptureExtent& now);
 
   WindowSet Finish();
 
@@ -42,10 +52,12 @@ class LossFinder {
   void Settle(const CaptureReader::Record& record, Window window);
   void AddStatistics(const CaptureReader::Note& note);
   void Mark(Window a, Window b);
+  void Mark(const PieceGap& gap);
   // Up to the next record, if there is one, and else to the end.
   void MarkFromHere(std::string cause);
 
-  const std::vector<CapturePiece> pieces_;
+  std::vector<PieceSummary> pieces_;
+  size_t piece_ = 0;
   const Nanos window_length_;
   WindowSet lacking_;
   std::set<std::string> causes_;

@@ -18,7 +18,7 @@ inline constexpr int kCutShift = 16;  // Moves Presence bits there: the packet m
 enum Cut : uint32_t {
   kCutIpv4Options = 1U << 29,
   kCutExtensionHeaders = 1U << 30,
-  kCutDnsMessage = 1U << 31,
+  kCutPayload = 1U << 31,
   kCutAnything = ~0U << kCutShift,
 };
 static_assert(kHasDnsAnswers << kCutShift < kCutIpv4Options);

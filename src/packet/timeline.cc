@@ -18,7 +18,7 @@ Timeline ReplayTimeline(const std::set<Window>& occupied) {
 
 void LogSkippedWindows(const Timeline& timeline) {
   for (size_t i = 1; i < timeline.stretches.size(); ++i) {
-    spdlog::info("skipping windows {} to {}, which have no packets",
+    spdlog::info("skipping windows {} to {}, of which no capture has a packet",
                  timeline.stretches[i - 1].last + 1, timeline.stretches[i].first - 1);
   }
 }

@@ -47,11 +47,11 @@ struct Seen {
 
 Seen See(const PacketBatch& batch, uint32_t i) {
   Seen seen{batch.times[i], batch.packets[i].words, std::string(batch.Payload(i))};
-  // A file keeps only the start of a long DNS answer, which must hold all of its fields.
+  // A file keeps only the start of a payload, which must hold all of its DNS fields.
   if (!IsCut(Field::kDnsQryName, batch.packets[i], seen.payload) &&
       !IsCut(Field::kDnsQryType, batch.packets[i], seen.payload) &&
       !IsCut(Field::kDnsA, batch.packets[i], seen.payload)) {
-    seen.words[kPresentWord] &= ~kCutDnsMessage;
+    seen.words[kPresentWord] &= ~kCutPayload;
   }
   return seen;
 }

@@ -1,0 +1,139 @@
+#include "packet/piece_gaps.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+namespace needlepoint {
+namespace {
+
+// What the names say of a run of pieces. Each is worse than the one before.
+enum class Evidence : uint8_t { kWhole, kNone, kMissing };
+
+// The pieces in the order in which they are written. A ring starts again after the highest rank.
+class Sequence {
+ public:
+  struct Piece {
+    const PieceSummary* summary = nullptr;
+    int64_t rank = 0;
+  };
+
+  explicit Sequence(const std::vector<PieceSummary>& pieces)
+      : numbered_(std::ranges::all_of(
+            pieces, [](const PieceSummary& piece) { return piece.file.number.has_value(); })) {
+    std::vector<Piece> all;
+    for (const PieceSummary& piece : pieces) {
+      all.push_back({&piece, numbered_ ? *piece.file.number : piece.file.name_order});
+    }
+    const auto has_packets = [](const Piece& piece) { return piece.summary->HasPackets(); };
+    const auto filled = std::ranges::count_if(all, has_packets);
+    highest_ = std::ranges::max(all, {}, &Piece::rank).rank;
+    lowest_ = numbered_ ? pieces[0].file.first_number : 0;
+    // logrotate numbers backwards.
+    const bool backwards =
+        numbered_ && lowest_ == 0 && filled > 1 &&
+        std::ranges::is_sorted(all.begin(), all.begin() + filled, std::greater(), &Piece::rank);
+    for (Piece& piece : all) {
+      if (backwards) piece.rank = highest_ - piece.rank;
+      by_rank_.emplace(piece.rank, piece.summary);
+    }
+    std::ranges::copy_if(all, std::back_inserter(with_packets_), has_packets);
+  }
+
+  bool numbered() const { return numbered_; }
+  const std::vector<Piece>& with_packets() const { return with_packets_; }
+
+  Evidence All() const { return Of(lowest_, highest_); }
+  Evidence Below(int64_t rank) const { return Of(lowest_, rank - 1); }
+  Evidence Above(int64_t rank) const { return Of(rank + 1, highest_); }
+
+  // Nothing tells how long a ring is, or which dates have a piece.
+  Evidence Between(int64_t earlier, int64_t later) const {
+    if (later <= earlier) return std::max({Above(earlier), Below(later), Evidence::kNone});
+    return std::max(Of(earlier + 1, later - 1), numbered_ ? Evidence::kWhole : Evidence::kNone);
+  }
+
+  bool HasLossBelow(int64_t rank) const {
+    return std::any_of(by_rank_.begin(), by_rank_.lower_bound(rank),
+                       [](const auto& entry) { return entry.second->lost_all; });
+  }
+
+ private:
+  // Whether these ranks are all pieces in whose time the link was idle.
+  Evidence Of(int64_t first, int64_t last) const {
+    Evidence evidence = Evidence::kWhole;
+    for (int64_t rank = first; rank <= last; ++rank) {
+      const auto found = by_rank_.find(rank);
+      if (found == by_rank_.end() || found->second->lost_all) return Evidence::kMissing;
+      if (found->second->HasPackets()) evidence = Evidence::kNone;
+    }
+    return evidence;
+  }
+
+  const bool numbered_;
+  int64_t lowest_ = 0;
+  int64_t highest_ = 0;
+  std::map<int64_t, const PieceSummary*> by_rank_;
+  std::vector<Piece> with_packets_;  // In the order of time.
+};
+
+// From one piece's start to the next. 0 if there are too few to tell.
+Nanos ShortestStep(const std::vector<Sequence::Piece>& pieces) {
+  Nanos step = pieces.size() < 3 ? 0 : kNever;
+  for (size_t i = 1; i < pieces.size(); ++i) {
+    step = std::min(step, pieces[i].summary->first - pieces[i - 1].summary->first);
+  }
+  return step;
+}
+
+std::string Missing(std::string_view side, const PieceSummary& piece) {
+  return fmt::format("a file seems to be missing or empty {} {}, so its time is degraded", side,
+                     piece.file.path.filename().string());
+}
+
+}  // namespace
+
+std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nanos window_length) {
+  if (pieces.size() == 1) return {};
+  const Sequence sequence(pieces);
+  const std::vector<Sequence::Piece>& filled = sequence.with_packets();
+  if (filled.empty()) {
+    if (sequence.All() != Evidence::kMissing) return {};
+    return {{.cause = Missing("beside", pieces[0])}};
+  }
+
+  std::vector<PieceGap> gaps;
+  const Nanos step = ShortestStep(filled);
+  for (size_t i = 1; i < filled.size(); ++i) {
+    const PieceSummary& earlier = *filled[i - 1].summary;
+    const PieceSummary& later = *filled[i].summary;
+    // Where names say nothing, a pause that is out of the ordinary may be a missing piece.
+    const Nanos pause = later.first - earlier.last;
+    const bool on_schedule =
+        pause <= window_length || later.first - earlier.first - step <= step / 2;
+    const bool unusual = pause / 2 > std::max(earlier.longest_pause, later.longest_pause) &&
+                         (sequence.numbered() || !on_schedule);
+    const Evidence evidence = sequence.Between(filled[i - 1].rank, filled[i].rank);
+    if (evidence == Evidence::kMissing || (evidence == Evidence::kNone && unusual)) {
+      gaps.push_back({earlier.last, later.first, Missing("before", later)});
+    }
+  }
+
+  // In a ring, the oldest piece is also the next to be written.
+  const auto& [oldest, first_rank] = filled.front();
+  const auto& [newest, last_rank] = filled.back();
+  const bool wraps = last_rank < first_rank;
+  const Evidence before =
+      wraps ? sequence.Between(last_rank, first_rank) : sequence.Below(first_rank);
+  const Evidence after = wraps ? before : sequence.Above(last_rank);
+  if (before == Evidence::kMissing) {
+    gaps.push_back({0, oldest->first, Missing("before", *oldest)});
+  }
+  if (after == Evidence::kMissing || (!wraps && sequence.HasLossBelow(first_rank))) {
+    gaps.push_back({newest->last, kNever, Missing("after", *newest)});
+  }
+  return gaps;
+}
+
+}  // namespace needlepoint

@@ -83,11 +83,10 @@ class CapturesTest(ClusterTestCase):
         self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 1)])
 
     def test_a_damaged_stream_after_a_whole_one_is_not_taken_for_the_end(self):
-        for pack in (bz2.compress, lzma.compress):
-            with self.subTest(pack.__module__):
-                content = pack(pcap([10, 11])) + pack(pcap([12])[24:])[:3]
-                done = self.replay({"edge.pcap": content, "other.pcap": pcap([12])})
-                self.assertEqual(self.outcomes(done, "syns")[-1], ("degraded", 0))
+        whole, second = bz2.compress(pcap([10, 11])), bz2.compress(pcap([12])[24:])
+        for rest, outcome in ((second, ("exact", 1)), (second[:9], ("degraded", 0))):
+            done = self.replay({"edge.pcap.bz2": whole + rest, "other.pcap": pcap([12])})
+            self.assertEqual(self.outcomes(done, "syns")[-1], outcome)
 
     def test_the_first_window_of_1970_is_exact(self):
         done = self.replay({"edge.pcap": pcap([0, 1])})

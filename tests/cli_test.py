@@ -133,12 +133,16 @@ class RunTest(ClusterTestCase):
         self.assertEqual(done.returncode, 1, done.stderr)
         self.assertIn("cannot write the results", done.stderr)
 
-    def test_what_is_left_out_of_a_folder_gets_a_warning(self):
+    def test_what_is_left_out_of_a_folder_is_named(self):
         inputs = self.capture("ams", [3000])
-        (inputs[1] / "lon.tar").write_text("an archive")
+        (inputs[1] / "notes.txt").write_text("no packets")
         done = needlepoint("reference", *inputs)
         self.assertEqual(done.returncode, 0, done.stderr)
-        self.assertRegex(done.stderr, "left out: .*lon.tar\\n")
+        self.assertRegex(done.stderr, "left out: .*notes.txt\\n")
+        (inputs[1] / "lon.tar").write_text("an archive")
+        done = needlepoint("reference", *inputs)
+        self.assertEqual(done.returncode, 2, done.stderr)
+        self.assertIn("lon.tar may hold packets", done.stderr)
 
     def test_a_disk_without_room_is_an_error_not_a_wait(self):
         small = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o size=8m none "$0" && exec "$@"']

@@ -77,21 +77,6 @@ absl::Status ClaimFolder(const launch::StateFolder& folder) {
                   store::kMinFreeBytes >> 20, folder.path.string()));
 }
 
-bool HasSwitch(const launch::ClusterFile& cluster, const std::string& name) {
-  return std::ranges::count(cluster.switches, name, &launch::SwitchEntry::name) > 0;
-}
-
-void WarnOfUnknownSwitches(const launch::ClusterFile& cluster) {
-  const auto check = [&](std::string_view table, const std::string& name) {
-    if (HasSwitch(cluster, name)) return;
-    spdlog::warn("[{}] names `{}`, which is not one of the switches", table, name);
-  };
-  for (const auto& [name, ports] : cluster.config.core_ports) check("core_ports", name);
-  for (const auto& [site, names] : cluster.config.sites) {
-    for (const std::string& name : names) check("sites", name);
-  }
-}
-
 absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing) {
   if (!(options.speed >= 0 && options.speed <= kMaxSpeed) || (standing && options.speed == 0)) {
     return BadInput("--speed must be above 0 and at most {}", kMaxSpeed);
@@ -111,7 +96,6 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
                       launch::DescribeCluster(options.inputs, inputs, standing));
   progress.Clear();
   LogSkippedWindows(cluster.timeline);
-  WarnOfUnknownSwitches(cluster);
   cluster.speed = options.speed;
   const int64_t fair_share = CoreCount() / cluster.switches.size();
   for (launch::SwitchEntry& node : cluster.switches) {

@@ -32,10 +32,4 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
 // The caller has taken its turn.
 absl::Status ClaimFolder(const launch::StateFolder& folder);
 
-bool HasSwitch(const launch::ClusterFile& cluster, const std::string& name);
-
-// A misspelt name under [core_ports] would have transit packets counted twice. It is an error only
-// in a deployment, as one config file may serve replays of any few switches.
-void WarnOfUnknownSwitches(const launch::ClusterFile& cluster);
-
 }  // namespace needlepoint::cli

@@ -44,6 +44,9 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
       done(absl::UnavailableError(fmt::format("{} changes are waiting", kMaxQueuedRequests)));
     });
   }
+  for (planning::Change& change : request.changes) {
+    if (change.windows > 0) change.timeline = context_.cluster.timeline;
+  }
   if (request.dry_run) return rehearsals_.DryRun(std::move(request), std::move(done));
   if (Additions(request) == 0) {
     return Enqueue({.request = std::move(request), .done = done});

@@ -254,6 +254,15 @@ TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {
   EXPECT_FALSE(Latest()->catalog.last_versions.contains("brief"));
 }
 
+TEST_F(SchedulerTest, AQueryThatExpiresDoesNotCountTheWindowsThatAReplaySkips) {
+  cluster_.timeline = {{{kFirst, kFirst + 3}, {kFirst + 5'000}}};
+  Start();
+  planning::Change expiring = TestChange(TestSource("q"));
+  expiring.windows = 5;
+  EXPECT_EQ(Change(expiring).first_window, kFirst + 1);
+  EXPECT_EQ(FindQuery(*Latest()->plan, "q")->last_window, kFirst + 5'001);
+}
+
 TEST_F(SchedulerTest, AQueryThatExpiresCannotReplaceAStandingOne) {
   Start();
   Change(TestChange(TestSource("q")));

@@ -47,6 +47,17 @@ const PlannedQuery* LatestVersion(const std::string& name,
 }
 
 // One query on its way in. `draft.first` is the candidate to try next.
+// The last of so many windows from `first` on, leaving out those between the timeline's stretches.
+Window LastOf(int64_t windows, Window first, const Timeline& timeline) {
+  for (size_t i = 0; i + 1 < timeline.stretches.size(); ++i) {
+    const Window last = timeline.stretches[i].last;
+    if (windows - 1 <= last - first) break;
+    windows -= std::max<int64_t>(0, last - first + 1);
+    first = std::max(first, timeline.stretches[i + 1].first);
+  }
+  return first + std::min(windows - 1, kNever - first);
+}
+
 struct Addition {
   const Change* change = nullptr;
   Draft draft;
@@ -66,10 +77,8 @@ struct Addition {
     query.owner = owner;
     query.first_window = verdict.first_window;
     query.expires = change->windows > 0;
-    if (query.expires) {
-      query.last_window =
-          query.first_window + std::min(change->windows - 1, kNever - query.first_window);
-    }
+    if (query.expires)
+      query.last_window = LastOf(change->windows, query.first_window, change->timeline);
     return query;
   }
 

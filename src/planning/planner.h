@@ -21,6 +21,7 @@ struct Change {
   int64_t last_version = 0;  // The highest that the name ever had.
   Window not_before = 0;     // Results change no earlier, though the plan may start earlier.
   std::shared_ptr<const Draft> draft;  // From a Decision on the same change, if there was one.
+  Timeline timeline;  // The windows that a replay skips do not count towards `windows`.
 };
 
 struct Verdict {

@@ -295,7 +295,12 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   link.heard = context_.clock.Awake();
   link.doubted = false;
   link.holds_from = report.holds_from;
-  if (sent.window > 0 || link.requests.empty()) {
+  const auto is_of_a_later_window = [](const auto& weak) {
+    const auto request = weak.lock();
+    return !request || request->window > 0;
+  };
+  const bool names_window = sent.window > 0 || !sent.parts.empty();
+  if (names_window || std::ranges::none_of(link.requests, is_of_a_later_window)) {
     if (Overdue(link, context_.clock.Awake()) && !ReachesMostSwitches()) ForgiveSilence();
     // The probe has ended a silence, and others may too.
     if (sent.parts.empty() && link.unanswered_since.value_or(kNever) < sent.awake)

@@ -16,7 +16,10 @@ using nlohmann::json;
 constexpr int kElectionsOfPatience = 4;
 constexpr Nanos kMaintenancePatience = 600 * kSecond;
 constexpr size_t kEpochBytes = 8;
-constexpr double kRoomyShare = 0.9;  // Of the quota.
+// Of the quota.
+constexpr double kRoomyShare = 0.8;
+constexpr double kCrowdedShare = 0.9;
+constexpr double kFullShare = 0.99;
 
 EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
   EtcdEndpoints endpoints{.tls = tls};
@@ -132,9 +135,10 @@ absl::Status EtcdAdmin::PromoteSelf() {
   return Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(self, "ID")}}).status();
 }
 
-absl::Status EtcdAdmin::BeginEpoch() {
-  const json put = {{"key", absl::Base64Escape(kEpochKey)},
-                    {"value", absl::Base64Escape(net::RandomHex(kEpochBytes))}};
+absl::Status EtcdAdmin::BeginEpoch() { return Put(kEpochKey, net::RandomHex(kEpochBytes)); }
+
+absl::Status EtcdAdmin::Put(const std::string& key, const std::string& value) {
+  const json put = {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}};
   return Call(options_.self, "/v3/kv/put", put).status();
 }
 
@@ -155,8 +159,28 @@ void EtcdAdmin::ClearSpaceAlarm() {
     defragmented_at_ = revision;
   }
   const auto size = static_cast<double>(NumberField(status(), "dbSize"));
-  if (size == 0 || size >= kRoomyShare * static_cast<double>(options_.quota_bytes)) return;
+  const double share = size / static_cast<double>(options_.quota_bytes);
+  if (size == 0 || share >= kFullShare) return;
   LiftSpaceAlarm();
+  if (share >= kCrowdedShare) Put(kCrowdedKey, "").IgnoreError();
+}
+
+void EtcdAdmin::RationSpace() {
+  const size_t self = options_.self;
+  const json key = {{"key", absl::Base64Escape(kCrowdedKey)}};
+  const absl::StatusOr<json> status = Call(self, "/v3/maintenance/status");
+  const absl::StatusOr<json> found = Call(self, "/v3/kv/range", key);
+  if (!status.ok() || !found.ok()) return;
+  const bool was_crowded = found->contains("kvs");
+  const double share = static_cast<double>(NumberField(*status, "dbSizeInUse")) /
+                       static_cast<double>(options_.quota_bytes);
+  if (share >= (was_crowded ? kRoomyShare : kCrowdedShare)) {
+    // Each time, as only a write brings the size in use up to date.
+    if (!Put(kCrowdedKey, "").ok() || was_crowded) return;
+    spdlog::error("the store is near store_quota_bytes: results wait until a planner deletes some");
+  } else if (was_crowded && Call(self, "/v3/kv/deleterange", key).ok()) {
+    spdlog::info("the store takes results again");
+  }
 }
 
 void EtcdAdmin::LiftSpaceAlarm() {
@@ -166,7 +190,8 @@ void EtcdAdmin::LiftSpaceAlarm() {
   for (json alarm : Child(raised, "alarms")) {
     if (Child(alarm, "alarm") != "NOSPACE") continue;
     alarm["action"] = "DEACTIVATE";
-    if (Call(self, "/v3/maintenance/alarm", alarm).ok()) spdlog::info("the store has room again");
+    if (Call(self, "/v3/maintenance/alarm", alarm).ok())
+      spdlog::info("the store takes writes again");
   }
 }
 

@@ -38,11 +38,15 @@ class EtcdAdmin {
   void ClearSpaceAlarm();
   void LiftSpaceAlarm();  // Whether there is room or not.
 
+  // Puts kCrowdedKey when the data nears the quota, and deletes it once there is room again.
+  void RationSpace();
+
  private:
   absl::StatusOr<nlohmann::json> Send(size_t member, net::HttpRequest request, Nanos patience = 0);
   absl::StatusOr<nlohmann::json> Call(size_t member, std::string path,
                                       const nlohmann::json& body = nlohmann::json::object(),
                                       Nanos patience = 0);
+  absl::Status Put(const std::string& key, const std::string& value);
   bool IsAt(const nlohmann::json& listed, size_t member) const;
   // Null if it is not a member.
   absl::StatusOr<nlohmann::json> Find(size_t member);

@@ -270,6 +270,7 @@ class Guard {
     failed_attempts_ = failed_starts_ = 0;
     if (needs_epoch_) needs_epoch_ = !admin_.BeginEpoch().ok();
     admin_.ClearSpaceAlarm();
+    if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > kQuorum) RemoveLostMember();
   }
 

@@ -101,7 +101,7 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
       fmt::format("--quota-backend-bytes={}", options.quota_bytes),
       fmt::format("--snapshot-count={}", options.entries_between_snapshots),
       fmt::format("--unsafe-no-fsync={}", options.scratch),
-      fmt::format("--max-txn-ops={}", kMaxTxnOperations + 1),  // One is the epoch's.
+      fmt::format("--max-txn-ops={}", kMaxTxnOperations + kAddedOperations),
       fmt::format("{}={}ms", program.Flag("watch-progress-notify-interval"),
                   kWatchProgressPeriod / kMillisecond),
       program.Flag("backend-bbolt-freelist-type") + "=map",

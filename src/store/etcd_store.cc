@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "store/keys.h"
+#include "store/result_log.h"
 
 namespace needlepoint::store {
 namespace {
@@ -90,6 +91,11 @@ TxnResult ToResult(const EtcdClient::Answer& answer) {
     }
   }
   return result;
+}
+
+bool PutsAResult(const Operation& operation) {
+  return operation.kind == Operation::Kind::kPut &&
+         operation.range.first.starts_with(kResults.prefix);
 }
 
 Condition EpochIs(const std::string& epoch) {
@@ -276,6 +282,11 @@ EtcdStore::~EtcdStore() = default;
 bool IsRestoredStore(const absl::Status& status) { return status.message() == kRestored; }
 
 void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) {
+  const bool needs_room = std::ranges::any_of(txn.then, PutsAResult);
+  if (needs_room) {
+    txn.conditions.push_back(NoKeyIn({kCrowdedKey}));
+    txn.otherwise.push_back(Get({kCrowdedKey}));
+  }
   // Reading the epoch also keeps a transaction from being empty, which etcd would answer from the
   // member's own, possibly stale, copy.
   const bool fenced = epoch_.has_value();
@@ -286,7 +297,7 @@ void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done
                         {"success", ToJson(txn.then)},
                         {"failure", ToJson(txn.otherwise)}};
   client_.Call("/v3/kv/txn", request,
-               [this, fenced, seen = latest_,
+               [this, fenced, needs_room, seen = latest_,
                 done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
                  NoteOutcome(answer.status());
                  if (!answer.ok()) return done(answer.status());
@@ -296,6 +307,11 @@ void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done
                  latest_ = std::max(latest_, result.revision);
                  if (!fenced || !result.succeeded) {
                    if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
+                 }
+                 if (needs_room && !result.succeeded && !result.entries.empty()) {
+                   if (!result.entries.back().empty())
+                     return done(absl::ResourceExhaustedError("the store has no room for results"));
+                   result.entries.pop_back();
                  }
                  done(std::move(result));
                });

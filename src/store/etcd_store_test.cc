@@ -10,6 +10,7 @@
 #include "store/etcd_alone.h"
 #include "store/etcd_backup.h"
 #include "store/keys.h"
+#include "store/result_log.h"
 #include "store/test_etcd.h"
 
 namespace needlepoint::store {
@@ -285,6 +286,28 @@ TEST_F(EtcdStoreTest, AClientStartsAgainIfTheStoreIsFoundedAnew) {
   absl::Status read;
   ASSERT_TRUE(Eventually([&] { return !absl::IsUnavailable(read = Run({}).status()); }));
   EXPECT_TRUE(IsRestoredStore(read)) << read;
+}
+
+TEST_F(EtcdStoreTest, ResultsLeaveRoomForTheWritesThatDeleteThem) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1, 16 << 20));
+  Window next = 1;
+  const auto commit = [&] {
+    admin_->ClearSpaceAlarm();
+    admin_->RationSpace();
+    const std::string key = kResults.Key(next++, "total");
+    return Run({.then = {Put(key, std::string(100'000, 'x'))}}).status();
+  };
+  ASSERT_TRUE(Eventually([&] { return absl::IsResourceExhausted(commit()); }));
+  absl::StatusOr<Revision> deleted;
+  ASSERT_TRUE(Eventually([&] {
+    admin_->ClearSpaceAlarm();
+    deleted = loop_.Await<absl::StatusOr<Revision>>(
+        [&](auto done) { DeleteResultsBefore(*store_, next, done); });
+    return deleted.ok();
+  }));
+  EXPECT_TRUE(absl::IsResourceExhausted(commit()));
+  ASSERT_EQ(Compact(*deleted), absl::OkStatus());
+  EXPECT_TRUE(Eventually([&] { return commit().ok(); }));
 }
 
 TEST_F(EtcdStoreTest, TheBackupOfAFullStoreCanBeRestored) {

@@ -53,9 +53,8 @@ committed, starts it alone on a port that no node knows, and adds the partner as
 What remains:
 
 - A second failure before the removal still needs the lost host or an operator. The last write may be on that host alone.
+  [Waiting is the only safe course](bug-two-store-failures.md).
 - A member that was silent for 15 s must copy the store again. One whose guard has ended had to anyway, and is removed at once.
-- etcd cannot make a removal conditional. If the leader's guard stalls between its check and its call, while the lost member
-  returns and another removes itself, one voter is left until they have rejoined.
 
 ## When to stop a member
 

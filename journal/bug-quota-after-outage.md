@@ -1,0 +1,18 @@
+# A store that was full of results never emptied
+
+**Found by** the `operator` tester: after an outage, the backlog filled a small quota, and nothing was stored again. The same was known of
+a store whose planners had been away for hours.
+
+**Cause.** At its quota etcd refuses every put. Deleting results needs three: the settled mark, the alerter's mark and the floor. The guard
+lifted the alarm only under 90%, and any room would have gone to the backlog first.
+
+**Fix.** From 90% of the quota, the leader's guard puts a key that makes commits of results fail, and nothing else. It deletes the key under 80%.
+If a burst reaches the quota first, a guard defragments, lifts the alarm under 99%, and puts the key at once.
+
+A deletion without puts looked simpler, but the two marks would still stand before the backlog.
+
+**What is left.** Results wait while no planner runs. An operator must still raise the quota if one burst passes 99%, or if 80% of it is results that are not settled.
+
+**Cost.** Results get 90% of the quota at most, and each commit has one more condition.
+
+**Test.** `EtcdStoreTest.ResultsLeaveRoomForTheWritesThatDeleteThem`.

@@ -215,6 +215,17 @@ TEST_F(CaptureIndexTest, EveryFrameOfOneLinkCountsUnlessARouterMayHaveSentItOn) 
   EXPECT_EQ(Fate(Record(1) + Record(1) + Record(1) + Record(1) + routed), "kkkk- degraded");
 }
 
+// These two look like a sender that repeats itself.
+TEST_F(CaptureIndexTest, KnownBugABridgesTwoSidesMergedIntoOneInterfaceCountTwice) {
+  const std::string numbered = Record(1, kMacs + "0800" + Numbered(kSyn));
+  EXPECT_NE(Fate(numbered + numbered), "kk");
+}
+
+TEST_F(CaptureIndexTest, KnownBugACopyOverASecondLaterCountsTwice) {
+  EXPECT_NE(Fate(Interface(1) + Record(1, kFrame, kInbound) + Record(3, kFrame, kOutbound, 1)),
+            "kk");
+}
+
 TEST_F(CaptureIndexTest, WarnsOfMirrorSessionsAndCountsUnreadableFrames) {
   const auto in_ip = [](const std::string& protocol, const std::string& data) {
     return Record(1, kMacs + "0800" + Ipv4(protocol, data));

@@ -56,8 +56,9 @@ std::optional<Delay> AcrossDirections(const Place& original, const Place& copy, 
   if (copy.direction == Direction::kIn) {
     return likeness == Likeness::kPacket ? std::optional(kLater) : std::nullopt;
   }
-  // What looks like the host's own may be an arrival that it has changed.
-  if (original.went_out) return std::nullopt;
+  // What looks like the host's own may be an arrival that it has changed. One that was seen to
+  // leave needs more than an address in common: an equal packet may have left in its place.
+  if (original.went_out && likeness >= Likeness::kSource) return std::nullopt;
   return Forwarded(original, copy).value_or(kLater);
 }
 

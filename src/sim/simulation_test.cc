@@ -58,6 +58,14 @@ TEST_F(Simulation, EveryPromiseHolds) {
   }
 }
 
+TEST_F(Simulation, SeedsWhoseFailoverIsHardOnLightResultsKeepEveryPromise) {
+  for (const uint64_t seed : {2'604, 7'251, 8'067}) {
+    for (const Violation& violation : Simulate(seed).violations) {
+      ADD_FAILURE() << "simulate --replay " << seed << ": " << violation.what;
+    }
+  }
+}
+
 TEST_F(Simulation, ASeedReplays) {
   for (uint64_t seed = 0; seed < 5; ++seed) EXPECT_EQ(Simulate(seed).digest, Simulate(seed).digest);
   EXPECT_NE(Simulate(0).digest, Simulate(1).digest);

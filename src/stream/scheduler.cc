@@ -33,6 +33,9 @@ int64_t NamingRank(const Claim& claim, const Supply& supply) {
 // The order in time.
 std::pair<int, int64_t> TurnOf(const Claim& claim, const Ration& ration, const Supply& supply) {
   const int last = claim.handicap > 0 ? 3 : 2;
+  // Its price is a guess until it has asked, and it may prove light.
+  if (!ration.finishes && !claim.begun && claim.handicap == 0)
+    return {1, kLightRuns * supply.most_held + 1};
   if (!ration.finishes) return {last, NamingRank(claim, supply)};
   if (FitsReservation(claim) || (claim.all_or_nothing && claim.begun)) return {0, claim.price};
   const bool early = ration.assured && claim.price <= kEarlyRuns * supply.most_held;

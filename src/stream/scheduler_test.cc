@@ -37,6 +37,16 @@ TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
   EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(800, 800, 1'502));
 }
 
+TEST(Schedule, ARunThatSeemsTooDearAsksOnceBeforeAHeavyOneTakesAll) {
+  Claim heavy = Ready(2'900);
+  heavy.usual = heavy.need;
+  heavy.begun = true;
+  Claim guessed = Ready(2'000, 50);
+  EXPECT_GE(Each(&Ration::grant, {heavy, guessed})[1], guessed.least);
+  guessed.begun = true;
+  EXPECT_EQ(Each(&Ration::grant, {heavy, guessed})[1], 0);
+}
+
 TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
   Claim earlier = Ready(800);
   earlier.capacity = 1'000;

@@ -100,7 +100,12 @@ Nanos Job::DeadlineIf(bool finishes) const {
   const Nanos close = timing.Close(pending_.window);
   Nanos usual = close + (finishes ? timing.hard_deadline : timing.soft_deadline);
   if (finishes && follows_failure_) {
-    usual = std::clamp(began_ + timing.hard_deadline, usual, close + timing.failover_deadline);
+    usual = std::clamp(began_ + timing.hard_deadline, usual, close + timing.extended_deadline);
+  }
+  // Only near the end, or heavy runs would count on the light ones' waiting.
+  if (finishes && IsLight(context_, priority_, Price()) &&
+      context_.SinceClose(pending_.window) >= timing.soft_deadline - timing.round_trip) {
+    usual = close + timing.extended_deadline;
   }
   return std::clamp(began_ + timing.least_run, usual, close + timing.last_moment);
 }

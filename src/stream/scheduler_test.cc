@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "stream/test_rig.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -104,6 +106,21 @@ TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
 
 TEST(Schedule, ARunThatCannotFinishGetsOnlyWhatIsLeft) {
   EXPECT_THAT(Each(&Ration::grant, {Ready(90'000), Ready(300)}), ElementsAre(600, 300));
+}
+
+using ScheduledNode = Rig;
+
+TEST_F(ScheduledNode, LightResultsThatCrowdOneWindowGetMoreTime) {
+  cluster_.config.budget = 2'000;
+  std::vector<planning::PlannedQuery> queries(6);
+  for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0);
+  Publish(kFirst, queries);
+  std::vector<planning::PlannedQuery> dearer = queries;
+  for (planning::PlannedQuery& query : dearer) query.split.leaves[0].view = 100;
+  Publish(kFirst + 2, dearer);
+  Publish(kFirst + 3, queries);
+  Launch(1, 10);
+  for (const auto& query : queries) ExpectExact(query.name, 5, 4 * kSecond);
 }
 
 }  // namespace

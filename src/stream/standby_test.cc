@@ -46,5 +46,13 @@ TEST_F(StandbyTest, AResultThatIsTakenOverGetsAsLongAsItHadWithItsOwner) {
   EXPECT_GT(Results("a")[2].delay, 3 * kSecond);
 }
 
+// As when they were added, and have not been started yet.
+TEST_F(StandbyTest, KnownBugResultsAreOnTimeThoughMostMembersNeverRan) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(12, 3);
+  for (uint32_t index = 0; index < 11; ++index) hosts_[index].process.reset();
+  ExpectExact("a", 10, 2 * kWindow);
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

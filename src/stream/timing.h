@@ -28,9 +28,9 @@ struct Timing {
   Nanos soft_deadline = OfWindow(2'600);  // Runs that cannot be exact end.
   Nanos hard_deadline = OfWindow(2'850);  // So do the others, unless a fault has held them up.
   Nanos last_moment = OfWindow(5'200);    // Those do too, so as to commit within two windows.
-  // A run that a node's failure has put off still gets its usual time, up to this, if it can then
-  // be exact. A client has time after it to change planners.
-  Nanos failover_deadline = OfWindow(4'000);
+  // For a run that can then be exact, if it is light or a node's failure has put it off. A client
+  // has time after it to change planners.
+  Nanos extended_deadline = OfWindow(4'000);
   Nanos least_run = OfWindow(1'000);   // The time that a run gets, however late it begins.
   Nanos next_in_line = OfWindow(900);  // Between successors that stop trusting a live owner.
   // Focus that waits for other runs is sent before switches build the tables that it is for, and

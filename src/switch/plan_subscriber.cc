@@ -115,6 +115,10 @@ void PlanSubscriber::Note(messages::NodeId from, const messages::PlanList& list)
   if (list.revision > revision_ && !list.plans.empty()) {
     revision_ = list.revision;
     listed_ = {list.plans.begin(), list.plans.end()};
+    // A restore can undo plans. Those before the first listed one have only grown old.
+    std::erase_if(loaded_, [this](const auto& entry) {
+      return entry.first > FirstFrom() && !listed_.contains(entry.first);
+    });
     FetchNext();
   } else if (!moved) {
     return;

@@ -193,7 +193,7 @@ TEST_F(PlanSubscriberTest, ASwitchCanStartWhileTheStoreIsAway) {
 }
 
 TEST_F(PlanSubscriberTest, FollowsARestoredStoreBackToLowerRevisions) {
-  const PlanSubscriber& plans = StartSwitch();
+  PlanSubscriber& plans = StartSwitch();
   for (const Window from : {11, 12, 13}) Publish(from);
   time_.RunFor(kSecond);
   const auto lost = std::exchange(database_, std::make_unique<store::MemoryDatabase>());
@@ -203,6 +203,10 @@ TEST_F(PlanSubscriberTest, FollowsARestoredStoreBackToLowerRevisions) {
   time_.RunFor(3 * kSecond);
   EXPECT_TRUE(HasLatest(plans));
   EXPECT_EQ(plans.At(13), plans.At(10));
+  // The undone plans are gone, and do not displace the one in force.
+  const auto in_force = plans.At(13);
+  plans.NeedFrom(14);
+  EXPECT_EQ(plans.LatestLoaded(14), in_force);
 }
 
 }  // namespace

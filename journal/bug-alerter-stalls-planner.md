@@ -1,6 +1,6 @@
 # With a switch down, alerts stalled the leading planner
 
-**Found by.** A new independent model tester of the clients (`alerter_stalls_planner`).
+**Found by.** A new independent model tester of the clients (`alerts_lag_switch_down`, `alerts_list_slow`).
 
 **How it showed.** Alerts fell behind, and the planner answered nothing for seconds.
 

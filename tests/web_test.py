@@ -232,6 +232,7 @@ class LiveViewTest(PageTestCase):
         self.start_quiet()
         self.add_query("total")
         self.see("#detail .badge", "exact")
+        eventually(lambda: "Tuples a second0of" not in self.texts("#tiles")[0])
         self.succeed("query", "rm", "total")
         with self.subTest("results"):
             self.see("#tiles", "0 of the last 0")

@@ -355,6 +355,24 @@ TEST_F(ServerTest, TheClientTellsAnotherUserAtAPlannersPortNothing) {
   EXPECT_EQ(heard, "");
 }
 
+TEST_F(ServerTest, KnownBugAClientThatIsGivenOnlyAnAddressTellsAnotherUserThereNothing) {
+  ASSERT_TRUE(net::AsAnotherUser::Possible()) << "needs root";
+  using net::asio::ip::tcp;
+  tcp::acceptor squatter = [&] {
+    const net::AsAnotherUser stranger;
+    return tcp::acceptor(client_io_, {net::asio::ip::address_v4::loopback(), 0});
+  }();
+  const Endpoint endpoint{.addresses = {{"127.0.0.1", squatter.local_endpoint().port()}},
+                          .token = "secret",
+                          .timeout = 300 * kMillisecond};
+  EXPECT_FALSE(Client::Open(endpoint).value()->Get({"status"}).ok());
+  tcp::socket lured = squatter.accept();
+  std::string heard;
+  net::ErrorCode end;
+  net::asio::read(lured, net::asio::dynamic_buffer(heard), net::asio::transfer_at_least(1), end);
+  EXPECT_THAT(heard, testing::Not(HasSubstr("secret")));
+}
+
 TEST(AccessControlTest, WithoutTokensOnlyTheOwnerGetsInAndKeepsItsRate) {
   AccessControl access_control(/*has_tls=*/false, std::nullopt);
   Call call{.from_another_user = true, .headers = {{"host", "localhost"}}};

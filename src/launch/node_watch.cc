@@ -1,5 +1,7 @@
 #include "launch/node_watch.h"
 
+#include <set>
+
 #include "launch/node_name.h"
 
 namespace needlepoint::launch {
@@ -59,6 +61,7 @@ void NodeWatch::CheckStore() {
       if (members[i] == kUnresponsive && was_up) members[i] = kNoQuorum;
     }
     members_ = std::move(members);
+    self_.MarkStoreReached(std::ranges::count(members_, kUp) > 0);
     self_.loop().AfterWall(gap_, [this] { CheckStore(); });
   });
 }
@@ -74,14 +77,16 @@ std::vector<api::NodeHealth> NodeWatch::Nodes() const {
   for (const auto& [node, first] : first_probed_) {
     if (probed_.size() > kMissedProbes && first <= probed_.front()) states[node] = "down";
   }
+  std::set<NodeId> reaching_store;
   for (const auto& [incarnation, answer] : self_.answers()) {
     if (probed_.empty() || answer.received < probed_.front()) continue;
     states[answer.node] = answer.vitals.stage == Participant::Stage::kRunning ? "up" : "starting";
+    if (answer.vitals.reaches_store) reaching_store.insert(answer.node);
   }
   for (const auto& [node, address] : Addresses()) {
     if (!states.contains(node)) continue;
-    nodes.push_back(
-        {std::string(RoleName(node.role)), std::to_string(node.index), address, states[node]});
+    nodes.push_back({std::string(RoleName(node.role)), std::to_string(node.index), address,
+                     states[node], reaching_store.contains(node)});
   }
   return nodes;
 }

@@ -53,6 +53,8 @@ class Participant {
 
   void MarkReady() { vitals_.stage = Stage::kReady; }
 
+  void MarkStoreReached(bool reached) { vitals_.reaches_store = reached; }
+
   // From now on, probes are told that the role runs. `fill` adds the role's own counts.
   void MarkRunning(std::function<void(messages::Vitals&)> fill = nullptr) {
     vitals_.stage = Stage::kRunning;

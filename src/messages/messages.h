@@ -258,6 +258,7 @@ struct Vitals {
   int64_t peak_memory_bytes = 0;
   int64_t packets = 0;
   std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
+  bool reaches_store = false;         // A planner's latest check found a member with a quorum.
 };
 
 using Message =

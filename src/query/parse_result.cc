@@ -123,6 +123,13 @@ Result ReadResult(const Json& json, const Columns& columns) {
       result.labels[name] = ReadText(text);
   }
   result.columns = columns;
+  if (json.contains("keys")) {
+    std::vector<std::string> keys;
+    for (const Column& column : columns) {
+      if (!column.is_value) keys.push_back(column.name);
+    }
+    Require(ReadNames(json, "keys") == keys, "`keys` are not the query's");
+  }
   result.rows = ReadRows(json.at("rows"), columns);
   for (const Json& entry : ReadList(json.at("affected"))) {
     result.affected.push_back(ReadAffected(entry, columns));

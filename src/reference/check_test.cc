@@ -100,6 +100,12 @@ TEST_F(CheckTest, CatchesWrongVersionsWindowsAndStarts) {
   EXPECT_EQ(Faults(), "wrong 3 missing 2 doubled 0 order 0");
 }
 
+TEST_F(CheckTest, CatchesWrongKeysAndLabels) {
+  Flood(0).labels["customer"] = "another";
+  Flood(1).columns[1].is_value = false;
+  EXPECT_EQ(Faults(), "wrong 2 missing 0 doubled 0 order 0");
+}
+
 TEST_F(CheckTest, CatchesMalformedLines) {
   const std::string mislabelled =
       absl::StrReplaceAll(FormatResult(Udp(4)), {{"exact", "degraded"}});

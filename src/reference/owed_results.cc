@@ -123,6 +123,7 @@ std::optional<std::string> OwedResults::Judge(std::string_view line, const Accou
   if (!parsed.ok()) return std::string(parsed.status().message());
   const query::Result& result = entry.result.emplace(*std::move(parsed));
   if (result.start != result.window * window_length_) return "`start` is not its window's";
+  if (result.labels != account.assignment.query.labels) return "`labels` are not the query's";
   return entry.truth ? FindFault(result, *entry.truth) : std::nullopt;
 }
 

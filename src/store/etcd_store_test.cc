@@ -130,6 +130,15 @@ TEST_F(EtcdStoreTest, WaitGivesEachPutOnceAndSaysWhenHistoryIsGone) {
   EXPECT_TRUE(absl::IsOutOfRange(Wait(range, origin).status()));
 }
 
+TEST_F(EtcdStoreTest, ReadsWhatWasDeletedUntilItIsCompactedAway) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const Txn earlier{.then = {{.range = {"a"}, .as_of = Create("a")}}};
+  ASSERT_TRUE(Run({.then = {Delete({"a"})}}).ok());
+  EXPECT_EQ(Run(earlier).value().entries.at(0).size(), 1);
+  EXPECT_TRUE(Compact(Create("b")).ok());
+  EXPECT_FALSE(Run(earlier).ok());
+}
+
 TEST_F(EtcdStoreTest, TakesABurstOfTransactions) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(1));
   constexpr size_t kBurst = 200;

@@ -17,6 +17,9 @@
 namespace needlepoint::api {
 namespace {
 
+// Well under the silence after which a client leaves a planner.
+constexpr Nanos kLongestHistoryWait = 500 * kMillisecond;
+
 using planner::SharedSnapshot;
 
 const std::map<std::string, std::string> kContentTypes = {{".html", "text/html; charset=utf-8"},
@@ -139,12 +142,15 @@ Health Routes::JudgeCluster(const planner::Snapshot* snapshot) const {
 }
 
 // Only once someone looks, as it reads a hundred windows of every query. While the store is away,
-// `then` gets what there is.
+// or if the reading takes long, `then` gets what there is.
 void Routes::WithHistory(std::function<void()> then) {
   const Window first = std::max(results_.window, started_ - 1) - planner::kUsageHistoryWindows + 1;
   if (recalled_ || first >= started_ || !node_.leadership().StoreReachable()) return then();
   awaiting_history_.push_back(std::move(then));
-  if (awaiting_history_.size() > 1) return;
+  if (awaiting_history_.size() == 1) {
+    node_.context().environment.After(kLongestHistoryWait, [this] { AnswerWithHistorySoFar(); });
+  }
+  if (std::exchange(recalling_, true)) return;
   planner::Subscription::Open(
       node_.results(), {.from = first, .from_oldest = true},
       [this](absl::StatusOr<std::shared_ptr<planner::Subscription>> subscription) {
@@ -168,6 +174,11 @@ void Routes::RecallPage() {
 
 void Routes::EndRecall() {
   history_.reset();
+  recalling_ = false;
+  AnswerWithHistorySoFar();
+}
+
+void Routes::AnswerWithHistorySoFar() {
   for (const auto& then : std::exchange(awaiting_history_, {})) then();
 }
 

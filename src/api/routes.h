@@ -48,6 +48,7 @@ class Routes {
   void WithHistory(std::function<void()> then);
   void RecallPage();
   void EndRecall();
+  void AnswerWithHistorySoFar();
   void Submit(const Call& call, bool dry_run, const Respond& respond);
   void WithResult(const Call& call, const Respond& respond,
                   std::function<void(const std::string& line)> then);
@@ -57,6 +58,7 @@ class Routes {
   const NodeSource nodes_;
   const Window started_;  // This planner has seen every result from this window on.
   ResultBoard results_;
+  bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;
   std::shared_ptr<planner::Subscription> history_;  // While earlier results are being read.

@@ -293,6 +293,17 @@ TEST_F(ServerTest, APlannerThatStartsLateShowsTheEarlierResults) {
   EXPECT_EQ(Connect()->Get({"queries", "q"}).value()["history"].size(), 5);
   restart();
   EXPECT_THAT(Connect()->Get({"timeline"}).value()["queries"].dump(), HasSubstr("eeeee"));
+
+  // A reading that takes long does not make the planner seem silent.
+  restart();
+  ASSERT_TRUE(Connect()->Get({"queries"}).ok());
+  OnLoop([&] {
+    planners_.back()->store.patience = 20 * kSecond;
+    planners_.back()->store.cut_off = true;
+  });
+  const Nanos began = net::SteadyNow();
+  EXPECT_THAT(Http("GET /v1/timeline"), Status(200));
+  EXPECT_LT(net::SteadyNow() - began, 10 * kSecond);
 }
 
 TEST(OpenApiTest, DescribesExactlyTheRoutes) {

@@ -31,6 +31,7 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
   }
   if (!entry.site.empty()) listed->site = entry.site;
   if (!entry.capture.empty() || !entry.interface.empty()) {
+    if (listed->capture != entry.capture) listed->captured.reset();
     listed->capture = entry.capture;
     listed->interface = entry.interface;
   }

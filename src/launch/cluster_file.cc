@@ -39,6 +39,7 @@ void Fields(auto& field, CaptureExtent& extent) {
   field("first", extent.first);
   field("last", extent.last);
   field("packets", extent.packets);
+  field("unread_files", extent.unread_files);
 }
 void Fields(auto& field, SwitchEntry& node) {
   field("name", node.name);

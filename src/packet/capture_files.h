@@ -24,6 +24,7 @@ struct CaptureExtent {
   Nanos first = 0;  // The times of its packets.
   Nanos last = 0;
   uint64_t packets = 0;
+  uint64_t unread_files = 0;  // Named like its pieces, beside a capture that is one file.
 
   bool operator==(const CaptureExtent&) const = default;
 };

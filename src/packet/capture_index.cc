@@ -87,6 +87,7 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
     index->known_times[last.last_record] = last.last_time;
 
   index->extent = losses.Extent(reader.record());
+  index->extent.unread_files = index->sizes.size() - std::min(index->sizes.size(), pieces.size());
   losses.Compare(before, index->extent);
   index->lacking = losses.Finish();
   index->warnings = survey.Warnings();

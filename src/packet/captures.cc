@@ -118,7 +118,7 @@ absl::StatusOr<Lanes> OpenCapture(const fs::path& path, Nanos window_length,
     known = now;
   } else if (now.packets > 0) {
     known = {std::min(known.first, now.first), std::max(known.last, now.last),
-             std::max(known.packets, now.packets)};
+             std::max(known.packets, now.packets), known.unread_files};
   }
   return Replay(std::move(index), 0, 0);
 }

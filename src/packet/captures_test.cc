@@ -190,6 +190,7 @@ TEST_F(CapturesTest, ACaptureThatGrowsLacksWhatFollowsItsLastPacket) {
     EXPECT_TRUE(lanes[0]->Lacks(last));
     EXPECT_FALSE(lanes[0]->Lacks(0));
   }
+  EXPECT_TRUE(Replay(folder_ / "a.pcap")[0]->Lacks(last + 1));
 }
 
 TEST_F(CapturesTest, APieceThatIsReplacedIsAnErrorBeforeItsWindowEnds) {

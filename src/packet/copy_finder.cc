@@ -1,5 +1,6 @@
 #include "packet/copy_finder.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 #include "packet/link_layer.h"
@@ -17,7 +18,11 @@ class Periods {
         window_length_(window_length),
         copies_(copies) {}
 
-  void Add(const Sighting& seen) {
+  void Add(Sighting seen) {
+    if (seen.place.names_interface && place_numbers_.size() + 1 < kSeveralPlaces) {
+      seen.place_number =
+          place_numbers_.try_emplace(seen.place, place_numbers_.size() + 1).first->second;
+    }
     held_[WindowOf(seen.time, kLongestForwarding)].push_back(seen);
     for (; next_ != last_records_.end() && IsReadAround(next_->first, seen.record); ++next_) {
       Decide(next_->first);
@@ -55,6 +60,7 @@ class Periods {
   const Nanos window_length_;
   Copies& copies_;
   std::map<int64_t, std::vector<Sighting>> held_;
+  absl::flat_hash_map<Place, uint16_t> place_numbers_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -109,20 +110,42 @@ bool ShowsPacketInPieces(Group group, Likeness likeness) {
   });
 }
 
+struct Keyed {
+  uint64_t key = 0;
+  uint32_t index = 0;
+  uint16_t place = 0;
+};
+
+// Most keys occur at one place only, where nothing is a copy. Those need not be sorted.
+void DropKeysOfOnePlace(std::vector<Keyed>& keys) {
+  constexpr size_t kSlotsPerKey = 4;
+  std::vector<uint16_t> places(std::bit_ceil(kSlotsPerKey * keys.size()));
+  const auto slot = [&](const Keyed& one) -> uint16_t& {
+    return places[one.key & (places.size() - 1)];
+  };
+  for (const Keyed& one : keys) {
+    slot(one) = slot(one) == 0 || slot(one) == one.place ? one.place : kSeveralPlaces;
+  }
+  std::erase_if(keys, [&](const Keyed& one) { return slot(one) != kSeveralPlaces; });
+}
+
 // Calls visit(group) for each set of two or more sightings that are alike.
 template <typename Visit>
 void ForEachGroup(Group all, Likeness likeness, bool with_addresses, Visit visit) {
-  std::vector<std::pair<uint64_t, size_t>> keys;
-  for (size_t i = 0; i < all.size(); ++i) {
+  std::vector<Keyed> keys;
+  keys.reserve(all.size());
+  for (uint32_t i = 0; i < all.size(); ++i) {
     const uint64_t key = all[i]->Key(likeness);
-    if (key != 0) keys.emplace_back(with_addresses ? Mix(key, all[i]->addresses) : key, i);
+    if (key == 0) continue;
+    keys.push_back({with_addresses ? Mix(key, all[i]->addresses) : key, i, all[i]->place_number});
   }
-  std::ranges::sort(keys);
+  DropKeysOfOnePlace(keys);
+  std::ranges::sort(keys, {}, [](const Keyed& one) { return std::pair(one.key, one.index); });
   const bool of_pieces = likeness == Likeness::kDatagram || likeness == Likeness::kStream;
   std::vector<Sighting*> group;
   for (size_t i = 0; i < keys.size(); ++i) {
-    group.push_back(all[keys[i].second]);
-    if (i + 1 < keys.size() && keys[i + 1].first == keys[i].first) continue;
+    group.push_back(all[keys[i].index]);
+    if (i + 1 < keys.size() && keys[i + 1].key == keys[i].key) continue;
     if (group.size() > 1 && (!of_pieces || ShowsPacketInPieces(group, likeness))) visit(group);
     group.clear();
   }

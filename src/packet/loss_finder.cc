@@ -91,6 +91,9 @@ CaptureExtent LossFinder::Extent(uint64_t packets) const {
 void LossFinder::Compare(const CaptureExtent& before, const CaptureExtent& now) {
   const std::string cause = "packets that it had before have gone, so their time is degraded";
   if (before.packets == 0) return;
+  if (now.unread_files > before.unread_files) {
+    Mark({now.last, kNever, "it has new pieces, which are not read, so their time is degraded"});
+  }
   const bool same_ends = now.first == before.first && now.last == before.last;
   if (now.packets == 0 || (same_ends && now.packets < before.packets)) {
     return Mark({before.first, before.last, cause});

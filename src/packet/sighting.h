@@ -33,7 +33,13 @@ struct Place {
   bool went_out = false;   // It came in, and was seen to leave unchanged.
 
   auto operator<=>(const Place&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Place& place) {
+    return Hash::combine(std::move(hash), place.interface, place.sender, place.ttl);
+  }
 };
+
+inline constexpr uint16_t kSeveralPlaces = UINT16_MAX;
 
 enum class Fate : uint8_t { kCounts, kForwarded, kStacked, kInDoubt };
 
@@ -44,6 +50,8 @@ struct Sighting {
   Nanos time = 0;
   uint64_t record = 0;
   Place place;
+  // From 1 on, and the same only at one place. A place that may hide several has no number.
+  uint16_t place_number = kSeveralPlaces;
   std::array<uint64_t, kLikenesses> keys = {};  // 0 for a likeness that it cannot have.
   uint64_t addresses = 0;
   uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.

@@ -115,11 +115,20 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
                                         threads + kSpareThreads + kPreparingThreads));
   const SwitchEntry& entry = self->cluster().switches[index];
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
-  NP_ASSIGN_OR_RETURN(net::Cluster cluster, AwaitOrigin(*self, plans));
-  // This can be slow, or fail, so a new switch does it before it asks to join.
+  Timeline timeline;
   CaptureExtent known = entry.captured.value_or(CaptureExtent{});
-  const auto open = [&] { return OpenSource(self->cluster(), entry, cluster.timeline, known); };
-  NP_ASSIGN_OR_RETURN(Lanes lanes, open());
+  const auto open = [&] { return OpenSource(self->cluster(), entry, timeline, known); };
+  // This can be slow, or fail, so a new switch does it before it asks to join. A capture needs no
+  // timeline, and is read before the switch is ready, so that the clock does not start without it.
+  Lanes lanes;
+  if (!entry.capture.empty()) {
+    NP_ASSIGN_OR_RETURN(lanes, open());
+  }
+  NP_ASSIGN_OR_RETURN(net::Cluster cluster, AwaitOrigin(*self, plans));
+  timeline = cluster.timeline;
+  if (lanes.empty()) {
+    NP_ASSIGN_OR_RETURN(lanes, open());
+  }
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
   cluster.topology = seat.topology;
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),

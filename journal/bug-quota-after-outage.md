@@ -9,10 +9,13 @@ lifted the alarm only under 90%, and any room would have gone to the backlog fir
 **Fix.** From 90% of the quota, the leader's guard puts a key that makes commits of results fail, and nothing else. It deletes the key under 80%.
 If a burst reaches the quota first, a guard defragments, lifts the alarm under 99%, and puts the key at once.
 
+That passed the script, but a longer run stopped again: 37 queries had stored 40 windows and 12 had stored none, so no window was whole
+and none could be deleted. A query's turn in a commit now ends after 32 kB, so large results go in window order.
+
 A deletion without puts looked simpler, but the two marks would still stand before the backlog.
 
 **What is left.** Results wait while no planner runs. An operator must still raise the quota if one burst passes 99%, or if 80% of it is results that are not settled.
 
-**Cost.** Results get 90% of the quota at most, and each commit has one more condition.
+**Cost.** Results get 90% of the quota at most, and each commit has one more condition. A backlog of large results writes more cursors.
 
-**Test.** `EtcdStoreTest.ResultsLeaveRoomForTheWritesThatDeleteThem`.
+**Tests.** `EtcdStoreTest.ResultsLeaveRoomForTheWritesThatDeleteThem`, `CommitterTest.ABacklogOfLargeResultsIsStoredInWindowOrder`.

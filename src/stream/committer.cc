@@ -14,6 +14,9 @@ constexpr size_t kMaxHeldBytes = 256'000'000;
 constexpr size_t kOverheadBytes = 1'000;  // Of a result's keys, conditions and cursor.
 static_assert(store::kMaxResultBytes + 2 * kOverheadBytes < store::kMaxTxnBytes);
 constexpr size_t kSpareOperations = 4;  // For a cursor, its conditions, and the guard.
+// No query of a backlog runs far ahead of the others, as only windows that are whole can be
+// deleted.
+constexpr size_t kBytesPerTurn = 32'000;
 constexpr Window kFocusLag = 2;
 
 std::vector<std::string> NamesOf(const std::map<std::string, store::Cursor>& moves) {
@@ -87,9 +90,10 @@ void Committer::AddTurn(const std::string& query, Queue& queue, Batch& batch) {
   const auto state = results_.queries().find(query);
   if (state == results_.queries().end()) return;
   std::vector<store::NewResult> turn;
+  size_t turn_bytes = 0;
   for (const Pending& pending : state->second.open) {
     const auto held = queue.results.find(pending.window);
-    if (held == queue.results.end()) break;
+    if (held == queue.results.end() || turn_bytes >= kBytesPerTurn) break;
     const store::PackedLine& line = held->second.finished.line;
     const size_t bytes = batch.bytes + line.bytes.size() + kOverheadBytes;
     const size_t operations =
@@ -99,6 +103,7 @@ void Committer::AddTurn(const std::string& query, Queue& queue, Batch& batch) {
       break;
     }
     batch.bytes = bytes;
+    turn_bytes += line.bytes.size();
     turn.push_back({pending.window, &line});
   }
   if (turn.empty()) return;

@@ -47,6 +47,27 @@ TEST_F(ClusterFileTest, FollowsThePlansIdsAfterAStreamNodesEntryIsDeleted) {
   EXPECT_EQ(cluster_.streams, streams);
 }
 
+TEST_F(ClusterFileTest, AFirstSwitchThatIsTakenOutOfItsSiteAsksForItsOwn) {
+  const SwitchEntry& node = cluster_.switches[0];
+  cluster_.config.sites["ams"] = {node.name};
+  planning::Members members = cluster_.MakeMembers();
+  EXPECT_EQ(cluster_.SiteAmong(members, node), "ams");
+  cluster_.config.sites.clear();
+  EXPECT_EQ(cluster_.SiteAmong(members, node), node.name);
+  members.switches[0] = {node.address.ToString(), {{7}}};  // As `node add --site` makes it.
+  EXPECT_EQ(cluster_.SiteAmong(members, node), "");
+}
+
+// Plans do not say whether a later switch had its site from a file or from `node add`.
+TEST_F(ClusterFileTest, KnownBugALaterSwitchThatIsTakenOutOfItsSiteAsksForItsOwn) {
+  const SwitchEntry& node = cluster_.switches[0];
+  cluster_.config.sites["ams"] = {node.name};
+  planning::Members members = cluster_.MakeMembers();
+  members.switches[0].terms = {{7}};
+  cluster_.config.sites.clear();
+  EXPECT_EQ(cluster_.SiteAmong(members, node), node.name);
+}
+
 TEST_F(ClusterFileTest, ReadsBackWithWindowsLineEnds) {
   const absl::StatusOr<ClusterFile> read = ReadEdited("\n", "\r\n");
   ASSERT_TRUE(read.ok()) << read.status();

@@ -37,7 +37,8 @@ std::optional<uint32_t> FindSeat(const ClusterFile& file, const SwitchEntry& ent
                                  const switches::PlanSubscriber& plans) {
   const auto plan = plans.At(kNever);
   if (!plan) return std::nullopt;
-  return plan->members.FindSwitchAt(entry.name, entry.address.ToString(), file.SiteOf(entry));
+  return plan->members.FindSwitchAt(entry.name, entry.address.ToString(),
+                                    file.SiteAmong(plan->members, entry));
 }
 
 // A node that starts after its removal stays, or its supervisor would start it for ever.
@@ -136,8 +137,8 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
   Seat seat;
   self.loop().Every(kCheckPeriod, [&self, &entry, &plans] {
     if (!plans.At(kNever) || FindSeat(self.cluster(), entry, plans)) return;
-    SendToAnyPlanner(
-        self, {Role::kSwitch, entry.name, entry.address.ToString(), self.cluster().SiteOf(entry)});
+    SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(),
+                            self.cluster().SiteAmong(plans.At(kNever)->members, entry)});
   });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
     const std::optional<uint32_t> id = FindSeat(file, entry, plans);

@@ -148,5 +148,14 @@ TEST(ReadSources, FollowsALinkedFolderOnce) {
   EXPECT_EQ(files[0].text, "linked");
 }
 
+TEST(ReadSources, PassesOverNoQueriesInSilence) {
+  const TemporaryFolder queries;
+  std::ofstream(queries.path() / "a.npq") << "lower";
+  std::ofstream(queries.path() / "B.NPQ") << "upper";
+  EXPECT_EQ(ReadSources(queries.path()).value().size(), 2);
+  std::filesystem::create_directory_symlink("unmounted", queries.path() / "customers");
+  EXPECT_THAT(ReadSources(queries.path()).status().ToString(), HasSubstr("customers"));
+}
+
 }  // namespace
 }  // namespace needlepoint::query

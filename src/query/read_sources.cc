@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <set>
 
@@ -11,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Skips hidden entries, such as .git and editors' lock files. Follows links, or `--prune` would
-// remove the queries of a linked folder.
+// remove the queries of a linked folder. For the same reason a broken link is an error.
 absl::StatusOr<std::vector<fs::path>> FindQueryFiles(const fs::path& folder) {
   std::vector<fs::path> paths;
   std::error_code error;
@@ -21,11 +23,14 @@ absl::StatusOr<std::vector<fs::path>> FindQueryFiles(const fs::path& folder) {
        entry.increment(error)) {
     if (entry->path().filename().string().starts_with('.')) {
       entry.disable_recursion_pending();
+    } else if (std::error_code broken; !fs::exists(entry->status(broken))) {
+      return BadInput("{}: {}", entry->path().string(), broken.message());
     } else if (std::error_code ignored;
                entry->is_symlink(ignored) && entry->is_directory(ignored)) {
       if (!linked.insert(fs::canonical(*entry, ignored)).second) entry.disable_recursion_pending();
     } else if (std::error_code ignored;
-               entry->path().extension() == ".npq" && !entry->is_directory(ignored)) {
+               absl::EqualsIgnoreCase(entry->path().extension().string(), ".npq") &&
+               !entry->is_directory(ignored)) {
       paths.push_back(entry->path());
     }
   }

@@ -65,11 +65,15 @@ std::shared_ptr<const PlanBytes> PlanFollower::BytesOf(const std::string& body) 
   return nullptr;
 }
 
-// Heads are published in the order of their windows, so the one in force is the newest of them.
+// The head that is known to be in force must still be there, and be the last up to the window. If
+// it was deleted, so may a later one have been that this node never saw.
 Condition PlanFollower::Guard(Window window) const {
   const auto slot = Find(slots_, window);
-  return UnchangedSince({PlanHeads().first, PlanHeadKey(window) + '\0'},
-                        slot == slots_.end() ? 0 : slot->second.head.published);
+  const std::string end = PlanHeadKey(window) + '\0';
+  if (slot == slots_.end()) return NoKeyIn({PlanHeads().first, end});
+  return {Condition::Kind::kModifiedEquals,
+          {PlanHeadKey(slot->first), end},
+          slot->second.head.published};
 }
 
 Window PlanFollower::FirstFrom() const { return slots_.empty() ? kNever : slots_.begin()->first; }

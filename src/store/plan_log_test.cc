@@ -121,6 +121,17 @@ TEST_F(PlanLogTest, AGuardFailsOnlyOnAnUnseenPlanForItsWindow) {
   EXPECT_EQ(follower_.At(12)->queries[0].text, "third");
 }
 
+TEST_F(PlanLogTest, AGuardFailsOnceTheUnseenPlanHasBeenDeletedToo) {
+  auto head = Put(PlanOf(10), {});
+  follower_.Start();
+  time_.RunFor(kSecond);
+  const Condition stale = follower_.Guard(13);
+  head = Put(PlanOf(12, "second"), head);
+  Put(PlanOf(20, "third"), head);
+  ASSERT_TRUE(database_.Apply({.then = {Delete({PlanHeads().first, PlanHeadKey(20)})}}).ok());
+  EXPECT_FALSE(Holds(stale));
+}
+
 TEST_F(PlanLogTest, AFollowerLoadsOldPlansOnDemandAndOutlivesCompaction) {
   std::optional<PlanHead> head;
   for (Window from = 10; from < 20; ++from) head = Put(PlanOf(from), head);

@@ -63,6 +63,9 @@ class Editor {
   static Verdict Refuse(const NodeChange& change, std::string why) {
     return {.name = change.id, .kind = Kind::kRefused, .why = std::move(why)};
   }
+  static Verdict OutOfIds(const NodeChange& change) {
+    return Refuse(change, fmt::format("a cluster can give out {} ids", kMaxIds));
+  }
   Verdict Keep(std::string id, const Member& member) const {
     Verdict verdict = Decide(std::move(id), Kind::kUnchanged);
     if (!member.terms.empty()) verdict.first_window = member.terms.back().first;
@@ -82,10 +85,9 @@ class Editor {
     return Decide(change.id, Kind::kRemoved);
   }
 
-  // Why no node but `self` can have the address or a new id, or nothing.
+  // Why no node but `self` can have the address, or nothing.
   std::string Obstacle(const std::string& address, const Member* self) const {
     for (const auto* all : {&members_.switches, &members_.streams}) {
-      if (all->size() >= kMaxIds) return fmt::format("a cluster can give out {} ids", kMaxIds);
       for (const Member& other : *all) {
         if (&other == self || other.IsRemoved() || other.address != address) continue;
         return fmt::format("another node has the address {}", address);
@@ -104,13 +106,21 @@ class Editor {
     if (same && (change.only_if_new || (same == last && !members_.switches[*same].IsRemoved()))) {
       return Keep(change.id, members_.switches[*same]);
     }
-    if (std::string why = Obstacle(change.address, current); !why.empty()) {
+    // A switch that asks from another's address is that one, renamed.
+    const auto renamed = std::ranges::find_if(members_.switches, [&](const Member& other) {
+      return change.only_if_new && !other.IsRemoved() && other.address == change.address;
+    });
+    const bool is_renamed = renamed != members_.switches.end();
+    if (std::string why = Obstacle(change.address, is_renamed ? &*renamed : current);
+        !why.empty()) {
       return Refuse(change, std::move(why));
     }
     if (same && same == last) {
       Open(members_.switches[*same], from_);
       return Decide(change.id, Kind::kAdmitted);
     }
+    if (members_.switches.size() >= kMaxIds) return OutOfIds(change);
+    if (is_renamed) Close(*renamed, from_);
     if (current != nullptr && !current->IsRemoved()) Close(*current, from_);
     std::string site = change.site;
     if (site.empty()) site = last ? topology.sites[topology.switches[*last].site] : change.id;
@@ -125,8 +135,15 @@ class Editor {
   // A stream node holds no data, so it keeps its id when it moves.
   Verdict AddStream(const NodeChange& change) {
     std::vector<Member>& all = members_.streams;
-    const size_t id = ParseId(change.id).value_or(
+    size_t id = ParseId(change.id).value_or(
         std::ranges::find(all, change.address, &Member::address) - all.begin());
+    if (id >= kMaxIds) {
+      const auto unused = [](const Member& one) {
+        return one.terms.empty() && one.address.empty();
+      };
+      id = std::ranges::find_if(all, unused) - all.begin();
+    }
+    if (id >= kMaxIds) return OutOfIds(change);
     const Member* current = id < all.size() ? &all[id] : nullptr;
     const bool stays_out = current != nullptr && change.only_if_new && current->IsRemoved() &&
                            !current->address.empty();
@@ -175,11 +192,16 @@ Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
   Members members = base.plan->members;
   Revision revision{.answers = {{from}}};
   std::vector<Verdict>& verdicts = revision.answers[0].verdicts;
-  for (NodeChange change : changes) {
+  const auto apply = [&](NodeChange change) {
     if (const auto address = net::Address::Parse(change.address); address.ok()) {
       change.address = address->ToString();
     }
-    verdicts.push_back(Editor(members, from).Apply(change));
+    return Editor(members, from).Apply(change);
+  };
+  std::ranges::transform(changes, std::back_inserter(verdicts), apply);
+  // They take effect together, so a later one may free the address that an earlier one needs.
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (verdicts[i].kind == Kind::kRefused) verdicts[i] = apply(changes[i]);
   }
   if (std::ranges::none_of(verdicts, Changes)) return revision;
   absl::StatusOr<planning::Plan> plan = planner.ChangeMembers(*base.plan, std::move(members), from);

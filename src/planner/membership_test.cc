@@ -112,5 +112,36 @@ TEST_F(MembershipTest, RefusesWhatCannotWork) {
   }
 }
 
+TEST_F(MembershipTest, ADrainFollowsASwitchThatMovesOrIsRenamed) {
+  Apply({Role::kSwitch, "lon-1", "old:1"});
+  ASSERT_TRUE(Submit({.drain = {"lon-1"}}).ok());
+  Apply({Role::kSwitch, "lon-1", "new:1"});
+  EXPECT_THAT(Latest()->plan->drained, ElementsAre(3));
+  Apply({.role = Role::kSwitch, .id = "lon-2", .address = "new:1", .only_if_new = true});
+  EXPECT_THAT(Latest()->catalog.drained, ElementsAre("lon-2"));
+  Remove(Role::kSwitch, "lon-2");
+  EXPECT_THAT(Latest()->plan->drained, ElementsAre());
+}
+
+TEST_F(MembershipTest, ARenamedSwitchTakesThePlaceOfItsOldSelf) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(Apply({Role::kSwitch, "lon-2", "h:1"}).kind, Kind::kRefused);
+  const Window renamed =
+      Apply({.role = Role::kSwitch, .id = "lon-2", .address = "h:1", .only_if_new = true})
+          .first_window;
+  EXPECT_THAT(Members().SwitchesIn(renamed - 1), ElementsAre(0, 1, 2));
+  EXPECT_THAT(Members().SwitchesIn(renamed), ElementsAre(0, 1, 3));
+  ASSERT_TRUE(Submit({.nodes = {{Role::kSwitch, "lon-3", "h:1"},
+                                {.role = Role::kSwitch, .id = "lon-2", .remove = true}}})
+                  .ok());
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 4));
+}
+
+TEST_F(MembershipTest, TheLastStreamIdUsesUpNoOther) {
+  EXPECT_EQ(Apply({.id = "16383", .address = "h:1"}).kind, Kind::kAdmitted);
+  EXPECT_EQ(Apply({Role::kSwitch, "lon-1", "h:2"}).kind, Kind::kAdmitted);
+  EXPECT_EQ(Apply({.address = "h:3"}).name, "4");
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

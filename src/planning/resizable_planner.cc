@@ -67,6 +67,21 @@ bool RunsAlike(const PlannedQuery& one, const PlannedQuery& other) {
          std::ranges::equal(one.taps, other.taps, {}, levels, levels);
 }
 
+// A switch that moves or is renamed gets a new id, from `first_new` on, and its drain goes with it.
+std::vector<uint32_t> StillDrained(const std::vector<uint32_t>& drained, size_t first_new,
+                                   const Members& members) {
+  std::vector<uint32_t> still;
+  for (const uint32_t id : members.SwitchesIn(kNever)) {
+    const auto was = [&](uint32_t old) {
+      if (id < first_new) return id == old;
+      return members.topology.switches[id].name == members.topology.switches[old].name ||
+             members.switches[id].address == members.switches[old].address;
+    };
+    if (std::ranges::any_of(drained, was)) still.push_back(id);
+  }
+  return still;
+}
+
 class ResizablePlanner : public Planner {
  public:
   ResizablePlanner(const Config& config, const Topology& topology, TrafficSample sample)
@@ -97,7 +112,7 @@ class ResizablePlanner : public Planner {
     const Members before = std::exchange(plan.members, std::move(members));
     const Network network = NetworkOf(plan.members);
     std::erase_if(plan.queries, [from](const PlannedQuery& old) { return old.last_window < from; });
-    std::erase_if(plan.drained, [&](uint32_t id) { return plan.members.switches[id].IsRemoved(); });
+    plan.drained = StillDrained(plan.drained, before.switches.size(), plan.members);
     if (plan.members.switches.size() != before.switches.size()) {
       NP_RETURN_IF_ERROR(MatchAgain(plan, before.topology, network));
     }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
 #include "planner/request.h"
 #include "query/compile.h"
 #include "store/keys.h"
@@ -17,19 +18,20 @@ using store::Catalog;
 
 constexpr Nanos kPauseAfterDamage = 60 * kSecond;
 
-// One plan with room for every text in the catalogs that can still run, so that planning is done
-// once.
+// A plan with room for each text of a catalog that can still run.
 struct Rebuilt {
   Plan all;
   std::map<std::string, std::string> failures;  // Why a text is not in it.
 };
 
-Rebuilt PlanAll(planning::Planner& planner, const std::vector<Catalog>& catalogs, uint64_t secret) {
+// Compiles the texts that have been neither planned nor given up.
+std::vector<query::Query> CompileMissing(const std::vector<Catalog::Query>& listed,
+                                         Rebuilt& rebuilt) {
   std::map<std::string, std::string> names_by_text;
-  for (const Catalog& catalog : catalogs) {
-    for (const Catalog::Query& query : catalog.queries) names_by_text[query.text] = query.name;
+  for (const Catalog::Query& query : listed) {
+    if (!rebuilt.failures.contains(query.text)) names_by_text[query.text] = query.name;
   }
-  Rebuilt rebuilt;
+  for (const PlannedQuery& query : rebuilt.all.queries) names_by_text.erase(query.text);
   std::vector<query::Query> queries;
   for (const auto& [text, name] : names_by_text) {
     absl::StatusOr<std::vector<query::Query>> compiled = query::Compile({{name, text}});
@@ -41,16 +43,43 @@ Rebuilt PlanAll(planning::Planner& planner, const std::vector<Catalog>& catalogs
     queries.push_back(std::move(compiled->front()));
     queries.back().text = text;
   }
-  const std::optional<planning::Members>& members = catalogs.back().members;
-  planning::Decision decision =
-      members ? planner.StartWith(*members, queries, 0, secret) : planner.Start(queries, 0, secret);
+  return queries;
+}
+
+void Take(planning::Decision decision, const std::vector<query::Query>& queries, Rebuilt& rebuilt) {
   for (size_t i = 0; i < queries.size(); ++i) {
     const planning::Verdict& verdict = decision.verdicts[i];
     if (verdict.kind != planning::Verdict::Kind::kRefused) continue;
     rebuilt.failures[queries[i].text] = "it no longer fits: " + verdict.why;
   }
   rebuilt.all = std::move(decision.plan);
+}
+
+Rebuilt PlanStanding(planning::Planner& planner, Catalog catalog, uint64_t secret) {
+  std::erase_if(catalog.queries, [](const auto& query) { return query.last_window != kNever; });
+  Rebuilt rebuilt;
+  const std::vector<query::Query> queries = CompileMissing(catalog.queries, rebuilt);
+  Take(catalog.members ? planner.StartWith(*catalog.members, queries, 0, secret)
+                       : planner.Start(queries, 0, secret),
+       queries, rebuilt);
   return rebuilt;
+}
+
+// Drops the texts that the catalog lacks, and adds those that it has in the room that is left.
+void PlanRest(planning::Planner& planner, const Catalog& catalog, Rebuilt& rebuilt) {
+  std::map<std::string_view, Window> ends;
+  for (const Catalog::Query& query : catalog.queries) ends[query.text] = query.last_window;
+  std::erase_if(rebuilt.all.queries, [&](const auto& query) { return !ends.contains(query.text); });
+  const std::vector<query::Query> queries = CompileMissing(catalog.queries, rebuilt);
+  if (queries.empty()) return;
+  std::vector<planning::Change> changes;
+  changes.reserve(queries.size());
+  for (const query::Query& query : queries) {
+    // Under a name of its own, or it would replace another version.
+    changes.push_back({fmt::format("{:x}", HashBytes(query.text)), query,
+                       ends.at(query.text) == kNever ? 0 : kNever / 2});
+  }
+  Take(planner.Admit(rebuilt.all, changes, 0), queries, rebuilt);
 }
 
 // Takes the queries that cannot run off the catalog's list, and keeps the standing ones as failed.
@@ -72,6 +101,7 @@ Plan Select(const Plan& all, const Catalog& catalog) {
   for (const Catalog::Query& listed : catalog.queries) {
     PlannedQuery& query = plan.queries.emplace_back(
         *std::ranges::find(all.queries, listed.text, &PlannedQuery::text));
+    query.name = listed.name;
     query.version = listed.version;
     query.first_window = listed.first_window;
     query.last_window = listed.last_window;
@@ -120,16 +150,18 @@ void Rebuilder::ReadCatalogs() {
 void Rebuilder::Compile() {
   const auto work = [planner = context_.planner, heads = heads_, catalogs = catalogs_,
                      secret = context_.environment.Random(), id = context_.environment.Random()] {
-    const Rebuilt rebuilt = PlanAll(*planner, catalogs, secret);
-    std::vector<store::Publication> publications;
-    Catalog catalog;
-    for (size_t i = 0; i < heads.size(); ++i) {
-      catalog = SetAside(catalogs[i], rebuilt.failures);
+    // The latest plan goes first, so that no query that has ended takes a running one's room.
+    Rebuilt rebuilt = PlanStanding(*planner, catalogs.back(), secret);
+    std::vector<store::Publication> publications(heads.size());
+    for (size_t i = heads.size(); i-- > 0;) {
+      PlanRest(*planner, catalogs[i], rebuilt);
+      const Catalog catalog = SetAside(catalogs[i], rebuilt.failures);
       const Plan plan = planner->Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan;
-      publications.push_back(store::PrepareRewrite(plan, catalog, heads[i], id));
-    }
-    for (const auto& [name, failed] : catalog.failed) {
-      spdlog::error("the query {} has failed: {}", name, failed.why);
+      publications[i] = store::PrepareRewrite(plan, catalog, heads[i], id);
+      if (i + 1 < heads.size()) continue;
+      for (const auto& [name, failed] : catalog.failed) {
+        spdlog::error("the query {} has failed: {}", name, failed.why);
+      }
     }
     return publications;
   };

@@ -99,6 +99,23 @@ TEST_F(RebuilderTest, KeepsTheTextOfAQueryThatNoLongerFits) {
   EXPECT_EQ(catalog.failed.at("replaced").version, 2);
 }
 
+TEST_F(RebuilderTest, QueriesThatWereRemovedTakeNoRoomFromRunningOnes) {
+  Restart(0);
+  ASSERT_LT(FillUp("old"), kFillers);
+  time_.RunFor(2 * kLength);
+  ASSERT_TRUE(Submit({.prune = true}).ok());
+  Request request;
+  for (int i = 0; i < 20; ++i) request.changes.push_back(Filler("running", i));
+  ASSERT_TRUE(Submit(request).ok());
+  const std::vector<store::Catalog::Query> running = Latest()->catalog.queries;
+  planners_[0].reset();
+  MakeForeign();
+  Restart(0);
+  time_.RunFor(10 * kBeat);
+  EXPECT_THAT(Latest()->catalog.failed, testing::IsEmpty());
+  EXPECT_EQ(Latest()->catalog.queries, running);
+}
+
 class FailedQueryTest : public RebuilderTest {
  protected:
   static constexpr const char* kText = "query outdated { packets | frobnicate }";

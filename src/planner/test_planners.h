@@ -90,6 +90,24 @@ class PlannersTest : public testing::Test {
   planning::Verdict Change(const planning::Change& change, int planner = 0) {
     return Submit({.changes = {change}}, planner).value().verdicts.at(0);
   }
+  // One of many queries that share no table.
+  static planning::Change Filler(const std::string& prefix, int i) {
+    return TestChange(fmt::format(
+        "query {}{} {{ packets | filter ip.ttl == {} | reduce n = count() by net = prefix(ip.{}, "
+        "{}), "
+        "{} | filter n > 1000000 }}",
+        prefix, i, i, prefix == "old" ? "src" : "dst", 32 - i % 24,
+        std::array{"ip.proto", "ip.len", "tcp.srcport", "tcp.dstport", "udp.srcport"}[i / 24]));
+  }
+  static constexpr int kFillers = 120;
+  // Returns how many fitted.
+  ptrdiff_t FillUp(const std::string& prefix) {
+    Request request;
+    for (int i = 0; i < kFillers; ++i) request.changes.push_back(Filler(prefix, i));
+    return kFillers - std::ranges::count(Submit(request).value().verdicts,
+                                         planning::Verdict::Kind::kRefused,
+                                         &planning::Verdict::kind);
+  }
   SharedSnapshot Latest(int planner = 0) {
     return Await<SharedSnapshot>([&](auto done) { Node(planner).latest().Read(done); }).value();
   }

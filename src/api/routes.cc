@@ -260,7 +260,9 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
     NP_ASSIGN_OR_RETURN(const ChangeRequest change, ParseChangeRequest(body));
     return CompileChangeRequest(change);
   };
-  const auto submit = [this, dry_run, respond](planner::Request request) {
+  const auto submit = [this, dry_run, respond,
+                       arrived = node_.latest().revision()](planner::Request request) {
+    request.arrived = arrived;
     request.dry_run = dry_run;
     if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());
     node_.Submit(std::move(request),

@@ -15,8 +15,6 @@ namespace {
 
 using planning::Verdict;
 
-constexpr size_t kRunNameBytes = 4;
-
 absl::StatusOr<std::vector<query::SourceFile>> ReadAll(const std::vector<std::string>& paths) {
   std::vector<query::SourceFile> sources;
   for (const std::string& path : paths) {
@@ -137,7 +135,8 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
 }
 
 absl::Status RunQuery(const ChangeOptions& options) {
-  const std::string name = "run_" + net::RandomHex(kRunNameBytes);
+  const std::string name =
+      std::string(planner::kRunNamePrefix) + net::RandomHex(planner::kRunNameBytes);
   NP_ASSIGN_OR_RETURN(std::vector<query::SourceFile> sources, ReadAll(options.paths));
   sources.push_back({"-e", WrapExpression(name, options.expression)});
   NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(sources));

@@ -17,6 +17,16 @@ constexpr Window kMaxWindowsPerDeletion = 50;  // A long deletion would stall co
 constexpr int kMaxDeletionsPerSweep = 40;
 constexpr size_t kHistorySweeps = 3;  // A watch that is further behind must read the keys again.
 
+// The first of so many windows before `end`, leaving out those that a replay skips.
+Window CountBack(const Timeline& timeline, Window end, Window windows) {
+  for (size_t i = timeline.stretches.size() - 1; i > 0; --i) {
+    if (end - windows >= timeline.stretches[i].first) break;
+    windows -= std::max<Window>(0, end - timeline.stretches[i].first);
+    end = std::min(end, timeline.stretches[i - 1].last + 1);
+  }
+  return end - windows;
+}
+
 }  // namespace
 
 void Janitor::Sweep() {
@@ -63,20 +73,23 @@ void Janitor::DeletePlans() {
 void Janitor::DeleteReceipts() {
   store::Txn txn;
   std::vector<store::Entry>& receipts = survey_->receipts;
-  for (; !receipts.empty() && txn.then.size() < store::kMaxTxnOperations; receipts.pop_back()) {
+  for (; !receipts.empty() && txn.then.size() + 2 < store::kMaxTxnOperations; receipts.pop_back()) {
     if (sweeps_.size() == kReceiptLifeSweeps && receipts.back().modified < sweeps_.front()) {
       txn.then.push_back(store::Delete({receipts.back().key}));
     }
   }
   if (txn.then.empty()) return DeleteResults();
+  const std::string cutoff = CutoffsFrom(sweeps_[sweeps_.size() - 1 - kRequestLifeSweeps]).first;
+  txn.then.push_back(store::Delete({CutoffsFrom(0).first, cutoff}));
+  txn.then.push_back(store::Put(cutoff, ""));
   Run(std::move(txn), [this] { DeleteReceipts(); });
 }
 
 // Judged by commits alone, so that a wrong clock deletes nothing.
 Window Janitor::Horizon() const {
   const Nanos length = context_.WindowLength();
-  Window horizon =
-      survey_->cursors.settled - (context_.cluster.config.retention + length - 1) / length;
+  Window horizon = CountBack(context_.cluster.timeline, survey_->cursors.settled,
+                             (context_.cluster.config.retention + length - 1) / length);
   // A replay can run through the retention faster than any receiver takes its events.
   const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
   if (replay) horizon = std::min(horizon, survey_->posted);

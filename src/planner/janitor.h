@@ -13,7 +13,10 @@ namespace needlepoint::planner {
 // Results are deleted early rather than let them fill the store's quota.
 inline constexpr size_t kMaxRetainedBytes = size_t{2} << 30;
 inline constexpr Nanos kSweepInterval = 5 * kSecond;
-inline constexpr int kReceiptLifeSweeps = 120;
+inline constexpr int kRetrySweeps = 120;       // For so long a client may repeat a request.
+inline constexpr int kRequestLifeSweeps = 24;  // For so long the last repeat can still commit.
+// Two more, as sweeps fall anywhere in those spans.
+inline constexpr int kReceiptLifeSweeps = kRetrySweeps + kRequestLifeSweeps + 2;
 
 class Janitor {
  public:

@@ -92,5 +92,54 @@ TEST_F(JanitorTest, ReceiptsOutliveAnyRetryAndThenGo) {
   EXPECT_TRUE(Stored(Receipts()).empty());
 }
 
+TEST_F(JanitorTest, AnIdLastsItsTenMinutesWheneverItComesBetweenSweeps) {
+  Start();
+  time_.RunFor(kSweepInterval - 3 * kBeat / 2);
+  const Request request{"id", {TestChange(TestSource("q"))}};
+  ASSERT_TRUE(Submit(request).ok());
+  Change({"q"});
+  time_.RunFor(599 * kSecond);
+  EXPECT_EQ(Submit(request, 1).value().verdicts.at(0).version, 1);
+}
+
+TEST_F(JanitorTest, ARequestThatOutlastsItsReceiptIsNotMadeAgain) {
+  Start();
+  time_.RunFor(2 * kBeat);
+  const Request request{"id", {TestChange(TestSource("q"))}};
+  absl::Status late = absl::UnknownError("no answer");
+  planners_[1]->environment.next_work_takes = 1'000 * kSecond;
+  Node(1).Submit(request, [&](const auto& answer) { late = answer.status(); });
+  ASSERT_TRUE(Submit(request, 2).ok());
+  ASSERT_EQ(Change(TestChange(TestSource("q", 200)), 2).version, 2);
+  time_.RunFor(1'010 * kSecond);
+  EXPECT_TRUE(absl::IsUnavailable(late)) << late;
+  EXPECT_EQ(FindQuery(*Latest()->plan, "q")->version, 2);
+  EXPECT_EQ(Change({"q"}, 1).kind, planning::Verdict::Kind::kRemoved);
+}
+
+TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
+  cluster_.config.retention = 20 * kLength;
+  cluster_.timeline = {{{kFirst, kFirst + 9}, {kFirst + 5'000}}};
+  Start();
+  for (const Window window : {kFirst, kFirst + 4, kFirst + 5, kFirst + 5'015}) {
+    PutResults(database_, {TestResult("q", window)}, window);
+  }
+  time_.RunFor(4 * kSweepInterval);
+  EXPECT_EQ(OldestResult(), kFirst + 5);
+}
+
+TEST_F(JanitorTest, WeighsAnHourOfOlderResultsInItsFirstSweeps) {
+  Start();
+  for (auto& planner : planners_) planner.reset();
+  const auto put = [&](Window window) { PutResults(database_, {TestResult("q", window)}, window); };
+  for (Window window = kFirst; window < kFirst + 1'100; ++window) put(window);
+  max_bytes_ = ResultBytes() * 9 / 10;
+  Restart(0);
+  time_.RunFor(kBeat);
+  put(kFirst + 1'100);
+  time_.RunFor(2 * kSweepInterval + 2 * kBeat);
+  EXPECT_LE(ResultBytes(), max_bytes_);
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

@@ -22,6 +22,7 @@ void LatestPlan::Offer(SharedSnapshot snapshot) {
 void LatestPlan::ReadHead(int attempt) {
   const auto on_head = [this, attempt](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok()) return Finish(result.status());
+    revision_ = result->revision;
     if (result->entries[0].empty()) return Finish(absl::UnavailableError("there is no plan yet"));
     const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(result->entries[0][0]);
     if (!head.ok()) return Finish(head.status());

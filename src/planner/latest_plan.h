@@ -26,6 +26,9 @@ class LatestPlan {
   // The newest that was read or published here. Null at first.
   const SharedSnapshot& Cached() const { return cached_; }
 
+  // The store's revision at the last read.
+  store::Revision revision() const { return revision_; }
+
   void Offer(SharedSnapshot snapshot);
 
  private:
@@ -34,6 +37,7 @@ class LatestPlan {
 
   const Context& context_;
   SharedSnapshot cached_;
+  store::Revision revision_ = 0;
   std::vector<Callback<SharedSnapshot>> served_;   // By the read in progress.
   std::vector<Callback<SharedSnapshot>> waiting_;  // Came after it began.
 };

@@ -9,7 +9,11 @@ PlannerNode::PlannerNode(net::Cluster cluster, uint32_t index, net::Environment&
       janitor_(context_, max_retained_bytes) {}
 
 void PlannerNode::Start() {
-  results_.Observe([this](const SharedRecord& record) { janitor_.scales().WeighResult(*record); });
+  results_.Observe([this](const SharedRecord& record) {
+    janitor_.scales().WeighResult(*record);
+    // Shows a clock that is ahead even if no node can be heard. The store stops one that is behind.
+    if (record->window <= calendar_.Current()) calendar_.NoteReport(record->window);
+  });
   events_.Observe([this](const SharedRecord& record) { janitor_.scales().WeighEvents(*record); });
   results_.Start();
   events_.Start();

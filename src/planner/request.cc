@@ -10,6 +10,7 @@ namespace needlepoint::planner {
 namespace {
 
 constexpr const char* kReceiptPrefix = "requests/";
+constexpr const char* kCutoffPrefix = "request_cutoff/";
 
 struct Receipt {
   uint64_t request = 0;
@@ -61,6 +62,9 @@ absl::Status ValidateDrains(const Request& request, const planning::Members& mem
 }
 
 store::KeyRange Receipts() { return store::PrefixRange(kReceiptPrefix); }
+store::KeyRange CutoffsFrom(store::Revision arrived) {
+  return {kCutoffPrefix + store::Padded(arrived), store::PrefixRange(kCutoffPrefix).end};
+}
 store::KeyRange ReceiptKey(const Request& request) { return {kReceiptPrefix + request.id}; }
 
 std::string FormatReceipt(const Request& request, const Answer& answer) {

@@ -26,6 +26,9 @@ namespace needlepoint::planner {
 
 inline constexpr size_t kMaxChangesPerRequest = 4'000;
 inline constexpr size_t kMaxRequestIdBytes = 64;
+// Begins the random names that `query run` makes up.
+inline constexpr std::string_view kRunNamePrefix = "run_";
+inline constexpr size_t kRunNameBytes = 4;  // Random, in hexadecimal.
 
 struct NodeChange {
   messages::Role role = messages::Role::kStream;
@@ -49,6 +52,7 @@ struct Request {
   std::optional<Window> window;
   std::vector<NodeChange> nodes;  // In place of all other changes.
   uint64_t drafted_for = 0;       // A hash of the members that the changes' drafts were priced for.
+  std::optional<store::Revision> arrived;  // One that the store had reached when the request came.
 };
 
 struct Answer {
@@ -61,6 +65,11 @@ absl::Status Validate(const Request& request);
 absl::Status ValidateDrains(const Request& request, const planning::Members& members);
 
 store::KeyRange Receipts();
+
+// Whoever deletes receipts also puts a key that names a revision. A request that arrived by then
+// may have lost its receipt, so it must not commit. This is the range of such keys for a request,
+// and its first key is the one for that revision.
+store::KeyRange CutoffsFrom(store::Revision arrived);
 store::KeyRange ReceiptKey(const Request& request);
 std::string FormatReceipt(const Request& request, const Answer& answer);
 

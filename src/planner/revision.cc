@@ -20,11 +20,12 @@ bool Installs(const Verdict& verdict) {
   return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
 }
 
+// Pruned queries come first, so that the others get their room.
 std::vector<Change> Expand(const Request& request, const Snapshot& base) {
-  std::vector<Change> changes = request.changes;
+  std::vector<Change> changes;
   if (request.prune) {
     std::set<std::string> named;
-    for (const Change& change : changes) named.insert(change.name);
+    for (const Change& change : request.changes) named.insert(change.name);
     for (const PlannedQuery& query : base.plan->queries) {
       if (query.last_window == kNever && named.insert(query.name).second) {
         changes.push_back({query.name});
@@ -34,6 +35,7 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base) {
       if (named.insert(name).second) changes.push_back({name});
     }
   }
+  changes.insert(changes.end(), request.changes.begin(), request.changes.end());
   const bool same_members = request.drafted_for == wire::Fingerprint(base.plan->members);
   for (Change& change : changes) {
     if (!same_members) change.draft = nullptr;
@@ -51,7 +53,7 @@ planning::Decision Decide(planning::Planner& planner, const Snapshot& base,
   const auto usurps = [&](const Change& change) {
     if (!change.query || change.windows == 0) return false;
     const PlannedQuery* running = FindQuery(plan, change.name);
-    return (running != nullptr && running->last_window == kNever) ||
+    return (running != nullptr && !running->expires && running->last_window >= from) ||
            base.catalog.failed.contains(change.name);
   };
   std::vector<Change> allowed;
@@ -102,27 +104,43 @@ void SkipWarmUp(planning::Decision& decision, Window first_window) {
   }
 }
 
-using Versions = std::map<std::pair<std::string, int64_t>, const PlannedQuery*>;
+// With the text, as earlier releases could give a name's version out again.
+using Versions = std::map<std::tuple<std::string, int64_t, std::string>, const PlannedQuery*>;
 
 Versions VersionsFrom(const Plan& plan, Window from) {
   Versions versions;
   for (const PlannedQuery& query : plan.queries) {
-    if (query.last_window >= from) versions[{query.name, query.version}] = &query;
+    if (query.last_window >= from) versions[{query.name, query.version, query.text}] = &query;
   }
   return versions;
 }
 
 void CopyWindows(const Versions& versions, Window from, Plan& plan) {
   for (PlannedQuery& query : plan.queries) {
-    const auto found = versions.find({query.name, query.version});
+    const auto found = versions.find({query.name, query.version, query.text});
     query.last_window = found == versions.end() ? from - 1 : found->second->last_window;
-    if (found != versions.end()) query.first_window = found->second->first_window;
+    if (found == versions.end()) continue;
+    query.first_window = found->second->first_window;
+    query.expires = found->second->expires;
   }
+}
+
+bool IsRunName(std::string_view name) {
+  return name.starts_with(kRunNamePrefix) &&
+         name.size() == kRunNamePrefix.size() + 2 * kRunNameBytes &&
+         name.find_first_not_of("0123456789abcdef", kRunNamePrefix.size()) ==
+             std::string_view::npos;
+}
+
+// Moves what was said of the pruned queries behind the rest.
+template <typename T>
+void PutPrunedLast(const Request& request, std::vector<T>& all) {
+  if (!all.empty()) std::ranges::rotate(all, all.end() - std::ssize(request.changes));
 }
 
 }  // namespace
 
-// Queries that expire get fresh names, which would pile up if they were remembered for good.
+// The names that `query run` makes up never come again, and would pile up if they were remembered.
 store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
                            const std::vector<Change>& changes) {
   store::Catalog catalog = store::MakeCatalog(plan, base.catalog.last_versions);
@@ -131,7 +149,8 @@ store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
     if (change.query && change.windows == 0) standing.insert(change.name);
   }
   std::erase_if(catalog.last_versions, [&](const auto& entry) {
-    return !standing.contains(entry.first) && !base.catalog.last_versions.contains(entry.first);
+    return IsRunName(entry.first) && !standing.contains(entry.first) &&
+           !base.catalog.last_versions.contains(entry.first);
   });
   catalog.failed = base.catalog.failed;
   return catalog;
@@ -190,6 +209,9 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
     const PlannedQuery* query = runs ? FindQuery(decision.plan, verdict.name) : nullptr;
     answer.explanations.push_back(query ? planner.Explain(decision.plan, *query) : "");
   }
+  PutPrunedLast(requests[0], revision.answers[0].verdicts);
+  PutPrunedLast(requests[0], revision.answers[0].explanations);
+  PutPrunedLast(requests[0], revision.drafts[0]);
   if (changed && !requests[0].dry_run) {
     revision.catalog = NextCatalog(decision.plan, base, changes);
     for (const Verdict& verdict : decision.verdicts) {
@@ -214,6 +236,7 @@ Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, W
     if (added.size() == max_added) return {};
     auto compiled = query::Compile({{query->name, query->text}});
     if (!compiled.ok() || compiled->size() != 1) return {};
+    compiled->front().text = query->text;
     const int64_t windows = query->last_window == kNever ? 0 : query->last_window - from + 1;
     added.push_back({query->name, std::move(compiled->front()), windows, query->version - 1});
   }

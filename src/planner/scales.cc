@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxWeighedWindows = 100'000;
 constexpr int64_t kPageResults = 64;
-constexpr int64_t kBytesPerCatchUp = 8 << 20;
+constexpr int64_t kBytesPerCatchUp = 64 << 20;
 constexpr int64_t kBytesPerRead = 32 << 10;  // What a read costs even if it finds nothing.
 
 store::KeyRange RangeOf(const Log& log, Window window) {

@@ -9,7 +9,7 @@ namespace needlepoint::planner {
 namespace {
 
 constexpr size_t kMaxBatchRequests = 100;
-static_assert(kMaxBatchRequests + 2 <= store::kMaxTxnOperations);
+static_assert(kMaxBatchRequests + 3 <= store::kMaxTxnOperations);
 constexpr int kMaxAttempts = 16;
 constexpr Nanos kMaxBackoff = 40 * kMillisecond;
 constexpr Window kMaxScheduleWindows = 100;
@@ -24,12 +24,17 @@ constexpr int kLeadToPlanPercent = 67;
 // must load a whole plan and make its connections.
 constexpr int kLeadToLayOutPercent = 100;
 
+store::KeyRange CutoffsOf(const Request& request) {
+  return CutoffsFrom(request.arrived.value_or(0));
+}
+
 }  // namespace
 
 void Scheduler::Submit(Request request, Callback<Answer> done) {
   if (absl::Status valid = Validate(request); !valid.ok()) {
     return context_.environment.After(0, [valid, done] { done(valid); });
   }
+  if (!request.arrived) request.arrived = latest_.revision();
   if (request.drain.empty() && request.undrain.empty()) return Route(std::move(request), done);
   latest_.Read([this, request = std::move(request), done](absl::StatusOr<SharedSnapshot> base) {
     const absl::Status valid =
@@ -115,14 +120,20 @@ void Scheduler::TakeBatch() {
 void Scheduler::ReadReceipts(const SharedSnapshot& base) {
   store::Txn read;
   for (const Job& job : batch_) read.then.push_back(store::Get(ReceiptKey(job.request)));
+  read.then.push_back(store::GetLast(CutoffsFrom(0)));
   context_.store.Run(std::move(read), [this, base](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok()) return FailAll(result.status());
     std::vector<Job> jobs = std::exchange(batch_, {});
+    const std::vector<store::Entry>& cutoff = result->entries.back();
     for (size_t i = 0; i < jobs.size(); ++i) {
-      if (result->entries[i].empty()) {
-        batch_.push_back(std::move(jobs[i]));
-      } else {
+      if (!result->entries[i].empty()) {
         jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));
+      } else if (!cutoff.empty() && cutoff[0].key >= CutoffsOf(jobs[i].request).first) {
+        jobs[i].done(absl::UnavailableError(fmt::format(
+            "planner {} was held up for too long to know whether this change was already made",
+            context_.index)));
+      } else {
+        batch_.push_back(std::move(jobs[i]));
       }
     }
     batch_.empty() ? Finish({}) : CheckClock(base);
@@ -154,7 +165,7 @@ absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   if (context_.cluster.unpaced) return std::max(earliest, wanted);
   const Nanos lead = IsOpening(wanted) ? 0 : std::max(Lead(kLeadToWritePercent), least_lead_);
   const Window open = std::max(earliest, calendar_.FirstOpen(lead));
-  if (wanted - open > kMaxScheduleWindows) {
+  if (wanted - calendar_.FirstOpen(lead) > kMaxScheduleWindows) {
     return BadInput("a change can be scheduled at most {} windows ahead", kMaxScheduleWindows);
   }
   // Later changes could not start before a plan that lies far ahead, so this one starts now, and
@@ -204,9 +215,10 @@ bool Scheduler::InTime(const Prepared& prepared, Nanos lead) {
   if (!plan || plan->from >= calendar_.FirstOpen(lead)) return true;
   if (batch_[0].request.window && (context_.cluster.unpaced || IsOpening(plan->from))) return true;
   const Nanos took = context_.environment.Now() - prepared.began;
-  least_lead_ =
-      Lead(kLeadToWritePercent) +
-      std::clamp<Nanos>(took + took / 2, 0, kMaxScheduleWindows * context_.WindowLength());
+  // A pause or a step of the clock passes for slow work, but only once. So the lead grows by steps.
+  const Nanos most = std::min(2 * least_lead_ + context_.WindowLength(),
+                              kMaxScheduleWindows * context_.WindowLength());
+  least_lead_ = Lead(kLeadToWritePercent) + std::clamp<Nanos>(took + took / 2, 0, most);
   return false;
 }
 
@@ -217,6 +229,11 @@ void Scheduler::Commit(const std::shared_ptr<Prepared>& prepared) {
     commit.conditions.push_back(store::NoKeyIn(ReceiptKey(request)));
     commit.then.push_back(store::Put(ReceiptKey(request).first,
                                      FormatReceipt(request, prepared->revision.answers[i])));
+  }
+  if (!batch_[0].layout) {
+    const auto oldest =
+        std::ranges::min_element(batch_, {}, [](const Job& job) { return job.request.arrived; });
+    commit.conditions.push_back(store::NoKeyIn(CutoffsOf(oldest->request)));
   }
   if (prepared->revision.plan) {
     commit.otherwise = {store::GetLast(store::kResults.From(prepared->revision.plan->from))};

@@ -251,7 +251,15 @@ TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {
   ASSERT_TRUE(Submit(apply).ok());
   EXPECT_THAT(Standing(), ElementsAre("new@1"));
   EXPECT_EQ(FindQuery(*Latest()->plan, "brief")->last_window, kFirst + 5);
-  EXPECT_FALSE(Latest()->catalog.last_versions.contains("brief"));
+}
+
+TEST_F(SchedulerTest, TheNamesThatQueryRunMakesUpAreNotRemembered) {
+  Start();
+  const std::string name = std::string(kRunNamePrefix) + std::string(2 * kRunNameBytes, 'f');
+  planning::Change expiring = TestChange(TestSource(name));
+  expiring.windows = 5;
+  EXPECT_EQ(Change(expiring).kind, Kind::kAdmitted);
+  EXPECT_FALSE(Latest()->catalog.last_versions.contains(name));
 }
 
 TEST_F(SchedulerTest, AQueryThatExpiresDoesNotCountTheWindowsThatAReplaySkips) {

@@ -46,7 +46,6 @@ const PlannedQuery* LatestVersion(const std::string& name,
   return latest;
 }
 
-// One query on its way in. `draft.first` is the candidate to try next.
 // The last of so many windows from `first` on, leaving out those between the timeline's stretches.
 Window LastOf(int64_t windows, Window first, const Timeline& timeline) {
   for (size_t i = 0; i + 1 < timeline.stretches.size(); ++i) {
@@ -58,6 +57,7 @@ Window LastOf(int64_t windows, Window first, const Timeline& timeline) {
   return first + std::min(windows - 1, kNever - first);
 }
 
+// One query on its way in. `draft.first` is the candidate to try next.
 struct Addition {
   const Change* change = nullptr;
   Draft draft;
@@ -221,14 +221,15 @@ Addition Begin(const Change& change, const Plan& plan, const Training& training,
   const query::Query& query = *change.query;
   const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
   Addition addition{.change = &change, .verdict = {change.name}, .replaces = latest != nullptr};
+  const Window first_window = std::max(plan.from + query::Lookback(query), change.not_before);
   if (latest != nullptr && latest->meaning == MeaningOf(query) && latest->last_window == kNever &&
-      change.windows == 0) {
+      latest->first_window <= first_window && change.windows == 0) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
                         latest->first_window};
     return addition;
   }
   addition.verdict.version = std::max(change.last_version, latest ? latest->version : 0) + 1;
-  addition.verdict.first_window = std::max(plan.from + query::Lookback(query), change.not_before);
+  addition.verdict.first_window = first_window;
   if (latest != nullptr) addition.owner = latest->owner;
   if (change.draft) {
     addition.draft = *change.draft;

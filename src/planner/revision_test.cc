@@ -1,0 +1,116 @@
+#include "planner/test_planners.h"
+
+namespace needlepoint::planner {
+namespace {
+
+using Kind = planning::Verdict::Kind;
+
+class RevisionTest : public PlannersTest {
+ protected:
+  static planning::Change OnPort(const std::string& name, int port, int64_t windows = 0) {
+    planning::Change change = TestChange(fmt::format(
+        "query {} {{ packets | filter udp.dstport == {} | reduce n = count() by ip.dst }}", name,
+        port));
+    change.windows = windows;
+    return change;
+  }
+  Window Now() { return Node().context().WindowAt(planners_[0]->environment.Now()); }
+};
+
+TEST_F(RevisionTest, TheNameOfAnExpiredQueryGetsItsNextVersion) {
+  Start();
+  EXPECT_EQ(Change(OnPort("q", 1, 1)).version, 1);
+  time_.RunFor(5 * kLength);
+  Change(OnPort("other", 3));
+  EXPECT_EQ(Change(OnPort("q", 2)).version, 2);
+}
+
+TEST_F(RevisionTest, ALayoutNeverBringsBackAnotherTextOfTheSameVersion) {
+  Start();
+  Change(OnPort("q", 2));
+  const SharedSnapshot base = Latest();
+  const auto planner = TestPlanner(cluster_);
+  const planning::Plan layout = planner->Start({*OnPort("q", 1).query}, kFirst, 1).plan;
+  const Revision revision = Rebase(*planner, *base, layout, base->head.from + 1);
+  ASSERT_TRUE(revision.plan);
+  ASSERT_EQ(revision.plan->queries.size(), 1);
+  EXPECT_EQ(revision.plan->queries[0].text, base->plan->queries.at(0).text);
+}
+
+TEST_F(RevisionTest, PruningMakesRoomForTheRequestsOwnQueries) {
+  Start();
+  ASSERT_LT(FillUp("old"), kFillers);
+  const Answer answer = Submit({.changes = {Filler("new", 0)}, .prune = true}).value();
+  EXPECT_EQ(answer.verdicts.at(0).name, "new0");
+  EXPECT_EQ(answer.verdicts.at(0).kind, Kind::kAdmitted);
+  EXPECT_EQ(answer.verdicts.at(1).kind, Kind::kRemoved);
+}
+
+TEST_F(RevisionTest, AQueryThatExpiresCannotCutShortAScheduledRemoval) {
+  Start();
+  Change(OnPort("q", 1));
+  ASSERT_TRUE(Submit({.changes = {{"q"}}, .window = kFirst + 90}).ok());
+  EXPECT_EQ(Change(OnPort("q", 2, 1)).kind, Kind::kRefused);
+  time_.RunFor(90 * kLength);
+  EXPECT_EQ(Change(OnPort("q", 2, 1)).kind, Kind::kAdmitted);
+}
+
+TEST_F(RevisionTest, ATextThatIsScheduledForLaterStartsNowWhenItIsAddedAgain) {
+  Start();
+  Change(OnPort("q", 1));
+  const Request scheduled{.changes = {OnPort("q", 2)}, .window = kFirst + 90};
+  ASSERT_TRUE(Submit(scheduled).ok());
+  EXPECT_EQ(Submit(scheduled).value().verdicts.at(0).kind, Kind::kUnchanged);
+  EXPECT_LE(Change(OnPort("q", 2)).first_window, kFirst + 2);
+}
+
+TEST_F(RevisionTest, AClockThatJumpsDuringPlanningPutsOffNoChange) {
+  Start();
+  Change(OnPort("q", 1));
+  time_.RunFor(2 * kBeat);
+  planners_[0]->environment.next_work_takes = 500 * kMillisecond;
+  Window from = kNever;
+  Node().Submit({"id", {{"q"}}}, [&](const auto& answer) { from = answer.value().from; });
+  time_.RunFor(700 * kMillisecond);
+  planners_[0]->environment.SetClockError(18'000 * kSecond);
+  time_.RunFor(200 * kMillisecond);
+  planners_[0]->environment.SetClockError(0);
+  time_.RunFor(2 * kSecond);
+  EXPECT_LE(from, Now() + 3);
+}
+
+TEST_F(RevisionTest, APauseDuringPlanningPutsOffNoChange) {
+  Start();
+  Change(OnPort("q", 1));
+  time_.RunFor(2 * kBeat);
+  planners_[0]->environment.next_work_takes = 60 * kSecond;
+  Window from = kNever;
+  Node().Submit({"id", {{"q"}}}, [&](const auto& answer) { from = answer.value().from; });
+  time_.RunFor(62 * kSecond);
+  EXPECT_LE(from, Now() + 3);
+}
+
+TEST_F(RevisionTest, APlannerThatHearsOnlyTheStoreChecksItsClockByTheResults) {
+  Start();
+  time_.RunFor(kBeat);
+  planners_[0]->environment.SetClockError(7'200 * kSecond);
+  PutResults(database_, {TestResult("other", kFirst)});
+  time_.RunFor(kBeat);
+  EXPECT_TRUE(absl::IsUnavailable(Submit({.changes = {OnPort("q", 1)}}).status()));
+}
+
+TEST_F(RevisionTest, TheLimitOnSchedulingCountsFromNow) {
+  Start();
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}, .window = kFirst + 90}).ok());
+  EXPECT_TRUE(
+      absl::IsInvalidArgument(Submit({.undrain = {"ams-1"}, .window = kFirst + 180}).status()));
+}
+
+TEST_F(RevisionTest, KnownBugAScheduledDrainHoldsUpNoOtherChange) {
+  Start();
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}, .window = kFirst + 90}).ok());
+  EXPECT_LE(Change(OnPort("urgent", 1)).first_window, kFirst + 3);
+}
+
+}  // namespace
+}  // namespace needlepoint::planner

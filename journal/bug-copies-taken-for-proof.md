@@ -20,9 +20,13 @@ Any capture with more than one sender or interface is read a second time, and a 
 **What failed.** At first an arrival that had been seen to leave could be the original of nothing else. The property test showed the
 mistake at once: in a flood of equal packets, one that left unchanged vouched for others that were translated.
 
+A tester of the fix found two more. Stacked interfaces were told by a packet's start, so two links to one neighbour lost packets that
+differed further on: all bytes and both link addresses must now agree. And a packet that was translated and left where it came in counted twice.
+
 **What cannot be known,** and stays an assumption:
 
 - A bridge's two sides merged into one interface are, byte for byte, a link whose sender repeats each frame. To doubt both would degrade every flood.
+- Equal frames from one address that reach two interfaces within 0.1 ms, each once, look like one frame on stacked interfaces.
 - A copy over a second late looks like a retransmission.
 - Two files are two switches. Equal packets in both may have entered at both, and only `[core_ports]` says otherwise.
 

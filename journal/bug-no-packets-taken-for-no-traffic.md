@@ -21,5 +21,8 @@ Known before, and mended with them:
 | A simple packet block fell in window 0. | An error. | `RefusesAPacketWithoutATime` |
 | Nanoseconds under the microsecond magic, or a tail of zeros, read as packets. | An error. | `DamageNamesTheFileAndThePlace` |
 
+**What failed.** A pause between dated pieces was at first excused if it was shorter than a window, or if the pieces came at even steps. A tester of
+the fix lost pieces in both ways, so now it takes both. The growth of any file with a like name also degraded a finished file that was replayed alone.
+
 **What cannot be known.** A file does not say when its capture began or ended, so a lost last piece looks like a quiet link. Names do not give a
 ring's length or a schedule of dates. There, only a pause that is out of the ordinary shows a missing piece, and an idle link may be doubted too.

@@ -148,6 +148,24 @@ TEST_F(CaptureIndexTest, OneFrameOnStackedInterfacesCountsOnce) {
   EXPECT_EQ(Fate(port + bond, kCooked2), "-k");
 }
 
+TEST_F(CaptureIndexTest, FramesThatDifferAnywhereAreNotOneFrame) {
+  const auto datagram = [](uint32_t interface, const std::string& end) {
+    return Cooked(interface, Way::kIn,
+                  Ipv4("11", "04d2 0050 0029 0000" + std::string(64, '6') + end));
+  };
+  EXPECT_EQ(Fate(datagram(2, "01") + datagram(3, "02"), kCooked2), "k- degraded");
+  const std::string elsewhere = "020000000009 020000000002 0800" + kSyn;
+  EXPECT_EQ(Fate(Interface(1) + Record(1, kFrame, kInbound) + Record(1, elsewhere, kInbound, 1)),
+            "k- degraded");
+}
+
+TEST_F(CaptureIndexTest, APacketMayBeTranslatedAndLeaveWhereItCameIn) {
+  EXPECT_EQ(
+      Fate(Cooked(2, Way::kIn, kSyn) + Cooked(2, Way::kOut, Ipv4("06", kTcp, kOtherEnds, "3f"), 2),
+           kCooked2),
+      "k- degraded");
+}
+
 TEST_F(CaptureIndexTest, PiecesOfAPacketAreItsCopiesAndATranslatedOneMayBe) {
   const std::string in = Cooked(2, Way::kIn, Numbered(kSyn));
   const auto out = [](const std::string& ip) { return Cooked(3, Way::kOut, ip); };

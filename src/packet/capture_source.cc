@@ -53,7 +53,14 @@ class CaptureSource : public PacketSource {
 
  private:
   bool HasGrown() const {
-    const bool grown = !std::ranges::includes(index_->sizes, SizesOfPieces(index_->pieces[0]));
+    const auto is_new_or_longer = [&](const auto& file) {
+      const auto known = index_->sizes.find(file.first);
+      return known == index_->sizes.end() ||
+             (known->second != file.second &&
+              std::ranges::count(index_->pieces, file.first.filename(),
+                                 &std::filesystem::path::filename) > 0);
+    };
+    const bool grown = std::ranges::any_of(SizesOfPieces(index_->pieces[0]), is_new_or_longer);
     if (grown && !std::exchange(warned_, true)) {
       spdlog::warn("{} is still being written, so results are degraded from its last packet on",
                    index_->pieces.back().string());

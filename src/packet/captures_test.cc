@@ -163,6 +163,28 @@ TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
   EXPECT_THAT(names_, ElementsAre("a", "b", "c", "d", "e", "f", "g"));
 }
 
+TEST_F(CapturesTest, AnUnusualPauseShowsAMissingPieceWhereNamesCannot) {
+  const std::vector<std::vector<std::string>> cases = {
+      {"a.pcap1", "", "a.pcap0"},
+      {"b-20231111.pcap", "", "b-20231113.pcap", "", "b-20231115.pcap"}};
+  for (const auto& names : cases) {
+    WritePieces(names);
+    known_ = {};
+    EXPECT_EQ(Lacking(Replay(folder_ / (names[0].substr(0, 1) + '*')), 8), "..xxxxx.");
+  }
+  Write("c-20231111.pcap", {0, 10});
+  Write("c-20231113.pcap", {500, 510});
+  known_ = {};
+  EXPECT_EQ(Lacking(Replay(folder_ / "c*"), 2), "x.");
+}
+
+TEST_F(CapturesTest, AFinishedFileIsWholeThoughAnotherGrows) {
+  Write("a-20231115.pcap", {});
+  const Lanes lanes = Replay(Write("a-20231114.pcap", {1}));
+  Write("a-20231115.pcap", {5'000});
+  EXPECT_FALSE(lanes[0]->Lacks(0));
+}
+
 TEST_F(CapturesTest, TheWindowsOfALongLossAreReplayed) {
   Write("a.pcap", {0});
   Write("a.pcap2", {2'000 * kWindow});

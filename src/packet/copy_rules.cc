@@ -15,6 +15,7 @@ namespace needlepoint {
 namespace {
 
 constexpr Nanos kLongestBetweenStackedInterfaces = kMillisecond;
+constexpr Nanos kUsualBetweenStackedInterfaces = kMillisecond / 10;
 constexpr size_t kMostPlacesCompared = 2'048;
 
 using Group = std::span<Sighting* const>;  // In the order of time and record.
@@ -52,15 +53,16 @@ std::optional<Delay> OnOneLink(const Place& original, const Place& copy, Likenes
 
 // One went out and the other came in.
 std::optional<Delay> AcrossDirections(const Place& original, const Place& copy, Likeness likeness) {
-  if (copy.names_interface && copy.interface == original.interface) return std::nullopt;
+  const bool one_link = copy.names_interface && copy.interface == original.interface;
   // The host's own packet may come back, as through a pair of virtual interfaces.
   if (copy.direction == Direction::kIn) {
-    return likeness == Likeness::kPacket ? std::optional(kLater) : std::nullopt;
+    return !one_link && likeness == Likeness::kPacket ? std::optional(kLater) : std::nullopt;
   }
   // What looks like the host's own may be an arrival that it has changed. One that was seen to
   // leave needs more than an address in common: an equal packet may have left in its place.
   if (original.went_out && likeness >= Likeness::kSource) return std::nullopt;
-  return Forwarded(original, copy).value_or(kLater);
+  return one_link ? OnOneLink(original, copy, likeness)
+                  : Forwarded(original, copy).value_or(kLater);
 }
 
 std::optional<Delay> InOneDirection(const Place& original, const Place& copy, Likeness likeness) {
@@ -185,12 +187,13 @@ void FindForwarded(Group group) {
 // Whether these equal packets, close in time, are one frame that each interface shows once.
 bool IsOneFrame(std::vector<Sighting*>& run) {
   const auto frame = [](const Sighting* seen) {
-    return std::tuple(seen->place.direction, seen->place.sender, seen->place.ttl);
+    return std::tuple(seen->place.direction, seen->place.sender, seen->place.ttl, seen->frame);
   };
   const auto order = [](const Sighting* seen) { return StackOrder(seen->place); };
+  if (run.back()->time - run.front()->time > kUsualBetweenStackedInterfaces) return false;
   std::ranges::sort(run, {}, order);
   const Place& first = run.front()->place;
-  return first.direction != Direction::kUnknown && first.sender != 0 &&
+  return first.direction != Direction::kUnknown && first.sender != 0 && run.front()->frame != 0 &&
          std::ranges::adjacent_find(run, {}, order) == run.end() &&
          std::ranges::adjacent_find(run, std::not_equal_to(), frame) == run.end();
 }

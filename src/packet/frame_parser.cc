@@ -41,7 +41,8 @@ class Parser {
   std::string_view Parse(const Frame& frame) {
     if (const uint32_t type = LinkLayer(frame); !Network(type)) {
       // A frame that cannot be read may hold any packet.
-      if ((packet_.words[kPresentWord] & (kHasIp | kCutAnything)) == 0 && !IsLinkControl(type)) {
+      if ((packet_.words[kPresentWord] & (uint32_t{kHasIp} | kCutAnything)) == 0 &&
+          !IsLinkControl(type)) {
         Add((kHasIp | kAnyTransport) << kCutShift);
       }
       return {};

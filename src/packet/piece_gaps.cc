@@ -34,6 +34,8 @@ class Sequence {
     const bool backwards =
         numbered_ && lowest_ == 0 && filled > 1 &&
         std::ranges::is_sorted(all.begin(), all.begin() + filled, std::greater(), &Piece::rank);
+    // Two such pieces may also be a ring that has wrapped around.
+    if (!numbered_ || (backwards && filled == 2)) at_best_ = Evidence::kNone;
     for (Piece& piece : all) {
       if (backwards) piece.rank = highest_ - piece.rank;
       by_rank_.emplace(piece.rank, piece.summary);
@@ -51,7 +53,7 @@ class Sequence {
   // Nothing tells how long a ring is, or which dates have a piece.
   Evidence Between(int64_t earlier, int64_t later) const {
     if (later <= earlier) return std::max({Above(earlier), Below(later), Evidence::kNone});
-    return std::max(Of(earlier + 1, later - 1), numbered_ ? Evidence::kWhole : Evidence::kNone);
+    return std::max(Of(earlier + 1, later - 1), at_best_);
   }
 
   bool HasLossBelow(int64_t rank) const {
@@ -72,6 +74,7 @@ class Sequence {
   }
 
   const bool numbered_;
+  Evidence at_best_ = Evidence::kWhole;
   int64_t lowest_ = 0;
   int64_t highest_ = 0;
   std::map<int64_t, const PieceSummary*> by_rank_;
@@ -111,7 +114,7 @@ std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nan
     // Where names say nothing, a pause that is out of the ordinary may be a missing piece.
     const Nanos pause = later.first - earlier.last;
     const bool on_schedule =
-        pause <= window_length || later.first - earlier.first - step <= step / 2;
+        pause <= window_length && later.first - earlier.first - step <= step / 2;
     const bool unusual = pause / 2 > std::max(earlier.longest_pause, later.longest_pause) &&
                          (sequence.numbered() || !on_schedule);
     const Evidence evidence = sequence.Between(filled[i - 1].rank, filled[i].rank);

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kArpBytes = 28;
 constexpr size_t kPayloadBytes = 32;
+constexpr size_t kSequenceBytes = 8;  // With the acknowledgement.
 constexpr size_t kLinkAddressBytes = 6;
 
 std::string_view Part(std::string_view bytes, size_t at, size_t count) {
@@ -57,7 +58,7 @@ void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
 
   // Translation changes the ports, the checksums and the identifier of a ping.
   const std::string_view data =
-      tcp ? Part(transport, 4, 8) : Part(transport, udp ? 8 : 6, kPayloadBytes);
+      tcp ? Part(transport, 4, kSequenceBytes) : Part(transport, udp ? 8 : 6, kPayloadBytes);
   const std::string_view flags = Part(transport, tcp ? 12 : 0, udp ? 0 : 2);
   const uint64_t content =
       HashBytes(flags, HashBytes(data, Mix(number, uint64_t{seen.length} << 16 | fragment)));
@@ -70,6 +71,11 @@ void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
     seen.Key(Likeness::kContent) = content;
   } else if (identification > 1) {  // Some senders give all their packets 0 or 1.
     seen.Key(Likeness::kBareContent) = content;
+  }
+
+  const bool is_whole = ip.size() >= seen.length;
+  if (is_whole || identification > 1 || (tcp && data.size() == kSequenceBytes)) {
+    seen.frame = HashBytes(transport, seen.Key(Likeness::kPacket));
   }
 
   if ((fragment & 0x1fff) == 0) {
@@ -105,7 +111,10 @@ Sighting Sight(const CaptureReader::Record& record, size_t depth) {
   } else if (depth == 0 || (ip && depth < header_bytes)) {
     seen.Key(Likeness::kBareContent) = 1;  // It may be any packet.
   } else {
-    seen.Key(Likeness::kPacket) = HashBytes(bytes.substr(0, kArpBytes), frame.type);
+    seen.frame = seen.Key(Likeness::kPacket) = HashBytes(bytes.substr(0, kArpBytes), frame.type);
+  }
+  if (seen.frame != 0 && record.frame.link == Link::kEthernet) {
+    seen.frame = HashBytes(record.frame.bytes.substr(0, kLinkAddressBytes), seen.frame);
   }
   // What a host sends to itself goes nowhere else.
   if (loopback) seen.keys = {seen.Key(Likeness::kPacket)};

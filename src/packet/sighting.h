@@ -54,6 +54,8 @@ struct Sighting {
   uint16_t place_number = kSeveralPlaces;
   std::array<uint64_t, kLikenesses> keys = {};  // 0 for a likeness that it cannot have.
   uint64_t addresses = 0;
+  uint64_t frame =
+      0;  // Of all its bytes; 0 if too few were captured to tell it from the next packet.
   uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
   uint32_t length = 0;
   bool is_fragment = false;

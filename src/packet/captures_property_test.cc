@@ -76,6 +76,7 @@ class Trial {
     settled_ = style_ == Style::kOneLink || (plain && directed);
     has_bridge_ = style_ >= Style::kCooked && Below(2) == 0;
     snap_length_ = Below(2) == 0 ? 96 : 65'535;
+    settled_ &= !has_bridge_ || snap_length_ != 96;  // Cut datagrams may differ further on.
     const Ip flood = NewPacket();
     for (Nanos time = kMillisecond; time < kWindows * kSecond;
          time +=

@@ -66,6 +66,17 @@ TEST(Wire, TheLayoutChangesWithAnyNestedField) {
   EXPECT_EQ(layouts.size(), 8);
 }
 
+struct Ascending {
+  int64_t low, high;
+};
+struct Descending {
+  int64_t high, low;
+};
+
+TEST(Wire, KnownBugTheLayoutShowsTwoLikeFieldsSwapped) {
+  EXPECT_NE(LayoutOf<Ascending>(1), LayoutOf<Descending>(1));
+}
+
 // Or else two builds of one release would not understand each other.
 TEST(Wire, TheLayoutDependsOnNoName) {
   LayoutText layout;

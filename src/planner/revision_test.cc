@@ -112,5 +112,24 @@ TEST_F(RevisionTest, KnownBugAScheduledDrainHoldsUpNoOtherChange) {
   EXPECT_LE(Change(OnPort("urgent", 1)).first_window, kFirst + 3);
 }
 
+TEST_F(RevisionTest, KnownBugAQueryThatFitsIsAdmittedBehindManyThatDoNot) {
+  Start();
+  ASSERT_LT(FillUp("old"), kFillers);
+  Request request;
+  for (int i = 0; i < kFillers; ++i) request.changes.push_back(Filler("new", i));
+  for (int port = 0; port < 200; ++port) {
+    request.changes.push_back(TestChange(
+        fmt::format("query t{0} {{ packets | filter udp.dstport == {0} | reduce n = count() by net "
+                    "= prefix(ip.dst, {1}), src = prefix(ip.src, {2}) | filter n > 1000000 }}",
+                    port, 32 - port % 20, 32 - port / 20)));
+  }
+  planning::Change twin = Filler("old", 0);  // It needs no table of its own.
+  twin.name = "twin";
+  request.changes.push_back(twin);
+  const Kind in_batch = Submit(request).value().verdicts.back().kind;
+  ASSERT_NE(Change(twin).kind, Kind::kRefused);
+  EXPECT_NE(in_batch, Kind::kRefused);
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

@@ -22,6 +22,7 @@ mistake at once: in a flood of equal packets, one that left unchanged vouched fo
 
 A tester of the fix found two more. Stacked interfaces were told by a packet's start, so two links to one neighbour lost packets that
 differed further on: all bytes and both link addresses must now agree. And a packet that was translated and left where it came in counted twice.
+The same tester showed that a flood from two neighbours degraded an ordinary link: frames to one receiver are no copies of each other.
 
 **What cannot be known,** and stays an assumption:
 

@@ -231,6 +231,9 @@ TEST_F(CaptureIndexTest, EveryFrameOfOneLinkCountsUnlessARouterMayHaveSentItOn) 
   const std::string routed = Record(1, kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f"));
   EXPECT_EQ(Fate(Record(1) + Record(1) + Record(1, kOtherMacs + "0800" + kSyn)), "kkk");
   EXPECT_EQ(Fate(Record(1) + Record(1) + Record(1) + Record(1) + routed), "kkkk- degraded");
+  const std::string from_another_neighbor =
+      "020000000001 020000000009 0800" + Ipv4("06", kTcp, kOtherEnds, "3f");
+  EXPECT_EQ(Fate(Record(1) + Record(1, from_another_neighbor)), "kk");
 }
 
 // These two look like a sender that repeats itself.

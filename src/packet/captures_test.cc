@@ -178,6 +178,11 @@ TEST_F(CapturesTest, AnUnusualPauseShowsAMissingPieceWhereNamesCannot) {
   EXPECT_EQ(Lacking(Replay(folder_ / "c*"), 2), "x.");
 }
 
+TEST_F(CapturesTest, KnownBugAQuietLinkIsDoubtedBetweenPiecesWhoseDatesLeaveNoGap) {
+  WritePieces({"a-20231111.pcap", "", "a-20231112.pcap", "", "a-20231113.pcap"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 8), "........");
+}
+
 TEST_F(CapturesTest, AFinishedFileIsWholeThoughAnotherGrows) {
   Write("a-20231115.pcap", {});
   const Lanes lanes = Replay(Write("a-20231114.pcap", {1}));

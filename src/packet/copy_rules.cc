@@ -46,6 +46,8 @@ std::optional<Delay> OnOneLink(const Place& original, const Place& copy, Likenes
       likeness == Likeness::kBareContent) {
     return std::nullopt;
   }
+  // A router does not send a packet on to itself.
+  if (copy.receiver != 0 && copy.receiver == original.receiver) return std::nullopt;
   const bool switched = (original.has_label || copy.has_label) && likeness == Likeness::kPacket;
   if (original.ttl == copy.ttl + 1 || (switched && original.ttl > copy.ttl)) return kEitherOrder;
   return switched && original.ttl == copy.ttl ? std::optional(kLater) : std::nullopt;
@@ -187,7 +189,8 @@ void FindForwarded(Group group) {
 // Whether these equal packets, close in time, are one frame that each interface shows once.
 bool IsOneFrame(std::vector<Sighting*>& run) {
   const auto frame = [](const Sighting* seen) {
-    return std::tuple(seen->place.direction, seen->place.sender, seen->place.ttl, seen->frame);
+    return std::tuple(seen->place.direction, seen->place.sender, seen->place.receiver,
+                      seen->place.ttl, seen->frame);
   };
   const auto order = [](const Sighting* seen) { return StackOrder(seen->place); };
   if (run.back()->time - run.front()->time > kUsualBetweenStackedInterfaces) return false;

@@ -24,6 +24,7 @@ bool ReadLinkHeader(const CaptureReader::Record& record, Place& place) {
   const bool second = record.frame.link == Link::kLinuxCooked2;
   if (record.frame.link == Link::kEthernet) {
     place.sender = HashBytes(Part(bytes, kLinkAddressBytes, kLinkAddressBytes));
+    place.receiver = HashBytes(Part(bytes, 0, kLinkAddressBytes));
   }
   if ((!second && record.frame.link != Link::kLinuxCooked) || bytes.size() < 16) {
     return record.frame.link == Link::kLoopback;
@@ -112,9 +113,6 @@ Sighting Sight(const CaptureReader::Record& record, size_t depth) {
     seen.Key(Likeness::kBareContent) = 1;  // It may be any packet.
   } else {
     seen.frame = seen.Key(Likeness::kPacket) = HashBytes(bytes.substr(0, kArpBytes), frame.type);
-  }
-  if (seen.frame != 0 && record.frame.link == Link::kEthernet) {
-    seen.frame = HashBytes(record.frame.bytes.substr(0, kLinkAddressBytes), seen.frame);
   }
   // What a host sends to itself goes nowhere else.
   if (loopback) seen.keys = {seen.Key(Likeness::kPacket)};

@@ -24,8 +24,9 @@ inline constexpr size_t kLikenesses = static_cast<size_t>(Likeness::kDestination
 // Where a record was taken, and in what state.
 struct Place {
   uint64_t interface = 0;
-  uint64_t sender = 0;  // Its link address, or 0 if the link has none.
-  int ttl = 0;          // 0 if it is not IP.
+  uint64_t sender = 0;    // Its link address, or 0 if the link has none.
+  uint64_t receiver = 0;  // Likewise.
+  int ttl = 0;            // 0 if it is not IP.
   Direction direction = Direction::kUnknown;
   bool names_interface = true;  // A Linux cooked header of version 1 does not.
   bool is_core = false;
@@ -35,7 +36,7 @@ struct Place {
   auto operator<=>(const Place&) const = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const Place& place) {
-    return Hash::combine(std::move(hash), place.interface, place.sender, place.ttl);
+    return Hash::combine(std::move(hash), place.interface, place.sender, place.receiver, place.ttl);
   }
 };
 

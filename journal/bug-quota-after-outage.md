@@ -14,7 +14,7 @@ and none could be deleted. A query's turn in a commit now ends after 32 kB, so l
 
 A deletion without puts looked simpler, but the two marks would still stand before the backlog.
 
-Two longer runs followed, on a busy machine. In one, the store peaked at 48 of 64 MiB and results were back within a minute. In the other,
+Two longer runs followed, on a busy machine. In one, no alarm was seen, and results were back within a minute, though 3 to 26 s old. In the other,
 which shared three cores with two more clusters, the store filled and made room three times, and had not caught up after 200 s.
 
 **What is left.** Results wait while no planner runs. An operator must still raise the quota if one burst passes 99%, or if 80% of it is results that are not settled.

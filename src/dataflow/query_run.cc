@@ -34,10 +34,23 @@ constexpr int64_t kEntriesToNameFirst = 8;  // At each switch.
 
 constexpr int64_t kOverbooking = 2;
 
+// Nothing has rows before the first window, not even a list.
+RunSetup WithoutListsBeforeStart(RunSetup setup) {
+  if (!setup.layouts.back().before_start) return setup;
+  auto query = std::make_shared<SplitQuery>(*setup.layouts[0].query);
+  for (query::Step& step : query->steps) {
+    if (step.kind != query::StepKind::kRows || !setup.layouts.at(step.limit).before_start) continue;
+    for (query::Item& item : step.items) item.expr.literals.clear();
+  }
+  setup.layouts[0].query = std::move(query);
+  return setup;
+}
+
 // A part runs fewer steps.
-RunSetup WithOwnSteps(RunSetup setup, std::optional<int64_t>& top_floor) {
+RunSetup WithOwnSteps(RunSetup setup, std::optional<uint32_t>& leaf,
+                      std::optional<int64_t>& top_floor) {
   if (setup.slices == pipeline::kAllSlices) return setup;
-  const std::optional<uint32_t> leaf = ReaderSet(setup).divided_leaf();
+  leaf = ReaderSet(setup).divided_leaf();
   if (!leaf) {
     setup.slices = pipeline::kAllSlices;
     return setup;
@@ -52,9 +65,9 @@ RunSetup WithOwnSteps(RunSetup setup, std::optional<int64_t>& top_floor) {
 class Run : public QueryRun {
  public:
   explicit Run(RunSetup setup)
-      : setup_(WithOwnSteps(std::move(setup), top_floor_)),
+      : setup_(WithOwnSteps(WithoutListsBeforeStart(std::move(setup)), divided_leaf_, top_floor_)),
         query_(*setup_.layouts[0].query),
-        readers_(setup_, top_floor_.value_or(0)),
+        readers_(setup_, top_floor_.value_or(0), divided_leaf_),
         asked_(setup_.topology->switches.size()),
         heard_(asked_.size()),
         given_up_(asked_.size()) {}
@@ -156,8 +169,8 @@ class Run : public QueryRun {
                       .stopped = lessons.usage.exact ? std::nullopt : stopped,
                       .focus = std::move(lessons.focus),
                       .usage = std::move(lessons.usage)};
-    if (IsPart()) {
-      findings.divided_leaf = *readers_.divided_leaf();
+    if (divided_leaf_) {
+      findings.divided_leaf = *divided_leaf_;
       findings.top_floor = top_floor_;
     }
     readers_.MarkFullPins(findings.seen);
@@ -294,6 +307,7 @@ class Run : public QueryRun {
     for (const auto& reader : readers_.all()) reader->Summarize(round.Among(reader->switch_ids()));
   }
 
+  std::optional<uint32_t> divided_leaf_;  // Of a part.
   std::optional<int64_t> top_floor_;
   const RunSetup setup_;
   const SplitQuery& query_;

@@ -17,7 +17,8 @@ namespace needlepoint::dataflow {
 struct Layout {
   std::shared_ptr<const pipeline::Program> program;
   std::shared_ptr<const SplitQuery> query;
-  std::vector<bool> outsiders;  // By switch, or empty: those that were not members in that window.
+  std::vector<bool> outsiders;  // By switch, or empty: drained, or not members, in that window.
+  bool before_start = false;    // The window is earlier than the timeline's first.
 };
 
 // What one run leaves for the next run of the same version. It only saves tuples: a run with an
@@ -32,7 +33,7 @@ struct RunSetup {
   // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline, and
   // had no packets.
   std::vector<Layout> layouts;
-  std::vector<bool> drained;  // By switch, or empty. These are not asked, and not counted.
+  std::vector<bool> drained;  // By switch, or empty. In the window itself, which leaves them out.
   bool coarse = false;        // Admitted at coarser refinement.
   // The node cannot afford a summary from every switch for all its queries at once.
   bool sparing = false;

@@ -44,7 +44,8 @@ bool Reader::IsLeftOut(uint32_t s) const {
     return id < some.size() && some[id];
   };
   const RunSetup& run = *setup_.run;
-  return lists(run.drained) || lists(run.layouts[run.window - setup_.window].outsiders);
+  return (run.window == setup_.window && lists(run.drained)) ||
+         lists(run.layouts[run.window - setup_.window].outsiders);
 }
 
 void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable) {

@@ -72,11 +72,12 @@ void Append(std::vector<T>& list, const std::vector<T>& more, size_t limit) {
 
 }  // namespace
 
-ReaderSet::ReaderSet(const RunSetup& setup, int64_t top_floor)
+ReaderSet::ReaderSet(const RunSetup& setup, int64_t top_floor, std::optional<uint32_t> divided_leaf)
     : setup_(setup),
       query_(*setup.layouts[0].query),
       readers_of_(query_.leaves.size()),
-      unplanned_(query_.leaves.size()) {
+      unplanned_(query_.leaves.size()),
+      divided_leaf_(divided_leaf) {
   const bool local_bounds = setup.strategy == Strategy::kNeedlepoint && setup.levers.local_bounds;
   std::optional<Lead> lead = FindLead(query_, local_bounds);
   if (lead) {
@@ -93,17 +94,21 @@ ReaderSet::ReaderSet(const RunSetup& setup, int64_t top_floor)
     Open(leaf, {.scans = !follows}, follows);
   }
   if (lead && local_bounds) leader_ = OnlyReader(lead->leaf);
-  if (!local_bounds || (!lead && query_.leaves.size() != 1)) return;
-  const uint32_t leaf = lead ? lead->leaf : 0;
-  KeyedReader* divided = OnlyReader(leaf);
+  if (!divided_leaf_ && local_bounds && (lead || query_.leaves.size() == 1)) {
+    divided_leaf_ = IfDivisible(lead ? lead->leaf : 0);
+  }
+  if (divided_leaf_) OnlyReader(*divided_leaf_)->Confine(setup.slices);
+}
+
+std::optional<uint32_t> ReaderSet::IfDivisible(uint32_t leaf) const {
+  const KeyedReader* reader = OnlyReader(leaf);
   // Each part would fetch all of a mirror's packets.
   const bool mirrors =
       std::ranges::count(query_.leaves, pipeline::TableKind::kMirror, &Leaf::kind) > 0;
-  if (divided != nullptr && !mirrors && divided->map().IsDivisible() &&
-      std::ranges::count(readers_of_, readers_of_[leaf]) == 1 && DivideSteps(query_, leaf)) {
-    divided_leaf_ = leaf;
-    divided->Confine(setup.slices);
-  }
+  const bool divisible = reader != nullptr && !mirrors && reader->map().IsDivisible() &&
+                         std::ranges::count(readers_of_, readers_of_[leaf]) == 1 &&
+                         DivideSteps(query_, leaf);
+  return divisible ? std::optional(leaf) : std::nullopt;
 }
 
 size_t ReaderSet::SliceCount() const {

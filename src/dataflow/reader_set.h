@@ -11,8 +11,10 @@ namespace needlepoint::dataflow {
 
 class ReaderSet {
  public:
-  // `setup` must outlive it.
-  explicit ReaderSet(const RunSetup& setup, int64_t top_floor = 0);
+  // `setup` must outlive it. A part gives the leaf by which the whole query is divided, as its own
+  // steps may lack the `top` that chose it.
+  explicit ReaderSet(const RunSetup& setup, int64_t top_floor = 0,
+                     std::optional<uint32_t> divided_leaf = std::nullopt);
 
   const std::vector<std::unique_ptr<Reader>>& all() const { return readers_; }
 
@@ -49,6 +51,8 @@ class ReaderSet {
   void Conclude(const Relation& answer, Outcome& outcome);
 
  private:
+  // The leaf, if the query can be divided by it.
+  std::optional<uint32_t> IfDivisible(uint32_t leaf) const;
   void Open(uint32_t leaf, const ReadingStyle& style, bool follows);
   KeyedReader* Keyed(size_t reader) const {
     return dynamic_cast<KeyedReader*>(readers_[reader].get());

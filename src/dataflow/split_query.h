@@ -49,7 +49,8 @@ struct Leaf {
 
 // A version of a query keeps its steps and its leaves' shapes for life; views change with layouts.
 struct SplitQuery {
-  std::vector<query::Step> steps;  // No kPackets or kPrevious, and one kLeaf for each leaf.
+  // No kPackets or kPrevious, and one kLeaf for each leaf. The `limit` of kRows is its lag.
+  std::vector<query::Step> steps;
   std::vector<Leaf> leaves;
   Ceilings ceilings = {kMaxPacketsPerWindow, kHighest};  // Tighter ones decide more.
 };

@@ -70,7 +70,11 @@ class Splitter {
   uint32_t Build(uint32_t index, int lag, const Names& needed) {
     const Step& step = steps_[index];
     if (chains_[index]) return Materialize(*chains_[index], step.columns, lag, needed);
-    if (step.kind == StepKind::kRows) return Add(step);
+    if (step.kind == StepKind::kRows) {
+      Step listed = step;
+      listed.limit = lag;
+      return Add(std::move(listed));
+    }
     if (step.kind == StepKind::kPrevious) return Build(step.inputs[0], lag + 1, needed);
     if (const auto known = built_.find({index, lag}); known != built_.end()) return known->second;
     const std::optional<uint32_t> pushed = PushDown(step, lag);

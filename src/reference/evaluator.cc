@@ -140,7 +140,7 @@ class Evaluator {
       : traffic_(traffic),
         assignments_(assignments),
         options_(options),
-        graph_(options.sieve),
+        graph_(options.sieve, traffic.timeline.AtOrAfter(kAllWindows.first)),
         lanes_(traffic.topology.switches.size()) {}
 
   absl::Status Run(const std::function<absl::Status(query::Result)>& deliver) {

@@ -94,6 +94,14 @@ TEST_F(EvaluatorTest, ListedRowsAreThereWithOrWithoutPackets) {
             " | a 0, b 0 | b 0");
 }
 
+TEST_F(EvaluatorTest, ListedRowsHaveNoPastBeforeTheFirstWindow) {
+  Tcp(1, 0, "10.0.0.1", 80, 5);
+  EXPECT_EQ(Run(R"(let ports = rows(port = {7});
+                   let heard = packets | distinct port = tcp.dstport;
+                   previous(ports) | anti join heard on port)"),
+            " | 7");
+}
+
 TEST_F(EvaluatorTest, LowerMakesCapitalsSmall) {
   EXPECT_EQ(Run(R"(packets | distinct name = lower("WwW.Ex-1\xc3\x89"))"), "www.ex-1\xc3\x89");
 }

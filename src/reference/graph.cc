@@ -65,7 +65,7 @@ NodePtr Graph::Resolve(const query::Query& query, uint32_t index, Window window)
   if (step.kind == StepKind::kRows) {
     return Intern("listed", step, window, {}, [&](Node& node) {
       auto rows = std::make_unique<RowList>(step.columns, nullptr);
-      rows->Append(query::ListedRows(step));
+      if (window >= first_) rows->Append(query::ListedRows(step));
       node.table = std::move(rows);
     });
   }

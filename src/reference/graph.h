@@ -51,7 +51,8 @@ using NodePtr = std::shared_ptr<Node>;
 
 class Graph {
  public:
-  explicit Graph(bool sieves) : sieves_(sieves) {}
+  // Nothing has rows before window `first`.
+  Graph(bool sieves, Window first) : sieves_(sieves), first_(first) {}
 
   // A node whose table is a RowList of the query's answer. The query must outlive the graph.
   NodePtr AddOutput(const query::Query& query, Window window);
@@ -88,6 +89,7 @@ class Graph {
                  std::vector<NodePtr> inputs, const std::function<void(Node&)>& equip = nullptr);
 
   const bool sieves_;
+  const Window first_;
   absl::flat_hash_map<std::string, std::weak_ptr<Node>> nodes_;         // By content.
   absl::flat_hash_map<std::pair<uint32_t, Window>, NodePtr> resolved_;  // In the query being added.
   std::vector<NodePtr> unfilled_;

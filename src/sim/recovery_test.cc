@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "query/test_queries.h"
 #include "sim/world.h"
 
 namespace needlepoint::sim {
@@ -55,6 +56,40 @@ TEST(Recovery, StreamNodesWhoseClocksAreAllWrongWaitAndBlameNoSwitch) {
       }
     }
   }
+}
+
+TEST(Drains, PreviousIsTheEarlierWindowsOwnResult) {
+  spdlog::set_level(spdlog::level::off);
+  Workload workload = CalmWorkload(3, 2);
+  const std::string counts = "packets | reduce n = count() by switch";
+  workload.first_queries = {query::CompileBody(counts, "now"),
+                            query::CompileBody("let x = " + counts + "; previous(x)", "before")};
+  World world(workload, Dice(0), nullptr);
+  const std::vector<planner::Request> requests = {
+      {.id = "a", .drain = {"s2"}},
+      {.id = "b", .undrain = {"s2"}},
+      {.id = "c", .drain = {"s2"}},
+      {.id = "d", .nodes = {{.role = Role::kSwitch, .id = "s2", .remove = true}}}};
+  for (int i = 0; i < std::ssize(requests); ++i) {
+    world.time().RunUntil(CloseOf(kFirstWindow + 1 + 3 * i));
+    world.Find({Role::kPlanner, 0})->AsPlanner().Submit(requests[i], [](const auto& answer) {
+      EXPECT_TRUE(answer.ok());
+    });
+  }
+  world.time().RunUntil(CloseOf(kLastWindow) + kSecond);
+  std::map<std::pair<std::string, Window>, nlohmann::json> results;
+  for (const auto& commit : world.history().commits) {
+    results[{commit.result.query, commit.result.window}] =
+        nlohmann::json::parse(commit.result.line);
+  }
+  std::set<size_t> sizes;
+  for (Window window = kFirstWindow + 1; window <= kLastWindow; ++window) {
+    const nlohmann::json& before = results.at({"before", window});
+    EXPECT_EQ(before["status"], "exact") << before;
+    EXPECT_EQ(before["rows"], results.at({"now", window - 1})["rows"]) << window - kFirstWindow;
+    sizes.insert(before["rows"].size());
+  }
+  EXPECT_EQ(sizes, (std::set<size_t>{2, 3}));
 }
 
 }  // namespace

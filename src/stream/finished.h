@@ -13,10 +13,16 @@ struct Finished {
   store::PackedLine line;
   dataflow::Usage usage;
   size_t rows = 0;
+  // Kept only for a query with a fallback, until its two runs are merged.
+  std::shared_ptr<const query::Result> result;
 };
 
 // Cuts the result down, if need be, until it fits in the store.
 Finished FinishResult(const dataflow::RunSetup& setup, std::span<const dataflow::Findings> parts,
                       const Pending& pending, Nanos window_length);
+
+// Of two results for one window, the one with more rows, and with it the rows whose keys only the
+// other names. A row that is listed is certain, so those lie within its affected keys.
+Finished MergeResults(Finished whole, Finished fallback);
 
 }  // namespace needlepoint::stream

@@ -25,6 +25,10 @@ constexpr size_t kOtherReads = kMarks + 1;  // And the look for a newer plan.
 int Lookback(const planning::PlannedQuery& query) {
   int lookback = 0;
   for (const dataflow::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
+  for (const query::Step& step : query.split.steps) {
+    if (step.kind == query::StepKind::kRows)
+      lookback = std::max(lookback, static_cast<int>(step.limit));
+  }
   return lookback;
 }
 

@@ -8,22 +8,36 @@ namespace {
 constexpr int64_t kPartsPerShare = 4;
 constexpr int64_t kPartTuplesPerSwitch = 16;
 
-// None while the window's plan is being loaded.
-std::optional<dataflow::Layout> LayoutIn(Window window, const Context& context,
-                                         store::PlanFollower& plans, const Pending& pending) {
-  dataflow::Layout own = {{pending.plan, &pending.plan->program},
-                          {pending.plan, &pending.query->split}};
-  if (!context.cluster.timeline.Contains(window)) return dataflow::Layout{nullptr, own.query};
+// The result's own plan stands in for one that is no longer kept. Null while it is being loaded.
+std::shared_ptr<const planning::Plan> PlanIn(Window window, const Context& context,
+                                             store::PlanFollower& plans, const Pending& pending) {
+  const bool own = !context.cluster.timeline.Contains(window) || window >= pending.plan->from ||
+                   window < plans.FirstFrom();
+  return own ? pending.plan : plans.At(window);
+}
+
+dataflow::Layout LayoutIn(Window window, const Timeline& timeline,
+                          const std::shared_ptr<const planning::Plan>& plan,
+                          const Pending& pending) {
   // Without the layout of that window, switches say which views they do not know.
-  if (window >= pending.plan->from || window < plans.FirstFrom()) return own;
-  const auto plan = plans.At(window);
-  if (!plan) return std::nullopt;
-  for (const planning::PlannedQuery& query : plan->queries) {
-    if (query.name == pending.query->name && query.version == pending.query->version) {
-      return dataflow::Layout{{plan, &plan->program}, {plan, &query.split}};
+  dataflow::Layout layout = {{pending.plan, &pending.plan->program},
+                             {pending.plan, &pending.query->split}};
+  if (plan != pending.plan) {
+    for (const planning::PlannedQuery& query : plan->queries) {
+      if (query.name == pending.query->name && query.version == pending.query->version) {
+        layout = {{plan, &plan->program}, {plan, &query.split}};
+      }
     }
   }
-  return own;
+  if (!timeline.Contains(window)) layout.program = nullptr;
+  layout.before_start = window < timeline.stretches.front().first;
+  for (const planning::Member& member : pending.plan->members.switches) {
+    layout.outsiders.push_back(!member.Serves(window));
+  }
+  for (const uint32_t index : plan->drained) {
+    if (index < layout.outsiders.size()) layout.outsiders[index] = true;
+  }
+  return layout;
 }
 
 }  // namespace
@@ -41,13 +55,10 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
       .coarse = pending.query->coarse || fallback,
       .sparing = own_queries * context.switches() > context.budget.share() / 2};
   for (int lag = 0; lag <= Lookback(*pending.query); ++lag) {
-    std::optional<dataflow::Layout> layout =
-        LayoutIn(pending.window - lag, context, plans, pending);
-    if (!layout) return std::nullopt;
-    for (const planning::Member& member : members.switches) {
-      layout->outsiders.push_back(!member.Serves(pending.window - lag));
-    }
-    setup.layouts.push_back(*std::move(layout));
+    const Window window = pending.window - lag;
+    const auto plan = PlanIn(window, context, plans, pending);
+    if (!plan) return std::nullopt;
+    setup.layouts.push_back(LayoutIn(window, context.cluster.timeline, plan, pending));
   }
   if (fallback && pending.query->fallback) {
     auto coarser = std::make_shared<dataflow::SplitQuery>(pending.query->split);

@@ -148,8 +148,8 @@ void Runner::Advance(Window closed, bool can_help) {
   Grant(closed);
 }
 
-// A run that had all the tuples that it wanted is the result. Otherwise its fallback is, unless
-// that names fewer rows.
+// A run that had all the tuples that it wanted is the result. Otherwise the result has its rows and
+// those of its fallback.
 void Runner::Conclude(const SlotKey& key, Finished finished) {
   Slot& slot = slots_.at(key);
   if (slot.ended) return;
@@ -163,12 +163,15 @@ void Runner::Conclude(const SlotKey& key, Finished finished) {
       return;
     }
     const int64_t tuples = finished.usage.tuples + (other ? other->usage.tuples : 0);
-    if (!served && std::pair(other->rows, !key.fallback) > std::pair(finished.rows, key.fallback))
-      finished = *std::move(other);
+    if (!served) {
+      if (key.fallback) std::swap(finished, *other);
+      finished = MergeResults(std::move(finished), *std::move(other));
+    }
     if (!served) finished.usage.tuples = tuples;
     twin->second.ended = true;
   }
   slot.ended = true;
+  finished.result.reset();
   Commit(std::move(finished));
 }
 

@@ -173,6 +173,7 @@ class Runner {
     for (int lag = 0; lag <= query::Lookback(query); ++lag) {
       dataflow::Layout& layout = setup.layouts.emplace_back();
       const std::shared_ptr<const Plan>& plan = plans_[window - lag];
+      layout.before_start = window - lag < trial_.windows.first;
       if (plan == nullptr) continue;
       const auto then = std::ranges::find(plan->queries, planned.name, &PlannedQuery::name);
       NP_CHECK(then != plan->queries.end());

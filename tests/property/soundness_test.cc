@@ -46,6 +46,14 @@ TEST(Results, HoldTheTruthWhenRunsAreDivided) {
   RunSeeds(DividedTrial, 300, {"parts", "degraded, with rows", "switch_missing"});
 }
 
+TEST(Results, HoldTheTruthWhenOwnersMergeThePartsRows) {
+  RunSeeds(MergedTrial, 200, {"parts", "exact, with rows", "degraded, with rows"});
+}
+
+TEST(Results, HaveNoListedRowsBeforeTheFirstWindow) {
+  RunSeeds(ListedPastTrial, 20, {"listed rows", "exact, with rows"});
+}
+
 TEST(Results, HoldTheTruthWhenSwitchesSkipDifferentElements) {
   RunSeeds(SkippingTrial, 150,
            {"odd skips", "skips chosen", "skips ended", "parts", "exact, with rows"});

@@ -67,6 +67,32 @@ std::string PerHostQuery(size_t number, Dice& dice) {
       number, leader, dice.Between(1, 12), tail);
 }
 
+std::string MergedQuery(size_t number, Dice& dice) {
+  const std::string_view hosts = dice.Pick<std::string_view>(
+      {"packets | reduce n = count() by net.dst | map net.dst, n, m = 0",
+       "packets | reduce n = count(), m = sum(tcp.len) by net.dst",
+       "packets | reduce n = count() by net.dst | left join other on net.dst",
+       "packets | reduce n = count() by net.dst | join previous(other) on net.dst",
+       "packets | reduce n = count(), b = sum(net.len) by net.dst | left join other on net.dst",
+       "packets | distinct net.dst, net.src | reduce n = count() by net.dst | join other on "
+       "net.dst"});
+  const std::string_view tail = dice.Pick<std::string_view>(
+      {"best", "best | join totals on all", "totals | join best on all",
+       "hosts | anti join best on net.dst", "hosts | join totals on all | filter 10 * n > total",
+       "best | reduce most = sum(m) by all", "hosts | reduce hosts = count() by n | top 2 by hosts",
+       "best | top 1 by m"});
+  const std::string filter =
+      dice.Percent(25) ? fmt::format("| filter n > {}", dice.Between(1, 6)) : "";
+  const int64_t rows = dice.Between(1, 4);
+  return fmt::format(
+      "query q{} {{ let other = packets | filter tcp.flags & 0x10 != 0 | reduce m = count() by "
+      "net.dst;\n"
+      "let hosts = {} {} | map net.dst, n, m, all = 1;\n"
+      "let totals = hosts | reduce total = sum(n) by all;\n"
+      "let best = hosts | top {} by {};\n{} }}",
+      number, hosts, filter, rows, dice.Pick({"n", "n", "m"}), tail);
+}
+
 void AddOutages(Trial& trial, Dice& dice) {
   for (int64_t n = dice.Percent(25) ? dice.Between(1, 4) : 0; n > 0; --n) {
     const uint32_t index = dice.Below(trial.topology.switches.size());
@@ -145,6 +171,30 @@ Trial DividedTrial(uint64_t seed) {
   trial.helpers = dice.Between(2, 6);
   trial.budget = 10 + dice.Magnitude(200);
   AddOutages(trial, dice);
+  return trial;
+}
+
+Trial MergedTrial(uint64_t seed) {
+  Trial trial = DividedTrial(seed);
+  Dice dice(Mix(seed, 6));
+  for (size_t i = 0; i < trial.queries.size(); ++i) trial.queries[i] = MergedQuery(i, dice);
+  if (dice.Percent(50)) trial.budget = 5'000;
+  return trial;
+}
+
+Trial ListedPastTrial(uint64_t seed) {
+  Trial trial = AmpleTrial(seed);
+  Dice dice(Mix(seed, 7));
+  for (size_t i = 0; i < trial.queries.size(); ++i) {
+    const char* past = dice.Pick({"ports", "quiet", "older"});
+    trial.queries[i] = fmt::format(
+        "query q{} {{ let heard = packets | reduce n = count() by in_port;\n"
+        "let ports = rows(in_port = {{0, 1, 9}});\n"
+        "let quiet = ports | left join heard on in_port | filter n < 2 | map in_port;\n"
+        "let older = previous(quiet);\n"
+        "quiet | {} previous({}) on in_port }}",
+        i, dice.Pick({"join", "anti join"}), past);
+  }
   return trial;
 }
 

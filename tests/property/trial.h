@@ -51,6 +51,12 @@ Trial CrowdedTrial(uint64_t seed);
 // Squeezed plans and short budgets, so that runs are divided among helpers; some switches fail.
 Trial DividedTrial(uint64_t seed);
 
+// The same, with queries of one to three tables whose owners have much left to do.
+Trial MergedTrial(uint64_t seed);
+
+// Ample limits, and queries that compare listed rows with their past.
+Trial ListedPastTrial(uint64_t seed);
+
 // Distinct counts whose switches skip elements: those that runs choose, and others at random.
 Trial SkippingTrial(uint64_t seed);
 

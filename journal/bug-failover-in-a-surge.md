@@ -16,6 +16,9 @@ at 2.62 s, in the window in which a node was cut off.
 The second change was the guess for 2604, and by itself mended none of the seeds. With the first, 2604 and 8067 passed, and over 2,000 seeds the heavy results that a
 failure degrades fell from 279 to 221 of 1,480. Other changes landed in between, and may have shifted those seeds too.
 
+Of 10,000 seeds, none now fails in a failover. Fifteen short runs with the first two changes passed, and two of them lost one and two results.
+One passed with all four. So few runs cannot show that a failure of 1 in 27 is gone.
+
 **Cost.** 63 of those 1,480 results are now committed after 3 s; before, none was. In `small-surge` without a fault, the last two changes took the exact
 results from 2,274 to 2,263 of 2,392, in one run each, with p99 delivery still at 2.92 s.
 

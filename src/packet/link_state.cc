@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <fstream>
 
 #include "packet/bytes.h"
 
@@ -73,6 +74,18 @@ absl::StatusOr<LinkState> LinkWatcher::State() const {
   if (Take<nlmsghdr>(reply).nlmsg_type == RTM_NEWLINK) return ParseLink(body);
   errno = -Take<nlmsgerr>(body).error;
   return SystemError("asking for its state");
+}
+
+// A line for each CPU, whose second number that is.
+uint64_t BacklogDrops() {
+  std::ifstream table("/proc/net/softnet_stat");
+  uint64_t total = 0;
+  std::string rest;
+  for (uint64_t taken = 0, dropped = 0;
+       table >> std::hex >> taken >> dropped && std::getline(table, rest);) {
+    total += dropped;
+  }
+  return total;
 }
 
 std::vector<std::string> LinkWatcher::MergingFeatures() const {

@@ -18,6 +18,9 @@ struct LinkState {
   uint64_t dropped = 0;  // More of those, and frames of a protocol that the kernel does not know.
 };
 
+// The frames that found a receive backlog of this host full, on any interface.
+uint64_t BacklogDrops();
+
 // Asks in the network namespace in which it was made.
 class LinkWatcher {
  public:

@@ -118,13 +118,17 @@ class LiveSource : public PacketSource {
     return absl::OkStatus();
   }
 
-  // Whether the kernel has dropped more than the frames that it showed the ring first. It may count
-  // one of those only by the next look.
+  // Whether the kernel has dropped frames while its backlog was full, or more than those that it
+  // showed the ring first. It may count one of those only by the next look.
   bool DroppedUnseen(uint64_t dropped) {
     const uint64_t arrived = ring_->TakeUnhandled();
     const uint64_t seen = uncounted_ + arrived;
     uncounted_ = std::min(arrived, seen - std::min(seen, dropped));
-    return dropped > seen;
+    if (dropped == 0) return false;
+    const uint64_t before = std::exchange(backlog_drops_, BacklogDrops());
+    const bool unseen = dropped > seen || backlog_drops_ != before;
+    dropped_ += unseen ? dropped : 0;
+    return unseen;
   }
 
   void LogCarrier() const {
@@ -142,6 +146,11 @@ class LiveSource : public PacketSource {
           "and lro here, and on a virtual link tso, gso and tx-udp-segmentation at the sender",
           std::exchange(merged_, 0)));
     }
+    if (dropped_ > 0) {
+      warnings.push_back(fmt::format(
+          "the kernel dropped up to {} frames before the capture saw them, so results are degraded",
+          std::exchange(dropped_, 0)));
+    }
     for (const std::string& warning : warnings) spdlog::warn("{}: {}", interface_.name, warning);
     warn_at_ = now + (warnings.empty() ? kFirstWarningsAfter : kWarningPeriod);
   }
@@ -156,10 +165,12 @@ class LiveSource : public PacketSource {
   Nanos read_until_ = 0;
   uint64_t lost_ = 0;
   uint64_t uncounted_ = 0;
+  uint64_t backlog_drops_ = BacklogDrops();
 
   // Since the last look for warnings.
   FrameSurvey survey_;
   uint64_t merged_ = 0;
+  uint64_t dropped_ = 0;
   Nanos warn_at_ = kNever;
 };
 

@@ -198,6 +198,8 @@ TEST(LiveSource, AFrameThatTheKernelDropsAfterTheCaptureIsNoLoss) {
     const Nanos before = absl::GetCurrentTimeNanos();
     Inject("far", addresses + unknown_protocol);
     Inject("far", addresses + std::string("\x81\0\0\x07", 4) + unknown_protocol);
+    Inject("far",
+           addresses + std::string("\x88\xa8\0\x07\x81\0\0\x08\x08\0", 10) + std::string(50, 'x'));
     EXPECT_THAT(UdpPayloads(source, before), ElementsAre());
     EXPECT_THAT(UdpPayloads(source, absl::GetCurrentTimeNanos()), ElementsAre());
     EXPECT_EQ(source.Lost(), 0);

@@ -25,8 +25,7 @@ constexpr size_t kSlotBytes = kBlockBytes / kSlotsPerBlock / TPACKET_ALIGNMENT *
 constexpr size_t kSlots = kRingBytes / kBlockBytes * kSlotsPerBlock;
 // A virtio_net_hdr comes just before each frame. Its second byte is the kind of merging.
 constexpr size_t kOffloadHeaderBytes = 10;
-constexpr std::array kHandledProtocols = {ETH_P_IP, ETH_P_IPV6, ETH_P_ARP, ETH_P_8021Q,
-                                          ETH_P_8021AD};
+constexpr std::array kHandledProtocols = {ETH_P_IP, ETH_P_IPV6, ETH_P_ARP};
 
 template <typename T>
 bool SetOption(const Descriptor& socket, int option, const T& value) {
@@ -84,7 +83,6 @@ bool ReceiveRing::NoteArrival() {
   const uint32_t status = std::atomic_ref(slot.tp_status).load(std::memory_order_acquire);
   if ((status & TP_STATUS_USER) == 0) return false;
   ++arrived_;
-  if ((status & TP_STATUS_VLAN_VALID) == 0) return true;
   const auto* from = reinterpret_cast<const sockaddr_ll*>(reinterpret_cast<const char*>(&slot) +
                                                           TPACKET_ALIGN(sizeof(slot)));
   unhandled_ += std::ranges::count(kHandledProtocols, ntohs(from->sll_protocol)) == 0 ? 1 : 0;

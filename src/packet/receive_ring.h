@@ -35,8 +35,8 @@ class ReceiveRing {
   bool TakeOutage();
   // False for good once the interface has left the network namespace, even if it is back.
   bool IsBound() const;
-  // The tagged frames of other protocols than IP and ARP that have arrived since the last call,
-  // read or not. The kernel counts them as dropped, though only after the ring has had them.
+  // The frames that have arrived since the last call, read or not, with anything but IP or ARP
+  // under their outer tag. The kernel may count them as dropped, after the ring has had them.
   uint64_t TakeUnhandled();
 
  private:

@@ -1,26 +1,53 @@
 """What `status` and the planners say of a cluster in trouble."""
 
+import base64
+import http.client
+import json
+import ssl
+import tomllib
 import unittest
 
 from captures_test import pcap
-from local_cluster import ClusterTestCase, eventually, fetch
+from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
 
 SMALL = "[planner]\nnodes = 1\n[store]\nnodes = 1\n[stream]\nnodes = 1\n"
 
 
 class StatusTest(ClusterTestCase):
-    def start(self, pieces):
+    def start(self, pieces, *more, config=SMALL):
         traces = self.folder / "traces"
         traces.mkdir()
         for name, content in pieces.items():
             (traces / name).write_bytes(content)
-        self.succeed("up", "--traces", traces, "--config", self.write("config.toml", SMALL))
+        self.succeed("up", "--traces", traces, "--config", self.write("config.toml", config), *more)
 
     def test_a_switch_that_runs_but_is_missing_from_results_is_named(self):
         self.start({"edge.pcap": pcap([10, 11])[:-9], "edge.pcap1": pcap([500])})
         self.add_query("total")
         eventually(lambda: "or drained: switch edge" in " ".join(self.status()["problems"]))
         self.assertEqual(self.processes("switch")[0]["state"], "up")
+
+    def test_collect_says_that_its_windows_are_past_the_retention(self):
+        brief = SMALL.replace("[store]", '[store]\nretention = "3s"')
+        queries = self.write("q.npq", "query total { packets | reduce n = count() }")
+        self.start({"edge.pcap": pcap([10])}, "--queries", queries, "--speed", 10, config=brief)
+        why = ("query", "why", "total", "--window", 11, "--dir", self.dir)
+        eventually(lambda: "past the retention" in needlepoint(*why).stderr)
+        done = needlepoint("collect", "--windows", 2, "--dir", self.dir)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("past the retention", done.stderr)
+
+    @unittest.expectedFailure
+    def test_the_key_that_a_switch_holds_cannot_write_to_the_store(self):
+        self.start({"edge.pcap": pcap([10])})
+        cluster = tomllib.loads((self.dir / "cluster.toml").read_text())["cluster"]
+        keys = self.dir / cluster["store_credentials"]
+        tls = ssl.create_default_context(cafile=keys / "ca.pem")
+        tls.load_cert_chain(keys / "node.pem", keys / "node-key.pem")
+        store = http.client.HTTPSConnection(self.processes("etcd")[0]["address"], context=tls)
+        self.addCleanup(store.close)
+        store.request("POST", "/v3/kv/put", json.dumps({"key": base64.b64encode(b"x").decode()}))
+        self.assertNotEqual(store.getresponse().status, 200)
 
     @unittest.expectedFailure
     def test_a_planner_that_starts_without_the_store_says_so(self):

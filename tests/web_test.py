@@ -234,10 +234,10 @@ class LiveViewTest(PageTestCase):
         self.see("#detail .badge", "exact")
         eventually(lambda: "Tuples a second0of" not in self.texts("#tiles")[0])
         self.succeed("query", "rm", "total")
-        with self.subTest("results"):
-            self.see("#tiles", "0 of the last 0")
         with self.subTest("load"):
             self.see("#tiles", "Tuples a second0of")
+        with self.subTest("results"):
+            self.see("#tiles", "0 of the last 0")
         with self.subTest("switches"):
             self.see("#tiles", "Switches in serviceUnknown")
 

@@ -51,6 +51,17 @@ TEST_F(ServerTest, TheClientMovesOnFromADeadPlannerAndASilentOne) {
   EXPECT_TRUE(Connect()->Change(Adding("q")).ok());
 }
 
+TEST_F(ServerTest, KnownBugALargeChangeLeavesASilentPlannerAsSoonAsASmallOne) {
+  Start();
+  const net::asio::ip::tcp::acceptor silent(client_io_, {net::asio::ip::address_v4::loopback(), 0});
+  addresses_.insert(addresses_.begin(), {"127.0.0.1", silent.local_endpoint().port()});
+  ChangeRequest request = Adding("q");
+  request.sources[0].text += std::string(20'000, ' ');
+  const Nanos began = net::SteadyNow();
+  EXPECT_TRUE(Connect()->Change(request).ok());
+  EXPECT_LT(net::SteadyNow() - began, 3'500 * kMillisecond);
+}
+
 TEST_F(ServerTest, TheClientWaitsItsWholeTimeoutForAPlannerToListen) {
   const net::asio::ip::tcp::socket dead(client_io_, {net::asio::ip::address_v4::loopback(), 0});
   const Endpoint endpoint{.addresses = {{"127.0.0.1", dead.local_endpoint().port()}},

@@ -202,6 +202,8 @@ void Conductor::Subscribe() {
     }
     if (!opened.ok()) return loop_.Stop(opened.status());
     results_ = *std::move(opened);
+    const Window oldest = results_->position().Oldest();
+    if (oldest > last_) return loop_.Stop(planner::PastRetention(last_, oldest));
     ReadResults();
   });
 }

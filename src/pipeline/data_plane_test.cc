@@ -378,6 +378,14 @@ TEST_F(DataPlaneTest, MirrorsCarryTheirFieldsAndSkipCorePorts) {
   EXPECT_FALSE(all.summary->spills_whole);
 }
 
+TEST_F(DataPlaneTest, KnownBugABurstIsMirroredNoFasterThanTheRate) {
+  limits_.mirrors_per_second = 10;
+  const auto quota = static_cast<uint32_t>(limits_.mirrors_per_second * kTestWindow / kSecond);
+  Install(MirrorOf({Field::kIpDst}, {.spill_quota = quota}));
+  Send({{1, quota}});  // At one instant.
+  EXPECT_LE(Answer({.summary = true}).summary->spills_held, limits_.mirrors_per_second);
+}
+
 TEST_F(DataPlaneTest, MirroredPayloadsStayWithinTheAgentsMemory) {
   limits_.agent_memory_bytes = kSnapshotsHeld * 4'000;
   Install(MirrorOf({Field::kPayload}, {.spill_quota = 10}));

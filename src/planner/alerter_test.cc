@@ -104,6 +104,18 @@ TEST_F(AlerterTest, ASilenceThatIsSkippedClearsAlerts) {
   EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 5", "start 5"));
 }
 
+TEST_F(AlerterTest, KnownBugALargeResultIsReadOffTheEventLoop) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  time_.RunFor(2 * kLength);
+  query::Result result = TestResult("q", kFirst + 1);
+  for (uint32_t i = 0; i < 20'000; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  planners_[0]->environment.next_work_takes = kMillisecond;
+  PutResults(database_, {result});
+  time_.RunFor(kBeat);
+  EXPECT_EQ(planners_[0]->environment.next_work_takes, 0);
+}
+
 TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {
   Start();
   Change(TestChange(TestSource("q")));

@@ -96,5 +96,21 @@ TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
   EXPECT_LE(beside.tuples, alone.tuples * 3 / 2);
 }
 
+// A surge's victims are counted exactly only in pins.
+TEST(Newcomers, KnownBugTheyTakeNoPinsFromRunningQueries) {
+  const auto storm = Storm();
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
+                      Must(query::Compile({storm->Queries()})));
+  cluster.RunWindow();
+  std::map<uint64_t, uint32_t> pins;
+  for (const pipeline::View& view : cluster.latest_plan().program.views)
+    pins[view.tap] = view.pin_quota;
+  cluster.Add(GreedyQueries());
+  const auto has_fewer = [&](const pipeline::View& view) {
+    return view.pin_quota < pins[view.tap];
+  };
+  EXPECT_EQ(std::ranges::count_if(cluster.latest_plan().program.views, has_fewer), 0);
+}
+
 }  // namespace
 }  // namespace needlepoint::planning

@@ -157,7 +157,7 @@ TEST_P(Upgrade, OnlyAFileWithTheClustersOwnWindowIsTaken) {
   EXPECT_TRUE(absl::IsInvalidArgument(launch::CheckFixedSettings(loop, store, file, start)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8", "0.4.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8", "0.4.0", "0.5.0"));
 
 }  // namespace
 }  // namespace needlepoint::sim

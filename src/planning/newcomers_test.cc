@@ -96,20 +96,24 @@ TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
   EXPECT_LE(beside.tuples, alone.tuples * 3 / 2);
 }
 
-// A surge's victims are counted exactly only in pins.
-TEST(Newcomers, KnownBugTheyTakeNoPinsFromRunningQueries) {
+// A surge's victims must share what cells are left.
+TEST(Newcomers, KnownBugTheyTakeNoCellsFromRunningQueries) {
   const auto storm = Storm();
   TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
                       Must(query::Compile({storm->Queries()})));
   cluster.RunWindow();
-  std::map<uint64_t, uint32_t> pins;
-  for (const pipeline::View& view : cluster.latest_plan().program.views)
-    pins[view.tap] = view.pin_quota;
-  cluster.Add(GreedyQueries());
-  const auto has_fewer = [&](const pipeline::View& view) {
-    return view.pin_quota < pins[view.tap];
+  const auto cells_by_tap = [&] {
+    const pipeline::Program& program = cluster.latest_plan().program;
+    std::map<uint64_t, uint32_t> cells;
+    for (const pipeline::View& view : program.views)
+      cells[view.tap] = CellsOf(program.tables[view.table], view);
+    return cells;
   };
-  EXPECT_EQ(std::ranges::count_if(cluster.latest_plan().program.views, has_fewer), 0);
+  const auto before = cells_by_tap();
+  cluster.Add(GreedyQueries());
+  const auto after = cells_by_tap();
+  const auto has_fewer = [&](const auto& tap) { return after.at(tap.first) < tap.second; };
+  EXPECT_EQ(std::ranges::count_if(before, has_fewer), 0);
 }
 
 }  // namespace

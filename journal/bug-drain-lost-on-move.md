@@ -6,6 +6,6 @@
 
 **Cause.** It got a new id, and the drain went with the old one.
 
-**Fix.** A new id is drained if it has a drained switch's name or address.
+**Fix.** A new id is drained if it has a drained switch's name. A first fix also matched by address, and a new model tester (`drain_passes_to_other_switch`) showed that this drained a switch that nobody had drained.
 
-**Test.** `MembershipTest.ADrainFollowsASwitchThatMovesOrIsRenamed`.
+**Test.** `MembershipTest.ADrainFollowsItsSwitchAndNotItsAddress`.

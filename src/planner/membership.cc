@@ -106,13 +106,7 @@ class Editor {
     if (same && (change.only_if_new || (same == last && !members_.switches[*same].IsRemoved()))) {
       return Keep(change.id, members_.switches[*same]);
     }
-    // A switch that asks from another's address is that one, renamed.
-    const auto renamed = std::ranges::find_if(members_.switches, [&](const Member& other) {
-      return change.only_if_new && !other.IsRemoved() && other.address == change.address;
-    });
-    const bool is_renamed = renamed != members_.switches.end();
-    if (std::string why = Obstacle(change.address, is_renamed ? &*renamed : current);
-        !why.empty()) {
+    if (std::string why = Obstacle(change.address, current); !why.empty()) {
       return Refuse(change, std::move(why));
     }
     if (same && same == last) {
@@ -120,7 +114,6 @@ class Editor {
       return Decide(change.id, Kind::kAdmitted);
     }
     if (members_.switches.size() >= kMaxIds) return OutOfIds(change);
-    if (is_renamed) Close(*renamed, from_);
     if (current != nullptr && !current->IsRemoved()) Close(*current, from_);
     std::string site = change.site;
     if (site.empty()) site = last ? topology.sites[topology.switches[*last].site] : change.id;

@@ -112,29 +112,41 @@ TEST_F(MembershipTest, RefusesWhatCannotWork) {
   }
 }
 
-TEST_F(MembershipTest, ADrainFollowsASwitchThatMovesOrIsRenamed) {
+TEST_F(MembershipTest, ADrainFollowsItsSwitchAndNotItsAddress) {
   Apply({Role::kSwitch, "lon-1", "old:1"});
   ASSERT_TRUE(Submit({.drain = {"lon-1"}}).ok());
   Apply({Role::kSwitch, "lon-1", "new:1"});
   EXPECT_THAT(Latest()->plan->drained, ElementsAre(3));
-  Apply({.role = Role::kSwitch, .id = "lon-2", .address = "new:1", .only_if_new = true});
-  EXPECT_THAT(Latest()->catalog.drained, ElementsAre("lon-2"));
-  Remove(Role::kSwitch, "lon-2");
+  ASSERT_TRUE(Submit({.nodes = {{.role = Role::kSwitch, .id = "lon-1", .remove = true},
+                                {Role::kSwitch, "lon-2", "new:1"}}})
+                  .ok());
   EXPECT_THAT(Latest()->plan->drained, ElementsAre());
 }
 
-TEST_F(MembershipTest, ARenamedSwitchTakesThePlaceOfItsOldSelf) {
+TEST_F(MembershipTest, ASwitchThatClaimsAnothersAddressRemovesNobody) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
-  EXPECT_EQ(Apply({Role::kSwitch, "lon-2", "h:1"}).kind, Kind::kRefused);
-  const Window renamed =
-      Apply({.role = Role::kSwitch, .id = "lon-2", .address = "h:1", .only_if_new = true})
-          .first_window;
-  EXPECT_THAT(Members().SwitchesIn(renamed - 1), ElementsAre(0, 1, 2));
-  EXPECT_THAT(Members().SwitchesIn(renamed), ElementsAre(0, 1, 3));
-  ASSERT_TRUE(Submit({.nodes = {{Role::kSwitch, "lon-3", "h:1"},
-                                {.role = Role::kSwitch, .id = "lon-2", .remove = true}}})
+  for (const std::string name : {"lon-2", "ams-1"}) {
+    EXPECT_EQ(
+        Apply({.role = Role::kSwitch, .id = name, .address = "h:1", .only_if_new = true}).kind,
+        Kind::kRefused);
+  }
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+}
+
+TEST_F(MembershipTest, OneRequestRenamesASwitch) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  ASSERT_TRUE(Submit({.nodes = {{Role::kSwitch, "lon-2", "h:1"},
+                                {.role = Role::kSwitch, .id = "lon-1", .remove = true}}})
                   .ok());
-  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 4));
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
+// No switch answers here, so the old self is gone.
+TEST_F(MembershipTest, KnownBugASwitchThatIsRenamedInItsFileJoins) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Node().Receive({Role::kSwitch, 2}, messages::Enroll{Role::kSwitch, "lon-2", "h:1"}, 0);
+  time_.RunFor(3 * kLength);
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
 
 TEST_F(MembershipTest, TheLastStreamIdUsesUpNoOther) {

@@ -46,6 +46,13 @@ TEST_F(RevisionTest, PruningMakesRoomForTheRequestsOwnQueries) {
   EXPECT_EQ(answer.verdicts.at(1).kind, Kind::kRemoved);
 }
 
+TEST_F(RevisionTest, KnownBugAScheduledPruningMakesRoomToo) {
+  Start();
+  FillUp("old");
+  const Request request{.changes = {Filler("new", 0)}, .prune = true, .window = kFirst + 50};
+  EXPECT_EQ(Submit(request).value().verdicts.at(0).kind, Kind::kAdmitted);
+}
+
 TEST_F(RevisionTest, AQueryThatExpiresCannotCutShortAScheduledRemoval) {
   Start();
   Change(OnPort("q", 1));

@@ -67,15 +67,14 @@ bool RunsAlike(const PlannedQuery& one, const PlannedQuery& other) {
          std::ranges::equal(one.taps, other.taps, {}, levels, levels);
 }
 
-// A switch that moves or is renamed gets a new id, from `first_new` on, and its drain goes with it.
+// A switch that moves gets a new id, from `first_new` on, and its drain goes with it.
 std::vector<uint32_t> StillDrained(const std::vector<uint32_t>& drained, size_t first_new,
                                    const Members& members) {
   std::vector<uint32_t> still;
   for (const uint32_t id : members.SwitchesIn(kNever)) {
     const auto was = [&](uint32_t old) {
       if (id < first_new) return id == old;
-      return members.topology.switches[id].name == members.topology.switches[old].name ||
-             members.switches[id].address == members.switches[old].address;
+      return members.topology.switches[id].name == members.topology.switches[old].name;
     };
     if (std::ranges::any_of(drained, was)) still.push_back(id);
   }

@@ -76,7 +76,7 @@ bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading) {
   } else if (!votes_.empty()) {
     return agrees;
   }
-  if (agrees && (margin_ > 0 || votes_.empty())) {
+  if (agrees && margin_ >= 0) {
     standing_ = Standing::kConfirmed;
     unconfirmed_leap_ = 0;
     if (is_switch && sent >= leapt_at_ && !Leaping()) leap_from_switches_ = 0;

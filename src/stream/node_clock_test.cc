@@ -1,0 +1,28 @@
+#include "stream/node_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "net/virtual_time.h"
+
+namespace needlepoint::stream {
+namespace {
+
+TEST(NodeClock, IsTrustedAgainOnceHalfOfTheSwitchesAgree) {
+  net::VirtualTime time(100 * kSecond);
+  net::VirtualEnvironment environment(
+      time, [](auto, auto) {}, 1);
+  const Timing timing(3 * kSecond);
+  NodeClock clock(environment, timing);
+  const auto hear = [&](uint32_t index, Nanos error) {
+    clock.Compare({messages::Role::kSwitch, index}, time.Now(), time.Now() + error);
+  };
+  hear(0, -2 * kSecond);
+  hear(1, -2 * kSecond);
+  hear(2, 0);
+  EXPECT_FALSE(clock.Trusted());
+  hear(3, 0);
+  EXPECT_TRUE(clock.Trusted());
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

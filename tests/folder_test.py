@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import unittest
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
 
@@ -40,6 +41,12 @@ class FolderTest(ClusterTestCase):
 
     def test_a_deployments_cluster_file_is_not_purged(self):
         hosts = [f"--{role}-hosts=a" for role in ("switch", "stream", "planner", "etcd")]
+        needlepoint("init", "--out", self.dir / "cluster.toml", "--scenario", DEMO, *hosts)
+        self.assert_refused("deployment", "down", "--purge")
+
+    @unittest.expectedFailure
+    def test_a_deployment_on_loopback_is_not_purged_either(self):
+        hosts = [f"--{role}-hosts=127.0.0.1" for role in ("switch", "stream", "planner", "etcd")]
         needlepoint("init", "--out", self.dir / "cluster.toml", "--scenario", DEMO, *hosts)
         self.assert_refused("deployment", "down", "--purge")
 

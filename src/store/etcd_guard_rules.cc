@@ -24,7 +24,9 @@ std::optional<size_t> CallerOf(uint64_t stop_id, const GuardStates& states) {
 
 bool IsSuperseded(uint64_t term, const GuardStates& states) {
   return std::ranges::any_of(states, [&](const std::optional<GuardState>& state) {
-    return state && Supersedes(state->term, term);
+    if (!state || !Supersedes(state->term, term)) return false;
+    // A store that had all its members needs no help from one disk, which may be an old one.
+    return !IsStopped(state) || state->disk.log.members.size() < states.size();
   });
 }
 

@@ -15,6 +15,12 @@ GuardState Stopped(const LogState& log) {
   return {.stop_id = log.id, .disk = {log}, .term = log.end.term};
 }
 
+TEST(GuardRulesTest, AnOldDiskOfAStoreThatWasOnceRestoredSupersedesNothing) {
+  const uint64_t term = SupersedingTerm(kSecond, 0, 0);
+  EXPECT_FALSE(IsSuperseded(2, {Stopped({{term, 9}, 10, kThree}), kServing, kServing}));
+  EXPECT_TRUE(IsSuperseded(2, {Stopped({{term, 9}, 10, kFirstTwo}), kServing, kServing}));
+}
+
 TEST(GuardRulesTest, APairDoesNotStartBesideARestoredMember) {
   const uint64_t term = SupersedingTerm(kSecond, 0, 0);
   const GuardState restored = Stopped({{term, 4}, 7, {{7, "a"}}});

@@ -35,6 +35,18 @@ TEST(RecoveryTest, ALaterTermBeatsALongerLog) {
             (Members{1, 0}));
 }
 
+TEST(RecoveryTest, KnownBugAStoreThatWasBegunAnewBeatsADiskOfTheOneBefore) {
+  const Disk old = DiskOf(7, {SupersedingTerm(kSecond, 0, 0), 9}, {{7, "a"}, {8, "b"}, {9, "c"}});
+  EXPECT_EQ(Plan({old, DiskOf(11, {2, 9}), DiskOf(12, {2, 9})}).members, (Members{1, 2}));
+}
+
+// A local restore has emptied the other two disks.
+TEST(RecoveryTest, KnownBugARestoreThatWasCutShortWhilePairingGoesOn) {
+  Disk restored = DiskOf(10, {SupersedingTerm(kSecond, 0, 0), 9}, kTwo);
+  restored.partner = 1;
+  EXPECT_EQ(Plan({restored, kEmpty, kEmpty}).members, (Members{0, 1}));
+}
+
 TEST(RecoveryTest, AnIdentityThatWasRemovedDoesNotStart) {
   EXPECT_EQ(Plan({DiskOf(7, {2, 90}, {{7, "a"}}), DiskOf(11, {3, 9}), DiskOf(12, {2, 5})}).members,
             (Members{1, 2}));

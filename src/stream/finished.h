@@ -1,6 +1,8 @@
 // A run's result, in the form in which it is stored.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "dataflow/assemble.h"
 #include "stream/pending_results.h"
 
@@ -16,6 +18,12 @@ struct Finished {
   // Kept only for a query with a fallback, until its two runs are merged.
   std::shared_ptr<const query::Result> result;
 };
+
+using FormatFunction = absl::FunctionRef<std::string(const query::Result&)>;
+
+// Has the result made with fewer and fewer rows, and gives the line of the first that fits.
+store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> make,
+                           FormatFunction format);
 
 // Cuts the result down, if need be, until it fits in the store.
 Finished FinishResult(const dataflow::RunSetup& setup, std::span<const dataflow::Findings> parts,

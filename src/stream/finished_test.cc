@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/hash.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -24,6 +26,29 @@ TEST(MergeResults, AThrottledRunsSmallRowsDoNotPushOutTheFallbacksVictim) {
   EXPECT_THAT(merged.line.bytes,
               testing::HasSubstr(R"("rows":[{"port":1,"n":4},{"port":2,"n":31},{"port":3,"n":5},)"
                                  R"({"port":9,"n":8988}])"));
+}
+
+TEST(CutToFit, KnownBugRowsThatCannotFitAreNotFormattedForEachCut) {
+  std::vector<query::Row> rows;
+  for (uint64_t row = 0; row < 500; ++row) {
+    std::string noise;
+    for (uint64_t i = 0; i < 4'000; ++i) noise += static_cast<char>('0' + Mix(row << 32 | i) % 40);
+    rows.push_back({std::move(noise)});
+  }
+  query::Result result{.columns = {{"payload", Type::kText}}};
+  size_t formatted = 0;
+  CutToFit(
+      [&](size_t max_rows) -> query::Result& {
+        result.rows = rows;
+        result.rows.resize(std::min(max_rows, rows.size()));
+        return result;
+      },
+      [&](const query::Result& tried) {
+        formatted += tried.rows.size();
+        return query::FormatResult(tried);
+      });
+  EXPECT_EQ(result.rows.size(), 97);
+  EXPECT_LT(formatted, 2 * rows.size());
 }
 
 }  // namespace

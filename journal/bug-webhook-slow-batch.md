@@ -6,6 +6,6 @@
 
 **Cause.** A timeout did not make the batch smaller.
 
-**Fix.** A post gets 40 ms more for each event. A timeout halves the batch, and it grows only after a full one was taken in half its time. Starting with small batches was rejected: a receiver with a fixed delay would never have got large ones.
+**Fix.** A post gets 40 ms more for each event. A timeout halves the batch, and it grows after a full one was taken within 10 s. A first fix asked for half of its time, and a new model tester (`webhook_batch_stays_one`) showed that a receiver with a fixed delay of 5.5 s then stayed at one event a post. Starting with small batches was rejected: a receiver with a fixed delay would never have got large ones.
 
-**Test.** `ServerTest.ABatchThatGetsNoAnswerInTimeIsSentAgainInSmallerOnes`.
+**Test.** `ServerTest.ABatchThatGetsNoAnswerInTimeIsSentAgainInSmallerOnes` and `BatchesGrowAgainForAReceiverThatIsAlwaysSlow`.

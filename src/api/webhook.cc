@@ -138,7 +138,7 @@ void Webhook::Posted(size_t events, Nanos took, const absl::StatusOr<net::HttpRe
     }
   }
   failures_ = rejections_ = 0;
-  if (batched_ && events == batch_events_ && 2 * took < PatienceFor(events)) {
+  if (batched_ && events == batch_events_ && took < kPatience) {
     batch_events_ = std::min(2 * batch_events_, kMaxBatchEvents);
   }
   saved_ = std::move(pending_[events - 1].after);

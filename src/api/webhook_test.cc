@@ -101,6 +101,27 @@ TEST_F(ServerTest, OnlyRejectionsCountTowardsSkippingAnEvent) {
   EXPECT_THAT(posted, testing::Each("192.0.2.1"));
 }
 
+TEST_F(ServerTest, BatchesGrowAgainForAReceiverThatIsAlwaysSlow) {
+  std::vector<size_t> sizes;
+  std::promise<void> ended;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    sizes.push_back(Json::parse(call.body).size());
+    if (sizes.size() == 1) return respond({.status = 413});
+    if (sizes.size() == 2) return loop_.AfterWall(5'200 * kMillisecond, [respond] { respond({}); });
+    respond({});
+    if (sizes.size() == 3) ended.set_value();
+  };
+  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                         {[](Call&) { return std::nullopt; }, receive})
+                            .value();
+  cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  Commit({TestResult("q", first_, {{"192.0.2.1", 5}, {"192.0.2.2", 5}, {"192.0.2.3", 5}})});
+  ended.get_future().wait();
+  TearDown();
+  EXPECT_THAT(sizes, ElementsAre(3, 1, 2));
+}
+
 TEST_F(ServerTest, ABatchThatGetsNoAnswerInTimeIsSentAgainInSmallerOnes) {
   std::vector<size_t> sizes;
   std::vector<Respond> unanswered;

@@ -248,10 +248,19 @@ void Routes::Result(const Call& call, const Respond& respond) {
 }
 
 void Routes::Why(const Call& call, const Respond& respond) {
-  WithResult(call, respond, [respond, text = call.Parameter("key")](const std::string& line) {
-    const absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(line);
-    const absl::StatusOr<Json> key = result.ok() ? result->ParseKey(text) : result.status();
-    respond(key.ok() ? Reply::Of(result->Why(*key)) : Reply::Error(key.status()));
+  WithResult(call, respond, [this, respond, text = call.Parameter("key")](const std::string& line) {
+    absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(line);
+    if (!result.ok()) return respond(Reply::Error(result.status()));
+    node_.latest().Read(OrFail<SharedSnapshot>(
+        respond, [respond, text, result = *std::move(result)](SharedSnapshot snapshot) mutable {
+          for (const planning::PlannedQuery& query : snapshot->plan->queries) {
+            if (result.IsOf(query.name, query.version)) {
+              result.SetColumns(query.split.steps.back().columns);
+            }
+          }
+          const absl::StatusOr<Json> key = result.ParseKey(text);
+          respond(key.ok() ? Reply::Of(result.Why(*key)) : Reply::Error(key.status()));
+        }));
   });
 }
 

@@ -74,8 +74,8 @@ TEST(Config, RefusesValuesOfTheWrongKindOrSize) {
   EXPECT_THAT(Error("levers.pins = 1"), HasSubstr("true or false"));
   EXPECT_THAT(Error("core_ports.a = [70000]"), HasSubstr("port numbers"));
   EXPECT_THAT(Error("alerts.webhooks = [\"example.com\"]"), HasSubstr("URLs"));
-  for (const std::string url :
-       {"http://a@b:c@example.com", "http://", "http://example.com:0", "http://example.com/a b"}) {
+  for (const std::string url : {"http://a@b:c@example.com", "http://", "http://example.com:0",
+                                "http://example.com:99999", "http://example.com/a b"}) {
     EXPECT_THAT(Error("alerts.batch_webhooks = [\"" + url + "\"]"), HasSubstr("URLs")) << url;
   }
   EXPECT_THAT(Error("sites = {a = [\"x\"], b = [\"x\"]}"), HasSubstr("listed twice"));

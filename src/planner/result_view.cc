@@ -66,21 +66,6 @@ bool AllHold(const Json& patterns, const Json& inner) {
   return true;
 }
 
-// A result does not give its columns' types. A column that is named after a field has that one's,
-// and any other is known by its values. Text can hold anything, so it stands for an unknown type.
-Type TypeOf(const Json& result, const std::string& column) {
-  if (const std::optional<Field> field = FindField(column)) return Info(*field).type;
-  std::set<Type> types;
-  const auto note = [&](const Json& cells) {
-    const Json cell = cells.value(column, Json());
-    if (cell.is_null()) return;
-    types.insert(!cell.is_string() ? Type::kNumber : AsPrefix(cell) ? Type::kPrefix : Type::kText);
-  };
-  for (const Json& row : result["rows"]) note(row);
-  for (const Json& entry : result["affected"]) note(entry["keys"]);
-  return types.size() == 1 ? *types.begin() : Type::kText;
-}
-
 std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells) {
   std::string values;
   for (const auto& [column, length] : shape) {
@@ -89,16 +74,6 @@ std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells)
     values += (prefix ? FormatPrefix(prefix->Truncated(length)) : cell.dump()) + ',';
   }
   return values;
-}
-
-Json RowsWith(const Json& rows, const Json& key) {
-  Json found = Json::array();
-  for (const Json& row : rows) {
-    bool same = true;
-    for (const auto& [column, value] : key.items()) same &= Meets(row.value(column, Json()), value);
-    if (same) found.push_back(row);
-  }
-  return found;
 }
 
 }  // namespace
@@ -136,16 +111,51 @@ const Json* ResultView::Covering(const Json& key) const {
   return narrowest;
 }
 
+// Text can hold anything, so it stands for an unknown type.
+Type ResultView::TypeOf(const std::string& column) const {
+  const auto known = std::ranges::find(columns_, column, &query::Column::name);
+  if (known != columns_.end()) return known->type;
+  if (const std::optional<Field> field = FindField(column)) return Info(*field).type;
+  std::set<Type> types;
+  const auto note = [&](const Json& cells) {
+    const Json cell = cells.value(column, Json());
+    if (cell.is_null()) return;
+    types.insert(!cell.is_string() ? Type::kNumber : AsPrefix(cell) ? Type::kPrefix : Type::kText);
+  };
+  for (const Json& row : rows()) note(row);
+  for (const Json& row : json_.value("suspects", Json::array())) note(row);
+  for (const Json& entry : json_["affected"]) note(entry["keys"]);
+  return types.size() == 1 ? *types.begin() : Type::kText;
+}
+
+Json ResultView::RowsWith(const Json& rows, const Json& key) const {
+  std::set<std::string> texts;
+  for (const auto& [column, value] : key.items()) {
+    if (TypeOf(column) == Type::kText) texts.insert(column);
+  }
+  Json found = Json::array();
+  for (const Json& row : rows) {
+    bool same = true;
+    for (const auto& [column, value] : key.items()) {
+      const Json cell = row.value(column, Json());
+      same &= cell.is_string() && texts.contains(column) ? cell == value : Meets(cell, value);
+    }
+    if (same) found.push_back(row);
+  }
+  return found;
+}
+
 absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
   std::vector<query::Column> columns;
-  for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(json_, name)});
+  for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(name)});
   NP_ASSIGN_OR_RETURN(const std::vector<Json> readings, ReadingsOfKey(columns, text));
   auto found = std::ranges::find_if(
       readings, [this](const Json& key) { return !RowsWith(rows(), key).empty(); });
   if (found == readings.end()) {
     found = std::ranges::find_if(readings, [this](const Json& key) { return Covering(key); });
   }
-  return found == readings.end() ? readings.front() : *found;
+  if (found != readings.end()) return *found;
+  return std::ranges::min(readings, {}, [](const Json& key) { return key.dump().size(); });
 }
 
 Json ResultView::Why(const Json& key) const {

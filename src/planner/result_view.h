@@ -4,8 +4,10 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
+#include "query/query.h"
 
 namespace needlepoint::planner {
 
@@ -15,9 +17,15 @@ class ResultView {
  public:
   static absl::StatusOr<ResultView> Parse(const std::string& line);
 
+  // A result does not give its columns' types. Until they are set, they are told from the values.
+  void SetColumns(std::vector<query::Column> columns) { columns_ = std::move(columns); }
+
   const Json& json() const { return json_; }
   const Json& rows() const { return json_["rows"]; }
   bool exact() const { return json_["affected"].empty(); }
+  bool IsOf(const std::string& query, int64_t version) const {
+    return json_.value("query", Json()) == query && json_.value("version", Json()) == version;
+  }
 
   // A row's key columns, and the others.
   Json KeyOf(const Json& row) const;
@@ -37,7 +45,11 @@ class ResultView {
  private:
   explicit ResultView(Json json) : json_(std::move(json)) {}
 
+  Type TypeOf(const std::string& column) const;
+  Json RowsWith(const Json& rows, const Json& key) const;
+
   Json json_;
+  std::vector<query::Column> columns_;
 };
 
 // Says of many keys whether an `affected` entry covers them, without a look at every entry.

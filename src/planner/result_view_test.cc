@@ -70,5 +70,32 @@ TEST(WhyTest, RefusesWhatARenamedColumnCannotHold) {
   EXPECT_EQ(Ask(result, "198.51.100.7/24,80"), "error");
 }
 
+TEST(WhyTest, FindsATextThatLooksLikeANamedColumn) {
+  const query::Result result{.columns = {{"user", Type::kText}, {"port", Type::kNumber}},
+                             .rows = {{"user=bob", int64_t{80}}, {"port=1", int64_t{81}}}};
+  for (const std::string typed : {"user=bob,80", "port=1,81", "port=81,user=port=1"}) {
+    EXPECT_EQ(Ask(result, typed), "present") << typed;
+  }
+  EXPECT_EQ(View(result).ParseKey("user=eve, 80").value()["user"], "eve");
+}
+
+TEST(WhyTest, PrefersTheTextAsItWasTyped) {
+  const ResultView result = View({.columns = {{"word", Type::kText}}, .rows = {{" x"}, {"x"}}});
+  EXPECT_EQ(result.ParseKey(" x").value()["word"], " x");
+  EXPECT_EQ(result.ParseKey("x").value()["word"], "x");
+}
+
+TEST(WhyTest, TakesNoTextForAnAddress) {
+  const query::Result result{.columns = {{"host", Type::kText}}, .rows = {{"10.1.1.1"}}};
+  ResultView view = View(result);
+  view.SetColumns(result.columns);
+  const auto ask = [&](const std::string& key) { return view.Why(view.ParseKey(key).value()); };
+  EXPECT_EQ(ask("10.1.1.1")["answer"], "present");
+  EXPECT_EQ(ask("10.0.0.0/8")["answer"], "absent");
+  EXPECT_EQ(ask("example.com")["answer"], "absent");
+  EXPECT_EQ(Ask({.columns = {{"dns.qry.name", Type::kText}}, .rows = {{"10.1.1.1"}}}, "10.0.0.0/8"),
+            "absent");
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

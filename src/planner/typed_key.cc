@@ -43,7 +43,7 @@ std::vector<std::string> ValuesOf(const std::string& typed, Type type) {
     return valid || trimmed == "null" ? std::vector{trimmed} : std::vector<std::string>{};
   }
   std::vector<std::string> values;
-  for (const std::string& bytes : {Unescaped(trimmed), Unescaped(typed), trimmed, typed}) {
+  for (const std::string& bytes : {Unescaped(typed), typed, Unescaped(trimmed), trimmed}) {
     std::string value = query::EscapeText(bytes);
     if (std::ranges::count(values, value) == 0) values.push_back(std::move(value));
   }
@@ -83,11 +83,10 @@ class Reader {
     const size_t equals = part.find('=');
     const auto named =
         std::ranges::find(columns_, Trimmed(part.substr(0, equals)), &query::Column::name);
-    if (equals != std::string::npos && named != columns_.end()) {
+    if (equals != std::string::npos && named != columns_.end())
       add(*named, part.substr(equals + 1));
-    } else {
-      add(columns_[key.size()], part);
-    }
+    add(*std::ranges::find_if(columns_, [&](const auto& next) { return !key.contains(next.name); }),
+        part);
     return keys;
   }
 

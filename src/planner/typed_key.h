@@ -11,7 +11,7 @@
 namespace needlepoint::planner {
 
 // Every key that the text can mean, at least one, with its values spelled as a result's are. In a
-// text column, a comma, a backslash or a space at either end may be a part of the value.
+// text column, a comma, a backslash, `name=` or a space at either end may be a part of the value.
 absl::StatusOr<std::vector<nlohmann::ordered_json>> ReadingsOfKey(
     const std::vector<query::Column>& columns, const std::string& text);
 

@@ -24,11 +24,9 @@ A tester of the fix found two more. Stacked interfaces were told by a packet's s
 differed further on: all bytes and both link addresses must now agree. And a packet that was translated and left where it came in counted twice.
 The same tester showed that a flood from two neighbours degraded an ordinary link: frames to one receiver are no copies of each other.
 
-**What cannot be known,** and stays an assumption:
+**What cannot be known,** and stays an assumption (see also [bridges](bug-bridge-in-one-interface.md) and [late copies](bug-late-copies.md)):
 
-- A bridge's two sides merged into one interface are, byte for byte, a link whose sender repeats each frame. To doubt both would degrade every flood.
 - Equal frames from one address that reach two interfaces within 0.1 ms, each once, look like one frame on stacked interfaces.
-- A copy over a second late looks like a retransmission.
 - Two files are two switches. Equal packets in both may have entered at both, and only `[core_ports]` says otherwise.
 
-**Tests.** `CaptureIndexTest`, whose two `KnownBug` cases show the first two assumptions, and `CapturesPropertyTest`.
+**Tests.** `CaptureIndexTest` and `CapturesPropertyTest`.

@@ -9,3 +9,6 @@
 **Fix.** The settings and the planner use one parser, so the error comes at once and names the line.
 
 **Test.** `Config.RefusesValuesOfTheWrongKindOrSize`.
+
+**Later,** the tester `r-clients` found that port 99999 passed. Boost.URL 1.81 sees an overflow only if the wrapped number is smaller, so posts
+would have gone to port 34463. The port's text is now parsed as a number. The test of bad URLs in `config_test.cc` has the case.

@@ -6,6 +6,11 @@
 
 **Cause.** The typed key was read in one way only, and only columns that are named after a field were checked.
 
-**Fix.** The key is read in every way that it can be meant, and is absent only if all of them are. A renamed column's type is taken from the result's values. Just keeping white space would have made `192.0.2.1, a.example` absent. The price: a text column whose values all look like addresses refuses other text, with a clear error.
+**Fix.** The key is read in every way that it can be meant, and is absent only if all of them are. A renamed column's type is taken from the result's values. Just keeping white space would have made `192.0.2.1, a.example` absent.
 
-**Test.** The three `WhyTest` cases after the first.
+**A tester of the fix** (`r-clients`) found three more. The text `user=bob` in the column `user` was read only as a named column, so it was "absent".
+` x` gave the row of `x`. And a text column whose values look like addresses was taken for addresses, so `10.0.0.0/8` was "present".
+Now a part is also read literally, the text as typed comes first, and the types come from the plan. They are still told from the values
+for a result whose version has left the plan. The answer then shows the rows that matched.
+
+**Test.** The `WhyTest` cases after the first.

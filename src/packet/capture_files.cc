@@ -62,6 +62,14 @@ Name SplitName(const fs::path& path) {
   return name;
 }
 
+std::optional<absl::CivilDay> DayOf(const Name& name) {
+  static const std::regex kDay(R"([-_.]?(20\d\d)[-_.]?(\d\d)[-_.]?(\d\d)\.?)");
+  const std::string varying = name.piece.substr(name.whole == name.stem ? 0 : name.stem.size());
+  std::smatch parts;
+  if (!std::regex_match(varying, parts, kDay)) return std::nullopt;
+  return absl::CivilDay(std::stoi(parts.str(1)), std::stoi(parts.str(2)), std::stoi(parts.str(3)));
+}
+
 bool IsHidden(const fs::path& path) { return path.filename().string().starts_with('.'); }
 
 // A file with a capture's name is listed whatever it holds, so that damage is not passed over.
@@ -108,8 +116,11 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
     if (!IsCapture(*entry)) continue;
     NP_RETURN_IF_ERROR(RefusePipe(*entry));
     const Name name = SplitName(*entry);
-    const auto [other, is_new] = by_stem[name.stem].emplace(
-        name.piece, CapturePiece{*entry, name.number, name.first_number});
+    const auto [other, is_new] =
+        by_stem[name.stem].emplace(name.piece, CapturePiece{.path = *entry,
+                                                            .number = name.number,
+                                                            .first_number = name.first_number,
+                                                            .day = DayOf(name)});
     if (!is_new) return Twins(other->second.path, *entry, name.whole);
   }
   if (error) return BadInput("cannot read {}: {}", path.string(), error.message());

@@ -1,6 +1,8 @@
 // Which files hold captures, and of which switches.
 #pragma once
 
+#include <absl/time/civil_time.h>
+
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -14,9 +16,10 @@ namespace needlepoint {
 
 struct CapturePiece {
   std::filesystem::path path;
-  std::optional<int64_t> number;  // If its name has one that counts the pieces.
-  int64_t first_number = 0;       // The highest at which such a count may start.
-  int64_t name_order = 0;         // Among the capture's pieces, by the dates in their names.
+  std::optional<int64_t> number;      // If its name has one that counts the pieces.
+  int64_t first_number = 0;           // The highest at which such a count may start.
+  int64_t name_order = 0;             // Among the capture's pieces, by the dates in their names.
+  std::optional<absl::CivilDay> day;  // If a date with no time of day is all that tells its name.
 };
 
 // What a capture held when it was read.

@@ -236,15 +236,42 @@ TEST_F(CaptureIndexTest, EveryFrameOfOneLinkCountsUnlessARouterMayHaveSentItOn) 
   EXPECT_EQ(Fate(Record(1) + Record(1, from_another_neighbor)), "kk");
 }
 
-// These two look like a sender that repeats itself.
-TEST_F(CaptureIndexTest, KnownBugABridgesTwoSidesMergedIntoOneInterfaceCountTwice) {
+TEST_F(CaptureIndexTest, ABridgesTwoSidesInOneInterfaceAreInDoubt) {
   const std::string numbered = Record(1, kMacs + "0800" + Numbered(kSyn));
-  EXPECT_NE(Fate(numbered + numbered), "kk");
+  const std::string arp = Record(1, kOtherMacs + "0806 0001");
+  EXPECT_EQ(Fate(numbered + numbered), "k- degraded");
+  EXPECT_EQ(Fate(numbered + numbered + arp + arp + arp + arp), "k-k--- degraded");
+  const std::string data = Record(1, kMacs + "0800" + Ipv4("06", kTcp + "61"));
+  EXPECT_EQ(Fate(data + data), "k- degraded");
 }
 
-TEST_F(CaptureIndexTest, KnownBugACopyOverASecondLaterCountsTwice) {
-  EXPECT_NE(Fate(Interface(1) + Record(1, kFrame, kInbound) + Record(3, kFrame, kOutbound, 1)),
-            "kk");
+TEST_F(CaptureIndexTest, AFloodOrAnOddRepeatIsNoBridge) {
+  const auto numbered = [](int64_t second, const std::string& ends) {
+    return Record(second, kMacs + "0800" + Numbered(Ipv4("06", kTcp, ends)));
+  };
+  const std::string one = numbered(1, kEnds);
+  EXPECT_EQ(Fate(one + one + one + one), "kkkk");
+  EXPECT_EQ(Fate(one + numbered(2, kEnds)), "kk");
+  EXPECT_EQ(Fate(one + one + numbered(1, kOtherEnds)), "kkk");
+}
+
+// Byte for byte, this is also a sender that repeats itself.
+TEST_F(CaptureIndexTest, KnownBugABridgeOfFramesWithoutNumbersCountsTwice) {
+  EXPECT_NE(Fate(Record(1) + Record(1)), "kk");
+}
+
+TEST_F(CaptureIndexTest, ACopyThatIsSecondsAwayIsInDoubt) {
+  const std::string routed = kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f");
+  EXPECT_EQ(Lacking(Interface(1) + Record(1, kFrame, kInbound) + Record(4, kFrame, kOutbound, 1)),
+            "....x...");
+  EXPECT_EQ(Fate(Interface(1) + Record(1) + Record(60, routed, "", 1)), "k- degraded");
+  EXPECT_EQ(Fate(Record(1) + Record(4, routed)), "k- degraded");
+  EXPECT_EQ(Fate(Interface(1) + Record(1, routed, "", 1) + Record(6)), "-k degraded");
+  // A retransmission, each time forwarded at once.
+  const auto passes = [&](int64_t second) {
+    return Record(second, kFrame, kInbound) + Record(second, routed, kOutbound, 1);
+  };
+  EXPECT_EQ(Fate(Interface(1) + passes(1) + passes(4)), "k-k-");
 }
 
 TEST_F(CaptureIndexTest, WarnsOfMirrorSessionsAndCountsUnreadableFrames) {

@@ -69,11 +69,13 @@ using Packets = std::multiset<std::tuple<Window, uint32_t, uint32_t, uint32_t>>;
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : random_(seed), style_(static_cast<Style>(seed % 5)) {
+  // A slow host holds some packets for seconds before it routes them.
+  Trial(uint64_t seed, bool slow)
+      : random_(seed), style_(static_cast<Style>(seed % 5)), slow_(slow) {
     const bool directed = style_ == Style::kFlags || style_ == Style::kCooked2;
     const bool plain =
         Below(2) == 0;  // Then the capture settles everything, if it is of that style.
-    settled_ = style_ == Style::kOneLink || (plain && directed);
+    settled_ = style_ == Style::kOneLink || (plain && directed && !slow);
     has_bridge_ = style_ >= Style::kCooked && Below(2) == 0;
     snap_length_ = Below(2) == 0 ? 96 : 65'535;
     settled_ &= !has_bridge_ || snap_length_ != 96;  // Cut datagrams may differ further on.
@@ -101,7 +103,7 @@ class Trial {
   // By name. One of the pieces may be missing, empty or cut.
   std::map<std::string, std::string> Files() {
     const size_t count = 1 + Below(5);
-    const size_t damaged = count > 2 && Below(2) == 0 ? 1 + Below(count - 2) : count;
+    const size_t damaged = count > 2 && !slow_ && Below(2) == 0 ? 1 + Below(count - 2) : count;
     const bool backwards = Below(2) == 0;
     settled_ &= damaged == count;
     // A copy whose original is lost counts in its place, so the damage ends in a pause.
@@ -161,6 +163,7 @@ class Trial {
   void Forward(const Seen& arrival, Change change) {
     Seen out = arrival;
     out.time += Below(2) * Below(kLongestDelay / kMicrosecond) * kMicrosecond;
+    if (slow_ && change == Change::kRouted && Below(8) == 0) out.time += (1 + Below(3)) * kSecond;
     out.port = (arrival.port + 1 + Below(kPorts - 1)) % kPorts;
     out.out = true;
     if (change != Change::kBridged) out.sender = 100 + out.port;
@@ -196,6 +199,7 @@ class Trial {
 
   std::mt19937_64 random_;
   const Style style_;
+  const bool slow_;
   bool settled_ = false;
   bool has_bridge_ = false;
   size_t snap_length_ = 0;
@@ -205,8 +209,8 @@ class Trial {
 
 class CapturesPropertyTest : public TestWithFolder {
  protected:
-  void Check(uint64_t seed) {
-    Trial trial(seed);
+  void Check(uint64_t seed, bool slow) {
+    Trial trial(seed, slow);
     std::filesystem::remove_all(folder_);
     std::filesystem::create_directory(folder_);
     for (const auto& [name, bytes] : trial.Files()) Save(name, bytes);
@@ -238,7 +242,8 @@ TEST_F(CapturesPropertyTest, EveryWindowIsTrueOrLacking) {
   constexpr uint64_t kSeeds = 500;
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Check(seed);
+    Check(seed, /*slow=*/false);
+    Check(seed, /*slow=*/true);
   }
 }
 

@@ -178,9 +178,15 @@ TEST_F(CapturesTest, AnUnusualPauseShowsAMissingPieceWhereNamesCannot) {
   EXPECT_EQ(Lacking(Replay(folder_ / "c*"), 2), "x.");
 }
 
-TEST_F(CapturesTest, KnownBugAQuietLinkIsDoubtedBetweenPiecesWhoseDatesLeaveNoGap) {
-  WritePieces({"a-20231111.pcap", "", "a-20231112.pcap", "", "a-20231113.pcap"});
+TEST_F(CapturesTest, NoPieceIsMissingBetweenOneDayAndTheNext) {
+  WritePieces({"a-20231130.pcap", "", "a-20231201.pcap", "", "a-20231202.pcap"});
   EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 8), "........");
+  known_ = {};
+  WritePieces({"b.pcap-2023-11-11", "", "b.pcap-2023-11-12"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "b*"), 8), "........");
+  known_ = {};
+  WritePieces({"c-20231111-23.pcap", "", "c-20231112-01.pcap"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "c*"), 8), "..xxxxx.");
 }
 
 TEST_F(CapturesTest, AFinishedFileIsWholeThoughAnotherGrows) {

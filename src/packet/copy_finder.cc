@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
+#include "base/hash.h"
+#include "packet/late_copies.h"
 #include "packet/link_layer.h"
 
 namespace needlepoint {
@@ -46,13 +48,19 @@ class Periods {
                         [](const Sighting* seen) { return std::pair(seen->time, seen->record); });
     }
     DecideFates(around, period * kLongestForwarding, (period + 1) * kLongestForwarding);
+    const auto doubt = [this](const Sighting& seen) { LeaveOut(seen, Fate::kInDoubt); };
     for (const Sighting& seen : held_[period]) {
-      if (seen.fate == Fate::kCounts) continue;
-      copies_.records[seen.record] = true;
-      const bool in_doubt = seen.fate == Fate::kInDoubt && !seen.place.is_core;
-      ++(in_doubt ? copies_.doubtful : copies_.certain);
-      if (in_doubt) copies_.windows_in_doubt.insert(WindowOf(seen.time, window_length_));
+      if (seen.fate != Fate::kCounts) LeaveOut(seen, seen.fate);
+      if (seen.fate == Fate::kCounts || seen.fate == Fate::kInDoubt) late_.Add(seen, doubt);
     }
+  }
+
+  void LeaveOut(const Sighting& seen, Fate fate) {
+    if (copies_.Has(seen.record)) return;
+    copies_.records[seen.record] = true;
+    const bool in_doubt = fate == Fate::kInDoubt && !seen.place.is_core;
+    ++(in_doubt ? copies_.doubtful : copies_.certain);
+    if (in_doubt) copies_.windows_in_doubt.insert(WindowOf(seen.time, window_length_));
   }
 
   const std::map<int64_t, uint64_t>& last_records_;
@@ -61,6 +69,7 @@ class Periods {
   Copies& copies_;
   std::map<int64_t, std::vector<Sighting>> held_;
   absl::flat_hash_map<Place, uint16_t> place_numbers_;
+  LateCopies late_;
 };
 
 }  // namespace
@@ -89,7 +98,11 @@ void CopyFinder::NotePlace(const CaptureReader::Record& record) {
   }
   const std::pair place(record.interface, uint64_t{Load32(bytes, 6)} << 16 | Load16(bytes, 10));
   if (records_ == 1) first_place_ = place;
-  has_several_places_ = place != first_place_;
+  constexpr size_t kHeaderBytes = 96;
+  const uint64_t frame = HashBytes(bytes.substr(0, kHeaderBytes));
+  const bool repeats = std::exchange(recent_frames_[frame % recent_frames_.size()], frame) == frame;
+  has_several_places_ =
+      place != first_place_ || (repeats && Sight(record, kMaxFrameBytes).is_numbered);
 }
 
 template <typename Visit>

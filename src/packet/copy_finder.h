@@ -3,6 +3,7 @@
 // bond, bridge or VLAN interface that it passes.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <string>
@@ -39,7 +40,8 @@ class CopyFinder {
     if (!has_several_places_) NotePlace(record);
   }
 
-  // Reads the capture again, unless all its frames are from one sender on one link.
+  // Reads the capture again, unless all its frames are from one sender on one link, and none that
+  // it numbered repeats.
   absl::StatusOr<Copies> Finish(const std::vector<std::filesystem::path>& pieces,
                                 Nanos window_length, const std::vector<uint32_t>& core_ports) const;
 
@@ -55,7 +57,8 @@ class CopyFinder {
   uint64_t records_ = 0;
   bool has_cut_frames_ = false;
   bool has_several_places_ = false;
-  std::pair<uint32_t, uint64_t> first_place_;  // Its interface and sender.
+  std::pair<uint32_t, uint64_t> first_place_;       // Its interface and sender.
+  std::array<uint64_t, 4'096> recent_frames_ = {};  // Hashes, each in the slot that it selects.
 };
 
 }  // namespace needlepoint

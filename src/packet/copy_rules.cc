@@ -1,6 +1,7 @@
 #include "packet/copy_rules.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
@@ -217,6 +218,49 @@ void FindStacked(Group group, SetFate set_fate) {
   }
 }
 
+// The interfaces that may show both sides of a bridge, as when two captures were merged or a switch
+// mirrors two ports. There, a sender that numbers its packets seems to send most of them twice.
+absl::flat_hash_set<uint64_t> DoublingInterfaces(Group sightings) {
+  struct Repeats {
+    const Sighting* first = nullptr;
+    int64_t count = 1;
+    bool is_pair = false;
+  };
+  absl::flat_hash_map<std::pair<uint64_t, uint16_t>, Repeats> by_frame;
+  for (const Sighting* seen : sightings) {
+    if (!seen->is_numbered || seen->place_number == kSeveralPlaces) continue;
+    const auto [at, is_new] = by_frame.try_emplace({seen->frame, seen->place_number}, seen);
+    Repeats& repeats = at->second;
+    if (is_new) continue;
+    repeats.is_pair = ++repeats.count == 2 &&
+                      seen->time - repeats.first->time <= kLongestBetweenStackedInterfaces;
+  }
+  absl::flat_hash_map<Place, int64_t> lead_of_pairs;
+  for (const auto& [key, repeats] : by_frame) {
+    lead_of_pairs[repeats.first->place] += repeats.is_pair ? 1 : -1;
+  }
+  absl::flat_hash_set<uint64_t> interfaces;
+  for (const auto& [place, lead] : lead_of_pairs) {
+    if (lead > 0) interfaces.insert(place.interface);
+  }
+  return interfaces;
+}
+
+template <typename SetFate>
+void FindDoubled(Group sightings, SetFate set_fate) {
+  const absl::flat_hash_set<uint64_t> interfaces = DoublingInterfaces(sightings);
+  if (interfaces.empty()) return;
+  absl::flat_hash_map<std::pair<uint64_t, uint16_t>, Nanos> latest;
+  for (Sighting* seen : sightings) {
+    if (!interfaces.contains(seen->place.interface)) continue;
+    const auto [at, is_new] =
+        latest.try_emplace({seen->Key(Likeness::kPacket), seen->place_number}, seen->time);
+    if (!is_new && seen->time - std::exchange(at->second, seen->time) <= kLongestForwarding) {
+      set_fate(*seen, Fate::kInDoubt);
+    }
+  }
+}
+
 template <typename SetFate>
 void FindDoubtful(Group group, Likeness likeness, SetFate set_fate) {
   const bool compared = ForEachPairOfPlaces(
@@ -251,6 +295,7 @@ void DecideFates(Group sightings, Nanos from, Nanos until) {
     ForEachGroup(sightings, Likeness::kPacket, /*with_addresses=*/false,
                  [&](Group group) { FindStacked(group, set_fate); });
   }
+  FindDoubled(sightings, set_fate);
   const bool fragments = std::ranges::any_of(sightings, &Sighting::is_fragment);
   for (size_t i = 0; i < kLikenesses; ++i) {
     const auto likeness = static_cast<Likeness>(i);
@@ -260,6 +305,15 @@ void DecideFates(Group sightings, Nanos from, Nanos until) {
     ForEachGroup(sightings, likeness, /*with_addresses=*/false,
                  [&](Group group) { FindDoubtful(group, likeness, set_fate); });
   }
+}
+
+bool MayBeLateCopy(const Sighting& original, const Sighting& copy) {
+  const Place& from = original.place;
+  const Place& to = copy.place;
+  const bool through_host = from.direction == Direction::kIn && to.direction == Direction::kOut;
+  if (std::abs(copy.time - original.time) <= kLongestForwarding) return false;
+  if (through_host) return Forwarded(from, to).has_value();
+  return from.ttl == to.ttl + 1 && MayBeCopy(from, to, Likeness::kPacket).has_value();
 }
 
 }  // namespace needlepoint

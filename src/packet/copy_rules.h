@@ -17,4 +17,8 @@ inline constexpr Nanos kLongestForwarding = kSecond;
 // kLongestForwarding of them, in the order of time and record, and the earlier ones decided.
 void DecideFates(std::span<Sighting* const> sightings, Nanos from, Nanos until);
 
+// For two sightings of an equal packet that are more than kLongestForwarding apart. So far apart a
+// sender may repeat itself, so only a step through the host or through one router is a sign.
+bool MayBeLateCopy(const Sighting& original, const Sighting& copy);
+
 }  // namespace needlepoint

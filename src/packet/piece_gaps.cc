@@ -117,6 +117,7 @@ std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nan
         pause <= window_length && later.first - earlier.first - step <= step / 2;
     const bool unusual = pause / 2 > std::max(earlier.longest_pause, later.longest_pause) &&
                          (sequence.numbered() || !on_schedule);
+    if (earlier.file.day && later.file.day == *earlier.file.day + 1) continue;
     const Evidence evidence = sequence.Between(filled[i - 1].rank, filled[i].rank);
     if (evidence == Evidence::kMissing || (evidence == Evidence::kNone && unusual)) {
       gaps.push_back({earlier.last, later.first, Missing("before", later)});

@@ -88,6 +88,8 @@ void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
     seen.Key(Likeness::kStream) = HashBytes(Part(transport, 8, 4));  // The acknowledgement.
   }
 
+  seen.is_numbered = identification > 1 || (seen.Key(Likeness::kStream) != 0 && !IsZero(data));
+
   const std::string_view source = addresses.substr(0, width);
   const std::string_view destination = addresses.substr(width);
   if (IsOfOneHost(source)) seen.Key(Likeness::kSource) = HashBytes(source);

@@ -47,6 +47,7 @@ enum class Fate : uint8_t { kCounts, kForwarded, kStacked, kInDoubt };
 // Its hashes are equal in every process, so that all find the same copies.
 struct Sighting {
   uint64_t& Key(Likeness likeness) { return keys[static_cast<size_t>(likeness)]; }
+  uint64_t Key(Likeness likeness) const { return keys[static_cast<size_t>(likeness)]; }
 
   Nanos time = 0;
   uint64_t record = 0;
@@ -60,6 +61,7 @@ struct Sighting {
   uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
   uint32_t length = 0;
   bool is_fragment = false;
+  bool is_numbered = false;  // It has an IPv4 identification, or TCP data with a sequence number.
   Fate fate = Fate::kCounts;
 };
 

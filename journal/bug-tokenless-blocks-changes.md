@@ -6,6 +6,9 @@
 
 **Cause.** Room was set aside for the body of any request that passed the screen.
 
-**Fix.** The body of a GET is never read. Half of the room is kept for changes, so a read token cannot do it with dry runs. A caller can still hold all 1,024 connections for 30 s at a time.
+**Fix.** The body of a GET is never read. Half of the room is kept for changes, so a read token cannot do it with dry runs.
 
-**Test.** `ServerTest.BodiesThatNeedNoWriteTokenLeaveRoomForAChange`.
+The same mistake was in the limit on connections: 1,024 idle ones shut out everybody. Now a new connection closes the oldest that has not yet made a request that
+needs a token. A steady flood of new connections can still crowd out TLS handshakes, which only a firewall can stop.
+
+**Test.** `ServerTest.BodiesThatNeedNoWriteTokenLeaveRoomForAChange` and `ConnectionsThatShowedNoRightGiveWayToNewOnes`.

@@ -293,6 +293,7 @@ class SettingsTest(ClusterTestCase):
         self.assertIn("was begun with window 3s", str(self.status("--cluster", edited)["problems"]))
 
     def test_an_empty_config_is_refused(self):
-        done = needlepoint("run", "--scenario", DEMO, "--config", self.write("empty.toml", "\n"))
-        self.assertEqual(done.returncode, 2)
-        self.assertIn("is empty", done.stderr)
+        for text in ("\n", "\ufeff"):
+            done = needlepoint("run", "--scenario", DEMO, "--config", self.write("no.toml", text))
+            self.assertEqual(done.returncode, 2)
+            self.assertIn("is empty", done.stderr)

@@ -24,6 +24,7 @@ struct Call {
   // Set by the screen, from the route.
   bool opens_stream = false;
   bool writes = false;
+  bool is_public = true;  // It needs no token.
 
   // Empty if it is not there.
   std::string Header(const std::string& name) const;

@@ -7,6 +7,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/url/parse.hpp>
+#include <map>
 #include <set>
 
 #include "api/limits.h"
@@ -77,7 +78,9 @@ void AskToRetryStream(Reply& reply) {
 
 struct HttpServer::Shared {
   Handlers handlers;
-  std::set<Connection*> connections;
+  std::set<Connection*> connections;          // The open ones.
+  std::map<uint64_t, Connection*> strangers;  // Those that have shown no right yet, by arrival.
+  uint64_t arrivals = 0;
   size_t body_bytes = 0;
   size_t streams = 0;
 };
@@ -90,11 +93,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
         deadline_(socket_->get_executor()),
         heartbeat_(socket_->get_executor()) {
     server_->connections.insert(this);
+    server_->strangers[arrival_] = this;
   }
   ~Connection() {
     Close();
     server_->body_bytes -= body_bytes_;
-    server_->connections.erase(this);
   }
 
   void ReadHeader() {
@@ -108,6 +111,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void Close() {
     closed_ = true;
+    server_->connections.erase(this);
+    server_->strangers.erase(arrival_);
     server_->streams -= std::exchange(stream_, nullptr) ? 1 : 0;
     socket_->Close();
     deadline_.cancel();
@@ -151,6 +156,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     call_.peer = socket_->tcp().remote_endpoint(gone).address().to_string();
     call_.from_another_user = net::IsFromAnotherUser(*socket_);
     if (std::optional<Reply> refusal = server_->handlers.screen(call_)) return Send(*refusal);
+    if (!call_.is_public) server_->strangers.erase(arrival_);
     if (parser_->is_done() || call_.method == "GET") return Answer();
 
     const size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
@@ -262,6 +268,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   const std::shared_ptr<Shared> server_;
   const std::shared_ptr<net::Socket> socket_;
+  const uint64_t arrival_ = server_->arrivals++;
   asio::steady_timer deadline_;
   boost::beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
@@ -285,7 +292,10 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Open(asio::io_context& i
                                                              net::Tls tls, Handlers handlers) {
   const auto shared = std::make_shared<Shared>(Shared{std::move(handlers)});
   const auto accept = [shared](std::shared_ptr<net::Socket> socket) {
-    if (shared->connections.size() >= kMaxConnections) return socket->Abort();
+    if (shared->connections.size() >= kMaxConnections) {
+      if (shared->strangers.empty()) return socket->Abort();
+      shared->strangers.begin()->second->Close();
+    }
     std::make_shared<Connection>(shared, std::move(socket))->ReadHeader();
   };
   auto server = std::make_unique<HttpServer>();
@@ -295,7 +305,7 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Open(asio::io_context& i
 }
 
 HttpServer::~HttpServer() {
-  for (Connection* connection : shared_->connections) connection->Close();
+  while (!shared_->connections.empty()) (*shared_->connections.begin())->Close();
 }
 
 }  // namespace needlepoint::api

@@ -99,6 +99,7 @@ std::optional<Reply> Routes::Screen(Call& call) {
   const Route* route = FindRoute(call.path);
   if (route != nullptr) {
     call.opens_stream = route->handler == &Routes::Results || route->handler == &Routes::Events;
+    call.is_public = route->access == Access::kAnyone;
     call.writes = route->access == Access::kWrite;
   }
   const Nanos now =

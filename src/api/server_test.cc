@@ -5,6 +5,7 @@
 #include "api/test_server.h"
 #include "api/web_files.h"
 #include "base/file.h"
+#include "base/process.h"
 #include "net/credentials.h"
 #include "net/test_users.h"
 #include "store/etcd_store.h"
@@ -272,6 +273,29 @@ TEST_F(ServerTest, BodiesThatNeedNoWriteTokenLeaveRoomForAChange) {
     }
     EXPECT_THAT(Http("POST /v1/changes", kJson, R"({"drain": ["ams-1"]})"), Status(200)) << line;
   }
+}
+
+TEST_F(ServerTest, ConnectionsThatShowedNoRightGiveWayToNewOnes) {
+  RaiseOpenFileLimit();
+  Start();
+  const auto ask = [](net::asio::ip::tcp::socket& socket, const std::string& path) {
+    net::ErrorCode closed;
+    const std::string request = "HEAD " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    net::asio::write(socket, net::asio::buffer(request), closed);
+    std::string text;
+    net::asio::read_until(socket, net::asio::dynamic_buffer(text), "\r\n\r\n", closed);
+    return text;
+  };
+  net::asio::ip::tcp::socket owner = Send("");
+  ASSERT_THAT(ask(owner, "/v1/status"), Status(200));
+  std::vector<net::asio::ip::tcp::socket> idle;
+  for (size_t i = 0; i < kMaxConnections; ++i) {
+    idle.push_back(Send(""));
+    if (i % 8 == 0) ask(idle.back(), "/");
+  }
+  net::asio::ip::tcp::socket newcomer = Send("");
+  EXPECT_THAT(ask(newcomer, "/v1/status"), Status(200));
+  EXPECT_THAT(ask(owner, "/v1/status"), Status(200));
 }
 
 TEST_F(ServerTest, AStreamDoesNotResumeAcrossARestore) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/byte_order_mark.h"
 #include "base/file.h"
 #include "packet/captures.h"
 #include "packet/sample.h"
@@ -63,7 +64,7 @@ absl::StatusOr<Config> LoadConfig(const InputOptions& options, const traffic::Sc
   if (!options.config.empty()) {
     NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(options.config, kMaxConfigBytes));
     // A failed copy must not pass for a wish to use the defaults.
-    if (absl::StripAsciiWhitespace(text).empty()) {
+    if (std::ranges::all_of(WithoutByteOrderMark(text), absl::ascii_isspace)) {
       return BadInput("{} is empty: leave out --config to use the defaults", options.config);
     }
     NP_ASSIGN_OR_RETURN(config, ParseConfig(text, options.config, config));

@@ -76,6 +76,10 @@ class LiveSource : public PacketSource {
     batch.site_index = interface_.site_index;
     for (; !batch.Full() && read_until_ < until; ring_->Advance()) {
       const ReceiveRing::Received* received = ring_->Peek();
+      if (received != nullptr && received->time >= until && IsFromTheFuture(*received)) {
+        ++lost_;
+        continue;
+      }
       if (received == nullptr || received->time >= until) {
         read_until_ = until;
         LogWarnings(until);
@@ -89,6 +93,12 @@ class LiveSource : public PacketSource {
   uint64_t Lost() override { return lost_ += ring_->TakeDrops(); }
 
  private:
+  // The clock was set back since. To wait for that time would keep all later frames in the ring.
+  bool IsFromTheFuture(const ReceiveRing::Received& received) const {
+    constexpr Nanos kToleratedClockError = kSecond / 4;
+    return received.time > interface_.clock() + kToleratedClockError;
+  }
+
   // A merged frame is left out, as its lengths and flags are those of no real packet. The loopback
   // interface never splits its frames.
   void Add(const ReceiveRing::Received& received, PacketBatch& batch) {
@@ -159,8 +169,7 @@ class LiveSource : public PacketSource {
   const LinkWatcher watcher_;
   LinkState state_;
   const std::unique_ptr<ReceiveRing> ring_;
-  const Nanos opened_ =
-      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  const Nanos opened_ = interface_.clock();
   Nanos skip_until_ = 0;
   Nanos read_until_ = 0;
   uint64_t lost_ = 0;
@@ -175,6 +184,10 @@ class LiveSource : public PacketSource {
 };
 
 }  // namespace
+
+Nanos SystemNow() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
 
 absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface& interface) {
   if (interface.name == "any") {

@@ -105,6 +105,18 @@ TEST(LiveSource, YieldsIncomingPacketsOnEachSideOfABoundary) {
   });
 }
 
+TEST(LiveSource, AFrameFromBeforeTheClockWasSetBackHoldsUpNoOther) {
+  OnAPairOfItsOwn([](PacketSource&) {
+    const Nanos before = absl::GetCurrentTimeNanos();
+    const auto source = OpenInterface({.name = "near", .clock = [=] { return before - kSecond; }});
+    Send("far", "from the future");
+    const auto batch = std::make_unique<PacketBatch>();
+    ASSERT_TRUE((*source)->Read(before - kSecond, *batch).ok());
+    EXPECT_GT((*source)->Lost(), 0);
+    EXPECT_THAT(UdpPayloads(**source, absl::GetCurrentTimeNanos()), ElementsAre());
+  });
+}
+
 TEST(LiveSource, RefusesWhatItWouldMiscount) {
   OnAPairOfItsOwn([](PacketSource&) {
     EXPECT_THAT(OpenInterface({"absent"}).status().ToString(), testing::HasSubstr("on absent"));

@@ -353,9 +353,9 @@ class Answerer {
   bool SendPackets(const Fetch& fetch, Words serials) {
     const Words left = serials.subspan(std::min<size_t>(fetch.skip, serials.size()));
     const size_t wanted = std::min<size_t>(fetch.limit, left.size());
-    const size_t sent = std::min<size_t>(wanted, room_);
-    for (const uint32_t serial : left.first(sent)) {
-      section_.mirrored.Add(table_.ReadMirrored(serial, names_));
+    size_t sent = 0;
+    for (; sent < std::min<size_t>(wanted, room_) && !section_.mirrored.IsFull(); ++sent) {
+      section_.mirrored.Add(table_.ReadMirrored(left[sent], names_));
     }
     room_ -= sent;
     if (fetch.of == Fetch::Of::kView) packets_reached_ = uint64_t{fetch.skip} + sent;

@@ -386,6 +386,24 @@ TEST_F(DataPlaneTest, KnownBugABurstIsMirroredNoFasterThanTheRate) {
   EXPECT_LE(Answer({.summary = true}).summary->spills_held, limits_.mirrors_per_second);
 }
 
+TEST_F(DataPlaneTest, HugePayloadsAreSentInSectionsThatFitAMessage) {
+  constexpr uint32_t kPackets = 1'200;
+  limits_.agent_memory_bytes = 1'000'000'000;
+  Install(MirrorOf({Field::kPayload}, {.spill_quota = kPackets}));
+  plane_->Begin(0);
+  const auto batch = std::make_unique<PacketBatch>();
+  for (uint32_t i = 0; i < kPackets; ++i) {
+    batch->Clear();
+    batch->Add(0, TcpTo(1), std::string(60'000, 'x'));
+    plane_->Process(*batch);
+  }
+  snapshot_ = plane_->Seal();
+  const Section first = Answer({.limit = kAll, .fetches = {{.limit = kAll}}});
+  EXPECT_LT(first.mirrored.rows.size(), 40 << 20);
+  ASSERT_TRUE(first.withheld);
+  EXPECT_EQ(first.withheld->resume_at, first.mirrored.count);
+}
+
 TEST_F(DataPlaneTest, MirroredPayloadsStayWithinTheAgentsMemory) {
   limits_.agent_memory_bytes = kSnapshotsHeld * 4'000;
   Install(MirrorOf({Field::kPayload}, {.spill_quota = 10}));

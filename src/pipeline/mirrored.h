@@ -19,6 +19,8 @@ struct Mirrored {
   uint32_t count = 0;
   std::string rows;  // Each after its length.
 
+  // So that a report fits in a message.
+  bool IsFull() const { return rows.size() >= 32 << 20; }
   void Add(const CarriedValues& packet);
   // Fewer than `count` if it is damaged.
   std::vector<std::string_view> Rows() const;

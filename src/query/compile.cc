@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "base/byte_order_mark.h"
 #include "query/limits.h"
 #include "query/parser.h"
 #include "query/result.h"
@@ -17,10 +18,9 @@ namespace {
 
 // Without a byte order mark or carriage returns.
 SourceFile Cleaned(const SourceFile& file) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  SourceFile clean{file.path, boost::replace_all_copy(file.text, "\r\n", "\n")};
+  SourceFile clean{file.path, std::string(WithoutByteOrderMark(file.text))};
+  boost::replace_all(clean.text, "\r\n", "\n");
   std::ranges::replace(clean.text, '\r', '\n');
-  if (clean.text.starts_with(kByteOrderMark)) clean.text.erase(0, kByteOrderMark.size());
   return clean;
 }
 

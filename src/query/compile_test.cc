@@ -148,6 +148,16 @@ TEST(ReadSources, FollowsALinkedFolderOnce) {
   EXPECT_EQ(files[0].text, "linked");
 }
 
+TEST(ReadSources, ReadsAFileOnceThoughLinksLeadToItToo) {
+  namespace fs = std::filesystem;
+  const TemporaryFolder queries;
+  fs::create_directory(queries.path() / "2024");
+  std::ofstream(queries.path() / "2024" / "a.npq") << "once";
+  fs::create_directory_symlink("2024", queries.path() / "current");
+  fs::create_symlink("2024/a.npq", queries.path() / "b.npq");
+  EXPECT_EQ(ReadSources(queries.path()).value().size(), 1);
+}
+
 TEST(ReadSources, PassesOverNoQueriesInSilence) {
   const TemporaryFolder queries;
   std::ofstream(queries.path() / "a.npq") << "lower";

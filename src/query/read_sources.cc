@@ -37,6 +37,10 @@ absl::StatusOr<std::vector<fs::path>> FindQueryFiles(const fs::path& folder) {
   if (error) return BadInput("{}: {}", folder.string(), error.message());
   if (paths.empty()) return BadInput("{}: no .npq files in this folder", folder.string());
   std::ranges::sort(paths);
+  std::set<fs::path> files;  // Several links may lead to one.
+  std::erase_if(paths, [&](const fs::path& path) {
+    return !files.insert(fs::weakly_canonical(path, error)).second && !error;
+  });
   return paths;
 }
 

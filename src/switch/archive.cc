@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kLeastLoweredLimit = 3;  // With less room, an ask waits for the next pull.
 constexpr Nanos kLongestWait = 86'400 * kSecond;
+constexpr size_t kMostMirroredBytes = 48 << 20;  // Over one full section, and under one message.
 constexpr Nanos kClockReportGap = 200 * kMillisecond;
 
 }  // namespace
@@ -153,6 +154,7 @@ void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
     report.counting_since = environment_.Now();
   }
   int64_t tuples = 0;
+  size_t mirrored_bytes = 0;
   for (uint32_t index = 0; index < pull.asks.size(); ++index) {
     pipeline::Ask& ask = pull.asks[index];
     const int64_t room = pull.max_tuples - tuples - 1;
@@ -161,7 +163,8 @@ void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
     std::optional<pipeline::Section> section = SectionFor(ask);
     if (!section) continue;
     tuples += section->Tuples();
-    if (tuples > pull.max_tuples) {
+    mirrored_bytes += section->mirrored.rows.size();
+    if (tuples > pull.max_tuples || mirrored_bytes > kMostMirroredBytes) {
       report.asks_left = pull.asks.size() - index;
       break;
     }

@@ -6,6 +6,6 @@
 
 **Cause.** `BlameRivals` copies the doubts of every rival into every unsure row.
 
-**Fix.** None yet.
+**Fix.** Past a million copies the unsure rows share the doubts out, so each doubt is still in some row. Doubts choose questions and reasons, never bounds. A step after such a `top` that drops rows drops their shares, which may cost rounds.
 
-**Test.** `Cost.KnownBugTopDoesNotCopyEveryRivalsDoubtsToEveryRow`.
+**Test.** `Cost.TopDoesNotCopyEveryRivalsDoubtsToEveryRow`.

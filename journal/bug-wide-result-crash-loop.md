@@ -6,6 +6,6 @@
 
 **Cause.** Rows share their texts until they are rendered. Rendering and formatting copied them all before any size was checked.
 
-**Fix.** None yet.
+**Fix.** Rendering counts the text first, and keeps only as many rows as 64 MB, the longest line that is stored, can hold. It sorts rows without copying their texts. A window that is owed still cannot be cancelled.
 
-**Test.** `Cost.KnownBugAResultHoldsNoMoreTextThanCanBeStored`.
+**Test.** `Cost.AResultHoldsNoMoreTextThanCanBeStored`.

@@ -31,7 +31,7 @@ size_t CountDoubts(const Relation& relation) {
   return count;
 }
 
-TEST(Cost, KnownBugTopDoesNotCopyEveryRivalsDoubtsToEveryRow) {
+TEST(Cost, TopDoesNotCopyEveryRivalsDoubtsToEveryRow) {
   const query::Step top =
       SplitAtReduces("packets | reduce n = count() by ip.dst | top 200 by n").steps.back();
   Relation hosts{.columns = top.columns};
@@ -78,7 +78,7 @@ TEST(Cost, KnownBugStepsAfterAJoinMakeNoMoreCellsThanTheLargestSuchJoin) {
   EXPECT_LE(answer.rows.size() * answer.columns.size(), 500'000 * 3);
 }
 
-TEST(Cost, KnownBugAResultHoldsNoMoreTextThanCanBeStored) {
+TEST(Cost, AResultHoldsNoMoreTextThanCanBeStored) {
   constexpr size_t kTextBytes = 1'000'000;
   const Bound text = Bound::Of(std::string(kTextBytes, 'x'));
   Relation answer{.columns = {{"a", Type::kNumber}, {"note", Type::kText}}};

@@ -21,18 +21,51 @@ query::Range RangeOf(const Bound& bound) {
   return range;
 }
 
+bool IsText(const Bound& cell) { return cell.IsSingle() && !cell.IsNumber() && !cell.enclosing(); }
+
+size_t RowsThatFit(const Relation& answer, size_t max_rows) {
+  Wide total = 0;
+  size_t widest = 0;
+  for (const Row& row : answer.rows) {
+    size_t bytes = 0;
+    for (const Bound& cell : row.cells) bytes += IsText(cell) ? cell.text().size() : 0;
+    total += Wide{bytes} * std::max<Wide>(std::min<Wide>(row.fewest, max_rows), 1);
+    widest = std::max(widest, bytes);
+  }
+  if (total <= kMaxRenderedTextBytes) return max_rows;
+  return std::min(max_rows, kMaxRenderedTextBytes / widest);
+}
+
+// Sorts as a Point does, but holds no copy of a text.
+using PointView = absl::InlinedVector<std::variant<int64_t, Prefix, std::string_view>, 2>;
+
+PointView ViewOf(const Row& row, const ColumnSet& columns) {
+  PointView point;
+  for (const uint32_t column : columns) {
+    const Bound& cell = row.cells[column];
+    if (const std::optional<Prefix> prefix = cell.enclosing()) {
+      point.emplace_back(*prefix);
+    } else if (cell.IsNumber()) {
+      point.emplace_back(cell.low());
+    } else {
+      point.emplace_back(std::string_view(cell.text()));
+    }
+  }
+  return point;
+}
+
 class Renderer {
  public:
   Renderer(const Relation& answer, const std::function<query::Reason(const Row&)>& reason_of,
            size_t max_rows)
-      : answer_(answer), reason_of_(reason_of), max_rows_(max_rows) {
+      : answer_(answer), reason_of_(reason_of), max_rows_(RowsThatFit(answer, max_rows)) {
     result_.columns = answer.columns;
     for (uint32_t i = 0; i < answer.columns.size(); ++i) {
       (answer.columns[i].is_value ? values_ : keys_).push_back(i);
     }
     for (const Row& row : answer.rows) {
-      if (std::optional<Point> point = PointOf(row, keys_)) {
-        points_[*std::move(point)].push_back(&row);
+      if (IsPoint(row, keys_)) {
+        points_[ViewOf(row, keys_)].push_back(&row);
       } else {
         unnamed_.push_back(&row);
         if (!row.IsExact()) wide_.push_back(Pattern(row));
@@ -142,6 +175,8 @@ class Renderer {
   void AddEntry(const Row& row, query::Reason reason) {
     query::Affected& entry = result_.affected.emplace_back();
     entry.reason = reason;
+    // CoverAll will replace these, and reads only their reasons. The first may yet be a repeat.
+    if (result_.affected.size() > max_rows_ + 1) return;
     for (const uint32_t key : keys_) {
       const Bound& cell = row.cells[key];
       if (cell.MayBeAbsent() || IsOpen(cell)) continue;
@@ -166,7 +201,8 @@ class Renderer {
   const size_t max_rows_;
   ColumnSet keys_;
   ColumnSet values_;
-  std::map<Point, std::vector<const Row*>> points_;  // Ordered, so that results read the same way.
+  // Ordered, so that results read the same way.
+  std::map<PointView, std::vector<const Row*>> points_;
   std::vector<const Row*> unnamed_;
   std::vector<Row> wide_;
   bool overflowed_ = false;

@@ -6,6 +6,9 @@
 namespace needlepoint::dataflow {
 namespace {
 
+// In a flood every source is a rival of every row. Past this many copies, rows share them out.
+constexpr size_t kMaxCopiedDoubts = 1'000'000;
+
 // Counts the rows above a value.
 class Ladder {
  public:
@@ -43,7 +46,12 @@ void BlameRivals(const std::vector<Row*>& known, const std::vector<Row*>& in_dou
     if (rival->most == 0 || rival->cells[by].high() < unsure.back()->cells[by].low()) continue;
     doubts.insert(doubts.end(), rival->doubts.begin(), rival->doubts.end());
   }
-  for (Row* row : unsure) row->AddDoubts(doubts);
+  const size_t shares = std::min(
+      {1 + unsure.size() * doubts.size() / kMaxCopiedDoubts, unsure.size(), doubts.size()});
+  for (size_t i = 0; shares > 0 && i < unsure.size(); ++i) {
+    for (size_t d = i % shares; d < doubts.size(); d += shares)
+      unsure[i]->doubts.push_back(doubts[d]);
+  }
 }
 
 }  // namespace

@@ -3,10 +3,42 @@
 #include <algorithm>
 #include <set>
 
+#include "dataflow/render.h"
+
 namespace needlepoint::stream {
 namespace {
 
 constexpr size_t kRowCutFactor = 4;
+static_assert(dataflow::kMaxRenderedTextBytes >= store::kMaxResultLineBytes);
+
+size_t NextCut(size_t max_rows) { return std::max<size_t>(max_rows / kRowCutFactor, 1); }
+
+size_t TextBytes(std::span<const query::Row> rows) {
+  size_t bytes = 0;
+  for (const query::Row& row : rows) {
+    for (const Value& value : row) {
+      if (const auto* text = std::get_if<std::string>(&value)) bytes += text->size();
+    }
+  }
+  return bytes;
+}
+
+// The smallest cut that is seen to leave too much text. Cuts are tried from the smallest up, so
+// this formats only a few times what can be stored.
+std::optional<size_t> FindCutTooLarge(const query::Result& result, FormatFunction format) {
+  const bool suspects_lead = result.suspects && result.suspects->size() > result.rows.size();
+  const std::span<const query::Row> rows = suspects_lead ? *result.suspects : result.rows;
+  std::vector<size_t> cuts;
+  for (size_t cut = kMaxRows; cut > 1; cut = NextCut(cut)) cuts.insert(cuts.begin(), cut);
+  for (const size_t cut : cuts) {
+    if (cut >= rows.size()) break;
+    const std::span<const query::Row> first = rows.first(cut);
+    if (TextBytes(first) <= store::kMaxResultBytes) continue;
+    const query::Result trial{.columns = result.columns, .rows = {first.begin(), first.end()}};
+    if (!store::PackLine(format(trial)).ok()) return cut;
+  }
+  return std::nullopt;
+}
 
 query::Row KeyOf(query::Row row, const std::vector<query::Column>& columns) {
   for (size_t i = 0; i < columns.size(); ++i) {
@@ -19,8 +51,12 @@ query::Row KeyOf(query::Row row, const std::vector<query::Column>& columns) {
 
 store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> make,
                            FormatFunction format) {
-  for (size_t max_rows = kMaxRows;; max_rows = std::max<size_t>(max_rows / kRowCutFactor, 1)) {
+  for (size_t max_rows = kMaxRows;; max_rows = NextCut(max_rows)) {
     query::Result& result = make(max_rows);
+    if (const std::optional<size_t> cut = FindCutTooLarge(result, format)) {
+      max_rows = *cut;
+      continue;
+    }
     absl::StatusOr<store::PackedLine> line = store::PackLine(format(result));
     if (!line.ok() && max_rows == 1) {
       // Even one row is too large: say only that nothing is known.
@@ -30,6 +66,10 @@ store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> ma
       NP_CHECK(line.ok());
     }
     if (line.ok()) return *std::move(line);
+    // A cut that removes nothing would fail in the same way.
+    const size_t longest = std::max({result.rows.size(), result.affected.size(),
+                                     result.suspects ? result.suspects->size() : 0, size_t{2}});
+    while (NextCut(max_rows) >= longest) max_rows = NextCut(max_rows);
   }
 }
 

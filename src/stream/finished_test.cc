@@ -28,7 +28,7 @@ TEST(MergeResults, AThrottledRunsSmallRowsDoNotPushOutTheFallbacksVictim) {
                                  R"({"port":9,"n":8988}])"));
 }
 
-TEST(CutToFit, KnownBugRowsThatCannotFitAreNotFormattedForEachCut) {
+TEST(CutToFit, RowsThatCannotFitAreNotFormattedForEachCut) {
   std::vector<query::Row> rows;
   for (uint64_t row = 0; row < 500; ++row) {
     std::string noise;

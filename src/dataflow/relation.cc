@@ -31,15 +31,6 @@ bool Relation::IsKeyedWithin(const ColumnSet& set) const {
          });
 }
 
-std::optional<Point> PointOf(const Row& row, const ColumnSet& columns) {
-  Point point;
-  for (const uint32_t column : columns) {
-    if (!row.cells[column].IsPoint()) return std::nullopt;
-    point.push_back(row.cells[column].value());
-  }
-  return point;
-}
-
 bool MayAgree(const Row& a, const ColumnSet& in_a, const Row& b, const ColumnSet& in_b) {
   for (size_t i = 0; i < in_a.size(); ++i) {
     if (!a.cells[in_a[i]].MayEqual(b.cells[in_b[i]])) return false;

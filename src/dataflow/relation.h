@@ -37,7 +37,6 @@ struct Row {
 };
 
 using ColumnSet = std::vector<uint32_t>;
-using Point = absl::InlinedVector<Value, 2>;
 
 struct Relation {
   std::vector<query::Column> columns;
@@ -57,9 +56,6 @@ inline bool IsPoint(const Row& row, const ColumnSet& columns) {
 // The same for rows that are one point in their columns. It differs from process to process, so
 // traffic cannot aim at it.
 uint64_t HashPoint(const Row& row, const ColumnSet& columns);
-
-// The row's values in the columns, if each is a point.
-std::optional<Point> PointOf(const Row& row, const ColumnSet& columns);
 
 bool MayAgree(const Row& a, const ColumnSet& in_a, const Row& b, const ColumnSet& in_b);
 

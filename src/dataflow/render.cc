@@ -36,7 +36,7 @@ size_t RowsThatFit(const Relation& answer, size_t max_rows) {
   return std::min(max_rows, kMaxRenderedTextBytes / widest);
 }
 
-// Sorts as a Point does, but holds no copy of a text.
+// Sorts as its values do, but holds no copy of a text.
 using PointView = absl::InlinedVector<std::variant<int64_t, Prefix, std::string_view>, 2>;
 
 PointView ViewOf(const Row& row, const ColumnSet& columns) {

@@ -129,7 +129,12 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
   std::vector<Capture> captures;
   for (const auto& [stem, pieces] : by_stem) {
     if (pieces.size() == 1) {
-      captures.push_back(Alone(pieces.begin()->second.path));
+      const CapturePiece& piece = pieces.begin()->second;
+      Capture& alone = captures.emplace_back(Alone(piece.path));
+      // Other switches' captures may cover the time of the pieces that its number shows to be gone.
+      if (by_stem.size() > 1 && piece.number > piece.first_number) {
+        alone = {alone.switch_name, path / (stem + '*'), {piece}};
+      }
       continue;
     }
     captures.push_back({stem, path / (stem + '*')});

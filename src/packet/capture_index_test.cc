@@ -260,6 +260,12 @@ TEST_F(CaptureIndexTest, KnownBugABridgeOfFramesWithoutNumbersCountsTwice) {
   EXPECT_NE(Fate(Record(1) + Record(1)), "kk");
 }
 
+TEST_F(CaptureIndexTest, KnownBugATunnelsEndCountsTheOuterAndTheInnerPacket) {
+  EXPECT_NE(Fate(Cooked(2, Way::kIn, Ipv4("04", kSyn, kOtherEnds)) + Cooked(5, Way::kIn, kSyn, 0),
+                 kCooked2),
+            "kk");
+}
+
 TEST_F(CaptureIndexTest, ACopyThatIsSecondsAwayIsInDoubt) {
   const std::string routed = kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f");
   EXPECT_EQ(Lacking(Interface(1) + Record(1, kFrame, kInbound) + Record(4, kFrame, kOutbound, 1)),

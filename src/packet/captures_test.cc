@@ -134,6 +134,31 @@ TEST_F(CapturesTest, AMissingOrCutPieceLeavesItsWindowsLacking) {
   EXPECT_THAT(ReadUntil(*lanes[0], kNever), testing::SizeIs(8));
 }
 
+TEST_F(CapturesTest, ACountThatStartsAtZeroMayLoseItsFirstPiece) {
+  WritePieces({"", "a_00001_20231114221321.pcap", "a_00002_20231114221421.pcap"});
+  Save("a_00000_20231114221221.pcap", "");
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 10), "xxxx......");
+}
+
+// These are also the names of all that `dumpcap` wrote.
+TEST_F(CapturesTest, KnownBugACountThatStartsAtZeroLosesItsFirstFileUnseen) {
+  WritePieces({"", "a_00001_20231114221321.pcap", "a_00002_20231114221421.pcap"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 10), "xxxx......");
+}
+
+TEST_F(CapturesTest, ALonePieceLacksWhatOtherSwitchesCover) {
+  const auto lacking = [&](size_t capture) {
+    known_ = {};
+    return Lacking(Replay(ListCaptures(folder_)->at(capture).path), 8);
+  };
+  WritePieces({"", "a_00003_20231114221321.pcap"});
+  EXPECT_EQ(lacking(0), "........");
+  WritePieces({"b.pcap", "c.pcap.1"});
+  EXPECT_EQ(lacking(0), "xxxx....");
+  EXPECT_EQ(lacking(1), "........");
+  EXPECT_EQ(lacking(2), "xxxx.xxx");  // Its count may run either way.
+}
+
 TEST_F(CapturesTest, APieceWithoutPacketsIsPlacedByItsName) {
   WritePieces({"a.pcap", "", "a.pcap2", "", "a.pcap4"});
   Save("a.pcap1", "");

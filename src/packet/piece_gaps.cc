@@ -29,10 +29,11 @@ class Sequence {
     const auto has_packets = [](const Piece& piece) { return piece.summary->HasPackets(); };
     const auto filled = std::ranges::count_if(all, has_packets);
     highest_ = std::ranges::max(all, {}, &Piece::rank).rank;
-    lowest_ = numbered_ ? pieces[0].file.first_number : 0;
+    const int64_t first_number = numbered_ ? pieces[0].file.first_number : 0;
+    lowest_ = std::min(first_number, std::ranges::min(all, {}, &Piece::rank).rank);
     // logrotate numbers backwards.
     const bool backwards =
-        numbered_ && lowest_ == 0 && filled > 1 &&
+        numbered_ && first_number == 0 && filled > 1 &&
         std::ranges::is_sorted(all.begin(), all.begin() + filled, std::greater(), &Piece::rank);
     // Two such pieces may also be a ring that has wrapped around.
     if (!numbered_ || (backwards && filled == 2)) at_best_ = Evidence::kNone;
@@ -98,7 +99,7 @@ std::string Missing(std::string_view side, const PieceSummary& piece) {
 }  // namespace
 
 std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nanos window_length) {
-  if (pieces.size() == 1) return {};
+  if (pieces.size() == 1 && !pieces[0].file.number) return {};
   const Sequence sequence(pieces);
   const std::vector<Sequence::Piece>& filled = sequence.with_packets();
   if (filled.empty()) {
@@ -130,11 +131,14 @@ std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nan
   const bool wraps = last_rank < first_rank;
   const Evidence before =
       wraps ? sequence.Between(last_rank, first_rank) : sequence.Below(first_rank);
-  const Evidence after = wraps ? before : sequence.Above(last_rank);
+  const bool reuses_numbers = oldest->file.first_number == 0;
+  const bool either_way = pieces.size() == 1 && reuses_numbers;
+  const Evidence after = wraps || either_way ? before : sequence.Above(last_rank);
   if (before == Evidence::kMissing) {
     gaps.push_back({0, oldest->first, Missing("before", *oldest)});
   }
-  if (after == Evidence::kMissing || (!wraps && sequence.HasLossBelow(first_rank))) {
+  if (after == Evidence::kMissing ||
+      (!wraps && reuses_numbers && sequence.HasLossBelow(first_rank))) {
     gaps.push_back({newest->last, kNever, Missing("after", *newest)});
   }
   return gaps;

@@ -228,6 +228,17 @@ class LiveViewTest(PageTestCase):
         self.kill("stream", 0, 1)
         self.see("#alerts small", "n ≥ ")
 
+    def test_hidden_tabs_leave_the_browser_its_connections(self):
+        self.start_quiet()
+        address = self.browser.current_url
+        self.browser.set_page_load_timeout(30)
+        for _ in range(7):
+            self.see("#tiles", "Tuples a second")
+            self.browser.switch_to.new_window("tab")
+            self.browser.get(address)
+        self.add_query("total")
+        self.see("#detail .badge", "exact")
+
     def test_a_removed_query_leaves_no_figures(self):
         self.start_quiet()
         self.add_query("total")

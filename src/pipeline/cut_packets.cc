@@ -10,14 +10,14 @@ namespace {
 
 enum class Outcome : uint8_t { kFails, kInDoubt, kPasses };  // "And" is the least, "or" the most.
 
-Outcome Try(const Match& match, const PacketBatch& batch, uint32_t i) {
+Outcome Try(const Match& match, const Packet& packet, const Origin& origin) {
   Outcome any = Outcome::kFails;
   for (const Rule& rule : match) {
     Outcome all = Outcome::kPasses;
     for (auto test = rule.begin(); test != rule.end() && all != Outcome::kFails; ++test) {
-      if (IsCut(test->field, batch.packets[i], {})) {
+      if (IsCut(test->field, packet, {})) {
         all = Outcome::kInDoubt;
-      } else if (!Passes(*test, batch, i)) {
+      } else if (!Passes(*test, packet, origin.switch_index, origin.site_index)) {
         all = Outcome::kFails;
       }
     }
@@ -69,7 +69,7 @@ bool CutPackets::IsInDoubt(uint32_t t, const PacketBatch& batch, uint32_t i) con
   const auto is_cut = [&](Field field) { return IsCut(field, packet, batch.Payload(i)); };
   const auto is_absent = [&](Field field) { return !packet.Has(field) && !is_cut(field); };
   const std::vector<Field>& needed = reads_[t].needed;
-  const Outcome outcome = Try(table.match, batch, i);
+  const Outcome outcome = Try(table.match, packet, origin_);
   if (outcome == Outcome::kFails || std::ranges::any_of(needed, is_absent)) return false;
   const bool doubted = outcome == Outcome::kInDoubt || std::ranges::any_of(needed, is_cut) ||
                        std::ranges::any_of(table.carried, is_cut);

@@ -54,5 +54,16 @@ TEST(CutPackets, OnlyTablesThatCouldReadWhatWasCutArePartial) {
             "1 1 0 0 0 1 1 ");
 }
 
+// A switch's source does not know which switch it feeds.
+TEST(CutPackets, TheSwitchAndSiteAreThoseOfThePlane) {
+  const pipeline::Test ack = Equals(Field::kTcpFlagsAck, 1);
+  const std::vector<Table> tables = {CountIf({Equals(Field::kSwitch, 1), ack}),
+                                     CountIf({Equals(Field::kSite, 1), ack}),
+                                     CountIf({Equals(Field::kSwitch, 0), ack})};
+  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
+  ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
+  EXPECT_EQ(Counts(*plane, tables.size(), 0, {Snapped(TcpTo(1), 40)}), "0+ 0+ 0 ");
+}
+
 }  // namespace
 }  // namespace needlepoint::pipeline

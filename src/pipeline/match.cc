@@ -10,15 +10,14 @@
 namespace needlepoint::pipeline {
 namespace {
 
-bool Holds(const Test& test, const PacketBatch& batch, uint32_t i) {
-  const Packet& packet = batch.packets[i];
+bool Holds(const Test& test, const Packet& packet, uint32_t switch_index, uint32_t site_index) {
   if (!packet.Has(test.field)) return false;
   if (Info(test.field).storage == Storage::kAddress) {
     const Prefix address = packet.Address(test.field);
     return std::ranges::any_of(test.prefixes, [&](const Prefix& p) { return p.Contains(address); });
   }
   if (Info(test.field).storage == Storage::kOrigin) {
-    const uint32_t index = test.field == Field::kSwitch ? batch.switch_index : batch.site_index;
+    const uint32_t index = test.field == Field::kSwitch ? switch_index : site_index;
     return InRanges(test.ranges, index & test.mask);
   }
   return InRanges(test.ranges, packet.Bits(test.field) & test.mask);
@@ -99,12 +98,14 @@ bool TestsPresence(const Test& test) {
   });
 }
 
-bool Passes(const Test& test, const PacketBatch& batch, uint32_t i) {
-  return Holds(test, batch, i) != test.negated;
+bool Passes(const Test& test, const Packet& packet, uint32_t switch_index, uint32_t site_index) {
+  return Holds(test, packet, switch_index, site_index) != test.negated;
 }
 
 bool MatchesPacket(const Match& match, const PacketBatch& batch, uint32_t i) {
-  const auto passes = [&](const Test& test) { return Passes(test, batch, i); };
+  const auto passes = [&](const Test& test) {
+    return Passes(test, batch.packets[i], batch.switch_index, batch.site_index);
+  };
   return std::ranges::any_of(match,
                              [&](const Rule& rule) { return std::ranges::all_of(rule, passes); });
 }

@@ -10,7 +10,7 @@
 
 namespace needlepoint::pipeline {
 
-bool Passes(const Test& test, const PacketBatch& batch, uint32_t i);
+bool Passes(const Test& test, const Packet& packet, uint32_t switch_index, uint32_t site_index);
 bool MatchesPacket(const Match& match, const PacketBatch& batch, uint32_t i);
 
 // Also needs the fields that the table reads, and an element that is not common. Leaves out routes.

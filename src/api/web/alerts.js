@@ -64,13 +64,17 @@ export class EventLog {
   following = false;
   start = null; // Where the next stream begins, as its parameter.
 
-  // Does nothing while a stream is open; after a break, resumes where it was.
+  // Does nothing while a stream is open; after a break, resumes where it was. A browser has only six
+  // connections to a planner, so a hidden tab holds none.
   async follow(window) {
-    if (this.following) return;
+    if (this.following || document.hidden) return;
     this.following = true;
+    const hiding = new AbortController();
+    document.addEventListener("visibilitychange", () => hiding.abort(), { signal: hiding.signal });
     this.start ??= { from: Math.max(0, window - WINDOWS_BACK) };
     try {
-      for await (const { id, event, data } of stream(`events?${new URLSearchParams(this.start)}`)) {
+      const path = `events?${new URLSearchParams(this.start)}`;
+      for await (const { id, event, data } of stream(path, hiding.signal)) {
         if (id) this.start = { after: id };
         if (event === "alert") this.events = [data, ...this.events].slice(0, MAX_EVENTS);
       }
@@ -79,6 +83,7 @@ export class EventLog {
       if (error.status === GONE) this.start = { from: "oldest" };
       if (error.status === RESTORED) [this.start, this.events] = [null, []];
     } finally {
+      hiding.abort();
       this.following = false;
     }
   }

@@ -62,8 +62,8 @@ export async function change(request) {
 }
 
 // Yields server-sent events as {id, event, data}. EventSource cannot send a token.
-export async function* stream(path) {
-  const reader = (await send(path, {})).body.pipeThrough(new TextDecoderStream()).getReader();
+export async function* stream(path, signal) {
+  const reader = (await send(path, { signal })).body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
     const blocks = (rest + piece.value).split("\n\n");

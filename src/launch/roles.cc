@@ -133,6 +133,7 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
   cluster.topology = seat.topology;
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), open);
+  if (!entry.interface.empty()) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {
     self->loop().Every(kHealthPeriod, [&] {

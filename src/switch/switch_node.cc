@@ -94,9 +94,16 @@ void SwitchNode::StepAfter(Nanos delay) {
   environment_.After(delay, [this] { Step(); });
 }
 
-// After a step back, packets are stamped with times that were thought to be over.
 void SwitchNode::NoteClock(Nanos now) {
   const Nanos before = std::exchange(clock_, now);
+  // If it is right now, it was wrong before, and each window holds some of another's packets.
+  if (clock_watch_ && clock_watch_->WasSet()) {
+    spdlog::warn("the clock was set, so the windows that were counted so far are dropped");
+    archive_.DropFrom(kBeforeAll);
+    spoiled_through_ = std::max(spoiled_through_, WindowAt(std::max(before, environment_.Now())));
+    MarkGap(spoiled_through_);
+  }
+  // After a step back, packets are stamped with times that were thought to be over.
   if (now >= before) return;
   spdlog::warn("the clock stepped back by {} ms", (before - now) / kMillisecond);
   archive_.MarkPartialFrom(WindowAt(now));
@@ -120,6 +127,7 @@ void SwitchNode::StepOnClock() {
     spdlog::warn("going back to window {}, as the clock was ahead", WindowAt(now));
     archive_.DropFrom(WindowAt(now));
     gap_through_ = WindowAt(now);
+    spoiled_through_ = std::min(spoiled_through_, gap_through_);
     must_reopen_ = true;
     skip_to_ = now;
     MoveTo(WindowAt(now));
@@ -270,8 +278,10 @@ void SwitchNode::Seal(Window next) {
                         packets() - open_->packets_before, whole ? "" : " (partial)",
                         (now - StartOf(window_ + 1)) / kMillisecond);
         }
-        archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, swapped,
-                     cluster_.unpaced ? 0 : running_.read_time);
+        if (window_ > spoiled_through_) {
+          archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, swapped,
+                       cluster_.unpaced ? 0 : running_.read_time);
+        }
         const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
         open_.reset();
         MoveTo(next);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "switch/archive.h"
+#include "switch/clock_watch.h"
 #include "switch/plan_subscriber.h"
 #include "switch/pump.h"
 
@@ -20,6 +21,11 @@ class SwitchNode : public net::Node {
   // `plans`.
   SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
              PlanSubscriber& plans, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr);
+
+  // For an interface, whose packets get their times from this host's clock. Call it before Start.
+  void WatchClock(ClockWatch::Clock raw) {
+    clock_watch_.emplace([this] { return environment_.Now(); }, std::move(raw));
+  }
 
   void Start() override;
   void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
@@ -80,6 +86,8 @@ class SwitchNode : public net::Node {
   std::optional<OpenWindow> open_;
   Nanos skip_to_ = std::numeric_limits<Nanos>::min();  // Packets before it are not to be read.
   Window gap_through_ = kBeforeAll;                    // Windows up to this one lack packets.
+  Window spoiled_through_ = kBeforeAll;  // And up to this one they may hold others' packets.
+  std::optional<ClockWatch> clock_watch_;
   Nanos counting_since_ = 0;
   Nanos clock_ = 0;  // As last seen.
   bool must_reopen_ = false;

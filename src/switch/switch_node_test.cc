@@ -94,6 +94,7 @@ class SwitchNodeTest : public testing::Test {
     relay_.Start();
     plans_.Start();
     node_.emplace(cluster_, 0, environment_, plans_, *open(), 1, open);
+    if (live_) node_->WatchClock([this] { return time_.Now(); });
     node_->Start();
   }
 
@@ -144,6 +145,7 @@ class SwitchNodeTest : public testing::Test {
   store::PlanRelay relay_{store_, relay_environment_};
   PlanSubscriber plans_{environment_, {.stream_nodes = 1}, 0};
   std::optional<store::PlanHead> head_;
+  bool live_ = false;
   Faults faults_;
   Traffic traffic_;
   net::Cluster cluster_;
@@ -343,6 +345,40 @@ TEST_F(RunningSwitchTest, AStepBackSpoilsTheWindowsThatItTouches) {
   environment_.SetClockError(-kSecond);
   RunTo(4.5);
   EXPECT_EQ(States(0, 3), "CPPC");
+}
+
+class LiveSwitchTest : public SwitchNodeTest {
+ protected:
+  // The clock is off by `error` from the start, and by `error_at(time)` from window 3.2 on.
+  std::string StatesWith(Nanos error, const std::function<Nanos(Nanos)>& error_at) {
+    live_ = true;
+    environment_.SetClockError(error);
+    Publish(0);
+    Start();
+    for (int step = 0; step < 500; ++step) {
+      RunTo(3.2 + step / 100.0);
+      environment_.SetClockError(error_at(step * kLength / 100));
+    }
+    return States(1, 7);
+  }
+};
+
+TEST_F(LiveSwitchTest, ForgetsWhatItCountedBeforeASlowClockWasPutRight) {
+  EXPECT_EQ(StatesWith(-1'500 * kMillisecond, [](Nanos) { return 0; }), "UUUCCCC");
+}
+
+TEST_F(LiveSwitchTest, ForgetsWhatItCountedBeforeAFastClockWasPutRight) {
+  EXPECT_EQ(StatesWith(2 * kLength, [](Nanos) { return 0; }), "UUUUUCC");
+}
+
+TEST_F(LiveSwitchTest, NoticesAFastSlew) {
+  const auto slew = [](Nanos time) { return std::min<Nanos>(time / 12 - kSecond / 2, 0); };
+  EXPECT_EQ(StatesWith(-kSecond / 2, slew), "UUUUCCC");
+}
+
+TEST_F(LiveSwitchTest, DriftAndASmallStepCostNothing) {
+  const auto drift = [](Nanos time) { return 90 * kMillisecond + time / 1'000; };
+  EXPECT_EQ(StatesWith(0, drift), "CCCCCCC");
 }
 
 TEST_F(RunningSwitchTest, RecoversFromAClockHoursAhead) {

@@ -158,7 +158,7 @@ inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   record.frame.link = interface.link;
   record.interface = record.frame.in_port = number;
   if (interface.link == Link::kLinuxCooked2 && record.frame.bytes.size() >= 8) [[unlikely]] {
-    record.frame.in_port = std::min<uint32_t>(Load32(record.frame.bytes, 4), UINT16_MAX);
+    record.frame.in_port = Load32(record.frame.bytes, 4);
   }
   return interface.link != Link::kUnknown || ReadPseudoHeader(interface.link_type, record);
 }

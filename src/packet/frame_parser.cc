@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "packet/bytes.h"
+#include "packet/cut_fields.h"
 #include "packet/dns.h"
 #include "packet/link_layer.h"
 
@@ -241,8 +242,10 @@ class Parser {
   packet = {};
   packet.words[kPresentWord] = kHasFrame;
   packet.SetBits(Field::kFrameLen, frame.wire_length);
-  packet.SetBits(Field::kInPort, frame.in_port);
-  return Parser(frame, packet).Parse(frame);
+  packet.SetBits(Field::kInPort, std::min(frame.in_port, kHighestPort));
+  const std::string_view payload = Parser(frame, packet).Parse(frame);
+  if (frame.in_port > kHighestPort) packet.words[kPresentWord] |= kCutPort;
+  return payload;
 }
 
 }  // namespace needlepoint

@@ -101,6 +101,11 @@ std::vector<std::string> FrameSurvey::Warnings() const {
         "this looks like a mirror session in a tunnel ({}), and queries see only the outer headers",
         mirror_.empty() ? tunnel_ : mirror_));
   }
+  if (highest_port_ > kHighestPort) {
+    warnings.push_back(
+        fmt::format("interface {} is over {}, so queries that read `in_port` are degraded",
+                    highest_port_, kHighestPort));
+  }
   if (cut_) {
     warnings.emplace_back(
         "the snap length cuts off headers or DNS records, so queries that read them are degraded");

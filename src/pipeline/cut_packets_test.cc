@@ -54,6 +54,14 @@ TEST(CutPackets, OnlyTablesThatCouldReadWhatWasCutArePartial) {
             "1 1 0 0 0 1 1 ");
 }
 
+TEST(CutPackets, APortNumberThatIsTooLargeIsUnknown) {
+  const std::vector<Table> tables = {CountBy({{Field::kInPort}}), CountBy({{Field::kFrameLen}})};
+  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
+  ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
+  EXPECT_EQ(Counts(*plane, tables.size(), 0, {Snapped(TcpTo(1), 999, 65'535)}), "1 1 ");
+  EXPECT_EQ(Counts(*plane, tables.size(), 1, {Snapped(TcpTo(1), 999, 65'543)}), "0+ 1 ");
+}
+
 // A switch's source does not know which switch it feeds.
 TEST(CutPackets, TheSwitchAndSiteAreThoseOfThePlane) {
   const pipeline::Test ack = Equals(Field::kTcpFlagsAck, 1);

@@ -66,6 +66,19 @@ bool AllHold(const Json& patterns, const Json& inner) {
   return true;
 }
 
+// Each column has [low, high], where null is open.
+void Widen(Json& bounds, const Json& others) {
+  for (auto& [column, range] : bounds.items()) {
+    const Json other = others.value(column, Json{nullptr, nullptr});
+    for (const int end : {0, 1}) {
+      if (range[end].is_null()) continue;
+      if (other[end].is_null() || (end == 0 ? other[end] < range[end] : other[end] > range[end])) {
+        range[end] = other[end];
+      }
+    }
+  }
+}
+
 std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells) {
   std::string values;
   for (const auto& [column, length] : shape) {
@@ -102,13 +115,24 @@ Json ResultView::ValuesOf(const Json& row) const {
   return values;
 }
 
-const Json* ResultView::Covering(const Json& key) const {
-  const Json* narrowest = nullptr;
+std::optional<Json> ResultView::Covering(const Json& key) const {
+  std::vector<const Json*> entries;
+  std::vector<const Json*> whole;  // The keys of those that cover all that the key can mean.
   for (const Json& entry : json_["affected"]) {
-    if (!MayCover(entry["keys"], key)) continue;
-    if (!narrowest || AllHold((*narrowest)["keys"], entry["keys"])) narrowest = &entry;
+    if (MayCover(entry["keys"], key)) entries.push_back(&entry);
+    if (AllHold(entry["keys"], key)) whole.push_back(&entry["keys"]);
   }
-  return narrowest;
+  std::optional<Json> joined;
+  for (const Json* entry : entries) {
+    const Json& keys = (*entry)["keys"];
+    const auto is_narrower = [&](const Json* other) {
+      return AllHold(keys, *other) && !AllHold(*other, keys);
+    };
+    if (std::ranges::any_of(whole, is_narrower)) continue;
+    if (!joined) joined = *entry;
+    Widen((*joined)["bounds"], entry->value("bounds", Json::object()));
+  }
+  return joined;
 }
 
 // Text can hold anything, so it stands for an unknown type.
@@ -152,7 +176,8 @@ absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
   auto found = std::ranges::find_if(
       readings, [this](const Json& key) { return !RowsWith(rows(), key).empty(); });
   if (found == readings.end()) {
-    found = std::ranges::find_if(readings, [this](const Json& key) { return Covering(key); });
+    found = std::ranges::find_if(readings,
+                                 [this](const Json& key) { return Covering(key).has_value(); });
   }
   if (found != readings.end()) return *found;
   return std::ranges::min(readings, {}, [](const Json& key) { return key.dump().size(); });
@@ -160,7 +185,7 @@ absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
 
 Json ResultView::Why(const Json& key) const {
   Json rows = RowsWith(json_["rows"], key);
-  const Json* entry = Covering(key);
+  const std::optional<Json> entry = Covering(key);
   Json why = {{"query", json_.value("query", Json())},
               {"version", json_.value("version", Json())},
               {"window", json_.value("window", Json())},
@@ -168,7 +193,7 @@ Json ResultView::Why(const Json& key) const {
               {"answer", !rows.empty() ? "present"
                          : entry       ? "unknown"
                                        : "absent"},
-              {"exact", entry == nullptr},
+              {"exact", !entry},
               {"rows", std::move(rows)}};
   if (entry) why["affected"] = *entry;
   if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], key);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,9 +32,9 @@ class ResultView {
   Json KeyOf(const Json& row) const;
   Json ValuesOf(const Json& row) const;
 
-  // The narrowest `affected` entry that may cover the key, or null. A column that the key lacks
-  // may be anything.
-  const Json* Covering(const Json& key) const;
+  // A narrowest `affected` entry that may cover the key, with the bounds of all such joined. A
+  // column that the key lacks may be anything.
+  std::optional<Json> Covering(const Json& key) const;
 
   // Reads "192.0.2.7", "192.0.2.7,53" or "ip.dst=192.0.2.7,udp.srcport=53" as a whole key. If
   // the text can be read in several ways, it is the key that is present, or else one in doubt.

@@ -32,6 +32,19 @@ TEST(WhyTest, AnswersPresentAbsentOrUnknownWithTheNarrowestBounds) {
   EXPECT_FALSE(result.ParseKey("192.0.2.777").ok());
 }
 
+TEST(WhyTest, JoinsTheBoundsOfAllEntriesThatMayHoldTheRow) {
+  const auto bounds = [](const std::string& typed, const std::vector<std::string>& entries) {
+    Json json = View(TestResult("q", 0, {}, entries)).json();
+    json["affected"][0]["bounds"]["n"] = {500, 900};
+    json["affected"][1]["bounds"]["n"] = {1, 80};
+    const ResultView view = ResultView::Parse(json.dump()).value();
+    return view.Why(view.ParseKey(typed).value())["affected"]["bounds"]["n"].dump();
+  };
+  EXPECT_EQ(bounds("10.1.2.3", {"10.1.2.0/24", "10.1.2.0/24"}), "[1,900]");
+  EXPECT_EQ(bounds("10.1.2.3", {"10.1.0.0/16", "10.1.2.0/24"}), "[1,80]");
+  EXPECT_EQ(bounds("10.1.0.0/20", {"10.1.0.0/16", "10.1.2.0/24"}), "[1,900]");
+}
+
 TEST(WhyTest, FindsATextHoweverItIsSpelled) {
   const query::Result result{.columns = {{"payload", Type::kText}},
                              .rows = {{"root\r\n"}, {" "}, {""}, {"\xff\\x41"}, {"a=b"}}};

@@ -78,15 +78,16 @@ bool AreEnough(const Disks& disks, const Disk& furthest,
   return trusted > 1 || HoldEveryWrite(present, log, peer_urls);
 }
 
-// The one with the least to lose, as it is wiped.
+// One that has room, and then the one with the least to lose, as it is wiped.
 size_t ChoosePartner(const Disks& disks, size_t source) {
   if (const auto promised = PromisedPartner(*disks[source]); promised && disks[*promised]) {
     return *promised;
   }
+  const auto order = [&](size_t one) { return std::pair(disks[one]->full, disks[one]->log.end); };
   std::optional<size_t> partner;
   for (size_t member = 0; member < disks.size(); ++member) {
     if (member == source || !disks[member]) continue;
-    if (!partner || disks[member]->log.end < disks[*partner]->log.end) partner = member;
+    if (!partner || order(member) < order(*partner)) partner = member;
   }
   return partner.value();
 }

@@ -140,6 +140,14 @@ TEST(RecoveryTest, AFullDiskHoldsUpTheOthersOnlyIfItIsAhead) {
   EXPECT_EQ(Plan({full, DiskOf(11, {3, 8}), DiskOf(12, {3, 8})}).members, (Members{0, 1}));
 }
 
+TEST(RecoveryTest, ThePartnerIsOneThatHasRoom) {
+  const Disk restored = DiskOf(10, {9'000, 1}, {{10, "a"}});
+  Disk full;
+  full.full = full.rejoining = true;
+  EXPECT_EQ(Plan({restored, full, DiskOf(12, {3, 9})}).members, (Members{0, 2}));
+  EXPECT_EQ(Plan({restored, full, kEmpty}).members, (Members{0, 2}));
+}
+
 TEST(RecoveryTest, DamagedDisksAreNotTakenForANewStore) {
   EXPECT_EQ(Plan({kEmpty, Disk{{.damaged = true}}, kEmpty}).members, Members{});
 }

@@ -6,8 +6,20 @@
 
 **Cause.** The fix for undone restores lets a far higher term supersede a store that serves. A restored store's term comes from the clock, and a newly founded one starts at 2.
 
-**Fix, in part.** A stopped disk that lists all three members supersedes nothing, as its restore was complete.
+**First fix, in part.** A stopped disk that lists all three members supersedes nothing, as its restore was complete.
+The old disk still won if it listed two members, or if all three restarted together.
 
-**Still open.** The old disk wins if it lists two members, or if all three restart together. A founding that took its term from the clock would mend both, but changes every cluster's start, and there was no time to test that. The same tester found that a local restore that is killed while it pairs does not start again (`restore_cut_short`), and that `down --purge` takes a deployment on loopback for a local cluster (`down_kills_deployment`).
+**Fix.**
+- A founding takes its term from the clock too. The guard that calls it picks the term. Each founder runs etcd until it has written its first log,
+  with too long an election timeout to stand, and raises the term there. Founding through one member, as a restore does, would have added seconds to each start.
+- A store that an earlier release founded has no such term. Two of its disks beat one of a restored store that had all three members.
+- A guard no longer deletes a disk whose term is far from that of the store that it copies. It moves it to `replaced`.
 
-**Tests.** `GuardRulesTest.AnOldDiskOfAStoreThatWasOnceRestoredSupersedesNothing`, and the `KnownBug` cases of `RecoveryTest`.
+**What is left.** Beside a store that an earlier release founded, an old disk that lists under three members looks just like a restore that is under way.
+It wins, and the other data is in `replaced`. A backup and a restore give such a store a term from the clock.
+
+**Cost.** A founding starts etcd once more. After a restore, all three members of a deployment keep their earlier data, so they need room for two copies.
+A restore onto an empty disk outranks nothing if that host's clock is set before the founding.
+
+**Tests.** `BadDiskTest.test_a_store_that_was_begun_anew_outranks_a_disk_of_the_one_before`, which failed before with "the store was restored from an earlier state, or replaced";
+`RecoveryTest.AStoreThatAnEarlierReleaseBeganAnewBeatsADiskOfTheOneBefore`, `OnlyADiskOfAnotherStoreIsWorthKeeping`, and `GuardRulesTest.AnOldDiskOfAStoreThatWasOnceRestoredSupersedesNothing`.

@@ -2,7 +2,6 @@
 
 import subprocess
 import sys
-import unittest
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
 
@@ -44,11 +43,12 @@ class FolderTest(ClusterTestCase):
         needlepoint("init", "--out", self.dir / "cluster.toml", "--scenario", DEMO, *hosts)
         self.assert_refused("deployment", "down", "--purge")
 
-    @unittest.expectedFailure
     def test_a_deployment_on_loopback_is_not_purged_either(self):
         hosts = [f"--{role}-hosts=127.0.0.1" for role in ("switch", "stream", "planner", "etcd")]
         needlepoint("init", "--out", self.dir / "cluster.toml", "--scenario", DEMO, *hosts)
         self.assert_refused("deployment", "down", "--purge")
+        self.assert_refused("deployment", "down")
+        self.assert_refused("deployment", "up")
 
     def test_down_signals_no_other_program(self):
         for lock in "locks/nightly-job", "locks/stream-0", "etcd-0/lock":

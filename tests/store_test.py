@@ -216,6 +216,30 @@ class BadDiskTest(ClusterTestCase):
         eventually(lambda: self.states() == ["up", "down", "up"])
         self.assert_runs("precious")
 
+    def test_a_store_that_was_begun_anew_outranks_a_disk_of_the_one_before(self):
+        self.succeed("backup", self.folder / "saved")
+        self.succeed("restore", self.folder / "saved")
+        self.lose_member_2()
+        self.succeed("down")
+        for copy in "backup", "second":
+            shutil.copytree(self.data(0), self.folder / copy)
+        for member in range(3):
+            shutil.rmtree(self.data(member).parent)
+        self.succeed("up")
+        self.add_query("precious")
+
+        self.kill("etcd", 0)
+        self.restore(0)
+        self.succeed("up")
+        self.assert_runs("precious")
+        self.assertEqual([p.parent.name for p in self.dir.glob("etcd-*/replaced")], ["etcd-0"])
+
+        self.succeed("down")
+        shutil.move(self.folder / "second", self.folder / "backup")
+        self.restore(0)
+        self.succeed("up")
+        self.assert_runs("precious")
+
     def test_no_member_starts_alone_beside_a_store_that_serves(self):
         self.lose_member_2()
         guard = self.guard(2, "--start-alone")

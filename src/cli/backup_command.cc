@@ -4,6 +4,7 @@
 #include "base/time_format.h"
 #include "cli/inputs.h"
 #include "cli/standing_cluster.h"
+#include "launch/layout.h"
 #include "launch/roles.h"
 #include "launch/supervisor.h"
 #include "net/credentials.h"
@@ -30,7 +31,8 @@ absl::Status Backup(const Options& options) {
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
   NP_ASSIGN_OR_RETURN(std::string text, ReadFile(options.cluster.Path(), kMaxConfigBytes));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
-  const store::BackupHeader header{cluster.id, std::move(text), options.cluster.file.empty(),
+  const bool local = options.cluster.file.empty() && launch::IsLocalCluster(cluster);
+  const store::BackupHeader header{cluster.id, std::move(text), local,
                                    FormatInstant(net::WallNow() / kSecond * kSecond)};
   net::EventLoop loop;
   loop.StopOnSignals();

@@ -29,6 +29,7 @@ absl::StatusOr<Descriptor> TakeTurn(const launch::StateFolder& folder) {
 
 absl::StatusOr<std::unique_ptr<StandingCluster>> StandingCluster::Open(
     const launch::StateFolder& folder) {
+  NP_RETURN_IF_ERROR(folder.CheckIsNoDeployment());
   NP_ASSIGN_OR_RETURN(auto file, launch::ReadClusterFile(folder.path / launch::kClusterFileName));
   NP_ASSIGN_OR_RETURN(auto self, launch::Participant::Observe(std::move(file)));
   return std::unique_ptr<StandingCluster>(new StandingCluster(folder, std::move(self)));

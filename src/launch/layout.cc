@@ -13,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kLoopback[] = "127.0.0.1";
+constexpr char kLocalCredentials[] = "store-credentials";
 constexpr size_t kIdBytes = 8;
 
 std::string Absolute(const std::string& path) {
@@ -102,17 +103,20 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
   return status;
 }
 
+bool IsLocalCluster(const ClusterFile& cluster) {
+  if (!std::ranges::all_of(cluster.StoreAddresses(), &net::Address::IsLoopback)) return false;
+  // Where the kernel cannot tell users apart, earlier releases named them as `init` does.
+  return cluster.credentials.empty() || !cluster.store_credentials.empty() ||
+         fs::path(cluster.credentials).filename() == kLocalCredentials || !net::CanTellUsersApart();
+}
+
 absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,
                                 net::PortReservations& ports) {
   NP_RETURN_IF_ERROR(cluster.RaiseOpenFileLimitForStore());
   const std::vector<std::string> here = {kLoopback};
   NP_RETURN_IF_ERROR(PlaceNodes(cluster, {here, here, here, here},
                                 [&](const std::string&) { return ports.Reserve(); }));
-  if (net::CanTellUsersApart()) {
-    cluster.store_credentials = "store-credentials";
-  } else {
-    cluster.credentials = "credentials";
-  }
+  (net::CanTellUsersApart() ? cluster.store_credentials : cluster.credentials) = kLocalCredentials;
   NP_RETURN_IF_ERROR(cluster.Validate());
   NP_RETURN_IF_ERROR(net::IssueCredentials(dir / cluster.StoreCredentials(), {}));
   NP_RETURN_IF_ERROR(WriteClusterFile(cluster, dir / kClusterFileName));

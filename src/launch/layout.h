@@ -37,4 +37,7 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
 absl::Status CreateLocalCluster(ClusterFile& cluster, const std::filesystem::path& dir,
                                 net::PortReservations& ports);
 
+// Whether the file is from CreateLocalCluster. A deployment may be on loopback too.
+bool IsLocalCluster(const ClusterFile& cluster);
+
 }  // namespace needlepoint::launch

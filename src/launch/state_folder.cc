@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "launch/layout.h"
 #include "launch/roles.h"
 #include "store/etcd_folder.h"
 
@@ -103,12 +104,19 @@ absl::Status StateFolder::CheckStoresAreOf(std::string_view cluster_id) const {
   return absl::OkStatus();
 }
 
+absl::Status StateFolder::CheckIsNoDeployment() const {
+  const absl::StatusOr<ClusterFile> cluster = ReadClusterFile(path / kClusterFileName);
+  if (!cluster.ok() || IsLocalCluster(*cluster)) return absl::OkStatus();
+  return BadInput(
+      "{} holds a deployment's cluster file, so nothing was changed: `needlepoint host` runs its "
+      "nodes, and other commands take it as --cluster",
+      path.string());
+}
+
 absl::Status StateFolder::Clear() const {
   if (!fs::exists(path / kClusterFileName)) return absl::OkStatus();
   NP_ASSIGN_OR_RETURN(const ClusterFile cluster, ReadClusterFile(path / kClusterFileName));
-  if (!std::ranges::all_of(cluster.StoreAddresses(), &net::Address::IsLoopback)) {
-    return BadInput("{} holds a deployment's cluster file, so nothing was deleted", path.string());
-  }
+  NP_RETURN_IF_ERROR(CheckIsNoDeployment());
   if (InUse()) return BadInput("{} is in use, so nothing was deleted", path.string());
   for (const fs::path& store : StoresIn(path)) {
     if (store::IsEtcdFolderOf(store, cluster.id)) fs::remove_all(store);
@@ -134,6 +142,7 @@ absl::Status StateFolder::Claim() const {
 
 // Every role is built to be killed, so there is no gentler way to stop one.
 absl::StatusOr<size_t> StateFolder::StopAll() const {
+  NP_RETURN_IF_ERROR(CheckIsNoDeployment());
   const std::string id = ReadClusterFile(path / kClusterFileName).value_or(ClusterFile{}).id;
   std::set<pid_t> killed;
   for (const Nanos began = net::SteadyNow();; std::this_thread::sleep_for(kStopPoll)) {

@@ -1,7 +1,7 @@
 // Where the nodes on one machine keep their logs, locks and data.
 //
-// A local cluster has its cluster file there too. A deployment's is elsewhere, and `--dir` can name
-// any folder, so nothing here is deleted or signalled unless it is shown to be the local cluster's.
+// A local cluster has its cluster file there too. `--dir` can name any folder, even a deployment's,
+// so nothing here is deleted or signalled unless it is shown to be the local cluster's.
 #pragma once
 
 #include "launch/node_name.h"
@@ -23,6 +23,9 @@ struct StateFolder {
   // Ends every process of the local cluster, and gives their number.
   absl::StatusOr<size_t> StopAll() const;
   bool InUse() const;  // By the nodes of any cluster.
+
+  // Bad input if the cluster file here is a deployment's.
+  absl::Status CheckIsNoDeployment() const;
 
   // Bad input if the folder holds a store that is not this cluster's.
   absl::Status CheckStoresAreOf(std::string_view cluster_id) const;

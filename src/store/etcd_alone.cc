@@ -1,5 +1,7 @@
 #include "store/etcd_alone.h"
 
+#include <numeric>
+
 #include "net/credentials.h"
 #include "net/port_reservations.h"
 #include "store/etcd_folder.h"
@@ -8,6 +10,7 @@ namespace needlepoint::store {
 namespace {
 
 constexpr Nanos kPollPeriod = 20 * kMillisecond;
+constexpr Nanos kLongestElectionTimeout = 50 * kSecond;  // That etcd takes.
 constexpr size_t kTokenBytes = 8;
 
 }  // namespace
@@ -34,6 +37,25 @@ absl::Status LoneEtcd::Found() {
   });
   options_.entries_between_snapshots = usual;
   return founded;
+}
+
+absl::Status LoneEtcd::BeginLog(uint64_t term) {
+  std::vector<size_t> founders(options_.members.size());
+  std::iota(founders.begin(), founders.end(), 0);
+  EtcdOptions patient = options_;
+  patient.election_timeout = kLongestElectionTimeout;
+  {
+    NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(patient, EtcdStart::kAsIs, founders));
+    while (ReadLog(options_.DataFolder()).members.size() < founders.size()) {
+      if (const std::optional<Exit> exit = etcd.Poll()) {
+        return absl::AbortedError(fmt::format("etcd cannot start: it {}", exit->ToString()));
+      }
+      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+    }
+  }
+  // The other founders may have been quicker, and have a leader.
+  if (ReadLog(options_.DataFolder()).end.HasData()) return absl::OkStatus();
+  return CommitWholeLog(options_.DataFolder(), term);
 }
 
 absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work) {

@@ -23,6 +23,9 @@ class LoneEtcd {
   // Gives an identity and a log to a folder that has only a database.
   absl::Status Found();
 
+  // Gives an empty folder the log of one of a new store's founders, who then elect above `term`.
+  absl::Status BeginLog(uint64_t term);
+
  private:
   absl::Status Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work);
 

@@ -103,6 +103,7 @@ class Guard {
           PlanRecovery(states, earlier, peer_urls_, failed_attempts_ >= kAttemptsBeforeRebuilding);
       if (!recovery.members.empty() && recovery.members.front() == options_.self && HasRoom()) {
         if (recovery.rebuild) return Rebuild(recovery.members[1], *states[recovery.members[1]]);
+        if (!state_.disk.log.end.HasData()) state_.term = SupersedingTerm(net::WallNow(), 0, 0);
         for (const size_t member : recovery.members)
           state_.invited.push_back(states[member]->stop_id);
       }
@@ -133,9 +134,13 @@ class Guard {
               .term = disk.log.end.term};
   }
 
-  // What was acknowledged beside a later store is in no copy of that, so it is kept.
-  void Wipe() {
-    if (std::exchange(superseded_, false)) SetDataAside(options_);
+  // To take a copy of the store that has this term. Another store's writes are in no such copy, so
+  // they are kept.
+  void Wipe(uint64_t term) {
+    if (HoldsAnotherStore(state_.disk, term)) {
+      spdlog::warn("this disk holds another store: moving its data to `replaced`");
+      SetDataAside(options_);
+    }
     fs::remove_all(options_.DataFolder());
   }
 
@@ -150,11 +155,14 @@ class Guard {
       if (end.HasData() || state_.disk.rejoining) {
         NP_RETURN_IF_ERROR(MarkRejoining(options_, caller_state.disk.log.end));
       }
-      Wipe();
+      Wipe(state_.term);
       return StartEtcd(options_, EtcdStart::kJoin, {caller, options_.self});
     }
     spdlog::info("starting on this disk, whose log ends at term {}, index {}", end.term, end.index);
-    if (!end.HasData()) Wipe();
+    if (!end.HasData()) {
+      Wipe(state_.term);
+      NP_RETURN_IF_ERROR(alone_.BeginLog(state_.term));
+    }
     return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
@@ -195,7 +203,7 @@ class Guard {
     }
     NP_RETURN_IF_ERROR(admin_.Remove(options_.self));
     NP_RETURN_IF_ERROR(MarkRejoining(options_, std::nullopt));
-    Wipe();
+    Wipe(term);
     trusted_ = false;
     NoteStopped();
     if (!HasRoom()) return absl::ResourceExhaustedError("the disk is full");
@@ -217,7 +225,6 @@ class Guard {
       const GuardStates states = everyone_.size() > 1 ? admin_.AskGuards() : GuardStates(1);
       if (IsSuperseded(state_.term, states)) {
         spdlog::warn("another member was restored or started alone: stopping, to copy its store");
-        superseded_ = true;
         return absl::OkStatus();
       }
       if (term) {
@@ -265,7 +272,7 @@ class Guard {
 
   void TendInQuorum() {
     if (!state_.serving) MarkRejoined(options_);
-    trusted_ = superseded_ = state_.removing = false;
+    trusted_ = state_.removing = false;
     state_.serving = state_.voting = true;
     failed_attempts_ = failed_starts_ = 0;
     if (needs_epoch_) needs_epoch_ = !admin_.BeginEpoch().ok();
@@ -344,7 +351,6 @@ class Guard {
   uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
   bool needs_epoch_ = false;
   bool trusted_ = false;                 // By --trust-disk, until the member serves.
-  bool superseded_ = false;              // It ran while there was a later store.
   Nanos last_whole_ = net::SteadyNow();  // When no member was last found to be lost.
   Nanos last_notice_ = 0;
 };

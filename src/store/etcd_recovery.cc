@@ -11,6 +11,7 @@ using Standing = LoggedMember::Standing;
 constexpr uint64_t kTermsPerSecond = 1'000;
 constexpr uint64_t kTermsPerMember = 300;  // Sets apart stores that are made in the same second.
 constexpr uint64_t kLeastLead = 100;
+constexpr uint64_t kLeastClockTerm = 1'000'000'000;
 
 bool MayVote(const LoggedMember& member) { return member.standing != Standing::kLearner; }
 
@@ -21,6 +22,16 @@ std::optional<Standing> StandingIn(const LogState& log, uint64_t id) {
   return member != nullptr ? std::optional(member->standing) : std::nullopt;
 }
 
+// Earlier releases founded a store at term 2, so the terms do not say whether it came before a
+// restored one. If that had all its members, and this is its only disk, then this is the old one.
+bool IsOutnumbered(const Disks& disks, const LogState& log) {
+  const auto undated = std::ranges::count_if(disks, [](const std::optional<Disk>& disk) {
+    return disk && !disk->rejoining && disk->log.end.HasData() &&
+           disk->log.end.term < kLeastClockTerm;
+  });
+  return log.end.term >= kLeastClockTerm && log.members.size() == disks.size() && undated > 1;
+}
+
 // The members with data, the furthest first, and among equals those that are surely voters and
 // have room.
 // No write was acknowledged for being on a learner's disk.
@@ -29,8 +40,8 @@ std::vector<size_t> RankLogs(const Disks& disks) {
   for (size_t member = 0; member < disks.size(); ++member) {
     if (!disks[member]) continue;
     const LogState& log = disks[member]->log;
-    if (log.end.HasData() && StandingIn(log, log.id) != Standing::kLearner)
-      ranked.push_back(member);
+    if (!log.end.HasData() || StandingIn(log, log.id) == Standing::kLearner) continue;
+    if (!IsOutnumbered(disks, log)) ranked.push_back(member);
   }
   std::ranges::stable_sort(ranked, std::greater(), [&](size_t member) {
     const LogState& log = disks[member]->log;
@@ -57,6 +68,11 @@ std::vector<size_t> ChooseStarters(const Disks& disks, std::vector<size_t> ranke
 // acknowledged later is on that partner's disk too.
 std::optional<size_t> PromisedPartner(const Disk& disk) {
   return IsSoleVoter(disk.log) ? disk.partner : std::nullopt;
+}
+
+// It set out alone, and has no member yet but its partner. The other disks may well be empty.
+bool IsPairing(const Disk& disk) {
+  return IsSoleVoter(disk.log) || (disk.partner && disk.log.members.size() == 2);
 }
 
 // Whether one of the disks has every acknowledged write, given that `furthest` has the furthest
@@ -108,6 +124,12 @@ uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member) {
 
 bool Supersedes(uint64_t term, uint64_t other) { return term > other + kLeastLead; }
 
+bool HoldsAnotherStore(const Disk& disk, uint64_t term) {
+  const LogEnd& end = disk.log.end;
+  return end.HasData() && !disk.rejoining &&
+         (Supersedes(term, end.term) || Supersedes(end.term, term));
+}
+
 bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
                     const std::vector<std::string>& peer_urls) {
   if (std::ranges::count(present, false) == 0) return true;
@@ -138,7 +160,7 @@ Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_u
   if (with_data == 0 && damaged) return {.obstacle = "no disk has an intact log: restore a backup"};
   if (with_data == 0) return {.members = {0, 1, 2}};
   const std::optional<Standing> own = StandingIn(furthest, furthest.id);
-  if (ranked.empty() || !own || own == Standing::kLeaving || (lost > 1 && !IsSoleVoter(furthest))) {
+  if (ranked.empty() || !own || own == Standing::kLeaving || (lost > 1 && !IsPairing(first))) {
     return {.obstacle =
                 "no disk is sure to have every acknowledged write: --start-alone accepts that"};
   }

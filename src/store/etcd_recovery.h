@@ -5,7 +5,8 @@
 // The members with the furthest log start, and at most one other, which cannot be elected without
 // a vote that they would refuse.
 //
-// A restore or `--start-alone` makes a new store, whose term is far above that of every older disk.
+// Three empty disks, a restore or `--start-alone` make a new store. It takes its term from the
+// clock, and so far above that of every older disk.
 #pragma once
 
 #include <optional>
@@ -52,5 +53,8 @@ uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member);
 
 // Whether the term is of a later store than the other, and not just a few elections ahead.
 bool Supersedes(uint64_t term, uint64_t other);
+
+// Whether the disk may have writes that the store of this term never had.
+bool HoldsAnotherStore(const Disk& disk, uint64_t term);
 
 }  // namespace needlepoint::store

@@ -35,13 +35,24 @@ TEST(RecoveryTest, ALaterTermBeatsALongerLog) {
             (Members{1, 0}));
 }
 
-TEST(RecoveryTest, KnownBugAStoreThatWasBegunAnewBeatsADiskOfTheOneBefore) {
-  const Disk old = DiskOf(7, {SupersedingTerm(kSecond, 0, 0), 9}, {{7, "a"}, {8, "b"}, {9, "c"}});
+TEST(RecoveryTest, AStoreThatAnEarlierReleaseBeganAnewBeatsADiskOfTheOneBefore) {
+  const uint64_t term = SupersedingTerm(1'800'000'000 * kSecond, 0, 0);
+  const Disk old = DiskOf(7, {term, 9}, {{7, "a"}, {8, "b"}, {9, "c"}});
   EXPECT_EQ(Plan({old, DiskOf(11, {2, 9}), DiskOf(12, {2, 9})}).members, (Members{1, 2}));
+  const Disk restored = DiskOf(7, {term, 9}, {{7, "a"}, {8, "b"}});
+  EXPECT_EQ(Plan({restored, DiskOf(11, {2, 9}), DiskOf(12, {2, 9})}).members, (Members{0, 1}));
+}
+
+TEST(RecoveryTest, OnlyADiskOfAnotherStoreIsWorthKeeping) {
+  const uint64_t term = SupersedingTerm(kSecond, 0, 0);
+  EXPECT_TRUE(HoldsAnotherStore(DiskOf(10, {2, 9}), term));
+  EXPECT_TRUE(HoldsAnotherStore(DiskOf(10, {term, 9}), 2));
+  EXPECT_FALSE(HoldsAnotherStore(DiskOf(10, {term, 9}), term + 3));
+  EXPECT_FALSE(HoldsAnotherStore(kEmpty, term));
 }
 
 // A local restore has emptied the other two disks.
-TEST(RecoveryTest, KnownBugARestoreThatWasCutShortWhilePairingGoesOn) {
+TEST(RecoveryTest, ARestoreThatWasCutShortWhilePairingGoesOn) {
   Disk restored = DiskOf(10, {SupersedingTerm(kSecond, 0, 0), 9}, kTwo);
   restored.partner = 1;
   EXPECT_EQ(Plan({restored, kEmpty, kEmpty}).members, (Members{0, 1}));

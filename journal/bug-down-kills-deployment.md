@@ -1,0 +1,15 @@
+# `down --purge` deleted a deployment on loopback
+
+**Found by.** An independent model tester of the store's fixes (`down_kills_deployment`).
+
+**How it showed.** `init` wrote `D/cluster.toml`, and `host --dir D` ran it. `down --purge --dir D` killed the nodes and deleted the store.
+
+**Cause.** Only the addresses told a deployment from a local cluster, and only the deleting looked at them.
+
+**Fix.** The credentials tell them apart: a local cluster's are named `store-credentials`. `down`, `up`, a local `restore` and a local `node add` refuse any other file.
+A new mark in the file would have left the local clusters of earlier releases with no way to stop.
+
+**What is left.** A file that was written by hand, all on loopback and without credentials, is a local cluster's. So is any file on loopback
+if the kernel lacks `CONFIG_INET_DIAG`, as earlier releases wrote the same for both there.
+
+**Test.** `FolderTest.test_a_deployment_on_loopback_is_not_purged_either`.

@@ -8,4 +8,6 @@
 
 **Fix.** It weighs 64 MiB a sweep, so the excess is about an eighth. Guessing the weight of the rest could delete results that fit.
 
-**Test.** `JanitorTest.WeighsAnHourOfOlderResultsInItsFirstSweeps`.
+**Still open.** That eighth, for up to three minutes. The cap is a quarter of the quota, so the store does not fill. The cure is for the leader to store its total.
+
+**Tests.** `JanitorTest.WeighsAnHourOfOlderResultsInItsFirstSweeps`, and `KnownBugKeepsToTheCapWhileItWeighsOlderResults`, expected to fail.

@@ -49,7 +49,6 @@ class StatusTest(ClusterTestCase):
         store.request("POST", "/v3/kv/put", json.dumps({"key": base64.b64encode(b"x").decode()}))
         self.assertNotEqual(store.getresponse().status, 200)
 
-    @unittest.expectedFailure
     def test_a_planner_that_starts_without_the_store_says_so(self):
         self.start({"edge.pcap": pcap([10])})
         api = self.processes("planner")[0]["api"]
@@ -59,4 +58,16 @@ class StatusTest(ClusterTestCase):
             "planner", "--cluster", self.dir / "cluster.toml", "--id", 0, "--dir", self.dir
         )
         eventually(lambda: self.processes("planner")[0]["state"] == "starting")
+
+        def answer(path):
+            try:
+                return fetch(api, path)
+            except OSError:
+                return ""
+
+        eventually(lambda: answer("/v1/status"))
         self.assertIn("the store has no quorum", fetch(api, "/v1/status"))
+        self.assertIn("needlepoint_results_stopped 1", fetch(api, "/metrics"))
+        self.assertIn("<html", fetch(api, "/"))
+        self.background("etcd", "--id", 0, "--dir", self.dir)
+        eventually(lambda: answer("/v1/queries"))

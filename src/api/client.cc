@@ -8,6 +8,7 @@
 #include "api/limits.h"
 #include "api/sse_parser.h"
 #include "net/credentials.h"
+#include "net/local_peer.h"
 
 namespace needlepoint::api {
 namespace {
@@ -61,6 +62,7 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Open(Endpoint endpoint) {
                                            : endpoint.credentials / net::kReadTokenFile));
   }
   if (endpoint.addresses.empty()) return BadInput("there is no planner to call");
+  if (!endpoint.owner && net::CanTellUsersApart()) endpoint.owner = geteuid();
   auto client = std::make_unique<Client>();
   for (const net::Address& address : endpoint.addresses) {
     if (!tls && !address.IsLoopback()) {

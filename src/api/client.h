@@ -15,7 +15,8 @@ struct Endpoint {
   std::filesystem::path credentials;  // A folder with the authority's certificate; empty is no TLS.
   std::string token;                  // If empty, the strongest in the folder.
   Nanos timeout = 60 * kSecond;       // For one call, with its retries.
-  std::optional<uid_t> owner;         // Of a local cluster: anyone can take a dead planner's port.
+  // Anyone can take a dead planner's port. Without TLS it must be this user's, ours or root's.
+  std::optional<uid_t> owner;
 };
 
 using QueryString = std::vector<std::pair<std::string, std::string>>;

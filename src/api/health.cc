@@ -61,10 +61,12 @@ Nanos AlertLag(const net::Cluster& cluster, Window results_settled, Window event
   return lag;
 }
 
+bool LacksStore(const std::vector<NodeHealth>& nodes) { return NoneUp(nodes, "etcd"); }
+
 Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
                    const std::map<std::string, Window>& latest_results, std::optional<Window> due,
                    Nanos alert_lag) {
-  if (NoneUp(nodes, "etcd") && std::ranges::any_of(nodes, &NodeHealth::reaches_store)) {
+  if (LacksStore(nodes) && std::ranges::any_of(nodes, &NodeHealth::reaches_store)) {
     // What it knows of the store and of the results is wrong.
     std::vector<NodeHealth> others = nodes;
     std::erase_if(others, [](const NodeHealth& node) { return node.role == "etcd"; });
@@ -83,7 +85,7 @@ Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& c
   }
   Health health{.nodes = nodes, .results_stopped = true, .overdue_queries = std::ssize(overdue)};
   std::vector<std::string>& problems = health.problems;
-  if (NoneUp(nodes, "etcd")) {
+  if (LacksStore(nodes)) {
     problems.emplace_back("Results have stopped: the store has no quorum.");
   } else if (NoneUp(nodes, "stream")) {
     problems.emplace_back("Results have stopped: no stream node is up.");

@@ -37,6 +37,9 @@ std::optional<Window> DueWindow(const net::Cluster& cluster, Window current);
 // How far alerts are behind the results, given the settled marks of both logs.
 Nanos AlertLag(const net::Cluster& cluster, Window results_settled, Window events_settled);
 
+// Whether it is known that no member of the store answers this planner.
+bool LacksStore(const std::vector<NodeHealth>& nodes);
+
 // Results have stopped once none has come by its deadline, or as soon as none can.
 Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
                    const std::map<std::string, Window>& latest_results, std::optional<Window> due,

@@ -54,10 +54,13 @@ void AddHealth(Families& out, const Health& health) {
   }
 }
 
+void AddStanding(Families& out, bool leading, bool store_reachable) {
+  out.Add("planner_leading", "1 on the planner that leads.", leading);
+  out.Add("store_reachable", "1 if this planner reaches a quorum of the store.", store_reachable);
+}
+
 void AddPlanner(Families& out, const planner::PlannerNode& node, const ResultBoard& results) {
-  out.Add("planner_leading", "1 on the planner that leads.", node.leadership().Leading());
-  out.Add("store_reachable", "1 if this planner reaches a quorum of the store.",
-          node.leadership().StoreReachable());
+  AddStanding(out, node.leadership().Leading(), node.leadership().StoreReachable());
   out.Add("window", "The window being counted.", node.calendar().Current());
   out.Add("result_window", "The latest window with a result.", results.window);
   out.Add("replans_total", "New layouts that this planner published.", node.replans());
@@ -165,6 +168,13 @@ void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoa
 }
 
 }  // namespace
+
+std::string FormatEarlyMetrics(const Health& health) {
+  Families out;
+  AddHealth(out, health);
+  AddStanding(out, /*leading=*/false, /*store_reachable=*/false);
+  return std::move(out).Format();
+}
 
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
                           const Health& health, const planner::Snapshot* snapshot,

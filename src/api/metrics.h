@@ -9,6 +9,11 @@
 
 namespace needlepoint::api {
 
+inline constexpr char kMetricsType[] = "text/plain; version=0.0.4; charset=utf-8";
+
+// Of a planner that has never reached the store.
+std::string FormatEarlyMetrics(const Health& health);
+
 // `snapshot` and `alerts` are null if the store could not give them.
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
                           const Health& health, const planner::Snapshot* snapshot,

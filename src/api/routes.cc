@@ -323,7 +323,7 @@ void Routes::Alerts(const Call& /*call*/, const Respond& respond) {
 void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
   const auto answer = [this, respond](const absl::StatusOr<planner::OpenAlerts>& alerts) {
     const planner::Snapshot* snapshot = node_.latest().Cached().get();
-    respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+    respond({.content_type = kMetricsType,
              .body = FormatMetrics(node_, results_, JudgeCluster(snapshot), snapshot,
                                    alerts.ok() ? &*alerts : nullptr)});
   };
@@ -332,13 +332,15 @@ void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
 }
 
 void Routes::File(const Call& call, const Respond& respond) {
-  const std::string name = call.path == "/" ? "index.html" : call.Parameter("file");
+  respond(WebFileReply(call.path).value_or(NotFound("there is no such file")));
+}
+
+std::optional<Reply> WebFileReply(const std::string& path) {
+  const std::string name = path.size() > 1 ? path.substr(1) : "index.html";
   const auto file = WebFiles().find(name);
   const auto type = kContentTypes.find(std::filesystem::path(name).extension());
-  if (file == WebFiles().end() || type == kContentTypes.end()) {
-    return respond(NotFound("there is no such file"));
-  }
-  respond({.content_type = type->second, .body = std::string(file->second)});
+  if (file == WebFiles().end() || type == kContentTypes.end()) return std::nullopt;
+  return Reply{.content_type = type->second, .body = std::string(file->second)};
 }
 
 }  // namespace needlepoint::api

@@ -65,4 +65,7 @@ class Routes {
   int plans_ = 0;                                   // Dry runs under way.
 };
 
+// None if the web page has no file at this path.
+std::optional<Reply> WebFileReply(const std::string& path);
+
 }  // namespace needlepoint::api

@@ -148,7 +148,8 @@ TEST_F(ServerTest, TokensHaveRoles) {
 TEST_F(ServerTest, NeitherEndWorksOffLoopbackWithoutCredentials) {
   Start();
   OnLoop([&] {
-    EXPECT_FALSE(Server::Open(loop_.io(), planners_[0]->node, {"0.0.0.0", 0}, "", "").ok());
+    EXPECT_FALSE(
+        Server::Create(loop_.io(), {"0.0.0.0", 0}, "", "").value()->Serve(planners_[0]->node).ok());
   });
   EXPECT_TRUE(absl::IsInvalidArgument(Client::Open({{{"planner.invalid", 1}}}).status()));
 }
@@ -401,8 +402,8 @@ TEST_F(ServerTest, TheClientTellsAnotherUserAtAPlannersPortNothing) {
   EXPECT_EQ(heard, "");
 }
 
-TEST_F(ServerTest, KnownBugAClientThatIsGivenOnlyAnAddressTellsAnotherUserThereNothing) {
-  ASSERT_TRUE(net::AsAnotherUser::Possible()) << "needs root";
+TEST_F(ServerTest, AClientThatIsGivenOnlyAnAddressTellsAnotherUserThereNothing) {
+  if (!net::AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
   using net::asio::ip::tcp;
   tcp::acceptor squatter = [&] {
     const net::AsAnotherUser stranger;

@@ -24,9 +24,10 @@ class ServerTest : public testing::Test {
         : store(test.loop_, test.database_),
           node(test.cluster_, index, test.loop_, store, planner::TestPlanner(test.cluster_)) {
       node.Start();
-      server = Server::Open(test.loop_.io(), node, {"127.0.0.1", 0}, test.credentials_,
-                            test.local_tokens_)
-                   .value();
+      server =
+          Server::Create(test.loop_.io(), {"127.0.0.1", 0}, test.credentials_, test.local_tokens_)
+              .value();
+      NP_CHECK(server->Serve(node).ok());
     }
     planner::FaultyStore store;
     planner::PlannerNode node;

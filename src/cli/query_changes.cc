@@ -99,7 +99,8 @@ absl::Status CheckStillOwed(api::Client& client, const std::string& name,
     return absl::OkStatus();
   }
   const absl::StatusOr<api::Json> status = client.Get({"status"});
-  if (!status.ok()) return absl::OkStatus();  // The watch waits out an outage.
+  // The watch waits out an outage.
+  if (!status.ok() || !status->contains("plan")) return absl::OkStatus();
   const Window now = status->at("window");
   if (!gone_from) gone_from = std::max<Window>(now, status->at("plan").at("from"));
   if (now <= *gone_from + api::kDeadlineWindows) return absl::OkStatus();

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "cli/result_text.h"
 #include "net/credentials.h"
@@ -27,6 +28,11 @@ Remote WithEnvironment(Remote remote) {
   return remote;
 }
 
+std::optional<uid_t> OwnerOf(const std::filesystem::path& path) {
+  struct stat file = {};
+  return stat(path.c_str(), &file) == 0 ? std::optional(file.st_uid) : std::nullopt;
+}
+
 absl::StatusOr<api::Endpoint> FindEndpoint(const Remote& remote) {
   api::Endpoint endpoint{.credentials = Variable("NEEDLEPOINT_CREDENTIALS")};
   if (remote.addresses.empty()) {
@@ -36,10 +42,10 @@ absl::StatusOr<api::Endpoint> FindEndpoint(const Remote& remote) {
     endpoint.addresses = cluster.ApiAddresses();
     const bool local = remote.file.empty();
     if (local || endpoint.credentials.empty()) endpoint.credentials = cluster.credentials;
-    if (struct stat file{}; local && stat(choice.Path().c_str(), &file) == 0) {
-      endpoint.owner = file.st_uid;
-    }
+    endpoint.owner = OwnerOf(choice.Path());
   }
+  // Whoever owns the token's file can read the token anyway.
+  if (endpoint.owner.value_or(geteuid()) == geteuid()) endpoint.owner = OwnerOf(remote.token_file);
   for (const auto address : absl::StrSplit(remote.addresses, ',', absl::SkipEmpty())) {
     NP_ASSIGN_OR_RETURN(endpoint.addresses.emplace_back(), ParseApiAddress(address));
   }

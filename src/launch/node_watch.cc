@@ -17,11 +17,9 @@ constexpr Nanos kMostGap = kSecond;
 
 }  // namespace
 
-NodeWatch::NodeWatch(Participant& self, uint32_t index, const planner::LatestPlan& latest,
-                     const net::Tls& store_tls)
+NodeWatch::NodeWatch(Participant& self, uint32_t index, const net::Tls& store_tls)
     : self_(self),
       index_(index),
-      latest_(latest),
       gap_(std::clamp(self.cluster().config.window_length / kProbesPerWindow, kLeastGap, kMostGap)),
       store_(self.loop(), self.cluster().EtcdOptionsOf(0, {}), store_tls) {
   self.loop().Every(gap_, [this] { Probe(); });
@@ -33,7 +31,7 @@ std::map<NodeId, std::string> NodeWatch::Addresses() const {
   for (uint32_t i = 0; i < self_.cluster().planners.size(); ++i) {
     addresses[{Role::kPlanner, i}] = self_.cluster().planners[i].address.ToString();
   }
-  if (const planner::SharedSnapshot& snapshot = latest_.Cached()) {
+  if (const planner::SharedSnapshot snapshot = latest_ != nullptr ? latest_->Cached() : nullptr) {
     const planning::Members& members = snapshot->plan->members;
     for (const uint32_t i : members.StreamsIn(kNever)) {
       addresses[{Role::kStream, i}] = members.streams[i].address;

@@ -14,8 +14,10 @@ namespace needlepoint::launch {
 class NodeWatch {
  public:
   // `index` is this planner's. It must outlive the running of the loop.
-  NodeWatch(Participant& self, uint32_t index, const planner::LatestPlan& latest,
-            const net::Tls& store_tls);
+  NodeWatch(Participant& self, uint32_t index, const net::Tls& store_tls);
+
+  // Until then it knows of no stream node.
+  void Follow(const planner::LatestPlan& latest) { latest_ = &latest; }
 
   // Leaves out the nodes that have not had time to answer yet.
   std::vector<api::NodeHealth> Nodes() const;
@@ -27,7 +29,7 @@ class NodeWatch {
 
   Participant& self_;
   const uint32_t index_;
-  const planner::LatestPlan& latest_;
+  const planner::LatestPlan* latest_ = nullptr;
   const Nanos gap_;  // On the wall clock.
   store::EtcdHealth store_;
   std::vector<store::MemberHealth> members_;

@@ -25,6 +25,8 @@ constexpr size_t kSpareThreads = 1;      // Plans are decoded off the role's thr
 constexpr size_t kPreparingThreads = 1;  // A switch builds the next window's tables beside packets.
 // A store at its quota refuses any transaction with a put, and deleting results takes one.
 constexpr int64_t kQuotaPerRetainedByte = 4;
+// In an ordinary start the store comes sooner, and the API's port opens only once all of it works.
+constexpr Nanos kStorePatience = 5 * kSecond;
 constexpr Nanos kHealthPeriod = 100 * kMillisecond;
 
 // The scenario, moved to where the cluster's windows are.
@@ -164,19 +166,25 @@ absl::Status RunPlanner(ClusterFile file, uint32_t index) {
   NP_ASSIGN_OR_RETURN(const auto self,
                       Participant::Join(std::move(file), {Role::kPlanner, index}, kPlannerThreads));
   const ClusterFile& own = self->cluster();
+  NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
+                      net::LoadTls(own.StoreCredentials(), net::TlsUse::kMutual));
+  NodeWatch watch(*self, index, store_tls);
+  NP_ASSIGN_OR_RETURN(
+      auto server, api::Server::Create(self->loop().io(), own.planners[index].api, own.credentials,
+                                       own.store_credentials, [&watch] { return watch.Nodes(); }));
+  self->loop().Every(kStorePatience, [&] {
+    // If the port is taken, that shows when the planner starts.
+    if (api::LacksStore(watch.Nodes())) server->ServeEarly(index).IgnoreError();
+  });
   NP_ASSIGN_OR_RETURN(const auto trained, TrainAndStart(*self, /*may_start=*/index == 0));
   NP_ASSIGN_OR_RETURN(const net::Cluster cluster, self->AwaitCluster());
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(own.inputs, cluster.timeline));
   planner::PlannerNode node(
       cluster, index, self->loop(), self->store(), trained,
       std::min<size_t>(planner::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte));
-  NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
-                      net::LoadTls(own.StoreCredentials(), net::TlsUse::kMutual));
-  NodeWatch watch(*self, index, node.latest(), store_tls);
-  NP_ASSIGN_OR_RETURN(
-      const auto server,
-      api::Server::Open(self->loop().io(), node, own.planners[index].api, own.credentials,
-                        own.store_credentials, [&watch] { return watch.Nodes(); }));
+  watch.Follow(node.latest());
+  const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.
+  NP_RETURN_IF_ERROR(server->Serve(node));
   const Window first = self->start().first_window;
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](messages::Vitals& vitals) { vitals.refusals = player.refusals(); };

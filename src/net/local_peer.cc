@@ -53,7 +53,7 @@ bool PeerIsAnotherUser(Socket& socket, uid_t user, bool dialed) {
   std::optional<uid_t> owner = OwnerOf(theirs, ours);
   if (!owner && dialed) owner = OwnerOf(theirs, {});  // The listener's.
   // With no owner, the peer has let go, or the kernel could not be asked.
-  return !owner || (*owner != user && *owner != 0);
+  return !owner || (*owner != user && *owner != geteuid() && *owner != 0);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ bool CanTellUsersApart();
 bool IsFromAnotherUser(Socket& socket);
 
 // The same for a connection that this process dialed, which its server may not have accepted yet.
-// `owner` takes this user's place.
+// `owner` is trusted too.
 bool IsToAnotherUser(Socket& socket, uid_t owner);
 
 }  // namespace needlepoint::net

@@ -32,6 +32,14 @@ int64_t SkippedBefore(const Timeline& timeline, Window window) {
              : window - std::prev(begun)->last - 1;
 }
 
+void SkipDeleted(Position& at, Window floor) {
+  if (at.Oldest() >= floor) return;
+  spdlog::error("alerts skip windows {} to {}, whose results were deleted to make room",
+                at.Oldest(), floor - 1);
+  at.low = std::max(at.low, floor);
+  if (at.done < at.through && at.window < floor) at = {at.low, at.done, at.through, floor};
+}
+
 std::set<std::string> RunningIn(const store::Catalog& catalog, Window window) {
   std::set<std::string> names;
   for (const store::Catalog::Query& query : catalog.queries) {
@@ -66,7 +74,7 @@ void Alerter::SetActive(bool active) {
   if (!active || std::exchange(running_, true)) return;
   context_.store.Run(
       {.then = {store::Get({kAlertCursorKey}), store::Get(store::PrefixRange(kStatePrefix)),
-                kEventLog.settled.Read()}},
+                kEventLog.settled.Read(), store::kFloor.Read()}},
       [this](absl::StatusOr<store::TxnResult> read) {
         if (!read.ok()) return Stop();
         if (const absl::Status loaded = Load(*read); !loaded.ok()) Fail(loaded);
@@ -88,6 +96,8 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
   if (!read.entries[0].empty()) {
     NP_ASSIGN_OR_RETURN(position, Position::Parse(read.entries[0][0].value));
     cursor_revision_ = read.entries[0][0].modified;
+    NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[3]));
+    SkipDeleted(*position, floor);
   }
   Subscription::Open(results_, {.position = position, .from = 0, .from_oldest = true},
                      [this](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
@@ -197,12 +207,16 @@ void Alerter::AskResults(const std::vector<std::string>& queries) {
   for (const std::string& query : queries) {
     txn.then.push_back(store::GetKeys({kResultLog.keys.Key(awaited_.at(query), query)}));
   }
+  txn.then.push_back(store::kFloor.Read());
   context_.store.Run(std::move(txn), [this, queries](absl::StatusOr<store::TxnResult> read) {
     if (!read.ok()) return Stop();
+    const Window floor = store::WindowMark::Decode(read->entries.back()).value_or(0);
     std::vector<std::string> ended;
     for (size_t i = 0; i < queries.size(); ++i) {
       Window& window = awaited_.at(queries[i]);
-      if (read->entries[i].empty()) {
+      if (window < floor) {
+        window = context_.cluster.timeline.AtOrAfter(floor);
+      } else if (read->entries[i].empty()) {
         ended.push_back(queries[i]);
       } else {
         window = WindowAfter(window);

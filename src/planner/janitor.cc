@@ -93,6 +93,7 @@ Window Janitor::Horizon() const {
   // A replay can run through the retention faster than any receiver takes its events.
   const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
   if (replay) horizon = std::min(horizon, survey_->posted);
+  horizon = std::min(horizon, survey_->alerted);
   size_t bytes = 0;
   for (auto window = scales_.bytes().rbegin();
        window != scales_.bytes().rend() && window->first >= horizon; ++window) {
@@ -101,7 +102,8 @@ Window Janitor::Horizon() const {
     horizon = window->first + 1;
     spdlog::warn("results fill {} bytes: keeping fewer than the retention asks for", bytes);
   }
-  return std::min({horizon, survey_->cursors.settled, survey_->alerted});
+  // Past the cap, alerts that lag must skip ahead: a full store would stop all results.
+  return std::min({horizon, survey_->cursors.settled, replay ? survey_->alerted : kNever});
 }
 
 void Janitor::DeleteResults() {

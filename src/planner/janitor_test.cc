@@ -65,6 +65,31 @@ TEST_F(JanitorTest, ShortensTheRetentionRatherThanFillTheStore) {
   EXPECT_GT(ResultBytes(), max_bytes_ / 2);
 }
 
+TEST_F(JanitorTest, AlertsThatLagDoNotFillTheStoreAndGoOnFromWhatIsKept) {
+  max_bytes_ = 2'000;
+  Start();
+  Change(TestChange(TestSource("q")));
+  const auto play = [&](Window first, Window end, const std::map<std::string, int64_t>& rows) {
+    for (Window window = kFirst + first; window < kFirst + end; ++window) {
+      time_.RunUntil((window + 1) * kLength);
+      PutResults(database_, {TestResult("q", window, rows)}, window);
+    }
+    time_.RunFor(2 * kSweepInterval);
+  };
+  play(1, 3, {{"192.0.2.1", 1'000}});
+  const std::string cursor = Stored({kAlertCursorKey}).at(0).value;
+  database_.Apply({.then = {store::Put(kAlertCursorKey, "damaged")}}).IgnoreError();
+  play(3, 60, {{"192.0.2.1", 1'000}});
+  EXPECT_LE(ResultBytes(), max_bytes_);
+
+  database_.Apply({.then = {store::Put(kAlertCursorKey, cursor)}}).IgnoreError();
+  play(60, 63, {});
+  const std::vector<store::Entry> events = Stored(kEventLog.keys.From(0));
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_THAT(kEventLog.Decode(events[0])->lines,
+              testing::ElementsAre(testing::HasSubstr("cleared")));
+}
+
 TEST_F(JanitorTest, CountsWhatWasStoredBeforeItStarted) {
   Start();
   for (auto& planner : planners_) planner.reset();
@@ -126,6 +151,21 @@ TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
   }
   time_.RunFor(4 * kSweepInterval);
   EXPECT_EQ(OldestResult(), kFirst + 5);
+}
+
+// Those that it has not weighed yet count as nothing.
+TEST_F(JanitorTest, KnownBugKeepsToTheCapWhileItWeighsOlderResults) {
+  Start();
+  for (auto& planner : planners_) planner.reset();
+  const auto put = [&](Window window) { PutResults(database_, {TestResult("q", window)}, window); };
+  for (Window window = kFirst; window < kFirst + 10'000; ++window) put(window);
+  cluster_.config.retention = 20'000 * kLength;
+  max_bytes_ = ResultBytes() * 9 / 10;
+  Restart(0);
+  time_.RunFor(kBeat);
+  put(kFirst + 10'000);
+  time_.RunFor(2 * kSweepInterval + 2 * kBeat);
+  EXPECT_LE(ResultBytes(), max_bytes_);
 }
 
 TEST_F(JanitorTest, WeighsAnHourOfOlderResultsInItsFirstSweeps) {

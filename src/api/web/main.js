@@ -72,9 +72,14 @@ async function refresh() {
   try {
     const status = await get("status", STATUS_TIMEOUT_MS);
     if (mine !== turn) return;
-    showStatus(status);
-    views[place.view].showStatus?.(status);
-    loadView(status, place);
+    if (status.plan) {
+      showStatus(status);
+      views[place.view].showStatus?.(status);
+      loadView(status, place);
+    } else {
+      // The planner started without the store, and knows only the nodes' health.
+      showTrouble(troubleOf(status), true);
+    }
   } catch (error) {
     if (mine !== turn) return;
     showFailure(error);

@@ -1,0 +1,13 @@
+// What a planner answers while it cannot start for want of the store.
+#pragma once
+
+#include "api/access_control.h"
+#include "api/health.h"
+
+namespace needlepoint::api {
+
+// The page, and of the status and the metrics only the health. All else is unavailable.
+Reply AnswerEarly(const Call& call, AccessControl& access_control, uint32_t planner,
+                  const std::vector<NodeHealth>& nodes);
+
+}  // namespace needlepoint::api

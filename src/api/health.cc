@@ -24,7 +24,8 @@ bool NoneUp(const std::vector<NodeHealth>& nodes, std::string_view role) {
 }
 
 // Nobody needs to repair a drained switch, nor an etcd member that only waits for the others.
-void AddNodeProblems(const std::vector<NodeHealth>& nodes, const std::vector<std::string>& drained,
+void AddNodeProblems(const std::vector<NodeHealth>& nodes,
+                     const std::vector<planning::Drain>& drains, Window window,
                      std::vector<std::string>& problems) {
   constexpr std::pair<std::string_view, std::string_view> kSentences[] = {
       {"down", "Down, to be repaired"},
@@ -36,7 +37,7 @@ void AddNodeProblems(const std::vector<NodeHealth>& nodes, const std::vector<std
     std::vector<std::string> names;
     for (const NodeHealth& node : nodes) {
       if (node.state != state) continue;
-      if (node.role == "switch" && std::ranges::count(drained, node.id) > 0) continue;
+      if (node.role == "switch" && planning::IsDrained(drains, node.id, window)) continue;
       names.push_back(fmt::format("{} {} at {}", node.role, node.id, node.address));
     }
     if (!names.empty()) problems.push_back(fmt::format("{}: {}.", sentence, List(names)));
@@ -100,7 +101,7 @@ Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& c
     problems.push_back(fmt::format(
         "Alerts are {} s behind the results: see the leading planner's log.", alert_lag / kSecond));
   }
-  AddNodeProblems(nodes, catalog.drained, problems);
+  AddNodeProblems(nodes, catalog.drains, due.value_or(0), problems);
   std::vector<std::string> failed;
   for (const auto& [name, query] : catalog.failed) failed.push_back(name);
   if (!failed.empty()) {

@@ -21,7 +21,7 @@ class HealthTest : public testing::Test {
 
 TEST_F(HealthTest, ADrainedSwitchAndAQueryThatOwesNothingYetAreNoProblem) {
   nodes_[5].state = "down";
-  catalog_.drained = {"ams"};
+  catalog_.drains = {{"ams"}};
   EXPECT_THAT(Judge().problems, IsEmpty());
 }
 

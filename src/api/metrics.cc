@@ -89,7 +89,7 @@ void AddBudget(Families& out, const Config& config) {
 }
 
 void AddSwitches(Families& out, const net::Cluster& cluster, const ResultBoard& results,
-                 const planner::Snapshot& snapshot) {
+                 const planner::Snapshot& snapshot, Window now) {
   const std::vector<std::string> missing = results.MissingSwitches();
   const planning::Members& members = snapshot.plan->members;
   for (const uint32_t id : members.SwitchesIn(kNever)) {
@@ -98,7 +98,7 @@ void AddSwitches(Families& out, const net::Cluster& cluster, const ResultBoard& 
     out.Add("switch_missing", "1 if the latest results lack the switch.",
             std::ranges::binary_search(missing, entry.name), labels);
     out.Add("switch_drained", "1 if the switch is drained.",
-            std::ranges::count(snapshot.catalog.drained, entry.name), labels);
+            planning::IsDrained(snapshot.plan->drains, entry.name, now), labels);
   }
   const SwitchLimits& limits = cluster.config.limits;
   const auto stages = pipeline::UsageOf(snapshot.plan->program, limits).stages;
@@ -184,7 +184,7 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   AddPlanner(out, node, results);
   if (snapshot != nullptr) {
     AddBudget(out, planning::ConfigFor(node.context().cluster.config, snapshot->plan->members));
-    AddSwitches(out, node.context().cluster, results, *snapshot);
+    AddSwitches(out, node.context().cluster, results, *snapshot, node.calendar().Current());
     AddQueries(out, node, results, *snapshot->plan);
     out.Add("queries_failed", "Stored queries that no longer compile or fit.",
             snapshot->catalog.failed.size());

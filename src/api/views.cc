@@ -101,6 +101,10 @@ Json Views::Status() const {
   const auto live = LiveQueries(plan_, node_.calendar().Current());
   const auto coarse =
       std::ranges::count_if(live, [](const auto& q) { return q.second->IsCoarse(); });
+  std::vector<std::string> drained;
+  for (const uint32_t id : plan_.DrainedIn(std::max(plan_.from, node_.calendar().Current()))) {
+    drained.push_back(plan_.members.topology.switches[id].name);
+  }
   return {
       {"window", node_.calendar().Current()},
       {"window_seconds", ToSeconds(config().window_length)},
@@ -122,7 +126,7 @@ Json Views::Status() const {
       {"switches",
        {{"count", plan_.members.SwitchesIn(kNever).size()},
         {"missing", results_.MissingSwitches()},
-        {"drained", snapshot_.catalog.drained}}},
+        {"drained", drained}}},
       {"budget_tuples_per_second", planning::ConfigFor(config(), plan_.members).budget},
       {"stream_nodes", StreamNodes()}};
 }
@@ -166,7 +170,7 @@ Json Views::Switches() const {
         {{"name", entry.name},
          {"site", topology.sites[entry.site]},
          {"missing", std::ranges::binary_search(missing, entry.name)},
-         {"drained", std::ranges::count(snapshot_.catalog.drained, entry.name) > 0}});
+         {"drained", planning::IsDrained(plan_.drains, entry.name, node_.calendar().Current())}});
   }
   const SwitchLimits& limits = config().limits;
   const pipeline::ProgramUsage usage = pipeline::UsageOf(plan_.program, limits);

@@ -287,16 +287,6 @@ std::string ClusterFile::SiteOf(const SwitchEntry& node) const {
   return "";
 }
 
-std::string ClusterFile::SiteAmong(const planning::Members& members,
-                                   const SwitchEntry& node) const {
-  if (std::string site = SiteOf(node); !site.empty()) return site;
-  // A switch of the first plan had its site from the file, so it has been taken out of that.
-  const auto id = members.FindSwitchAt(node.name, node.address.ToString(), "");
-  const bool founder =
-      id && !members.switches[*id].terms.empty() && members.switches[*id].terms.front().first == 0;
-  return founder ? node.name : "";
-}
-
 void ClusterFile::Follow(const planning::Members& members) {
   using messages::Role;
   const auto address_of = [](const planning::Member& member) {

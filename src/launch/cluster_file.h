@@ -69,8 +69,6 @@ struct ClusterFile {
 
   absl::Status Validate() const;
   std::string SiteOf(const SwitchEntry& node) const;  // Empty if the file gives none.
-  // The site that the switch asks for. Empty leaves it the one that `node add` may have given it.
-  std::string SiteAmong(const planning::Members& members, const SwitchEntry& node) const;
   Topology MakeTopology() const;
   planning::Members MakeMembers() const;
   std::vector<net::Address> ApiAddresses() const;

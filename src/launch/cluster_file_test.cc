@@ -47,25 +47,21 @@ TEST_F(ClusterFileTest, FollowsThePlansIdsAfterAStreamNodesEntryIsDeleted) {
   EXPECT_EQ(cluster_.streams, streams);
 }
 
-TEST_F(ClusterFileTest, AFirstSwitchThatIsTakenOutOfItsSiteAsksForItsOwn) {
+TEST_F(ClusterFileTest, ASwitchThatIsTakenOutOfItsSiteLosesItsSeat) {
   const SwitchEntry& node = cluster_.switches[0];
-  cluster_.config.sites["ams"] = {node.name};
-  planning::Members members = cluster_.MakeMembers();
-  EXPECT_EQ(cluster_.SiteAmong(members, node), "ams");
-  cluster_.config.sites.clear();
-  EXPECT_EQ(cluster_.SiteAmong(members, node), node.name);
-  members.switches[0] = {node.address.ToString(), {{7}}};  // As `node add --site` makes it.
-  EXPECT_EQ(cluster_.SiteAmong(members, node), "");
-}
-
-// Plans do not say whether a later switch had its site from a file or from `node add`.
-TEST_F(ClusterFileTest, KnownBugALaterSwitchThatIsTakenOutOfItsSiteAsksForItsOwn) {
-  const SwitchEntry& node = cluster_.switches[0];
-  cluster_.config.sites["ams"] = {node.name};
-  planning::Members members = cluster_.MakeMembers();
-  members.switches[0].terms = {{7}};
-  cluster_.config.sites.clear();
-  EXPECT_EQ(cluster_.SiteAmong(members, node), node.name);
+  for (const Window joined : {0, 7}) {
+    cluster_.config.sites["ams"] = {node.name};
+    planning::Members members = cluster_.MakeMembers();
+    members.switches[0].terms = {{joined}};
+    const auto seat = [&] {
+      return members.FindSeat(node.name, node.address.ToString(), cluster_.SiteOf(node));
+    };
+    EXPECT_EQ(seat(), 0);
+    cluster_.config.sites.clear();
+    EXPECT_EQ(seat(), std::nullopt);
+    members.switches[0].site_by_request = true;
+    EXPECT_EQ(seat(), 0);
+  }
 }
 
 TEST_F(ClusterFileTest, ReadsBackWithWindowsLineEnds) {

@@ -181,8 +181,8 @@ absl::StatusOr<net::Cluster> Participant::AwaitCluster() {
 net::Cluster Participant::TakeStart(StartRecord start) {
   start_ = std::move(start);
   loop_.SetClock(start_.ClockOf(cluster_));
-  return net::Cluster{cluster_.config, cluster_.MakeTopology(), start_.TimelineOf(cluster_),
-                      cluster_.speed == 0, cluster_.MakeMembers()};
+  return net::Cluster{cluster_.config,     cluster_.MakeTopology(), start_.TimelineOf(cluster_),
+                      cluster_.speed == 0, cluster_.MakeMembers(),  cluster_.speed};
 }
 
 }  // namespace needlepoint::launch

@@ -36,6 +36,7 @@ class Participant {
   store::EtcdAdmin& store_admin() { return store_admin_; }
 
   void Identify(messages::NodeId self);
+  bool WasDialedAs(messages::NodeId node) const { return transport_.WasDialedAs(node); }
 
   // Takes the nodes and their addresses from a plan, in place of those in the cluster file.
   void Learn(const planning::Members& members);

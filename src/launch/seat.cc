@@ -37,8 +37,36 @@ std::optional<uint32_t> FindSeat(const ClusterFile& file, const SwitchEntry& ent
                                  const switches::PlanSubscriber& plans) {
   const auto plan = plans.At(kNever);
   if (!plan) return std::nullopt;
-  return plan->members.FindSwitchAt(entry.name, entry.address.ToString(),
-                                    file.SiteAmong(plan->members, entry));
+  return plan->members.FindSeat(entry.name, entry.address.ToString(), file.SiteOf(entry));
+}
+
+// Only a call that was meant for the old name shows that this process is at its address: one that
+// is given by name can be listened on from any host.
+std::string FormerName(const Participant& self, const SwitchEntry& entry,
+                       const planning::Members& members) {
+  for (const uint32_t id : members.SwitchesIn(kNever)) {
+    const std::string& name = members.topology.switches[id].name;
+    if (members.switches[id].address == entry.address.ToString() &&
+        std::ranges::count(self.cluster().switches, name, &SwitchEntry::name) == 0 &&
+        self.WasDialedAs({Role::kSwitch, id})) {
+      return name;
+    }
+  }
+  return "";
+}
+
+// It asks for a seat, or tells the planners that its file names the site that a request gave it.
+void EnrollIfDue(Participant& self, const SwitchEntry& entry,
+                 const switches::PlanSubscriber& plans) {
+  const auto plan = plans.At(kNever);
+  if (!plan) return;
+  const std::string site = self.cluster().SiteOf(entry);
+  if (const auto id = FindSeat(self.cluster(), entry, plans)) {
+    const planning::Member& member = plan->members.switches[*id];
+    if (site.empty() || member.IsRemoved() || !member.site_by_request) return;
+  }
+  SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(), site,
+                          FormerName(self, entry, plan->members)});
 }
 
 // A node that starts after its removal stays, or its supervisor would start it for ever.
@@ -46,8 +74,7 @@ class Retirement {
  public:
   // Planners delete a plan only when no result can need its windows.
   void Check(net::EventLoop& loop, const planning::Member& member, Window oldest_plan) {
-    const bool needed = !member.terms.empty() && member.terms.back().last >= oldest_plan;
-    if (!member.IsRemoved() || needed) {
+    if (!member.IsRemoved() || member.ServesFrom(oldest_plan)) {
       was_needed_ = true;
     } else if (was_needed_) {
       loop.Stop(absl::NotFoundError(kRetired));
@@ -84,7 +111,8 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
       seated_ = true;
       retirement_.Check(self_.loop(), streams[id_], relay.FirstFrom());
     } else {
-      SendToAnyPlanner(self_, {Role::kStream, std::to_string(id_), address_});
+      const std::string replaces = may_move ? streams[id_].address : "";
+      SendToAnyPlanner(self_, {Role::kStream, std::to_string(id_), address_, "", replaces});
     }
   }
 
@@ -135,11 +163,7 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
                                const switches::PlanSubscriber& plans) {
   const ClusterFile& file = self.cluster();
   Seat seat;
-  self.loop().Every(kCheckPeriod, [&self, &entry, &plans] {
-    if (!plans.At(kNever) || FindSeat(self.cluster(), entry, plans)) return;
-    SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(),
-                            self.cluster().SiteAmong(plans.At(kNever)->members, entry)});
-  });
+  self.loop().Every(kCheckPeriod, [&self, &entry, &plans] { EnrollIfDue(self, entry, plans); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
     const std::optional<uint32_t> id = FindSeat(file, entry, plans);
     if (!id) return "waiting for a plan that lists this switch; the planners' logs may say why";

@@ -227,6 +227,8 @@ struct Enroll {
   std::string id;  // A switch's name, or a stream node's number.
   std::string address;
   std::string site;  // Empty if the file gives none.
+  // Its old self, if it has seen that gone: a switch's former name, or a stream node's address.
+  std::string replaces;
 };
 
 // In an unpaced replay, stream nodes keep virtual time, in steps that they all take together. Their

@@ -18,6 +18,7 @@ struct Cluster {
   bool unpaced = false;
   // Those of the cluster file, for plans from before plans named their members.
   std::optional<planning::Members> listed;
+  double speed = 1;  // Trace time for each unit of real time, if it is paced.
 };
 
 // Callbacks run one at a time on the role's thread, never from inside the call that set them up,

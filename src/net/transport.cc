@@ -210,13 +210,14 @@ void Transport::Accepted(std::shared_ptr<Socket> socket) {
   });
 }
 
-absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) const {
+absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
   NP_ASSIGN_OR_RETURN(const Hello hello, wire::Decode<Hello>(payload));
   if (hello.version != ProtocolVersion()) {
     return BadInput("it speaks protocol version {}, and this node {}", hello.version,
                     ProtocolVersion());
   }
   if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
+  if (options_.alias && hello.from.role != messages::Role::kConductor) dialed_as_.insert(hello.to);
   // Roles index their tables by the sender, so it has to be a node of the cluster.
   // An observer may number the nodes as its own cluster file does.
   const bool may_join =

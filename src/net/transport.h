@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "messages/messages.h"
@@ -62,6 +63,9 @@ class Transport {
 
   size_t QueuedBytes() const;
 
+  // Whether a member has called this node under that id while it had an alias.
+  bool WasDialedAs(messages::NodeId node) const { return dialed_as_.contains(node); }
+
  private:
   static constexpr Nanos kMaxDialDelay = 640 * kMillisecond;
 
@@ -89,7 +93,7 @@ class Transport {
   void DialIfDue(messages::NodeId to, Peer& peer);
   void Dialed(messages::NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket);
   void Accepted(std::shared_ptr<Socket> socket);
-  absl::StatusOr<messages::NodeId> ReadHello(std::string_view payload) const;
+  absl::StatusOr<messages::NodeId> ReadHello(std::string_view payload);
   void HearUnlisted(messages::NodeId from, Connection& connection, std::string_view payload);
   void Deliver(messages::NodeId from, Connection& connection, std::string_view payload);
   void Forget(messages::NodeId id, const Connection& connection);
@@ -105,6 +109,7 @@ class Transport {
   std::shared_ptr<Listener> listener_;
   std::map<messages::NodeId, Peer> peers_;
   std::vector<messages::NodeId> watched_;
+  std::set<messages::NodeId> dialed_as_;
   size_t dials_since_sweep_ = 0;
   size_t queued_at_most_ = 0;  // At the last count, and all that was sent since.
   // Each such connection holds a copy.

@@ -179,6 +179,19 @@ TEST_F(TransportTest, SendingDoesNotHastenTheDialing) {
   EXPECT_LT(dials, 70);  // One every 20 ms would make 150.
 }
 
+TEST_F(TransportTest, ANodeWithAnAliasKnowsWhomMembersSeekAtItsAddress) {
+  constexpr NodeId kNewcomer{Role::kSwitch, 7};
+  Endpoint newcomer({"ours", kNewcomer, {{kNewcomer, addresses_[kSwitch]}}, nullptr, kConductor});
+  ASSERT_TRUE(newcomer.transport.Listen().ok());
+  const auto sought = [&] { return newcomer.transport.WasDialedAs(kSwitch); };
+  Reaches(*Start(kConductor), newcomer, kSwitch, kTriesOfStranger);
+  Reaches(*Start(kStream, nullptr, "theirs"), newcomer, kSwitch, kTriesOfStranger);
+  EXPECT_FALSE(sought());
+  const auto member = Start(kStream);
+  member->transport.Connect(kSwitch);
+  EXPECT_TRUE(RunUntil(*member, newcomer, sought));
+}
+
 TEST_F(TransportTest, RefusesAnotherCluster) {
   const auto target = Start(kSwitch);
   EXPECT_FALSE(Reaches(*Start(kStream, nullptr, "theirs"), *target, kSwitch, kTriesOfStranger));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "planner/request.h"
 #include "planner/webhook_cursor.h"
@@ -54,7 +55,7 @@ absl::Status Janitor::Read(store::TxnResult result) {
     survey_->posted = std::min(survey_->posted, position.Oldest());
   }
   sweeps_.push_back(result.revision);
-  if (sweeps_.size() > kReceiptLifeSweeps) sweeps_.pop_front();
+  if (sweeps_.size() > InRealTime(kReceiptLifeSweeps)) sweeps_.pop_front();
   return absl::OkStatus();
 }
 
@@ -70,16 +71,23 @@ void Janitor::DeletePlans() {
   Run(std::move(txn), [this] { DeleteReceipts(); });
 }
 
+// Sweeps follow trace time, and clients do not.
+size_t Janitor::InRealTime(int sweeps) const {
+  return static_cast<size_t>(std::ceil(sweeps * std::max(1.0, context_.cluster.speed)));
+}
+
 void Janitor::DeleteReceipts() {
   store::Txn txn;
   std::vector<store::Entry>& receipts = survey_->receipts;
   for (; !receipts.empty() && txn.then.size() + 2 < store::kMaxTxnOperations; receipts.pop_back()) {
-    if (sweeps_.size() == kReceiptLifeSweeps && receipts.back().modified < sweeps_.front()) {
+    if (sweeps_.size() == InRealTime(kReceiptLifeSweeps) &&
+        receipts.back().modified < sweeps_.front()) {
       txn.then.push_back(store::Delete({receipts.back().key}));
     }
   }
   if (txn.then.empty()) return DeleteResults();
-  const std::string cutoff = CutoffsFrom(sweeps_[sweeps_.size() - 1 - kRequestLifeSweeps]).first;
+  const std::string cutoff =
+      CutoffsFrom(sweeps_[sweeps_.size() - 1 - InRealTime(kRequestLifeSweeps)]).first;
   txn.then.push_back(store::Delete({CutoffsFrom(0).first, cutoff}));
   txn.then.push_back(store::Put(cutoff, ""));
   Run(std::move(txn), [this] { DeleteReceipts(); });

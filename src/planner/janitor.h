@@ -40,6 +40,7 @@ class Janitor {
 
   absl::Status Read(store::TxnResult result);
   void DeletePlans();
+  size_t InRealTime(int sweeps) const;
   void DeleteReceipts();
   void DeleteResults();
   void DeleteUpTo(Window oldest, Window horizon, int deletions_left);

@@ -117,6 +117,16 @@ TEST_F(JanitorTest, ReceiptsOutliveAnyRetryAndThenGo) {
   EXPECT_TRUE(Stored(Receipts()).empty());
 }
 
+TEST_F(JanitorTest, ReceiptsLastAsLongInRealTimeInAFastReplay) {
+  cluster_.speed = 3;
+  Start();
+  Change({"q"});
+  time_.RunFor(3 * (kReceiptLifeSweeps - 2) * kSweepInterval);
+  EXPECT_EQ(Stored(Receipts()).size(), 1);
+  time_.RunFor(3 * 5 * kSweepInterval);
+  EXPECT_TRUE(Stored(Receipts()).empty());
+}
+
 TEST_F(JanitorTest, AnIdLastsItsTenMinutesWheneverItComesBetweenSweeps) {
   Start();
   time_.RunFor(kSweepInterval - 3 * kBeat / 2);

@@ -19,17 +19,39 @@ using Kind = Verdict::Kind;
 constexpr size_t kMaxIds = 16'384;  // For each role, with those of removed nodes.
 constexpr size_t kMaxTextBytes = 255;
 
+// These two also cancel what was scheduled from that window on.
+void Close(Member& member, Window from) {
+  std::erase_if(member.terms, [from](const Member::Term& term) { return term.first >= from; });
+  if (member.ServesFrom(from)) member.terms.back().last = from - 1;
+}
+
 void Open(Member& member, Window from) {
-  if (!member.terms.empty() && member.terms.back().last >= from - 1) {
+  Close(member, from);
+  if (member.ServesFrom(from - 1)) {
     member.terms.back().last = kNever;
   } else {
     member.terms.push_back({from});
   }
 }
 
-void Close(Member& member, Window from) {
-  member.terms.back().last = from - 1;
-  if (member.terms.back().first >= from) member.terms.pop_back();
+bool IsOpen(const Member& member, Window from) {
+  return !member.IsRemoved() && member.terms.back().first <= from;
+}
+
+// Whether every window from `from` on has a member that is not one of `leaving`.
+bool CanSpare(const std::vector<Member>& all, const std::vector<uint32_t>& leaving, Window from) {
+  std::vector<Member::Term> terms;
+  for (uint32_t id = 0; id < all.size(); ++id) {
+    if (std::ranges::count(leaving, id) > 0) continue;
+    terms.insert(terms.end(), all[id].terms.begin(), all[id].terms.end());
+  }
+  std::ranges::sort(terms, {}, &Member::Term::first);
+  for (const Member::Term& term : terms) {
+    if (term.first > from) return false;
+    if (term.last == kNever) return true;
+    from = std::max(from, term.last + 1);
+  }
+  return false;
 }
 
 std::optional<uint32_t> ParseId(const std::string& text) {
@@ -75,81 +97,133 @@ class Editor {
   Verdict Remove(const NodeChange& change) {
     const bool is_switch = change.role == Role::kSwitch;
     std::vector<Member>& all = is_switch ? members_.switches : members_.streams;
-    const std::optional<uint32_t> id =
-        is_switch ? planning::FindSwitch(members_.topology, change.id) : ParseId(change.id);
-    if (!id || *id >= all.size() || all[*id].IsRemoved()) return Decide(change.id, Kind::kNotFound);
-    if (std::ranges::count(all, false, &Member::IsRemoved) == 1) {
-      return Refuse(change, "it is the last of its role");
+    std::vector<uint32_t> ids;
+    if (is_switch) {
+      ids = members_.SwitchesNamed(change.id, from_);
+    } else if (const auto id = ParseId(change.id); id && *id < all.size()) {
+      if (all[*id].ServesFrom(from_)) ids = {*id};
     }
-    Close(all[*id], from_);
+    if (ids.empty()) return Decide(change.id, Kind::kNotFound);
+    if (!CanSpare(all, ids, from_)) return Refuse(change, "it is the last of its role");
+    for (const uint32_t id : ids) Close(all[id], from_);
     return Decide(change.id, Kind::kRemoved);
   }
 
-  // Why no node but `self` can have the address, or nothing.
-  std::string Obstacle(const std::string& address, const Member* self) const {
-    for (const auto* all : {&members_.switches, &members_.streams}) {
-      for (const Member& other : *all) {
-        if (&other == self || other.IsRemoved() || other.address != address) continue;
-        return fmt::format("another node has the address {}", address);
+  // Why no node but those of its role with these ids can have the address, or nothing.
+  std::string Obstacle(const NodeChange& change, const std::vector<uint32_t>& selves) const {
+    for (const Role role : {Role::kSwitch, Role::kStream}) {
+      const auto& all = role == Role::kSwitch ? members_.switches : members_.streams;
+      for (uint32_t id = 0; id < all.size(); ++id) {
+        if (!all[id].ServesFrom(from_) || all[id].address != change.address) continue;
+        if (role == change.role && std::ranges::count(selves, id) > 0) continue;
+        return fmt::format(
+            "another node has the address {}; pick another, or remove {} {} first", change.address,
+            RoleName(role),
+            role == Role::kSwitch ? members_.topology.switches[id].name : std::to_string(id));
       }
     }
     return "";
   }
 
+  // For a switch that asks to join, and has a seat. Its file's site is the file's to take away.
+  Verdict Confirm(const NodeChange& change, Member& member) const {
+    if (!change.site.empty() && !member.IsRemoved()) member.site_by_request = false;
+    return Keep(change.id, member);
+  }
+
+  // The ids that the switch gives up. Only one that has no place yet can take a former name's.
+  std::vector<uint32_t> OldSelves(const NodeChange& change) const {
+    std::vector<uint32_t> ids = members_.SwitchesNamed(change.id, from_);
+    if (!ids.empty()) return ids;
+    ids = members_.SwitchesNamed(change.replaces, from_);
+    std::erase_if(ids,
+                  [&](uint32_t id) { return members_.switches[id].address != change.address; });
+    return ids;
+  }
+
   // One that moves gets a new id, so that each window counts either its old self or its new one.
   Verdict AddSwitch(const NodeChange& change) {
-    Topology& topology = members_.topology;
-    const std::optional<uint32_t> last = planning::FindSwitch(topology, change.id);
+    std::vector<Member>& all = members_.switches;
+    const std::optional<uint32_t> last = planning::FindSwitch(members_.topology, change.id);
     const std::optional<uint32_t> same =
-        members_.FindSwitchAt(change.id, change.address, change.site);
-    Member* current = last ? &members_.switches[*last] : nullptr;
-    if (same && (change.only_if_new || (same == last && !members_.switches[*same].IsRemoved()))) {
-      return Keep(change.id, members_.switches[*same]);
-    }
-    if (std::string why = Obstacle(change.address, current); !why.empty()) {
+        change.only_if_new ? members_.FindSeat(change.id, change.address, change.site)
+                           : members_.FindSwitchAt(change.id, change.address, change.site);
+    if (same && change.only_if_new) return Confirm(change, all[*same]);
+    const bool returns = same && same == last;
+    if (returns && IsOpen(all[*same], from_)) return Keep(change.id, all[*same]);
+    const std::vector<uint32_t> selves = OldSelves(change);
+    if (std::string why = Obstacle(change, selves); !why.empty()) {
       return Refuse(change, std::move(why));
     }
-    if (same && same == last) {
-      Open(members_.switches[*same], from_);
-      return Decide(change.id, Kind::kAdmitted);
+    if (!returns && all.size() >= kMaxIds) return OutOfIds(change);
+    for (const uint32_t id : selves) Close(all[id], from_);
+    if (returns) {
+      Open(all[*same], from_);
+      all[*same].site_by_request |= !change.site.empty();
+    } else {
+      Append(change, selves.empty() ? last : selves.back());
     }
-    if (members_.switches.size() >= kMaxIds) return OutOfIds(change);
-    if (current != nullptr && !current->IsRemoved()) Close(*current, from_);
-    std::string site = change.site;
-    if (site.empty()) site = last ? topology.sites[topology.switches[*last].site] : change.id;
+    return Decide(change.id, Kind::kAdmitted);
+  }
+
+  // With no site it keeps that of its old self, unless that came from its file and it asks itself.
+  void Append(const NodeChange& change, std::optional<uint32_t> old) {
+    Topology& topology = members_.topology;
+    Member member{change.address, {{from_}}, !change.only_if_new && !change.site.empty()};
+    std::string site = change.site.empty() ? change.id : change.site;
+    if (change.site.empty() && old &&
+        (members_.switches[*old].site_by_request || !change.only_if_new)) {
+      site = topology.sites[topology.switches[*old].site];
+      member.site_by_request = true;
+    }
     const auto site_id =
         static_cast<uint32_t>(std::ranges::find(topology.sites, site) - topology.sites.begin());
     if (site_id == topology.sites.size()) topology.sites.push_back(site);
     topology.switches.push_back({change.id, site_id});
-    members_.switches.push_back({change.address, {{from_}}});
-    return Decide(change.id, Kind::kAdmitted);
+    members_.switches.push_back(std::move(member));
+  }
+
+  // Files on different hosts give the same id to different newcomers. So one that asks to join
+  // takes a used id only from the node that it has seen gone.
+  size_t StreamIdFor(const NodeChange& change) const {
+    const std::vector<Member>& all = members_.streams;
+    const auto place = [&](const auto& is_it) -> size_t {
+      return std::ranges::find_if(all, is_it) - all.begin();
+    };
+    const auto is_here = [&](const Member& one) { return one.address == change.address; };
+    const size_t serving =
+        place([&](const Member& one) { return is_here(one) && one.ServesFrom(from_); });
+    const std::optional<uint32_t> asked = ParseId(change.id);
+    if (asked && !change.only_if_new) return *asked;
+    if (serving < all.size()) return serving;
+    if (asked && (*asked >= all.size() || all[*asked].address.empty() || is_here(all[*asked]) ||
+                  all[*asked].address == change.replaces)) {
+      return *asked;
+    }
+    const size_t id = place(is_here);
+    return id < kMaxIds
+               ? id
+               : place([](const Member& one) { return one.terms.empty() && one.address.empty(); });
   }
 
   // A stream node holds no data, so it keeps its id when it moves.
   Verdict AddStream(const NodeChange& change) {
     std::vector<Member>& all = members_.streams;
-    size_t id = ParseId(change.id).value_or(
-        std::ranges::find(all, change.address, &Member::address) - all.begin());
-    if (id >= kMaxIds) {
-      const auto unused = [](const Member& one) {
-        return one.terms.empty() && one.address.empty();
-      };
-      id = std::ranges::find_if(all, unused) - all.begin();
-    }
+    const size_t id = StreamIdFor(change);
     if (id >= kMaxIds) return OutOfIds(change);
     const Member* current = id < all.size() ? &all[id] : nullptr;
-    const bool stays_out = current != nullptr && change.only_if_new && current->IsRemoved() &&
-                           !current->address.empty();
-    if (stays_out ||
-        (current != nullptr && !current->IsRemoved() && current->address == change.address)) {
+    const bool known = current != nullptr && !current->address.empty();
+    const bool here = known && current->address == change.address;
+    if (change.only_if_new ? here || (known && current->IsRemoved())
+                           : here && IsOpen(*current, from_)) {
       return Keep(std::to_string(id), *current);
     }
-    if (std::string why = Obstacle(change.address, current); !why.empty()) {
+    if (std::string why = Obstacle(change, {static_cast<uint32_t>(id)}); !why.empty()) {
       return Refuse(change, std::move(why));
     }
     all.resize(std::max(all.size(), id + 1), {.terms = {}});
     all[id].address = change.address;
-    if (all[id].IsRemoved()) Open(all[id], from_);
+    Open(all[id], from_);
     return Decide(std::to_string(id), Kind::kAdmitted);
   }
 
@@ -159,6 +233,14 @@ class Editor {
 
 bool Changes(const Verdict& verdict) {
   return verdict.kind == Kind::kAdmitted || verdict.kind == Kind::kRemoved;
+}
+
+void InheritDrains(const planning::Plan& before, const NodeChange& change, planning::Plan& plan) {
+  for (const planning::Drain& drain : DrainsFrom(before.drains, before.members, plan.from)) {
+    if (drain.name != change.replaces) continue;
+    plan.drains.push_back({change.id, drain.first, drain.last});
+  }
+  std::ranges::sort(plan.drains);
 }
 
 }  // namespace
@@ -181,22 +263,24 @@ absl::Status Validate(const NodeChange& change) {
 }
 
 Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
-                       const std::vector<NodeChange>& changes, Window from) {
+                       const std::vector<NodeChange>& changes, Window from, Window start) {
   Members members = base.plan->members;
-  Revision revision{.answers = {{from}}};
+  Revision revision{.answers = {{start}}};
   std::vector<Verdict>& verdicts = revision.answers[0].verdicts;
   const auto apply = [&](NodeChange change) {
     if (const auto address = net::Address::Parse(change.address); address.ok()) {
       change.address = address->ToString();
     }
-    return Editor(members, from).Apply(change);
+    return Editor(members, start).Apply(change);
   };
   std::ranges::transform(changes, std::back_inserter(verdicts), apply);
   // They take effect together, so a later one may free the address that an earlier one needs.
   for (size_t i = 0; i < changes.size(); ++i) {
     if (verdicts[i].kind == Kind::kRefused) verdicts[i] = apply(changes[i]);
   }
-  if (std::ranges::none_of(verdicts, Changes)) return revision;
+  if (std::ranges::none_of(verdicts, Changes) && members.switches == base.plan->members.switches) {
+    return revision;
+  }
   absl::StatusOr<planning::Plan> plan = planner.ChangeMembers(*base.plan, std::move(members), from);
   if (!plan.ok()) {
     for (Verdict& verdict : verdicts) {
@@ -207,13 +291,17 @@ Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
     }
     return revision;
   }
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (Changes(verdicts[i])) InheritDrains(*base.plan, changes[i], *plan);
+  }
   revision.catalog = NextCatalog(*plan, base, {});
   revision.plan = *std::move(plan);
   return revision;
 }
 
 void Enrollment::Receive(const messages::Enroll& enroll) {
-  const NodeChange change{enroll.role, enroll.id, enroll.address, enroll.site, false, true};
+  const NodeChange change{enroll.role, enroll.id, enroll.address, enroll.site,
+                          false,       true,      enroll.replaces};
   if (!Validate(change).ok() || waiting_.size() >= kMaxChangesPerRequest) return;
   waiting_[change.address] = change;
   if (!busy_) Submit();

@@ -11,9 +11,9 @@ namespace needlepoint::planner {
 absl::Status Validate(const NodeChange& change);
 
 // The revision for a request that changes nodes. Each change gets a verdict, named by the switch's
-// name or the stream node's id.
+// name or the stream node's id. The plan starts at `from`, and the changes at `start`.
 Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
-                       const std::vector<NodeChange>& changes, Window from);
+                       const std::vector<NodeChange>& changes, Window from, Window start);
 
 // Adds the nodes that start with an entry in their own cluster file which the plans lack.
 class Enrollment {

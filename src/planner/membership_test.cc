@@ -22,6 +22,21 @@ class MembershipTest : public PlannersTest {
   Verdict Remove(Role role, const std::string& id) {
     return Apply({.role = role, .id = id, .remove = true});
   }
+  void Enroll(const messages::Enroll& enroll) {
+    Node().Receive({}, enroll, 0);
+    time_.RunFor(2 * kLength);
+  }
+  Verdict Schedule(const NodeChange& change, Window window) {
+    return Submit({.window = window, .nodes = {change}}).value().verdicts.at(0);
+  }
+  // Of the switch that has the seat for a file with that site.
+  std::string SiteFor(const std::string& site) {
+    const planning::Members members = Members();
+    const std::optional<uint32_t> id = members.FindSeat("lon-1", "h:1", site);
+    if (!id) return "no seat";
+    if (members.switches[*id].IsRemoved()) return "removed";
+    return members.topology.sites[members.topology.switches[*id].site];
+  }
   planning::Members Members() { return Latest()->plan->members; }
 
   std::map<uint32_t, int> QueriesByOwner() {
@@ -58,21 +73,31 @@ TEST_F(MembershipTest, ASwitchThatMovesIsCountedOnceInEveryWindow) {
 }
 
 TEST_F(MembershipTest, ANodeThatStartsJoinsOnlyIfItWasNeverRemovedOrReplaced) {
-  const auto start = [&](const messages::Enroll& enroll) {
-    planners_[0]->node.Receive({}, enroll, 0);
-    time_.RunFor(2 * kLength);
-  };
-  start({Role::kSwitch, "lon-1", "old:1"});
-  start({Role::kStream, "5", "h:5"});
+  Enroll({Role::kSwitch, "lon-1", "old:1"});
+  Enroll({Role::kStream, "5", "h:5"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
   EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3, 5));
 
   Apply({Role::kSwitch, "lon-1", "new:1"});
   Remove(Role::kStream, "5");
-  start({Role::kSwitch, "lon-1", "old:1"});
-  start({Role::kStream, "5", "h:5"});
+  Enroll({Role::kSwitch, "lon-1", "old:1"});
+  Enroll({Role::kStream, "5", "h:5"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
   EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(MembershipTest, StreamNodesThatAskForTheSameIdAllJoin) {
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    for (const char* address : {"a:1", "b:1", "c:1"}) {
+      Node().Receive({}, messages::Enroll{Role::kStream, "4", address}, 0);
+    }
+    time_.RunFor(kLength);
+    EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3, 4, 5, 6));
+    EXPECT_EQ(Members().streams[4].address, "a:1");
+  }
+  Enroll({Role::kStream, "4", "d:1", "", "a:1"});
+  EXPECT_EQ(Members().streams[4].address, "d:1");
+  EXPECT_EQ(Members().streams.size(), 7);
 }
 
 TEST_F(MembershipTest, QueriesMoveToNewNodesAndOffRemovedOnes) {
@@ -116,11 +141,11 @@ TEST_F(MembershipTest, ADrainFollowsItsSwitchAndNotItsAddress) {
   Apply({Role::kSwitch, "lon-1", "old:1"});
   ASSERT_TRUE(Submit({.drain = {"lon-1"}}).ok());
   Apply({Role::kSwitch, "lon-1", "new:1"});
-  EXPECT_THAT(Latest()->plan->drained, ElementsAre(3));
+  EXPECT_THAT(Latest()->plan->DrainedIn(kNever), ElementsAre(3));
   ASSERT_TRUE(Submit({.nodes = {{.role = Role::kSwitch, .id = "lon-1", .remove = true},
                                 {Role::kSwitch, "lon-2", "new:1"}}})
                   .ok());
-  EXPECT_THAT(Latest()->plan->drained, ElementsAre());
+  EXPECT_THAT(Latest()->plan->drains, ElementsAre());
 }
 
 TEST_F(MembershipTest, ASwitchThatClaimsAnothersAddressRemovesNobody) {
@@ -141,12 +166,88 @@ TEST_F(MembershipTest, OneRequestRenamesASwitch) {
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
 
-// No switch answers here, so the old self is gone.
-TEST_F(MembershipTest, KnownBugASwitchThatIsRenamedInItsFileJoins) {
-  Apply({Role::kSwitch, "lon-1", "h:1"});
-  Node().Receive({Role::kSwitch, 2}, messages::Enroll{Role::kSwitch, "lon-2", "h:1"}, 0);
-  time_.RunFor(3 * kLength);
+TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
+  Apply({Role::kSwitch, "lon-0", "h:1", "lon"});
+  ASSERT_TRUE(Submit({.drain = {"lon-0"}}).ok());
+  Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+  EXPECT_EQ(Members().switches[2].terms[0].last + 1, Members().switches[3].terms[0].first);
+  EXPECT_EQ(SiteFor(""), "lon");
+  EXPECT_THAT(Latest()->plan->drains, ElementsAre(planning::Drain{"lon-1"}));
+}
+
+TEST_F(MembershipTest, OnlyANewNameAtTheSameAddressReplacesASwitch) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Enroll({Role::kSwitch, "ams-1", "h:1", "", "lon-1"});
+  Enroll({Role::kSwitch, "lon-2", "h:1", "", "fra-1"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+}
+
+TEST_F(MembershipTest, ASwitchFollowsItsFileIntoAndOutOfSites) {
+  for (const std::string site : {"lon", "", "lon", "par", ""}) {
+    EXPECT_EQ(SiteFor(site), "no seat");
+    Enroll({Role::kSwitch, "lon-1", "h:1", site});
+    EXPECT_EQ(SiteFor(site), site.empty() ? "lon-1" : site);
+    EXPECT_EQ(Members().SwitchesIn(kNever).size(), 3);
+  }
+}
+
+TEST_F(MembershipTest, ASiteFromARequestHoldsUntilTheFileHasNamedIt) {
+  Apply({Role::kSwitch, "lon-1", "h:1", "lon"});
+  Enroll({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(SiteFor(""), "lon");
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  Enroll({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(SiteFor(""), "lon-1");
+}
+
+TEST_F(MembershipTest, AFileUndoesNoRequest) {
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  Apply({Role::kSwitch, "lon-1", "h:1", "par"});
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_EQ(SiteFor("lon"), "removed");
+  Enroll({Role::kSwitch, "lon-1", "h:1", "par"});
+  Remove(Role::kSwitch, "lon-1");
+  Enroll({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(SiteFor(""), "removed");
+}
+
+TEST_F(MembershipTest, AScheduledChangeOfNodesHoldsUpNoOther) {
+  const Window window = kFirst + 90;
+  EXPECT_EQ(Schedule({Role::kSwitch, "lon-1", "h:1"}, window).first_window, window);
+  EXPECT_EQ(Schedule({.role = Role::kSwitch, .id = "ams-1", .remove = true}, window).kind,
+            Kind::kRemoved);
+  EXPECT_EQ(Schedule({.address = "h:2"}, window).name, "4");
+  EXPECT_LE(Change(TestChange(TestSource("urgent"))).first_window, kFirst + 3);
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());
+  EXPECT_THAT(Latest()->plan->DrainedIn(window - 1), ElementsAre(0));
+  EXPECT_THAT(Members().SwitchesIn(window - 1), ElementsAre(0, 1));
+  EXPECT_THAT(Members().SwitchesIn(window), ElementsAre(1, 2));
+  EXPECT_THAT(Members().StreamsIn(window - 1), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(Members().StreamsIn(window), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(MembershipTest, AnEarlierChangeTakesThePlaceOfAScheduledOne) {
+  Apply({Role::kSwitch, "lon-1", "old:1"});
+  Schedule({Role::kSwitch, "lon-1", "new:1"}, kFirst + 90);
+  EXPECT_EQ(Apply({Role::kSwitch, "lon-2", "old:1"}).kind, Kind::kRefused);
+  const Window left = Remove(Role::kSwitch, "lon-1").first_window;
+  for (const Window window : {left, kNever}) {
+    EXPECT_THAT(Members().SwitchesIn(window), ElementsAre(0, 1));
+  }
+  Schedule({Role::kSwitch, "lon-1", "new:1"}, kFirst + 90);
+  const Window back = Apply({Role::kSwitch, "lon-1", "new:1"}).first_window;
+  EXPECT_LT(back, kFirst + 20);
+  EXPECT_THAT(Members().SwitchesIn(back), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, NoWindowIsLeftWithoutASwitch) {
+  Schedule({Role::kSwitch, "lon-1", "h:1"}, kFirst + 90);
+  Remove(Role::kSwitch, "ams-1");
+  const NodeChange remove{.role = Role::kSwitch, .id = "fra-1", .remove = true};
+  EXPECT_EQ(Schedule(remove, kFirst + 89).kind, Kind::kRefused);
+  EXPECT_EQ(Schedule(remove, kFirst + 90).kind, Kind::kRemoved);
 }
 
 TEST_F(MembershipTest, TheLastStreamIdUsesUpNoOther) {

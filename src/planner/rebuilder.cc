@@ -66,7 +66,7 @@ Rebuilt PlanStanding(planning::Planner& planner, Catalog catalog, uint64_t secre
 }
 
 // Drops the texts that the catalog lacks, and adds those that it has in the room that is left.
-void PlanRest(planning::Planner& planner, const Catalog& catalog, Rebuilt& rebuilt) {
+void PlanRest(planning::Planner& planner, const Catalog& catalog, Window from, Rebuilt& rebuilt) {
   std::map<std::string_view, Window> ends;
   for (const Catalog::Query& query : catalog.queries) ends[query.text] = query.last_window;
   std::erase_if(rebuilt.all.queries, [&](const auto& query) { return !ends.contains(query.text); });
@@ -79,7 +79,7 @@ void PlanRest(planning::Planner& planner, const Catalog& catalog, Rebuilt& rebui
     changes.push_back({fmt::format("{:x}", HashBytes(query.text)), query,
                        ends.at(query.text) == kNever ? 0 : kNever / 2});
   }
-  Take(planner.Admit(rebuilt.all, changes, 0), queries, rebuilt);
+  Take(planner.Admit(rebuilt.all, changes, from), queries, rebuilt);
 }
 
 // Takes the queries that cannot run off the catalog's list, and keeps the standing ones as failed.
@@ -110,10 +110,7 @@ Plan Select(const Plan& all, const Catalog& catalog) {
     };
     query.expires = listed.last_window != kNever && std::ranges::none_of(catalog.queries, replaces);
   }
-  for (const std::string& name : catalog.drained) {
-    if (const auto index = planning::FindSwitch(plan.members.topology, name))
-      plan.drained.push_back(*index);
-  }
+  plan.drains = catalog.drains;
   return plan;
 }
 
@@ -154,7 +151,7 @@ void Rebuilder::Compile() {
     Rebuilt rebuilt = PlanStanding(*planner, catalogs.back(), secret);
     std::vector<store::Publication> publications(heads.size());
     for (size_t i = heads.size(); i-- > 0;) {
-      PlanRest(*planner, catalogs[i], rebuilt);
+      PlanRest(*planner, catalogs[i], heads[i].from, rebuilt);
       const Catalog catalog = SetAside(catalogs[i], rebuilt.failures);
       const Plan plan = planner->Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan;
       publications[i] = store::PrepareRewrite(plan, catalog, heads[i], id);

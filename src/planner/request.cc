@@ -24,7 +24,13 @@ uint64_t Fingerprint(const Request& request) {
   for (const planning::Change& change : request.changes) {
     hash = wire::Fingerprint(hash, change.name, change.query ? change.query->text : "");
   }
-  return request.nodes.empty() ? hash : wire::Fingerprint(hash, request.nodes);
+  if (request.nodes.empty()) return hash;
+  std::string bytes = wire::Encode(hash, request.nodes.size());
+  for (const NodeChange& node : request.nodes) {
+    bytes +=
+        wire::Encode(node.role, node.id, node.address, node.site, node.remove, node.only_if_new);
+  }
+  return HashBytes(bytes);
 }
 
 }  // namespace
@@ -50,11 +56,10 @@ absl::Status Validate(const Request& request) {
   return absl::OkStatus();
 }
 
-absl::Status ValidateDrains(const Request& request, const planning::Members& members) {
+absl::Status ValidateDrains(const Request& request, const planning::Members& members, Window from) {
   for (const auto* switches : {&request.drain, &request.undrain}) {
     for (const std::string& name : *switches) {
-      const std::optional<uint32_t> id = planning::FindSwitch(members.topology, name);
-      if (id && !members.switches[*id].IsRemoved()) continue;
+      if (!members.SwitchesNamed(name, from).empty()) continue;
       return BadInput("there is no switch named '{}'", name);
     }
   }

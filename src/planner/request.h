@@ -37,6 +37,7 @@ struct NodeChange {
   std::string site;     // Empty: as it was, or else the switch is its own.
   bool remove = false;
   bool only_if_new = false;  // A node that was removed or replaced stays out.
+  std::string replaces;      // As in messages::Enroll.
 };
 
 struct Request {
@@ -62,7 +63,7 @@ struct Answer {
 };
 
 absl::Status Validate(const Request& request);
-absl::Status ValidateDrains(const Request& request, const planning::Members& members);
+absl::Status ValidateDrains(const Request& request, const planning::Members& members, Window from);
 
 store::KeyRange Receipts();
 

@@ -6,6 +6,7 @@
 
 #include "base/wire.h"
 #include "planner/membership.h"
+#include "planning/admission.h"
 #include "query/compile.h"
 
 namespace needlepoint::planner {
@@ -75,18 +76,53 @@ planning::Decision Decide(planning::Planner& planner, const Snapshot& base,
   return decision;
 }
 
-std::vector<uint32_t> Drained(const Plan& plan, const std::vector<Request>& requests) {
-  const Topology& topology = plan.members.topology;
-  std::set<uint32_t> drained(plan.drained.begin(), plan.drained.end());
+// The first window whose results show the request's drains or nodes.
+Window StartOf(const Request& request, Window from) {
+  return std::max(from, request.window.value_or(from));
+}
+
+std::vector<planning::Drain> NextDrains(const Plan& plan, const std::vector<Request>& requests,
+                                        Window from) {
+  std::vector<planning::Drain> drains = plan.drains;
   for (const Request& request : requests) {
-    for (const std::string& name : request.drain) {
-      if (const auto id = planning::FindSwitch(topology, name)) drained.insert(*id);
-    }
-    for (const std::string& name : request.undrain) {
-      if (const auto id = planning::FindSwitch(topology, name)) drained.erase(*id);
-    }
+    const Window start = StartOf(request, from);
+    for (const std::string& name : request.drain) SetDrained(drains, name, true, start);
+    for (const std::string& name : request.undrain) SetDrained(drains, name, false, start);
   }
-  return {drained.begin(), drained.end()};
+  return DrainsFrom(std::move(drains), plan.members, from);
+}
+
+// A query that is to start later takes its room at once, while one that is to end later keeps its
+// own. If only that refuses a query, none changes: the old ones would end with no successor.
+void RefuseAllIfCrowded(planning::Planner& planner, const Snapshot& base,
+                        std::vector<Change> changes, Window start, planning::Decision& decision) {
+  std::vector<Verdict>& verdicts = decision.verdicts;
+  const auto has = [&](Verdict::Kind kind) {
+    return std::ranges::count(verdicts, kind, &Verdict::kind) > 0;
+  };
+  const Window from = decision.plan.from;
+  if (start == from || !has(Verdict::Kind::kRefused) || !has(Verdict::Kind::kRemoved)) return;
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (!decision.drafts[i]) continue;
+    changes[i].draft =
+        std::make_shared<planning::Draft>(planning::Draft{decision.drafts[i]->candidates});
+  }
+  const std::vector<Verdict> later = Decide(planner, base, changes, start).verdicts;
+  size_t crowded = 0;
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    if (verdicts[i].kind == Verdict::Kind::kRefused && Installs(later[i])) ++crowded;
+  }
+  if (crowded == 0) return;
+  const std::string why = fmt::format(
+      "{} of the new queries cannot wait for window {} beside those that they replace, so no query "
+      "changes; send the request when it is due, without `window`",
+      crowded, start);
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    if (!Installs(later[i]) && !Installs(verdicts[i]) && later[i].kind != Verdict::Kind::kRemoved)
+      continue;
+    verdicts[i] = {.name = verdicts[i].name, .kind = Verdict::Kind::kRefused, .why = why};
+  }
+  decision.plan = planner.Admit(*base.plan, {}, from).plan;
 }
 
 void SkipWarmUp(planning::Decision& decision, Window first_window) {
@@ -181,7 +217,10 @@ void KeepDrafts(const Revision& revision, size_t index, Request& request) {
 
 Revision Revise(planning::Planner& planner, const Snapshot& base,
                 const std::vector<Request>& requests, Window from, bool opening) {
-  if (!requests[0].nodes.empty()) return ReviseMembers(planner, base, requests[0].nodes, from);
+  const Window start = StartOf(requests[0], from);  // One that is scheduled goes alone.
+  if (!requests[0].nodes.empty()) {
+    return ReviseMembers(planner, base, requests[0].nodes, from, start);
+  }
   std::vector<Change> changes;
   std::vector<size_t> ends;
   for (const Request& request : requests) {
@@ -190,13 +229,15 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
   }
   planning::Decision decision = Decide(planner, base, changes, from);
   decision.plan.from = from;
-  decision.plan.drained = Drained(*base.plan, requests);
-  if (opening && requests[0].window) SkipWarmUp(decision, std::max(from, *requests[0].window));
+  RefuseAllIfCrowded(planner, base, changes, start, decision);
+  decision.plan.drains = NextDrains(*base.plan, requests, from);
+  if (opening && requests[0].window) SkipWarmUp(decision, start);
 
   Revision revision{.answers = std::vector<Answer>(requests.size(), {from}),
                     .drafted_for = wire::Fingerprint(base.plan->members)};
   revision.drafts.resize(requests.size());
-  bool changed = decision.plan.drained != base.plan->drained;
+  if (!requests[0].drain.empty() || !requests[0].undrain.empty()) revision.answers[0].from = start;
+  bool changed = decision.plan.drains != DrainsFrom(base.plan->drains, base.plan->members, from);
   for (size_t i = 0, request = 0; i < changes.size(); ++i) {
     while (i >= ends[request]) ++request;
     const Verdict& verdict = decision.verdicts[i];
@@ -243,7 +284,7 @@ Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, W
   Plan plan = planner.Admit(layout, added, from).plan;
   CopyWindows(wanted, from, plan);
   plan.from = from;
-  plan.drained = base.plan->drained;
+  plan.drains = DrainsFrom(base.plan->drains, plan.members, from);
 
   const Versions kept = VersionsFrom(plan, from);
   for (const auto& [id, query] : wanted) {

@@ -46,11 +46,28 @@ TEST_F(RevisionTest, PruningMakesRoomForTheRequestsOwnQueries) {
   EXPECT_EQ(answer.verdicts.at(1).kind, Kind::kRemoved);
 }
 
-TEST_F(RevisionTest, KnownBugAScheduledPruningMakesRoomToo) {
+TEST_F(RevisionTest, AScheduledPruningWithNoRoomToWaitChangesNothing) {
   Start();
   FillUp("old");
-  const Request request{.changes = {Filler("new", 0)}, .prune = true, .window = kFirst + 50};
+  const store::Catalog before = Latest()->catalog;
+  Request request{.changes = {Filler("new", 0)}, .prune = true, .window = kFirst + 50};
+  const Answer answer = Submit(request).value();
+  ASSERT_EQ(answer.verdicts.size(), before.queries.size() + 1);
+  for (const planning::Verdict& verdict : answer.verdicts) {
+    EXPECT_EQ(verdict.kind, Kind::kRefused);
+    EXPECT_THAT(verdict.why, testing::HasSubstr("without `window`"));
+  }
+  EXPECT_EQ(Latest()->catalog.queries, before.queries);
+  request.window.reset();
   EXPECT_EQ(Submit(request).value().verdicts.at(0).kind, Kind::kAdmitted);
+}
+
+TEST_F(RevisionTest, AScheduledPruningWithRoomSwapsTheQueriesAtItsWindow) {
+  Start();
+  Change(OnPort("old", 1));
+  ASSERT_TRUE(Submit({.changes = {OnPort("new", 2)}, .prune = true, .window = kFirst + 50}).ok());
+  EXPECT_EQ(FindQuery(*Latest()->plan, "old")->last_window, kFirst + 49);
+  EXPECT_EQ(FindQuery(*Latest()->plan, "new")->first_window, kFirst + 50);
 }
 
 TEST_F(RevisionTest, AQueryThatExpiresCannotCutShortAScheduledRemoval) {
@@ -113,10 +130,25 @@ TEST_F(RevisionTest, TheLimitOnSchedulingCountsFromNow) {
       absl::IsInvalidArgument(Submit({.undrain = {"ams-1"}, .window = kFirst + 180}).status()));
 }
 
-TEST_F(RevisionTest, KnownBugAScheduledDrainHoldsUpNoOtherChange) {
+TEST_F(RevisionTest, AScheduledDrainHoldsUpNoOtherChange) {
   Start();
   ASSERT_TRUE(Submit({.drain = {"ams-1"}, .window = kFirst + 90}).ok());
   EXPECT_LE(Change(OnPort("urgent", 1)).first_window, kFirst + 3);
+}
+
+TEST_F(RevisionTest, AScheduledDrainCoversItsOwnWindowsUntilAnEarlierChangeReplacesIt) {
+  Start();
+  EXPECT_EQ(Submit({.drain = {"ams-1"}, .window = kFirst + 10}).value().from, kFirst + 10);
+  ASSERT_TRUE(Submit({.undrain = {"ams-1"}, .window = kFirst + 20}).ok());
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}, .window = kFirst + 30}).ok());
+  Change(OnPort("q", 1));
+  const SharedSnapshot latest = Latest(1);
+  EXPECT_EQ(latest->catalog.drains, latest->plan->drains);
+  for (int i = 2; i < 40; ++i) {
+    EXPECT_EQ(latest->plan->DrainedIn(kFirst + i).size(), i / 10 % 2) << i;
+  }
+  ASSERT_TRUE(Submit({.undrain = {"ams-1"}}).ok());
+  EXPECT_TRUE(Latest()->plan->drains.empty());
 }
 
 TEST_F(RevisionTest, KnownBugAQueryThatFitsIsAdmittedBehindManyThatDoNot) {

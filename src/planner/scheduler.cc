@@ -37,8 +37,9 @@ void Scheduler::Submit(Request request, Callback<Answer> done) {
   if (!request.arrived) request.arrived = latest_.revision();
   if (request.drain.empty() && request.undrain.empty()) return Route(std::move(request), done);
   latest_.Read([this, request = std::move(request), done](absl::StatusOr<SharedSnapshot> base) {
-    const absl::Status valid =
-        base.ok() ? ValidateDrains(request, (*base)->plan->members) : base.status();
+    if (!base.ok()) return done(base.status());
+    const planning::Plan& plan = *(*base)->plan;
+    const absl::Status valid = ValidateDrains(request, plan.members, plan.from);
     valid.ok() ? Route(request, done) : done(valid);
   });
 }
@@ -155,11 +156,10 @@ void Scheduler::CheckClock(const SharedSnapshot& base) {
 absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   const Job& job = batch_[0];
   const Window earliest = std::max(base.head.from, earliest_);
-  if (!job.request.window) {
-    const bool slow = job.layout || !job.request.nodes.empty();
-    const Nanos lead = Lead(slow ? kLeadToLayOutPercent : kLeadToPlanPercent);
-    return std::max(earliest, calendar_.FirstOpen(std::max(lead, least_lead_)));
-  }
+  const bool slow = job.layout || !job.request.nodes.empty();
+  const Nanos usual_lead = Lead(slow ? kLeadToLayOutPercent : kLeadToPlanPercent);
+  const Window soon = std::max(earliest, calendar_.FirstOpen(std::max(usual_lead, least_lead_)));
+  if (!job.request.window) return soon;
   const Window wanted = std::max<Window>(*job.request.window, 0) - Lookback(job.request);
   // A conductor holds the switches back until it has the answer.
   if (context_.cluster.unpaced) return std::max(earliest, wanted);
@@ -169,14 +169,8 @@ absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
     return BadInput("a change can be scheduled at most {} windows ahead", kMaxScheduleWindows);
   }
   // Later changes could not start before a plan that lies far ahead, so this one starts now, and
-  // only its results wait. Drains and members have no window of their own.
-  const Request& request = job.request;
-  const bool only_queries =
-      request.drain.empty() && request.undrain.empty() && request.nodes.empty();
-  if (only_queries && wanted > calendar_.Current() + kMaxPlanAheadWindows) {
-    return std::max(earliest, calendar_.FirstOpen(std::max(Lead(kLeadToPlanPercent), least_lead_)));
-  }
-  return std::max(open, wanted);
+  // only its results wait.
+  return wanted > calendar_.Current() + kMaxPlanAheadWindows ? soon : std::max(open, wanted);
 }
 
 void Scheduler::Prepare(const SharedSnapshot& base) {

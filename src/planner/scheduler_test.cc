@@ -287,10 +287,10 @@ TEST_F(SchedulerTest, ADrainOutlastsOtherChanges) {
   EXPECT_TRUE(absl::IsInvalidArgument(Submit({.drain = {"nowhere"}}).status()));
   ASSERT_TRUE(Submit({.drain = {"fra-1"}}).ok());
   Change(TestChange(TestSource("q")), 1);
-  EXPECT_THAT(Latest()->plan->drained, ElementsAre(1));
-  EXPECT_THAT(Latest()->catalog.drained, ElementsAre("fra-1"));
+  EXPECT_THAT(Latest()->plan->DrainedIn(kNever), ElementsAre(1));
+  EXPECT_THAT(Latest()->catalog.drains, ElementsAre(planning::Drain{"fra-1"}));
   ASSERT_TRUE(Submit({.undrain = {"fra-1"}}).ok());
-  EXPECT_TRUE(Latest()->plan->drained.empty());
+  EXPECT_TRUE(Latest()->plan->drains.empty());
 }
 
 TEST_F(SchedulerTest, AScheduledQueryIsInstalledEarlyEnoughToAnswerInItsWindow) {
@@ -335,7 +335,7 @@ TEST_F(SchedulerTest, ALayoutOfAnOlderPlanTakesOnTheChangesMadeSince) {
   const Revision revision = Rebase(*TestPlanner(cluster_), *base, layout, base->head.from + 1);
   ASSERT_TRUE(revision.plan);
   EXPECT_THAT(Standing(revision.catalog), ElementsAre("fresh@1", "kept@1", "replaced@2"));
-  EXPECT_EQ(revision.plan->drained, base->plan->drained);
+  EXPECT_EQ(revision.plan->drains, base->plan->drains);
   for (const auto& query : revision.plan->queries) {
     EXPECT_EQ(query.first_window, FindQuery(*base->plan, query.name)->first_window);
   }

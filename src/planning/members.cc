@@ -40,6 +40,25 @@ std::optional<uint32_t> Members::FindSwitchAt(std::string_view name, std::string
   return std::nullopt;
 }
 
+std::vector<uint32_t> Members::SwitchesNamed(std::string_view name, Window from) const {
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < switches.size(); ++id) {
+    if (topology.switches[id].name == name && switches[id].ServesFrom(from)) ids.push_back(id);
+  }
+  return ids;
+}
+
+// A file cannot undo a request. Otherwise it alone says where the switch is.
+std::optional<uint32_t> Members::FindSeat(std::string_view name, std::string_view address,
+                                          std::string_view site) const {
+  const std::optional<uint32_t> last = FindSwitchAt(name, address, "");
+  if (!last || switches[*last].IsRemoved() || switches[*last].site_by_request) {
+    return FindSwitchAt(name, address, site);
+  }
+  const bool stays = topology.sites[topology.switches[*last].site] == (site.empty() ? name : site);
+  return stays ? last : std::nullopt;
+}
+
 Config ConfigFor(Config config, const Members& members) {
   const int64_t nodes = std::ssize(members.StreamsIn(kNever));
   config.budget += config.budget / config.stream_nodes * (nodes - config.stream_nodes);

@@ -17,8 +17,12 @@ struct Member {
   };
   std::string address;                 // "host:port"
   std::vector<Term> terms = {Term{}};  // The windows in which it belongs to the cluster, in order.
+  // For a switch: a request gave it its site, and its own cluster file has never named that.
+  bool site_by_request = false;
 
   bool Serves(Window window) const;
+  // Whether it serves in that window or a later one.
+  bool ServesFrom(Window window) const { return !terms.empty() && terms.back().last >= window; }
   bool IsRemoved() const { return terms.empty() || terms.back().last != kNever; }
   bool operator==(const Member&) const = default;
 };
@@ -33,6 +37,14 @@ struct Members {
   // The ids of those that serve in the window, in order.
   std::vector<uint32_t> SwitchesIn(Window window) const;
   std::vector<uint32_t> StreamsIn(Window window) const;
+
+  // The ids under which a switch serves in that window or later. It has several if it is to move.
+  std::vector<uint32_t> SwitchesNamed(std::string_view name, Window from) const;
+
+  // The id for a switch whose own file gives it that address, and that site or none. It may be one
+  // that was removed. None if the switch has to ask to join.
+  std::optional<uint32_t> FindSeat(std::string_view name, std::string_view address,
+                                   std::string_view site) const;
 
   // The last switch with that name and address, and that site unless it is empty.
   std::optional<uint32_t> FindSwitchAt(std::string_view name, std::string_view address,

@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "dataflow/split_query.h"
+#include "planning/drains.h"
 #include "planning/members.h"
 #include "planning/tap.h"
 
@@ -53,9 +54,13 @@ struct Plan {
   Window from = 0;  // In force until the next plan's.
   pipeline::Program program;
   std::vector<PlannedQuery> queries;
-  std::vector<uint32_t> drained;  // Switches whose packets results leave out.
-  uint8_t spare_cut = 0;          // Each step cuts what taps get beyond their needs; see layout.h.
+  std::vector<Drain> drains;
+  uint8_t spare_cut = 0;  // Each step cuts what taps get beyond their needs; see layout.h.
   Members members;
+
+  std::vector<uint32_t> DrainedIn(Window window) const {
+    return planning::DrainedIn(drains, members, window);
+  }
 };
 
 }  // namespace needlepoint::planning

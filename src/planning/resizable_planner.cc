@@ -67,20 +67,6 @@ bool RunsAlike(const PlannedQuery& one, const PlannedQuery& other) {
          std::ranges::equal(one.taps, other.taps, {}, levels, levels);
 }
 
-// A switch that moves gets a new id, from `first_new` on, and its drain goes with it.
-std::vector<uint32_t> StillDrained(const std::vector<uint32_t>& drained, size_t first_new,
-                                   const Members& members) {
-  std::vector<uint32_t> still;
-  for (const uint32_t id : members.SwitchesIn(kNever)) {
-    const auto was = [&](uint32_t old) {
-      if (id < first_new) return id == old;
-      return members.topology.switches[id].name == members.topology.switches[old].name;
-    };
-    if (std::ranges::any_of(drained, was)) still.push_back(id);
-  }
-  return still;
-}
-
 class ResizablePlanner : public Planner {
  public:
   ResizablePlanner(const Config& config, const Topology& topology, TrafficSample sample)
@@ -94,7 +80,7 @@ class ResizablePlanner : public Planner {
 
   Decision StartWith(const Members& members, const std::vector<query::Query>& queries, Window from,
                      uint64_t secret) override {
-    Decision decision = For(members)->Start(queries, from, secret);
+    Decision decision = For(members, kNever)->Start(queries, from, secret);
     decision.plan.members = members;
     OwnersToIds(decision.plan);
     return decision;
@@ -102,7 +88,8 @@ class ResizablePlanner : public Planner {
 
   Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) override {
     const std::optional<Plan> ranked = Ranked(current);
-    Decision decision = For(current.members)->Admit(ranked ? *ranked : current, changes, from);
+    Decision decision =
+        For(current.members, from)->Admit(ranked ? *ranked : current, changes, from);
     OwnersToIds(decision.plan);
     return decision;
   }
@@ -111,7 +98,7 @@ class ResizablePlanner : public Planner {
     const Members before = std::exchange(plan.members, std::move(members));
     const Network network = NetworkOf(plan.members);
     std::erase_if(plan.queries, [from](const PlannedQuery& old) { return old.last_window < from; });
-    plan.drained = StillDrained(plan.drained, before.switches.size(), plan.members);
+    plan.drains = DrainsFrom(DrainsFrom(plan.drains, before, from), plan.members, from);
     if (plan.members.switches.size() != before.switches.size()) {
       NP_RETURN_IF_ERROR(MatchAgain(plan, before.topology, network));
     }
@@ -129,7 +116,8 @@ class ResizablePlanner : public Planner {
   std::optional<Plan> Replan(const Plan& current) override {
     if (!Adapts(config_)) return std::nullopt;
     const std::optional<Plan> ranked = Ranked(current);
-    std::optional<Plan> plan = For(current.members)->Replan(ranked ? *ranked : current);
+    std::optional<Plan> plan =
+        For(current.members, current.from)->Replan(ranked ? *ranked : current);
     if (plan) OwnersToIds(*plan);
     return plan;
   }
@@ -157,11 +145,17 @@ class ResizablePlanner : public Planner {
             members.switches.size() - members.SwitchesIn(kNever).size()};
   }
 
-  std::shared_ptr<TrainedPlanner> For(const Members& members) {
-    const uint64_t fingerprint = wire::Fingerprint(members);
+  // Stream nodes that join after `from` own queries already, but add nothing to the budget yet.
+  std::shared_ptr<TrainedPlanner> For(const Members& members, Window from) {
+    const int64_t serving =
+        std::min(std::ssize(members.StreamsIn(from)), std::ssize(members.StreamsIn(kNever)));
+    const uint64_t fingerprint = wire::Fingerprint(members, serving);
     const std::scoped_lock lock(mutex_);
     if (std::exchange(fingerprint_, fingerprint) != fingerprint || !latest_) {
-      latest_ = TrainedPlanner::Create(NetworkOf(members), training_, log_);
+      Network network = NetworkOf(members);
+      Config& config = network.config;
+      config.budget -= config.budget / config.stream_nodes * (config.stream_nodes - serving);
+      latest_ = TrainedPlanner::Create(std::move(network), training_, log_);
     }
     return latest_;
   }

@@ -12,7 +12,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topology, switches, sites)
 namespace needlepoint::planning {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member::Term, first, last)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, address, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Drain, name, first, last)
+
+void to_json(nlohmann::json& json, const Member& member) {
+  json = {{"address", member.address},
+          {"terms", member.terms},
+          {"site_by_request", member.site_by_request}};
+}
+
+// Earlier releases did not say where a site came from, but the first plan's are the file's.
+void from_json(const nlohmann::json& json, Member& member) {
+  json.at("address").get_to(member.address);
+  json.at("terms").get_to(member.terms);
+  member.site_by_request = json.value("site_by_request", !member.Serves(0));
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Members, topology, switches, streams)
 
 }  // namespace needlepoint::planning
@@ -25,7 +39,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog::Failed, version, text, why)
 void to_json(nlohmann::json& json, const Catalog& catalog) {
   json = {{"queries", catalog.queries},
           {"last_versions", catalog.last_versions},
-          {"drained", catalog.drained}};
+          {"drained", nlohmann::json::array()}};
+  for (const planning::Drain& drain : catalog.drains) {
+    if (drain == planning::Drain{drain.name}) {
+      json["drained"].push_back(drain.name);
+    } else {
+      json["scheduled_drains"].push_back(drain);
+    }
+  }
   if (!catalog.failed.empty()) json["failed"] = catalog.failed;
   if (catalog.members) json["members"] = *catalog.members;
 }
@@ -33,21 +54,23 @@ void to_json(nlohmann::json& json, const Catalog& catalog) {
 void from_json(const nlohmann::json& json, Catalog& catalog) {
   json.at("queries").get_to(catalog.queries);
   json.at("last_versions").get_to(catalog.last_versions);
-  json.at("drained").get_to(catalog.drained);
+  if (json.contains("scheduled_drains")) json.at("scheduled_drains").get_to(catalog.drains);
+  for (const std::string& name : json.at("drained").get<std::vector<std::string>>()) {
+    catalog.drains.push_back({name});
+  }
+  std::ranges::sort(catalog.drains);
   if (json.contains("failed")) json.at("failed").get_to(catalog.failed);
   if (json.contains("members")) json.at("members").get_to(catalog.members.emplace());
 }
 
 Catalog MakeCatalog(const planning::Plan& plan, std::map<std::string, int64_t> last_versions) {
-  Catalog catalog{.last_versions = std::move(last_versions), .members = plan.members};
+  Catalog catalog{
+      .last_versions = std::move(last_versions), .drains = plan.drains, .members = plan.members};
   for (const planning::PlannedQuery& query : plan.queries) {
     catalog.queries.push_back(
         {query.name, query.version, query.text, query.first_window, query.last_window});
     int64_t& last = catalog.last_versions[query.name];
     last = std::max(last, query.version);
-  }
-  for (const uint32_t index : plan.drained) {
-    catalog.drained.push_back(plan.members.topology.switches[index].name);
   }
   return catalog;
 }

@@ -32,9 +32,9 @@ struct Catalog {
   };
   std::vector<Query> queries;
   std::map<std::string, int64_t> last_versions;  // The highest ever, also of removed queries.
-  std::vector<std::string> drained;              // Switch names.
-  std::optional<planning::Members> members;      // None if an old release wrote it.
-  std::map<std::string, Failed> failed;          // By name.
+  std::vector<planning::Drain> drains;
+  std::optional<planning::Members> members;  // None if an old release wrote it.
+  std::map<std::string, Failed> failed;      // By name.
 };
 
 // The plan's queries, with the versions that `last_versions` remembers from earlier plans.

@@ -155,6 +155,14 @@ TEST_F(PlanLogTest, AFollowerLoadsOldPlansOnDemandAndOutlivesCompaction) {
   EXPECT_EQ(follower_.At(30)->from, 30);
 }
 
+TEST(CatalogTest, KeepsScheduledDrainsAndWhereASiteCameFrom) {
+  const Catalog catalog{.drains = {{"a", 0, 4}, {"a", 9}, {"b"}},
+                        .members = {{.switches = {{"h:1", {{0}}, true}, {"h:2", {{7}}, false}}}}};
+  const Catalog read = ParseCatalog(FormatCatalog(catalog)).value();
+  EXPECT_EQ(read.drains, catalog.drains);
+  EXPECT_EQ(read.members.value().switches, catalog.members->switches);
+}
+
 // Written by release 0.1.0. Every later release must read these bytes; never edit them.
 TEST(CatalogTest, ReadsFormatOne) {
   const auto catalog =
@@ -163,7 +171,7 @@ TEST(CatalogTest, ReadsFormatOne) {
                    R"("text":"query q { packets | reduce n = count() }","version":2}]})");
   const Catalog expected{{{"q", 2, "query q { packets | reduce n = count() }", 10, kNever}},
                          {{"gone", 4}, {"q", 2}},
-                         {"ams-1"}};
+                         {{"ams-1"}}};
   EXPECT_EQ(FormatCatalog(catalog.value()), FormatCatalog(expected));
 
   const auto head = ParsePlanHead(

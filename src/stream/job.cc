@@ -412,7 +412,7 @@ bool Job::LacksMostSwitches() const {
   });
   if (lacking == 0) return false;
   return !puller_.ReachesSwitches() ||
-         2 * lacking + std::ssize(pending_.plan->drained) > context_.switches();
+         2 * lacking + std::ssize(pending_.plan->DrainedIn(pending_.window)) > context_.switches();
 }
 
 bool Job::LacksOnlyTime() const { return WantsNothing() ? ExpectsAnswers() : !throttled_; }

@@ -34,7 +34,7 @@ dataflow::Layout LayoutIn(Window window, const Timeline& timeline,
   for (const planning::Member& member : pending.plan->members.switches) {
     layout.outsiders.push_back(!member.Serves(window));
   }
-  for (const uint32_t index : plan->drained) {
+  for (const uint32_t index : plan->DrainedIn(window)) {
     if (index < layout.outsiders.size()) layout.outsiders[index] = true;
   }
   return layout;
@@ -66,9 +66,9 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
       coarser->leaves[i].threshold = pending.query->fallback->at(i);
     setup.layouts[0].query = std::move(coarser);
   }
-  if (!pending.plan->drained.empty()) setup.drained.resize(members.switches.size());
-  for (const uint32_t index : pending.plan->drained) {
-    if (index < setup.drained.size()) setup.drained[index] = true;
+  for (const uint32_t index : pending.plan->DrainedIn(pending.window)) {
+    setup.drained.resize(members.switches.size());
+    setup.drained[index] = true;
   }
   return setup;
 }

@@ -83,12 +83,13 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
 // Whether no switch could say anything about the window.
 bool Runner::IsDropped(const Pending& pending) const {
   const planning::Plan& plan = *pending.plan;
+  const std::vector<uint32_t> drained = plan.DrainedIn(pending.window);
   int64_t margin = 0;  // Most must have said so, or this node may just be cut off.
   for (uint32_t index = 0; index < plan.members.switches.size(); ++index) {
     if (puller_.HasDropped(index, pending.window)) {
       ++margin;
     } else if (plan.members.switches[index].Serves(pending.window) &&
-               std::ranges::count(plan.drained, index) == 0) {
+               std::ranges::count(drained, index) == 0) {
       if (!puller_.Silent(index)) return false;
       --margin;
     }

@@ -159,22 +159,25 @@ class Assembly {
     return Evaluate(division_->owner, std::move(leaves));
   }
 
-  Reason Why(const Row& row) const {
+  Reason Why(bool too_costly, const Row& row) const {
     if (stopped_) return *stopped_;
     if (setup_.coarse) return Reason::kCoarse;
-    return ReaderSet::HasOverflow(row) ? Reason::kOverflow : Reason::kRefining;
+    return too_costly || ReaderSet::HasOverflow(row) ? Reason::kOverflow : Reason::kRefining;
   }
 
   query::Result Describe(const Relation& answer, size_t max_rows) const {
-    query::Result seen = Render(answer, std::bind_front(&Assembly::Why, this), max_rows);
+    query::Result seen =
+        Render(answer, std::bind_front(&Assembly::Why, this, answer.too_costly), max_rows);
     if (setup_.strategy == Strategy::kSampling) {
       return {.columns = seen.columns,
               .affected = {{.reason = Reason::kCoarse}},
               .suspects = std::move(seen.rows)};
     }
     if (missing_.empty()) return seen;
+    // Each entry names them all.
     query::Result result = Render(
-        Answer(true), [](const Row&) { return Reason::kSwitchMissing; }, max_rows);
+        Answer(true), [](const Row&) { return Reason::kSwitchMissing; },
+        std::min(max_rows, kMaxRenderedCells / missing_.size()));
     std::vector<std::string> names;
     for (const uint32_t s : missing_) names.push_back(setup_.topology->switches[s].name);
     for (query::Affected& entry : result.affected) entry.switches = names;
@@ -248,7 +251,10 @@ bool Fits(const Findings& part, const RunSetup& setup) {
     if (!division) return false;
     columns = division->part.back().columns.size();
   }
-  const auto fits = [&](const Row& row) { return row.cells.size() == columns; };
+  const auto fits = [&](const Row& row) {
+    return row.cells.size() == columns &&
+           std::ranges::all_of(row.doubts, [](uint64_t doubt) { return doubt <= kMaxDoubt; });
+  };
   const auto under = [](size_t count) { return [count](uint32_t index) { return index < count; }; };
   return part.slices == setup.slices && std::ranges::all_of(part.seen, fits) &&
          std::ranges::all_of(part.bounded, fits) &&

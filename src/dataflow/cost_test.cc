@@ -32,12 +32,10 @@ size_t CountDoubts(const Relation& relation) {
 }
 
 TEST(Cost, TopDoesNotCopyEveryRivalsDoubtsToEveryRow) {
-  const query::Step top =
-      SplitAtReduces("packets | reduce n = count() by ip.dst | top 200 by n").steps.back();
-  Relation hosts{.columns = top.columns};
+  Relation hosts;
   AddHosts(200, 2, 2, hosts);
   AddHosts(10'000, 1, 2, hosts);
-  const Relation answer = Top(top, std::move(hosts));
+  const Relation answer = Answer("a | top 200 by n", std::move(hosts));
   EXPECT_LT(CountDoubts(answer), 1'100'000);
 
   // Each unsure row still has a rival to ask about, and no rival is forgotten.
@@ -49,7 +47,7 @@ TEST(Cost, TopDoesNotCopyEveryRivalsDoubtsToEveryRow) {
   EXPECT_EQ(std::ranges::count(blamed, false), 0);
 }
 
-TEST(Cost, KnownBugAJoinToATotalDoesNotCopyEveryHostsDoubtsToEveryRow) {
+TEST(Cost, AJoinToATotalDoesNotCopyEveryHostsDoubtsToEveryRow) {
   const auto doubts_of = [](uint32_t count) {
     Relation hosts;
     AddHosts(count, 1, 2, hosts);
@@ -63,19 +61,87 @@ TEST(Cost, KnownBugAJoinToATotalDoesNotCopyEveryHostsDoubtsToEveryRow) {
 
 constexpr const char* kPairs = "let b = a | map other = ip.dst, n; a | join b on n";
 
-TEST(Cost, KnownBugAJoinPastItsLimitsLeavesSomethingToAskAbout) {
+TEST(Cost, RowsThatOutlastAFilterHaveAllTheDoubtsOfTheirTotal) {
   Relation hosts;
-  AddHosts(710, 1, 2, hosts);
-  EXPECT_GT(CountDoubts(Answer(kPairs, std::move(hosts))), 0);
+  AddHosts(2'000, 1, 2, hosts);
+  AddHosts(3, 1'000, 1'000, hosts);
+  const Relation answer = Answer(
+      "let b = a | map ip.dst, n, all = 1; let c = b | reduce total = sum(n) by all;"
+      "b | join c on all | filter n > total / 100",
+      std::move(hosts));
+  EXPECT_EQ(CountDoubts(answer), 3 * 2'003);
+  EXPECT_FALSE(answer.omits_doubts);
 }
 
-TEST(Cost, KnownBugStepsAfterAJoinMakeNoMoreCellsThanTheLargestSuchJoin) {
+TEST(Cost, AJoinPastItsLimitsLeavesSomethingToAskAbout) {
   Relation hosts;
-  AddHosts(200, 1, 1, hosts);
-  std::string tail = std::string(kPairs) + " | map ip.dst, other";
-  for (int i = 0; i < 40; ++i) tail += fmt::format(", c{} = n", i);
-  const Relation answer = Answer(tail, std::move(hosts));
-  EXPECT_LE(answer.rows.size() * answer.columns.size(), 500'000 * 3);
+  AddHosts(1'000, 1, 2, hosts);
+  const Relation answer = Answer(kPairs, std::move(hosts));
+  EXPECT_TRUE(answer.too_costly);
+  EXPECT_EQ(CountDoubts(answer), 1'000);
+}
+
+TEST(Cost, StepsAfterAJoinCountAgainstTheSameLimit) {
+  Relation hosts;
+  AddHosts(400, 1, 1, hosts);
+  EXPECT_EQ(Answer(kPairs, hosts).rows.size(), 160'000);
+
+  std::string wide = std::string(kPairs) + " | map ip.dst, other";
+  for (int i = 0; i < 40; ++i) wide += fmt::format(", c{} = n", i);
+  std::string long_chain = kPairs;
+  for (int i = 0; i < 40; ++i) long_chain += " | map ip.dst, other, n = n * 3 + 1";
+  for (const std::string& tail : {wide, long_chain}) {
+    const query::Result result = Render(
+        Answer(tail, hosts), [](const Row&) { return query::Reason::kOverflow; }, 1'000);
+    EXPECT_TRUE(result.rows.empty());
+    ASSERT_EQ(result.affected.size(), 1);
+    EXPECT_TRUE(result.affected[0].keys.empty());
+    for (const auto& [name, range] : result.affected[0].bounds) EXPECT_EQ(range, query::Range{});
+  }
+}
+
+TEST(Cost, APlainQueryStaysWithinItsLeavesAllowance) {
+  Relation hosts;
+  AddHosts(10'000, 1, 2, hosts);
+  Work work;
+  Evaluate(SplitAtReduces("let a = packets | reduce n = count() by ip.dst | map ip.dst, n, all = 1;"
+                          "let b = a | reduce hosts = count(), total = sum(n) by all;"
+                          "a | join b on all | filter n > 20 * total / hosts | top 10 by n")
+               .steps,
+           {hosts}, work);
+  EXPECT_EQ(work.extra(), 0);
+}
+
+TEST(Cost, AJoinOfUnknownKeysDoesNotCompareEachPrefixWithEach) {
+  Relation unknown{.key = ColumnSet{0, 1}};
+  for (uint32_t i = 0; i < 20 * 400; ++i) {
+    unknown.rows.push_back(
+        {.cells = {Bound::Of(fmt::format("s{}", i / 400)),
+                   Bound::Within(Prefix::V4(i % 400 * 512).Truncated(24)), Bound::Between(1, 9)},
+         .fewest = 0,
+         .most = 256});
+  }
+  const Relation answer =
+      Evaluate(SplitAtReduces("let a = packets | reduce n = count() by switch, ip.dst;"
+                              "let b = packets | reduce m = count() by switch, ip.dst;"
+                              "a | left join b on switch, ip.dst")
+                   .steps,
+               {unknown, unknown});
+  EXPECT_EQ(answer.rows.size(), unknown.rows.size());
+}
+
+TEST(Cost, NamedKeysGetBoundsFromWideEntriesThatAreTooManyToCompare) {
+  Relation answer{.columns = {{"host", Type::kAddress}, {"n", Type::kNumber, true}}};
+  for (uint32_t i = 0; i < 3'000; ++i) {
+    const Prefix host = Prefix::V4(i * 256);
+    answer.rows.push_back({.cells = {Bound::Of(host), Bound::Between(1, 1)}});
+    answer.rows.push_back(
+        {.cells = {Bound::Within(host.Truncated(24)), Bound::Between(1, 1 + i)}, .fewest = 0});
+  }
+  const query::Result result = Render(
+      answer, [](const Row&) { return query::Reason::kRefining; }, 10'000);
+  ASSERT_EQ(result.affected.size(), 6'000);
+  for (uint32_t i = 0; i < 3'000; ++i) EXPECT_GE(result.affected[i].bounds.at("n").high, 1 + i);
 }
 
 TEST(Cost, AResultHoldsNoMoreTextThanCanBeStored) {

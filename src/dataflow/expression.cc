@@ -94,20 +94,6 @@ Bound Unary(const query::Expr& expr, const Bound& a) {
   return Bound::Of(LastLabels(text, literal(0)));
 }
 
-Truth IsIn(const Bound& a, const std::vector<Bound>& members) {
-  const std::optional<Prefix> enclosing = a.enclosing();
-  Truth truth = Truth::kFalse;
-  for (const Bound& member : members) {
-    if (const std::optional<Prefix> prefix = member.enclosing(); prefix && enclosing) {
-      truth = std::max(truth, Decide(prefix->Contains(*enclosing),
-                                     !a.IsSingle() && enclosing->Contains(*prefix)));
-    } else if (a.MayEqual(member)) {
-      truth = std::max(truth, Decide(a.IsSingle(), true));
-    }
-  }
-  return truth;
-}
-
 Truth Compare(Op op, const Bound& a, const Bound& b) {
   const bool single = a.IsSingle() && b.IsSingle();
   switch (op) {
@@ -143,14 +129,24 @@ Bound Wrapped(Wide low, Wide high) {
   return Bound::Between(static_cast<int64_t>(low), static_cast<int64_t>(high));
 }
 
+int64_t WorkOf(const query::Expr& expr) {
+  constexpr int64_t kWorkOfSearchOrText = 8;
+  const bool dear = expr.op == Op::kIn || expr.op == Op::kContains || expr.op == Op::kSuffix ||
+                    expr.op == Op::kLower;
+  int64_t work = dear ? kWorkOfSearchOrText : 1;
+  for (const query::Expr& arg : expr.args) work += WorkOf(arg);
+  return work;
+}
+
 Expression::Expression(const query::Expr& expr, const Relation& input) : expr_(&expr) {
   if (expr.op == Op::kColumn) column_ = input.IndexOf(expr.column);
-  for (const Value& literal : expr.literals) literals_.push_back(Bound::Of(literal));
+  if (expr.op == Op::kLiteral) literal_ = Bound::Of(expr.literals[0]);
+  if (expr.op == Op::kIn) members_.emplace(expr.literals);
   for (const query::Expr& arg : expr.args) args_.emplace_back(arg, input);
 }
 
 Bound Expression::Compute(const Row& row) const {
-  if (expr_->op == Op::kLiteral) return literals_[0];
+  if (expr_->op == Op::kLiteral) return literal_;
   if (IsCondition(expr_->op)) {
     const Truth truth = Test(row);
     return Bound::Between(truth == Truth::kTrue ? 1 : 0, truth == Truth::kFalse ? 0 : 1);
@@ -183,7 +179,7 @@ Truth Expression::Test(const Row& row) const {
     return truth;
   }
   const Bound a = args_[0].Evaluate(row);
-  if (op == Op::kIn) return Needing(a, IsIn(a, literals_));
+  if (op == Op::kIn) return Needing(a, members_->Has(a));
   const Bound b = args_[1].Evaluate(row);
   if (!a.MayBePresent() || !b.MayBePresent()) return Truth::kFalse;
   return Needing(a, Needing(b, Compare(op, a, b)));

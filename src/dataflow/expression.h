@@ -3,11 +3,10 @@
 
 #include <vector>
 
+#include "dataflow/member_set.h"
 #include "dataflow/relation.h"
 
 namespace needlepoint::dataflow {
-
-enum class Truth : uint8_t { kFalse, kMaybe, kTrue };
 
 // An expression tied to a relation's columns. `expr` must outlive it.
 class Expression {
@@ -29,9 +28,13 @@ class Expression {
 
   const query::Expr* expr_;
   std::optional<uint32_t> column_;
-  std::vector<Bound> literals_;
+  Bound literal_;
+  std::optional<MemberSet> members_;
   std::vector<Expression> args_;
 };
+
+// For one row: see work.h.
+int64_t WorkOf(const query::Expr& expr);
 
 __extension__ using Wide = __int128;
 

@@ -2,15 +2,12 @@
 
 #include "dataflow/hash_index.h"
 #include "dataflow/operators.h"
+#include "dataflow/overlap_index.h"
 
 namespace needlepoint::dataflow {
 namespace {
 
 using query::StepKind;
-
-// Past either limit the output is "anything", which is sound and keeps time and memory bounded.
-constexpr size_t kMaxJoinRows = 500'000;
-constexpr size_t kMaxJoinComparisons = 50'000'000;
 
 ColumnSet IndexesOf(const Relation& relation, const std::vector<std::string>& names) {
   ColumnSet set;
@@ -23,8 +20,9 @@ constexpr uint32_t kNone = HashIndex::kNone;
 // Turns the left side into the output where it lies. Only a row with several matches adds rows.
 class Joiner {
  public:
-  Joiner(const query::Step& step, Relation left, const Relation& right)
+  Joiner(const query::Step& step, Relation left, const Relation& right, Work& work)
       : kind_(step.kind),
+        work_(work),
         output_(std::move(left)),
         right_(right),
         left_on_(IndexesOf(output_, step.on)),
@@ -39,15 +37,16 @@ class Joiner {
 
   Relation Run() && {
     std::vector<Row>& rows = output_.rows;
+    if (!work_.Spend(kWorkPerNewCell *
+                     static_cast<int64_t>(rows.size() * added_.size() + right_.rows.size())))
+      return {};
     const std::vector<uint32_t> first_equal = PairPoints();
     Matches matches;
     for (size_t i = 0; i < rows.size(); ++i) {
       matches.Clear();
       if (rows[i].most > 0) Match(rows[i], first_equal[i], matches);
+      if (!work_.Spend(WorkOfEmitting(rows[i], matches))) return {};
       Emit(rows[i], matches);
-      if (pairs_.size() > kMaxJoinRows || comparisons_ > kMaxJoinComparisons) {
-        return {.columns = output_.columns, .rows = {AnyRow(output_.columns)}};
-      }
     }
     // With no key left, a row that is certainly absent overrides nothing.
     if (!pairs_.empty()) std::erase_if(rows, [](const Row& row) { return row.most == 0; });
@@ -83,10 +82,9 @@ class Joiner {
     const auto hash_right = [&](size_t i) { return HashPoint(right_.rows[i], right_on_); };
     ForEachHashed(index, right_.rows.size(), hash_right, prefetch, [&](uint32_t i, uint64_t hash) {
       const Row& row = right_.rows[i];
-      if (!IsPoint(row, right_on_)) {
-        if (row.most > 0) right_loose_.push_back(&row);
-      } else if (const uint32_t point = index.FindOrAdd(hash, equals(row, right_on_));
-                 point < firsts.size()) {
+      if (!IsPoint(row, right_on_)) return;
+      if (const uint32_t point = index.FindOrAdd(hash, equals(row, right_on_));
+          point < firsts.size()) {
         next_equal_[std::exchange(lasts[point], i)] = i;
       } else {
         firsts.push_back(i);
@@ -117,27 +115,36 @@ class Joiner {
     }
     matches.equal = matches.rows.size();
     if (first_equal != kNone && one_match_) return;
-    if (IsPoint(row, left_on_)) {
-      comparisons_ += right_loose_.size();
-      for (const Row* other : right_loose_) {
-        if (MayAgree(row, left_on_, *other, right_on_)) matches.rows.push_back(other);
-      }
-      return;
-    }
-    comparisons_ += right_.rows.size();
+    work_.Spend(Candidates(IsPoint(row, left_on_)).Find(row, left_on_, matches.rows));
+  }
+
+  // The right rows that may match a left row though they are not the same point.
+  OverlapIndex& Candidates(bool for_point) {
+    std::optional<OverlapIndex>& index = for_point ? loose_ : unowned_;
+    if (index) return *index;
+    std::vector<const Row*> rows;
     for (size_t r = 0; r < right_.rows.size(); ++r) {
-      const Row& other = right_.rows[r];
-      if (!owned_[r] && other.most > 0 && MayAgree(row, left_on_, other, right_on_)) {
-        matches.rows.push_back(&other);
-      }
+      const Row& row = right_.rows[r];
+      if (row.most > 0 && (for_point ? !IsPoint(row, right_on_) : !owned_[r])) rows.push_back(&row);
     }
+    return index.emplace(std::move(rows), right_on_);
+  }
+
+  bool MakesPairs(const Row& row) const {
+    return kind_ != StepKind::kAntiJoin &&
+           !(one_match_ && (kind_ == StepKind::kLeftJoin || IsPoint(row, left_on_)));
+  }
+
+  int64_t WorkOfEmitting(const Row& row, const Matches& matches) const {
+    int64_t work = MakesPairs(row) ? WorkOfNewRows(matches.rows.size(), output_.columns.size()) : 0;
+    for (const Row* other : matches.rows)
+      work += std::ssize(other->cells) + kWorkPerDoubt * std::ssize(other->doubts);
+    return work;
   }
 
   void Emit(Row& row, const Matches& matches) {
     if (kind_ != StepKind::kAntiJoin && !matches.rows.empty()) {
-      if (one_match_ && (kind_ == StepKind::kLeftJoin || IsPoint(row, left_on_))) {
-        return EmitOnce(row, matches);
-      }
+      if (!MakesPairs(row)) return EmitOnce(row, matches);
       EmitPairs(row, matches);
     }
     EmitUnmatched(row, matches);
@@ -184,6 +191,7 @@ class Joiner {
   }
 
   const StepKind kind_;
+  Work& work_;
   Relation output_;
   const Relation& right_;
   const ColumnSet left_on_;
@@ -192,15 +200,15 @@ class Joiner {
   ColumnSet added_;
   std::vector<uint32_t> next_equal_;  // By right row: the next that is the same point.
   std::vector<bool> owned_;  // By right row: one left row stands for its key, and no other can.
-  std::vector<const Row*> right_loose_;
+  std::optional<OverlapIndex> loose_;
+  std::optional<OverlapIndex> unowned_;
   std::vector<Row> pairs_;
-  size_t comparisons_ = 0;
 };
 
 }  // namespace
 
-Relation Join(const query::Step& step, Relation left, const Relation& right) {
-  return Joiner(step, std::move(left), right).Run();
+Relation Join(const query::Step& step, Relation left, const Relation& right, Work& work) {
+  return Joiner(step, std::move(left), right, work).Run();
 }
 
 }  // namespace needlepoint::dataflow

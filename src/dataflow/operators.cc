@@ -10,19 +10,11 @@ namespace {
 
 using query::StepKind;
 
-// Doubts pile up in aggregates and joins, and would otherwise be copied again by each later step.
-void TidyDoubts(Row& row) {
-  if (row.most == 0) row.doubts.clear();
-  if (row.doubts.size() < 2) return;
-  std::ranges::sort(row.doubts);
-  row.doubts.erase(std::unique(row.doubts.begin(), row.doubts.end()), row.doubts.end());
-}
-
 // A row that is certainly absent is worth keeping only while it overrides one for "any other key".
-void Tidy(Relation& relation) {
+void Tidy(Relation& relation, DoubtBundles& bundles) {
   bool any_absent = false;
   for (Row& row : relation.rows) {
-    TidyDoubts(row);
+    bundles.Tidy(row);
     any_absent |= row.most == 0;
   }
   if (!any_absent) return;
@@ -61,6 +53,113 @@ void RequireOne(std::span<Bound> cells, Row& row) {
   if (possible == 0) row.most = 0;
   if (possible == 1) std::ranges::find_if(cells, &Bound::MayBePresent)->AssumePresent();
 }
+
+// What the step takes for each row of its first input, apart from what it spends itself.
+int64_t WorkPerRow(const query::Step& step, size_t input_columns) {
+  constexpr int64_t kWorkOfHashing = 4;
+  constexpr int64_t kWorkOfRanking = 32;
+  if (step.kind == StepKind::kFilter) return 1 + WorkOf(step.condition);
+  if (step.kind == StepKind::kTop) return kWorkOfRanking + static_cast<int64_t>(input_columns);
+  const size_t columns = step.items.size() + step.aggregates.size();
+  int64_t work = 1 + kWorkOfHashing * std::ssize(step.on);
+  if (columns > input_columns) work += WorkOfNewRows(1, columns - input_columns);
+  for (const query::Item& item : step.items) work += WorkOf(item.expr);
+  for (const query::Aggregate& aggregate : step.aggregates) work += 1 + WorkOf(aggregate.argument);
+  return work;
+}
+
+class Evaluator {
+ public:
+  Evaluator(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work)
+      : steps_(steps),
+        leaves_(std::move(leaves)),
+        work_(work),
+        readers_(steps.size()),
+        outputs_(steps.size()) {
+    for (const query::Step& step : steps) {
+      for (const uint32_t input : step.inputs) ++readers_[input];
+      if (step.kind != StepKind::kLeaf) continue;
+      work.AllowFor(leaves_[step.limit].rows.size(), step.columns.size());
+      for (const Row& row : leaves_[step.limit].rows) {
+        if (row.doubts.empty() || row.most == 0 || row.IsExact()) continue;
+        doubts_.insert(doubts_.end(), row.doubts.begin(), row.doubts.end());
+      }
+    }
+  }
+
+  Relation Run() && {
+    for (size_t i = 0; i < steps_.size(); ++i) {
+      outputs_[i] = Apply(steps_[i]);
+      if (work_.ran_out()) return Anything();
+      Tidy(outputs_[i], bundles_);
+    }
+    Relation& answer = outputs_.back();
+    NP_CHECK(answer.columns.size() == steps_.back().columns.size());
+    answer.columns = steps_.back().columns;
+    std::erase_if(answer.rows, [](const Row& row) { return row.most == 0; });
+    bundles_.Unbundle(answer);
+    return std::move(answer);
+  }
+
+ private:
+  Relation Apply(const query::Step& step) {
+    if (step.kind == StepKind::kLeaf) {
+      leaves_[step.limit].columns = step.columns;
+      return std::move(leaves_[step.limit]);
+    }
+    if (step.kind == StepKind::kRows) {
+      Relation listed = Listed(step);
+      work_.Spend(WorkOfNewRows(listed.rows.size(), listed.columns.size()));
+      return listed;
+    }
+    Relation& stored = outputs_[step.inputs[0]];
+    const bool is_last_reader = readers_[step.inputs[0]] == 1;
+    const size_t columns = stored.columns.size();
+    const int64_t each =
+        WorkPerRow(step, columns) + (is_last_reader ? 0 : WorkOfNewRows(1, columns));
+    if (!work_.Spend(each * std::ssize(stored.rows))) return {};
+    Relation output = Operate(step, is_last_reader ? std::move(stored) : Relation(stored));
+    for (const uint32_t input : step.inputs) {
+      if (--readers_[input] == 0) outputs_[input] = {};
+    }
+    return output;
+  }
+
+  Relation Operate(const query::Step& step, Relation input) {
+    switch (step.kind) {
+      case StepKind::kFilter:
+        return Filter(step, std::move(input));
+      case StepKind::kMap:
+        return Project(step, std::move(input));
+      case StepKind::kDistinct:
+      case StepKind::kReduce:
+        return Reduce(step, std::move(input), bundles_, work_);
+      case StepKind::kTop:
+        return Top(step, std::move(input), bundles_);
+      default:
+        NP_CHECK(step.inputs.size() == 2);
+        return Join(step, std::move(input), outputs_[step.inputs[1]], work_);
+    }
+  }
+
+  // Exact leaves have no rows for "any other key", so asking more may yet make the work fit.
+  Relation Anything() {
+    Relation answer{.columns = steps_.back().columns, .too_costly = true};
+    Row& row = answer.rows.emplace_back(AnyRow(answer.columns));
+    row.doubts = std::move(doubts_);
+    bundles_.Tidy(row);
+    bundles_.Unbundle(answer);
+    return answer;
+  }
+
+  const std::vector<query::Step>& steps_;
+  std::vector<Relation> leaves_;
+  Work& work_;
+  std::vector<int> readers_;  // By step: how many have yet to read its output.
+  std::vector<Relation> outputs_;
+  DoubtBundles bundles_;
+  Doubts doubts_;  // Of the leaves' inexact rows.
+};
 
 }  // namespace
 
@@ -104,51 +203,13 @@ Relation Project(const query::Step& step, Relation input) {
   return output;
 }
 
+Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work) {
+  return Evaluator(steps, std::move(leaves), work).Run();
+}
+
 Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves) {
-  std::vector<int> readers(steps.size());
-  for (const query::Step& step : steps) {
-    for (const uint32_t input : step.inputs) ++readers[input];
-  }
-  std::vector<Relation> outputs(steps.size());
-  const auto take = [&](uint32_t i) {
-    if (--readers[i] > 0) return outputs[i];
-    return std::move(outputs[i]);
-  };
-  for (size_t i = 0; i < steps.size(); ++i) {
-    const query::Step& step = steps[i];
-    Relation& output = outputs[i];
-    switch (step.kind) {
-      case StepKind::kLeaf:
-        output = std::move(leaves[step.limit]);
-        output.columns = step.columns;
-        break;
-      case StepKind::kRows:
-        output = Listed(step);
-        break;
-      case StepKind::kFilter:
-        output = Filter(step, take(step.inputs[0]));
-        break;
-      case StepKind::kMap:
-        output = Project(step, take(step.inputs[0]));
-        break;
-      case StepKind::kDistinct:
-      case StepKind::kReduce:
-        output = Reduce(step, take(step.inputs[0]));
-        break;
-      case StepKind::kTop:
-        output = Top(step, take(step.inputs[0]));
-        break;
-      default:
-        NP_CHECK(step.inputs.size() == 2);
-        output = Join(step, take(step.inputs[0]), take(step.inputs[1]));
-    }
-    Tidy(output);
-  }
-  Relation& answer = outputs.back();
-  NP_CHECK(answer.columns.size() == steps.back().columns.size());
-  answer.columns = steps.back().columns;
-  std::erase_if(answer.rows, [](const Row& row) { return row.most == 0; });
-  return std::move(answer);
+  Work work;
+  return Evaluate(steps, std::move(leaves), work);
 }
 
 }  // namespace needlepoint::dataflow

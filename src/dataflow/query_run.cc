@@ -34,6 +34,11 @@ constexpr int64_t kEntriesToNameFirst = 8;  // At each switch.
 
 constexpr int64_t kOverbooking = 2;
 
+// Of all a run's evaluations together. Past the first it is costly, and at the second it asks no
+// more.
+constexpr int64_t kCostlyWork = kMaxExtraWork / 8;
+constexpr int64_t kMaxExtraWorkOfRun = 3 * kMaxExtraWork;
+
 // Nothing has rows before the first window, not even a list.
 RunSetup WithoutListsBeforeStart(RunSetup setup) {
   if (!setup.layouts.back().before_start) return setup;
@@ -150,6 +155,10 @@ class Run : public QueryRun {
 
   size_t SliceCount() const override { return readers_.SliceCount(); }
 
+  bool IsCostly() const override {
+    return extra_work_ > kCostlyWork || (setup_.hints != nullptr && setup_.hints->costly);
+  }
+
   Conclusion Finish(std::optional<Reason> stopped) override {
     Deliberate();
     if (!stopped && FallsShort()) stopped = Reason::kThrottled;
@@ -158,10 +167,11 @@ class Run : public QueryRun {
                               .rounds = std::max(rounds_, tuples_ > 0 ? 1 : 0),
                               .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
                               .throttled = stopped == Reason::kThrottled}};
-    readers_.Conclude(*answer_, lessons);
+    readers_.Conclude(*answer_, extra_work_ > kCostlyWork, lessons);
     for (size_t s = 0; s < heard_.size() && !stopped; ++s) {
       if (heard_[s] && given_up_[s]) stopped = Reason::kDeadline;
     }
+    if (!stopped && (answer_->too_costly || IsWorkedOut())) stopped = Reason::kOverflow;
     Findings findings{.slices = setup_.slices,
                       .seen = answer_->rows,
                       .missing = readers_.Missing(),
@@ -186,7 +196,14 @@ class Run : public QueryRun {
   }
 
  private:
-  Relation Answer(Assume assume) { return Evaluate(query_.steps, readers_.Leaves(assume)); }
+  Relation Answer(Assume assume) {
+    Work work;
+    Relation answer = Evaluate(query_.steps, readers_.Leaves(assume), work);
+    extra_work_ += work.extra();
+    return answer;
+  }
+
+  bool IsWorkedOut() const { return extra_work_ >= kMaxExtraWorkOfRun; }
 
   void Reconsider() {
     answer_.reset();
@@ -275,13 +292,15 @@ class Run : public QueryRun {
     std::optional<std::vector<Proposal>> chosen;
     while (!chosen) {
       answer_ = Answer(Assume::kOnlyPresent);
-      chosen = ChooseRemedies(*answer_, readers_, triage_);
+      chosen =
+          IsWorkedOut() ? std::vector<Proposal>{} : ChooseRemedies(*answer_, readers_, triage_);
     }
     proposals_ = *std::move(chosen);
   }
 
   RoundBuilder Build(int64_t grant, bool rehearsal) {
     RoundBuilder round(asked_.size(), grant, rehearsal);
+    if (IsWorkedOut()) return round;
     // A struggling query most needs the planner to hear of it, so summaries go first if they are a
     // small part of the grant.
     const auto summaries = static_cast<int64_t>(query_.leaves.size() * asked_.size());
@@ -318,6 +337,7 @@ class Run : public QueryRun {
   std::optional<Relation> answer_;  // On the switches that are present; unset when out of date.
   std::vector<Proposal> proposals_;
   int64_t tuples_ = 0;
+  int64_t extra_work_ = 0;
   int rounds_ = 0;
   int triage_rounds_ = 0;
   std::optional<int64_t> priced_for_;  // A budget.

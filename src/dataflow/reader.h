@@ -21,7 +21,7 @@ struct Doubt {
     kRemainder,  // Whatever no switch has mentioned.
     kFullPin,    // A key that stayed in doubt though it was pinned. Only in a finished run's rows.
   };
-  uint32_t reader = 0;  // Of 24 bits.
+  uint32_t reader = 0;  // Of 23 bits.
   About about = About::kRemainder;
   uint32_t index = 0;
 
@@ -101,6 +101,7 @@ class Hints {
   std::vector<ReaderHints> readers;
   bool exact = false;
   bool throttled = false;
+  bool costly = false;  // See QueryRun::IsCostly.
 };
 
 // Which rows to give.

@@ -108,10 +108,13 @@ class Groups {
 
 }  // namespace
 
-Relation Reduce(const query::Step& step, Relation input) {
+Relation Reduce(const query::Step& step, Relation input, DoubtBundles& bundles, Work& work) {
   const Relation members = Project(step, std::move(input));
   const ColumnSet key = FirstColumns(step.items.size());
   Relation output{.columns = members.columns, .key = key};
+
+  // An accumulator takes the room of two more cells.
+  const int64_t work_of_group = WorkOfNewRows(1, key.size() + 3 * step.aggregates.size());
 
   output.rows.reserve(members.rows.size());
   Groups groups(step, output.rows);
@@ -120,11 +123,15 @@ Relation Reduce(const query::Step& step, Relation input) {
   const auto hash_of = [&](size_t i) { return HashPoint(members.rows[i], key); };
   const auto prefetch = [&](uint32_t group) { Prefetch(output.rows[group]); };
   ForEachHashed(index, members.rows.size(), hash_of, prefetch, [&](size_t i, uint64_t hash) {
+    if (work.ran_out()) return;
     const Row& row = members.rows[i];
     if (IsPoint(row, key)) {
       const uint32_t group = index.FindOrAdd(
           hash, [&](uint32_t known) { return MayAgree(output.rows[known], key, row, key); });
-      if (group == output.rows.size()) groups.Open(row);
+      if (group == output.rows.size()) {
+        work.Spend(work_of_group);
+        groups.Open(row);
+      }
       groups.Add(group, row, row.fewest);
     } else if (row.most > 0) {
       loose.push_back(&row);
@@ -133,11 +140,15 @@ Relation Reduce(const query::Step& step, Relation input) {
   Row merged;
   if (loose.size() > kMaxLooseRows) {
     merged = Hull(loose);
+    bundles.Tidy(merged);
     loose = {&merged};
   }
   const auto add_loose = [&](size_t group) {
+    if (!work.Spend(std::ssize(loose))) return;
     for (const Row* row : loose) {
-      if (MayAgree(output.rows[group], key, *row, key)) groups.Add(group, *row, 0);
+      if (!MayAgree(output.rows[group], key, *row, key)) continue;
+      work.Spend(std::ssize(row->cells) + kWorkPerDoubt * std::ssize(row->doubts));
+      groups.Add(group, *row, 0);
     }
   };
 

@@ -20,6 +20,7 @@ namespace needlepoint::dataflow {
 
 // The caller's numbers for the things that it could find out more about.
 using Doubts = absl::InlinedVector<uint64_t, 2>;
+inline constexpr uint64_t kMaxDoubt = kHighest;
 
 using Cells = absl::InlinedVector<Bound, 3>;
 
@@ -44,6 +45,9 @@ struct Relation {
   // If set, no two true rows agree in these columns, and a row that is a point in them is the only
   // one that stands for that key. So "any other key" need not list its exceptions.
   std::optional<ColumnSet> key;
+  // These two are of an answer. Some rows lack doubts that others have: see doubt_bundles.h.
+  bool omits_doubts = false;
+  bool too_costly = false;  // It took too much work, so its one row stands for anything.
 
   uint32_t IndexOf(const std::string& name) const;
   bool IsKeyedWithin(const ColumnSet& set) const;

@@ -46,8 +46,9 @@ std::optional<std::vector<Proposal>> Gather(const Relation& answer, ReaderSet& r
     Remedy first = Remedy::kNone;
     for (const Proposal* option : options) first = std::min(first, option->remedy);
     if (first > Remedy::kScan && readers.ShareKeys(row)) changed = true;
-    stuck |= first == Remedy::kNone || (row.fewest > 0 && readers.IsDivided() &&
-                                        std::ranges::any_of(options, &Proposal::lossy));
+    stuck |=
+        (first == Remedy::kNone && !answer.omits_doubts) ||
+        (row.fewest > 0 && readers.IsDivided() && std::ranges::any_of(options, &Proposal::lossy));
     for (const Proposal* option : options) {
       // A row that is worth a reading is likely to be true, and will then need the fetch too.
       const bool rides = !triage && first == Remedy::kRead && option->remedy == Remedy::kFetch;

@@ -11,6 +11,9 @@ namespace {
 // Wide entries are compared in pairs, so past this many they all get the same bounds.
 constexpr size_t kMaxComparedEntries = 512;
 
+// Each named key is compared with each wide entry. Past this, neighbouring entries count as one.
+constexpr size_t kMaxCoverTests = 4'000'000;
+
 // Ceilings stand in for "unknown", and are not shown as if they had been measured.
 query::Range RangeOf(const Bound& bound) {
   constexpr int64_t kVast = kMaxPacketsPerSecond / 2;
@@ -24,6 +27,7 @@ query::Range RangeOf(const Bound& bound) {
 bool IsText(const Bound& cell) { return cell.IsSingle() && !cell.IsNumber() && !cell.enclosing(); }
 
 size_t RowsThatFit(const Relation& answer, size_t max_rows) {
+  max_rows = std::min(max_rows, kMaxRenderedCells / std::max<size_t>(answer.columns.size(), 1));
   Wide total = 0;
   size_t widest = 0;
   for (const Row& row : answer.rows) {
@@ -74,7 +78,8 @@ class Renderer {
   }
 
   query::Result Run() && {
-    for (const auto& [point, rows] : points_) RenderPoint(rows);
+    const std::vector<Row> covers = Covers();
+    for (const auto& [point, rows] : points_) RenderPoint(rows, covers);
     for (const Row* row : unnamed_) AddRows(*row, *row);
     RenderWide();
     if (overflowed_ || result_.affected.size() > max_rows_) CoverAll();
@@ -109,12 +114,26 @@ class Renderer {
     for (const uint32_t value : values_) entry.cells[value].Widen(row.cells[value]);
   }
 
+  // Rows that cover all that the wide entries do, and are few enough to compare each named key
+  // with.
+  std::vector<Row> Covers() const {
+    const size_t each = 1 + wide_.size() * points_.size() / kMaxCoverTests;
+    std::vector<Row> covers;
+    for (size_t first = 0; first < wide_.size(); first += each) {
+      std::vector<const Row*> rows;
+      for (size_t i = first; i < std::min(first + each, wide_.size()); ++i)
+        rows.push_back(&wide_[i]);
+      covers.push_back(Hull(rows));
+    }
+    return covers;
+  }
+
   // A named key gets an entry of its own when a wider one covers it, since that one's bounds
   // describe only the keys that could not be named.
-  void RenderPoint(const std::vector<const Row*>& rows) {
+  void RenderPoint(const std::vector<const Row*>& rows, const std::vector<Row>& covers) {
     Row entry = Hull(rows);
     const Row* cause = nullptr;
-    for (const Row& wide : wide_) {
+    for (const Row& wide : covers) {
       if (values_.empty() || !MayCover(wide, entry)) continue;
       cause = &wide;
       if (answer_.IsKeyedWithin(keys_)) break;

@@ -6,9 +6,6 @@
 namespace needlepoint::dataflow {
 namespace {
 
-// In a flood every source is a rival of every row. Past this many copies, rows share them out.
-constexpr size_t kMaxCopiedDoubts = 1'000'000;
-
 // Counts the rows above a value.
 class Ladder {
  public:
@@ -35,8 +32,9 @@ bool ValuesBefore(const Row& a, const Row& b) {
 }
 
 // A known row's place is unsure only because of its rivals, so it takes on their doubts.
-void BlameRivals(const std::vector<Row*>& known, const std::vector<Row*>& in_doubt, uint32_t by) {
-  Doubts doubts;
+void BlameRivals(const std::vector<Row*>& known, const std::vector<Row*>& in_doubt, uint32_t by,
+                 DoubtBundles& bundles) {
+  Row rivals;
   std::vector<Row*> unsure;
   std::ranges::copy_if(known, std::back_inserter(unsure),
                        [](const Row* row) { return !row->IsExact(); });
@@ -44,19 +42,15 @@ void BlameRivals(const std::vector<Row*>& known, const std::vector<Row*>& in_dou
   // The last is the lowest, so it has the most rivals.
   for (const Row* rival : in_doubt) {
     if (rival->most == 0 || rival->cells[by].high() < unsure.back()->cells[by].low()) continue;
-    doubts.insert(doubts.end(), rival->doubts.begin(), rival->doubts.end());
+    rivals.AddDoubts(rival->doubts);
   }
-  const size_t shares = std::min(
-      {1 + unsure.size() * doubts.size() / kMaxCopiedDoubts, unsure.size(), doubts.size()});
-  for (size_t i = 0; shares > 0 && i < unsure.size(); ++i) {
-    for (size_t d = i % shares; d < doubts.size(); d += shares)
-      unsure[i]->doubts.push_back(doubts[d]);
-  }
+  bundles.Tidy(rivals);
+  for (Row* row : unsure) row->AddDoubts(rivals.doubts);
 }
 
 }  // namespace
 
-Relation Top(const query::Step& step, Relation input) {
+Relation Top(const query::Step& step, Relation input, DoubtBundles& bundles) {
   const uint32_t by = input.IndexOf(step.on[0]);
   // Counts past the limit change nothing, and capping them keeps the sums from overflowing.
   const auto capped = [&](int64_t rows) { return std::min(rows, step.limit); };
@@ -110,7 +104,7 @@ Relation Top(const query::Step& step, Relation input) {
       ahead += fewest;
     }
   }
-  BlameRivals(known, in_doubt, by);
+  BlameRivals(known, in_doubt, by, bundles);
   return input;
 }
 

@@ -19,11 +19,11 @@ class Worker {
 
   bool busy() const { return busy_; }
 
-  // Gives the value of `work(run)` to `done`: at once, unless it is `heavy`. `work` must own all
-  // else that it uses, and `done` is dropped with the worker. Needs !busy().
+  // Gives the value of `work(run)` to `done`: at once, unless it is `heavy` or the run is costly.
+  // `work` must own all else that it uses, and `done` is dropped with the worker. Needs !busy().
   template <typename Work, typename Done>
   void Compute(bool heavy, Work work, Done done) {
-    if (!heavy) return done(work(*run_));
+    if (!heavy && !run_->IsCostly()) return done(work(*run_));
     busy_ = true;
     auto value = std::make_shared<std::optional<decltype(work(*run_))>>();
     context_.environment.Offload(

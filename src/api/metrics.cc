@@ -131,7 +131,7 @@ void AddResult(Families& out, const std::string& name, const ResultBoard::Query&
   out.Add("query_delay_seconds", "From the close to the commit of a query's latest result.",
           ToSeconds(latest.delay), labels);
   std::set<std::string> keys;  // Rows are a bag, but a series may come only once.
-  for (const ResultBoard::Row& row : query.largest) {
+  for (const ResultBoard::Row& row : query.latest.largest) {
     const std::string key = KeyLabel(row.key);
     if (!keys.insert(key).second) continue;
     const Json values = row.values.empty() ? Json{{"", 1}} : row.values;

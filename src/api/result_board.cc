@@ -9,7 +9,7 @@
 namespace needlepoint::api {
 namespace {
 
-// Ranks the rows in place: this runs on the planner's loop, and there may be 100,000.
+// Ranks the rows in place, as there may be 100,000.
 std::vector<ResultBoard::Row> LargestRows(const planner::ResultView& result) {
   if (result.rows().empty()) return {};
   const Json values = result.ValuesOf(result.rows().front());
@@ -26,51 +26,50 @@ std::vector<ResultBoard::Row> LargestRows(const planner::ResultView& result) {
   return largest;
 }
 
-// None if the result is damaged.
-std::optional<ResultBoard::Summary> Enter(const planner::SharedRecord& record, Nanos window_length,
-                                          ResultBoard& board) {
+}  // namespace
+
+std::optional<ResultBoard::Digest> ResultBoard::Read(const planner::SharedRecord& record) {
   const absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(record->lines[0]);
   if (!result.ok()) return std::nullopt;
-  if (record->window > board.window) {
-    board.window = record->window;
-    std::erase_if(board.queries, [&](const auto& query) {
-      return query.second.recent.back().window < board.window - planner::kUsageHistoryWindows;
+  Digest digest{.record = record,
+                .rows = result->rows().size(),
+                .affected = result->json()["affected"].size(),
+                .largest = LargestRows(*result)};
+  for (const Json& entry : result->json()["affected"]) {
+    digest.reasons.insert(entry.value("reason", ""));
+    for (const std::string name : entry.value("switches", Json::array()))
+      digest.missing.insert(name);
+  }
+  return digest;
+}
+
+void ResultBoard::Note(Digest digest, Nanos window_length) {
+  const Summary summary = NoteEarlier(std::move(digest), window_length);
+  ++(summary.exact ? exact : degraded);
+  late += summary.delay > kDeadlineWindows * window_length ? 1 : 0;
+}
+
+ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length) {
+  const planner::Record& record = *digest.record;
+  if (record.window > window) {
+    window = record.window;
+    std::erase_if(queries, [&](const auto& query) {
+      return query.second.recent.back().window < window - planner::kUsageHistoryWindows;
     });
   }
-  const ResultBoard::Summary summary{record->window, result->exact(), result->rows().size(),
-                                     record->committed - (record->window + 1) * window_length};
-  ResultBoard::Query& query = board.queries[record->query];
-  const auto place =
-      std::ranges::lower_bound(query.recent, summary.window, {}, &ResultBoard::Summary::window);
+  const Summary summary{record.window, digest.affected == 0, digest.rows,
+                        record.committed - (record.window + 1) * window_length};
+  Query& query = queries[record.query];
+  const auto place = std::ranges::lower_bound(query.recent, summary.window, {}, &Summary::window);
   const bool newest = place == query.recent.end();
   if (newest || place->window != summary.window) query.recent.insert(place, summary);
   if (std::ssize(query.recent) > planner::kUsageHistoryWindows) query.recent.pop_front();
   if (!newest) return summary;
 
-  query.latest = record;
-  query.largest = LargestRows(*result);
-  query.affected = result->json()["affected"].size();
-  query.reasons.clear();
-  for (const Json& entry : result->json()["affected"]) {
-    query.reasons.insert(entry.value("reason", ""));
-    for (const std::string name : entry.value("switches", Json::array())) {
-      board.last_missed[name] = std::max(board.last_missed[name], record->window);
-    }
-  }
+  for (const std::string& name : digest.missing)
+    last_missed[name] = std::max(last_missed[name], record.window);
+  query.latest = std::move(digest);
   return summary;
-}
-
-}  // namespace
-
-void ResultBoard::Note(const planner::SharedRecord& record, Nanos window_length) {
-  const std::optional<Summary> summary = Enter(record, window_length, *this);
-  if (!summary) return;
-  ++(summary->exact ? exact : degraded);
-  late += summary->delay > kDeadlineWindows * window_length ? 1 : 0;
-}
-
-void ResultBoard::NoteEarlier(const planner::SharedRecord& record, Nanos window_length) {
-  Enter(record, window_length, *this);
 }
 
 std::map<std::string, Window> ResultBoard::LatestWindows() const {

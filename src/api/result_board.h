@@ -21,19 +21,27 @@ struct ResultBoard {
     Json key;
     Json values;
   };
-  struct Query {
-    std::deque<Summary> recent;  // Never empty.
-    // The rest is of the latest result.
-    planner::SharedRecord latest;
+  // All that the board needs of one result.
+  struct Digest {
+    planner::SharedRecord record;
+    size_t rows = 0;
     size_t affected = 0;
     std::set<std::string> reasons;
-    std::vector<Row> largest;  // By their first value.
+    std::set<std::string> missing;  // Switches.
+    std::vector<Row> largest;       // By their first value.
+  };
+  struct Query {
+    std::deque<Summary> recent;  // Never empty.
+    Digest latest;
   };
 
-  void Note(const planner::SharedRecord& record, Nanos window_length);
+  // Slow for a large result. None if the result is damaged.
+  static std::optional<Digest> Read(const planner::SharedRecord& record);
+
+  void Note(Digest digest, Nanos window_length);
 
   // Fills in history from the store, in any order. The totals leave it out.
-  void NoteEarlier(const planner::SharedRecord& record, Nanos window_length);
+  Summary NoteEarlier(Digest digest, Nanos window_length);
 
   std::map<std::string, Window> LatestWindows() const;
 

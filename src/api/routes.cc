@@ -63,6 +63,18 @@ planner::Callback<T> OrFail(const Respond& respond, std::function<void(T)> then)
   };
 }
 
+Reply WhyReply(const std::string& line, const std::string& text,
+               const planner::Snapshot& snapshot) {
+  absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(line);
+  if (!result.ok()) return Reply::Error(result.status());
+  for (const planning::PlannedQuery& query : snapshot.plan->queries) {
+    if (result->IsOf(query.name, query.version))
+      result->SetColumns(query.split.steps.back().columns);
+  }
+  const absl::StatusOr<Json> key = result->ParseKey(text);
+  return key.ok() ? Reply::Of(result->Why(*key)) : Reply::Error(key.status());
+}
+
 }  // namespace
 
 const std::vector<Routes::Route>& Routes::All() {
@@ -90,9 +102,7 @@ Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSou
       access_control_(std::move(access_control)),
       nodes_(std::move(nodes)),
       started_(node.calendar().Current()) {
-  node.results().Observe([this](const planner::SharedRecord& record) {
-    results_.Note(record, node_.context().WindowLength());
-  });
+  node.results().Observe([this](const planner::SharedRecord& record) { feeder_.Note(record); });
 }
 
 std::optional<Reply> Routes::Screen(Call& call) {
@@ -164,12 +174,12 @@ void Routes::WithHistory(std::function<void()> then) {
 void Routes::RecallPage() {
   history_->Next([this](absl::StatusOr<planner::Subscription::Page> page) {
     if (!page.ok() || !node_.leadership().StoreReachable()) return EndRecall();
-    for (const planner::Delivery& delivery : *page) {
-      results_.NoteEarlier(delivery.record, node_.context().WindowLength());
-    }
-    const planner::Position& at = history_->position();
-    recalled_ = at.done > 0 && at.done == at.through;
-    recalled_ ? EndRecall() : RecallPage();
+    for (const planner::Delivery& delivery : *page) feeder_.NoteEarlier(delivery.record);
+    feeder_.WhenEntered([this] {
+      const planner::Position& at = history_->position();
+      recalled_ = at.done > 0 && at.done == at.through;
+      recalled_ ? EndRecall() : RecallPage();
+    });
   });
 }
 
@@ -250,18 +260,9 @@ void Routes::Result(const Call& call, const Respond& respond) {
 
 void Routes::Why(const Call& call, const Respond& respond) {
   WithResult(call, respond, [this, respond, text = call.Parameter("key")](const std::string& line) {
-    absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(line);
-    if (!result.ok()) return respond(Reply::Error(result.status()));
-    node_.latest().Read(OrFail<SharedSnapshot>(
-        respond, [respond, text, result = *std::move(result)](SharedSnapshot snapshot) mutable {
-          for (const planning::PlannedQuery& query : snapshot->plan->queries) {
-            if (result.IsOf(query.name, query.version)) {
-              result.SetColumns(query.split.steps.back().columns);
-            }
-          }
-          const absl::StatusOr<Json> key = result.ParseKey(text);
-          respond(key.ok() ? Reply::Of(result.Why(*key)) : Reply::Error(key.status()));
-        }));
+    node_.latest().Read(OrFail<SharedSnapshot>(respond, [=, this](const SharedSnapshot& snapshot) {
+      node_.context().Compute([=] { return WhyReply(line, text, *snapshot); }, respond);
+    }));
   });
 }
 
@@ -309,7 +310,7 @@ void Routes::Alerts(const Call& /*call*/, const Respond& respond) {
     std::map<std::string, planner::SharedRecord> latest;
     for (const auto& [query, alerts] : open) {
       const auto seen = results_.queries.find(query);
-      if (seen != results_.queries.end()) latest[query] = seen->second.latest;
+      if (seen != results_.queries.end()) latest[query] = seen->second.latest.record;
     }
     node_.context().Compute(
         [config = node_.context().cluster.config, open, latest = std::move(latest)] {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "api/access_control.h"
+#include "api/board_feeder.h"
 #include "api/health.h"
 #include "api/result_board.h"
 #include "planner/planner_node.h"
@@ -58,6 +59,7 @@ class Routes {
   const NodeSource nodes_;
   const Window started_;  // This planner has seen every result from this window on.
   ResultBoard results_;
+  BoardFeeder feeder_{node_.context(), results_};
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;

@@ -220,8 +220,8 @@ Json Views::Summary(const PlannedQuery& query) const {
                {"latest", nullptr}};
   if (const auto seen = results_.queries.find(query.name); seen != results_.queries.end()) {
     json["latest"] = SummaryJson(seen->second.recent.back());
-    json["latest"]["affected"] = seen->second.affected;
-    json["latest"]["reasons"] = seen->second.reasons;
+    json["latest"]["affected"] = seen->second.latest.affected;
+    json["latest"]["reasons"] = seen->second.latest.reasons;
   }
   return json;
 }

@@ -80,8 +80,9 @@ absl::Status ReadLatestResults(launch::Participant& self, const net::Cluster& cl
   api::ResultBoard board;
   for (const store::Entry& entry : read.entries[0]) {
     NP_ASSIGN_OR_RETURN(planner::Record record, planner::kResultLog.Decode(entry));
-    board.NoteEarlier(std::make_shared<const planner::Record>(std::move(record)),
-                      cluster.config.window_length);
+    auto digest =
+        api::ResultBoard::Read(std::make_shared<const planner::Record>(std::move(record)));
+    if (digest) board.NoteEarlier(*std::move(digest), cluster.config.window_length);
   }
   if (latest >= progress.due) progress.missing_switches = board.MissingSwitches();
   progress.alert_lag =

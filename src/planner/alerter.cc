@@ -117,6 +117,8 @@ void Alerter::Pump() {
   TakePending(batch);
   if (pending_.empty()) position_ = subscription_->position();
   if (!batch.writes.empty()) return Commit(std::move(batch));
+  if (!pending_.empty() && !FollowsGap(*pending_.front().record))
+    return JudgeOffLoop(pending_.front());
   if (const auto passed = Passed(); !passed.empty()) return AskResults(passed);
   if (position_.Oldest() > stored_low_ || Settled() > stored_settled_) return Commit({});
   if (beat_due_ && std::exchange(unstored_, false)) return Commit({});
@@ -130,18 +132,48 @@ void Alerter::Pump() {
   });
 }
 
-// Stops when the batch is full, or before a result that may follow a gap in its query's.
+bool Alerter::FollowsGap(const Record& record) const {
+  return open_.contains(record.query) && awaited_.at(record.query) < record.window;
+}
+
+QueryAlerts Alerter::AlertsOf(const std::string& query) const {
+  const auto open = open_.find(query);
+  return open == open_.end() ? QueryAlerts{} : open->second;
+}
+
+// A damaged result has no effect.
+Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
+                               int64_t skipped) {
+  Effect effect{std::move(alerts)};
+  if (const auto result = ResultView::Parse(delivery.line()); result.ok()) {
+    effect.events = AdvanceAlerts(config, delivery.record->query, delivery.record->window, *result,
+                                  effect.next, skipped);
+  }
+  return effect;
+}
+
+void Alerter::JudgeOffLoop(const Delivery& delivery) {
+  context_.Compute(
+      std::bind_front(Judge, context_.cluster.config, delivery, AlertsOf(delivery.record->query),
+                      SkippedBefore(context_.cluster.timeline, delivery.record->window)),
+      [this](Effect effect) {
+        judged_ = std::move(effect);
+        Pump();
+      });
+}
+
+// Stops when the batch is full, before a result that may follow a gap in its query's, and before a
+// large one that has yet to be judged on another thread.
 void Alerter::TakePending(Batch& batch) {
   for (; !pending_.empty(); pending_.pop_front()) {
     const Record& record = *pending_.front().record;
-    const auto open = open_.find(record.query);
-    if (open != open_.end() && awaited_.at(record.query) < record.window) return;
-    if (const auto result = ResultView::Parse(pending_.front().line()); result.ok()) {
-      QueryAlerts next = open == open_.end() ? QueryAlerts{} : open->second;
-      auto events = AdvanceAlerts(context_.cluster.config, record.query, record.window, *result,
-                                  next, SkippedBefore(context_.cluster.timeline, record.window));
-      if (!Add(batch, record.query, record.window, std::move(next), std::move(events))) return;
-    }
+    if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
+    Effect effect = judged_
+                        ? *std::exchange(judged_, std::nullopt)
+                        : Judge(context_.cluster.config, pending_.front(), AlertsOf(record.query),
+                                SkippedBefore(context_.cluster.timeline, record.window));
+    if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
+      return;
     if (open_.contains(record.query)) awaited_[record.query] = WindowAfter(record.window);
     position_ = pending_.front().after;
     unstored_ = true;
@@ -151,8 +183,7 @@ void Alerter::TakePending(Batch& batch) {
 // False if the batch has no room; then nothing has changed.
 bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
                   std::vector<std::string> events) {
-  const auto open = open_.find(query);
-  if (events.empty() && next == (open == open_.end() ? QueryAlerts{} : open->second)) return true;
+  if (events.empty() && next == AlertsOf(query)) return true;
   if (batch.writes.contains(query) || batch.writes.size() == kMaxBatchQueries) return false;
   std::vector<store::Operation> writes = {next.by_key.empty()
                                               ? store::Delete({kStatePrefix + query})
@@ -291,6 +322,7 @@ void Alerter::Stop() {
   running_ = false;
   subscription_.reset();
   pending_.clear();
+  judged_.reset();
 }
 
 }  // namespace needlepoint::planner

@@ -40,9 +40,20 @@ class Alerter {
     size_t bytes = 0;
   };
 
+  // What one result does to its query's alerts.
+  struct Effect {
+    QueryAlerts next;
+    std::vector<std::string> events;
+  };
+
   absl::Status Load(const store::TxnResult& read);
   void Pump();
   void TakePending(Batch& batch);
+  bool FollowsGap(const Record& record) const;
+  QueryAlerts AlertsOf(const std::string& query) const;
+  static Effect Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
+                      int64_t skipped);
+  void JudgeOffLoop(const Delivery& delivery);
   bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
            std::vector<std::string> events);
   Window WindowAfter(Window window) const;
@@ -66,6 +77,7 @@ class Alerter {
   bool running_ = false;
   std::shared_ptr<Subscription> subscription_;
   std::deque<Delivery> pending_;
+  std::optional<Effect> judged_;  // Of the first of those, if it is large.
   OpenAlerts open_;
   // For each of those, its first window that is not known to have a result.
   std::map<std::string, Window> awaited_;

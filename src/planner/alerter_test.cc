@@ -104,7 +104,7 @@ TEST_F(AlerterTest, ASilenceThatIsSkippedClearsAlerts) {
   EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 5", "start 5"));
 }
 
-TEST_F(AlerterTest, KnownBugALargeResultIsReadOffTheEventLoop) {
+TEST_F(AlerterTest, ALargeResultIsReadOffTheEventLoop) {
   Start();
   Change(TestChange(TestSource("q")));
   time_.RunFor(2 * kLength);
@@ -114,6 +114,7 @@ TEST_F(AlerterTest, KnownBugALargeResultIsReadOffTheEventLoop) {
   PutResults(database_, {result});
   time_.RunFor(kBeat);
   EXPECT_EQ(planners_[0]->environment.next_work_takes, 0);
+  EXPECT_EQ(Events().size(), kMaxAlertsPerQuery + 1);
 }
 
 TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {

@@ -66,6 +66,11 @@ size_t Record::Bytes() const {
   return bytes;
 }
 
+bool Record::IsLarge() const {
+  constexpr size_t kLargeBytes = 100'000;  // A few milliseconds' worth.
+  return Bytes() > kLargeBytes;
+}
+
 Window DecodeSettled(const std::vector<store::Entry>& found) {
   return store::WindowMark::Decode(found).value_or(0);
 }

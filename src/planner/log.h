@@ -15,6 +15,7 @@ namespace needlepoint::planner {
 
 struct Record {
   size_t Bytes() const;  // In memory.
+  bool IsLarge() const;  // Too large to parse on the role's thread.
 
   store::Revision revision = 0;
   Window window = 0;

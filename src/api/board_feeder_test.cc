@@ -1,0 +1,37 @@
+#include "api/board_feeder.h"
+
+#include "planner/test_planners.h"
+
+namespace needlepoint::api {
+namespace {
+
+class BoardFeederTest : public planner::PlannersTest {
+ protected:
+  static planner::SharedRecord RecordOf(const std::string& query, Window window, uint32_t rows) {
+    query::Result result = planner::TestResult(query, window);
+    for (uint32_t i = 0; i < rows; ++i) result.rows.push_back({Prefix::V4(i), 1});
+    return std::make_shared<const planner::Record>(
+        planner::Record{.window = window, .query = query, .lines = {query::FormatResult(result)}});
+  }
+};
+
+TEST_F(BoardFeederTest, ALargeResultHoldsUpNeitherTheLoopNorSmallOnes) {
+  Start();
+  time_.RunFor(kLength);
+  ResultBoard board;
+  BoardFeeder feeder(Node().context(), board);
+  feeder.NoteEarlier(RecordOf("a", kFirst - 1, 10'000));
+  feeder.Note(RecordOf("a", kFirst, 10'000));
+  feeder.Note(RecordOf("a", kFirst + 1, 1));
+  size_t entered = 0;
+  feeder.WhenEntered([&] { entered = board.queries.at("a").recent.size(); });
+  EXPECT_EQ(board.exact, 1);
+
+  time_.RunFor(kLength);
+  EXPECT_EQ(entered, 3);
+  EXPECT_EQ(board.exact, 2);
+  EXPECT_EQ(board.queries.at("a").latest.rows, 1);
+}
+
+}  // namespace
+}  // namespace needlepoint::api

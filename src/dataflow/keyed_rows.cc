@@ -14,6 +14,9 @@ constexpr int64_t kBystanderDivisor = 4;
 
 constexpr size_t kSpareRows = 16;  // For the keys with no name, as a rule.
 
+// A leaf has a row for the unnamed keys of each prefix at each origin, which no tuple pays for.
+constexpr size_t kMaxPatternsOfAllOrigins = 16'384;
+
 }  // namespace
 
 bool KeyedReader::IsCrowded(const CellRecord& cell) const {
@@ -49,7 +52,8 @@ class KeyedReader::RowMaker {
     for (const auto& [index, crowd] : crowds_) {
       members[index].assign(crowd.cells.begin(), crowd.cells.end());
       if (blind_) continue;
-      AddRows(map_.Patterns(crowd.cell->id), Values({tally_.none(), crowd.most}, crowd.cell->shift),
+      AddRows(map_.Patterns(crowd.cell->id, MostPatterns()),
+              Values({tally_.none(), crowd.most}, crowd.cell->shift),
               {reader_.About(Doubt::About::kCrowd, index).Pack()});
     }
     AddRemainder();
@@ -63,6 +67,11 @@ class KeyedReader::RowMaker {
     Counts most;
     std::set<uint32_t> cells;
   };
+
+  size_t MostPatterns() const {
+    const size_t switches = std::max<size_t>(reader_.setup_.run->topology->switches.size(), 1);
+    return std::max<size_t>(kMaxPatternsOfAllOrigins * reader_.switch_ids().size() / switches, 1);
+  }
 
   void AddToCrowd(const CellRecord& cell, const Counts& most) {
     Crowd& crowd = crowds_[reader_.CrowdOf(cell)];
@@ -151,7 +160,7 @@ class KeyedReader::RowMaker {
       for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
     }
     if (values.empty() || values[0].high() == 0) return;
-    AddRows(map_.Patterns(reader_.slices()), values,
+    AddRows(map_.Patterns(reader_.slices(), MostPatterns()), values,
             {reader_.About(Doubt::About::kRemainder).Pack()});
   }
 

@@ -22,6 +22,19 @@ std::vector<Prefix> Merged(std::vector<Prefix> prefixes) {
   return merged;
 }
 
+// Prefixes that hold all of these, which are sorted: at most `most`, and one more for IPv6.
+std::vector<Prefix> Coarsened(const std::vector<Prefix>& prefixes, size_t most) {
+  if (prefixes.size() <= most) return prefixes;
+  const size_t each = (prefixes.size() + most - 1) / most;
+  std::vector<Prefix> fewer;
+  for (size_t i = 0; i < prefixes.size(); ++i) {
+    const std::optional<Prefix> common =
+        i % each == 0 ? std::nullopt : CommonPrefix(fewer.back(), prefixes[i]);
+    (common ? fewer.back() : fewer.emplace_back()) = common.value_or(prefixes[i]);
+  }
+  return Merged(std::move(fewer));
+}
+
 }  // namespace
 
 Bound AnyValueOf(const pipeline::Operand& operand) {
@@ -121,13 +134,14 @@ std::vector<Prefix> ViewMap::PrefixesOf(uint32_t region) const {
   return Merged(regions_.at(region).prefixes);
 }
 
-std::vector<std::vector<Bound>> ViewMap::Patterns(pipeline::Slices slices) const {
-  return PatternsWithin(routed_key_, slices == pipeline::kAllSlices ? Scope() : PrefixesIn(slices));
+std::vector<std::vector<Bound>> ViewMap::Patterns(pipeline::Slices slices, size_t most) const {
+  return PatternsWithin(
+      routed_key_, Coarsened(slices == pipeline::kAllSlices ? Scope() : PrefixesIn(slices), most));
 }
 
-std::vector<std::vector<Bound>> ViewMap::Patterns(const CellId& cell) const {
+std::vector<std::vector<Bound>> ViewMap::Patterns(const CellId& cell, size_t most) const {
   if (Zooms()) return PatternsWithin(table_.zoom_key, {cell.prefix});
-  return PatternsWithin(routed_key_, PrefixesOf(cell.region));
+  return PatternsWithin(routed_key_, Coarsened(PrefixesOf(cell.region), most));
 }
 
 std::vector<std::vector<Bound>> ViewMap::PatternsWithin(std::optional<uint32_t> column,

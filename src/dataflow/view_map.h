@@ -61,9 +61,10 @@ class ViewMap {
   const std::vector<Prefix>& Scope() const;
   std::vector<Prefix> PrefixesOf(uint32_t region) const;
 
-  // Bounds on the key columns, which between them hold every key of the slices or the cell.
-  std::vector<std::vector<Bound>> Patterns(pipeline::Slices slices = pipeline::kAllSlices) const;
-  std::vector<std::vector<Bound>> Patterns(const CellId& cell) const;
+  // Bounds on the key columns, which between them hold every key of the slices or the cell. Past
+  // about `most`, neighbouring prefixes share one.
+  std::vector<std::vector<Bound>> Patterns(pipeline::Slices slices, size_t most) const;
+  std::vector<std::vector<Bound>> Patterns(const CellId& cell, size_t most) const;
 
  private:
   struct Region {

@@ -6,6 +6,6 @@
 
 **Cause.** A page was 128 records of any size.
 
-**Fix.** A page ends with the record that takes it past 1 MiB, and a scan asks for fewer records while they are large. One large result still takes the event loop for as long as it needs (K26).
+**Fix.** A page ends with the record that takes it past 1 MiB, and a scan asks for fewer records while they are large. For one large result, see bug-large-result-blocks-planner.md.
 
 **Test.** `SubscriptionTest.APageOfLargeResultsIsShort`.

@@ -6,6 +6,9 @@
 
 **Cause.** `BlameRivals` copies the doubts of every rival into every unsure row.
 
-**Fix.** Past a million copies the unsure rows share the doubts out, so each doubt is still in some row. Doubts choose questions and reasons, never bounds. A step after such a `top` that drops rows drops their shares, which may cost rounds.
+**Fix.** The rivals' doubts are one bundle, which the unsure rows share: see bug-above-average-blowup.md.
+
+**What failed.** Dealing the doubts out among the rows, past a million copies, still left a result 7.0 s late. A later step that dropped a row also dropped its share.
+With bundles the worst is 5.2 s, where the run meets its deadline, on four cores. That window has no rows. The profile is flat.
 
 **Test.** `Cost.TopDoesNotCopyEveryRivalsDoubtsToEveryRow`.

@@ -17,11 +17,13 @@ constexpr int64_t kAmple = 1'000'000;
 // Ten switches that count packets by destination in 64 cells, and spill nothing.
 class QueryRunTest : public testing::Test {
  protected:
-  void Install(const std::string& tail, uint32_t cells = 64) {
+  void Install(const std::string& tail, uint32_t cells = 64, const std::string& lets = "") {
     auto query = std::make_shared<SplitQuery>(
-        SplitAtReduces("packets | reduce n = count() by ip.dst |" + tail));
-    query->leaves[0].view = 1;
-    query->leaves[0].tap = 2;
+        SplitAtReduces(lets + "packets | reduce n = count() by ip.dst |" + tail));
+    for (Leaf& leaf : query->leaves) {
+      leaf.view = 1;
+      leaf.tap = 2;
+    }
     if (const auto quiet = QuietBound(*query, 0, 0)) query->leaves[0].threshold = {0, *quiet};
     auto program = std::make_shared<pipeline::Program>(
         pipeline::Program{.secret = 0x243f6a8885a308d3,
@@ -100,6 +102,20 @@ TEST_F(QueryRunTest, ASparingRunTakesSummariesOnlyInItsTurn) {
     summarized += usage.leaves.at(0).measured ? 1 : 0;
   }
   EXPECT_EQ(summarized, 1);
+}
+
+TEST_F(QueryRunTest, ARunThatTakesTooMuchWorkEndsDegraded) {
+  std::string columns;
+  for (int i = 0; i < 60; ++i) columns += fmt::format(", c{} = n", i);
+  Install(fmt::format("join b on n | map ip.dst, other{}", columns), 1 << 14,
+          "let b = packets | reduce n = count() by ip.dst | map other = ip.dst, n;");
+  Count([](uint32_t) { return 0; });
+  const query::Result result = Answer().result;
+  EXPECT_TRUE(result.rows.empty());
+  ASSERT_EQ(result.affected.size(), 1);
+  EXPECT_EQ(result.affected[0].reason, query::Reason::kOverflow);
+  const RunSetup next{.topology = &topology_, .layouts = {layout_}, .hints = hints_};
+  EXPECT_TRUE(QueryRun::Create(next)->IsCostly());
 }
 
 TEST_F(QueryRunTest, QuietTrafficIsProvedEmptyAlmostForFree) {

@@ -1,0 +1,14 @@
+# A large result blocks a planner's event loop
+
+**Found by.** An earlier session, with `query run -e packets` on the demo (K26).
+
+**How it showed.** Each 20 MB line cost each planner about 1.5 s of CPU, in which it answered nothing.
+
+**Cause.** The alerter, the status board and `/why` each parsed the line on the event loop.
+
+**Fix.** A result of over 100 kB is parsed and judged on another thread, one at a time for each of the first two. `/why` always is.
+The line is still decompressed on the loop, which takes a small part of that time.
+
+**Cost.** `status` and the metrics show a large result a moment later. If 256 MB of them wait, the oldest are left out of those figures. Alerts leave out none.
+
+**Test.** `AlerterTest.ALargeResultIsReadOffTheEventLoop`, `BoardFeederTest.ALargeResultHoldsUpNeitherTheLoopNorSmallOnes`.

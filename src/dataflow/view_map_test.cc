@@ -1,0 +1,30 @@
+#include "dataflow/view_map.h"
+
+#include <gtest/gtest.h>
+
+namespace needlepoint::dataflow {
+namespace {
+
+TEST(ViewMap, FewerPatternsStillHoldEveryPrefix) {
+  pipeline::Program program{.tables = {{.keys = {{Field::kIpDst}}, .regions = {{.cells = 64}}}},
+                            .views = {{.regions = {0}}}};
+  for (uint32_t i = 0; i < 100; ++i) {
+    program.tables[0].routes.push_back({.prefix = Prefix::V4(i * 768).Truncated(24)});
+    program.tables[0].routes.push_back({.prefix = Prefix::V6(1, 2 * i)});
+  }
+  const Topology topology;
+  const ViewMap map(program, program.views[0], topology);
+  EXPECT_EQ(map.Patterns(pipeline::kAllSlices, 200).size(), 200);
+  for (const size_t most : {1, 7, 199}) {
+    const auto patterns = map.Patterns(pipeline::kAllSlices, most);
+    EXPECT_LE(patterns.size(), most + 1);
+    for (const pipeline::Route& route : program.tables[0].routes) {
+      EXPECT_TRUE(std::ranges::any_of(patterns, [&](const std::vector<Bound>& pattern) {
+        return pattern[0].enclosing()->Contains(route.prefix);
+      }));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::dataflow

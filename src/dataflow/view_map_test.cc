@@ -8,9 +8,10 @@ namespace {
 TEST(ViewMap, FewerPatternsStillHoldEveryPrefix) {
   pipeline::Program program{.tables = {{.keys = {{Field::kIpDst}}, .regions = {{.cells = 64}}}},
                             .views = {{.regions = {0}}}};
+  program.tables[0].route_field = Field::kIpDst;
   for (uint32_t i = 0; i < 100; ++i) {
-    program.tables[0].routes.push_back({.prefix = Prefix::V4(i * 768).Truncated(24)});
-    program.tables[0].routes.push_back({.prefix = Prefix::V6(1, 2 * i)});
+    program.tables[0].routes.push_back({.prefix = Prefix::V4(i * 768).Truncated(24), .region = 0});
+    program.tables[0].routes.push_back({.prefix = Prefix::V6(1, uint64_t{2} * i), .region = 0});
   }
   const Topology topology;
   const ViewMap map(program, program.views[0], topology);

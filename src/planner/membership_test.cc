@@ -228,6 +228,18 @@ TEST_F(MembershipTest, AScheduledChangeOfNodesHoldsUpNoOther) {
   EXPECT_THAT(Members().StreamsIn(window), ElementsAre(0, 1, 2, 3, 4));
 }
 
+// A node stops when the oldest plan starts after its last window.
+TEST_F(MembershipTest, APlanFollowsAScheduledRemoval) {
+  Schedule({.role = Role::kSwitch, .id = "ams-1", .remove = true}, kFirst + 5);
+  const int64_t plans = Latest()->head.sequence;
+  for (Window window = kFirst; window < kFirst + 12; ++window) {
+    for (int i = 0; i < 3; ++i) Node(i).Receive({}, messages::UsageReport{.window = window}, 0);
+    time_.RunFor(kLength);
+  }
+  EXPECT_GE(Latest()->head.from, kFirst + 5);
+  EXPECT_EQ(Latest()->head.sequence, plans + 1);
+}
+
 TEST_F(MembershipTest, AnEarlierChangeTakesThePlaceOfAScheduledOne) {
   Apply({Role::kSwitch, "lon-1", "old:1"});
   Schedule({Role::kSwitch, "lon-1", "new:1"}, kFirst + 90);

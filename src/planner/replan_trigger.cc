@@ -24,6 +24,16 @@ std::optional<planning::Plan> Refit(planning::Planner& planner, const planning::
   return std::nullopt;
 }
 
+// Whether a query has ended, or a node has come or gone, since the plan began.
+bool IsOutdated(const planning::Plan& plan, Window now) {
+  const planning::Members& members = plan.members;
+  const Window later = std::max(now, plan.from);
+  return std::ranges::any_of(plan.queries,
+                             [now](const auto& query) { return query.last_window < now; }) ||
+         members.SwitchesIn(later) != members.SwitchesIn(plan.from) ||
+         members.StreamsIn(later) != members.StreamsIn(plan.from);
+}
+
 }  // namespace
 
 void ReplanTrigger::Run(std::function<void()> done) {
@@ -40,9 +50,9 @@ void ReplanTrigger::Run(std::function<void()> done) {
       if (!Fits(*plan, config).ok()) return Refit(*planner, *plan, config);
       std::optional<planning::Plan> layout =
           config.levers.replan ? planner->Replan(*plan) : std::nullopt;
-      // Publishing the same layout again drops the queries that have ended, and frees their room.
-      const auto ended = [now](const auto& query) { return query.last_window < now; };
-      if (!layout && std::ranges::any_of(plan->queries, ended)) layout = *plan;
+      // Publishing the same layout again frees the room of queries that have ended, and lets nodes
+      // that have left stop.
+      if (!layout && IsOutdated(*plan, now)) layout = *plan;
       return layout;
     };
     context_.Compute(work, [this, finish](std::optional<planning::Plan> layout) {

@@ -5,10 +5,12 @@
 #include <typeindex>
 
 #include "base/wire.h"
+#include "base/wire_names.h"
 
 namespace needlepoint::wire {
 
-// Spells out a type's structure. Names are left out, as the encoding does not depend on them.
+// Spells out a type's structure, with the names of fields and values. Those of types are left out,
+// as compilers spell them differently.
 class LayoutText {
  public:
   template <typename T>
@@ -48,6 +50,7 @@ class LayoutText {
   void Spell(std::type_identity<T> /*type*/) {
     if constexpr (std::is_enum_v<T>) {
       Group<std::underlying_type_t<T>>("enum");
+      text_ += ValueNames<T>();
     } else if constexpr (std::is_arithmetic_v<T>) {
       text_ += fmt::format("{}{} ", std::is_integral_v<T> ? "int" : "real",
                            std::numeric_limits<T>::digits);
@@ -61,6 +64,7 @@ class LayoutText {
     } else {
       [this]<size_t... Index>(std::index_sequence<Index...>) {
         this->Group<boost::pfr::tuple_element_t<Index, T>...>("struct");
+        ((text_ += fmt::format("{} ", FieldName<T, Index>())), ...);
       }
       (std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
     }
@@ -86,8 +90,8 @@ class LayoutText {
   std::vector<std::type_index> open_;
 };
 
-// Changes when a field is added, removed or given another type, at any depth. The types cannot show
-// a change of meaning, such as a renumbered enum or two like fields swapped: raise `revision` then.
+// Changes when a field or an enum's value is added, removed, moved or renamed, or a field is given
+// another type, at any depth. Raise `revision` when only a meaning changes.
 template <typename T>
 uint32_t LayoutOf(int revision) {
   LayoutText layout;

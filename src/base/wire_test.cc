@@ -73,17 +73,24 @@ struct Descending {
   int64_t high, low;
 };
 
-TEST(Wire, KnownBugTheLayoutShowsTwoLikeFieldsSwapped) {
+TEST(Wire, TheLayoutShowsTwoLikeFieldsSwapped) {
   EXPECT_NE(LayoutOf<Ascending>(1), LayoutOf<Descending>(1));
 }
 
+enum class Renumbered : uint8_t { kBlue, kRed };
+
+TEST(Wire, TheLayoutShowsARenumberedEnum) {
+  EXPECT_NE(LayoutOf<Colour>(1), LayoutOf<Renumbered>(1));
+}
+
 // Or else two builds of one release would not understand each other.
-TEST(Wire, TheLayoutDependsOnNoName) {
+TEST(Wire, TheLayoutDependsOnNoCompiler) {
   LayoutText layout;
   layout.Add<Deep<Two<Colour, double>>>();
-  EXPECT_EQ(layout.text(),
-            "struct( map( text( ) optional( variant( int31 list( struct( enum( int8 ) real53 ) ) "
-            ") ) ) list( ^0 ) ) ");
+  EXPECT_EQ(
+      layout.text(),
+      "struct( map( text( ) optional( variant( int31 list( struct( enum( int8 ) 0=kRed 1=kBlue "
+      "real53 ) first second ) ) ) ) list( ^0 ) ) leaves children ");
 }
 
 }  // namespace

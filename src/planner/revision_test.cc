@@ -151,7 +151,7 @@ TEST_F(RevisionTest, AScheduledDrainCoversItsOwnWindowsUntilAnEarlierChangeRepla
   EXPECT_TRUE(Latest()->plan->drains.empty());
 }
 
-TEST_F(RevisionTest, KnownBugAQueryThatFitsIsAdmittedBehindManyThatDoNot) {
+TEST_F(RevisionTest, AQueryThatFitsIsAdmittedBehindManyThatDoNot) {
   Start();
   ASSERT_LT(FillUp("old"), kFillers);
   Request request;

@@ -4,24 +4,16 @@
 
 #include <algorithm>
 
-#include "base/wire.h"
 #include "planning/budget.h"
 #include "planning/candidates.h"
 #include "planning/coarse_forms.h"
 #include "planning/for_each.h"
 #include "planning/layout.h"
 #include "planning/reservations.h"
-#include "planning/sharing.h"
 #include "query/compile.h"
 
 namespace needlepoint::planning {
 namespace {
-
-// A layout of all the queries is the costly step. Once a request has had so many, a candidate that
-// finds no room speaks for later ones of its coarseness: first for those that need the same tables,
-// then for all.
-constexpr int kLayoutsForEachQuery = 64;
-constexpr int kLayoutsForEachKind = 128;
 
 using Ends = absl::flat_hash_map<std::string_view, Window>;
 
@@ -98,7 +90,7 @@ class Fitter {
   void Run(std::vector<Addition*> waiting) {
     for (bool hopeful = true;;) {
       SkipImmodest(waiting);
-      std::erase_if(waiting, [this](Addition* one) { return !SkipKnownMisfits(*one); });
+      std::erase_if(waiting, std::mem_fn(&Addition::Refused));
       if (waiting.empty()) return;
       std::ranges::sort(waiting, {}, [](const Addition* one) {
         return std::tuple(one->BudgetClass(), one->draft.first, one);
@@ -146,11 +138,7 @@ class Fitter {
       EndBefore(ends, plan_.from, queries);
     }
     absl::Status fits = AppendWithinBudget(additions);
-    if (fits.ok()) {
-      ++layouts_;
-      fits = CheckRoom(queries, FairCut(plan_), training_, network_);
-      if (!fits.ok() && additions.size() == 1) misfits_[KindOf(*additions[0])] = fits;
-    }
+    if (fits.ok()) fits = CheckRoom(queries, FairCut(plan_), training_, network_);
     if (fits.ok()) return fits;
     if (ends.empty()) {
       queries.resize(count);
@@ -190,30 +178,9 @@ class Fitter {
     }
   }
 
-  uint64_t KindOf(const Addition& addition) const {
-    uint64_t hash = addition.draft.first;
-    if (layouts_ > kLayoutsForEachKind) return hash;
-    for (const Tap& tap : addition.Candidate().taps) {
-      hash = wire::Fingerprint(hash, SharingKey(tap, network_));
-    }
-    return hash;
-  }
-
-  // False if no candidate is left. A replacement frees room, so it is always tried.
-  bool SkipKnownMisfits(Addition& addition) {
-    while (layouts_ > kLayoutsForEachQuery && !addition.Refused() && !addition.replaces) {
-      const auto misfit = misfits_.find(KindOf(addition));
-      if (misfit == misfits_.end()) break;
-      addition.PassOver(misfit->second);
-    }
-    return !addition.Refused();
-  }
-
   const Training& training_;
   const Network& network_;
   Plan& plan_;
-  int layouts_ = 0;
-  absl::flat_hash_map<uint64_t, absl::Status> misfits_;  // By KindOf.
 };
 
 Addition Begin(const Change& change, const Plan& plan, const Training& training,
@@ -285,13 +252,23 @@ void ReserveFor(std::span<Verdict> verdicts, const Network& network, Plan& plan)
   }
 }
 
-Verdict Remove(const Change& change, Plan& plan) {
-  const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
-  if (latest == nullptr) return {.name = change.name, .kind = Verdict::Kind::kNotFound};
-  const Window end = std::max(plan.from, change.not_before);
-  Verdict verdict{change.name, Verdict::Kind::kRemoved, latest->version, end};
-  EndBefore({{change.name, end}}, plan.from, plan.queries);
-  return verdict;
+void RemoveQueries(std::span<const Change> changes, Decision& decision) {
+  Plan& plan = decision.plan;
+  absl::flat_hash_map<std::string_view, int64_t> versions;
+  for (const PlannedQuery& query : plan.queries) {
+    versions[query.name] = std::max(versions[query.name], query.version);
+  }
+  Ends ends;
+  for (const Change& change : changes) {
+    Verdict verdict{change.name, Verdict::Kind::kNotFound};
+    if (const auto latest = versions.extract(change.name)) {
+      const Window end = ends[change.name] = std::max(plan.from, change.not_before);
+      verdict = {change.name, Verdict::Kind::kRemoved, latest.mapped(), end};
+    }
+    decision.verdicts.push_back(std::move(verdict));
+    decision.drafts.emplace_back();
+  }
+  EndBefore(ends, plan.from, plan.queries);
 }
 
 void AddQueries(std::span<const Change> changes, const Training& training, const Network& network,

@@ -20,7 +20,7 @@ Verdict VerdictOn(const Candidates& candidates, const Choice& choice);
 // Gives the newcomers, which are in the plan, their reservations, and amends their verdicts.
 void ReserveFor(std::span<Verdict> verdicts, const Network& network, Plan& plan);
 
-Verdict Remove(const Change& change, Plan& plan);
+void RemoveQueries(std::span<const Change> changes, Decision& decision);
 
 // Adds queries of different names, and appends their verdicts and drafts. Whole candidates go
 // before coarse ones, and earlier changes before later ones. The caller lays the plan out.

@@ -74,13 +74,14 @@ class NetworkPlanner : public TrainedPlanner {
     std::erase_if(plan.queries, [&](const PlannedQuery& old) { return old.last_window < from; });
     for (std::span<const Change> rest = changes; !rest.empty();) {
       const size_t additions = LeadingAdditions(rest);
+      const auto adds = [](const Change& change) { return change.query.has_value(); };
+      const size_t removals = std::ranges::find_if(rest, adds) - rest.begin();
       if (additions > 0) {
         AddQueries(rest.first(additions), training_, network_, decision);
       } else {
-        decision.verdicts.push_back(Remove(rest.front(), plan));
-        decision.drafts.emplace_back();
+        RemoveQueries(rest.first(removals), decision);
       }
-      rest = rest.subspan(std::max<size_t>(additions, 1));
+      rest = rest.subspan(additions + removals);
       if (additions > 0 && !rest.empty() && !rest.front().query) Finish(plan);
     }
     Finish(plan);

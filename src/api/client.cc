@@ -3,26 +3,21 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <chrono>
-#include <thread>
 
-#include "api/limits.h"
-#include "api/sse_parser.h"
+#include "api/attempts.h"
+#include "api/watcher.h"
 #include "net/credentials.h"
 #include "net/local_peer.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::api {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-using Duration = std::chrono::nanoseconds;
-
 // A planner that is paused looks like one that is busy, so each round of them waits twice as long.
 constexpr Nanos kFirstPatience = 2 * kSecond;
+// A large request may take so much longer, at a planner that shows that it is alive.
 constexpr Nanos kPatiencePerMegabyte = 100 * kSecond;
-constexpr Nanos kFirstStreamPatience = 4 * kHeartbeatInterval;
-constexpr Nanos kMaxStreamPatience = 4 * kFirstStreamPatience;
-constexpr Nanos kOutageNotice = 5 * kSecond;
-constexpr Nanos kPauseBetweenRounds = 100 * kMillisecond;
+constexpr std::chrono::milliseconds kProbeInterval{250};
 constexpr size_t kRequestIdBytes = 16;
 
 std::string Target(const std::vector<std::string>& path, const QueryString& query) {
@@ -37,16 +32,6 @@ std::string Target(const std::vector<std::string>& path, const QueryString& quer
     target += std::exchange(separator, '&') + name + '=' + encode(value);
   }
   return target;
-}
-
-bool WorthRetrying(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
-}
-
-Nanos Since(Clock::time_point start) { return Duration(Clock::now() - start).count(); }
-
-absl::Status NoPlanner(const absl::Status& last) {
-  return absl::UnavailableError("no planner could answer: " + std::string(last.message()));
 }
 
 }  // namespace
@@ -98,21 +83,23 @@ absl::StatusOr<planner::Answer> Client::DryRun(const ChangeRequest& request) {
 
 absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
   if (request.method == "POST") request.headers.emplace_back("Content-Type", "application/json");
-  const Clock::time_point start = Clock::now();
-  Nanos patience = kFirstPatience + kPatiencePerMegabyte / 1'000'000 * std::ssize(request.body);
-  patience = std::min(patience, std::max(kFirstPatience, endpoint_.timeout / 2));
-  for (size_t timeouts = 0;; MoveOn()) {
-    const Nanos left = std::max(endpoint_.timeout - Since(start), kMillisecond);
-    const absl::StatusOr<std::string> body = Attempt(request, std::min(patience, left), nullptr);
+  const Nanos end = net::SteadyNow() + endpoint_.timeout;
+  const Nanos for_work =
+      std::min(kFirstPatience + kPatiencePerMegabyte / 1'000'000 * std::ssize(request.body),
+               std::max(kFirstPatience, endpoint_.timeout / 2));
+  for (size_t timeouts = 0;; current_ = NextPlanner(current_, planners_.size())) {
+    const Nanos left = std::max(end - net::SteadyNow(), kMillisecond);
+    const size_t rounds = timeouts / planners_.size();
+    const absl::StatusOr<std::string> body =
+        Attempt(request, std::min(for_work << rounds, left), kFirstPatience << rounds);
     if (body.ok()) {
       Json json = Json::parse(*body, nullptr, false);
       if (!json.is_object()) return absl::InternalError("the answer is not a planner's");
       return json;
     }
     if (!WorthRetrying(body.status())) return body.status();
-    if (Since(start) >= endpoint_.timeout) return NoPlanner(body.status());
-    if (absl::IsDeadlineExceeded(body.status()) && ++timeouts % planners_.size() == 0)
-      patience *= 2;
+    if (net::SteadyNow() >= end) return NoPlanner(body.status());
+    if (absl::IsDeadlineExceeded(body.status())) ++timeouts;
   }
 }
 
@@ -120,76 +107,46 @@ absl::Status Client::Watch(const std::string& log, const QueryString& query,
                            const std::function<bool(const std::string&)>& take,
                            const std::function<void(const std::string&)>& notify,
                            const std::function<absl::Status()>& check) {
-  std::string last_id;
-  std::optional<absl::Status> outcome;
-  Clock::time_point heard = Clock::now();
-  bool noticed = false;
-  Nanos patience = kFirstStreamPatience;
-  for (size_t timeouts = 0;; MoveOn()) {
-    net::HttpRequest request{.method = "GET", .target = Target({log}, query)};
-    if (!last_id.empty()) request.headers.emplace_back("Last-Event-ID", last_id);
-    SseParser parser;
-    const auto on_body = [&](std::string_view bytes) {
-      for (const ServerEvent& event : parser.Feed(bytes)) {
-        if (event.type == "failure") {
-          const Json error = Json::parse(event.data, nullptr, false);
-          outcome = ParseError(error.is_object() ? error.value("status", 0) : 0, event.data);
-        } else if (!event.type.empty() && !take(event.data)) {
-          outcome = absl::OkStatus();
-        } else if (event.type.empty() && check) {
-          if (absl::Status checked = check(); !checked.ok()) outcome = std::move(checked);
-        }
-        if (outcome) return false;
-        last_id = event.id;
-      }
-      heard = Clock::now();
-      timeouts = 0;
-      if (std::exchange(noticed, false)) notify("connected again; nothing was lost");
-      return true;
-    };
-    absl::Status ended = Attempt(std::move(request), patience, on_body).status();
-    if (outcome) return *outcome;
-    if (timeouts == 0) patience = kFirstStreamPatience;
-    if (absl::IsDeadlineExceeded(ended) && ++timeouts % planners_.size() == 0) {
-      patience = std::min(2 * patience, kMaxStreamPatience);
-    }
-    if (!ended.ok() && !WorthRetrying(ended)) return ended;
-    if (last_id.empty() && Since(heard) >= endpoint_.timeout) {
-      return NoPlanner(ended);
-    }
-    if (notify && Since(heard) >= kOutageNotice && !std::exchange(noticed, true)) {
-      notify("no planner answers; still trying");
-    }
-  }
+  const auto check_at = [&](size_t planner) {
+    current_ = planner;  // The check may make calls, and this one has just been heard.
+    return check ? check() : absl::OkStatus();
+  };
+  return Watcher(io_, planners_, WithToken({.method = "GET", .target = Target({log}, query)}),
+                 endpoint_.timeout, {take, notify, check_at})
+      .Run(current_);
 }
 
-absl::StatusOr<std::string> Client::Attempt(net::HttpRequest request, Nanos patience,
-                                            const std::function<bool(std::string_view)>& on_body) {
+net::HttpRequest Client::WithToken(net::HttpRequest request) const {
   if (!endpoint_.token.empty()) {
     request.headers.emplace_back("Authorization", "Bearer " + endpoint_.token);
   }
-  std::optional<absl::StatusOr<net::HttpResponse>> response;
-  std::string streamed;
-  std::function<void(std::string_view)> collect;
-  if (on_body) collect = [&streamed](std::string_view bytes) { streamed += bytes; };
-  const net::HttpClient::Cancel cancel = planners_[current_].Send(
-      std::move(request), patience, [&response](auto got) { response = std::move(got); }, collect);
-  for (io_.restart(); !response && io_.run_one() > 0;) {
-    if (streamed.empty() || on_body(std::exchange(streamed, {}))) continue;
-    cancel();
-    return "";
-  }
-  NP_CHECK(response);
-  reached_ |= !absl::IsUnavailable(response->status());
-  if (absl::IsDeadlineExceeded(response->status())) return response->status();
-  if (!response->ok()) return absl::UnavailableError(response->status().message());
-  if ((*response)->status != 200) return ParseError((*response)->status, (*response)->body);
-  return std::move((*response)->body);
+  return request;
 }
 
-void Client::MoveOn() {
-  current_ = (current_ + 1) % planners_.size();
-  if (current_ == 0) std::this_thread::sleep_for(Duration(kPauseBetweenRounds));
+absl::StatusOr<std::string> Client::Attempt(const net::HttpRequest& request, Nanos patience,
+                                            Nanos probe_patience) {
+  net::HttpClient& planner = planners_[current_];
+  std::optional<absl::StatusOr<net::HttpResponse>> response;
+  const net::HttpClient::Cancel cancel = planner.Send(
+      WithToken(request), patience, [&response](auto got) { response = std::move(got); });
+  net::HttpClient::Cancel cancel_probe;  // Of the one that is under way.
+  Nanos probed = 0;
+  const auto on_probe = [&](const absl::StatusOr<net::HttpResponse>& got) {
+    cancel_probe = nullptr;
+    // Any answer will do, and a connection that fails at once may only be one too many.
+    if (got.ok() || net::SteadyNow() - probed < probe_patience) return;
+    response = absl::DeadlineExceededError(got.status().message());
+  };
+  for (io_.restart(); !response;) {
+    if (io_.run_one_for(kProbeInterval) > 0 || cancel_probe || patience <= probe_patience) continue;
+    probed = net::SteadyNow();
+    cancel_probe = planner.Send(WithToken({.method = "GET", .target = Target({}, {})}),
+                                probe_patience, on_probe);
+  }
+  cancel();
+  if (cancel_probe) cancel_probe();
+  reached_ |= !absl::IsUnavailable(response->status());
+  return BodyOf(*std::move(response));
 }
 
 }  // namespace needlepoint::api

@@ -43,10 +43,10 @@ class Client {
 
  private:
   absl::StatusOr<Json> Call(net::HttpRequest request);
-  // One attempt at the current planner. A stream ends when `on_body` returns false.
-  absl::StatusOr<std::string> Attempt(net::HttpRequest request, Nanos patience,
-                                      const std::function<bool(std::string_view)>& on_body);
-  void MoveOn();
+  net::HttpRequest WithToken(net::HttpRequest request) const;
+  // At the current planner. While that works on it, it must answer probes.
+  absl::StatusOr<std::string> Attempt(const net::HttpRequest& request, Nanos patience,
+                                      Nanos probe_patience);
 
   Endpoint endpoint_;
   net::asio::io_context io_;

@@ -52,7 +52,7 @@ TEST_F(ServerTest, TheClientMovesOnFromADeadPlannerAndASilentOne) {
   EXPECT_TRUE(Connect()->Change(Adding("q")).ok());
 }
 
-TEST_F(ServerTest, KnownBugALargeChangeLeavesASilentPlannerAsSoonAsASmallOne) {
+TEST_F(ServerTest, ALargeChangeLeavesASilentPlannerAsSoonAsASmallOne) {
   Start();
   const net::asio::ip::tcp::acceptor silent(client_io_, {net::asio::ip::address_v4::loopback(), 0});
   addresses_.insert(addresses_.begin(), {"127.0.0.1", silent.local_endpoint().port()});
@@ -200,6 +200,24 @@ TEST_F(ServerTest, APlannerThatLosesTheStoreSendsWatchersAwayAndTakesNoneBack) {
   net::asio::read(socket, net::asio::dynamic_buffer(text), closed);
   const std::string id = SseParser().Feed(text.substr(text.rfind("id: "))).at(0).id;
   EXPECT_THAT(Http("GET /v1/results?after=" + id), HasSubstr("lost the store"));
+}
+
+TEST_F(ServerTest, AWatchGetsResultsWithoutWaitingForItsPlannerToMissTheStore) {
+  Start();
+  int heartbeats = 0;
+  const auto commit_once_settled = [&] {
+    if (++heartbeats != 4) return absl::OkStatus();
+    OnLoop([&] { planners_[0]->store.cut_off = true; });
+    Commit({TestResult("q", first_)});
+    return absl::OkStatus();
+  };
+  bool seemed_well = false;
+  const auto take = [&](const std::string&) {
+    OnLoop([&] { seemed_well = planners_[0]->node.leadership().StoreReachable(); });
+    return false;
+  };
+  ASSERT_TRUE(Connect()->Watch("results", {}, take, nullptr, commit_once_settled).ok());
+  EXPECT_TRUE(seemed_well);
 }
 
 TEST_F(ServerTest, SaysWhyAndWhatIsPastTheRetention) {

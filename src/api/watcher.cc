@@ -1,0 +1,121 @@
+#include "api/watcher.h"
+
+#include "api/attempts.h"
+#include "api/limits.h"
+#include "api/protocol.h"
+#include "net/trace_clock.h"
+#include "planner/log.h"
+
+namespace needlepoint::api {
+namespace {
+
+// It doubles with each round of silent planners, as they may only be busy.
+constexpr Nanos kFirstPatience = 4 * kHeartbeatInterval;
+constexpr size_t kMostDoublings = 2;
+constexpr Nanos kOutageNotice = 5 * kSecond;
+constexpr Nanos kPauseBetweenSpares = kSecond;
+
+}  // namespace
+
+Watcher::Watcher(net::asio::io_context& io, std::span<net::HttpClient> planners,
+                 net::HttpRequest request, Nanos timeout, WatchHandlers handlers)
+    : io_(io),
+      planners_(planners),
+      request_(std::move(request)),
+      timeout_(timeout),
+      handlers_(std::move(handlers)),
+      heard_(net::SteadyNow()) {}
+
+Watcher::~Watcher() {
+  for (const Stream& stream : streams_) {
+    if (stream.cancel) stream.cancel();
+  }
+}
+
+absl::Status Watcher::Run(size_t planner) {
+  Open(streams_[0], planner);
+  for (;;) {
+    io_.restart();
+    NP_CHECK(std::ranges::any_of(streams_, &Stream::HasNews) || io_.run_one() > 0);
+    for (Stream& stream : streams_) {
+      if (std::optional<absl::Status> outcome = Read(stream)) return *std::move(outcome);
+    }
+  }
+}
+
+void Watcher::Open(Stream& stream, size_t planner) {
+  net::HttpRequest request = request_;
+  if (!stream.place.last_id.empty()) {
+    request.headers.emplace_back("Last-Event-ID", stream.place.last_id);
+  }
+  stream.planner = planner;
+  stream.cancel = planners_[planner].Send(
+      std::move(request), kFirstPatience << std::min(timeouts_ / planners_.size(), kMostDoublings),
+      [&stream](auto response) { stream.ended = BodyOf(std::move(response)).status(); },
+      [&stream](std::string_view bytes) { stream.unread += bytes; });
+}
+
+void Watcher::OpenSpareOf(const Stream& stream) {
+  Stream& spare = OtherThan(stream);
+  if (spare.cancel || planners_.size() == 1 || heard_ - spare_opened_ < kPauseBetweenSpares) return;
+  spare_opened_ = heard_;
+  spare.place = stream.place;
+  const size_t next = (spare.planner + 1) % planners_.size();
+  Open(spare, next == stream.planner ? (next + 1) % planners_.size() : next);
+}
+
+std::optional<absl::Status> Watcher::Read(Stream& stream) {
+  if (!stream.unread.empty()) {
+    heard_ = net::SteadyNow();
+    timeouts_ = 0;
+    if (std::exchange(noticed_, false)) handlers_.notify("connected again; nothing was lost");
+  }
+  for (const ServerEvent& event : stream.parser.Feed(std::exchange(stream.unread, {}))) {
+    if (event.type == "failure") {
+      const Json error = Json::parse(event.data, nullptr, false);
+      const absl::Status why =
+          ParseError(error.is_object() ? error.value("status", 0) : 0, event.data);
+      return OtherThan(stream).live ? Close(stream, why) : why;
+    }
+    if (std::optional<absl::Status> outcome = Take(stream, event)) return outcome;
+  }
+  if (!stream.ended || !stream.unread.empty()) return std::nullopt;
+  return Close(stream, absl::Status(*stream.ended));
+}
+
+std::optional<absl::Status> Watcher::Take(Stream& stream, const ServerEvent& event) {
+  const bool is_first = !std::exchange(stream.live, true);
+  Place& place = stream.place;
+  place.last_id = event.id;
+  if (event.type.empty()) {
+    // The stream is quiet, so no backlog will be read twice.
+    if (!is_first) OpenSpareOf(stream);
+    absl::Status checked = handlers_.check ? handlers_.check(stream.planner) : absl::OkStatus();
+    return checked.ok() ? std::nullopt : std::optional(std::move(checked));
+  }
+  const absl::StatusOr<planner::Position> position = planner::Position::Parse(event.id);
+  if (!position.ok()) return absl::InternalError("the answer is not a planner's");
+  if (const auto behind = place.behind.find(position->query); behind != place.behind.end()) {
+    if (--behind->second == 0) place.behind.erase(behind);
+    return std::nullopt;
+  }
+  if (Stream& other = OtherThan(stream); other.cancel) ++other.place.behind[position->query];
+  return handlers_.take(event.data) ? std::nullopt : std::optional(absl::OkStatus());
+}
+
+std::optional<absl::Status> Watcher::Close(Stream& stream, const absl::Status& why) {
+  stream.cancel();
+  stream = {std::move(stream.place), stream.planner};
+  if (OtherThan(stream).live) return std::nullopt;
+  if (!why.ok() && !WorthRetrying(why)) return why;
+  if (absl::IsDeadlineExceeded(why)) ++timeouts_;
+  const Nanos silence = net::SteadyNow() - heard_;
+  if (stream.place.last_id.empty() && silence >= timeout_) return NoPlanner(why);
+  if (handlers_.notify && silence >= kOutageNotice && !std::exchange(noticed_, true)) {
+    handlers_.notify("no planner answers; still trying");
+  }
+  Open(stream, NextPlanner(stream.planner, planners_.size()));
+  return std::nullopt;
+}
+
+}  // namespace needlepoint::api

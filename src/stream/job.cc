@@ -45,9 +45,10 @@ int64_t FirstLook(const Context& context) {
   return std::min(kFirstLook * context.switches(), context.budget.share() / 2);
 }
 
+// For the shortest run and its commit.
 bool IsTooLate(const Context& context, Window window) {
   const Timing& timing = context.timing;
-  return context.SinceClose(window) > timing.last_moment - 2 * timing.round_trip;
+  return context.SinceClose(window + kWindowsUntilLate) + timing.shortest_run + timing.round_trip > 0;
 }
 
 }  // namespace
@@ -107,7 +108,8 @@ Nanos Job::DeadlineIf(bool finishes) const {
       context_.SinceClose(pending_.window) >= timing.soft_deadline - timing.round_trip) {
     usual = close + timing.extended_deadline;
   }
-  return std::clamp(began_ + timing.least_run, usual, close + timing.last_moment);
+  return std::max(std::clamp(began_ + timing.least_run, usual, close + timing.last_moment),
+                  began_ + timing.shortest_run);
 }
 
 void Job::MakeUpForPause() {

@@ -182,12 +182,10 @@ bool PartRunner::IsOver(const Job& job) const {
     return context_.clock.Witnessed(timing.Close(job.pending().window)) ||
            since_close >= timing.straggler_wait;
   }
-  // A round that has just gone out either comes back soon or shows that this node is cut off.
-  if (job.AwaitsMostSwitches() && since_close < timing.last_moment - timing.round_trip)
-    return false;
-  // A live switch is not blamed for a lost packet.
-  if ((job.ExpectsFirstAnswers() || job.LacksOnlyTime()) &&
-      since_close < timing.last_moment - timing.straggler_wait) {
+  // A round that has just gone out either comes back soon or shows that this node is cut off. And a
+  // live switch is not blamed for a lost packet.
+  if (since_close < timing.extended_deadline &&
+      (job.AwaitsMostSwitches() || job.ExpectsFirstAnswers() || job.LacksOnlyTime())) {
     return false;
   }
   if (context_.clock.Trace() >= job.Deadline()) return true;

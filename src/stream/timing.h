@@ -27,11 +27,13 @@ struct Timing {
   // After a window's close, in proportion to the window.
   Nanos soft_deadline = OfWindow(2'600);  // Runs that cannot be exact end.
   Nanos hard_deadline = OfWindow(2'850);  // So do the others, unless a fault has held them up.
-  Nanos last_moment = OfWindow(5'200);    // Those do too, so as to commit within two windows.
-  // For a run that can then be exact, if it is light or a node's failure has put it off. A client
-  // has time after it to change planners.
+  // For a run that waits for switches, or that can then be exact if it is light or a node's failure
+  // has put it off. A client that reads from one planner has time after it to move to another.
   Nanos extended_deadline = OfWindow(4'000);
-  Nanos least_run = OfWindow(1'000);   // The time that a run gets, however late it begins.
+  // For a run that began later still. The store has time after it for an election.
+  Nanos last_moment = OfWindow(5'000);
+  Nanos least_run = OfWindow(1'000);   // The time that a run gets if it begins late,
+  Nanos shortest_run = OfWindow(400);  // and if that would take it past the last moment.
   Nanos next_in_line = OfWindow(900);  // Between successors that stop trusting a live owner.
   // Focus that waits for other runs is sent before switches build the tables that it is for, and
   // again in the last moment, with that of the runs that ended at the soft deadline.

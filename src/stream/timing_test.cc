@@ -1,14 +1,42 @@
 #include "stream/timing.h"
 
-#include <gtest/gtest.h>
+#include "stream/test_rig.h"
 
 namespace needlepoint::stream {
 namespace {
 
-TEST(Timing, KnownBugTheLatestRunLeavesAClientTimeToChangePlanners) {
-  constexpr Nanos kLeavingAPlanner = 1'750 * kMillisecond;  // That has lost the store.
-  const Timing timing(3 * kSecond);
-  EXPECT_LE(timing.last_moment + kLeavingAPlanner, 2 * timing.window);
+using TimingTest = Rig;
+
+constexpr Nanos kLeavingAPlanner = 1'750 * kMillisecond;  // That has lost the store.
+constexpr Nanos kElection = 600 * kMillisecond;
+
+TEST_F(TimingTest, ARunThatWaitsForASwitchLeavesAClientTimeToChangePlanners) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(1, 3);
+  switches_[1].loses_asks_until = kNever;
+  time_.RunUntil(Close(kFirst + 5));
+  ASSERT_GE(Results("a").size(), 3);
+  for (const Delivery& result : Results("a")) EXPECT_LE(result.delay + kLeavingAPlanner, 2 * kWindow);
+}
+
+TEST_F(TimingTest, ARunThatBeginsAtTheLastMomentIsDegradedRatherThanLate) {
+  cluster_.config.budget = 1'000;
+  Publish(kFirst, {Query("a", 0, 1'000)});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 1));
+  hosts_[0].process->environment->Pause();
+  time_.RunUntil(Close(kFirst + 1) + 5 * kSecond);
+  hosts_[0].process->environment->Resume();
+  time_.RunUntil(Close(kFirst + 5));
+  const std::vector<Delivery> results = Results("a");
+  ASSERT_GE(results.size(), 3);
+  EXPECT_LT(results[1].delay, 2 * kWindow);
+}
+
+// The owner is cut off from the switches, and waits for a successor that cannot commit.
+TEST_F(TimingTest, TheLatestRunLeavesTheStoreTimeForAnElection) {
+  const Timing timing(kWindow);
+  EXPECT_LT(timing.last_moment + timing.probe_interval + kElection, 2 * kWindow);
 }
 
 }  // namespace

@@ -50,6 +50,29 @@ Nanos Peers::Silence(uint32_t node) const {
   return context_.clock.Awake() - *peer->second.unanswered_since;
 }
 
+std::vector<uint32_t> Peers::SilentPredecessors() {
+  const std::vector<uint32_t>& nodes = context_.roster.nodes;
+  std::vector<uint32_t> silent;
+  // In a small cluster every node is near the front, and a replay waits for all its nodes.
+  if (nodes.size() <= kNearRank + 1 || context_.cluster.unpaced) return silent;
+  const size_t own = std::ranges::lower_bound(nodes, context_.index) - nodes.begin();
+  size_t answering = 0;
+  size_t untried = 0;  // More are tried at once, the more have been silent.
+  for (size_t back = 1;
+       back < nodes.size() && answering < kNearRank && untried < kNearRank + silent.size(); ++back) {
+    const uint32_t node = nodes[(own + nodes.size() - back) % nodes.size()];
+    const Peer& peer = peers_[node];
+    const bool recent = peer.ponged && !peer.unanswered_since &&
+                        context_.clock.Awake() - *peer.ponged < context_.timing.window;
+    if (!recent && Check(node) == Health::kSilent) {
+      silent.push_back(node);
+    } else {
+      ++(peer.ponged ? answering : untried);
+    }
+  }
+  return silent;
+}
+
 void Peers::AskAboutUnheardSwitches() {
   if (puller_.Unheard().empty()) return;
   const std::vector<uint32_t>& nodes = context_.roster.nodes;

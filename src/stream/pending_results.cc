@@ -112,9 +112,8 @@ Window PendingResults::ListUnderOnePlan(Window first, Window last, Timeline::Str
         unlisted = std::min(unlisted, window);
         break;
       }
-      const Succession succession(query, nodes);
-      state.open.push_back(
-          {window, plan, &query, guard, succession, succession.RankOf(context_.index)});
+      state.open.push_back({window, plan, &query, guard, Succession(query, nodes)});
+      TakePlaceInLine(state.open.back());
     }
   }
   return unlisted;
@@ -141,18 +140,32 @@ void PendingResults::HandOverLate(Window closed) {
     for (Pending& pending : state.open) {
       if (pending.window > late) break;
       pending.succession = Succession(*pending.query, nodes);
-      pending.rank = pending.succession.RankOf(context_.index);
+      TakePlaceInLine(pending);
     }
   }
+}
+
+void PendingResults::TakePlaceInLine(Pending& pending) const {
+  pending.rank = pending.succession.RankOf(context_.index);
+  pending.turn = pending.succession.TurnOf(pending.rank, silent_);
+}
+
+void PendingResults::PassOver(std::vector<uint32_t> silent) {
+  if (silent == silent_) return;
+  silent_ = std::move(silent);
+  for (auto& [name, state] : queries_) {
+    for (Pending& pending : state.open) TakePlaceInLine(pending);
+  }
+  watched_.reset();
 }
 
 const std::vector<const QueryState*>& PendingResults::Watched() const {
   if (watched_) return *watched_;
   const Timing& timing = context_.timing;
   const auto matters = [&](const Pending& pending) {
-    return pending.rank <= kNearRank ||
-           (pending.rank != kNoRank &&
-            audited_ - timing.Close(pending.window) >= FarPatience(timing, pending.rank));
+    return pending.turn <= kNearRank ||
+           (pending.turn != kNoRank &&
+            audited_ - timing.Close(pending.window) >= FarPatience(timing, pending.turn));
   };
   watched_.emplace();
   for (const auto& [name, state] : queries_) {
@@ -360,7 +373,7 @@ void PendingResults::ReadNearIfDue(Window closed) {
   bool due = std::exchange(doubted_, false);
   for (const QueryState* state : Watched()) {
     const auto near = std::ranges::find_if(
-        state->open, [](const Pending& pending) { return pending.rank <= kNearRank; });
+        state->open, [](const Pending& pending) { return pending.turn <= kNearRank; });
     if (near == state->open.end()) continue;
     names.push_back(near->query->name);
     // A new owner needs the old one's last commit for its own first.

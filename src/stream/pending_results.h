@@ -28,12 +28,13 @@ struct Pending {
   const planning::PlannedQuery* query = nullptr;  // In `plan`.
   store::Revision guard = 0;                      // Identifies the plans up to `window`.
   Succession succession;
-  uint32_t rank = 0;  // This node's.
+  uint32_t rank = 0;  // This node's, like the next.
+  uint32_t turn = 0;
 };
 
 // A node beyond kNearRank leaves a result alone until it has seen it open for this long.
-inline Nanos FarPatience(const Timing& timing, uint32_t rank) {
-  return timing.overdue + (rank - kNearRank) * timing.next_in_line;
+inline Nanos FarPatience(const Timing& timing, uint32_t turn) {
+  return timing.overdue + (turn - kNearRank) * timing.next_in_line;
 }
 
 struct QueryState {
@@ -61,6 +62,9 @@ class PendingResults {
 
   // Reads this node's cursors, and checks the plans, as soon as possible.
   void Doubt() { doubted_ = true; }
+
+  // This node moves up in line past these.
+  void PassOver(std::vector<uint32_t> silent);
 
   bool Listed(Window window) const { return next_ > window; }
 
@@ -104,6 +108,7 @@ class PendingResults {
   Window ListUnderOnePlan(Window first, Window last, Timeline::Stretch too_far);
   Window NextOf(const std::string& query) const;
   void HandOverLate(Window closed);
+  void TakePlaceInLine(Pending& pending) const;
   Window OldestOpen() const;
   void Move(const std::string& query, const store::Cursor& cursor, bool ours);
   void Settle(Window floor, Window settled);
@@ -123,6 +128,7 @@ class PendingResults {
   store::Cursors cursors_;
   std::map<std::string, QueryState> queries_;
   mutable std::optional<std::vector<const QueryState*>> watched_;  // Unset when out of date.
+  std::vector<uint32_t> silent_;
 
   Window settled_ = 0;
   Window next_ = 0;                   // The first window whose results are not all listed.

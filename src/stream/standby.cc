@@ -29,16 +29,16 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
 
   const Nanos stuck_for = seen_open - StuckSince(state, pending);
   // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
-  const int64_t reluctance = pending.rank > kNearRank ? pending.rank - kNearRank : 1;
-  const Nanos turn = timing.hard_deadline + timing.round_trip +
-                     (pending.rank - 1) * reluctance * timing.next_in_line;
-  if (stuck_for >= turn && !MayBeHeld(state, pending)) return Standing::kDue;
+  const int64_t reluctance = pending.turn > kNearRank ? pending.turn - kNearRank : 1;
+  const Nanos patience = timing.hard_deadline + timing.round_trip +
+                     (pending.turn - 1) * reluctance * timing.next_in_line;
+  if (stuck_for >= patience && !MayBeHeld(state, pending)) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
-  const bool overdue = pending.rank <= kNearRank
+  const bool overdue = pending.turn <= kNearRank
                            ? std::max(seen_open, context_.clock.Trace() - timing.store_patience) >=
                                  close + timing.overdue
-                           : stuck_for >= FarPatience(timing, pending.rank);
+                           : stuck_for >= FarPatience(timing, pending.turn);
   return overdue || state.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 
@@ -60,7 +60,7 @@ bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending,
 }
 
 bool Standby::Looms(const Pending& pending) const {
-  if (pending.rank > kNearRank) return false;
+  if (pending.turn > kNearRank) return false;
   for (uint32_t rank = 0; rank < pending.rank; ++rank) {
     if (peers_.Silence(pending.succession.NodeAt(rank)) <= context_.timing.round_trip) return false;
   }

@@ -47,11 +47,23 @@ TEST_F(StandbyTest, AResultThatIsTakenOverGetsAsLongAsItHadWithItsOwner) {
 }
 
 // As when they were added, and have not been started yet.
-TEST_F(StandbyTest, KnownBugResultsAreOnTimeThoughMostMembersNeverRan) {
+TEST_F(StandbyTest, ResultsAreOnTimeThoughMostMembersNeverRan) {
   Publish(kFirst, {Query("a", 0)});
   Launch(12, 3);
   for (uint32_t index = 0; index < 11; ++index) hosts_[index].process.reset();
   ExpectExact("a", 10, 2 * kWindow);
+}
+
+TEST_F(StandbyTest, ResultsAreOnTimeThoughMostNodesDieAtOnce) {
+  std::vector<planning::PlannedQuery> queries;
+  for (uint32_t owner = 0; owner < 64; ++owner) {
+    queries.push_back(Query(fmt::format("q{:02}", owner), owner));
+  }
+  Publish(kFirst, queries);
+  Launch(64, 3);
+  time_.RunUntil(Close(kFirst + 2));
+  for (uint32_t index = 4; index < 64; ++index) hosts_[index].process.reset();
+  for (const planning::PlannedQuery& query : queries) ExpectExact(query.name, 8, 2 * kWindow);
 }
 
 }  // namespace

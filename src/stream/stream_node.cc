@@ -66,7 +66,10 @@ void StreamNode::Tick() {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   puller_.Tick();
-  if (clock_.Trusted()) peers_.AskAboutUnheardSwitches();
+  if (clock_.Trusted()) {
+    peers_.AskAboutUnheardSwitches();
+    results_.PassOver(peers_.SilentPredecessors());
+  }
   AnswerPings();
   Step();
 }

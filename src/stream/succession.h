@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/hash.h"
@@ -10,7 +11,7 @@
 
 namespace needlepoint::stream {
 
-// Up to this rank, a node checks on a query in every window. The rest look only after an audit.
+// Up to this turn, a node checks on a query in every window. The rest look only after an audit.
 inline constexpr uint32_t kNearRank = 3;
 inline constexpr uint32_t kNoRank = ~uint32_t{0};  // Of a node that is not in line.
 
@@ -41,6 +42,14 @@ class Succession {
     if (place == owner_) return 0;
     const uint32_t after_owner = (place + size() - owner_ - 1) % size();
     return 1 + (after_owner + size() - 1 - skip_) % (size() - 1);
+  }
+
+  // The rank, but for the successors before it that are `silent`.
+  uint32_t TurnOf(uint32_t rank, std::span<const uint32_t> silent) const {
+    if (rank == kNoRank) return kNoRank;
+    return rank - std::ranges::count_if(silent, [&](uint32_t node) {
+             return RankOf(node) > 0 && RankOf(node) < rank;
+           });
   }
 
  private:

@@ -20,7 +20,8 @@ struct WatchHandlers {
 };
 
 // Planners mix the queries differently, but from one position all give the same lines of each
-// query, in the same order. So a line is new unless the other stream has given as many of its query.
+// query, in the same order. So a line is new unless the other stream has given as many of its
+// query.
 class Watcher {
  public:
   // `planners` work on `io`, and outlive it. `timeout` is for the first connection.

@@ -58,7 +58,8 @@ class WatcherTest : public testing::Test {
         taken_.release();
         return line != "z9";
       };
-      return Watcher(client_io_, clients_, {.method = "GET", .target = "/"}, kSecond, {take}).Run(0);
+      return Watcher(client_io_, clients_, {.method = "GET", .target = "/"}, kSecond, {take})
+          .Run(0);
     });
     first_.Accept();
     first_.Beat();

@@ -48,7 +48,8 @@ int64_t FirstLook(const Context& context) {
 // For the shortest run and its commit.
 bool IsTooLate(const Context& context, Window window) {
   const Timing& timing = context.timing;
-  return context.SinceClose(window + kWindowsUntilLate) + timing.shortest_run + timing.round_trip > 0;
+  return context.SinceClose(window + kWindowsUntilLate) + timing.shortest_run + timing.round_trip >
+         0;
 }
 
 }  // namespace

@@ -59,7 +59,8 @@ std::vector<uint32_t> Peers::SilentPredecessors() {
   size_t answering = 0;
   size_t untried = 0;  // More are tried at once, the more have been silent.
   for (size_t back = 1;
-       back < nodes.size() && answering < kNearRank && untried < kNearRank + silent.size(); ++back) {
+       back < nodes.size() && answering < kNearRank && untried < kNearRank + silent.size();
+       ++back) {
     const uint32_t node = nodes[(own + nodes.size() - back) % nodes.size()];
     const Peer& peer = peers_[node];
     const bool recent = peer.ponged && !peer.unanswered_since &&

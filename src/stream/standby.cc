@@ -31,7 +31,7 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
   const int64_t reluctance = pending.turn > kNearRank ? pending.turn - kNearRank : 1;
   const Nanos patience = timing.hard_deadline + timing.round_trip +
-                     (pending.turn - 1) * reluctance * timing.next_in_line;
+                         (pending.turn - 1) * reluctance * timing.next_in_line;
   if (stuck_for >= patience && !MayBeHeld(state, pending)) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.

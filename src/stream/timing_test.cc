@@ -16,7 +16,8 @@ TEST_F(TimingTest, ARunThatWaitsForASwitchLeavesAClientTimeToChangePlanners) {
   switches_[1].loses_asks_until = kNever;
   time_.RunUntil(Close(kFirst + 5));
   ASSERT_GE(Results("a").size(), 3);
-  for (const Delivery& result : Results("a")) EXPECT_LE(result.delay + kLeavingAPlanner, 2 * kWindow);
+  for (const Delivery& result : Results("a"))
+    EXPECT_LE(result.delay + kLeavingAPlanner, 2 * kWindow);
 }
 
 TEST_F(TimingTest, ARunThatBeginsAtTheLastMomentIsDegradedRatherThanLate) {

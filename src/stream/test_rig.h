@@ -155,6 +155,8 @@ class Rig : public testing::Test {
     Nanos loses_asks_until = 0;  // It still answers probes.
     Nanos clock_error = 0;
     Nanos slowness = 0;
+    Nanos time_per_pull = 0;  // On its link, where pulls queue and may expire.
+    Nanos link_free = 0;
     Window windows_held = 1'000'000;
     bool quiet = false;  // Silence is its answer to every ask, and is as good as records.
     int pulls = 0;
@@ -261,7 +263,10 @@ class Rig : public testing::Test {
       if (!pull->asks.empty() && time_.Now() < fake.loses_asks_until) return;
       const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
       if (wait > pull->expires - pull->sent) return;
-      time_.After(std::max(wait, kOneWay) + fake.slowness,
+      fake.link_free = std::max(fake.link_free, time_.Now()) + fake.time_per_pull;
+      const Nanos way = fake.link_free - time_.Now() + kOneWay;
+      if (way > pull->expires - pull->sent) return;
+      time_.After(std::max(wait, way) + fake.slowness,
                   [=, this, pull = *pull] { Answer(to, from, pull); });
     }
   }

@@ -26,8 +26,8 @@ Workload CalmWorkload(size_t switches, int64_t stream_nodes) {
   return workload;
 }
 
-void ExpectEveryWindowExact(World& world) {
-  world.time().RunUntil(CloseOf(kLastWindow) + kSecond);
+void ExpectEveryWindowExact(World& world, Nanos slack = 0) {
+  world.time().RunUntil(CloseOf(kLastWindow) + kSecond + slack);
   Window next = kFirstWindow;
   for (const auto& [result, time, node] : world.history().commits) {
     EXPECT_EQ(result.window, next++);
@@ -35,6 +35,55 @@ void ExpectEveryWindowExact(World& world) {
     EXPECT_GE(time, CloseOf(result.window));
   }
   EXPECT_EQ(next, kLastWindow + 1);
+}
+
+constexpr Nanos kFarAhead = 600 * kSecond;
+
+TEST(Recovery, ASwitchOnItsHostDoesNotVouchForAStreamNodesClock) {
+  spdlog::set_level(spdlog::level::off);
+  for (const auto& [switches, nodes] : {std::pair(3, 3), {2, 3}, {2, 2}, {4, 3}}) {
+    for (const bool from_boot : {false, true}) {
+      if (from_boot && nodes == 2) continue;  // Two clocks against two: nothing tells which.
+      for (int host = 0; host < 2; ++host) {
+        SCOPED_TRACE(fmt::format("{} switches, {} nodes, host {}, from boot {}", switches, nodes,
+                                 host, from_boot));
+        const Workload workload = CalmWorkload(switches, nodes);
+        World world(workload, Dice(0), nullptr);
+        const NodeId stream = world.Nodes(Role::kStream)[host];
+        for (const auto& [window, error] : {std::pair(2, kFarAhead), {7, 0}}) {
+          world.time().RunUntil(CloseOf(kFirstWindow + window) + kSecond);
+          if (from_boot && error != 0) world.Kill(stream);
+          world.SetClockError(stream, error);
+          world.SetClockError(world.Nodes(Role::kSwitch)[host], error);
+          world.Boot(stream);
+        }
+        world.time().RunUntil(CloseOf(kLastWindow) + 2 * kSecond);
+        const auto& commits = world.history().commits;
+        EXPECT_TRUE(std::ranges::all_of(
+            commits, [](const auto& one) { return one.time >= CloseOf(one.result.window); }));
+        EXPECT_EQ(commits.back().result.window, kLastWindow);
+      }
+    }
+  }
+}
+
+TEST(Recovery, ANewNodeThatHearsNoSwitchBelievesItsPeersClocks) {
+  spdlog::set_level(spdlog::level::off);
+  for (const int nodes : {2, 4}) {
+    for (int host = 0; host < nodes; ++host) {
+      SCOPED_TRACE(fmt::format("node {} of {}", host, nodes));
+      const Workload workload = CalmWorkload(4, nodes);
+      World world(workload, Dice(0), nullptr);
+      world.time().RunUntil(CloseOf(kFirstWindow + 2) + kSecond);
+      const NodeId stream = world.Nodes(Role::kStream)[host];
+      world.Kill(stream);
+      for (const NodeId far : world.Nodes(Role::kSwitch))
+        world.conditions().cuts.emplace(stream, far);
+      world.SetClockError(stream, kFarAhead);
+      world.Boot(stream);
+      ExpectEveryWindowExact(world, /*slack=*/kSecond);
+    }
+  }
 }
 
 TEST(Recovery, StreamNodesWhoseClocksAreAllWrongWaitAndBlameNoSwitch) {

@@ -5,8 +5,6 @@
 namespace needlepoint::stream {
 namespace {
 
-// A clock that was right, and has not leapt since, outvotes one switch that is wrong.
-constexpr int kConfirmedVotes = 2;
 constexpr int kVoteLifeWindows = 2;
 constexpr Nanos kLongestWork = 60 * kSecond;
 
@@ -49,15 +47,13 @@ bool NodeClock::Tick() {
     witnessed_ = 0;
   }
   const Nanos vote_life = kVoteLifeWindows * std::max(timing_.window, kSecond);
-  std::erase_if(votes_, [&](const auto& entry) {
-    const bool stale = lost || awake_ - entry.second.awake > vote_life;
-    if (stale) margin_ -= entry.second.agrees ? 1 : -1;
-    return stale;
-  });
+  switches_.ForgetBefore(lost ? kNever : awake_ - vote_life);
+  peers_.ForgetBefore(leapt ? kNever : awake_ - vote_life);
   return leapt;
 }
 
-bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading) {
+bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading,
+                        bool reaches_switches) {
   const Nanos now = environment_.Now();
   // Whatever transit and pauses took, the reading was made between then and now.
   const auto fits = [&](Nanos time) {
@@ -69,38 +65,55 @@ bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading) {
   if (!prompt) return agrees;
   if (agrees) witnessed_ = std::max(witnessed_, reading);
 
-  // Switches draw the windows' boundaries, and peers may share this node's host and its error.
+  const Vote vote = agrees                                ? Vote::kAgrees
+                    : fits(reading + leap_from_switches_) ? Vote::kExplained
+                                                          : Vote::kDissents;
   const bool is_switch = witness.role == messages::Role::kSwitch;
-  if (is_switch) {
-    CountVote(witness, agrees);
-  } else if (!votes_.empty()) {
-    return agrees;
-  }
-  if (agrees && margin_ >= 0) {
+  if (is_switch || reaches_switches)
+    (is_switch ? switches_ : peers_).Cast(witness.index, vote, Awake());
+  if (IsOutvoted()) {
+    if (std::exchange(standing_, Standing::kSuspect) != Standing::kSuspect) {
+      spdlog::warn("this node's clock disagrees with the others', so it leaves results to them");
+    }
+  } else if (agrees && switches_.Margin() >= 0 && (is_switch || switches_.empty())) {
     standing_ = Standing::kConfirmed;
     unconfirmed_leap_ = 0;
-    if (is_switch && sent >= leapt_at_ && !Leaping()) leap_from_switches_ = 0;
-  }
-  const bool leap_explains_it = !agrees && fits(reading + leap_from_switches_);
-  if (standing_ != Standing::kSuspect && margin_ <= (leap_explains_it ? -1 : -kConfirmedVotes)) {
-    spdlog::warn("this node's clock disagrees with the switches', so it leaves results to others");
-    standing_ = Standing::kSuspect;
+    // The first to answer may be a switch on this host, which has leapt too.
+    if (is_switch && sent >= leapt_at_ + timing_.grant_life && !Leaping()) leap_from_switches_ = 0;
   }
   return agrees;
 }
 
-void NodeClock::CountVote(messages::NodeId witness, bool agrees) {
+// Switches draw the windows' boundaries. Peers may share this node's host and its error, so they
+// can speak against it, but not for it. One witness alone is no proof against a clock that has not
+// leapt, unless it speaks for switches that this node cannot hear.
+bool NodeClock::IsOutvoted() const {
+  const int margin = switches_.Margin();
+  if (margin < 0 && switches_.Against() > 1) return true;
+  if (margin <= 0 && switches_.Of(Vote::kExplained) > 0) return true;
+  return -peers_.Margin() > std::max(margin, switches_.empty() ? 0 : 1);
+}
+
+void NodeClock::Votes::Cast(uint32_t witness, Vote vote, Nanos awake) {
   if (const auto old = votes_.find(witness); old != votes_.end()) {
-    margin_ -= old->second.agrees ? 1 : -1;
+    --counts_[static_cast<size_t>(old->second.first)];
   }
-  votes_[witness] = {agrees, Awake()};
-  margin_ += agrees ? 1 : -1;
+  votes_[witness] = {vote, awake};
+  ++counts_[static_cast<size_t>(vote)];
+}
+
+void NodeClock::Votes::ForgetBefore(Nanos awake) {
+  std::erase_if(votes_, [&](const auto& entry) {
+    const auto [vote, cast] = entry.second;
+    if (cast < awake) --counts_[static_cast<size_t>(vote)];
+    return cast < awake;
+  });
 }
 
 bool NodeClock::Trusted() const {
   if (!InDoubt()) return true;
   // With nobody to ask, a new node believes its clock, or else dead switches would stop results.
-  return standing_ == Standing::kUnchecked && margin_ >= 0 &&
+  return standing_ == Standing::kUnchecked && switches_.Margin() >= 0 &&
          Awake() > timing_.grant_life + timing_.straggler_wait;
 }
 

@@ -1,6 +1,7 @@
 // A stream node's sense of time, and how far it can be trusted.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "net/environment.h"
@@ -29,8 +30,8 @@ class NodeClock {
   Nanos Awake() const;
 
   // Notes another node's reading of the time, in answer to a message that left at `sent`. Returns
-  // whether it agrees with this node's.
-  bool Compare(messages::NodeId witness, Nanos sent, Nanos reading);
+  // whether it agrees with this node's. A stream node has a vote if it `reaches_switches`.
+  bool Compare(messages::NodeId witness, Nanos sent, Nanos reading, bool reaches_switches = false);
 
   // Whether enough witnesses agree for the node to decide that a window has closed.
   bool Trusted() const;
@@ -43,12 +44,25 @@ class NodeClock {
 
  private:
   enum class Standing : uint8_t { kUnchecked, kConfirmed, kSuspect };
-  struct Vote {
-    bool agrees = false;
-    Nanos awake = 0;
+  // A dissent is explained if this clock's own leap makes up the difference.
+  enum class Vote : uint8_t { kAgrees, kDissents, kExplained };
+
+  // Each witness's latest.
+  class Votes {
+   public:
+    void Cast(uint32_t witness, Vote vote, Nanos awake);
+    void ForgetBefore(Nanos awake);
+    bool empty() const { return votes_.empty(); }
+    int Of(Vote vote) const { return counts_[static_cast<size_t>(vote)]; }
+    int Against() const { return Of(Vote::kDissents) + Of(Vote::kExplained); }
+    int Margin() const { return Of(Vote::kAgrees) - Against(); }
+
+   private:
+    std::map<uint32_t, std::pair<Vote, Nanos>> votes_;
+    std::array<int, 3> counts_ = {};
   };
 
-  void CountVote(messages::NodeId witness, bool agrees);
+  bool IsOutvoted() const;
 
   net::Environment& environment_;
   const Timing& timing_;
@@ -62,8 +76,8 @@ class NodeClock {
   Nanos leap_from_switches_ = 0;  // And since a switch did.
   Nanos leapt_at_ = 0;            // The clock just after its last leap.
   Nanos worked_ = 0;              // Since the last tick.
-  std::map<messages::NodeId, Vote> votes_;  // Of switches.
-  int margin_ = 0;                          // Votes for, less votes against.
+  Votes switches_;
+  Votes peers_;
   Nanos witnessed_ = 0;
 };
 

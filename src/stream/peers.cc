@@ -85,7 +85,9 @@ void Peers::AskAboutUnheardSwitches() {
 
 void Peers::Receive(uint32_t node, const messages::Pong& pong) {
   // A node with another idea of the time cannot be relied on to close windows.
-  if (!context_.clock.Compare({messages::Role::kStream, node}, pong.sent, pong.clock)) return;
+  if (!context_.clock.Compare({messages::Role::kStream, node}, pong.sent, pong.clock,
+                              pong.reaches_switches))
+    return;
   Peer& peer = peers_[node];
   for (const uint32_t index : pong.heard) puller_.NoteHeardByPeer(index);
   peer.unanswered_since.reset();

@@ -1,15 +1,15 @@
 # The loss of a capture's first pieces was not always marked
 
-**Found by** the `t-clients` tester, an independent model (`editcap_first_piece`, `lone_piece_unmarked`).
+**Found by** the `t-clients` tester, an independent model (`editcap_first_piece`, `lone_piece_unmarked`, `wrapped_ring_unmarked`).
 
-**It showed** as `exact` windows with half of their packets, if the piece `_00000_` of `editcap -c` was empty or cut, or if only one later piece of a switch was left.
+**It showed** as `exact` windows with half of their packets, if the piece `_00000_` of `editcap -c` was empty or cut, if only one later piece of a switch was left, or if a ring had overwritten its first pieces.
 
-**Cause.** Such counts were taken to start at 1, as `dumpcap`'s do. A piece that was alone lost its number when the folder was listed.
+**Cause.** Such counts were taken to start at 1, as `dumpcap`'s do. A piece that was alone lost its number when the folder was listed. In a ring, only a hole was looked for.
 
 **Fix.** A count starts at the lowest number that is there, or else at the usual one. Beside other switches a lone piece keeps its number.
-By itself it stays exact: the replay then begins with it, as with any one file.
+By itself it stays exact: the replay then begins with it, as with any one file. A ring that has wrapped around lacks all before its oldest packet.
 
 **What cannot be known.** Without the file `_00000_`, `editcap`'s pieces are named exactly as all of `dumpcap`'s are, so that case of the script still fails
 (`KnownBugACountThatStartsAtZeroLosesItsFirstFileUnseen`).
 
-**Tests.** `CapturesTest.ACountThatStartsAtZeroMayLoseItsFirstPiece` and `ALonePieceLacksWhatOtherSwitchesCover`.
+**Tests.** `CapturesTest.ACountThatStartsAtZeroMayLoseItsFirstPiece` `ALonePieceLacksWhatOtherSwitchesCover`, and the rings of `AMissingPieceIsFoundInEveryKindOfRotation`, which had expected the wrong answer.

@@ -14,6 +14,10 @@ the janitor then deleted the true results as too old.
 **Fix.** One test, `NodeClock::IsOutvoted`. Any majority of two or more switches wins. A tie goes against a clock whose own leap explains the dissent, and the leap is
 remembered until all prompt answers are in. Peers that reach the switches can vote against a clock, though still not for it.
 
+**The same mistake elsewhere.** A planner too took a tie, or one agreeing switch of five, for proof; it now needs most of those that it asked, or else checks against the results.
+And the janitor counted the retention back from the latest result alone; it now takes the earlier of that and its own clock.
+
 **What cannot be known.** With two stream nodes and two halves of the switches, each pair on its own time from the start, no clock is outnumbered.
 
-**Tests.** `Recovery.ASwitchOnItsHostDoesNotVouchForAStreamNodesClock` and `ANewNodeThatHearsNoSwitchBelievesItsPeersClocks`.
+**Tests.** `Recovery.ASwitchOnItsHostDoesNotVouchForAStreamNodesClock` and `ANewNodeThatHearsNoSwitchBelievesItsPeersClocks`,
+`SchedulerTest.OneSwitchThatSharesItsErrorDoesNotVouchForAClock`, and `JanitorTest.ResultsThatAreDatedFarAheadDeleteNothing`.

@@ -97,17 +97,23 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
       // If it is this process that is behind, the kernel has made the connection.
       ErrorCode unconnected;
       std::ignore = self->socket_->tcp().remote_endpoint(unconnected);
-      if (unconnected || self->handshaking_) self->Finish(asio::error::timed_out);
+      if (self->handshaking_) return self->Finish(asio::error::timed_out);
+      if (unconnected) self->socket_->tcp().cancel(unconnected);
     });
   }
 
-  void Connect(const std::vector<tcp::endpoint>& endpoints) {
+  // Each address has the whole timeout.
+  void Connect(std::vector<tcp::endpoint> endpoints) {
     GiveUpAfter(connect_timeout_);
-    asio::async_connect(socket_->tcp(), endpoints,
-                        [self = shared_from_this()](ErrorCode error, const tcp::endpoint&) {
-                          if (error || !self->done_) return self->Finish(error);
-                          self->Handshake();
-                        });
+    const std::array first = {endpoints.at(0)};
+    endpoints.erase(endpoints.begin());
+    asio::async_connect(
+        socket_->tcp(), first,
+        [self = shared_from_this(), rest = std::move(endpoints)](ErrorCode error, const auto&) {
+          if (!error) return self->Handshake();
+          if (!rest.empty()) return self->Connect(rest);
+          self->Finish(error == asio::error::operation_aborted ? asio::error::timed_out : error);
+        });
   }
 
   void Handshake() {

@@ -91,7 +91,7 @@ class Socket {
 };
 
 // Connects, and with TLS checks that the certificate is the host's. `done` runs once.
-// `timeout` is for the TCP connection; the name's lookup has its own. A handshake is given up only
+// `timeout` is for each TCP connection; the name's lookup has its own. A handshake is given up only
 // if the host is lost, or after a minute: starting over would cost a slow server the same again.
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
           std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done);

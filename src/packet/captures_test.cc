@@ -172,9 +172,9 @@ TEST_F(CapturesTest, APieceWithoutPacketsIsPlacedByItsName) {
 
 TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases = {
-      {{"a.pcap2", "a.pcap3", "a.pcap0", "a.pcap1"}, "............."},
-      {{"b.pcap2", "b.pcap3", "", "b.pcap1"}, ".....xxxxx..."},
-      {{"c.pcap2", "", "c.pcap0", "c.pcap1"}, "..xxxxx......"},
+      {{"a.pcap2", "a.pcap3", "a.pcap0", "a.pcap1"}, "x............"},
+      {{"b.pcap2", "b.pcap3", "", "b.pcap1"}, "x....xxxxx..."},
+      {{"c.pcap2", "", "c.pcap0", "c.pcap1"}, "x.xxxxx......"},
       {{"d.pcap.3", "", "d.pcap.1", "d.pcap"}, "..xxxxx......"},
       {{"", "e.pcap1", "e.pcap2", "e.pcap3"}, "xxxx........."},
       {{"f.pcap-20231114", "f.pcap-20231115.gz", "f.pcap-2023-11-16", "f.pcap"}, "............."},

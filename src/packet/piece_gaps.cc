@@ -125,15 +125,18 @@ std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nan
     }
   }
 
-  // In a ring, the oldest piece is also the next to be written.
+  // In a ring, the oldest piece is also the next to be written. One that has wrapped around has
+  // overwritten what came before.
   const auto& [oldest, first_rank] = filled.front();
   const auto& [newest, last_rank] = filled.back();
   const bool wraps = last_rank < first_rank;
   const Evidence before =
-      wraps ? sequence.Between(last_rank, first_rank) : sequence.Below(first_rank);
+      wraps && sequence.numbered() ? Evidence::kMissing : sequence.Below(first_rank);
   const bool reuses_numbers = oldest->file.first_number == 0;
   const bool either_way = pieces.size() == 1 && reuses_numbers;
-  const Evidence after = wraps || either_way ? before : sequence.Above(last_rank);
+  const Evidence after = wraps        ? sequence.Between(last_rank, first_rank)
+                         : either_way ? before
+                                      : sequence.Above(last_rank);
   if (before == Evidence::kMissing) {
     gaps.push_back({0, oldest->first, Missing("before", *oldest)});
   }

@@ -11,7 +11,7 @@ constexpr Nanos kTolerance = 250 * kMillisecond;
 
 void ClockWitness::Ask(std::vector<uint32_t> switches, std::function<void(Finding)> done) {
   net::Environment& environment = context_.environment;
-  if (context_.cluster.unpaced) return done(Finding::kNoWitness);
+  if (context_.cluster.unpaced) return done(Finding::kUndecided);
   done_ = std::move(done);
   id_ = environment.Random();
   sent_ = environment.Now();
@@ -42,8 +42,10 @@ void ClockWitness::Conclude() {
   // After a pause or a step in mid-question, the answers say nothing about the present.
   const Nanos took = context_.environment.Now() - sent_;
   if (took < 0 || took > 2 * kLongestWait) return Ask(switches_, std::exchange(done_, nullptr));
-  Finding finding = dissenting_.size() > agreeing_.size() ? Finding::kWrong : Finding::kRight;
-  if (agreeing_.empty() && dissenting_.empty()) finding = Finding::kNoWitness;
+  // Those that agree may be on this host, and share its error.
+  const Finding finding = dissenting_.size() > agreeing_.size() ? Finding::kWrong
+                          : 2 * agreeing_.size() > asked_       ? Finding::kRight
+                                                                : Finding::kUndecided;
   std::exchange(done_, nullptr)(finding);
 }
 

@@ -10,7 +10,7 @@ namespace needlepoint::planner {
 
 class ClockWitness {
  public:
-  enum class Finding : uint8_t { kRight, kWrong, kNoWitness };
+  enum class Finding : uint8_t { kRight, kWrong, kUndecided };
 
   explicit ClockWitness(const Context& context) : context_(context) {}
 

@@ -96,7 +96,10 @@ void Janitor::DeleteReceipts() {
 // Judged by commits alone, so that a wrong clock deletes nothing.
 Window Janitor::Horizon() const {
   const Nanos length = context_.WindowLength();
-  Window horizon = CountBack(context_.cluster.timeline, survey_->cursors.settled,
+  // Either the stream nodes' clocks or this one may be far ahead.
+  const Window now =
+      context_.cluster.unpaced ? kNever : context_.WindowAt(context_.environment.Now());
+  Window horizon = CountBack(context_.cluster.timeline, std::min(survey_->cursors.settled, now),
                              (context_.cluster.config.retention + length - 1) / length);
   // A replay can run through the retention faster than any receiver takes its events.
   const bool replay = context_.cluster.timeline.stretches.back().last != kNever;

@@ -57,6 +57,15 @@ TEST_F(JanitorTest, AClockThatLeapsDeletesNothing) {
   EXPECT_EQ(OldestResult(), kFirst);
 }
 
+TEST_F(JanitorTest, ResultsThatAreDatedFarAheadDeleteNothing) {
+  Start();
+  Play(10);
+  const Window ahead = kFirst + 3 * cluster_.config.retention / kLength;
+  PutResults(database_, {TestResult("q", ahead)}, ahead);
+  time_.RunFor(4 * kSweepInterval);
+  EXPECT_EQ(OldestResult(), kFirst);
+}
+
 TEST_F(JanitorTest, ShortensTheRetentionRatherThanFillTheStore) {
   max_bytes_ = 2'000;
   Start();
@@ -156,6 +165,7 @@ TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
   cluster_.config.retention = 20 * kLength;
   cluster_.timeline = {{{kFirst, kFirst + 9}, {kFirst + 5'000}}};
   Start();
+  for (const auto& planner : planners_) planner->environment.SetClockError(5'016 * kLength);
   for (const Window window : {kFirst, kFirst + 4, kFirst + 5, kFirst + 5'015}) {
     PutResults(database_, {TestResult("q", window)}, window);
   }

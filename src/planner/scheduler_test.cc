@@ -236,6 +236,21 @@ TEST_F(SchedulerTest, AClockThatIsHoursAheadSchedulesNothing) {
   EXPECT_EQ(Latest()->head.from, kFirst);
 }
 
+TEST_F(SchedulerTest, OneSwitchThatSharesItsErrorDoesNotVouchForAClock) {
+  ASSERT_GT(cluster_.topology.switches.size(), 1);
+  Start();
+  planners_[0]->environment.SetClockError(7'200 * kSecond);
+  Node().Receive({messages::Role::kStream}, messages::UsageReport{kFirst}, 0);
+  const auto answer = Await<Answer>([&](auto done) {
+    Node().Submit({.id = "a", .changes = {TestChange(TestSource("q"))}}, done);
+    time_.RunFor(100 * kMillisecond);
+    const messages::Report report{.id = std::get<messages::Pull>(sent_.back()).id,
+                                  .clock = planners_[0]->environment.Now()};
+    Node().Receive({messages::Role::kSwitch, 0}, report, 0);
+  });
+  EXPECT_TRUE(absl::IsUnavailable(answer.status()));
+}
+
 TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {
   Start();
   planning::Change expiring = TestChange(TestSource("brief"));

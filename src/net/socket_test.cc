@@ -1,0 +1,50 @@
+#include "net/socket.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/file.h"
+
+namespace needlepoint::net {
+namespace {
+
+using asio::ip::tcp;
+
+// Whether a name with both addresses is reached, if the one drops every attempt.
+bool Reaches(const std::string& silent, const std::string& live) {
+  asio::io_context io;
+  tcp::acceptor full(io, tcp::v4());
+  full.bind({asio::ip::make_address(silent), 0});
+  full.listen(0);
+  tcp::socket filler(io);
+  filler.connect(full.local_endpoint());
+  const uint16_t port = full.local_endpoint().port();
+  const tcp::acceptor open(io, {asio::ip::make_address(live), port});
+  bool reached = false;
+  Dial(io, {"two.test", port}, nullptr, 100 * kMillisecond,
+       [&](const auto& socket) { reached = socket.ok(); });
+  io.run();
+  return reached;
+}
+
+// The mounts belong to the thread, and go with it.
+TEST(Dial, TriesTheNextAddressIfOneIsSilent) {
+  const TemporaryFolder folder;
+  const std::string hosts = folder.path() / "hosts";
+  std::ofstream(hosts) << "127.0.0.2 two.test\n127.0.0.3 two.test\n";
+  std::thread([&] {
+    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount(hosts.c_str(), "/etc/hosts", "", MS_BIND, nullptr) != 0) {
+      GTEST_SKIP() << "needs a mount namespace";
+    }
+    EXPECT_TRUE(Reaches("127.0.0.2", "127.0.0.3"));
+    EXPECT_TRUE(Reaches("127.0.0.3", "127.0.0.2"));
+  }).join();
+}
+
+}  // namespace
+}  // namespace needlepoint::net

@@ -34,6 +34,19 @@ TEST_F(TimingTest, ARunThatBeginsAtTheLastMomentIsDegradedRatherThanLate) {
   EXPECT_LT(results[1].delay, 2 * kWindow);
 }
 
+// As when the store's members are 80 ms apart.
+TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds) {
+  cluster_.config.budget = 1'000;
+  Publish(kFirst, {Query("a", 0, 1'000)});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 1) + 2'500 * kMillisecond);
+  hosts_[0].store_down = true;
+  time_.RunFor(3'500 * kMillisecond);
+  hosts_[0].store_down = false;
+  time_.RunUntil(Close(kFirst + 5));
+  EXPECT_LE(Results("a").at(1).delay, 2 * kWindow);
+}
+
 // The owner is cut off from the switches, and waits for a successor that cannot commit.
 TEST_F(TimingTest, TheLatestRunLeavesTheStoreTimeForAnElection) {
   const Timing timing(kWindow);

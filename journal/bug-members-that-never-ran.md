@@ -14,3 +14,4 @@ agreement on who has, and does nothing for nodes that die. Clusters of up to fou
 **Cost.** Three pings and pongs a node and window, within the room that the budget already kept for pings.
 
 **Tests.** `StandbyTest.ResultsAreOnTimeThoughMostMembersNeverRan`, and `ResultsAreOnTimeThoughMostNodesDieAtOnce`, which kills 60 of 64.
+With real processes, 10 of 12 stream nodes were paused for 26 s, and the planners in turn: 5 of 39 results were late before, by up to 12 s, and none after.

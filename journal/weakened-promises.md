@@ -27,8 +27,8 @@ This is where each stands. **Inherent** means that no program could keep the str
 |---|---|---|
 | L1, W14 | A light result survives a failover only if its new node has room, it was not heavy before, and the failure was early; one seed in 1,000 may fail. | **Restored:** the allowance and the clause about the window before are gone ([the fix](bug-failover-in-a-surge.md)). The other two are **inherent**. A node cannot take in more than its share, and a failure 2.5 s after the close cannot be noticed and made good by 3 s. |
 | L2, W15 | Reservations hold only if they fit in their node's share. | **Inherent** while each node keeps to its share, which is the brief's "never drown". 0.3.0 had it too, as "if the node's usual needs exceed its share". |
-| L3, L4, L5, W5 | Newcomers take room from running queries, and `twins` fails. | STARVE |
-| W13 | A surge can take from a query that it misses. | SURGE |
+| L3, L4, L5, W5 | Newcomers take room from running queries, and `twins` fails. | **Open:** `Newcomers.KnownBugTheyTakeNoCellsFromRunningQueries`. |
+| W13 | A surge can take from a query that it misses. | **Open:** [its spills](bug-surge-takes-spills.md), `SpillPool.KnownBugAFloodInOneTableCostsAnotherNoSpills`. |
 | L12 | The fault test does not ask that `coarse` queries stay exact in a surge. | Not a weaker promise: the brief lets a newcomer be coarse. That one names the keys over its bound was [broken, and is mended](bug-coarse-drops-victim.md). |
 | W16, W22 | Less of the budget may be reserved, and some queries are coarse or refused. | Not a weaker promise: the brief allows both, and the room is what running queries use in a surge. |
 | W6 | The share holds only if reports are prompt and not copied. | **Inherent:** a node cannot stop a network from delivering a second's reports at once. 0.3.0 assumed the same. |
@@ -43,7 +43,7 @@ This is where each stands. **Inherent** means that no program could keep the str
 | L14, W18 | Exactness assumes under 68 billion packets a second. | **Inherent** in some form: counters are finite, and a sample's chance of failing grows with the packets. It is 17 times Kestrel's rate, and 0.3.0 had the limit without saying so. |
 | W7 | A switch that misses a plan is named; an upgrade has a gap. | **Inherent:** a switch cannot count for a program that it lacks. Results say so, and [shared tables still answer](bug-missed-plan-shared-reads.md). |
 | W19 | A drained switch's packets are not counted. | A changed meaning, kept: the answer no longer depends on whether that switch happened to report. |
-| W10 | The emulator is not strict about mirrors. | MIRRORS |
+| W10 | The emulator is not strict about mirrors. | **Open:** `DataPlaneTest.KnownBugABurstIsMirroredNoFasterThanTheRate`. |
 | W11 | Refinement pins keys, and zooms only some tables. | Another design, and no weaker a promise. |
 | W27 | Four statements were dropped from the manual. | **Restored** in docs/alerts.md and docs/api.md. |
 

@@ -98,7 +98,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
       ErrorCode unconnected;
       std::ignore = self->socket_->tcp().remote_endpoint(unconnected);
       if (self->handshaking_) return self->Finish(asio::error::timed_out);
-      if (unconnected) self->socket_->tcp().cancel(unconnected);
+      if (unconnected) std::ignore = self->socket_->tcp().cancel(unconnected);
     });
   }
 

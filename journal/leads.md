@@ -1,0 +1,29 @@
+# Verdicts on the leads
+
+Models that read release 0.5.0 left 23 leads: things seen once, or only read. This is what became of each.
+
+| | lead | verdict |
+|---|---|---|
+| 1 | `--start-alone` may leave two serving stores | True; it is now refused while another member serves. [Restore](bug-restore-undone.md) |
+| 2 | A node that was long cut off commits under an old plan | True in a unit test; [fixed](bug-stale-plan-guard.md) |
+| 3 | A lone stream node that is ahead commits early | True; [fixed](bug-stream-clock-behind.md), and [again](bug-host-clock-ahead.md) |
+| 4 | `--prune` over a dangling link or `.NPQ` | True; [fixed](bug-prune-dangling-link.md) |
+| 5 | `--prune` on full switches removes the old and refuses the new | True; [fixed](bug-prune-refuses-renamed.md), also [with `window`](bug-scheduled-query-changes.md) |
+| 6 | A gap in the captures deletes fresh results | True; [fixed](bug-gap-uses-up-retention.md) |
+| 7 | A webhook's event is skipped; no `update` from 0 | Both true; fixed ([one](bug-webhook-skips-after-outage.md), [other](bug-update-from-zero.md)) |
+| 8 | A scheduled removal drops metrics and frees the name | True; fixed ([metrics](bug-scheduled-removal-metrics.md), [name](bug-scheduled-query-changes.md)) |
+| 9 | Nanoseconds under the microsecond magic | True; such a file is refused |
+| 10 | `len(payload)` differs from tshark | No bug: tshark shows no payload for those packets |
+| 11 | Two hosts under one stream id | True; [fixed](bug-stream-ids.md) |
+| 12 | A planner that hears nobody skips its clock check | True in a unit test; [fixed](bug-unwitnessed-clock.md) |
+| 13 | Lagging alerts block deletion; bytes are undercounted after a restart | Both true. The first is fixed, the second is [open](bug-cap-after-restart.md) |
+| 14 | A kill while pairing, or a full disk, blocks a start | Both true; fixed ([pairing](bug-pair-deadlock.md), [disk](bug-full-partner.md)) |
+| 15 | An owner names a switch that only it cannot reach | True; [fixed](bug-one-switch-out-of-reach.md) |
+| 16 | Reports over 64 MiB are dropped | True with more agent memory than the default; [fixed](bug-report-too-large.md) |
+| 17 | `prune` is quadratic | True; see [its file](bug-prune-is-quadratic.md) |
+| 18 | Stream id 16383 uses up all ids | True; [fixed](bug-last-stream-id.md) |
+| 19 | Hour-long windows replay slowly; grouping by a value takes gigabytes | The first is true: three throttled windows took 105 s, as the virtual clock moves 40 ms a step. Nothing was wrong or late, so only the manual changed. The second did not show with 20,000 keys a window: 33 MB in the launcher, and the stream nodes were not measured. [Runs now have a bound](bug-costly-join-stops-all.md) |
+| 20 | A frame from the future blocks the ring | True in a unit test; [fixed](bug-frame-from-the-future.md) |
+| 21 | `collect` past the retention; a large request at a silent planner | Both true; fixed ([`collect`](bug-collect-past-retention.md); the client probes the planner) |
+| 22 | A slow catch-up; "Address already in use" | The catch-up is [open](bug-old-backup-backlog.md). A tester traced the address to an overlap of ports, and it was not seen again in 152 faults of the store |
+| 23 | A config of only a mark; a link to a sibling folder; ids in bytes | All true; the first two are [fixed](bug-files-as-saved.md), and the API's description now says bytes |

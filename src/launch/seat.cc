@@ -15,6 +15,7 @@ using messages::Role;
 constexpr Nanos kNoticeGap = 15 * kSecond;
 constexpr Nanos kCheckPeriod = 500 * kMillisecond;
 constexpr Nanos kDialTimeout = 2 * kSecond;
+constexpr Window kWindowsToReseat = 3;  // A change that is not scheduled starts within so many.
 constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
 constexpr char kReseated[] = "the plans have given this node a new id";
 
@@ -33,11 +34,16 @@ void SendToAnyPlanner(Participant& self, const messages::Enroll& enroll) {
 }
 
 // None until the latest plan is loaded, as an earlier one may give an id that is about to end.
-std::optional<uint32_t> FindSeat(const ClusterFile& file, const SwitchEntry& entry,
+std::optional<uint32_t> FindSeat(Participant& self, const SwitchEntry& entry,
                                  const switches::PlanSubscriber& plans) {
   const auto plan = plans.At(kNever);
   if (!plan) return std::nullopt;
-  return plan->members.FindSeat(entry.name, entry.address.ToString(), file.SiteOf(entry));
+  const ClusterFile& file = self.cluster();
+  const std::optional<uint32_t> id =
+      plan->members.FindSeat(entry.name, entry.address.ToString(), file.SiteOf(entry));
+  if (!id || file.speed == 0) return id;
+  const Window now = WindowOf(self.loop().Now(), file.config.window_length);
+  return SeatIn(plan->members, *id, now + kWindowsToReseat);
 }
 
 // Only a call that was meant for the old name shows that this process is at its address: one that
@@ -61,7 +67,7 @@ void EnrollIfDue(Participant& self, const SwitchEntry& entry,
   const auto plan = plans.At(kNever);
   if (!plan) return;
   const std::string site = self.cluster().SiteOf(entry);
-  if (const auto id = FindSeat(self.cluster(), entry, plans)) {
+  if (const auto id = FindSeat(self, entry, plans)) {
     const planning::Member& member = plan->members.switches[*id];
     if (site.empty() || member.IsRemoved() || !member.site_by_request) return;
   }
@@ -142,6 +148,16 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
 
 }  // namespace
 
+uint32_t SeatIn(const planning::Members& members, uint32_t seat, Window window) {
+  const planning::Member& later = members.switches[seat];
+  if (!later.ServesFrom(window)) return seat;
+  for (const uint32_t id : members.SwitchesNamed(members.topology.switches[seat].name, window)) {
+    const planning::Member& member = members.switches[id];
+    if (member.Serves(window) && member.address == later.address) return id;
+  }
+  return seat;
+}
+
 absl::StatusOr<net::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscriber& plans) {
   self.OnMessage([&plans](messages::NodeId from, messages::Message message, size_t /*bytes*/) {
     plans.Receive(from, message);
@@ -165,7 +181,7 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
   Seat seat;
   self.loop().Every(kCheckPeriod, [&self, &entry, &plans] { EnrollIfDue(self, entry, plans); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
-    const std::optional<uint32_t> id = FindSeat(file, entry, plans);
+    const std::optional<uint32_t> id = FindSeat(self, entry, plans);
     if (!id) return "waiting for a plan that lists this switch; the planners' logs may say why";
     seat.id = *id;
     seat.topology = plans.At(kNever)->members.topology;
@@ -200,7 +216,7 @@ void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
                const switches::PlanSubscriber& plans) {
   self.loop().Every(
       kCheckPeriod, [&self, &entry, id, &plans, retirement = std::make_shared<Retirement>()] {
-        const std::optional<uint32_t> seat = FindSeat(self.cluster(), entry, plans);
+        const std::optional<uint32_t> seat = FindSeat(self, entry, plans);
         if (!plans.At(kNever)) return;
         if (seat != id) return self.loop().Stop(absl::AbortedError(kReseated));
         retirement->Check(self.loop(), plans.At(kNever)->members.switches[id], plans.FirstFrom());

@@ -12,6 +12,9 @@ struct Seat {
   Topology topology;
 };
 
+// The switch's id in that window, if `seat` starts only later at the same address; else `seat`.
+uint32_t SeatIn(const planning::Members& members, uint32_t seat, Window window);
+
 // Starts `plans`, and runs the loop until the cluster has started.
 absl::StatusOr<net::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscriber& plans);
 

@@ -1,0 +1,19 @@
+#include "launch/seat.h"
+
+#include <gtest/gtest.h>
+
+namespace needlepoint::launch {
+namespace {
+
+TEST(Seat, ASwitchThatIsToChangeItsSiteKeepsItsIdUntilThen) {
+  planning::Members members{.topology = {.switches = {{"s", 0}, {"s", 1}}},
+                            .switches = {{"h:1", {{0, 89}}}, {"h:1", {{90}}}}};
+  EXPECT_EQ(SeatIn(members, 1, 89), 0);
+  EXPECT_EQ(SeatIn(members, 1, 90), 1);
+  EXPECT_EQ(SeatIn(members, 0, 90), 0);
+  members.switches[1].address = "other:1";
+  EXPECT_EQ(SeatIn(members, 1, 89), 1);
+}
+
+}  // namespace
+}  // namespace needlepoint::launch

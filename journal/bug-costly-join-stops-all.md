@@ -6,7 +6,7 @@
 
 **Cause.** Admission prices only tuples and switch room. Nothing bounds steps times rows times columns, and no deadline interrupts an evaluation. The test shows the missing bound, not the delay.
 
-**Fix.** Each evaluation counts its work before doing it (`dataflow/work.h`): terms, comparisons, new cells and doubts. Leaves bring an allowance, since tuples paid for them,
+**Fix.** Each evaluation counts its work before doing it (`dataflow/work.h`): terms, comparisons, new cells, texts and doubts. Leaves bring an allowance, since tuples paid for them,
 and 24 million units are allowed on top. Past that the answer is one row for anything. A run that has taken three times that asks no more.
 A costly run, and the next window's, goes to the worker thread however few tuples it takes. This replaces the join's two limits.
 

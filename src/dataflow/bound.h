@@ -48,6 +48,7 @@ class Bound {
   bool IsSingle() const {
     return IsNumber() ? low_ == high_ : kind_ == Kind::kPrefix || kind_ == Kind::kText;
   }
+  bool IsText() const { return kind_ == Kind::kText; }  // A single one.
   bool IsExact() const { return !MayBePresent() || IsPoint(); }
 
   int64_t low() const { return low_; }  // These two are for numbers.

@@ -100,6 +100,14 @@ TEST(Cost, StepsAfterAJoinCountAgainstTheSameLimit) {
   }
 }
 
+TEST(Cost, NewTextsCountByTheirLength) {
+  Relation hosts;
+  AddHosts(400, 1, 1, hosts);
+  const std::string tail = fmt::format("{} | map note = \"{}\"", kPairs, std::string(1'000, 'X'));
+  EXPECT_FALSE(Answer(tail + " | map copy = note", hosts).too_costly);
+  EXPECT_TRUE(Answer(tail + " | map copy = lower(note)", hosts).too_costly);
+}
+
 TEST(Cost, APlainQueryStaysWithinItsLeavesAllowance) {
   Relation hosts;
   AddHosts(10'000, 1, 2, hosts);

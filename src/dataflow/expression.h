@@ -23,6 +23,9 @@ class Expression {
   // The input column, if that is all that the expression is.
   std::optional<uint32_t> column() const { return column_; }
 
+  // Or else it gives a column or a literal, whose text is shared.
+  bool Computes() const { return !args_.empty(); }
+
  private:
   Bound Compute(const Row& row) const;
 

@@ -130,7 +130,7 @@ class Evaluator {
       case StepKind::kFilter:
         return Filter(step, std::move(input));
       case StepKind::kMap:
-        return Project(step, std::move(input));
+        return Project(step, std::move(input), work_);
       case StepKind::kDistinct:
       case StepKind::kReduce:
         return Reduce(step, std::move(input), bundles_, work_);
@@ -178,7 +178,7 @@ Relation Filter(const query::Step& step, Relation input) {
   return input;
 }
 
-Relation Project(const query::Step& step, Relation input) {
+Relation Project(const query::Step& step, Relation input, Work& work) {
   Relation output;
   std::vector<Expression> expressions;
   const auto add = [&](const std::string& name, const query::Expr& expr) {
@@ -193,6 +193,9 @@ Relation Project(const query::Step& step, Relation input) {
   for (Row& row : input.rows) {
     for (size_t i = 0; i < cells.size(); ++i) {
       cells[i] = expressions[i].Evaluate(row);
+      if (cells[i].IsText() && expressions[i].Computes() &&
+          !work.Spend(std::ssize(cells[i].text()) / kBytesPerWork))
+        return {};
       if (i < step.items.size() && cells[i].MayBeAbsent()) RequireOne({&cells[i], 1}, row);
     }
     if (!step.aggregates.empty()) RequireOne(std::span(cells).subspan(step.items.size()), row);

@@ -109,7 +109,8 @@ class Groups {
 }  // namespace
 
 Relation Reduce(const query::Step& step, Relation input, DoubtBundles& bundles, Work& work) {
-  const Relation members = Project(step, std::move(input));
+  const Relation members = Project(step, std::move(input), work);
+  if (work.ran_out()) return {};
   const ColumnSet key = FirstColumns(step.items.size());
   Relation output{.columns = members.columns, .key = key};
 

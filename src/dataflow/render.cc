@@ -24,15 +24,13 @@ query::Range RangeOf(const Bound& bound) {
   return range;
 }
 
-bool IsText(const Bound& cell) { return cell.IsSingle() && !cell.IsNumber() && !cell.enclosing(); }
-
 size_t RowsThatFit(const Relation& answer, size_t max_rows) {
   max_rows = std::min(max_rows, kMaxRenderedCells / std::max<size_t>(answer.columns.size(), 1));
   Wide total = 0;
   size_t widest = 0;
   for (const Row& row : answer.rows) {
     size_t bytes = 0;
-    for (const Bound& cell : row.cells) bytes += IsText(cell) ? cell.text().size() : 0;
+    for (const Bound& cell : row.cells) bytes += cell.IsText() ? cell.text().size() : 0;
     total += Wide{bytes} * std::max<Wide>(std::min<Wide>(row.fewest, max_rows), 1);
     widest = std::max(widest, bytes);
   }

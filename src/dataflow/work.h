@@ -8,8 +8,9 @@ namespace needlepoint::dataflow {
 
 // The unit is one term or comparison for one row, about 5 ns. It is counted and not timed, so a
 // query gives the same results on any machine.
-inline constexpr int64_t kWorkPerNewCell = 8;  // So a unit takes 4 bytes at most.
-inline constexpr int64_t kWorkPerDoubt = 2;
+inline constexpr int64_t kBytesPerWork = 4;  // What is made is counted by its size.
+inline constexpr int64_t kWorkPerNewCell = 32 / kBytesPerWork;
+inline constexpr int64_t kWorkPerDoubt = 8 / kBytesPerWork;
 
 // Leaves are paid for in tuples, and bring their own allowance: plain queries stay far within it.
 inline constexpr int64_t kWorkPerLeafCell = 48;

@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kMaxOpenSwitches = 256;
 constexpr size_t kMinRowsPerThread = 16'384;
 constexpr size_t kBatchesPerMemoryCheck = 64;
+constexpr size_t kLeastPairBytes = 1'000'000'000;  // Groups can make do with none; pairs cannot.
 
 bool IsBehindShutGate(const Node& table) {
   const Node& input = *table.inputs[0];
@@ -26,7 +27,8 @@ bool IsBehindShutGate(const Node& table) {
 // Builds one thread's operators between a pass's source and its targets.
 class Wiring {
  public:
-  Wiring(const Graph::Pass& pass, Operator& source) : built_{{pass.source.get(), &source}} {}
+  Wiring(const Graph::Pass& pass, Operator& source, PairLimit& pairs)
+      : pairs_(pairs), built_{{pass.source.get(), &source}} {}
 
   void Connect(const Node& target) {
     Operator& input = Build(*target.inputs[0]);
@@ -56,7 +58,8 @@ class Wiring {
     } else if (step.kind == query::StepKind::kReduce) {
       made = MakeReduceByPart(step, input.scope(), *node.codec);
     } else {
-      made = MakeJoin(step, input.scope(), dynamic_cast<JoinIndex&>(*node.inputs[1]->table));
+      made =
+          MakeJoin(step, input.scope(), dynamic_cast<JoinIndex&>(*node.inputs[1]->table), pairs_);
     }
     Operator& result = *(built_[&node] = made.get());
     input.AddConsumer(std::move(made));
@@ -70,6 +73,7 @@ class Wiring {
     return filters_packets ? packets->ScanFor(node.step->condition) : input;
   }
 
+  PairLimit& pairs_;
   std::map<const Node*, Operator*> built_;
 };
 
@@ -77,13 +81,18 @@ class Wiring {
 template <typename Scan, typename Shape>
 class ThreadScans {
  public:
-  ThreadScans(const Graph::Pass& pass, const Shape& shape, size_t threads)
-      : pass_(pass), shape_(shape), scans_(threads) {}
+  ThreadScans(const Graph::Pass& pass, const Shape& shape, size_t threads, size_t pair_bytes)
+      : pass_(pass),
+        shape_(shape),
+        pairs_(std::max(pair_bytes, kLeastPairBytes)),
+        scans_(threads) {}
+
+  absl::Status status() const { return pairs_.status(); }
 
   Scan& operator[](size_t thread) {
     if (scans_[thread] == nullptr) {
       scans_[thread] = std::make_unique<Scan>(shape_);
-      Wiring wiring(pass_, *scans_[thread]);
+      Wiring wiring(pass_, *scans_[thread], pairs_);
       for (const NodePtr& target : pass_.targets) wiring.Connect(*target);
     }
     return *scans_[thread];
@@ -93,13 +102,14 @@ class ThreadScans {
     std::erase(scans_, nullptr);
     return ParallelFor(scans_.size(), scans_.size(), [&](size_t i, size_t /*thread*/) {
       scans_[i]->Flush();
-      return absl::OkStatus();
+      return status();
     });
   }
 
  private:
   const Graph::Pass& pass_;
   const Shape& shape_;
+  PairLimit pairs_;
   std::vector<std::unique_ptr<Scan>> scans_;
 };
 
@@ -243,10 +253,10 @@ class Evaluator {
     if (rows == 0) return absl::OkStatus();
     const size_t threads = std::min(options_.threads, 1 + rows / kMinRowsPerThread);
     ThreadScans<TableScan, std::vector<query::Column>> scans(pass, pass.source->step->columns,
-                                                             threads);
+                                                             threads, options_.group_bytes);
     return ParallelFor(table.parts(), threads, [&](size_t part, size_t thread) {
       scans[thread].Feed(table, part);
-      return absl::OkStatus();
+      return scans.status();
     });
   }
 
@@ -259,7 +269,8 @@ class Evaluator {
     }
     last_read_ = window;
 
-    ThreadScans<PacketScan, Topology> scans(pass, traffic_.topology, options_.threads);
+    ThreadScans<PacketScan, Topology> scans(pass, traffic_.topology, options_.threads,
+                                            options_.group_bytes);
     MemoryGuard guard(pass, options_.group_bytes);
     NP_RETURN_IF_ERROR(
         ParallelFor(lanes_.size(), options_.threads, [&](size_t index, size_t thread) {
@@ -318,15 +329,17 @@ absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& ass
 }
 
 absl::StatusOr<std::vector<query::Result>> EvaluateAll(const Traffic& traffic,
-                                                       const std::vector<query::Query>& queries) {
+                                                       const std::vector<query::Query>& queries,
+                                                       size_t group_bytes) {
   std::vector<Assignment> assignments;
   assignments.reserve(queries.size());
   for (const query::Query& query : queries) assignments.push_back({query});
   std::vector<query::Result> results;
-  NP_RETURN_IF_ERROR(Evaluate(traffic, assignments, {.threads = 1}, [&](query::Result result) {
-    results.push_back(std::move(result));
-    return absl::OkStatus();
-  }));
+  NP_RETURN_IF_ERROR(Evaluate(traffic, assignments, {.threads = 1, .group_bytes = group_bytes},
+                              [&](query::Result result) {
+                                results.push_back(std::move(result));
+                                return absl::OkStatus();
+                              }));
   return results;
 }
 

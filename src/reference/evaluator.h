@@ -30,6 +30,7 @@ struct EvaluationOptions {
   Timeline::Stretch windows = kAllWindows;  // Only these, of the traffic's timeline.
   size_t threads = CoreCount();
   // For the groups that one reading of the packets fills. Those that do not fit take another.
+  // Joins that multiply rows past this size, and past 1 GB, are an error: kResourceExhausted.
   size_t group_bytes = DefaultGroupBytes();
   // Spends further readings on ruling out keys before it groups them. The answers are the same.
   bool sieve = false;
@@ -43,6 +44,7 @@ absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& ass
 
 // Every query in every window, on the calling thread.
 absl::StatusOr<std::vector<query::Result>> EvaluateAll(const Traffic& traffic,
-                                                       const std::vector<query::Query>& queries);
+                                                       const std::vector<query::Query>& queries,
+                                                       size_t group_bytes = DefaultGroupBytes());
 
 }  // namespace needlepoint::reference

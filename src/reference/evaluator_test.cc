@@ -71,6 +71,16 @@ class EvaluatorTest : public testing::Test {
   std::atomic<int> opens_ = 0;
 };
 
+TEST_F(EvaluatorTest, AJoinThatMultipliesRowsPastTheMemoryIsAnError) {
+  for (int i = 0; i < 400; ++i) Tcp(0, 0, "10.0.0.1", 80, 5);
+  const query::Query cube = CompileBody(
+      "let bag = packets | map ip.dst; bag | join bag on ip.dst | join bag on ip.dst"
+      "| reduce n = count()");
+  const auto results = EvaluateAll(MemoryTraffic(topology_, kWindow, packets_), {cube}, 0);
+  EXPECT_TRUE(absl::IsResourceExhausted(results.status()));
+  EXPECT_THAT(std::string(results.status().message()), testing::HasSubstr("a join on ip.dst"));
+}
+
 TEST_F(EvaluatorTest, ReducesAcrossSwitches) {
   EXPECT_EQ(Run("packets | reduce n = count(), s = sum(tcp.len), a = min(tcp.len), b = "
                 "max(-tcp.len) by ip.dst"),

@@ -1,7 +1,12 @@
 #include "reference/operators.h"
 
+#include <absl/strings/str_join.h>
+
 namespace needlepoint::reference {
 namespace {
+
+// A join of packets has every field as a column, but no query keeps them all.
+constexpr size_t kMostColumnsKept = 8;
 
 class Filter : public Operator {
  public:
@@ -55,8 +60,8 @@ class Renaming : public Operator {
 
 class Join : public Operator {
  public:
-  Join(const query::Step& step, const Scope& input, const JoinIndex& right)
-      : kind_(step.kind), right_(right) {
+  Join(const query::Step& step, const Scope& input, const JoinIndex& right, PairLimit& limit)
+      : step_(step), right_(right), limit_(limit) {
     for (const std::string& name : step.on) keys_.Add(input.at(name));
     columns_ = input;
     for (const query::Column& column : right.added()) {
@@ -72,8 +77,8 @@ class Join : public Operator {
       EncodeRow(keys, row, key_);
       matches_[row] = right_.Find(key_);
     }
-    if (kind_ != query::StepKind::kJoin) PushUnmatched(rows);
-    if (kind_ != query::StepKind::kAntiJoin) PushMatched(rows);
+    if (step_.kind != query::StepKind::kJoin) PushUnmatched(rows);
+    if (step_.kind != query::StepKind::kAntiJoin) PushMatched(rows);
   }
 
  private:
@@ -88,18 +93,22 @@ class Join : public Operator {
 
   // Each round pairs every left row with its next match.
   void PushMatched(Selection rows) {
-    while (!rows.empty()) {
+    for (bool first = true; !rows.empty(); first = false) {
       rows.SelectIf(rows, [&](size_t row) { return !matches_[row].empty(); });
+      size_t count = 0;
       for (const size_t row : rows) {
+        ++count;
         matches_[row].remove_prefix(1);
         for (Cells* column : added_) column->Decode(row, matches_[row]);
       }
+      if (!first && count > 0 && !limit_.Count(step_, count)) return;
       Operator::Push(rows);
     }
   }
 
-  const query::StepKind kind_;
+  const query::Step& step_;
   const JoinIndex& right_;
+  PairLimit& limit_;
   ExpressionList keys_;
   std::vector<Cells*> added_;
   std::string key_;
@@ -126,6 +135,24 @@ class ReduceByPart : public TableScan {
 
 }  // namespace
 
+bool PairLimit::Count(const query::Step& join, size_t rows) {
+  const size_t each =
+      sizeof(query::Row) + std::min(join.columns.size(), kMostColumnsKept) * sizeof(Value);
+  if ((bytes_ += rows * each) <= limit_) return true;
+  const query::Step* none = nullptr;
+  stopped_.compare_exchange_strong(none, &join);
+  return false;
+}
+
+absl::Status PairLimit::status() const {
+  const query::Step* join = stopped_;
+  if (join == nullptr) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("a join on {} makes over {} MB of rows in one window: leave its query out with "
+                  "--skip, or raise --memory",
+                  absl::StrJoin(join->on, ", "), limit_ / 1'000'000));
+}
+
 void Operator::Push(const Selection& rows) {
   if (rows.empty()) return;
   for (const auto& consumer : consumers_) consumer->Push(rows);
@@ -144,8 +171,8 @@ std::unique_ptr<Operator> MakeMap(const query::Step& step, const Scope& input) {
 }
 
 std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,
-                                   const JoinIndex& right) {
-  return std::make_unique<Join>(step, input, right);
+                                   const JoinIndex& right, PairLimit& limit) {
+  return std::make_unique<Join>(step, input, right, limit);
 }
 
 std::unique_ptr<Operator> MakeRenaming(const std::vector<query::Column>& from,

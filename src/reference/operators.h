@@ -1,9 +1,11 @@
 // The steps that rows pass straight through, and the scan of a table.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
+#include "base/status.h"
 #include "reference/group_codec.h"
 #include "reference/tables.h"
 
@@ -30,11 +32,28 @@ class Operator : public Consumer {
   std::vector<std::unique_ptr<Consumer>> consumers_;
 };
 
-// `input` and `right` must outlive the operator.
+// Only a join can make more rows than it is given. All the joins of one pass share a limit on the
+// size of those, and give no more rows once it is passed.
+class PairLimit {
+ public:
+  explicit PairLimit(size_t bytes) : limit_(bytes) {}
+
+  // False if the limit is passed.
+  bool Count(const query::Step& join, size_t rows);
+
+  absl::Status status() const;
+
+ private:
+  const size_t limit_;
+  std::atomic<size_t> bytes_ = 0;
+  std::atomic<const query::Step*> stopped_ = nullptr;
+};
+
+// `input`, `right` and `limit` must outlive the operator.
 std::unique_ptr<Operator> MakeFilter(const query::Step& step, const Scope& input);
 std::unique_ptr<Operator> MakeMap(const query::Step& step, const Scope& input);
 std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,
-                                   const JoinIndex& right);
+                                   const JoinIndex& right, PairLimit& limit);
 
 // Gives each column of `from` the name at the same place in `to`.
 std::unique_ptr<Operator> MakeRenaming(const std::vector<query::Column>& from,

@@ -29,6 +29,8 @@ absl::Status Broken(fmt::format_string<Args...> format, Args&&... args) {
   return absl::InternalError(fmt::format(format, std::forward<Args>(args)...));
 }
 
+constexpr size_t kReferenceBytes = 1'000'000'000;
+
 class Runner {
  public:
   Runner(const Trial& trial, Tally& tally)
@@ -48,7 +50,12 @@ class Runner {
     files.reserve(trial_.queries.size());
     for (const std::string& text : trial_.queries) files.push_back({"random", text});
     NP_ASSIGN_OR_RETURN(queries_, query::Compile(files));
-    NP_RETURN_IF_ERROR(FindTruths());
+    const absl::Status found = FindTruths();
+    if (absl::IsResourceExhausted(found)) {
+      ++tally_["too many true rows"];
+      return absl::OkStatus();
+    }
+    NP_RETURN_IF_ERROR(found);
     for (Window window = trial_.windows.first; window <= trial_.windows.last; ++window) {
       NP_RETURN_IF_ERROR(ChoosePlan(window));
       for (uint32_t i = 0; i < planes_.size(); ++i) NP_RETURN_IF_ERROR(Count(i, window));
@@ -63,7 +70,7 @@ class Runner {
   absl::Status FindTruths() {
     Traffic traffic = MemoryTraffic(trial_.topology, trial_.config.window_length, trial_.packets);
     traffic.timeline = {{trial_.windows}};
-    NP_ASSIGN_OR_RETURN(auto truths, reference::EvaluateAll(traffic, queries_));
+    NP_ASSIGN_OR_RETURN(auto truths, reference::EvaluateAll(traffic, queries_, kReferenceBytes));
     for (query::Result& truth : truths)
       truths_.emplace(std::pair(truth.query, truth.window), truth);
     return absl::OkStatus();

@@ -138,7 +138,8 @@ class ReduceByPart : public TableScan {
 bool PairLimit::Count(const query::Step& join, size_t rows) {
   const size_t each =
       sizeof(query::Row) + std::min(join.columns.size(), kMostColumnsKept) * sizeof(Value);
-  if ((bytes_ += rows * each) <= limit_) return true;
+  bytes_ += rows * each;
+  if (bytes_ <= limit_) return true;
   const query::Step* none = nullptr;
   stopped_.compare_exchange_strong(none, &join);
   return false;

@@ -300,13 +300,21 @@ TEST_F(EtcdStoreTest, AClientStartsAgainIfTheStoreIsFoundedAnew) {
 TEST_F(EtcdStoreTest, ResultsLeaveRoomForTheWritesThatDeleteThem) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(1, 16 << 20));
   Window next = 1;
-  const auto commit = [&] {
-    admin_->ClearSpaceAlarm();
+  const auto rationed = [&] {
     admin_->RationSpace();
     const std::string key = kResults.Key(next++, "total");
     return Run({.then = {Put(key, std::string(100'000, 'x'))}}).status();
   };
-  ASSERT_TRUE(Eventually([&] { return absl::IsResourceExhausted(commit()); }));
+  const auto commit = [&] {
+    admin_->ClearSpaceAlarm();  // It compacts, if the writes have outrun etcd's figure of its size.
+    return rationed();
+  };
+  // The alarm refuses writes too, but only until the file is defragmented.
+  ASSERT_TRUE(Eventually([&] {
+    if (!absl::IsResourceExhausted(commit())) return false;
+    const absl::StatusOr<TxnResult> crowded = Run({.then = {Get({std::string(kCrowdedKey)})}});
+    return crowded.ok() && !crowded->entries[0].empty();
+  }));
   absl::StatusOr<Revision> deleted;
   ASSERT_TRUE(Eventually([&] {
     admin_->ClearSpaceAlarm();
@@ -314,7 +322,7 @@ TEST_F(EtcdStoreTest, ResultsLeaveRoomForTheWritesThatDeleteThem) {
         [&](auto done) { DeleteResultsBefore(*store_, next, done); });
     return deleted.ok();
   }));
-  EXPECT_TRUE(absl::IsResourceExhausted(commit()));
+  EXPECT_TRUE(absl::IsResourceExhausted(rationed()));
   ASSERT_EQ(Compact(*deleted), absl::OkStatus());
   EXPECT_TRUE(Eventually([&] { return commit().ok(); }));
 }

@@ -102,6 +102,14 @@ TEST_F(LookoutTest, TakesNoTuplesWhenHeavyKeysArePinnedAlready) {
   EXPECT_EQ(tuples_, 0);
 }
 
+// Another query has pinned it where it leads, so no look reports it.
+TEST_F(LookoutTest, KnownBugAVictimThatIsPinnedAlreadyIsPinnedWhereItIsFollowed) {
+  Plan(1'024);
+  usual_.assign(1, pipeline::TcpTo(7));
+  Count({{7, 400}}, {{7}});
+  EXPECT_THAT(Pins()[kCloses], UnorderedElementsAre(Key{7}));
+}
+
 TEST_F(LookoutTest, FindsAKeyThatAHeavierOneKeepsOutOfItsCell) {
   Plan(1);
   Count({{7, 500}, {8, 200}, {9, 10}});

@@ -56,6 +56,7 @@ struct Addition {
   Verdict verdict;  // Holds its version and first window from the start.
   uint32_t owner = kNoOwner;
   bool replaces = false;
+  absl::Status booked;  // Fails if it is late.
 
   bool Refused() const { return draft.first == draft.candidates->size(); }
   const PlannedQuery& Candidate() const { return (*draft.candidates)[draft.first]; }
@@ -69,6 +70,7 @@ struct Addition {
     query.owner = owner;
     query.first_window = verdict.first_window;
     query.expires = change->windows > 0;
+    query.SetLate(!booked.ok());
     if (query.expires)
       query.last_window = LastOf(change->windows, query.first_window, change->timeline);
     return query;
@@ -93,7 +95,9 @@ class Fitter {
       std::erase_if(waiting, std::mem_fn(&Addition::Refused));
       if (waiting.empty()) return;
       std::ranges::sort(waiting, {}, [](const Addition* one) {
-        return std::tuple(one->BudgetClass(), one->draft.first, one);
+        const PlannedQuery& form = one->Candidate();
+        return std::tuple(one->BudgetClass(), one->draft.first,
+                          static_cast<double>(form.expected_tuples) / WorthOf(form), one);
       });
       const size_t added = AddLongestPrefix(waiting, hopeful);
       waiting.erase(waiting.begin(), waiting.begin() + static_cast<ptrdiff_t>(added));
@@ -129,23 +133,39 @@ class Fitter {
     std::vector<PlannedQuery>& queries = plan_.queries;
     const size_t count = queries.size();
     Ends ends;
-    for (const Addition* one : additions) {
+    Bookings bookings(queries, network_);
+    bool late = false;
+    for (Addition* one : additions) {
+      one->booked = bookings.Book(one->change->name, one->Candidate());
+      late |= !one->booked.ok();
       if (one->replaces) ends[one->change->name] = one->verdict.first_window;
     }
+    const uint8_t cut = late ? PresentCut() : FairCut(plan_);
     std::vector<PlannedQuery> before;
     if (!ends.empty()) {
       before = queries;
       EndBefore(ends, plan_.from, queries);
     }
     absl::Status fits = AppendWithinBudget(additions);
-    if (fits.ok()) fits = CheckRoom(queries, FairCut(plan_), training_, network_);
-    if (fits.ok()) return fits;
+    if (fits.ok()) fits = (late ? CheckLeftoverRoom : CheckRoom)(queries, cut, training_, network_);
+    if (fits.ok()) {
+      cut_is_known_ &= late;
+      return fits;
+    }
     if (ends.empty()) {
       queries.resize(count);
     } else {
       queries = std::move(before);
     }
     return fits;
+  }
+
+  // The additions so far may have deepened it.
+  uint8_t PresentCut() {
+    uint8_t& cut = plan_.spare_cut;
+    if (std::exchange(cut_is_known_, true)) return cut;
+    while (cut < FairCut(plan_) && !CheckRoom(plan_.queries, cut, training_, network_).ok()) ++cut;
+    return cut;
   }
 
   absl::Status AppendWithinBudget(std::span<Addition*> additions) {
@@ -181,6 +201,7 @@ class Fitter {
   const Training& training_;
   const Network& network_;
   Plan& plan_;
+  bool cut_is_known_ = true;
 };
 
 Addition Begin(const Change& change, const Plan& plan, const Training& training,
@@ -227,29 +248,12 @@ Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
   return verdict;
 }
 
-void ReserveFor(std::span<Verdict> verdicts, const Network& network, Plan& plan) {
-  absl::flat_hash_map<std::pair<std::string_view, int64_t>, Verdict*> admitted;
-  for (Verdict& verdict : verdicts) {
-    if (verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse)
-      admitted[{verdict.name, verdict.version}] = &verdict;
-  }
-  std::vector<size_t> newcomers;
-  for (size_t i = 0; i < plan.queries.size(); ++i) {
-    if (admitted.contains({plan.queries[i].name, plan.queries[i].version})) newcomers.push_back(i);
-  }
-  const std::vector<std::string> whys = Reserve(newcomers, plan.queries, network);
-  for (const size_t i : newcomers) {
-    const PlannedQuery& query = plan.queries[i];
-    if (!query.fallback) continue;
-    Verdict& verdict = *admitted.at({query.name, query.version});
-    verdict.kind = Verdict::Kind::kCoarse;
-    verdict.why =
-        query.coarse
-            ? fmt::format("{}; {}", whys[i], WhatItCatches(query))
-            : fmt::format(
-                  "{}; it is whole in the windows that have tuples to spare, and otherwise {}",
-                  whys[i], WhatItCatches(query));
-  }
+void NoteFallback(const PlannedQuery& query, std::string_view why, Verdict& verdict) {
+  verdict.kind = Verdict::Kind::kCoarse;
+  verdict.why = fmt::format(
+      "{}; {}{}{}", why,
+      query.coarse ? "" : "it is whole in the windows that have tuples to spare, and otherwise ",
+      WhatItCatches(query), query.IsLate() ? ", unless earlier queries need all the tuples" : "");
 }
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision) {
@@ -281,6 +285,7 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
     if (addition.draft.candidates) waiting.push_back(&addition);
   }
   Fitter(training, network, decision.plan).Run(std::move(waiting));
+  GiveFallbacks(decision.plan.queries, network);
   for (Addition& addition : additions) {
     Draft& draft = addition.draft;
     Verdict verdict = addition.verdict;
@@ -292,13 +297,17 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
       if (choice.candidate) {
         verdict.version = addition.verdict.version;
         verdict.first_window = addition.verdict.first_window;
+        if (!addition.booked.ok()) {
+          const PlannedQuery& query = *LatestVersion(verdict.name, decision.plan.queries);
+          NoteFallback(query, query.coarse ? draft.why : std::string(addition.booked.message()),
+                       verdict);
+        }
       }
     }
     decision.verdicts.push_back(std::move(verdict));
     decision.drafts.push_back(draft.candidates ? std::make_shared<const Draft>(std::move(draft))
                                                : nullptr);
   }
-  ReserveFor(std::span(decision.verdicts).last(changes.size()), network, decision.plan);
 }
 
 }  // namespace needlepoint::planning

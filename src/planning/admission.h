@@ -17,13 +17,13 @@ struct Draft {
 
 Verdict VerdictOn(const Candidates& candidates, const Choice& choice);
 
-// Gives the newcomers, which are in the plan, their reservations, and amends their verdicts.
-void ReserveFor(std::span<Verdict> verdicts, const Network& network, Plan& plan);
+// Amends the verdict on a query that was given a fallback, and says why.
+void NoteFallback(const PlannedQuery& query, std::string_view why, Verdict& verdict);
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision);
 
 // Adds queries of different names, and appends their verdicts and drafts. Whole candidates go
-// before coarse ones, and earlier changes before later ones. The caller lays the plan out.
+// before coarse ones, and cheap ones before dear ones. The caller lays the plan out.
 void AddQueries(std::span<const Change> changes, const Training& training, const Network& network,
                 Decision& decision);
 

@@ -17,6 +17,7 @@ constexpr double kNodeBusyShare = 2.0 / 3;  // Of a window, for one query.
 // own headers take some more.
 constexpr double kServedShare = 0.7;
 constexpr double kReservedShare = 0.25;
+constexpr double kSmallShare = 0.3;
 // Prices are only estimates, so stream nodes get more queries to choose from than they can serve.
 constexpr double kAdmittedShare = 2;
 constexpr double kExpiringShare = 0.01;  // Of what is admitted, like the next.
@@ -56,6 +57,7 @@ Capacity CapacityOf(const Config& config) {
   return {static_cast<int64_t>(kNodeBusyShare * node),
           static_cast<int64_t>(kServedShare * all),
           static_cast<int64_t>((falls_back ? kReservedShare : kServedShare) * all),
+          static_cast<int64_t>((falls_back ? kSmallShare : kServedShare) * all),
           static_cast<int64_t>(cluster),
           static_cast<int64_t>(cluster * (1 - kExpiringShare)),
           static_cast<int64_t>(cluster * (1 - kExpiringShare - kept))};

@@ -13,6 +13,7 @@ struct Capacity {
   int64_t node = 0;      // For what one node must read alone.
   int64_t served = 0;    // That the nodes can surely take in, with one lost.
   int64_t reserved = 0;  // That, less room for surges.
+  int64_t small = 0;     // That, and a little for small newcomers.
   int64_t cluster = 0;   // For all the admitted queries' demands.
   int64_t standing = 0;  // The cluster's, less a reserve for queries that expire.
   int64_t whole = 0;     // That, less what is kept for coarse queries.

@@ -27,12 +27,12 @@ constexpr double kPinPriority = 16;  // A pin does far more for exactness than a
 constexpr double kSurgePriority = 8;
 constexpr double kCloseCachePriority = 8;
 constexpr uint8_t kDeepestCutForDenseSamples = 12;
-// A running query keeps what it has, less one step of cut, which makes room for newcomers. What it
-// has beyond this cut does little for it.
-constexpr uint8_t kShallowestKeptCut = 8;
+constexpr uint8_t kShallowestFirstCut = 4;
+constexpr int64_t kSlackDivisor = 16;  // Late queries leave this part of a stage's tables free.
 constexpr double kRoundingError = 1e-6;
 constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
+constexpr int64_t kLateSpillsDivisor = 50;  // Late queries may need this part of the spills.
 constexpr int64_t kMostSteadySpills = 4'096;
 constexpr int64_t kMostSteadyCollisions = 512;
 
@@ -145,7 +145,7 @@ double WorthOfSpills(const Tap& tap) {
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
                     const Network& network) {
   const bool reduces = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce;
-  SpillClaim claim{.all_or_nothing = reduces, .worth = kRoundingError};
+  SpillClaim claim{.all_or_nothing = reduces, .worth = kRoundingError, .late = shared.late};
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
   for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
@@ -163,13 +163,15 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
     claim.measured |= tap.load.struggled;
+    claim.guessed |= tap.load.small;
     // A query with rows reads spills in most windows, and a surge can empty its table's pool.
     if (tap.load.rows > 0 && (tap.role == Role::kFollower) != reduces) {
       const int64_t most = reduces ? kMostSteadyCollisions : kMostSteadySpills;
       claim.steady =
           std::max<int64_t>(claim.steady, part(std::min(tap.want.spills, most), reader.share));
     }
-    claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
+    if (!shared.late)
+      claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
     // A wide query needs each of its many regions less than a narrow one needs its few.
     claim.worth += std::sqrt(reader.share) * WorthOfSpills(tap);
     if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
@@ -178,20 +180,24 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
 }
 
 // Keeps within the rate of mirrors, and within the agent's memory for them.
-void SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut, const Network& network,
-                    Program& program) {
+absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut,
+                            const Network& network, Program& program) {
   const Config& config = network.config;
   std::vector<std::vector<SpillClaim>> claims;
+  int64_t late_needs = 0;
   for (const SharedTable& table : shared) {
     std::vector<SpillClaim>& of_table = claims.emplace_back();
     for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, cut, network));
+    for (const SpillClaim& claim : of_table) late_needs += claim.late ? claim.need : 0;
   }
   const int64_t memory = config.limits.agent_memory_bytes / pipeline::kSnapshotsHeld -
                          UsableRegisterBits(config.limits) / pipeline::kBanks / 8;
   int64_t budget = pipeline::SpillsPerWindow(config.limits, config.window_length);
+  if (late_needs > budget / kLateSpillsDivisor && cut < kDeepestCut)
+    return OverLimit("mirrors_per_second is used up");
   for (;; budget = budget / 4 * 3) {
     DivideSpills(claims, budget, program);
-    if (pipeline::MostSpillBytes(program) <= memory || budget == 0) return;
+    if (pipeline::MostSpillBytes(program) <= memory || budget == 0) return absl::OkStatus();
   }
 }
 
@@ -204,7 +210,7 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network
         std::ranges::all_of(from.taps, [](const Tap* tap) { return HasPinBitmaps(*tap); });
     for (const Tap* tap : from.taps) {
       const double skips =
-          std::min(1.0, kPinPriority * SpareShare(cut)) * SurgeSkips(*tap, network);
+          SurgeShare(*tap, kPinPriority, SpareShare(cut)) * SurgeSkips(*tap, network);
       table.skip_entries = std::max(table.skip_entries, Quantize(skips));
     }
     for (const Atom& atom : from.atoms) {
@@ -265,19 +271,21 @@ absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t 
   if (cut < kDeepestCut && PlainlyTooLarge(program, config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
-  SetSpillQuotas(shared, cut, network, program);
+  NP_RETURN_IF_ERROR(SetSpillQuotas(shared, cut, network, program));
   AddViews(shared, cut, program);
   NP_RETURN_IF_ERROR(pipeline::Place(program, config.limits));
   NP_RETURN_IF_ERROR(pipeline::Check(program, config.limits, config.window_length));
   return program;
 }
 
-// Notes what the tap has now, so that later plans leave it that.
-void Keep(const pipeline::View& view, const Table& table, uint8_t cut, Tap& tap) {
-  const double spare = SpareShare(std::max<uint8_t>(kShallowestKeptCut, cut + 1));
+// Notes what the tap has with that share of spare room, so that later plans leave it that.
+void KeepRegisters(double spare, Tap& tap) {
   for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
     tap.kept.*part = static_cast<int64_t>(Granted(tap, {}, part, spare) + kRoundingError);
   tap.kept_spare = std::max(tap.kept_spare, spare);
+}
+
+void KeepSpills(const pipeline::View& view, const Table& table, Tap& tap) {
   const auto draws = [&](uint32_t region) { return table.regions[region].pool_draw > 0; };
   if (!std::ranges::all_of(view.regions, draws)) {
     tap.kept.spills = 0;
@@ -289,11 +297,13 @@ void Keep(const pipeline::View& view, const Table& table, uint8_t cut, Tap& tap)
 void Adopt(Program program, uint8_t cut, Plan& plan) {
   absl::flat_hash_map<uint64_t, const pipeline::View*> views;
   for (const pipeline::View& view : program.views) views[view.tap] = &view;
+  const double spare = SpareShare(std::max<uint8_t>(kShallowestKeptCut, cut + 1));
   for (PlannedQuery& query : plan.queries) {
     for (dataflow::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap)->id;
     for (Tap& tap : query.taps) {
       const pipeline::View& view = *views.at(tap.id);
-      Keep(view, program.tables[view.table], cut, tap);
+      KeepRegisters(spare, tap);
+      KeepSpills(view, program.tables[view.table], tap);
     }
   }
   program.secret = plan.program.secret;
@@ -318,6 +328,35 @@ absl::Status LayOut(Plan& plan, const Training& training, const Network& network
 absl::Status CheckRoom(const std::vector<PlannedQuery>& queries, uint8_t cut,
                        const Training& training, const Network& network) {
   return Attempt(Share(queries, training, network), cut, network).status();
+}
+
+absl::Status CheckLeftoverRoom(const std::vector<PlannedQuery>& queries, uint8_t cut,
+                               const Training& training, const Network& network) {
+  const std::vector<SharedTable> shared = Share(queries, training, network);
+  NP_RETURN_IF_ERROR(Attempt(shared, cut, network).status());
+  Network smaller = network;
+  int64_t& tables = smaller.config.limits.tables_per_stage;
+  tables -= tables / kSlackDivisor;
+  return Attempt(shared, kDeepestCut, smaller).status();
+}
+
+void KeepMore(Plan& first) {
+  const double spare = SpareShare(std::max<uint8_t>(kShallowestFirstCut, first.spare_cut + 1));
+  for (PlannedQuery& query : first.queries) {
+    for (Tap& tap : query.taps) KeepRegisters(spare, tap);
+  }
+}
+
+void KeepLess(std::vector<PlannedQuery>& queries) {
+  const double spare = SpareShare(kShallowestKeptCut);
+  for (PlannedQuery& query : queries) {
+    for (Tap& tap : query.taps) {
+      if (tap.kept_spare <= spare) continue;
+      tap.kept = {.spills = tap.kept.spills};
+      tap.kept_spare = 0;
+      KeepRegisters(spare, tap);
+    }
+  }
 }
 
 int64_t UsableRegisterBits(const SwitchLimits& limits) {

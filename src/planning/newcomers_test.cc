@@ -96,7 +96,38 @@ TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
   EXPECT_LE(beside.tuples, alone.tuples * 3 / 2);
 }
 
-// A surge's victims must share what cells are left.
+// What the views of the queries that are not late have in the switches.
+std::map<uint64_t, std::array<int64_t, 4>> RoomByTap(const Plan& plan) {
+  std::map<uint64_t, std::array<int64_t, 4>> rooms;
+  for (const PlannedQuery& query : plan.queries) {
+    if (query.IsLate()) continue;
+    for (const Tap& tap : query.taps) {
+      const auto view = std::ranges::find(plan.program.views, tap.id, &pipeline::View::tap);
+      const pipeline::Table& table = plan.program.tables[view->table];
+      int64_t cache_slots = 0;
+      for (const uint32_t region : view->regions) cache_slots += table.regions[region].cache_slots;
+      rooms[tap.id] = {CellsOf(table, *view), view->pin_quota, cache_slots, table.skip_entries};
+    }
+  }
+  return rooms;
+}
+
+TEST(Newcomers, ThoseThatComeToAFullClusterTakeNoRoomFromRunningQueries) {
+  const auto storm = Storm();
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
+                      Must(query::Compile({storm->Queries()})));
+  int late = 0;
+  for (const query::Query& query : GreedyQueries()) {
+    const auto before = RoomByTap(cluster.latest_plan());
+    const Verdict verdict = cluster.Add({query}).at(0);
+    if (verdict.kind == Verdict::Kind::kAdmitted) continue;
+    late += verdict.kind == Verdict::Kind::kCoarse ? 1 : 0;
+    EXPECT_EQ(RoomByTap(cluster.latest_plan()), before) << query.name;
+  }
+  EXPECT_GT(late, 0);
+}
+
+// Those that are admitted whole may take under a third of the spare ones.
 TEST(Newcomers, KnownBugTheyTakeNoCellsFromRunningQueries) {
   const auto storm = Storm();
   TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),

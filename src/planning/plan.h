@@ -46,6 +46,12 @@ struct PlannedQuery {
 
   // Whether its results may be coarse.
   bool IsCoarse() const { return coarse || fallback; }
+  // It came to a full cluster, so it has tables of its own, and only the room and the tuples that
+  // the others leave. It has a fallback.
+  bool IsLate() const { return !taps.empty() && taps.front().late; }
+  void SetLate(bool late) {
+    for (Tap& tap : taps) tap.late = late;
+  }
   // What it counts for in admission.
   int64_t Demand() const { return fallback ? expected_tuples : reservation; }
 };

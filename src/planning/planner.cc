@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -60,10 +61,14 @@ class NetworkPlanner : public TrainedPlanner {
       choices = chooser_.AddMany(candidates, running);
     }
     std::ranges::transform(candidates, choices, std::back_inserter(decision.verdicts), VerdictOn);
-    // The first queries take no room for a surge from anyone.
-    if (Reserved(running) > CapacityOf(network_.config).served)
-      ReserveFor(decision.verdicts, network_, decision.plan);
+    const std::vector<std::string> whys = ReserveFirst(running, network_);
+    for (size_t i = 0; i < running.size(); ++i) {
+      if (!running[i].fallback) continue;
+      NoteFallback(running[i], whys[i],
+                   *std::ranges::find(decision.verdicts, running[i].name, &Verdict::name));
+    }
     Finish(decision.plan);
+    KeepMore(decision.plan);
     return decision;
   }
 
@@ -85,16 +90,24 @@ class NetworkPlanner : public TrainedPlanner {
       if (additions > 0 && !rest.empty() && !rest.front().query) Finish(plan);
     }
     Finish(plan);
+    Log("admitted", plan);
     return decision;
   }
 
   std::optional<Plan> Replan(const Plan& current) override {
     std::optional<Plan> plan = replanner_.Improve(current, log_.Of(current));
     if (plan) SeedViews(current.program.views, *plan);
+    if (plan) Log("replanned", *plan);
     return plan;
   }
 
  private:
+  void Log(std::string_view what, const Plan& plan) const {
+    spdlog::debug("{}: {} queries, {} late; cut {}; {} tuples left to reserve", what,
+                  plan.queries.size(), std::ranges::count_if(plan.queries, &PlannedQuery::IsLate),
+                  plan.spare_cut, TuplesToReserve(plan.queries, network_.config));
+  }
+
   // Placement is a heuristic, so it can fail after a removal. The program that is in place then
   // stays, as it serves all that is left. It cannot fail right after an addition that fitted.
   void Finish(Plan& plan) const {

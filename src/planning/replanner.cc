@@ -90,6 +90,13 @@ Window LastWindowOf(const std::vector<History>& histories) {
   return last;
 }
 
+// Whether every query that is not late had all the tuples that it wanted.
+bool IsCalm(const Plan& plan, const std::vector<History>& histories) {
+  return std::ranges::equal(plan.queries, histories, [](const auto& query, const History& history) {
+    return query.IsLate() || history.recent.empty() || !history.recent.back().usage.throttled;
+  });
+}
+
 // The largest count up to `most` that fits, if all below it do.
 size_t MostThatFit(size_t most, const auto& fits) {
   size_t fitting = 0;
@@ -118,14 +125,26 @@ std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<Hi
   std::vector<Revised> revisions = FindRevisions(current, histories);
   const bool new_roster = last_roster_.exchange(RosterOf(current)) != RosterOf(current);
   const bool surges = NoteSurge(current, revisions, LastWindowOf(histories));
+  LimitLate(current, revisions);
   if (revisions.empty() && !new_roster) return std::nullopt;
 
-  std::optional<Plan> plan = WithRevisions(current, revisions);
-  if (!plan || plan->spare_cut <= std::max(current.spare_cut, kHarmlessCut)) return plan;
+  const bool calm = IsCalm(current, histories);
+  const uint8_t harmless = std::max(current.spare_cut, kHarmlessCut);
+  const bool fit = CheckRoom(Grown(current, revisions, 0), kDeepestCut, training_, network_).ok();
+  if (fit) {
+    std::optional<Plan> plan = WithRevisions(current, revisions, calm);
+    if (!plan || plan->spare_cut <= harmless) return plan;
+  }
   // The room would come from queries that are doing well, as when a surge hits a hundred others.
   for (auto& [index, revision] : revisions) Temper(current.queries[index], revision.query);
-  if (surges) KeepHarmless(current, revisions);
-  return WithRevisions(current, revisions);
+  // No room would make a surge's queries exact, and what they took would come out of the cells that
+  // name its victims.
+  if (surges || (!fit && current.spare_cut >= kShallowestKeptCut))
+    KeepHarmless(current, surges ? harmless : kDeepestCut, revisions);
+  Plan lenient = current;
+  // At a deeper cut, what they would give up would go to newcomers.
+  if (!surges && current.spare_cut < kShallowestKeptCut) KeepLess(lenient.queries);
+  return WithRevisions(lenient, revisions, calm);
 }
 
 // Returns whether one is under way.
@@ -148,26 +167,36 @@ void Replanner::SortByGrowth(Room Tap::*room, const Plan& plan, std::vector<Revi
   });
 }
 
-// No room would make a surge's queries exact, and what they took would come out of the cells that
-// name its victims. So only the smallest revisions are made, as far as room is free.
-void Replanner::KeepHarmless(const Plan& plan, std::vector<Revised>& revisions) const {
+// Keeps the smallest revisions, as far as they fit at that cut.
+void Replanner::KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions) const {
   SortByGrowth(&Tap::want, plan, revisions);
   const size_t harmless = MostThatFit(revisions.size(), [&](size_t count) {
     std::vector<PlannedQuery> queries = plan.queries;
     for (const auto& [index, revision] : std::span(revisions).first(count))
       queries[index] = revision.query;
-    return CheckRoom(queries, std::max(plan.spare_cut, kHarmlessCut), training_, network_).ok();
+    return CheckRoom(queries, cut, training_, network_).ok();
   });
   revisions.resize(harmless);
 }
 
+// Late queries grow only into room that is free.
+void Replanner::LimitLate(const Plan& plan, std::vector<Revised>& revisions) const {
+  const auto rest = std::ranges::stable_partition(
+      revisions, [&](const Revised& one) { return !plan.queries[one.index].IsLate(); });
+  std::vector<Revised> late(rest.begin(), rest.end());
+  revisions.erase(rest.begin(), rest.end());
+  KeepHarmless(plan, plan.spare_cut, late);
+  std::ranges::move(late, std::back_inserter(revisions));
+}
+
 std::optional<Plan> Replanner::WithRevisions(const Plan& current,
-                                             const std::vector<Revised>& revisions) const {
+                                             const std::vector<Revised>& revisions,
+                                             bool calm) const {
   Plan plan = current;
   bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
   if (changed) ApplyReservations(revisions, plan);
   changed |= Refine(plan);
-  changed |= DropFallbacks(plan.queries, network_);
+  changed |= DropFallbacks(plan.queries, calm, network_);
   changed |= Rebalance(plan.queries, network_.config);
   if (!changed && current.spare_cut < kWorthwhileCutSteps) return std::nullopt;
 
@@ -204,21 +233,25 @@ std::vector<Replanner::Revised> Replanner::FindRevisions(
   return revisions;
 }
 
+// The plan's queries with all the revisions, of which only the first `count` may need more.
+std::vector<PlannedQuery> Replanner::Grown(const Plan& plan, const std::vector<Revised>& revisions,
+                                           size_t count) {
+  std::vector<PlannedQuery> queries = plan.queries;
+  for (size_t i = 0; i < revisions.size(); ++i) {
+    const PlannedQuery& before = plan.queries[revisions[i].index];
+    const PlannedQuery& revised = revisions[i].revision.query;
+    PlannedQuery& query = queries[revisions[i].index];
+    query = i < count ? revised : WithinNeeds(revised, before);
+    query.reservation = std::min(revised.reservation, before.reservation);
+  }
+  return queries;
+}
+
 // Every revised query gets its new wants and gives up what it no longer needs. Needs then grow,
 // the smallest first, as far as they fit.
 bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
   SortByGrowth(&Tap::need, plan, revisions);
-  const auto growing = [&](size_t count) {
-    std::vector<PlannedQuery> queries = plan.queries;
-    for (size_t i = 0; i < revisions.size(); ++i) {
-      const PlannedQuery& before = plan.queries[revisions[i].index];
-      const PlannedQuery& revised = revisions[i].revision.query;
-      PlannedQuery& query = queries[revisions[i].index];
-      query = i < count ? revised : WithinNeeds(revised, before);
-      query.reservation = std::min(revised.reservation, before.reservation);
-    }
-    return queries;
-  };
+  const auto growing = [&](size_t count) { return Grown(plan, revisions, count); };
   std::vector<PlannedQuery> queries = growing(MostThatFit(revisions.size(), [&](size_t count) {
     return CheckRoom(WithBareNeeds(growing(count)), kDeepestCut, training_, with_headroom_).ok() &&
            CheckRoom(growing(count), FairCut(plan), training_, network_).ok();
@@ -290,7 +323,11 @@ bool Replanner::Refine(Plan& plan) const {
     return queries;
   };
   const size_t count = MostThatFit(finer.size(), [&](size_t tried) {
-    return CheckRoom(with(tried), FairCut(plan), training_, network_).ok();
+    const bool late = std::ranges::any_of(std::span(finer).first(tried),
+                                          [](const auto& one) { return one.second->IsLate(); });
+    return (late ? CheckLeftoverRoom(with(tried), plan.spare_cut, training_, network_)
+                 : CheckRoom(with(tried), FairCut(plan), training_, network_))
+        .ok();
   });
   // What was reserved for each stays, for a fallback to the form that it had.
   std::vector<PlannedQuery> queries = with(count);

@@ -26,9 +26,12 @@ class Replanner {
   std::vector<Revised> FindRevisions(const Plan& plan, const std::vector<History>& histories) const;
   bool NoteSurge(const Plan& plan, const std::vector<Revised>& revisions, Window now);
   static void SortByGrowth(Room Tap::*room, const Plan& plan, std::vector<Revised>& revisions);
-  void KeepHarmless(const Plan& plan, std::vector<Revised>& revisions) const;
-  std::optional<Plan> WithRevisions(const Plan& current,
-                                    const std::vector<Revised>& revisions) const;
+  void KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions) const;
+  void LimitLate(const Plan& plan, std::vector<Revised>& revisions) const;
+  std::optional<Plan> WithRevisions(const Plan& current, const std::vector<Revised>& revisions,
+                                    bool calm) const;
+  static std::vector<PlannedQuery> Grown(const Plan& plan, const std::vector<Revised>& revisions,
+                                         size_t count);
   bool ApplyRooms(std::vector<Revised> revisions, Plan& plan) const;
   void ApplyReservations(std::vector<Revised> revisions, Plan& plan) const;
   bool Refine(Plan& plan) const;

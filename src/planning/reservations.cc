@@ -1,9 +1,8 @@
 #include "planning/reservations.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <map>
+#include <functional>
+#include <numeric>
 
 #include "planning/budget.h"
 #include "planning/chooser.h"
@@ -18,6 +17,8 @@ namespace {
 constexpr int64_t kModestFraction = 512;
 // A fallback is run beside the whole query, so it takes no more than this fraction of that.
 constexpr int64_t kFallbackFraction = 8;
+// Reservations drift, so late queries leave this fraction of what may be reserved to the others.
+constexpr int64_t kSlackFraction = 8;
 
 // Gives the query the finest fallback that takes at most so many tuples, or else its coarsest.
 void FallBack(PlannedQuery& query, int64_t most, const Network& network) {
@@ -37,66 +38,114 @@ std::vector<size_t> CheapestFirst(std::vector<size_t> indexes,
   return indexes;
 }
 
-}  // namespace
+// The most that a small query or a fallback takes, when so many tuples are reserved.
+int64_t SmallPrice(int64_t taken, const Network& network) {
+  return FixedTuples(network) + (CapacityOf(network.config).served - taken) / kModestFraction;
+}
 
-int64_t Reserved(const std::vector<PlannedQuery>& queries) {
-  std::map<std::string_view, int64_t> largest;  // Two versions never run at once.
-  for (const PlannedQuery& query : queries)
-    largest[query.name] = std::max(largest[query.name], query.reservation);
+absl::Status TooDear(int64_t price, int64_t left) {
+  return OverLimit("it needs {} tuples a window, and {} are left of the stream budget", price,
+                   std::max<int64_t>(left, 0));
+}
+
+// `taken` is what the other queries have reserved.
+void FallBackAll(std::span<const size_t> indexes, int64_t taken, std::vector<PlannedQuery>& queries,
+                 const Network& network) {
+  const int64_t most = SmallPrice(taken, network);
+  ForEach(indexes.size(), [&](size_t n) { FallBack(queries[indexes[n]], most, network); });
+  for (const size_t i : indexes) {
+    int64_t& tuples = queries[i].reservation;
+    tuples = std::min(tuples, std::max<int64_t>(CapacityOf(network.config).served - taken, 0));
+    taken += tuples;
+  }
+}
+
+// By name, as two versions never run at once.
+std::map<std::string, int64_t> HeldBy(const std::vector<PlannedQuery>& queries,
+                                      const auto& counts) {
+  std::map<std::string, int64_t> held;
+  for (const PlannedQuery& query : queries) {
+    if (counts(query)) held[query.name] = std::max(held[query.name], query.reservation);
+  }
+  return held;
+}
+
+int64_t Sum(const std::map<std::string, int64_t>& held) {
   int64_t sum = 0;
-  for (const auto& [name, tuples] : largest) sum += tuples;
+  for (const auto& [name, tuples] : held) sum += tuples;
   return sum;
 }
 
-int64_t TuplesToReserve(const std::vector<PlannedQuery>& queries, const Config& config) {
-  return CapacityOf(config).reserved - Reserved(queries);
+bool IsEarly(const PlannedQuery& query) { return !query.IsLate(); }
+
+}  // namespace
+
+int64_t Reserved(const std::vector<PlannedQuery>& queries) {
+  return Sum(HeldBy(queries, [](const PlannedQuery&) { return true; }));
 }
 
-std::vector<std::string> Reserve(std::span<const size_t> newcomers,
-                                 std::vector<PlannedQuery>& queries, const Network& network) {
+int64_t TuplesToReserve(const std::vector<PlannedQuery>& queries, const Config& config) {
+  return CapacityOf(config).reserved - Sum(HeldBy(queries, IsEarly));
+}
+
+std::vector<std::string> ReserveFirst(std::vector<PlannedQuery>& queries, const Network& network) {
   const Capacity capacity = CapacityOf(network.config);
   std::vector<std::string> whys(queries.size());
-  if (network.IsBaseline() || Reserved(queries) <= capacity.reserved) return whys;
+  // The first queries take no room for a surge from anyone.
+  if (network.IsBaseline() || Reserved(queries) <= capacity.served) return whys;
 
-  std::vector<int64_t> prices(queries.size());
-  for (const size_t i : newcomers) prices[i] = std::exchange(queries[i].reservation, 0);
-  int64_t taken = Reserved(queries);
-  const auto modest = [&] { return (capacity.served - taken) / kModestFraction; };
+  std::vector<size_t> all(queries.size());
+  std::iota(all.begin(), all.end(), 0);
+  int64_t taken = 0;
   std::vector<size_t> unreserved;
-  for (const size_t i : CheapestFirst({newcomers.begin(), newcomers.end()}, queries)) {
-    // A new version has what its predecessor had.
-    int64_t more = queries[i].reservation = prices[i];
-    for (const PlannedQuery& other : queries) {
-      if (other.name == queries[i].name && &other != &queries[i])
-        more = std::min(more, std::max<int64_t>(prices[i] - other.reservation, 0));
-    }
-    const int64_t left = std::max(capacity.reserved - taken, FixedTuples(network) + modest());
-    if (more <= std::min(left, capacity.served - taken)) {
-      taken += more;
+  for (const size_t i : CheapestFirst(std::move(all), queries)) {
+    const int64_t price = queries[i].reservation;
+    const int64_t left = std::max(capacity.reserved - taken, SmallPrice(taken, network));
+    if (price <= std::min(left, capacity.served - taken)) {
+      taken += price;
       continue;
     }
     unreserved.push_back(i);
-    whys[i] = fmt::format("it needs {} tuples a window, and {} are left of the stream budget",
-                          prices[i], std::max<int64_t>(left, 0));
+    whys[i] = std::string(TooDear(price, left).message());
   }
-  ForEach(unreserved.size(), [&](size_t n) {
-    FallBack(queries[unreserved[n]], FixedTuples(network) + modest(), network);
-  });
-  for (const size_t i : unreserved) {
-    int64_t& tuples = queries[i].reservation;
-    tuples = std::min(tuples, std::max<int64_t>(capacity.served - taken, 0));
-    taken += tuples;
-  }
+  FallBackAll(unreserved, taken, queries, network);
   return whys;
 }
 
-bool DropFallbacks(std::vector<PlannedQuery>& queries, const Network& network) {
+Bookings::Bookings(const std::vector<PlannedQuery>& running, const Network& network)
+    : network_(network), held_(HeldBy(running, IsEarly)), taken_(Sum(held_)) {}
+
+absl::Status Bookings::Book(const std::string& name, const PlannedQuery& newcomer) {
+  // A new version has what its predecessor had.
+  const int64_t more = newcomer.reservation - held_[name];
+  if (network_.IsBaseline() || more <= 0) return absl::OkStatus();
+  if (newcomer.coarse) return OverLimit("only a coarse form of it fits");
+  const Capacity capacity = CapacityOf(network_.config);
+  const bool small = more <= SmallPrice(taken_, network_);
+  const int64_t left = (small ? capacity.small : capacity.reserved) - taken_;
+  if (more > left) return TooDear(newcomer.reservation, left);
+  held_[name] += more;
+  taken_ += more;
+  return absl::OkStatus();
+}
+
+void GiveFallbacks(std::vector<PlannedQuery>& queries, const Network& network) {
+  const auto waits = [](const PlannedQuery& query) { return query.IsLate() && !query.fallback; };
+  std::vector<size_t> waiting;
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (waits(queries[i])) waiting.push_back(i);
+  }
+  FallBackAll(waiting, Sum(HeldBy(queries, std::not_fn(waits))), queries, network);
+}
+
+bool DropFallbacks(std::vector<PlannedQuery>& queries, bool calm, const Network& network) {
+  const int64_t slack = CapacityOf(network.config).reserved / kSlackFraction;
   std::vector<size_t> waiting;
   int64_t left = TuplesToReserve(queries, network.config);
   for (size_t i = 0; i < queries.size(); ++i) {
     const PlannedQuery& query = queries[i];
     if (query.fallback) {
-      waiting.push_back(i);
+      if (!query.IsLate() || (calm && !query.coarse)) waiting.push_back(i);
     } else {
       left -= std::max<int64_t>(query.expected_tuples - query.reservation, 0);
     }
@@ -105,9 +154,11 @@ bool DropFallbacks(std::vector<PlannedQuery>& queries, const Network& network) {
   for (const size_t i : CheapestFirst(std::move(waiting), queries)) {
     PlannedQuery whole = queries[i];
     whole.fallback.reset();
+    whole.SetLate(false);
     PriceTuples(whole, network);
-    const int64_t more = whole.reservation - queries[i].reservation;
-    if (more > left) continue;
+    const bool late = queries[i].IsLate();
+    const int64_t more = whole.reservation - (late ? 0 : queries[i].reservation);
+    if (more > left - (late ? slack : 0)) continue;
     left -= more;
     queries[i] = std::move(whole);
     dropped = true;

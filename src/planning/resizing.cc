@@ -209,7 +209,10 @@ int64_t UsualTuples(const PlannedQuery& query, const History& history) {
   bool helped = query.coarse;  // By more tuples; an overflow takes any number, and stays one.
   for (const Observation& seen : history.recent) {
     // A throttled run shows only that it wanted more.
-    tuples.push_back(seen.usage.tuples * (seen.usage.throttled ? 2 : 1));
+    // A late one may have been given nothing.
+    const int64_t least = query.IsLate() ? query.live_tuples.value_or(query.expected_tuples) : 0;
+    tuples.push_back(seen.usage.throttled ? std::max(2 * seen.usage.tuples, least)
+                                          : seen.usage.tuples);
     helped |= seen.usage.exact || seen.usage.throttled;
   }
   std::ranges::sort(tuples);

@@ -25,6 +25,7 @@ struct Atom {
 struct SharedTable {
   std::vector<const Tap*> taps;  // They all have the table's shape and scope field.
   std::vector<Atom> atoms;
+  bool late = false;  // Late queries share tables only with each other.
 };
 
 // The tables point into `queries`. Their order does not depend on that of the queries.

@@ -66,7 +66,9 @@ class Divider {
       for (uint32_t region = 0; region < claims[table].size(); ++region) {
         const SpillClaim& claim = claims[table][region];
         if (claim.peak <= claim.need) continue;
-        if (claim.all_or_nothing) {
+        if (claim.late) {
+          late_.emplace_back(table, region);
+        } else if (claim.all_or_nothing) {
           waiting_.emplace_back(table, region);
         } else {
           pools_[table].Add(region, claim);
@@ -99,6 +101,9 @@ class Divider {
       const int64_t booked = pool.usual + pool.headroom + PriceOf(place);
       const bool fits = ClaimAt(place).measured && booked <= kMostBookings * pool.granted;
       if (left_ > 0 || fits) Meet(place, left_);
+    }
+    for (const Place& place : late_) {
+      if (left_ > 0) Meet(place, left_);
     }
     return std::move(pools_);
   }
@@ -143,6 +148,7 @@ class Divider {
   int64_t left_;
   std::vector<Pool> pools_;
   std::vector<Place> waiting_;
+  std::vector<Place> late_;
 };
 
 // Returns their sum.
@@ -174,7 +180,7 @@ void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
   for (auto& of_table : claims) {
     for (SpillClaim& claim : of_table) {
       left -= claim.need;
-      if (wanted(claim) > claim.need) exposed.push_back(&claim);
+      if (!claim.late && wanted(claim) > claim.need) exposed.push_back(&claim);
     }
   }
   left /= kShelterDivisor;
@@ -221,7 +227,9 @@ void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
     return table.kind != pipeline::TableKind::kMirror;
   };
   const auto shares = [&](size_t t) {
-    return counts(tables[t]) && std::ranges::count_if(tables, counts) > kPoolParts;
+    const auto stays_out = [](const SpillClaim& claim) { return claim.guessed || claim.late; };
+    return counts(tables[t]) && std::ranges::none_of(claims[t], stays_out) &&
+           std::ranges::count_if(tables, counts) > kPoolParts;
   };
   program.spill_pool = 0;
   for (size_t t = 0; t < tables.size(); ++t) {

@@ -4,7 +4,8 @@
 // times their usual share. Quotas that covered every region's home would mostly lie idle. So a
 // region is guaranteed only what it needs, and draws the rest from a pool that its table's regions
 // share. Tables in turn seldom peak together, so they keep only a part of their pools, and put the
-// rest in one for the whole switch.
+// rest in one for the whole switch. A flood can drain that, so a table whose usual spills are
+// unknown keeps all of its own.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +26,8 @@ struct SpillClaim {
   int64_t reserve = 0;          // See Region::spill_reserve.
   bool measured = false;        // It rests on live usage, with a margin.
   int64_t steady = 0;           // Wanted in every window, though admission does not count it.
+  bool guessed = false;         // Nothing tells what it usually takes.
+  bool late = false;            // Of a late query's table. Only its need comes before the others'.
 };
 
 // `claims` are by table, then region. Each gets its need; then those that can use any amount get

@@ -84,6 +84,18 @@ TEST(DivideSpills, ManyTablesShareMostOfTheirPoolsAndMayEachDrawMore) {
   EXPECT_EQ(program.tables[0].regions[0].pool_draw, 600);
 }
 
+TEST(DivideSpills, ATableWhoseUsualSpillsAreUnknownPutsNoneWhereAFloodCouldTakeThem) {
+  const pipeline::Program program = Lay({10, {{.peak = 900, .guessed = true}}}, 3'000);
+  EXPECT_THAT(program.tables, testing::Each(Pool(300)));
+  EXPECT_EQ(program.spill_pool, 0);
+}
+
+TEST(DivideSpills, ALateClaimGetsOnlyWhatIsUnclaimed) {
+  const SpillClaim late{.usual = 500, .peak = 500, .late = true};
+  EXPECT_THAT(Divide({{late}, {{0, 900, 900}}}, 1'000), ElementsAre(Pool(100), Pool(900)));
+  EXPECT_THAT(Divide({{late}, {{0, 5'000, 5'000}}}, 1'000), ElementsAre(Pool(0), Pool(1'000)));
+}
+
 TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {
   const auto tables = Divide({{{80, 90, 90}, {80, 90, 90}}}, 100);
   EXPECT_THAT(tables[0].regions, testing::Each(Field(&Region::spill_quota, 80)));

@@ -65,6 +65,7 @@ struct Tap {
   bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
   double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
   Load load;
+  bool late = false;  // See PlannedQuery::IsLate.
 
   Room need;              // Reserved: no later query takes from it.
   Room kept;              // What it has had while running. Later queries leave it that too.

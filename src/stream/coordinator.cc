@@ -268,7 +268,7 @@ messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
           .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
                         parts_.size() < pipeline::kSlices && pending_.succession.size() > 1,
           .may_move =
-              !part.piece.fixed && part.restarts == 0 &&
+              !part.piece.fixed && part.restarts == 0 && !pending_.query->IsLate() &&
               tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Rank())),
           .max_tuples = part.holder->grant,
           .expires = context_.environment.Now() + context_.timing.pull_life,
@@ -367,6 +367,7 @@ std::vector<Claim> Coordinator::MakeClaims() const {
   }
   coming.usual = coming.need;
   claims.push_back(coming);
+  for (Claim& claim : claims) claim.late = pending_.query->IsLate();
   return claims;
 }
 

@@ -245,7 +245,8 @@ Claim Job::MakeClaim() const {
               .begun = spent_ > context_.switches() || awaited_ > 0 || being_built_ > 0,
               .fruitless = !names_,
               .handicap = priority_.handicap,
-              .all_or_nothing = priority_.all_or_nothing};
+              .all_or_nothing = priority_.all_or_nothing,
+              .late = pending_.query->IsLate()};
   // A reservation has no margin of its own.
   if (claim.reserved > 0) claim.reserved += priority_.reserved / kMarginFraction;
   if (steady_ && !late_ && price_ <= kMostUsualSeconds * context_.budget.share())

@@ -35,8 +35,9 @@ messages::Priority Priorities::Of(const planning::PlannedQuery& query, bool fall
                                   int64_t price) const {
   if (FallsBack(query) && !fallback) return {.handicap = HandicapOf(query), .all_or_nothing = true};
   const bool outgrown = query.fallback && (!fallback || price > kOutgrowth * query.reservation);
+  const int64_t least_handicap = query.IsLate() ? 1 : 0;  // So that it never counts as light.
   return {.reserved = query.reservation,
-          .handicap = outgrown ? HandicapOf(query) : 0,
+          .handicap = outgrown ? HandicapOf(query) : least_handicap,
           .fallback = fallback};
 }
 

@@ -76,6 +76,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
       const int64_t price = std::max(partitions.Price(*pending.query), pending.query->reservation);
       const int64_t need = PartSize(context_);  // Its price here may be out of date.
       looming_.push_back({price, need, need, context_.budget.Capacity(context_.timing.least_run)});
+      looming_.back().late = pending.query->IsLate();
     }
   }
 }
@@ -231,15 +232,17 @@ void Runner::Grant(Window closed) {
                                                   placing, Kept(closed), PartSize(context_)});
 
   int64_t held = placing + 2 * reports + share / kSurpriseFraction;
-  for (size_t i = 0; i < claims.size(); ++i)
-    held += claims[i].usual > 0 || claims[i].need <= claims[i].reserved ? rations[i].held : 0;
+  for (size_t i = 0; i < claims.size(); ++i) {
+    const Claim& claim = claims[i];
+    if (!claim.late && (claim.usual > 0 || claim.need <= claim.reserved)) held += rations[i].held;
+  }
   puller_.Hold(std::min(held, share / 2));
 
   // Pulls carry their requests in the order in which they were made.
   std::vector<size_t> order(jobs.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t i) {
-    return std::tuple(!rations[i].assured, claims[i].handicap > 0, claims[i].price,
+    return std::tuple(claims[i].late, !rations[i].assured, claims[i].handicap > 0, claims[i].price,
                       -claims[i].reserved);
   });
   // A round that would never fit at once goes out switch by switch, in its turn.

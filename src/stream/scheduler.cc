@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <utility>
 
 namespace needlepoint::stream {
 namespace {
@@ -151,9 +152,7 @@ class Allotment {
   std::map<int64_t, int64_t> taken_;  // By the claims' capacity.
 };
 
-}  // namespace
-
-std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply) {
+std::vector<Ration> Divide(std::span<const Claim> claims, const Supply& supply) {
   std::vector<size_t> order(claims.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(
@@ -189,7 +188,9 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
       const int64_t room = available - supply.kept;
       const int64_t grant = std::max(
           std::min({claim.round, firm[i], room / std::max<int64_t>(naming--, 1)}), claim.least);
-      if (firm[i] > 0 && grant <= room) ration.grant = grant;
+      // Without a first round, it would never learn that it has turned light, or where to move.
+      const bool owed = firm[i] > 0 || (!claim.begun && claim.handicap == 0);
+      if (owed && grant <= room) ration.grant = grant;
       available -= ration.grant;
     }
   }
@@ -206,6 +207,29 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
     ration.grant = grant;
     ration.allowance = std::max(ration.allowance, grant);
   }
+  return rations;
+}
+
+}  // namespace
+
+std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply) {
+  std::vector<Claim> early;
+  std::vector<Claim> late;
+  std::ranges::partition_copy(claims, std::back_inserter(late), std::back_inserter(early),
+                              &Claim::late);
+  const std::vector<Ration> firsts = Divide(early, supply);
+  int64_t needed = 0;
+  for (size_t i = 0; i < early.size(); ++i)
+    needed += std::max(early[i].need - early[i].in_flight, firsts[i].grant);
+  for (Claim& claim : late) claim.capacity = std::max<int64_t>(claim.capacity - needed, 0);
+  Supply rest = supply;
+  rest.available -= needed + std::exchange(rest.kept, 0);
+  const std::vector<Ration> lasts = Divide(late, rest);
+
+  std::vector<Ration> rations;
+  auto first = firsts.begin();
+  auto last = lasts.begin();
+  for (const Claim& claim : claims) rations.push_back(claim.late ? *last++ : *first++);
   return rations;
 }
 

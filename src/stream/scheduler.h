@@ -33,6 +33,7 @@ struct Claim {
   int64_t opening = 0;     // It begins only when so much is available.
   int64_t handicap = 0;    // See messages::Priority, as for the next.
   bool all_or_nothing = false;
+  bool late = false;  // Its query came to a full cluster.
 };
 
 struct Supply {
@@ -52,7 +53,8 @@ struct Ration {
 
 // Runs that fit in their reservations come first, then light results, then runs that need no more
 // than they usually do. The rest goes to the cheapest first: to finish a whole result, or to name
-// the keys of one that is far dearer. Runs with a handicap come last.
+// the keys of one that is far dearer. Runs with a handicap come last. Late runs change no other's
+// ration: they share, in the same order, what would be left if all the others finished.
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply);
 
 }  // namespace needlepoint::stream

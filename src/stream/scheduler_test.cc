@@ -49,6 +49,13 @@ TEST(Schedule, ARunThatSeemsTooDearAsksOnceBeforeAHeavyOneTakesAll) {
   EXPECT_EQ(Each(&Ration::grant, {heavy, guessed})[1], 0);
 }
 
+TEST(Schedule, ARunAsksOnceEvenIfLightResultsHaveBookedAllThatTheNodeCanTake) {
+  std::vector claims(3, Ready(1'000));
+  for (Claim& claim : claims) claim.round = claim.least = 0;
+  claims.push_back(Ready(90'000, 50));
+  EXPECT_EQ(Each(&Ration::grant, claims).back(), claims.back().least);
+}
+
 TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
   Claim earlier = Ready(800);
   earlier.capacity = 1'000;
@@ -76,6 +83,16 @@ TEST(Schedule, ARunWithAHandicapGetsOnlyWhatNamingLeaves) {
   Claim hit = Ready(90'000, 100);
   hit.naming = 2'900;
   EXPECT_THAT(Each(&Ration::grant, {Unreserved(200, 1), hit}), ElementsAre(0, 900));
+}
+
+TEST(Schedule, ALateRunGetsOnlyWhatTheOthersWouldLeaveDespiteItsReservation) {
+  Claim late = Ready(200, 200);
+  late.late = true;
+  EXPECT_THAT(Each(&Ration::grant, {late, Ready(300)}), ElementsAre(200, 300));
+  Claim hit = Ready(90'000, 100);
+  EXPECT_THAT(Each(&Ration::grant, {late, hit}), ElementsAre(0, Each(&Ration::grant, {hit})[0]));
+  hit.round = hit.least = 0;  // Between two rounds.
+  EXPECT_THAT(Each(&Ration::grant, {late, hit}), ElementsAre(0, 0));
 }
 
 TEST(Schedule, AResultWithRowsGoesBeforeACheaperEmptyOne) {

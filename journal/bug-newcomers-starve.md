@@ -36,7 +36,11 @@ Eight cores of a busy machine. Most had the reference check only 1% of the queri
 | late queries leave an eighth of each stage | 11, 0 | The twins agreed, but **failed** as `unchecked`: none was coarse. |
 | an eighth of the tables and units | 11, 2 | Passed. |
 
-The landed build leaves a sixteenth of the tables. The table counts verdicts roughly, as some runs' counts include retried requests.
+The table counts verdicts roughly, as some runs' counts include retried requests. **The landed build, which leaves a sixteenth of the tables, lies between the two
+that passed, and was not itself run.** One pass was narrow, with 31 fewer exact results of about 39 allowed; the other had 20 more. Which heavy query gets a surge's last tuples also varies
+from run to run without newcomers: in the twin, `many_source_ddos_87` named 75 rows in one run and 96 in another. So `twins` may still fail now and then, and is not in CI.
+
+On the landed code `run crowded --seed 1` passed, and so did `simulate --seeds 1500`.
 
 ## Tests
 

@@ -7,7 +7,7 @@
 **Cause.** Such counts were taken to start at 1, as `dumpcap`'s do. A piece that was alone lost its number when the folder was listed. In a ring, only a hole was looked for.
 
 **Fix.** A count starts at the lowest number that is there, or else at the usual one. Beside other switches a lone piece keeps its number.
-By itself it stays exact: the replay then begins with it, as with any one file. A ring that has wrapped around lacks all before its oldest packet.
+By itself it stays exact: the replay then begins with it, as with any one file. A ring that has wrapped around lacks all before its oldest packet. One of two pieces was still taken for logrotate's (`ring_of_two`, by `r-inputs`), whose numbers follow a dot.
 
 **What cannot be known.** Without the file `_00000_`, `editcap`'s pieces are named exactly as all of `dumpcap`'s are, so that case of the script still fails
 (`KnownBugACountThatStartsAtZeroLosesItsFirstFileUnseen`).

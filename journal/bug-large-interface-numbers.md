@@ -8,4 +8,7 @@
 
 **Fix.** The search sees the true number. The field counts as cut, so only queries that read it are degraded.
 
+**What is left,** as the tester `r-inputs` showed: the planner knows that the field ends at 65,535, so `in_port == 70000` is never true, and `query check` says so.
+The manual now defines the field in that way.
+
 **Test.** `CutPackets.APortNumberThatIsTooLargeIsUnknown`.

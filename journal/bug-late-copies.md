@@ -11,7 +11,8 @@ address. If two hosts' captures are merged and their clocks are seconds apart, e
 after the other came in, or has a TTL one lower. Whichever may be the copy is left out, also if it is the earlier.
 
 **What failed.** At first only a packet's latest place was kept, and only if it counted. Seed 6 of the property test then doubled a packet of a flood that came in at
-several ports. Now the first record at each place is kept, also one that is in doubt.
+several ports. Now the first eight records at each place are kept, also those in doubt; with only the first, the tester `r-inputs` doubled resent SYNs (`early_copies_of_repeats`).
+That tester also showed a retransmission by a longer path that was doubted though both came in (`retransmission_doubted`).
 
 **Cost.** Up to about 250 MB more while a capture of several senders or interfaces is indexed.
 

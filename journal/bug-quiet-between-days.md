@@ -6,6 +6,9 @@
 
 **Cause.** Dates were not read, so any unusual pause between dated pieces was taken for a missing one.
 
-**Fix.** No name fits between one day and the next. Hours are not treated so: when summer time ends, one hour's file overwrites another's.
+**Fix.** logrotate writes no name between one day's and the next's. Hours are not treated so: when summer time ends, one hour's file overwrites another's.
 
-**Test.** `CapturesTest.NoPieceIsMissingBetweenOneDayAndTheNext`.
+**What failed.** At first this held for `tcpdump -G`'s names too. The next tester showed that with `-C` a day has several pieces, and that the loss of its last was then `exact`
+(`day_hides_lost_piece`). So between those names a long pause is a real doubt, and stays degraded.
+
+**Test.** `CapturesTest.LogrotateLeavesNoPieceBetweenOneDayAndTheNext`.

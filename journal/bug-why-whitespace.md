@@ -12,5 +12,6 @@
 ` x` gave the row of `x`. And a text column whose values look like addresses was taken for addresses, so `10.0.0.0/8` was "present".
 Now a part is also read literally, the text as typed comes first, and the types come from the plan. They are still told from the values
 for a result whose version has left the plan. The answer then shows the rows that matched.
+Putting the typed text first then made `a, b` ask about ` b` in a degraded result (`why_space`, by `r-inputs`), so a key that is in no row is read in the shortest way.
 
 **Test.** The `WhyTest` cases after the first.

@@ -93,7 +93,9 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void GiveUpAfter(Nanos timeout) {
     timer_.expires_after(nanoseconds(timeout));
     timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
-      if (cancelled || !self->done_) return;
+      // A timer that had fired when it was set again is not cancelled.
+      if (cancelled || !self->done_ || self->timer_.expiry() > std::chrono::steady_clock::now())
+        return;
       // If it is this process that is behind, the kernel has made the connection.
       ErrorCode unconnected;
       std::ignore = self->socket_->tcp().remote_endpoint(unconnected);

@@ -26,6 +26,7 @@ struct Name {
   std::optional<int64_t> number;
   bool has_extension = false;
   int64_t first_number = 0;
+  bool counts_up = false;
 };
 
 Name SplitName(const fs::path& path) {
@@ -47,6 +48,7 @@ Name SplitName(const fs::path& path) {
   if (std::regex_match(file, parts, kExtension)) {
     name = {parts.str(1) + parts.str(3), parts.str(1) + parts.str(3), parts.str(4) + parts.str(5)};
     name.has_extension = parts[2].matched;
+    name.counts_up = parts.length(4) > 0 && file[parts.position(4) - 1] != '.';
     if (name.piece.size() <= kMostCountingDigits) name.number = std::stoll("0" + name.piece);
   }
   if (std::regex_match(name.whole, parts, kCounted)) {
@@ -63,10 +65,9 @@ Name SplitName(const fs::path& path) {
 }
 
 std::optional<absl::CivilDay> DayOf(const Name& name) {
-  static const std::regex kDay(R"([-_.]?(20\d\d)[-_.]?(\d\d)[-_.]?(\d\d)\.?)");
-  const std::string varying = name.piece.substr(name.whole == name.stem ? 0 : name.stem.size());
+  static const std::regex kDay(R"((20\d\d)[-_.]?(\d\d)[-_.]?(\d\d))");
   std::smatch parts;
-  if (!std::regex_match(varying, parts, kDay)) return std::nullopt;
+  if (!std::regex_match(name.piece, parts, kDay)) return std::nullopt;
   return absl::CivilDay(std::stoi(parts.str(1)), std::stoi(parts.str(2)), std::stoi(parts.str(3)));
 }
 
@@ -120,7 +121,8 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
         by_stem[name.stem].emplace(name.piece, CapturePiece{.path = *entry,
                                                             .number = name.number,
                                                             .first_number = name.first_number,
-                                                            .day = DayOf(name)});
+                                                            .day = DayOf(name),
+                                                            .counts_up = name.counts_up});
     if (!is_new) return Twins(other->second.path, *entry, name.whole);
   }
   if (error) return BadInput("cannot read {}: {}", path.string(), error.message());

@@ -19,7 +19,8 @@ struct CapturePiece {
   std::optional<int64_t> number;      // If its name has one that counts the pieces.
   int64_t first_number = 0;           // The highest at which such a count may start.
   int64_t name_order = 0;             // Among the capture's pieces, by the dates in their names.
-  std::optional<absl::CivilDay> day;  // If a date with no time of day is all that tells its name.
+  std::optional<absl::CivilDay> day;  // If logrotate has put one after its extension.
+  bool counts_up = false;             // Its number is written as only `tcpdump -C` does.
 };
 
 // What a capture held when it was read.

@@ -240,7 +240,9 @@ TEST_F(CaptureIndexTest, ABridgesTwoSidesInOneInterfaceAreInDoubt) {
   const std::string numbered = Record(1, kMacs + "0800" + Numbered(kSyn));
   const std::string arp = Record(1, kOtherMacs + "0806 0001");
   EXPECT_EQ(Fate(numbered + numbered), "k- degraded");
-  EXPECT_EQ(Fate(numbered + numbered + arp + arp + arp + arp), "k-k--- degraded");
+  EXPECT_EQ(Fate(numbered + numbered + arp + arp + arp + arp), "k-k-k- degraded");
+  EXPECT_EQ(Fate(numbered + Record(1, kMacs + "8100 000a 0800" + Numbered(kSyn) + "0000")),
+            "k- degraded");
   const std::string data = Record(1, kMacs + "0800" + Ipv4("06", kTcp + "61"));
   EXPECT_EQ(Fate(data + data), "k- degraded");
 }
@@ -253,6 +255,8 @@ TEST_F(CaptureIndexTest, AFloodOrAnOddRepeatIsNoBridge) {
   EXPECT_EQ(Fate(one + one + one + one), "kkkk");
   EXPECT_EQ(Fate(one + numbered(2, kEnds)), "kk");
   EXPECT_EQ(Fate(one + one + numbered(1, kOtherEnds)), "kkk");
+  const std::string flood = Record(1, kOtherMacs + "0800" + Numbered(Ipv4("06", kTcp, kOtherEnds)));
+  EXPECT_EQ(Fate(one + one + flood + flood + flood), "kkkkk");
 }
 
 // Byte for byte, this is also a sender that repeats itself.
@@ -273,6 +277,13 @@ TEST_F(CaptureIndexTest, ACopyThatIsSecondsAwayIsInDoubt) {
   EXPECT_EQ(Fate(Interface(1) + Record(1) + Record(60, routed, "", 1)), "k- degraded");
   EXPECT_EQ(Fate(Record(1) + Record(4, routed)), "k- degraded");
   EXPECT_EQ(Fate(Interface(1) + Record(1, routed, "", 1) + Record(6)), "-k degraded");
+  EXPECT_EQ(Fate(Interface(1) + Record(1, routed, "", 1) + Record(3, routed, "", 1) + Record(6)),
+            "--k degraded");
+  EXPECT_EQ(
+      Fate(Cooked(2, Way::kIn, kSyn) + Record(8, "0800 0000 00000002 0001 00 06 0000000000020000" +
+                                                     Ipv4("06", kTcp, kEnds, "3f")),
+           kCooked2),
+      "kk");
   // A retransmission, each time forwarded at once.
   const auto passes = [&](int64_t second) {
     return Record(second, kFrame, kInbound) + Record(second, routed, kOutbound, 1);

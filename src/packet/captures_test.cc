@@ -190,7 +190,7 @@ TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
 
 TEST_F(CapturesTest, AnUnusualPauseShowsAMissingPieceWhereNamesCannot) {
   const std::vector<std::vector<std::string>> cases = {
-      {"a.pcap1", "", "a.pcap0"},
+      {"a.pcap.1", "", "a.pcap.0"},
       {"b-20231111.pcap", "", "b-20231113.pcap", "", "b-20231115.pcap"}};
   for (const auto& names : cases) {
     WritePieces(names);
@@ -203,15 +203,21 @@ TEST_F(CapturesTest, AnUnusualPauseShowsAMissingPieceWhereNamesCannot) {
   EXPECT_EQ(Lacking(Replay(folder_ / "c*"), 2), "x.");
 }
 
-TEST_F(CapturesTest, NoPieceIsMissingBetweenOneDayAndTheNext) {
-  WritePieces({"a-20231130.pcap", "", "a-20231201.pcap", "", "a-20231202.pcap"});
-  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 8), "........");
+TEST_F(CapturesTest, LogrotateLeavesNoPieceBetweenOneDayAndTheNext) {
+  WritePieces({"a.pcap-20231130", "", "a.pcap-20231201", "", "a.pcap-20231202"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 14), "..............");
   known_ = {};
-  WritePieces({"b.pcap-2023-11-11", "", "b.pcap-2023-11-12"});
-  EXPECT_EQ(Lacking(Replay(folder_ / "b*"), 8), "........");
+  // `tcpdump -G -C` may have written b-20231111.pcap1.
+  WritePieces({"b-20231111.pcap", "", "b-20231112.pcap"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "b*"), 8), "..xxxxx.");
+}
+
+TEST_F(CapturesTest, OnlyLogrotatesNamesCountBackwards) {
+  WritePieces({"", "a.pcap1", "a.pcap0"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 9), "xxxx.....");
   known_ = {};
-  WritePieces({"c-20231111-23.pcap", "", "c-20231112-01.pcap"});
-  EXPECT_EQ(Lacking(Replay(folder_ / "c*"), 8), "..xxxxx.");
+  WritePieces({"", "b.pcap.1", "b.pcap"});
+  EXPECT_EQ(Lacking(Replay(folder_ / "b*"), 9), ".........");
 }
 
 TEST_F(CapturesTest, AFinishedFileIsWholeThoughAnotherGrows) {

@@ -98,8 +98,9 @@ void CopyFinder::NotePlace(const CaptureReader::Record& record) {
   }
   const std::pair place(record.interface, uint64_t{Load32(bytes, 6)} << 16 | Load16(bytes, 10));
   if (records_ == 1) first_place_ = place;
-  constexpr size_t kHeaderBytes = 96;
-  const uint64_t frame = HashBytes(bytes.substr(0, kHeaderBytes));
+  // Up to a TCP sequence number, and never into padding. A bridge may change that, and the tags.
+  const Unwrapped inner = Unwrap(record.frame);
+  const uint64_t frame = HashBytes(inner.rest.bytes.substr(0, inner.type == kEtherIpv4 ? 28 : 48));
   const bool repeats = std::exchange(recent_frames_[frame % recent_frames_.size()], frame) == frame;
   has_several_places_ =
       place != first_place_ || (repeats && Sight(record, kMaxFrameBytes).is_numbered);

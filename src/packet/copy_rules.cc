@@ -236,12 +236,15 @@ absl::flat_hash_set<uint64_t> DoublingInterfaces(Group sightings) {
                       seen->time - repeats.first->time <= kLongestBetweenStackedInterfaces;
   }
   absl::flat_hash_map<Place, int64_t> lead_of_pairs;
+  absl::flat_hash_map<uint64_t, int64_t> lead_at_interface;
   for (const auto& [key, repeats] : by_frame) {
     lead_of_pairs[repeats.first->place] += repeats.is_pair ? 1 : -1;
+    lead_at_interface[repeats.first->place.interface] += repeats.is_pair ? 1 : -1;
   }
   absl::flat_hash_set<uint64_t> interfaces;
   for (const auto& [place, lead] : lead_of_pairs) {
-    if (lead > 0) interfaces.insert(place.interface);
+    // One pair is a sign only if there is little else.
+    if (lead > 1 || lead_at_interface[place.interface] > 0) interfaces.insert(place.interface);
   }
   return interfaces;
 }
@@ -250,12 +253,14 @@ template <typename SetFate>
 void FindDoubled(Group sightings, SetFate set_fate) {
   const absl::flat_hash_set<uint64_t> interfaces = DoublingInterfaces(sightings);
   if (interfaces.empty()) return;
-  absl::flat_hash_map<std::pair<uint64_t, uint16_t>, Nanos> latest;
+  absl::flat_hash_map<std::pair<uint64_t, uint16_t>, const Sighting*> latest;
   for (Sighting* seen : sightings) {
     if (!interfaces.contains(seen->place.interface)) continue;
-    const auto [at, is_new] =
-        latest.try_emplace({seen->Key(Likeness::kPacket), seen->place_number}, seen->time);
-    if (!is_new && seen->time - std::exchange(at->second, seen->time) <= kLongestForwarding) {
+    const Sighting* before =
+        std::exchange(latest[{seen->Key(Likeness::kPacket), seen->place_number}], seen);
+    // Of a flood, every second frame is left.
+    if (before != nullptr && before->fate == Fate::kCounts &&
+        seen->time - before->time <= kLongestForwarding) {
       set_fate(*seen, Fate::kInDoubt);
     }
   }
@@ -313,7 +318,9 @@ bool MayBeLateCopy(const Sighting& original, const Sighting& copy) {
   const bool through_host = from.direction == Direction::kIn && to.direction == Direction::kOut;
   if (std::abs(copy.time - original.time) <= kLongestForwarding) return false;
   if (through_host) return Forwarded(from, to).has_value();
-  return from.ttl == to.ttl + 1 && MayBeCopy(from, to, Likeness::kPacket).has_value();
+  const bool directed =
+      from.direction != Direction::kUnknown && to.direction != Direction::kUnknown;
+  return !directed && from.ttl == to.ttl + 1 && MayBeCopy(from, to, Likeness::kPacket).has_value();
 }
 
 }  // namespace needlepoint

@@ -103,7 +103,8 @@ std::vector<std::string> FrameSurvey::Warnings() const {
   }
   if (highest_port_ > kHighestPort) {
     warnings.push_back(
-        fmt::format("interface {} is over {}, so queries that read `in_port` are degraded",
+        fmt::format("interface {} has the `in_port` {}, so queries that tell such interfaces apart "
+                    "are degraded",
                     highest_port_, kHighestPort));
   }
   if (cut_) {

@@ -22,14 +22,15 @@ void LateCopies::Add(const Sighting& seen, const std::function<void(const Sighti
 }
 
 void LateCopies::Keep(uint64_t packet, const Sighting& seen) {
-  constexpr size_t kMostPlaces = 16;
+  constexpr size_t kMostOfAPacket = 32;
+  constexpr ptrdiff_t kMostAtAPlace = 8;  // More than a sender retries.
   Generation& newer = generations_[0];
   if (newer.size == kRemembered) generations_[1] = std::exchange(newer, {});
   auto& kept = newer.by_packet[packet];
-  if (kept.size() == kMostPlaces) return;
+  if (kept.size() == kMostOfAPacket) return;
   const auto [number, is_new] = newer.place_numbers.try_emplace(seen.place, newer.places.size());
   if (is_new) newer.places.push_back(seen.place);
-  if (std::ranges::count(kept, number->second, &Kept::place) > 0) return;
+  if (std::ranges::count(kept, number->second, &Kept::place) == kMostAtAPlace) return;
   kept.push_back({seen.time, seen.record, number->second});
   ++newer.size;
 }

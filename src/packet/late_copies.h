@@ -28,7 +28,7 @@ class LateCopies {
     uint32_t place = 0;  // In its generation's `places`.
   };
   struct Generation {
-    // The first at each of a packet's first few places.
+    // A packet's first few at each place.
     absl::flat_hash_map<uint64_t, absl::InlinedVector<Kept, 1>> by_packet;
     size_t size = 0;
     absl::flat_hash_map<Place, uint32_t> place_numbers;

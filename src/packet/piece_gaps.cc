@@ -32,10 +32,11 @@ class Sequence {
     const int64_t first_number = numbered_ ? pieces[0].file.first_number : 0;
     lowest_ = std::min(first_number, std::ranges::min(all, {}, &Piece::rank).rank);
     // logrotate numbers backwards.
+    const auto counts_up = [](const PieceSummary& piece) { return piece.file.counts_up; };
     const bool backwards =
-        numbered_ && first_number == 0 && filled > 1 &&
+        numbered_ && first_number == 0 && std::ranges::none_of(pieces, counts_up) && filled > 1 &&
         std::ranges::is_sorted(all.begin(), all.begin() + filled, std::greater(), &Piece::rank);
-    // Two such pieces may also be a ring that has wrapped around.
+    // Two such pieces may also be another program's ring that has wrapped around.
     if (!numbered_ || (backwards && filled == 2)) at_best_ = Evidence::kNone;
     for (Piece& piece : all) {
       if (backwards) piece.rank = highest_ - piece.rank;
@@ -133,7 +134,7 @@ std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nan
   const Evidence before =
       wraps && sequence.numbered() ? Evidence::kMissing : sequence.Below(first_rank);
   const bool reuses_numbers = oldest->file.first_number == 0;
-  const bool either_way = pieces.size() == 1 && reuses_numbers;
+  const bool either_way = pieces.size() == 1 && reuses_numbers && !oldest->file.counts_up;
   const Evidence after = wraps        ? sequence.Between(last_rank, first_rank)
                          : either_way ? before
                                       : sequence.Above(last_rank);

@@ -172,15 +172,16 @@ Json ResultView::RowsWith(const Json& rows, const Json& key) const {
 absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
   std::vector<query::Column> columns;
   for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(name)});
-  NP_ASSIGN_OR_RETURN(const std::vector<Json> readings, ReadingsOfKey(columns, text));
-  auto found = std::ranges::find_if(
-      readings, [this](const Json& key) { return !RowsWith(rows(), key).empty(); });
-  if (found == readings.end()) {
-    found = std::ranges::find_if(readings,
-                                 [this](const Json& key) { return Covering(key).has_value(); });
+  NP_ASSIGN_OR_RETURN(std::vector<Json> readings, ReadingsOfKey(columns, text));
+  for (const char* list : {"rows", "suspects"}) {
+    for (const Json& key : readings) {
+      if (json_.contains(list) && !RowsWith(json_[list], key).empty()) return key;
+    }
   }
-  if (found != readings.end()) return *found;
-  return std::ranges::min(readings, {}, [](const Json& key) { return key.dump().size(); });
+  std::ranges::stable_sort(readings, {}, [](const Json& key) { return key.dump().size(); });
+  const auto covered =
+      std::ranges::find_if(readings, [this](const Json& key) { return Covering(key).has_value(); });
+  return covered == readings.end() ? readings.front() : *covered;
 }
 
 Json ResultView::Why(const Json& key) const {

@@ -96,6 +96,8 @@ TEST(WhyTest, PrefersTheTextAsItWasTyped) {
   const ResultView result = View({.columns = {{"word", Type::kText}}, .rows = {{" x"}, {"x"}}});
   EXPECT_EQ(result.ParseKey(" x").value()["word"], " x");
   EXPECT_EQ(result.ParseKey("x").value()["word"], "x");
+  const ResultView in_doubt = View({.columns = {{"word", Type::kText}}, .affected = {{}}});
+  EXPECT_EQ(in_doubt.ParseKey(" x").value()["word"], "x");
 }
 
 TEST(WhyTest, TakesNoTextForAnAddress) {

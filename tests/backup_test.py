@@ -50,7 +50,11 @@ class BackupTest(ClusterTestCase):
         self.assert_restored()
 
     def test_a_restore_outranks_the_newer_disks_of_a_running_cluster(self) -> None:
+        cluster_file = self.dir / "cluster.toml"
+        edited = cluster_file.read_text() + "# Edited since the backup.\n"
+        cluster_file.write_text(edited)
         self.succeed("restore", self.file)
+        self.assertEqual(cluster_file.read_text(), edited)
         self.assert_restored()
         self.succeed("down")
         self.succeed("up")

@@ -1,7 +1,11 @@
 """No command deletes, replaces or signals what is not its own."""
 
+import fcntl
+import os
 import subprocess
 import sys
+import time
+import unittest
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
 
@@ -12,6 +16,8 @@ with open(sys.argv[1], "w") as file:
     print(flush=True)
     sys.stdin.read()
 """
+NOBODY = 65534
+LONGER_THAN_THE_FIRST_WAIT_FOR_THE_STORE = 17
 
 
 class FolderTest(ClusterTestCase):
@@ -61,6 +67,47 @@ class FolderTest(ClusterTestCase):
                 done = needlepoint("down", "--purge", "--dir", self.dir)
             self.assertEqual(stranger.returncode, 0, lock)
             self.assertNotIn("Stopped", done.stdout)
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_root_starts_no_node_in_another_users_cluster(self):
+        self.succeed("up", "--scenario", DEMO)
+        backup = self.folder / "saved.backup"
+        self.succeed("backup", backup)
+        self.succeed("down")
+        for path in self.dir, *self.dir.rglob("*"):
+            os.chown(path, NOBODY, NOBODY)
+        for command in ["up"], ["restore", backup], ["node", "add", "stream"]:
+            self.assert_refused(f"user {NOBODY}", *command)
+        self.assertEqual(processes_using(self.dir), [])
+        self.succeed("down")
+
+    def test_locks_that_any_user_can_take_hold_up_nothing(self):
+        self.succeed("up", "--scenario", DEMO)
+        self.succeed("down")
+        folder = os.open(self.dir, os.O_RDONLY)
+        self.addCleanup(os.close, folder)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        for lock in "etcd-0/lock", "locks/stream-0":
+            fcntl.lockf(self.enterContext((self.dir / lock).open()), fcntl.LOCK_SH)
+        for command in "up", "down":
+            self.assertEqual(self.background(command, "--dir", self.dir).wait(60), 0)
+        self.assertEqual(processes_using(self.dir), [])
+
+    def test_up_starts_the_members_of_a_store_that_is_slow(self):
+        self.succeed("up", "--scenario", DEMO)
+        founders = [process["id"] for process in self.processes("stream")]
+        self.succeed("node", "add", "stream")
+        self.succeed("node", "rm", "stream", *founders)
+        self.succeed("down")
+        held = [self.enterContext(lock.open("w")) for lock in self.dir.glob("etcd-*/lock")]
+        for lock in held:
+            fcntl.lockf(lock, fcntl.LOCK_EX)
+        up = self.background("up", "--dir", self.dir)
+        time.sleep(LONGER_THAN_THE_FIRST_WAIT_FOR_THE_STORE)
+        for lock in held:
+            lock.close()
+        self.assertEqual(up.wait(), 0)
+        self.assertEqual([process["state"] for process in self.processes("stream")], ["up"])
 
     def test_the_commands_of_a_local_cluster_keep_to_their_own(self):
         self.succeed("up", "--scenario", DEMO)

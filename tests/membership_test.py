@@ -191,6 +191,21 @@ class ClusterFileTest(MembershipTestCase):
         self.await_window(self.watched_from)
         self.assert_canaries(self.watched_from)
 
+    def test_a_switch_that_joined_after_a_backup_joins_again_after_the_restore(self) -> None:
+        def counts_it() -> bool:
+            result = self.results("canary_switches", "--count", 1)[0]
+            return result["status"] == "exact" and name in {row["switch"] for row in result["rows"]}
+
+        (name,) = self.start_without(1)
+        backup = self.folder / "saved.backup"
+        self.succeed("backup", backup)
+        own_file = self.dir / "edited.toml"
+        own_file.write_text(self.whole_file)
+        self.background("switch", "--cluster", own_file, "--id", name, "--dir", self.dir)
+        eventually(counts_it)
+        self.succeed("restore", backup)
+        eventually(counts_it)
+
     def test_a_stream_node_that_only_its_own_file_lists_joins(self) -> None:
         self.succeed("up", "--scenario", self.scenario, "--threads", 1)
         founders = len(self.processes("stream"))

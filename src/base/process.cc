@@ -22,6 +22,20 @@ namespace fs = std::filesystem;
 
 constexpr int kLockDescriptor = 3;
 
+// Leaves the file open. One that a reader has locked gives way to one that others cannot open.
+bool TakeLock(const char* path) {
+  struct flock whole = {.l_type = F_WRLCK};
+  int lock = open(path, O_WRONLY | O_CREAT, 0666);
+  if (lock < 0) return false;
+  if (fcntl(lock, F_SETLK, &whole) == 0) return true;
+  struct flock other = whole;
+  if (fcntl(lock, F_GETLK, &other) != 0 || other.l_type == F_WRLCK) return false;
+  if (unlink(path) != 0) return false;
+  close(lock);
+  lock = open(path, O_WRONLY | O_CREAT, 0600);
+  return lock >= 0 && fcntl(lock, F_SETLK, &whole) == 0;
+}
+
 // Runs in the child, between vfork and exec. Returns only if it fails, with errno set.
 void Become(const Command& command, char* const* arguments, pid_t parent) {
   setsid();
@@ -37,11 +51,7 @@ void Become(const Command& command, char* const* arguments, pid_t parent) {
     dup2(log, STDERR_FILENO);
   }
   closefrom(kLockDescriptor);
-  if (!command.lock.empty()) {
-    struct flock whole = {.l_type = F_WRLCK};
-    const int lock = open(command.lock.c_str(), O_WRONLY | O_CREAT, 0666);
-    if (lock < 0 || fcntl(lock, F_SETLK, &whole) != 0) return;
-  }
+  if (!command.lock.empty() && !TakeLock(command.lock.c_str())) return;
   char* none = nullptr;
   execve(arguments[0], arguments, command.inherits_environment ? environ : &none);
 }
@@ -107,7 +117,7 @@ void Process::Signal(int signal) {
 
 std::optional<pid_t> LockHolder(const fs::path& lock) {
   const Descriptor file(open(lock.c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock whole = {.l_type = F_WRLCK};
+  struct flock whole = {.l_type = F_RDLCK};  // Meets only write locks: anyone can take the others.
   const bool held = fcntl(file.number(), F_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
   return held && whole.l_pid > 0 ? std::optional(whole.l_pid) : std::nullopt;
 }

@@ -106,11 +106,12 @@ absl::Status RestoreLocal(const Options& options, const store::BackupHeader& hea
   const launch::StateFolder folder{options.cluster.dir};
   if (header.local) NP_RETURN_IF_ERROR(MakeFolder(folder.path));
   if (!fs::exists(folder.path)) return CheckFolder(options, header);
-  NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn(folder));
+  NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));
+  NP_RETURN_IF_ERROR(folder.CheckIsOwn());
   NP_RETURN_IF_ERROR(CheckFolder(options, header));
   NP_RETURN_IF_ERROR(folder.StopAll().status());
-  // The file lists the nodes that the plans of that time name.
-  if (header.local) {
+  // The folder's own file may have been edited since.
+  if (!fs::exists(options.cluster.Path())) {
     NP_RETURN_IF_ERROR(ReplaceFile(options.cluster.Path(), header.cluster_file, Readers::kOwner));
   }
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());

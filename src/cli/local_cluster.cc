@@ -25,7 +25,7 @@ absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recor
   const TemporaryFolder temporary;
   const launch::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
   NP_RETURN_IF_ERROR(MakeFolder(folder.path));
-  NP_ASSIGN_OR_RETURN(std::optional<Descriptor> turn, TakeTurn(folder));
+  NP_ASSIGN_OR_RETURN(std::optional<Turn> turn, TakeTurn(folder));
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(launch::CreateLocalCluster(cluster, folder.path, ports));

@@ -53,7 +53,7 @@ absl::StatusOr<planner::Answer> StartAndJoin(StandingCluster& standing, const Sw
 
 absl::StatusOr<planner::Answer> AddLocalStreams(const std::string& dir, int64_t count,
                                                 const SubmitNodes& submit) {
-  NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn({dir}));
+  NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn({dir}));
   NP_ASSIGN_OR_RETURN(const auto standing, StandingCluster::Open({dir}));
   NP_RETURN_IF_ERROR(standing->FollowPlans());
   net::PortReservations ports;
@@ -74,7 +74,7 @@ absl::StatusOr<planner::Answer> AddLocalStreams(const std::string& dir, int64_t 
 
 absl::StatusOr<planner::Answer> AddLocalSwitch(const std::string& dir, SwitchEntry entry,
                                                const SubmitNodes& submit) {
-  NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn({dir}));
+  NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn({dir}));
   NP_ASSIGN_OR_RETURN(const auto standing, StandingCluster::Open({dir}));
   NP_RETURN_IF_ERROR(standing->FollowPlans());
   const ClusterChoice choice{dir};

@@ -1,8 +1,5 @@
 #include "cli/standing_cluster.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include "cli/terminal.h"
 
 namespace needlepoint::cli {
@@ -18,18 +15,10 @@ constexpr Nanos kStoreTimeout = 15 * kSecond;
 
 }  // namespace
 
-absl::StatusOr<Descriptor> TakeTurn(const launch::StateFolder& folder) {
-  Descriptor turn(open(folder.path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (flock(turn.number(), LOCK_EX | LOCK_NB) == 0) return turn;
-  ProgressLine progress;
-  progress.Show("Waiting for another command in " + folder.path.string());
-  if (flock(turn.number(), LOCK_EX) != 0) return SystemError("cannot lock " + folder.path.string());
-  return turn;
-}
-
 absl::StatusOr<std::unique_ptr<StandingCluster>> StandingCluster::Open(
     const launch::StateFolder& folder) {
   NP_RETURN_IF_ERROR(folder.CheckIsNoDeployment());
+  NP_RETURN_IF_ERROR(folder.CheckIsOwn());
   NP_ASSIGN_OR_RETURN(auto file, launch::ReadClusterFile(folder.path / launch::kClusterFileName));
   NP_ASSIGN_OR_RETURN(auto self, launch::Participant::Observe(std::move(file)));
   return std::unique_ptr<StandingCluster>(new StandingCluster(folder, std::move(self)));
@@ -44,8 +33,10 @@ StandingCluster::StandingCluster(launch::StateFolder folder,
                                   .detached = true,
                                   .may_restart = [](auto&, int) { return false; }}) {}
 
-absl::Status StandingCluster::FollowPlans() {
-  absl::Status followed = self_->FollowPlans(kStoreTimeout);
+absl::Status StandingCluster::FollowPlans() { return FollowPlansWithin(kStoreTimeout); }
+
+absl::Status StandingCluster::FollowPlansWithin(Nanos timeout) {
+  absl::Status followed = self_->FollowPlans(timeout);
   if (!absl::IsDeadlineExceeded(followed)) return followed;
   return absl::UnavailableError("the cluster's store does not answer: see `needlepoint status`");
 }
@@ -57,14 +48,21 @@ bool StandingCluster::RunsSwitch(const std::string& name) const {
   return LockHolder(folder_.Lock(NameOf(cluster(), {Role::kSwitch, index}))).has_value();
 }
 
+// Only the store knows which nodes were added and removed. Planners can report on it meanwhile.
+absl::Status StandingCluster::RaiseStore() {
+  NP_RETURN_IF_ERROR(
+      StartChosen([](const NodeName& node) { return node.role == launch::kEtcdRole; }));
+  if (absl::Status followed = FollowPlans(); !absl::IsUnavailable(followed)) return followed;
+  NP_RETURN_IF_ERROR(
+      StartChosen([](const NodeName& node) { return node.role == RoleName(Role::kPlanner); }));
+  ProgressLine progress;
+  progress.Show("Waiting for the store");
+  return FollowPlansWithin(kReadyTimeout);
+}
+
 absl::StatusOr<size_t> StandingCluster::Raise(bool is_new) {
   self_->loop().StopOnSignals();
-  absl::Status status;
-  if (!is_new) {
-    // Only the store knows which nodes were added and removed. If it is away, the file must do.
-    status = StartChosen([](const NodeName& node) { return node.role == launch::kEtcdRole; });
-    if (status.ok()) FollowPlans().IgnoreError();
-  }
+  absl::Status status = is_new ? absl::OkStatus() : RaiseStore();
   const auto starts_here = [this](const NodeName& node) {
     return node.role != RoleName(Role::kSwitch) ||
            !cluster().unlisted.contains({Role::kSwitch, node.index});

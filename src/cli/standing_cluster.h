@@ -3,14 +3,11 @@
 
 #include <set>
 
-#include "base/file.h"
+#include "cli/turn.h"
 #include "launch/participant.h"
 #include "launch/supervisor.h"
 
 namespace needlepoint::cli {
-
-// Waits until no other command is starting or stopping processes in the folder, which must exist.
-absl::StatusOr<Descriptor> TakeTurn(const launch::StateFolder& folder);
 
 class StandingCluster {
  public:
@@ -38,6 +35,8 @@ class StandingCluster {
 
   StandingCluster(launch::StateFolder folder, std::unique_ptr<launch::Participant> self);
 
+  absl::Status FollowPlansWithin(Nanos timeout);
+  absl::Status RaiseStore();
   absl::Status StartChosen(const Choice& chosen);
   absl::Status AwaitChosen(const Choice& chosen, Nanos timeout);
 

@@ -148,7 +148,8 @@ absl::Status Status(const Options& options) {
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
   NP_ASSIGN_OR_RETURN(const auto self, launch::Participant::Observe(cluster));
   const Nanos timeout = cluster.credentials.empty() ? kProbeTimeout : kRemoteProbeTimeout;
-  self->FollowPlans(timeout).IgnoreError();  // Without the store, the file's nodes are shown.
+  // Without the store, the file's nodes are shown.
+  self->FollowPlans(timeout, launch::ClusterFile::Moves::kPast).IgnoreError();
   NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
   const std::vector<store::MemberHealth> members = self->store_admin().Health();
   ordered_json processes = ordered_json::array();

@@ -68,7 +68,7 @@ absl::Status Up(const Options& options) {
   };
   if (!fs::exists(options.cluster.Path())) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(MakeFolder(folder.path));
-  NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn(folder));
+  NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));
 
   if (fs::exists(options.cluster.Path())) {
     NP_ASSIGN_OR_RETURN(const launch::ClusterFile existing, options.cluster.Read());
@@ -91,7 +91,7 @@ absl::Status Down(const ClusterChoice& cluster, bool purge) {
   const launch::StateFolder folder{cluster.dir};
   size_t stopped = 0;
   if (fs::exists(folder.path)) {
-    NP_ASSIGN_OR_RETURN(const Descriptor turn, TakeTurn(folder));
+    NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));
     NP_ASSIGN_OR_RETURN(stopped, folder.StopAll());
     if (stopped == 0 && folder.InUse()) {
       return BadInput("what runs in {} is not a local cluster: stop it where it was started",

@@ -287,7 +287,7 @@ std::string ClusterFile::SiteOf(const SwitchEntry& node) const {
   return "";
 }
 
-void ClusterFile::Follow(const planning::Members& members) {
+void ClusterFile::Follow(const planning::Members& members, Moves moves) {
   using messages::Role;
   const auto address_of = [](const planning::Member& member) {
     return net::Address::Parse(member.address).value_or(net::Address{});
@@ -305,7 +305,7 @@ void ClusterFile::Follow(const planning::Members& members) {
     const planning::Member& member = members.streams[id];
     const bool listed = id < streams.size() && streams[id].port != 0;
     streams.resize(std::max<size_t>(streams.size(), id + 1));
-    if (!listed) streams[id] = address_of(member);
+    if (!listed || (moves == Moves::kPast && !member.IsRemoved())) streams[id] = address_of(member);
     if (member.IsRemoved() && !(listed && member.address.empty()))
       removed.insert({Role::kStream, id});
   }

@@ -64,8 +64,12 @@ struct ClusterFile {
   std::set<messages::NodeId> removed;
   std::set<messages::NodeId> unlisted;  // Switches that the file cannot start.
 
+  // Where the file has an address for a stream node that no member has, either the node is about to
+  // start there, or it has been replaced by one that has a file of its own.
+  enum class Moves : uint8_t { kPending, kPast };
+
   // Brings the lists of nodes up to date with a plan's. Each node keeps its index.
-  void Follow(const planning::Members& members);
+  void Follow(const planning::Members& members, Moves moves = Moves::kPending);
 
   absl::Status Validate() const;
   std::string SiteOf(const SwitchEntry& node) const;  // Empty if the file gives none.

@@ -47,6 +47,25 @@ TEST_F(ClusterFileTest, FollowsThePlansIdsAfterAStreamNodesEntryIsDeleted) {
   EXPECT_EQ(cluster_.streams, streams);
 }
 
+TEST_F(ClusterFileTest, FollowsAStreamNodeThatWasReplacedAtAnotherAddress) {
+  const net::Address own = cluster_.streams[1];
+  planning::Members members = cluster_.MakeMembers();
+  members.streams[1].address = "new:1";
+  cluster_.Follow(members, ClusterFile::Moves::kPending);
+  EXPECT_EQ(cluster_.streams[1], own);
+  cluster_.Follow(members, ClusterFile::Moves::kPast);
+  EXPECT_EQ(cluster_.streams[1].ToString(), "new:1");
+}
+
+TEST_F(ClusterFileTest, ARemovedSwitchStaysOutWhenItIsTakenOutOfItsSite) {
+  const SwitchEntry& node = cluster_.switches[0];
+  cluster_.config.sites["ams"] = {node.name};
+  planning::Members members = cluster_.MakeMembers();
+  members.switches[0].terms = {{0, 7}};
+  cluster_.config.sites.clear();
+  EXPECT_EQ(members.FindSeat(node.name, node.address.ToString(), cluster_.SiteOf(node)), 0);
+}
+
 TEST_F(ClusterFileTest, ASwitchThatIsTakenOutOfItsSiteLosesItsSeat) {
   const SwitchEntry& node = cluster_.switches[0];
   for (const Window joined : {0, 7}) {

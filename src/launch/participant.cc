@@ -15,8 +15,6 @@ using messages::Role;
 constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
 constexpr Nanos kMaxProbeGap = 250 * kMillisecond;
 
-NodeId NewObserver() { return {Role::kConductor, std::random_device()() | 1U}; }
-
 }  // namespace
 
 std::map<NodeId, net::Address> NodeAddresses(const ClusterFile& cluster) {
@@ -52,7 +50,7 @@ absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(ClusterFile clust
 }
 
 absl::StatusOr<std::unique_ptr<Participant>> Participant::Observe(ClusterFile cluster) {
-  return Join(std::move(cluster), NewObserver());
+  return Join(std::move(cluster), net::NewObserver());
 }
 
 Participant::Participant(ClusterFile cluster, NodeId self, size_t pool_threads, net::Tls node_tls,
@@ -63,7 +61,7 @@ Participant::Participant(ClusterFile cluster, NodeId self, size_t pool_threads, 
       loop_(pool_threads),
       transport_(loop_,
                  {cluster_.id, self, nodes_, std::move(node_tls),
-                  self.role == Role::kSwitch ? std::optional(NewObserver()) : std::nullopt},
+                  self.role == Role::kSwitch ? std::optional(net::NewObserver()) : std::nullopt},
                  std::bind_front(&Participant::Receive, this)),
       store_(loop_, {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout}),
       store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
@@ -99,7 +97,7 @@ void Participant::Learn(const planning::Members& members) {
   }
 }
 
-absl::Status Participant::FollowPlans(Nanos timeout) {
+absl::Status Participant::FollowPlans(Nanos timeout, ClusterFile::Moves moves) {
   const Nanos began = net::SteadyNow();
   while (true) {
     const auto read = std::make_shared<std::optional<absl::StatusOr<store::Catalog>>>();
@@ -112,7 +110,7 @@ absl::Status Participant::FollowPlans(Nanos timeout) {
       continue;
     }
     NP_RETURN_IF_ERROR(catalog.status());
-    if (const auto& members = catalog->members) cluster_.Follow(*members);
+    if (const auto& members = catalog->members) cluster_.Follow(*members, moves);
     nodes_ = NodeAddresses(cluster_);
     for (const NodeId node : cluster_.removed) nodes_.erase(node);
     for (const auto& [node, address] : nodes_) transport_.SetAddress(node, address);

@@ -43,7 +43,7 @@ class Participant {
 
   // For an observer: brings cluster() up to date with the latest plan, if there is one. Runs the
   // loop. kDeadlineExceeded if the store does not answer in time.
-  absl::Status FollowPlans(Nanos timeout);
+  absl::Status FollowPlans(Nanos timeout, ClusterFile::Moves moves = ClusterFile::Moves::kPending);
 
   // Also to those that join later.
   void ConnectToAll(messages::Role role);

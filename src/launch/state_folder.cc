@@ -1,6 +1,8 @@
 #include "launch/state_folder.h"
 
 #include <absl/strings/str_split.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
@@ -111,6 +113,18 @@ absl::Status StateFolder::CheckIsNoDeployment() const {
       "{} holds a deployment's cluster file, so nothing was changed: `needlepoint host` runs its "
       "nodes, and other commands take it as --cluster",
       path.string());
+}
+
+// By a lock, as anyone's editor may have replaced the cluster file, and the folder may be shared.
+absl::Status StateFolder::CheckIsOwn() const {
+  struct stat lock = {};
+  if (stat(Lock({std::string(kEtcdRole), 0}).c_str(), &lock) != 0 || lock.st_uid == geteuid()) {
+    return absl::OkStatus();
+  }
+  return BadInput(
+      "{0} holds the cluster of user {1}, so nothing was changed: run this as that user, for "
+      "example with `sudo -u '#{1}'`",
+      path.string(), lock.st_uid);
 }
 
 absl::Status StateFolder::Clear() const {

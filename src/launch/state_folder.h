@@ -27,6 +27,9 @@ struct StateFolder {
   // Bad input if the cluster file here is a deployment's.
   absl::Status CheckIsNoDeployment() const;
 
+  // Bad input if another user started the cluster here: its nodes would refuse this user's.
+  absl::Status CheckIsOwn() const;
+
   // Bad input if the folder holds a store that is not this cluster's.
   absl::Status CheckStoresAreOf(std::string_view cluster_id) const;
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/wire_layout.h"
 #include "net/local_peer.h"
@@ -42,7 +43,16 @@ std::string Frame(const std::string& payload) {
   return frame;
 }
 
+// A switch whose id was lost in a restore learns that only from the plans.
+bool SeeksSeat(const messages::Message& message) {
+  return std::holds_alternative<messages::Enroll>(message) ||
+         std::holds_alternative<messages::WatchPlans>(message) ||
+         std::holds_alternative<messages::FetchPlan>(message);
+}
+
 }  // namespace
+
+NodeId NewObserver() { return {messages::Role::kConductor, std::random_device()() | 1U}; }
 
 Transport::Transport(EventLoop& loop, Options options, Receiver receiver)
     : loop_(loop), options_(std::move(options)), receiver_(std::move(receiver)) {
@@ -179,25 +189,24 @@ void Transport::Accepted(std::shared_ptr<Socket> socket) {
   const auto kind = std::make_shared<std::shared_ptr<bool>>(unnamed_);
   const auto unlisted = std::make_shared<std::optional<NodeId>>();
   const auto on_frame = [this, from, kind, unlisted](Connection& via, std::string_view payload) {
-    if (*from) return Deliver(**from, via, payload);
-    if (*unlisted) return HearUnlisted(**unlisted, via, payload);
+    if (*unlisted && options_.addresses.contains(**unlisted)) {
+      Forget(**from, via);
+      *kind = nullptr;
+      *from = std::exchange(*unlisted, std::nullopt);
+      Adopt(**from, via);
+    }
+    if (*from) return Deliver(**from, via, payload, /*listed=*/!*unlisted);
     const absl::StatusOr<NodeId> sender = ReadHello(payload);
     if (!sender.ok()) return Refuse(via, sender.status());
     const bool observes = sender->role == messages::Role::kConductor;
-    if (!observes && !options_.addresses.contains(*sender)) {
-      *unlisted = *sender;
-      return;
-    }
-    if (observes && !HasRoom(observers_))
+    const bool listed = !observes && options_.addresses.contains(*sender);
+    if (!listed && !HasRoom(observers_))
       return Refuse(via, OverLimit("there are too many observers"));
-    *kind = observes ? observers_ : nullptr;
-    *from = *sender;
-    via.set_max_frame_bytes(kMaxMessageBytes);
-    Peer& peer = Watch(*sender);
-    if (peer.accepted) peer.accepted->Close();  // Its dialer has given it up.
-    peer.accepted = via.shared_from_this();
-    peer.prefer_accepted = true;
-    via.Write(std::exchange(peer.waiting, {}));
+    *kind = listed ? nullptr : observers_;
+    // Roles index their tables by the sender, so a node passes for an observer until it is listed.
+    if (!listed && !observes) *unlisted = *sender;
+    *from = *unlisted ? NewObserver() : *sender;
+    Adopt(**from, via);
   };
   const auto on_lost = [this, from](Connection& lost) {
     if (*from) Forget(**from, lost);
@@ -210,6 +219,15 @@ void Transport::Accepted(std::shared_ptr<Socket> socket) {
   });
 }
 
+void Transport::Adopt(NodeId from, Connection& connection) {
+  connection.set_max_frame_bytes(kMaxMessageBytes);
+  Peer& peer = Watch(from);
+  if (peer.accepted) peer.accepted->Close();  // Its dialer has given it up.
+  peer.accepted = connection.shared_from_this();
+  peer.prefer_accepted = true;
+  connection.Write(std::exchange(peer.waiting, {}));
+}
+
 absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
   NP_ASSIGN_OR_RETURN(const Hello hello, wire::Decode<Hello>(payload));
   if (hello.version != ProtocolVersion()) {
@@ -218,10 +236,9 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
   }
   if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
   if (options_.alias && hello.from.role != messages::Role::kConductor) dialed_as_.insert(hello.to);
-  // Roles index their tables by the sender, so it has to be a node of the cluster.
   // An observer may number the nodes as its own cluster file does.
   const bool may_join =
-      hello.from.role == messages::Role::kStream && hello.to.role == messages::Role::kPlanner;
+      hello.from.role != messages::Role::kPlanner && hello.to.role == messages::Role::kPlanner;
   const bool agrees =
       hello.from.role == messages::Role::kConductor
           ? hello.to.role == options_.self.role
@@ -230,20 +247,13 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
   return hello.from;
 }
 
-// It may ask to join, and then has to dial again.
-void Transport::HearUnlisted(NodeId from, Connection& connection, std::string_view payload) {
-  connection.Close();
-  absl::StatusOr<messages::Message> message = wire::Decode<messages::Message>(payload);
-  if (message.ok() && std::holds_alternative<messages::Enroll>(*message)) {
-    receiver_(from, *std::move(message), payload.size());
-  }
-}
-
-void Transport::Deliver(NodeId from, Connection& connection, std::string_view payload) {
+void Transport::Deliver(NodeId from, Connection& connection, std::string_view payload,
+                        bool listed) {
   absl::StatusOr<messages::Message> message = wire::Decode<messages::Message>(payload);
   if (message.ok()) {
     peers_[from].backoff.Reset();
-    return receiver_(from, *std::move(message), payload.size());
+    if (listed || SeeksSeat(*message)) receiver_(from, *std::move(message), payload.size());
+    return;
   }
   Refuse(connection, message.status());
   Forget(from, connection);

@@ -17,11 +17,15 @@ namespace needlepoint::net {
 inline constexpr size_t kMaxTotalQueuedBytes = 128 << 20;  // For all peers together.
 inline constexpr size_t kSpareConnections = 256;
 
+// Under a number of its own, beside conductor 0 and any other observer.
+messages::NodeId NewObserver();
+
 // Once half of the total is queued, peers that have stopped reading lose their connections, so
 // that they do not crowd out the others. Beyond the total, messages are dropped.
 //
 // Each listed node has one accepted connection. Observers, and callers that have not said who they
-// are, each get as many again and kSpareConnections.
+// are, each get as many again and kSpareConnections. A node that is not listed may only ask
+// a planner for the plans, or to join.
 //
 // It must outlive the running of its loop.
 class Transport {
@@ -94,8 +98,9 @@ class Transport {
   void Dialed(messages::NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket);
   void Accepted(std::shared_ptr<Socket> socket);
   absl::StatusOr<messages::NodeId> ReadHello(std::string_view payload);
-  void HearUnlisted(messages::NodeId from, Connection& connection, std::string_view payload);
-  void Deliver(messages::NodeId from, Connection& connection, std::string_view payload);
+  void Adopt(messages::NodeId from, Connection& connection);
+  void Deliver(messages::NodeId from, Connection& connection, std::string_view payload,
+               bool listed = true);
   void Forget(messages::NodeId id, const Connection& connection);
   bool HasRoom(const std::shared_ptr<bool>& kind) const;
   void Complain(std::string_view text);

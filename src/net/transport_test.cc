@@ -22,7 +22,8 @@ constexpr int kMaxSlices = 20'000;
 // Stands for a process: it has a loop of its own, which runs only when told to.
 struct Endpoint {
   explicit Endpoint(Transport::Options options)
-      : transport(loop, std::move(options), [this](NodeId, messages::Message message, size_t) {
+      : transport(loop, std::move(options), [this](NodeId from, messages::Message message, size_t) {
+          last_sender = from;
           received.push_back(std::move(message));
         }) {}
 
@@ -33,6 +34,7 @@ struct Endpoint {
   }
 
   bool of_another_user = false;
+  NodeId last_sender;
   EventLoop loop;
   Transport transport;
   std::vector<messages::Message> received;
@@ -190,6 +192,24 @@ TEST_F(TransportTest, ANodeWithAnAliasKnowsWhomMembersSeekAtItsAddress) {
   const auto member = Start(kStream);
   member->transport.Connect(kSwitch);
   EXPECT_TRUE(RunUntil(*member, newcomer, sought));
+}
+
+TEST_F(TransportTest, ASwitchThatIsNotListedMayOnlyAskAPlannerForThePlans) {
+  constexpr NodeId kPlanner{Role::kPlanner, 0};
+  addresses_[kPlanner] = {"127.0.0.1", *ports_.Reserve()};
+  const auto stray = Start(kSwitch);
+  const Address address = addresses_.extract(kSwitch).mapped();
+  const auto planner = Start(kPlanner);
+  EXPECT_FALSE(Reaches(*stray, *planner, kPlanner, kTriesOfStranger));
+  stray->loop.Send(kPlanner, messages::WatchPlans{});
+  ASSERT_TRUE(RunUntil(*stray, *planner, [&] { return !planner->received.empty(); }));
+  planner->received.clear();
+  EXPECT_EQ(planner->last_sender.role, Role::kConductor);
+  EXPECT_TRUE(Reaches(*planner, *stray, planner->last_sender));
+
+  planner->transport.SetAddress(kSwitch, address);
+  EXPECT_TRUE(Reaches(*stray, *planner, kPlanner));
+  EXPECT_EQ(planner->last_sender, kSwitch);
 }
 
 TEST_F(TransportTest, RefusesAnotherCluster) {

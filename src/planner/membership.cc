@@ -66,7 +66,9 @@ bool IsLoopback(const std::string& address) {
 // Changes members one at a time, all from the same window.
 class Editor {
  public:
-  Editor(Members& members, Window from) : members_(members), from_(from) {}
+  // The plan that holds the changes begins at `plan_from`, which is earlier if they are scheduled.
+  Editor(Members& members, Window from, Window plan_from)
+      : members_(members), from_(from), plan_from_(plan_from) {}
 
   Verdict Apply(const NodeChange& change) {
     if (change.remove) return Remove(change);
@@ -156,12 +158,16 @@ class Editor {
       return Refuse(change, std::move(why));
     }
     if (!returns && all.size() >= kMaxIds) return OutOfIds(change);
+    // A switch that moves by itself does not cancel a scheduled removal.
+    const Window until =
+        change.only_if_new && !selves.empty() ? all[selves.back()].terms.back().last : kNever;
     for (const uint32_t id : selves) Close(all[id], from_);
     if (returns) {
       Open(all[*same], from_);
       all[*same].site_by_request |= !change.site.empty();
     } else {
       Append(change, selves.empty() ? last : selves.back());
+      all.back().terms.back().last = until;
     }
     return Decide(change.id, Kind::kAdmitted);
   }
@@ -221,6 +227,11 @@ class Editor {
     if (std::string why = Obstacle(change, {static_cast<uint32_t>(id)}); !why.empty()) {
       return Refuse(change, std::move(why));
     }
+    if (known && !here && from_ > plan_from_ && current->ServesFrom(plan_from_)) {
+      return Refuse(change,
+                    "an id has one address, so its move cannot be scheduled: add a new id, and "
+                    "remove this one");
+    }
     all.resize(std::max(all.size(), id + 1), {.terms = {}});
     all[id].address = change.address;
     Open(all[id], from_);
@@ -229,6 +240,7 @@ class Editor {
 
   Members& members_;
   const Window from_;
+  const Window plan_from_;
 };
 
 bool Changes(const Verdict& verdict) {
@@ -271,7 +283,7 @@ Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
     if (const auto address = net::Address::Parse(change.address); address.ok()) {
       change.address = address->ToString();
     }
-    return Editor(members, start).Apply(change);
+    return Editor(members, start, from).Apply(change);
   };
   std::ranges::transform(changes, std::back_inserter(verdicts), apply);
   // They take effect together, so a later one may free the address that an earlier one needs.

@@ -46,6 +46,21 @@ class MembershipTest : public PlannersTest {
   }
 };
 
+TEST_F(MembershipTest, ASwitchThatMovesByItselfStillLeavesAsScheduled) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Schedule({.role = Role::kSwitch, .id = "lon-1", .remove = true}, kFirst + 50);
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 49), ElementsAre(0, 1, 3));
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 50), ElementsAre(0, 1));
+}
+
+TEST_F(MembershipTest, AStreamNodesMoveCannotBeScheduled) {
+  const std::string address = Members().streams[0].address;
+  EXPECT_EQ(Schedule({Role::kStream, "0", "h:9"}, kFirst + 50).kind, Kind::kRefused);
+  EXPECT_EQ(Members().streams[0].address, address);
+  EXPECT_EQ(Apply({Role::kStream, "0", "h:9"}).kind, Kind::kAdmitted);
+}
+
 TEST_F(MembershipTest, ASwitchServesFromItsBoundaryAndKeepsItsIdWhenItReturns) {
   const NodeChange add{Role::kSwitch, "lon-1", "h:1"};
   const Window joined = Apply(add).first_window;

@@ -55,10 +55,10 @@ TEST_F(MembershipTest, ASwitchThatMovesByItselfStillLeavesAsScheduled) {
 }
 
 TEST_F(MembershipTest, AStreamNodesMoveCannotBeScheduled) {
-  const std::string address = Members().streams[0].address;
-  EXPECT_EQ(Schedule({Role::kStream, "0", "h:9"}, kFirst + 50).kind, Kind::kRefused);
-  EXPECT_EQ(Members().streams[0].address, address);
-  EXPECT_EQ(Apply({Role::kStream, "0", "h:9"}).kind, Kind::kAdmitted);
+  Apply({Role::kStream, "5", "h:5"});
+  EXPECT_EQ(Schedule({Role::kStream, "5", "h:9"}, kFirst + 50).kind, Kind::kRefused);
+  EXPECT_EQ(Members().streams[5].address, "h:5");
+  EXPECT_EQ(Apply({Role::kStream, "5", "h:9"}).kind, Kind::kAdmitted);
 }
 
 TEST_F(MembershipTest, ASwitchServesFromItsBoundaryAndKeepsItsIdWhenItReturns) {

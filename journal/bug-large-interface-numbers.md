@@ -11,4 +11,4 @@
 **What is left,** as the tester `r-inputs` showed: the planner knows that the field ends at 65,535, so `in_port == 70000` is never true, and `query check` says so.
 The manual now defines the field in that way.
 
-**Test.** `CutPackets.APortNumberThatIsTooLargeIsUnknown`.
+**Test.** `CutPackets.APortNumberThatIsTooLargeIsUnknown`, and `Warnings.KnownBugALargeInterfaceNumberIsNotRuledOut`.

@@ -37,8 +37,9 @@ Eight cores of a busy machine. Most had the reference check only 1% of the queri
 | an eighth of the tables and units | 11, 2 | Passed. |
 
 The table counts verdicts roughly, as some runs' counts include retried requests. **The landed build, which leaves a sixteenth of the tables, lies between the two
-that passed, and was not itself run.** One pass was narrow, with 31 fewer exact results of about 39 allowed; the other had 20 more. Which heavy query gets a surge's last tuples also varies
-from run to run without newcomers: in the twin, `many_source_ddos_87` named 75 rows in one run and 96 in another. So `twins` may still fail now and then, and is not in CI.
+that passed, and failed both of its runs** as `starved`, on eight cores beside other tests. `carpet_bombing_24` was degraded 6 and 10 times, and `many_source_ddos_55` named 5 of 22 and 6 of 21 rows.
+All running queries kept 96% and 95% of their rows. So the bug is open, and the two passes may have been luck. One pass was narrow, with 31 fewer exact results of about 39 allowed; the other had 20 more. Which heavy query gets a surge's last tuples also varies
+from run to run without newcomers: in the twin, `many_source_ddos_87` named 75 rows in one run and 96 in another. `twins` is not in CI.
 
 On the landed code `run crowded --seed 1` passed, and so did `simulate --seeds 1500`.
 

@@ -27,7 +27,7 @@ This is where each stands. **Inherent** means that no program could keep the str
 |---|---|---|
 | L1, W14 | A light result survives a failover only if its new node has room, it was not heavy before, and the failure was early; one seed in 1,000 may fail. | **Restored:** the allowance and the clause about the window before are gone ([the fix](bug-failover-in-a-surge.md)). The other two are **inherent**. A node cannot take in more than its share, and a failure 2.5 s after the close cannot be noticed and made good by 3 s. |
 | L2, W15 | Reservations hold only if they fit in their node's share. | **Inherent** while each node keeps to its share, which is the brief's "never drown". 0.3.0 had it too, as "if the node's usual needs exceed its share". |
-| L3, L4, L5, W5 | Newcomers take room from running queries, and `twins` fails. | **Restored** for a full cluster, whose newcomers get only what is left: [the fix](bug-newcomers-starve.md). **Open** for those that are admitted whole, which take up to a third of the spare cells: `Newcomers.KnownBugTheyTakeNoCellsFromRunningQueries`. |
+| L3, L4, L5, W5 | Newcomers take room from running queries, and `twins` fails. | **Open:** `twins` still fails. A full cluster's newcomers now get [only what is left](bug-newcomers-starve.md), but those that are admitted whole take up to a third of the spare cells: `Newcomers.KnownBugTheyTakeNoCellsFromRunningQueries`. |
 | W13 | A surge can take from a query that it misses. | **Restored** for its tuples, cells, pins and own spills. **Open** for [those that it borrows](bug-surge-takes-spills.md): `SpillPool.KnownBugAFloodInOneTableCostsAnotherNoSpills`. |
 | L12 | The fault test does not ask that `coarse` queries stay exact in a surge. | Not a weaker promise: the brief lets a newcomer be coarse. That one names the keys over its bound was [broken, and is mended](bug-coarse-drops-victim.md). |
 | W16, W22 | Less of the budget may be reserved, and some queries are coarse or refused. | Not a weaker promise: the brief allows both, and the room is what running queries use in a surge. |

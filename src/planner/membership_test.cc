@@ -54,6 +54,17 @@ TEST_F(MembershipTest, ASwitchThatMovesByItselfStillLeavesAsScheduled) {
   EXPECT_THAT(Members().SwitchesIn(kFirst + 50), ElementsAre(0, 1));
 }
 
+TEST_F(MembershipTest, KnownBugAQueryAboutASiteDoesNotKeepItsFirstSwitchOut) {
+  Change(TestChange(R"(query half_open {
+    let here = packets | filter site == "lon";
+    let opens = here | filter tcp.flags & 0x12 == 0x02 | reduce syns = count() by ip.dst;
+    let closes = here | filter tcp.flags & 0x05 != 0 | reduce ends = count() by ip.dst;
+    opens | left join closes on ip.dst | filter syns - ends > 1000
+  })"));
+  const Verdict verdict = Apply({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_EQ(verdict.kind, Kind::kAdmitted) << verdict.why;
+}
+
 TEST_F(MembershipTest, AStreamNodesMoveCannotBeScheduled) {
   Apply({Role::kStream, "5", "h:5"});
   EXPECT_EQ(Schedule({Role::kStream, "5", "h:9"}, kFirst + 50).kind, Kind::kRefused);

@@ -30,6 +30,11 @@ TEST(Warnings, PointOutAQueryThatCanNeverGiveARow) {
   }
 }
 
+// Linux's interface numbers do go past 65,535.
+TEST(Warnings, KnownBugALargeInterfaceNumberIsNotRuledOut) {
+  EXPECT_TRUE(Warnings("filter in_port == 70000").empty());
+}
+
 TEST(Warnings, PointOutAnAlertThatCannotFireAtZeroTraffic) {
   for (const char* steps :
        {"reduce n = count() | filter n < 100",

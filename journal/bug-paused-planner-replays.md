@@ -13,3 +13,5 @@ Comparing with the deleted receipts' own revisions would not do: a retry can arr
 Not covered: a request that is still unread in the socket throughout the pause counts as arriving afterwards. The tester could not get one replayed.
 
 **Test.** `JanitorTest.ARequestThatOutlastsItsReceiptIsNotMadeAgain`.
+
+Request ids now last ten minutes of real time under `--speed` too, which is longer than the `clients` script waits. It needs its `--real-time` option.

@@ -12,3 +12,5 @@
 With bundles the worst is 5.2 s, where the run meets its deadline, on four cores. That window has no rows. The profile is flat.
 
 **Test.** `Cost.TopDoesNotCopyEveryRivalsDoubtsToEveryRow`.
+
+**A later run** of the script, on a machine that ran many other tests, failed narrowly: two windows came at 5.9 and 6.0 s, degraded with no rows. So this is much better, but not closed.

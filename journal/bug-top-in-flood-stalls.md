@@ -13,4 +13,4 @@ With bundles the worst is 5.2 s, where the run meets its deadline, on four cores
 
 **Test.** `Cost.TopDoesNotCopyEveryRivalsDoubtsToEveryRow`.
 
-**A later run** of the script, on a machine that ran many other tests, failed narrowly: two windows came at 5.9 and 6.0 s, degraded with no rows. So this is much better, but not closed.
+**A later run** of the script, on a machine that ran many other tests, failed narrowly: two windows came at 5.9 and 6.0 s, degraded with no rows. It failed again on a quiet machine, at 6.0 and 5.5 s. So this is much better, but not closed.

@@ -12,4 +12,15 @@ No result was wrong, missing or doubled in any run.
 | `small-surge`: delivery at p99 | 2.64 to 2.72 s | 2.64 to 2.76 s |
 | `reference` on a two-way pcap of a million packets | 0.095; 0.144; 0.127 s | 0.762; 0.722; 0.736 s |
 
-The last is the price of [comparing packets soundly](bug-copies-taken-for-proof.md).
+The last is the price of [comparing packets soundly](bug-copies-taken-for-proof.md). It was not timed again after the search for late copies was added.
+
+With the later fixes, among them the rule for a full cluster and the limit on a run's work, on seed 902:
+
+| at f9071f5 | 0.5.0 | with the fixes |
+|---|---|---|
+| wrong, missing, doubled or refused | 0 | 0 |
+| `small-storm`: exact results | all | all |
+| `small-surge`: exact of 1,994 | 1,929; 1,939; 1,940 | 1,926; 1,929; 1,934 |
+| `small-surge`: rows named | 71.6; 72.6; 72.7% | 73.5; 71.9; 72.8% |
+| `small-surge`: delivery at p99 | 2.88; 2.72; 2.72 s | 2.88; 2.72; 2.76 s |
+| CPU for both runs and their checks | 199; 210; 203 s | 212; 218; 210 s |

@@ -6,6 +6,6 @@
 
 **Cause.** With no such switch the filter compiles to false, so both counts share one table. With the switch they need two, and a change of members keeps each query's split.
 
-**Not tried,** for lack of time. The refusal says how to go on: remove the query, add the switch, and add the query again.
+**Not tried,** for lack of time. An idea: in `AddOrigins`, give an unknown site an unused id. The refusal says how to go on: remove the query, add the switch, and add the query again.
 
 **Test.** `MembershipTest.KnownBugAQueryAboutASiteDoesNotKeepItsFirstSwitchOut`.

@@ -19,7 +19,7 @@ which shared three cores with two more clusters, the store filled and made room 
 
 **What is left.** Results wait while no planner runs. An operator must still raise the quota if one burst passes 99%, or if 80% of it is results that are not settled.
 
-A later run of the script, beside many other tests, did pass 99% in one burst, and the store stayed stopped. So the bug is open for small quotas, where a tenth
+A later run of the script, beside many other tests, did pass 99% in one burst, and the store stayed stopped. The next run, on a quieter machine, passed. So the bug is open for small quotas, where a tenth
 is less than a second of backlog. Not yet tried: giving etcd a fixed slack above `store_quota_bytes`, and rationing by the smaller figure.
 
 **Cost.** Results get 90% of the quota at most, and each commit has one more condition. A backlog of large results writes more cursors.

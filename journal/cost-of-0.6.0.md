@@ -24,3 +24,6 @@ With the later fixes, among them the rule for a full cluster and the limit on a 
 | `small-surge`: rows named | 71.6; 72.6; 72.7% | 73.5; 71.9; 72.8% |
 | `small-surge`: delivery at p99 | 2.88; 2.72; 2.72 s | 2.88; 2.72; 2.76 s |
 | CPU for both runs and their checks | 199; 210; 203 s | 212; 218; 210 s |
+
+At full size, four windows of `kestrel-storm` on seed 903 had no refusal and 1,999 results marked exact, in each of three runs of 0.5.0 and of 68a320d.
+They took 228,000 to 230,000 tuples a second before, and 229,000 to 234,000 after. Those answers were not checked: the reference ran out of the time that it was given.

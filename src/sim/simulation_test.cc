@@ -66,6 +66,10 @@ TEST_F(Simulation, SeedsWhoseFailoverIsHardOnLightResultsKeepEveryPromise) {
   }
 }
 
+TEST_F(Simulation, KnownBugANodeKeepsToItsShareOnALossyNetwork) {
+  for (const Violation& violation : Simulate(5'556).violations) ADD_FAILURE() << violation.what;
+}
+
 TEST_F(Simulation, AFloodLeavesATableThatItMissesItsSpills) {
   for (const Violation& violation : Simulate(4'864).violations) ADD_FAILURE() << violation.what;
 }

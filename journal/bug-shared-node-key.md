@@ -1,23 +1,30 @@
-# One switch's key opens the whole cluster (open)
+# One switch's key opened the whole cluster (partly open)
 
-**Found by** a model that read the code. All nodes hold `node-key.pem`, whose certificate names every host.
+**Found by** a model that read the code. All nodes held `node-key.pem`, whose certificate names every host.
 
-**What the key allows,** to someone who can reach the ports:
+**What a switch's key allowed,** to someone who could reach the ports:
 
-| at | it can |
-|---|---|
-| etcd's client port | Read, change and delete all queries, plans, results and alerts, read the secret that switches hash with, and remove members. |
-| etcd's peer port, or a guard's | Pose as a member. At a guard's address it can claim a later store, which the others then stop for. |
-| a stream node or planner | Pose as any node, and so give false counts for any switch. They come out as `exact`. |
-| a switch | Read its counts, and set its pins. |
-| a planner's address | Pose as the API, and so collect clients' tokens. |
+| at | it could | now |
+|---|---|---|
+| etcd's client port | Read, change and delete all queries, plans, results and alerts, and remove members. | Refused. |
+| etcd's peer port, or a guard's | Pose as a member. At a guard's address it could claim a later store, which the others then stop for. | Refused. |
+| a stream node or planner | Pose as any node. | Only as a switch. |
+| a switch | Read its counts, and set its pins. | Refused. |
+| a planner's address | Pose as the API, and so collect clients' tokens. | Refused. |
 
-It signs no certificate, and is no API token. There is no revocation: a stolen key takes a new authority on every host.
+**Cause.** There was one certificate, and etcd takes any client certificate of its authority.
 
-**Why it is still open.** Switches never need etcd, so they could do with a lesser key. But etcd takes any certificate of its authority, so that means a second authority,
-or etcd's own users and roles. False counts need more: a key for each node, and a check of each connection's name against it.
-Both change the credentials on every host, and need a stage in which old and new nodes trust each other. That could not be tested in the time.
+**Fix.** `certs` and `init` also write `for-switches/`, which takes the place of the whole folder on a host that runs only switches. Its certificate names no host,
+and its extended key usage is neither a TLS client's nor a server's. So etcd, the guards and API clients refuse it with no change of theirs. Only the transport between nodes takes it,
+for a peer that is a switch, and only for the six messages that switches send. The files have the usual names, so old folders work as before.
 
-**Meanwhile,** a firewall that keeps switches' hosts from etcd's three ports closes the first two rows.
+**A wrong guess:** that this needed a second authority or etcd's own users, and a stage in which old and new nodes trust each other.
 
-**Test.** `test_the_key_that_a_switch_holds_cannot_write_to_the_store` in tests/status_test.py, expected to fail.
+**Tests.** `test_the_key_that_a_switch_holds_cannot_write_to_the_store` in tests/status_test.py, which was expected to fail with the shared key,
+and `TransportTest.TheSwitchesCertificate...`. The fault tests' switches run with the lesser key.
+
+**Still open.** All switches share the lesser key, so one switch's host can answer as another, or move it to its own address. Those counts come out as `exact`.
+A key for each host would not end false counts: a stolen switch can misreport its own packets, which every network-wide result includes, and switches may join by themselves.
+There is no revocation: a stolen key takes a new authority on every host. `TransportTest.KnownBugASwitchCannotAnswerAsAnother` shows it.
+
+**Cost.** None at run time. An existing deployment gains only once its operator has run `certs` and replaced the folder on those hosts.

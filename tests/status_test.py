@@ -37,17 +37,22 @@ class StatusTest(ClusterTestCase):
         self.assertEqual(done.returncode, 1)
         self.assertIn("past the retention", done.stderr)
 
-    @unittest.expectedFailure
     def test_the_key_that_a_switch_holds_cannot_write_to_the_store(self):
         self.start({"edge.pcap": pcap([10])})
         cluster = tomllib.loads((self.dir / "cluster.toml").read_text())["cluster"]
         keys = self.dir / cluster["store_credentials"]
-        tls = ssl.create_default_context(cafile=keys / "ca.pem")
-        tls.load_cert_chain(keys / "node.pem", keys / "node-key.pem")
-        store = http.client.HTTPSConnection(self.processes("etcd")[0]["address"], context=tls)
-        self.addCleanup(store.close)
-        store.request("POST", "/v3/kv/put", json.dumps({"key": base64.b64encode(b"x").decode()}))
-        self.assertNotEqual(store.getresponse().status, 200)
+
+        def write_with(folder):
+            tls = ssl.create_default_context(cafile=folder / "ca.pem")
+            tls.load_cert_chain(folder / "node.pem", folder / "node-key.pem")
+            store = http.client.HTTPSConnection(self.processes("etcd")[0]["address"], context=tls)
+            self.addCleanup(store.close)
+            put = json.dumps({"key": base64.b64encode(b"x").decode()})
+            store.request("POST", "/v3/kv/put", put)
+            return store.getresponse().status
+
+        self.assertEqual(write_with(keys), 200)
+        self.assertRaises(OSError, write_with, keys / "for-switches")
 
     def test_a_planner_that_starts_without_the_store_says_so(self):
         self.start({"edge.pcap": pcap([10])})

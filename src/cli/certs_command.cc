@@ -11,8 +11,10 @@ struct Options {
 
 absl::Status Certs(const Options& options) {
   NP_RETURN_IF_ERROR(net::IssueCredentials(options.out, options.hosts));
-  fmt::print("Wrote credentials to {}. Keep {} off the hosts; copy the rest to each of them.\n",
-             options.out, net::kAuthorityKeyFile);
+  fmt::print(
+      "Wrote credentials to {}. Keep {} off the hosts; copy the rest to each of them.\n"
+      "A host that runs only switches gets the files of {}/ instead.\n",
+      options.out, net::kAuthorityKeyFile, net::kSwitchFolder);
   return absl::OkStatus();
 }
 

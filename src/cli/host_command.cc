@@ -9,10 +9,14 @@ namespace {
 
 absl::Status Host(const ClusterChoice& choice, const std::string& name) {
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, choice.Read());
-  NP_RETURN_IF_ERROR(net::LoadTls(cluster.credentials, net::TlsUse::kMutual).status());
   std::vector<launch::NodeName> nodes = launch::ListNodes(cluster);
   std::erase_if(nodes, [&](const launch::NodeName& node) { return node.address.host != name; });
   if (nodes.empty()) return BadInput("{} puts no node on {}", choice.Path().string(), name);
+  const bool only_switches = std::ranges::all_of(
+      nodes, [](const launch::NodeName& node) { return node.role == "switch"; });
+  NP_RETURN_IF_ERROR(
+      net::LoadTls(cluster.credentials, only_switches ? net::TlsUse::kNodes : net::TlsUse::kMutual)
+          .status());
   net::EventLoop loop;
   loop.StopOnSignals();
   const launch::StateFolder folder{choice.dir};

@@ -106,10 +106,12 @@ absl::Status Init(Options options) {
       net::IssueCredentials(folder / kCredentialsFolder, {hosts.begin(), hosts.end()}));
   NP_RETURN_IF_ERROR(launch::WriteClusterFile(cluster, options.out));
   fmt::print(
-      "Wrote {0} for {1} nodes on {2} hosts. Copy it, its inputs and {3}/ (less {4}) to each host, "
-      "and run there:\n  needlepoint host --cluster {0} --name HOST --dir STATE\n",
+      "Wrote {0} for {1} nodes on {2} hosts. Copy it, its inputs and {3}/ (less {4}) to each "
+      "host.\n"
+      "A host that runs only switches gets {3}/{5}/ as its {3}/. Then run on each:\n"
+      "  needlepoint host --cluster {0} --name HOST --dir STATE\n",
       options.out, launch::ListNodes(cluster).size(), hosts.size(), kCredentialsFolder,
-      net::kAuthorityKeyFile);
+      net::kAuthorityKeyFile, net::kSwitchFolder);
   return absl::OkStatus();
 }
 

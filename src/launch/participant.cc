@@ -40,9 +40,11 @@ absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(ClusterFile clust
         "this kernel lacks CONFIG_INET_DIAG, so only credentials can keep other users out: in the "
         "cluster file, rename `store_credentials` to `credentials`");
   }
-  NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
-                      net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual));
-  net::Tls node_tls = cluster.credentials.empty() ? nullptr : store_tls;
+  net::Tls store_tls;  // A switch never calls the store.
+  if (self.role != Role::kSwitch) {
+    NP_ASSIGN_OR_RETURN(store_tls, net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual));
+  }
+  NP_ASSIGN_OR_RETURN(net::Tls node_tls, net::LoadTls(cluster.credentials, net::TlsUse::kNodes));
   std::unique_ptr<Participant> joined(
       new Participant(std::move(cluster), self, pool_threads, std::move(node_tls), store_tls));
   if (self.role != Role::kConductor) NP_RETURN_IF_ERROR(joined->transport_.Listen());

@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/ip/address.hpp>
 #include <memory>
 #include <set>
@@ -24,11 +25,13 @@ namespace fs = std::filesystem;
 
 constexpr size_t kTokenBytes = 32;
 constexpr size_t kMaxTokenFileBytes = 4'096;
+constexpr size_t kMaxAuthorityFileBytes = 1 << 20;
 constexpr int kAuthorityDays = 3'650;
 constexpr int kCertificateDays = 820;  // With the backdating, under the 825 that Apple accepts.
 constexpr int kBackdatedDays = 2;      // For hosts whose clocks are behind.
 constexpr int kRenewalNoticeDays = 60;
 constexpr size_t kMaxNameBytes = 253;
+constexpr std::string_view kSwitchName = "Needlepoint switch";
 
 template <typename T, auto Free>
 using Owned = std::unique_ptr<T, std::integral_constant<decltype(Free), Free>>;
@@ -175,6 +178,26 @@ absl::StatusOr<Identity> FindOrMakeAuthority(const fs::path& folder) {
   return found;
 }
 
+absl::StatusOr<Identity> IssueForNodes(std::string_view name, Extensions extensions,
+                                       const Identity& authority) {
+  extensions.insert(extensions.end(), {{NID_basic_constraints, "critical,CA:FALSE"},
+                                       {NID_key_usage, "critical,digitalSignature"},
+                                       {NID_authority_key_identifier, "keyid"}});
+  return Issue(std::string(name), kCertificateDays, extensions, &authority);
+}
+
+absl::Status IssueForSwitches(const fs::path& folder, const Identity& authority) {
+  NP_ASSIGN_OR_RETURN(
+      const Identity identity,
+      IssueForNodes(kSwitchName, {{NID_ext_key_usage, "ipsecEndSystem"}}, authority));
+  NP_ASSIGN_OR_RETURN(const std::string trusted,
+                      ReadFile(folder / kAuthorityFile, kMaxAuthorityFileBytes));
+  const fs::path own = folder / kSwitchFolder;
+  NP_RETURN_IF_ERROR(MakeFolder(own));
+  NP_RETURN_IF_ERROR(ReplaceFile(own / kAuthorityFile, trusted));
+  return Save(identity, own / kCertificateFile, own / kKeyFile);
+}
+
 // None if there is no such certificate yet.
 std::set<std::string> HostsOf(const fs::path& path) {
   const Certificate certificate = ReadCertificate(path);
@@ -222,6 +245,13 @@ absl::StatusOr<std::string> ReadToken(const fs::path& file) {
   return token;
 }
 
+bool IsForSwitches(X509* certificate) {
+  std::array<char, kMaxNameBytes> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                            name.size());
+  return name.data() == kSwitchName;
+}
+
 absl::Status CheckCredentials(SSL_CTX* loaded, const fs::path& folder) {
   const fs::path path = folder / kCertificateFile;
   X509* node = SSL_CTX_get0_certificate(loaded);
@@ -248,19 +278,18 @@ absl::Status IssueCredentials(const fs::path& folder, const std::vector<std::str
   NP_ASSIGN_OR_RETURN(const std::string names, AlternativeNames(all));
   NP_RETURN_IF_ERROR(MakeFolder(folder));
   NP_ASSIGN_OR_RETURN(const Identity authority, FindOrMakeAuthority(folder));
-  NP_ASSIGN_OR_RETURN(const Identity node, Issue("Needlepoint node", kCertificateDays,
-                                                 {{NID_basic_constraints, "critical,CA:FALSE"},
-                                                  {NID_key_usage, "critical,digitalSignature"},
-                                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                                  {NID_authority_key_identifier, "keyid"},
-                                                  {NID_subject_alt_name, names}},
-                                                 &authority));
+  NP_ASSIGN_OR_RETURN(
+      const Identity node,
+      IssueForNodes("Needlepoint node",
+                    {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, names}},
+                    authority));
   if (const auto verified = Verify(node.certificate.get(), folder / kAuthorityFile);
       !verified.ok()) {
     return BadInput("{} cannot issue a certificate that verifies: {}",
                     (folder / kAuthorityFile).string(), std::string(verified.status().message()));
   }
   NP_RETURN_IF_ERROR(Save(node, folder / kCertificateFile, folder / kKeyFile));
+  NP_RETURN_IF_ERROR(IssueForSwitches(folder, authority));
   for (const std::string_view name : {kReadTokenFile, kWriteTokenFile}) {
     if (fs::exists(folder / name)) continue;
     NP_RETURN_IF_ERROR(ReplaceFile(folder / name, RandomHex(kTokenBytes) + "\n", Readers::kOwner));

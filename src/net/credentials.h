@@ -19,6 +19,9 @@ inline constexpr std::string_view kCertificateFile = "node.pem";
 inline constexpr std::string_view kKeyFile = "node-key.pem";
 inline constexpr std::string_view kReadTokenFile = "read.token";
 inline constexpr std::string_view kWriteTokenFile = "write.token";
+// A folder inside it, for hosts that run only switches: the authority's certificate, and a
+// certificate and key that are good for nothing else.
+inline constexpr std::string_view kSwitchFolder = "for-switches";
 
 // The token in a file, without the white space around it.
 absl::StatusOr<std::string> ReadToken(const std::filesystem::path& file);
@@ -33,6 +36,10 @@ absl::Status IssueCredentials(const std::filesystem::path& folder,
 // Bad input if peers would refuse the node certificate that was loaded from the folder. Logs a
 // warning if it, or its authority, is about to expire.
 absl::Status CheckCredentials(SSL_CTX* loaded, const std::filesystem::path& folder);
+
+// Whether it is the certificate of a kSwitchFolder. That names no host and has no use in TLS, so
+// etcd and every other usual verifier refuse it.
+bool IsForSwitches(X509* certificate);
 
 // Unguessable text: twice as many hexadecimal digits as `bytes`.
 std::string RandomHex(size_t bytes);

@@ -211,6 +211,15 @@ class TcpListener : public Listener, public std::enable_shared_from_this<TcpList
   size_t handshakes_ = 0;
 };
 
+// The switches' certificate need only be the authority's, and in date.
+int VerifyNode(X509_STORE_CTX* check, void* /*unused*/) {
+  if (IsForSwitches(X509_STORE_CTX_get0_cert(check))) {
+    X509_VERIFY_PARAM_set_purpose(X509_STORE_CTX_get0_param(check), X509_PURPOSE_ANY);
+    X509_STORE_CTX_set_verify_cb(check, [](int verified, X509_STORE_CTX*) { return verified; });
+  }
+  return X509_verify_cert(check);
+}
+
 }  // namespace
 
 absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use) {
@@ -233,6 +242,12 @@ absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use
     return BadInput(
         "cannot use {}: {}; it must be from `needlepoint certs`, and readable by this user",
         file.string(), error.code().message());
+  }
+  if (use == TlsUse::kNodes) {
+    SSL_CTX_set_cert_verify_callback(tls->native_handle(), VerifyNode, nullptr);
+  } else if (IsForSwitches(SSL_CTX_get0_certificate(tls->native_handle()))) {
+    return BadInput("{} is from {}/, and only a switch can use it: this needs the cluster's own",
+                    (credentials / kCertificateFile).string(), kSwitchFolder);
   }
   NP_RETURN_IF_ERROR(CheckCredentials(tls->native_handle(), credentials));
   return tls;
@@ -269,6 +284,10 @@ bool Socket::IsQuiet() {
 bool Socket::IsClosedByPeer() {
   pollfd state{.fd = tcp_.native_handle(), .events = POLLRDHUP};
   return poll(&state, 1, 0) != 0;
+}
+
+bool Socket::HasSwitchCertificate() {
+  return secure_ && IsForSwitches(SSL_get0_peer_certificate(secure_->native_handle()));
 }
 
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,

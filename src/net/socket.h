@@ -26,7 +26,8 @@ using ErrorCode = boost::system::error_code;
 using Tls = std::shared_ptr<asio::ssl::context>;
 
 enum class TlsUse : uint8_t {
-  kMutual,     // Between nodes and to etcd: each end shows a certificate, and demands one.
+  kMutual,     // To etcd and its guards: each end shows a certificate, and demands one.
+  kNodes,      // The same between nodes, where either end may have the switches' certificate.
   kApiServer,  // Shows a certificate; clients prove themselves with tokens.
   kApiClient,  // Needs only the authority's certificate.
 };
@@ -79,6 +80,9 @@ class Socket {
   // Whether the peer has neither closed the connection nor sent anything unread.
   bool IsQuiet();
   bool IsClosedByPeer();
+
+  // Whether the peer showed the switches' certificate, which proves no host and no other role.
+  bool HasSwitchCertificate();
 
   asio::ip::tcp::socket& tcp() { return tcp_; }
   // Null on plain TCP.

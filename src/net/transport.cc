@@ -50,6 +50,22 @@ bool SeeksSeat(const messages::Message& message) {
          std::holds_alternative<messages::FetchPlan>(message);
 }
 
+// Until it has its id, a switch calls as an observer.
+bool MayBeSwitch(NodeId node) {
+  return node.role == messages::Role::kSwitch ||
+         (node.role == messages::Role::kConductor && node.index != 0);
+}
+
+bool SwitchesSend(const messages::Message& message) {
+  const auto* enroll = std::get_if<messages::Enroll>(&message);
+  if (enroll != nullptr) return enroll->role == messages::Role::kSwitch;
+  return SeeksSeat(message) || std::holds_alternative<messages::Report>(message) ||
+         std::holds_alternative<messages::Done>(message) ||
+         std::holds_alternative<messages::Vitals>(message);
+}
+
+absl::Status ExceedsCertificate() { return BadInput("its certificate is only a switch's"); }
+
 }  // namespace
 
 NodeId NewObserver() { return {messages::Role::kConductor, std::random_device()() | 1U}; }
@@ -168,6 +184,9 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<Socket>> socket
   // Anyone may take the port of a node that is down. But root may look at any user's cluster.
   const bool inspects = geteuid() == 0 && options_.self.role == messages::Role::kConductor;
   if (!inspects && IsToAnotherUser(**socket, geteuid())) return;
+  if ((*socket)->HasSwitchCertificate() && !MayBeSwitch(to)) {
+    return Complain("dropped a connection: " + std::string(ExceedsCertificate().message()));
+  }
   peer.dialed = std::make_shared<Connection>(
       *std::move(socket),
       Connection::Handlers{
@@ -198,6 +217,8 @@ void Transport::Accepted(std::shared_ptr<Socket> socket) {
     if (*from) return Deliver(**from, via, payload, /*listed=*/!*unlisted);
     const absl::StatusOr<NodeId> sender = ReadHello(payload);
     if (!sender.ok()) return Refuse(via, sender.status());
+    if (via.has_switch_certificate() && !MayBeSwitch(*sender))
+      return Refuse(via, ExceedsCertificate());
     const bool observes = sender->role == messages::Role::kConductor;
     const bool listed = !observes && options_.addresses.contains(*sender);
     if (!listed && !HasRoom(observers_))
@@ -250,6 +271,8 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
 void Transport::Deliver(NodeId from, Connection& connection, std::string_view payload,
                         bool listed) {
   absl::StatusOr<messages::Message> message = wire::Decode<messages::Message>(payload);
+  if (message.ok() && connection.has_switch_certificate() && !SwitchesSend(*message))
+    message = ExceedsCertificate();
   if (message.ok()) {
     peers_[from].backoff.Reset();
     if (listed || SeeksSeat(*message)) receiver_(from, *std::move(message), payload.size());

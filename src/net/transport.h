@@ -25,7 +25,8 @@ messages::NodeId NewObserver();
 //
 // Each listed node has one accepted connection. Observers, and callers that have not said who they
 // are, each get as many again and kSpareConnections. A node that is not listed may only ask
-// a planner for the plans, or to join.
+// a planner for the plans, or to join. A peer with the switches' certificate may only be a switch,
+// and say what switches say.
 //
 // It must outlive the running of its loop.
 class Transport {

@@ -60,17 +60,23 @@ class TransportTest : public testing::Test {
   }
 
   // Sends again and again, as roles do.
-  static bool Reaches(Endpoint& from, Endpoint& to, NodeId id, int tries = kMaxSlices) {
+  static bool Reaches(Endpoint& from, Endpoint& to, NodeId id, int tries = kMaxSlices,
+                      const messages::Message& message = messages::Proceed{}) {
     RunUntil(from, to, [&] {
-      from.loop.Send(id, messages::Proceed{});
+      from.loop.Send(id, message);
       return !to.received.empty() || --tries <= 0;
     });
     return !std::exchange(to.received, {}).empty();
   }
 
-  Tls Credentials(const std::string& name, TlsUse use = TlsUse::kMutual) {
+  Tls Credentials(const std::string& name, TlsUse use = TlsUse::kNodes) {
     EXPECT_TRUE(IssueCredentials(folder_.path() / name, {}).ok());
     return *LoadTls(folder_.path() / name, use);
+  }
+
+  Tls SwitchCredentials(const std::string& name) {
+    Credentials(name);
+    return *LoadTls(folder_.path() / name / kSwitchFolder, TlsUse::kNodes);
   }
 
   static constexpr int kTriesOfStranger = 100;
@@ -245,6 +251,46 @@ TEST_F(TransportTest, AdmitsOnlyHoldersOfItsOwnCertificates) {
   }
   // Issued anew, by the same authority.
   EXPECT_TRUE(Reaches(*Start(kStream, Credentials("ours")), *target, kSwitch));
+}
+
+TEST_F(TransportTest, TheSwitchesCertificateServesASwitchOnAnyHost) {
+  addresses_[kSwitch].host = "127.0.0.2";
+  const Tls lesser = SwitchCredentials("ours");
+  const Tls full = Credentials("ours");
+  EXPECT_TRUE(Reaches(*Start(kStream, full), *Start(kSwitch, lesser), kSwitch));
+  EXPECT_TRUE(Reaches(*Start(kSwitch, lesser), *Start(kStream, full), kStream, kMaxSlices,
+                      messages::Report{}));
+}
+
+TEST_F(TransportTest, TheSwitchesCertificateServesNoOtherRole) {
+  const Tls lesser = SwitchCredentials("ours");
+  const Tls full = Credentials("ours");
+  const auto reaches = [&](NodeId from, const Tls& own, NodeId to, const Tls& its,
+                           const messages::Message& message) {
+    return Reaches(*Start(from, own), *Start(to, its), to, kTriesOfStranger, message);
+  };
+  EXPECT_FALSE(reaches(kStream, lesser, kSwitch, full, messages::Vitals{}));
+  EXPECT_FALSE(reaches(kSwitch, full, kStream, lesser, messages::Report{}));
+  EXPECT_FALSE(reaches(NewObserver(), lesser, kSwitch, lesser, messages::Pull{}));
+  EXPECT_FALSE(reaches(kSwitch, lesser, kStream, full, messages::Enroll{.role = Role::kStream}));
+  EXPECT_FALSE(LoadTls(folder_.path() / "ours" / kSwitchFolder, TlsUse::kMutual).ok());
+}
+
+TEST_F(TransportTest, AnotherClustersSwitchCertificateIsRefused) {
+  const Tls ours = Credentials("ours");
+  const Tls theirs = SwitchCredentials("theirs");
+  theirs->set_verify_mode(asio::ssl::verify_none);
+  EXPECT_FALSE(Reaches(*Start(kStream, ours), *Start(kSwitch, theirs), kSwitch, kTriesOfStranger));
+  EXPECT_FALSE(Reaches(*Start(kSwitch, theirs), *Start(kStream, ours), kStream, kTriesOfStranger,
+                       messages::Report{}));
+}
+
+TEST_F(TransportTest, KnownBugASwitchCannotAnswerAsAnother) {
+  constexpr NodeId kElsewhere{Role::kSwitch, 1};
+  addresses_[kElsewhere] = {"127.0.0.2", *ports_.Reserve()};
+  Endpoint impostor({"ours", kElsewhere, addresses_, SwitchCredentials("ours")});
+  EXPECT_FALSE(Reaches(impostor, *Start(kStream, Credentials("ours")), kStream, kMaxSlices,
+                       messages::Report{}));
 }
 
 TEST_F(TransportTest, ChecksThatTheCertificateNamesTheHost) {

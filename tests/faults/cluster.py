@@ -61,7 +61,11 @@ class Cluster:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         if distance:
             distance.open_tunnel()
-        self._switches_file = shutil.copy(folder / "cluster.toml", folder / "switches.toml")
+        self._switches_file = folder / "switches.toml"
+        text = (folder / "cluster.toml").read_text()
+        lesser, found = re.subn(r"(?m)^(credentials = .credentials)", r"\1/for-switches", text)
+        assert found == 1
+        self._switches_file.write_text(lesser)
         self.deployment = Deployment(folder / "cluster.toml")
         if distance and not distance.everywhere:
             self._bring_near()

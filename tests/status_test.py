@@ -5,7 +5,6 @@ import http.client
 import json
 import ssl
 import tomllib
-import unittest
 
 from captures_test import pcap
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint

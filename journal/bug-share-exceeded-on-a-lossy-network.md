@@ -1,9 +1,14 @@
-# A stream node took more than its share (open)
+# A stream node took more than its share
 
 **Found by** the simulator, in a run of 10,000 seeds on 7ebe123. No other seed failed.
 
-**It shows** with `simulate --replay 5556`: one node takes 1,052 tuples in a second, of a share of 1,006, while the network loses and repeats messages. No result is wrong.
+**How it showed.** With `simulate --replay 5556`, one node took 1,052 tuples in a second, of a share of 1,006, while the network lost and reordered messages. No result was wrong.
 
-**Cause.** Not known, and not yet looked for. The seed passes on 1e01fa4, so a later change either caused it or moved the run. The rule that every run gets a first round came in between.
+**Cause.** An owner asked twice after a part, and granted 359 tuples for its findings. The helper sent them, and answered the other question with "no such part".
+That answer came first, so the owner freed the grant and gave it to another part. Then both parts' findings came.
 
-**Test.** `Simulation.KnownBugANodeKeepsToItsShareOnALossyNetwork`.
+**Fix.** After an answer that says nothing of the part, its grant is held until it lapses, as for a helper that is silent.
+
+**Wrong guess.** The rule that every run gets a first round only moved the seed's run onto this path.
+
+**Test.** `Simulation.ANodeKeepsToItsShareOnALossyNetwork`.

@@ -203,6 +203,46 @@ TEST_F(SurgeTest, AMissingPartIsUnknownAndARepeatedOneCountsOnce) {
   EXPECT_TRUE(all.affected.empty());
 }
 
+// Each switch sees 16,000 spoofed sources, a few of them more than once.
+TEST(Parts, ATopListInAFloodTakesFewRoundsIfItHasTheTuples) {
+  constexpr uint32_t kSources = 16'000;
+  auto query = std::make_shared<SplitQuery>(
+      SplitAtReduces("packets | reduce n = count() by ip.src | top 1000 by n"));
+  query->leaves[0] = {.key_count = 1, .view = 1, .tap = 2};
+  auto program = std::make_shared<pipeline::Program>(
+      pipeline::Program{.secret = 0x243f6a8885a308d3,
+                        .tables = {{.match = {{}},
+                                    .keys = {{Field::kIpSrc}},
+                                    .measures = {{}},
+                                    .regions = {{.cells = 1 << 14, .spill_quota = kSources}}}},
+                        .views = {{.id = 1, .tap = 2, .regions = {0}}}});
+  ASSERT_EQ(pipeline::Place(*program, {}), absl::OkStatus());
+  Topology topology{.sites = {"site"}};
+  topology.switches.resize(8);
+  std::vector<std::unique_ptr<pipeline::Snapshot>> snapshots;
+  const auto batch = std::make_unique<PacketBatch>();
+  for (uint32_t s = 0; s < topology.switches.size(); ++s) {
+    const auto plane = pipeline::DataPlane::Create({}, 3 * kSecond, topology, s);
+    ASSERT_EQ(plane->Install(program), absl::OkStatus());
+    plane->Begin(0);
+    for (uint32_t i = 0; i < kSources; ++i) {
+      batch->size = 1 + 200 / (i + 1);
+      std::fill_n(batch->packets.begin(), batch->size,
+                  MakeTcp({Prefix::V4(i < 200 ? i : s * kSources + i), Prefix::V4(1)}, 0x02));
+      plane->Process(*batch);
+    }
+    snapshots.push_back(plane->Seal());
+  }
+  const LocalOutcome local = RunInParts(
+      {.topology = &topology, .layouts = {{program, query}}, .last_place = 2},
+      [&](uint32_t s, Window) { return snapshots[s].get(); }, 2 * kAmpleBudget, kAmpleBudget, 1'000,
+      2);
+  EXPECT_EQ(local.parts, 2);
+  EXPECT_TRUE(local.outcome.result.affected.empty());
+  EXPECT_EQ(local.outcome.result.rows.size(), 1'000);
+  EXPECT_LE(local.rounds, 10);  // In two passes, as too few rows are over the floor.
+}
+
 TEST(DivideSlices, EvensOutTheirWeights) {
   EXPECT_EQ(DivideSlices(0xf, std::vector<double>{1, 9, 3, 5}, 2),
             (std::vector<pipeline::Slices>{0b0010, 0b1101}));

@@ -78,6 +78,7 @@ class Run : public QueryRun {
         given_up_(asked_.size()) {}
 
   int64_t Wanted(int64_t budget) override {
+    if (budget >= kAmpleBudget) StopNamingInBulk();
     const int64_t price = Price(budget);
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
     const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
@@ -235,6 +236,15 @@ class Run : public QueryRun {
     SetTriage(true);
     Prepare();
     price_ = 0;
+  }
+
+  // Naming takes a dozen small rounds, each of which evaluates all that is known. With many keys,
+  // that would use up the time of a run that has the tuples to be exact.
+  void StopNamingInBulk() {
+    if (!began_triage_ || named_ || tuples_ < kBulkTuples) return;
+    named_ = true;
+    began_triage_ = false;
+    priced_for_.reset();
   }
 
   bool NeedsTriage(int64_t budget) const {

@@ -30,7 +30,8 @@ void VirtualEnvironment::Send(messages::NodeId to, messages::Message message) {
 }
 
 void VirtualEnvironment::Offload(std::function<void()> work, std::function<void()> done) {
-  After(0, [work = std::move(work), done = std::move(done)] {
+  thread_free_ = std::max(thread_free_, time_.Now()) + offload_time_;
+  After(thread_free_ - time_.Now(), [work = std::move(work), done = std::move(done)] {
     work();
     done();
   });

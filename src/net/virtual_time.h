@@ -42,6 +42,8 @@ class VirtualEnvironment : public Environment {
   uint64_t Random() override;
 
   void SetClockError(Nanos error) { clock_error_ = error; }
+  // Offloaded work then takes so long each, one at a time.
+  void SetOffloadTime(Nanos time) { offload_time_ = time; }
 
   // Callbacks that fall due while the node is paused run, in order, when it resumes.
   void Pause() { paused_ = true; }
@@ -55,6 +57,8 @@ class VirtualEnvironment : public Environment {
   uint64_t seed_;
   uint64_t draws_ = 0;
   Nanos clock_error_ = 0;
+  Nanos offload_time_ = 0;
+  Nanos thread_free_ = 0;
   bool paused_ = false;
   std::vector<std::function<void()>> held_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();

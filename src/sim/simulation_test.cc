@@ -66,7 +66,7 @@ TEST_F(Simulation, SeedsWhoseFailoverIsHardOnLightResultsKeepEveryPromise) {
   }
 }
 
-TEST_F(Simulation, KnownBugANodeKeepsToItsShareOnALossyNetwork) {
+TEST_F(Simulation, ANodeKeepsToItsShareOnALossyNetwork) {
   for (const Violation& violation : Simulate(5'556).violations) ADD_FAILURE() << violation.what;
 }
 

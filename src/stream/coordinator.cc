@@ -185,7 +185,8 @@ void Coordinator::CheckUnheard(Part& part) {
 }
 
 void Coordinator::TakeBack(Part& part, const messages::PartReport& report) {
-  Dismiss(part, false);
+  // A node that has sent the findings no longer knows the part, and that answer may overtake them.
+  Dismiss(part, !report.load);
   other_tuples_ += report.spent;
   if (!report.load || report.unmet == 0) return;
   // It had begun, and has proved too large, or too much for that node.

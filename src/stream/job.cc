@@ -12,6 +12,8 @@ namespace {
 constexpr int64_t kHeavyTuples = 4'000;
 constexpr int64_t kHeavyFraction = 8;  // Of the share.
 
+constexpr int64_t kStepsToEnd = 3;  // One more round, the run's findings, and the result.
+
 // Tuples a switch. A round is cut down to no less than the first, or the second if the share is
 // small.
 constexpr int64_t kWorthwhileGrant = 4;
@@ -111,6 +113,12 @@ Nanos Job::DeadlineIf(bool finishes) const {
   }
   return std::max(std::clamp(began_ + timing.least_run, usual, close + timing.last_moment),
                   began_ + timing.shortest_run);
+}
+
+bool Job::TooSlowToGoOn() const {
+  const Nanos end = context_.clock.Trace() + kStepsToEnd * worker_.slowest_step();
+  const Timing& timing = context_.timing;
+  return !late_ && end > std::max(Deadline(), timing.Close(pending_.window) + timing.last_moment);
 }
 
 void Job::MakeUpForPause() {

@@ -46,6 +46,8 @@ class Job {
 
   // The soft deadline, or the hard one if it can be exact; later if it began late.
   Nanos Deadline() const { return DeadlineIf(finishes_); }
+  // It computes so slowly that another round would make its result late.
+  bool TooSlowToGoOn() const;
   // Gives the run, once, the time that it would get if it began now.
   void MakeUpForPause();
 

@@ -182,6 +182,7 @@ bool PartRunner::IsOver(const Job& job) const {
     return context_.clock.Witnessed(timing.Close(job.pending().window)) ||
            since_close >= timing.straggler_wait;
   }
+  if (job.TooSlowToGoOn()) return true;
   // A round that has just gone out either comes back soon or shows that this node is cut off. And a
   // live switch is not blamed for a lost packet.
   if (since_close < timing.extended_deadline &&

@@ -34,6 +34,18 @@ TEST_F(TimingTest, ARunThatBeginsAtTheLastMomentIsDegradedRatherThanLate) {
   EXPECT_LT(results[1].delay, 2 * kWindow);
 }
 
+// The runs of two windows then share the node's one thread for heavy steps.
+TEST_F(TimingTest, RunsWithSlowStepsEndSoonEnoughToBeOnTime) {
+  Publish(kFirst, {Query("a", 0, 30'000), Query("b", 0, 30'000), Query("light", 0)});
+  Launch(1, 3);
+  hosts_[0].process->environment->SetOffloadTime(450 * kMillisecond);
+  ExpectExact("light", 8, kSecond);
+  for (const char* query : {"a", "b"}) {
+    ASSERT_GE(Results(query).size(), 6);
+    for (const Delivery& result : Results(query)) EXPECT_LT(result.delay, 2 * kWindow - kElection);
+  }
+}
+
 // As when the store's members are 80 ms apart.
 TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds) {
   cluster_.config.budget = 1'000;

@@ -1,6 +1,7 @@
 // Holds a run, and computes on it without holding up the node's other runs.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -19,6 +20,9 @@ class Worker {
 
   bool busy() const { return busy_; }
 
+  // The longest that a step has taken on the other thread, with its wait for that.
+  Nanos slowest_step() const { return slowest_step_; }
+
   // Gives the value of `work(run)` to `done`: at once, unless it is `heavy` or the run is costly.
   // `work` must own all else that it uses, and `done` is dropped with the worker. Needs !busy().
   template <typename Work, typename Done>
@@ -28,8 +32,10 @@ class Worker {
     auto value = std::make_shared<std::optional<decltype(work(*run_))>>();
     context_.environment.Offload(
         [run = run_, value, work = std::move(work)] { value->emplace(work(*run)); },
-        [this, alive = std::weak_ptr(alive_), value, done = std::move(done)] {
+        [this, alive = std::weak_ptr(alive_), value, done = std::move(done),
+         began = context_.clock.Awake()] {
           if (alive.expired()) return;
+          slowest_step_ = std::max(slowest_step_, context_.clock.Awake() - began);
           busy_ = false;
           done(std::move(**value));
           for (const auto& step : std::exchange(waiting_, {})) step(*run_);
@@ -46,6 +52,7 @@ class Worker {
   const Context& context_;
   const std::shared_ptr<dataflow::QueryRun> run_;
   bool busy_ = false;
+  Nanos slowest_step_ = 0;
   std::vector<std::function<void(dataflow::QueryRun&)>> waiting_;  // One for each switch at most.
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

@@ -29,7 +29,8 @@ demo: all
 test: configure
 	@packaging/install-packages test
 	cmake --build $(BUILD) --target all tests
-	$(CTEST) --test-dir $(BUILD)
+	$(CTEST) --test-dir $(BUILD) --label-exclude end_to_end
+	$(CTEST) --test-dir $(BUILD) --label-regex end_to_end
 
 # The unit tests under sanitizers. ThreadSanitizer needs a fixed address space, hence setarch.
 sanitize: configure

@@ -44,7 +44,7 @@ absl::StatusOr<Call> ReadCall(const http::request<http::string_body>& request) {
   return call;
 }
 
-http::response<http::string_body> MakeResponse(Reply& reply, bool keep_alive) {
+http::response<http::string_body> MakeResponse(Reply& reply, unsigned version, bool keep_alive) {
   http::response<http::string_body> response(static_cast<http::status>(reply.status), 11);
   response.set(http::field::content_type, reply.content_type);
   response.set(http::field::cache_control, "no-store");
@@ -60,7 +60,7 @@ http::response<http::string_body> MakeResponse(Reply& reply, bool keep_alive) {
   }
   response.keep_alive(keep_alive);
   if (reply.stream) {
-    response.chunked(true);
+    response.chunked(version >= 11);  // Before that, it ends with its connection.
   } else {
     response.body() = std::move(reply.body);
     response.prepare_payload();
@@ -192,7 +192,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     }
     const bool keep_alive = parser_->is_done() && parser_->keep_alive() && !reply.stream;
     serializer_.reset();
-    response_ = MakeResponse(reply, keep_alive);
+    response_ = MakeResponse(reply, parser_->get().version(), keep_alive);
     serializer_.emplace(response_);
     ExpireIn(kIdleTimeout);
     const Completion next = Then(keep_alive ? &Connection::ReadHeader : &Connection::Linger);
@@ -230,7 +230,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void Flush() {
     if (unsent_.empty() && !ending_) return Await();
     const bool last = unsent_.empty();
-    sending_ = fmt::format("{:x}\r\n{}\r\n", unsent_.size(), unsent_);
+    sending_ =
+        response_.chunked() ? fmt::format("{:x}\r\n{}\r\n", unsent_.size(), unsent_) : unsent_;
     unsent_.clear();
     beating_ = false;
     heartbeat_.cancel();

@@ -92,7 +92,7 @@ void AddSwitches(Families& out, const net::Cluster& cluster, const ResultBoard& 
                  const planner::Snapshot& snapshot, Window now) {
   const std::vector<std::string> missing = results.MissingSwitches();
   const planning::Members& members = snapshot.plan->members;
-  for (const uint32_t id : members.SwitchesIn(kNever)) {
+  for (const uint32_t id : members.SwitchesIn(snapshot.Present(now))) {
     const Topology::Switch& entry = members.topology.switches[id];
     const Labels labels = {{"switch", query::EscapeText(entry.name)}};
     out.Add("switch_missing", "1 if the latest results lack the switch.",

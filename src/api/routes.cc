@@ -142,9 +142,9 @@ Health Routes::JudgeCluster(const planner::Snapshot* snapshot) const {
   std::optional<Window> due = DueWindow(cluster, node_.calendar().Current());
   for (const std::string& name : results_.MissingSwitches()) {
     if (results_.window < due) break;
-    const std::optional<uint32_t> id = planning::FindSwitch(members.topology, name);
-    if (!id || members.switches[*id].IsRemoved()) continue;
-    nodes.push_back({"switch", name, members.switches[*id].address, "missing"});
+    const auto ids = members.SwitchesNamed(name, snapshot->Present(node_.calendar().Current()));
+    if (!ids.empty())
+      nodes.push_back({"switch", name, members.switches[ids[0]].address, "missing"});
   }
   if (due < started_) due.reset();
   return JudgeHealth(

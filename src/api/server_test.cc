@@ -16,6 +16,7 @@ namespace {
 using planner::TestResult;
 using planner::TestSource;
 using testing::HasSubstr;
+using testing::Not;
 using testing::StartsWith;
 
 const std::string kJson = "Content-Type: application/json\r\n";
@@ -200,6 +201,14 @@ TEST_F(ServerTest, APlannerThatLosesTheStoreSendsWatchersAwayAndTakesNoneBack) {
   net::asio::read(socket, net::asio::dynamic_buffer(text), closed);
   const std::string id = SseParser().Feed(text.substr(text.rfind("id: "))).at(0).id;
   EXPECT_THAT(Http("GET /v1/results?after=" + id), HasSubstr("lost the store"));
+}
+
+TEST_F(ServerTest, AStreamHasNoChunksForAClientOfHttp10) {
+  Start();
+  net::asio::ip::tcp::socket socket = Send("GET /v1/results HTTP/1.0\r\nHost: localhost\r\n\r\n");
+  std::string text;
+  net::asio::read_until(socket, net::asio::dynamic_buffer(text), "id: ");
+  EXPECT_THAT(text, AllOf(HasSubstr("\r\n\r\nid: "), Not(HasSubstr("chunked"))));
 }
 
 TEST_F(ServerTest, AWatchGetsResultsWithoutWaitingForItsPlannerToMissTheStore) {

@@ -102,7 +102,7 @@ Json Views::Status() const {
   const auto coarse =
       std::ranges::count_if(live, [](const auto& q) { return q.second->IsCoarse(); });
   std::vector<std::string> drained;
-  for (const uint32_t id : plan_.DrainedIn(std::max(plan_.from, node_.calendar().Current()))) {
+  for (const uint32_t id : plan_.DrainedIn(Present())) {
     drained.push_back(plan_.members.topology.switches[id].name);
   }
   return {
@@ -124,7 +124,7 @@ Json Views::Status() const {
         {"delay_seconds_p50", ToSeconds(results_.DelayQuantile(0.5))},
         {"delay_seconds_p99", ToSeconds(results_.DelayQuantile(0.99))}}},
       {"switches",
-       {{"count", plan_.members.SwitchesIn(kNever).size()},
+       {{"count", plan_.members.SwitchesIn(Present()).size()},
         {"missing", results_.MissingSwitches()},
         {"drained", drained}}},
       {"budget_tuples_per_second", planning::ConfigFor(config(), plan_.members).budget},
@@ -134,7 +134,7 @@ Json Views::Status() const {
 Json Views::StreamNodes() const {
   const double seconds = ToSeconds(config().window_length);
   Json list = Json::array();
-  for (const uint32_t id : plan_.members.StreamsIn(kNever)) {
+  for (const uint32_t id : snapshot_.StreamNodes(node_.calendar().Current())) {
     int64_t queries = 0;
     double reserved = 0;
     for (const PlannedQuery& query : plan_.queries) {
@@ -164,7 +164,7 @@ Json Views::Switches() const {
   const Topology& topology = plan_.members.topology;
   const std::vector<std::string> missing = results_.MissingSwitches();
   Json switches = Json::array();
-  for (const uint32_t id : plan_.members.SwitchesIn(kNever)) {
+  for (const uint32_t id : plan_.members.SwitchesIn(Present())) {
     const Topology::Switch& entry = topology.switches[id];
     switches.push_back(
         {{"name", entry.name},

@@ -32,6 +32,7 @@ class Views {
   Json Query(const planning::PlannedQuery& query) const;
 
  private:
+  Window Present() const { return snapshot_.Present(node_.calendar().Current()); }
   Json Summary(const planning::PlannedQuery& query) const;
   Json StreamNodes() const;
   Json Leaf(const planning::PlannedQuery& query, const dataflow::Leaf& leaf) const;

@@ -103,8 +103,7 @@ absl::Status ReadProgress(launch::Participant& self, Progress& progress) {
   NP_ASSIGN_OR_RETURN(const auto start, launch::ReadStart(loop, self.store()));
   if (start) NP_RETURN_IF_ERROR(launch::CheckFixedSettings(loop, self.store(), cluster, *start));
   if (!start || cluster.speed == 0) return absl::OkStatus();
-  const Nanos now = start->ClockOf(cluster).At(net::WallNow());
-  progress.window = std::max(start->first_window, WindowOf(now, cluster.config.window_length));
+  progress.window = start->CurrentWindow(cluster);
   store::Txn txn{.then = store::CursorReads()};
   txn.then.push_back(store::GetLast(store::PlanHeads()));
   store::Cursors cursors;

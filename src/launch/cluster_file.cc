@@ -287,7 +287,7 @@ std::string ClusterFile::SiteOf(const SwitchEntry& node) const {
   return "";
 }
 
-void ClusterFile::Follow(const planning::Members& members, Moves moves) {
+void ClusterFile::Follow(const planning::Members& members, Window present, Moves moves) {
   using messages::Role;
   const auto address_of = [](const planning::Member& member) {
     return net::Address::Parse(member.address).value_or(net::Address{});
@@ -296,7 +296,7 @@ void ClusterFile::Follow(const planning::Members& members, Moves moves) {
   // The plans know a member's id better than its place in the file does.
   for (net::Address& address : streams) {
     const auto is_here = [&](const planning::Member& member) {
-      return !member.IsRemoved() && member.address == address.ToString();
+      return member.ServesFrom(present) && member.address == address.ToString();
     };
     const bool in_plans = static_cast<size_t>(&address - streams.data()) < members.streams.size();
     if (in_plans && std::ranges::any_of(members.streams, is_here)) address = {};
@@ -305,13 +305,14 @@ void ClusterFile::Follow(const planning::Members& members, Moves moves) {
     const planning::Member& member = members.streams[id];
     const bool listed = id < streams.size() && streams[id].port != 0;
     streams.resize(std::max<size_t>(streams.size(), id + 1));
-    if (!listed || (moves == Moves::kPast && !member.IsRemoved())) streams[id] = address_of(member);
-    if (member.IsRemoved() && !(listed && member.address.empty()))
-      removed.insert({Role::kStream, id});
+    const bool serves = member.ServesFrom(present);
+    if (!listed || (moves == Moves::kPast && serves)) streams[id] = address_of(member);
+    if (!serves && !(listed && member.address.empty())) removed.insert({Role::kStream, id});
   }
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
     const std::string& name = members.topology.switches[id].name;
-    if (planning::FindSwitch(members.topology, name) != id) continue;
+    const std::vector<uint32_t> selves = members.SwitchesNamed(name, present);
+    if (id != (selves.empty() ? planning::FindSwitch(members.topology, name) : selves[0])) continue;
     const planning::Member& member = members.switches[id];
     const auto index = static_cast<uint32_t>(std::ranges::find(switches, name, &SwitchEntry::name) -
                                              switches.begin());
@@ -320,7 +321,7 @@ void ClusterFile::Follow(const planning::Members& members, Moves moves) {
     } else if (!members.FindSwitchAt(name, switches[index].address.ToString(), "")) {
       continue;  // The file has moved it, and it will ask to join from there.
     }
-    if (member.IsRemoved()) removed.insert({Role::kSwitch, index});
+    if (selves.empty()) removed.insert({Role::kSwitch, index});
     if (std::exchange(switches[index].address, address_of(member)) != address_of(member)) {
       unlisted.insert({Role::kSwitch, index});
     }

@@ -68,8 +68,9 @@ struct ClusterFile {
   // start there, or it has been replaced by one that has a file of its own.
   enum class Moves : uint8_t { kPending, kPast };
 
-  // Brings the lists of nodes up to date with a plan's. Each node keeps its index.
-  void Follow(const planning::Members& members, Moves moves = Moves::kPending);
+  // Brings the lists of nodes up to date with a plan's. Each node keeps its index. One whose
+  // removal or move comes after the `present` window is still in its place.
+  void Follow(const planning::Members& members, Window present, Moves moves = Moves::kPending);
 
   absl::Status Validate() const;
   std::string SiteOf(const SwitchEntry& node) const;  // Empty if the file gives none.

@@ -43,7 +43,7 @@ TEST_F(ClusterFileTest, FollowsThePlansIdsAfterAStreamNodesEntryIsDeleted) {
   const std::vector<net::Address> streams = cluster_.streams;
   const planning::Members members = cluster_.MakeMembers();
   cluster_.streams.erase(cluster_.streams.begin());
-  cluster_.Follow(members);
+  cluster_.Follow(members, 0);
   EXPECT_EQ(cluster_.streams, streams);
 }
 
@@ -51,10 +51,24 @@ TEST_F(ClusterFileTest, FollowsAStreamNodeThatWasReplacedAtAnotherAddress) {
   const net::Address own = cluster_.streams[1];
   planning::Members members = cluster_.MakeMembers();
   members.streams[1].address = "new:1";
-  cluster_.Follow(members, ClusterFile::Moves::kPending);
+  cluster_.Follow(members, 0, ClusterFile::Moves::kPending);
   EXPECT_EQ(cluster_.streams[1], own);
-  cluster_.Follow(members, ClusterFile::Moves::kPast);
+  cluster_.Follow(members, 0, ClusterFile::Moves::kPast);
   EXPECT_EQ(cluster_.streams[1].ToString(), "new:1");
+}
+
+TEST_F(ClusterFileTest, NodesKeepTheirPlacesUntilAScheduledChangeIsDue) {
+  const net::Address own = cluster_.switches[0].address;
+  planning::Members members = cluster_.MakeMembers();
+  members.streams[1].terms = members.switches[0].terms = {{0, 49}};
+  members.topology.switches.push_back(members.topology.switches[0]);
+  members.switches.push_back({"new:1", {{50}}});
+  cluster_.Follow(members, 49);
+  EXPECT_TRUE(cluster_.removed.empty());
+  EXPECT_EQ(cluster_.switches[0].address, own);
+  cluster_.Follow(members, 50);
+  EXPECT_EQ(cluster_.removed, (std::set<messages::NodeId>{{messages::Role::kStream, 1}}));
+  EXPECT_EQ(cluster_.switches[0].address.ToString(), "new:1");
 }
 
 TEST_F(ClusterFileTest, ARemovedSwitchStaysOutWhenItIsTakenOutOfItsSite) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "launch/node_name.h"
+#include "packet/timeline.h"
 
 namespace needlepoint::launch {
 namespace {
@@ -33,7 +34,8 @@ std::map<NodeId, std::string> NodeWatch::Addresses() const {
   }
   if (const planner::SharedSnapshot snapshot = latest_ != nullptr ? latest_->Cached() : nullptr) {
     const planning::Members& members = snapshot->plan->members;
-    for (const uint32_t i : members.StreamsIn(kNever)) {
+    const Window now = WindowOf(self_.loop().Now(), self_.cluster().config.window_length);
+    for (const uint32_t i : snapshot->StreamNodes(now)) {
       addresses[{Role::kStream, i}] = members.streams[i].address;
     }
   }

@@ -102,17 +102,27 @@ void Participant::Learn(const planning::Members& members) {
 absl::Status Participant::FollowPlans(Nanos timeout, ClusterFile::Moves moves) {
   const Nanos began = net::SteadyNow();
   while (true) {
-    const auto read = std::make_shared<std::optional<absl::StatusOr<store::Catalog>>>();
-    store::LoadLatestCatalog(store_, [read](auto catalog) { read->emplace(std::move(catalog)); });
+    struct Read {
+      std::optional<absl::StatusOr<store::Catalog>> catalog;
+      absl::StatusOr<store::TxnResult> present;
+    };
+    const auto read = std::make_shared<Read>();
+    store::LoadLatestCatalog(store_, [this, read](auto catalog) {
+      store_.Run(PresentWindowReads(), [read, catalog = std::move(catalog)](auto present) {
+        *read = {catalog, std::move(present)};
+      });
+    });
     const Nanos left = std::max<Nanos>(0, timeout - (net::SteadyNow() - began));
-    NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return read->has_value(); }, left));
-    const absl::StatusOr<store::Catalog> catalog = read->value_or(absl::UnknownError(""));
-    if (absl::IsUnavailable(catalog.status()) || absl::IsNotFound(catalog.status())) {
+    NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return read->catalog.has_value(); }, left));
+    const absl::StatusOr<store::Catalog> catalog = read->catalog.value_or(absl::UnknownError(""));
+    if (absl::IsUnavailable(catalog.status()) || absl::IsNotFound(catalog.status()) ||
+        !read->present.ok()) {
       NP_RETURN_IF_ERROR(loop_.Sleep(kFirstProbeGap));
       continue;
     }
     NP_RETURN_IF_ERROR(catalog.status());
-    if (const auto& members = catalog->members) cluster_.Follow(*members, moves);
+    NP_ASSIGN_OR_RETURN(const Window present, PresentWindow(cluster_, *read->present));
+    if (const auto& members = catalog->members) cluster_.Follow(*members, present, moves);
     nodes_ = NodeAddresses(cluster_);
     for (const NodeId node : cluster_.removed) nodes_.erase(node);
     for (const auto& [node, address] : nodes_) transport_.SetAddress(node, address);

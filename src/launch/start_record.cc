@@ -47,6 +47,12 @@ net::TraceClock StartRecord::ClockOf(const ClusterFile& cluster) const {
   return {wall, first_window * length, cluster.speed, TimelineOf(cluster), length};
 }
 
+Window StartRecord::CurrentWindow(const ClusterFile& cluster) const {
+  if (cluster.speed == 0) return first_window;
+  const Nanos now = ClockOf(cluster).At(net::WallNow());
+  return std::max(first_window, WindowOf(now, cluster.config.window_length));
+}
+
 StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now) {
   std::map<std::string, int64_t> by_host;
   int64_t most = 0;
@@ -67,6 +73,17 @@ StartRecord StartAt(const ClusterFile& cluster, Nanos earliest) {
 
 store::Operation PutStart(const StartRecord& start) {
   return store::Put(kStartKey, store::FormatRecord(start));
+}
+
+store::Txn PresentWindowReads() {
+  return {.then = {store::Get({kStartKey}), store::GetLast(store::PlanHeads())}};
+}
+
+absl::StatusOr<Window> PresentWindow(const ClusterFile& cluster, const store::TxnResult& read) {
+  if (read.entries[0].empty() || read.entries[1].empty()) return 0;
+  NP_ASSIGN_OR_RETURN(const auto start, store::ParseRecord<StartRecord>(read.entries[0][0].value));
+  NP_ASSIGN_OR_RETURN(const store::PlanHead head, store::ParsePlanHead(read.entries[1][0]));
+  return std::max(head.from, start.CurrentWindow(cluster));
 }
 
 absl::StatusOr<std::optional<store::Entry>> AwaitEntry(net::EventLoop& loop, store::Store& store,

@@ -18,6 +18,8 @@ struct StartRecord {
 
   Timeline TimelineOf(const ClusterFile& cluster) const;
   net::TraceClock ClockOf(const ClusterFile& cluster) const;
+  // By this host's clock. Without a clock, or before the start, the first.
+  Window CurrentWindow(const ClusterFile& cluster) const;
 };
 
 // The earliest start that leaves every node time to load the plan.
@@ -25,6 +27,11 @@ StartRecord ChooseStart(const ClusterFile& cluster, Nanos wall_now);
 StartRecord StartAt(const ClusterFile& cluster, Nanos earliest);
 
 store::Operation PutStart(const StartRecord& start);
+
+// The window that tells who the members are: the current one, or the latest plan's first if that
+// is later. Only a scheduled change of nodes comes after it.
+store::Txn PresentWindowReads();
+absl::StatusOr<Window> PresentWindow(const ClusterFile& cluster, const store::TxnResult& read);
 
 // These run the loop. The first gives none if the cluster has not started; the second waits for it.
 absl::StatusOr<std::optional<StartRecord>> ReadStart(net::EventLoop& loop, store::Store& store);

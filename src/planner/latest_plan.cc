@@ -9,6 +9,14 @@ constexpr int kMaxReadAttempts = 8;  // A burst of changes can replace a body as
 
 }  // namespace
 
+std::vector<uint32_t> Snapshot::StreamNodes(Window now) const {
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < plan->members.streams.size(); ++id) {
+    if (plan->members.streams[id].ServesFrom(Present(now))) ids.push_back(id);
+  }
+  return ids;
+}
+
 void LatestPlan::Read(Callback<SharedSnapshot> done) {
   if (!served_.empty()) return waiting_.push_back(std::move(done));
   served_.push_back(std::move(done));

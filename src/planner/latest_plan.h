@@ -13,6 +13,11 @@ struct Snapshot {
   store::PlanHead head;
   std::shared_ptr<const planning::Plan> plan;
   store::Catalog catalog;
+
+  // The window that tells who the members are. Only a scheduled change of nodes comes after it.
+  Window Present(Window now) const { return std::max(plan->from, now); }
+  // With those that are scheduled to join.
+  std::vector<uint32_t> StreamNodes(Window now) const;
 };
 using SharedSnapshot = std::shared_ptr<const Snapshot>;
 

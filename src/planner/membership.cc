@@ -38,15 +38,26 @@ bool IsOpen(const Member& member, Window from) {
   return !member.IsRemoved() && member.terms.back().first <= from;
 }
 
-// Whether every window from `from` on has a member that is not one of `leaving`.
-bool CanSpare(const std::vector<Member>& all, const std::vector<uint32_t>& leaving, Window from) {
+// The windows from `from` on in which any of these members serves.
+std::vector<Member::Term> TermsFrom(const std::vector<Member>& all,
+                                    const std::vector<uint32_t>& ids, Window from) {
   std::vector<Member::Term> terms;
-  for (uint32_t id = 0; id < all.size(); ++id) {
-    if (std::ranges::count(leaving, id) > 0) continue;
-    terms.insert(terms.end(), all[id].terms.begin(), all[id].terms.end());
+  for (const uint32_t id : ids) {
+    for (const Member::Term& term : all[id].terms) {
+      if (term.last >= from) terms.push_back({std::max(term.first, from), term.last});
+    }
   }
   std::ranges::sort(terms, {}, &Member::Term::first);
-  for (const Member::Term& term : terms) {
+  return terms;
+}
+
+// Whether every window from `from` on has a member that is not one of `leaving`.
+bool CanSpare(const std::vector<Member>& all, const std::vector<uint32_t>& leaving, Window from) {
+  std::vector<uint32_t> staying;
+  for (uint32_t id = 0; id < all.size(); ++id) {
+    if (std::ranges::count(leaving, id) == 0) staying.push_back(id);
+  }
+  for (const Member::Term& term : TermsFrom(all, staying, from)) {
     if (term.first > from) return false;
     if (term.last == kNever) return true;
     from = std::max(from, term.last + 1);
@@ -158,16 +169,17 @@ class Editor {
       return Refuse(change, std::move(why));
     }
     if (!returns && all.size() >= kMaxIds) return OutOfIds(change);
-    // A switch that moves by itself does not cancel a scheduled removal.
-    const Window until =
-        change.only_if_new && !selves.empty() ? all[selves.back()].terms.back().last : kNever;
+    // A switch that moves by itself still joins and leaves as scheduled.
+    const std::vector<Member::Term> terms = change.only_if_new && !selves.empty()
+                                                ? TermsFrom(all, selves, from_)
+                                                : std::vector<Member::Term>{{from_}};
     for (const uint32_t id : selves) Close(all[id], from_);
     if (returns) {
       Open(all[*same], from_);
       all[*same].site_by_request |= !change.site.empty();
     } else {
       Append(change, selves.empty() ? last : selves.back());
-      all.back().terms.back().last = until;
+      all.back().terms = terms;
     }
     return Decide(change.id, Kind::kAdmitted);
   }

@@ -65,6 +65,14 @@ TEST_F(MembershipTest, KnownBugAQueryAboutASiteDoesNotKeepItsFirstSwitchOut) {
   EXPECT_EQ(verdict.kind, Kind::kAdmitted) << verdict.why;
 }
 
+TEST_F(MembershipTest, ASwitchWhoseFileAddsASiteStillJoinsAsScheduled) {
+  Schedule({Role::kSwitch, "lon-1", "h:1"}, kFirst + 50);
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 49), ElementsAre(0, 1));
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 50), ElementsAre(0, 1, 3));
+  EXPECT_EQ(SiteFor("lon"), "lon");
+}
+
 TEST_F(MembershipTest, AStreamNodesMoveCannotBeScheduled) {
   Apply({Role::kStream, "5", "h:5"});
   EXPECT_EQ(Schedule({Role::kStream, "5", "h:9"}, kFirst + 50).kind, Kind::kRefused);

@@ -142,15 +142,17 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
 }
 
 void Scheduler::CheckClock(const SharedSnapshot& base) {
-  witness_.Ask(base->plan->members.SwitchesIn(kNever), [this, base](ClockWitness::Finding finding) {
-    if (finding == ClockWitness::Finding::kWrong) {
-      return FailBatch(absl::UnavailableError(
-          fmt::format("planner {}'s clock disagrees with the switches'", context_.index)));
-    }
-    const absl::Status plausible =
-        finding == ClockWitness::Finding::kRight ? absl::OkStatus() : calendar_.CheckClock();
-    plausible.ok() ? Prepare(base) : FailBatch(plausible);
-  });
+  witness_.Ask(base->plan->members.SwitchesIn(base->Present(calendar_.Current())),
+               [this, base](ClockWitness::Finding finding) {
+                 if (finding == ClockWitness::Finding::kWrong) {
+                   return FailBatch(absl::UnavailableError(fmt::format(
+                       "planner {}'s clock disagrees with the switches'", context_.index)));
+                 }
+                 const absl::Status plausible = finding == ClockWitness::Finding::kRight
+                                                    ? absl::OkStatus()
+                                                    : calendar_.CheckClock();
+                 plausible.ok() ? Prepare(base) : FailBatch(plausible);
+               });
 }
 
 absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {

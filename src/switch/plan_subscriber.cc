@@ -217,7 +217,10 @@ void PlanSubscriber::Keep(const std::string& body, store::StoredPlan stored) {
   base_hash_ = HashBytes(base_->program);
   loaded_[stored.plan->from] = {body, stored.plan};
   if (At(kNever) != stored.plan) return;
-  std::vector<uint32_t> streams = stored.plan->members.StreamsIn(kNever);
+  std::vector<uint32_t> streams;
+  for (uint32_t id = 0; id < stored.plan->members.streams.size(); ++id) {
+    if (stored.plan->members.streams[id].ServesFrom(stored.plan->from)) streams.push_back(id);
+  }
   if (!streams.empty()) sources_.back().choices = std::move(streams);
   on_members_(stored.plan->members);
 }

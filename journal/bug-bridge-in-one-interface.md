@@ -17,7 +17,23 @@ Now one pair counts only on an interface with little else, and half of a flood i
 
 **Cost.** One more public capture is degraded, `tcpdump-pptp.pcap`. It does hold each of one host's 8 packets twice, five of them once with padding and once without.
 
-**Still open.** If no packet within a second is numbered, as with IPv6 and UDP alone, a doubled capture is byte for byte that of a sender who sends everything twice.
-Doubting that too would degrade the output of most packet generators. Three copies, a copy over 1 ms later, and a bridge that forwards under half of a sender's packets are not noticed either.
+**Frames without numbers, three copies and slow copies** still counted. The file has more evidence than numbers: a sender's frames differ from each other, and yet most come equally often.
+`doubled_links.cc` now also takes that for a bridge, for two to four copies within 0.9 s, if such frames outnumber the sender's others by three. A frame is evidence only if its content is new, or its repeat is ten times as quick
+as the sender's pace. That spares generators which send one payload from many addresses. Packets to groups are no evidence, as LLMNR and SSDP repeat them. Of a flood, one frame in as many as there are sides is kept,
+and only the first if the bridge is slow: the copies that reach the next window would make its count too high.
 
-**Tests.** `CaptureIndexTest.ABridgesTwoSidesInOneInterfaceAreInDoubt`, `AFloodOrAnOddRepeatIsNoBridge`, and `KnownBugABridgeOfFramesWithoutNumbersCountsTwice`.
+A real TCP capture of 216 frames, merged with one or two copies of itself 20 µs, 5 ms or 0.4 s later, gave an `exact` 432 or 648 in five of the six cases. All now give 216, degraded. The public captures are as before.
+A capture of one sender is now read a second time if any frame repeats.
+
+**No fix is possible for the rest.** In each row the two files are equal byte for byte. To doubt the left is to degrade the right, which is ordinary, and whose full count is what a query about floods is for.
+
+| a bridge's two sides | one link |
+|---|---|
+| 1,000 equal packets | a flood of 2,000 equal packets |
+| one payload from a new port every 2 ms, with copies 1 ms later | a generator that sends a packet each ms, two from each port |
+| one or two packets without numbers in three seconds | duplicate acknowledgements over IPv6 |
+| copies a second later | a client that retries, or `tcpreplay --loop 2` |
+| under half of a sender's packets are forwarded | a sender that repeats some packets |
+
+**Tests.** `CaptureIndexTest.ABridgesTwoSidesInOneInterfaceAreInDoubt`, `ABridgeNeedsNoNumbersAndMayBeSlowOrHaveThreeSides`, `AFloodOnABridgeIsNotOvercounted`, `AFloodOrAnOddRepeatIsNoBridge`,
+`AGeneratorOrARetryIsNoBridge`, and `KnownBugABridgeOfOneFrameWithoutANumberCountsTwice`.

@@ -88,6 +88,21 @@ class CapturesTest(ClusterTestCase):
             done = self.replay({"edge.pcap.bz2": whole + rest, "other.pcap": pcap([12])})
             self.assertEqual(self.outcomes(done, "syns")[-1], outcome)
 
+    def test_a_core_port_with_a_large_number_counts_only_what_the_host_sent(self):
+        data = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 276)
+        for window, port, way in ((10, 70_000, 0), (11, 70_000, 4), (12, 70_001, 0)):
+            packet = SYN[14:18] + bytes([0, window]) + SYN[20:]
+            frame = struct.pack(">HHIHBB8x", 0x800, 0, port, 1, way, 6) + packet
+            data += struct.pack("<IIII", 3 * window, 0, len(frame), len(frame)) + frame
+        (self.folder / "edge.pcap").write_bytes(data)
+        query = "query q { packets | filter in_port >= 70000 | reduce n = count() by switch }"
+        done = needlepoint(
+            *("run", "--traces", self.folder / "edge.pcap"),
+            *("--queries", self.write("q.npq", query)),
+            *("--config", self.write("c.toml", "core_ports.edge = [70000]")),
+        )
+        self.assertEqual(self.outcomes(done, "q"), [("exact", 0), ("exact", 1), ("exact", 1)])
+
     def test_the_first_window_of_1970_is_exact(self):
         done = self.replay({"edge.pcap": pcap([0, 1])})
         self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 1)])

@@ -22,7 +22,6 @@ constexpr std::array<std::string_view, 7> kStrategyNames = {
 
 constexpr int64_t kBillion = 1'000'000'000;
 constexpr Nanos kHour = 3'600 * kSecond;
-constexpr int64_t kMaxPort = 65'535;
 
 using Count = Ranged<int64_t>;
 struct Duration : Count {};
@@ -161,8 +160,8 @@ absl::Status ReadCorePorts(const toml::table& table, Config& config) {
   for (const auto& [name, node] : table) {
     NP_ASSIGN_OR_RETURN(
         const auto ports,
-        ReadList<int64_t>(node, name, fmt::format("port numbers from 0 to {}", kMaxPort),
-                          [](const int64_t& port) { return 0 <= port && port <= kMaxPort; }));
+        ReadList<int64_t>(node, name, fmt::format("port numbers from 0 to {}", kHighestPort),
+                          [](const int64_t& port) { return 0 <= port && port <= kHighestPort; }));
     config.core_ports[std::string(name.str())].assign(ports.begin(), ports.end());
   }
   return absl::OkStatus();

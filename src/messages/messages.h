@@ -16,7 +16,7 @@ namespace needlepoint::messages {
 
 // The protocol's version follows the types inside Message by itself. Raise this when only their
 // meaning changes.
-inline constexpr int kProtocolRevision = 2;
+inline constexpr int kProtocolRevision = 3;
 
 enum class Role : uint8_t { kSwitch, kStream, kPlanner, kConductor };
 

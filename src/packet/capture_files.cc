@@ -1,5 +1,6 @@
 #include "packet/capture_files.h"
 
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -27,6 +28,7 @@ struct Name {
   bool has_extension = false;
   int64_t first_number = 0;
   bool counts_up = false;
+  std::optional<absl::CivilSecond> time;
 };
 
 Name SplitName(const fs::path& path) {
@@ -35,7 +37,7 @@ Name SplitName(const fs::path& path) {
   static const std::regex kExtension(
       R"((.+?)(?:(\.pcap|\.pcapng)|(\.cap|\.dmp))(?:\.?(\d*)|[-_.](\d{4}[-_.:T\d]{4,})))");
   // edge_00001_20231114221321, which is also written the other way round.
-  static const std::regex kCounted(R"((.+)_(?:(\d{5,6})_\d{14}|\d{14}_(\d{5,6})))");
+  static const std::regex kCounted(R"((.+)_(?:(\d{5,6})_(\d{14})|\d{14}_(\d{5,6})))");
   // A date, perhaps with a time of day, or a Unix time.
   static const std::regex kTimed(
       R"((.*?[^-_.])[-_.](?:20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?:[-_.T:]?[0-5]\d){0,3}Z?|1\d{9}))");
@@ -52,7 +54,10 @@ Name SplitName(const fs::path& path) {
     if (name.piece.size() <= kMostCountingDigits) name.number = std::stoll("0" + name.piece);
   }
   if (std::regex_match(name.whole, parts, kCounted)) {
-    name.number = std::stoll(parts.str(2) + parts.str(3));
+    name.number = std::stoll(parts.str(2) + parts.str(4));
+    if (absl::Time time; absl::ParseTime("%E4Y%m%d%H%M%S", parts.str(3), &time, nullptr)) {
+      name.time = absl::ToCivilSecond(time, absl::UTCTimeZone());
+    }
     name.first_number = 1;
   } else if (std::regex_match(name.whole, parts, kTimed)) {
     name.number.reset();
@@ -122,7 +127,8 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
                                                             .number = name.number,
                                                             .first_number = name.first_number,
                                                             .day = DayOf(name),
-                                                            .counts_up = name.counts_up});
+                                                            .counts_up = name.counts_up,
+                                                            .named_time = name.time});
     if (!is_new) return Twins(other->second.path, *entry, name.whole);
   }
   if (error) return BadInput("cannot read {}: {}", path.string(), error.message());
@@ -134,7 +140,7 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
       const CapturePiece& piece = pieces.begin()->second;
       Capture& alone = captures.emplace_back(Alone(piece.path));
       // Other switches' captures may cover the time of the pieces that its number shows to be gone.
-      if (by_stem.size() > 1 && piece.number > piece.first_number) {
+      if (by_stem.size() > 1 && piece.number > 0) {
         alone = {alone.switch_name, path / (stem + '*'), {piece}};
       }
       continue;

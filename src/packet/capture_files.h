@@ -21,6 +21,7 @@ struct CapturePiece {
   int64_t name_order = 0;             // Among the capture's pieces, by the dates in their names.
   std::optional<absl::CivilDay> day;  // If logrotate has put one after its extension.
   bool counts_up = false;             // Its number is written as only `tcpdump -C` does.
+  std::optional<absl::CivilSecond> named_time;  // If it follows its number, as with `editcap`.
 };
 
 // What a capture held when it was read.

@@ -40,11 +40,18 @@ std::string Interface(uint32_t link_type) {
   return Block(1, fmt::format("{:04x} 0000 00000000", link_type));
 }
 
+std::string RecordAt(int64_t micros, const std::string& hex = kFrame,
+                     const std::string& options = "", uint32_t interface = 0,
+                     size_t snap_length = kMaxFrameBytes) {
+  const std::string kept = Hex(hex).substr(0, snap_length);
+  return Block(6, fmt::format("{:08x} {:016x} {:08x} {:08x} {}{} {}", interface, micros,
+                              kept.size(), Hex(hex).size(), absl::BytesToHexString(kept),
+                              std::string(2 * (-kept.size() % 4), '0'), options));
+}
+
 std::string Record(int64_t second, const std::string& hex = kFrame, const std::string& options = "",
                    uint32_t interface = 0) {
-  const size_t size = Hex(hex).size();
-  return Block(6, fmt::format("{:08x} {:016x} {:08x} {:08x} {}{} {}", interface, second * 1'000'000,
-                              size, size, hex, std::string(2 * (-size % 4), '0'), options));
+  return RecordAt(second * 1'000'000, hex, options, interface);
 }
 
 std::string Statistics(int64_t second, uint64_t drops, uint32_t option = 5) {
@@ -259,15 +266,161 @@ TEST_F(CaptureIndexTest, AFloodOrAnOddRepeatIsNoBridge) {
   EXPECT_EQ(Fate(one + one + flood + flood + flood), "kkkkk");
 }
 
+// Four frames, `pace` apart, that each come at these delays. `ip` gives the nth.
+std::string Repeated(std::string (*ip)(int), int64_t pace_micros, std::vector<int64_t> delays) {
+  std::string blocks;
+  for (int i = 0; i < 4; ++i) {
+    for (const int64_t delay : delays) {
+      blocks += RecordAt(1'000'000 + i * pace_micros + delay, kMacs + "0800" + ip(i));
+    }
+  }
+  return blocks;
+}
+
+std::string NewPayload(int i) { return Ipv4("11", fmt::format("04d2 0050 0009 0000 6{}", i)); }
+std::string NewPort(int i) { return Ipv4("11", fmt::format("04d{} 0050 0009 0000 61", i)); }
+
+TEST_F(CaptureIndexTest, ABridgeNeedsNoNumbersAndMayBeSlowOrHaveThreeSides) {
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 20})), "k-k-k-k- degraded");
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 500'000})), "k-k-k-k- degraded");
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 20, 30})), "k--k--k--k-- degraded");
+  EXPECT_EQ(Fate(Repeated(NewPort, 1'000, {0, 20})), "k-k-k-k- degraded");
+}
+
+TEST_F(CaptureIndexTest, AGeneratorOrARetryIsNoBridge) {
+  EXPECT_EQ(Fate(Repeated(NewPort, 1'000, {0, 500})), "kkkkkkkk");
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 999'000})), "kkkkkkkk");
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 1, 2, 3, 4})), std::string(20, 'k'));
+  const auto to_group = [](int i) {
+    return absl::StrReplaceAll(NewPayload(i), {{"c6336407", "e00000fc"}});
+  };
+  EXPECT_EQ(Fate(Repeated(to_group, 10, {0, 100'000})), "kkkkkkkk");
+}
+
+TEST_F(CaptureIndexTest, AFloodOnABridgeIsNotOvercounted) {
+  const auto flood = [](int64_t micros) { return RecordAt(micros) + RecordAt(micros); };
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 1, 2}) + flood(1'500'000) + flood(1'500'001) +
+                 flood(1'500'002)),
+            "k--k--k--k--k--k-- degraded");
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 500'000}) + flood(1'700'000) + flood(2'200'000)),
+            "k-k-k-k-k--- degraded");
+}
+
 // Byte for byte, this is also a sender that repeats itself.
-TEST_F(CaptureIndexTest, KnownBugABridgeOfFramesWithoutNumbersCountsTwice) {
+TEST_F(CaptureIndexTest, KnownBugABridgeOfOneFrameWithoutANumberCountsTwice) {
   EXPECT_NE(Fate(Record(1) + Record(1)), "kk");
 }
 
-TEST_F(CaptureIndexTest, KnownBugATunnelsEndCountsTheOuterAndTheInnerPacket) {
-  EXPECT_NE(Fate(Cooked(2, Way::kIn, Ipv4("04", kSyn, kOtherEnds)) + Cooked(5, Way::kIn, kSyn, 0),
-                 kCooked2),
-            "kk");
+std::string InUdp(const std::string& port, const std::string& data) {
+  return Ipv4("11", fmt::format("c350 {} {:04x} 0000 {}", port, 8 + Hex(data).size(), data),
+              kOtherEnds);
+}
+
+const std::string kInGre = Ipv4("2f", "2000 0800 00000007" + kSyn, kOtherEnds);
+const std::string kInnerFrame = "000000000008 000000000009 0800" + kSyn;
+
+TEST_F(CaptureIndexTest, AtATunnelsEndAPacketCountsAsItCameIn) {
+  const std::string in_ipv6 = "60000000 0030 3c40" + std::string(63, '2') + "1 04 00 040104 010100";
+  const std::vector<std::pair<std::string, int>> tunnels = {
+      {Ipv4("04", kSyn, kOtherEnds), 0},
+      {in_ipv6 + kSyn, 0},
+      {kInGre, 0},
+      {InUdp("0868", "34ff 0030 00000001 00000085 01100100" + kSyn), 0},
+      {Ipv4("2f", "0000 6558" + kInnerFrame, kOtherEnds), 9},
+      {InUdp("12b5", "08000000 00000100" + kInnerFrame), 9},
+      {InUdp("3039", "08000000 00000100" + kInnerFrame), 9},
+      {InUdp("17c1", "0100 6558 00000100 01020300" + kInnerFrame), 9}};
+  for (const auto& [outer, neighbor] : tunnels) {
+    SCOPED_TRACE(outer);
+    const std::string inner = Cooked(5, Way::kIn, kSyn, neighbor);
+    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + inner, kCooked2), "k-");
+    EXPECT_EQ(Fate(inner + Cooked(2, Way::kIn, outer), kCooked2), "-k");
+    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(3, Way::kOut, kSyn), kCooked2), "k-");
+    EXPECT_EQ(Fate(Cooked(3, Way::kIn, kSyn) + Cooked(5, Way::kOut, kSyn, neighbor) +
+                       Cooked(2, Way::kOut, outer),
+                   kCooked2),
+              "k--");
+    // It may have come in by two ways.
+    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(3, Way::kIn, kSyn, 3), kCooked2),
+              "k- degraded");
+    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(3, Way::kOut, outer), kCooked2), "k-");
+    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(5, Way::kIn, Numbered(kSyn), 0), kCooked2),
+              "kk");
+  }
+}
+
+TEST_F(CaptureIndexTest, WhatLeavesATunnelMayBeTranslatedOrEnterAnother) {
+  const std::string in = Cooked(2, Way::kIn, kInGre);
+  const std::string translated = Ipv4("06", kTcp, "c0000209 c6336407", "3f");
+  EXPECT_EQ(Fate(in + Cooked(5, Way::kIn, kSyn, 0) + Cooked(3, Way::kOut, translated), kCooked2),
+            "k-- degraded");
+  EXPECT_EQ(Fate(in + Cooked(3, Way::kOut, Ipv4("04", kSyn, "0a000003 0a000004")), kCooked2), "k-");
+}
+
+TEST_F(CaptureIndexTest, AllFragmentsOfAnOuterPacketAreCopies) {
+  const std::string first = Numbered(Ipv4("04", kSyn, kOtherEnds)).replace(15, 4, "2000");
+  const std::string last = Numbered(Ipv4("04", "0000", kOtherEnds)).replace(15, 4, "0005");
+  EXPECT_EQ(
+      Fate(Cooked(3, Way::kIn, kSyn) + Cooked(2, Way::kOut, first) + Cooked(2, Way::kOut, last),
+           kCooked2),
+      "k--");
+}
+
+TEST_F(CaptureIndexTest, ATunnelsEndIsInDoubtWithoutDirectionsOrIfItCannotBeRead) {
+  const std::string outer = Record(1, kOtherMacs + "0800" + kInGre);
+  const std::string inner = Record(1, kFrame, "", 1);
+  EXPECT_EQ(Fate(Interface(1) + outer + inner + outer + inner), "k-k- degraded");
+  EXPECT_EQ(Fate(Interface(1) + inner + outer + inner + outer), "k-k- degraded");
+
+  const std::string sealed =
+      Cooked(2, Way::kIn, InUdp("ca6c", "04000000" + std::string(99, 'a') + "a"));
+  const std::string opened = Record(1, "0800 0000 00000005 fffe 00 00 0000000000000000" + kSyn);
+  EXPECT_EQ(Fate(sealed + opened, kCooked2), "k- degraded");
+  EXPECT_EQ(Fate(sealed + Cooked(3, Way::kIn, kSyn), kCooked2), "kk");
+  EXPECT_EQ(Fate(sealed + Cooked(2, Way::kIn, kInGre) + opened, kCooked2), "kk-");
+
+  const std::string vxlan = kOtherMacs + "0800" + InUdp("12b5", "08000000 00000100" + kInnerFrame);
+  for (const size_t snap : {56, 76, 96}) {
+    const std::string cut = RecordAt(1'000'000, vxlan, kInbound, 0, snap);
+    EXPECT_EQ(Fate(Interface(1) + cut + Record(1, kFrame, kInbound, 1)), "k- degraded") << snap;
+  }
+}
+
+TEST_F(CaptureIndexTest, IpsecWithoutAnInterfaceOfItsOwnIsInDoubt) {
+  const auto esp = [](int n) { return Ipv4("32", fmt::format("{:0152}", n), kOtherEnds); };
+  const auto at = [](int64_t micros, const std::string& ip, const std::string& way = kInbound) {
+    return RecordAt(1'000'000 + micros, kMacs + "0800" + ip, way);
+  };
+  const auto pair = [&](int n) { return at(100 * n, esp(n)) + at(100 * n + 20, NewPort(n)); };
+  EXPECT_EQ(Fate(at(0, esp(1)) + at(0, kSyn)), "k- degraded");
+  EXPECT_EQ(Fate(pair(1) + pair(2) + pair(3)), "k-k-k- degraded");
+  EXPECT_EQ(Fate(at(0, kSyn) + at(20, esp(1), kOutbound)), "k- degraded");
+  // These pass through, or are the host's own.
+  EXPECT_EQ(Fate(at(0, esp(0)) + pair(1) + pair(2) + pair(3)), "kkkkkkk");
+  EXPECT_EQ(Fate(at(0, esp(1)) + at(0, kSyn) + at(20, esp(1), kOutbound)), "kk-");
+  EXPECT_EQ(Fate(at(0, kSyn) + at(10, kSyn, kOutbound) + at(20, esp(1), kOutbound)), "k-k");
+}
+
+// Byte for byte, these are also two packets on a link between routers.
+TEST_F(CaptureIndexTest, KnownBugAnIpsecEndWithoutDirectionsCountsTwice) {
+  const std::string esp = Ipv4("32", std::string(152, 'a'), kOtherEnds);
+  EXPECT_NE(Fate(Record(1, kMacs + "0800" + esp) + Record(1)), "kk");
+}
+
+TEST_F(CaptureIndexTest, TheHostsOwnPacketsCountAtACorePort) {
+  core_ports_ = {3};
+  const auto own = [&](const std::string& blocks) {
+    return Index(blocks, kCooked2)->copies.own_at_core_ports.size();
+  };
+  EXPECT_EQ(own(Cooked(3, Way::kOut, kSyn)), 1);
+  EXPECT_EQ(own(Cooked(3, Way::kIn, kSyn)), 0);
+  EXPECT_EQ(own(Cooked(2, Way::kIn, kSyn) + Cooked(3, Way::kOut, kSyn)), 0);
+  EXPECT_EQ(own(Cooked(3, Way::kOut, Ipv4("06", kTcp, kEnds, "3f"))), 0);
+  const auto translated = [](const std::string& ttl) {
+    return Cooked(2, Way::kIn, kSyn) + Cooked(3, Way::kOut, Ipv4("06", kTcp, kOtherEnds, ttl));
+  };
+  EXPECT_EQ(Fate(translated("3f"), kCooked2), "k-");
+  EXPECT_EQ(Fate(translated("40"), kCooked2), "k- degraded");
 }
 
 TEST_F(CaptureIndexTest, ACopyThatIsSecondsAwayIsInDoubt) {

@@ -32,6 +32,7 @@ enum BlockType : uint32_t {
 
 constexpr uint64_t kUnknownCount = ~uint64_t{0};
 constexpr uint32_t kEndOfOptions = 0;
+enum SectionOption : uint32_t { kProgram = 4 };
 enum InterfaceOption : uint32_t { kTimeResolution = 9, kFilter = 11, kTimeOffset = 14 };
 enum StatisticsOption : uint32_t { kStartTime = 2, kInterfaceDrops = 5, kSystemDrops = 7 };
 enum PacketOption : uint32_t { kPacketFlags = 2, kDropCount = 4 };
@@ -193,10 +194,7 @@ bool CaptureReader::PeekBlock(Record& record) {
     }
     if (type == kInterfaceBlock && !ReadInterface(body)) return false;
     if (type == kStatisticsBlock && !ReadStatistics(body)) return false;
-    if (type == kSectionBlock) {
-      if (body.size() < 16 || Read16(body, 4) != 1) return Fail("unknown pcapng version");
-      Notify({Note::Kind::kNewSection});
-    }
+    if (type == kSectionBlock && !ReadSection(body)) return false;
   }
   return false;
 }
@@ -232,6 +230,16 @@ bool CaptureReader::ReadOptions(std::string_view options, Visit visit) {
     options = After(options, 4 + (length + 3) / 4 * 4);
   }
   return status_.ok();
+}
+
+bool CaptureReader::ReadSection(std::string_view body) {
+  if (body.size() < 16 || Read16(body, 4) != 1) return Fail("unknown pcapng version");
+  Note note = {Note::Kind::kNewSection};
+  const bool read = ReadOptions(After(body, 16), [&](uint32_t code, std::string_view /*value*/) {
+    note.names_program |= code == kProgram;
+  });
+  if (read) Notify(note);
+  return read;
 }
 
 bool CaptureReader::ReadInterface(std::string_view body) {

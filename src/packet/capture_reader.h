@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "packet/frame.h"
 #include "packet/input_file.h"
+#include "packet/packet.h"
 
 namespace needlepoint {
 
@@ -38,6 +39,7 @@ class CaptureReader {
     enum class Kind : uint8_t { kNewPiece, kNewSection, kStatistics, kCutShort };
     Kind kind = Kind::kNewPiece;
     size_t piece = 0;
+    bool names_program = false;  // Of kNewSection.
     // Of kStatistics.
     uint32_t interface = 0;
     std::optional<uint64_t> drops;  // Since the capture began.
@@ -123,6 +125,7 @@ class CaptureReader {
   bool NextBlock(uint32_t& type, std::string_view& body);
   template <typename Visit>
   bool ReadOptions(std::string_view options, Visit visit);
+  bool ReadSection(std::string_view body);
   bool ReadInterface(std::string_view body);
   bool ReadStatistics(std::string_view body);
   bool ReadPacketBlock(uint32_t type, std::string_view body, Record& record);
@@ -159,6 +162,7 @@ inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   record.interface = record.frame.in_port = number;
   if (interface.link == Link::kLinuxCooked2 && record.frame.bytes.size() >= 8) [[unlikely]] {
     record.frame.in_port = Load32(record.frame.bytes, 4);
+    if (record.frame.in_port > kHighestPort) return FailDamaged();
   }
   return interface.link != Link::kUnknown || ReadPseudoHeader(interface.link_type, record);
 }

@@ -89,6 +89,9 @@ class CaptureSource : public PacketSource {
         ++known;
       }
       if (record.time < from_ || index_->copies.Has(reader_.record())) continue;
+      if (index_->copies.own_at_core_ports.contains(reader_.record())) {
+        record.frame.in_port |= kOwnPacket;
+      }
       if (record.time >= end) {
         Hold(record);
       } else if (record.time < until) {

@@ -140,10 +140,26 @@ TEST_F(CapturesTest, ACountThatStartsAtZeroMayLoseItsFirstPiece) {
   EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 10), "xxxx......");
 }
 
-// These are also the names of all that `dumpcap` wrote.
-TEST_F(CapturesTest, KnownBugACountThatStartsAtZeroLosesItsFirstFileUnseen) {
-  WritePieces({"", "a_00001_20231114221321.pcap", "a_00002_20231114221421.pcap"});
-  EXPECT_EQ(Lacking(Replay(folder_ / "a*"), 10), "xxxx......");
+TEST_F(CapturesTest, PiecesAsEditcapCutsThemLackTheFileNumberedZero) {
+  // Each piece is its name's time, and those of its packets in seconds.
+  using Pieces = std::vector<std::pair<std::string, std::vector<Nanos>>>;
+  const auto lacks_start = [&](const Pieces& pieces) {
+    std::filesystem::remove_all(folder_);
+    std::filesystem::create_directory(folder_);
+    Write("other.pcap", {0});
+    for (int number = 1; auto [time, packets] : pieces) {
+      for (Nanos& packet : packets) packet *= kSecond;
+      Write(fmt::format("a_{:05}_19700101{}.pcap", number++, time), packets);
+    }
+    known_ = {};
+    return Replay(ListCaptures(folder_)->at(0).path)[0]->Lacks(0);
+  };
+  EXPECT_TRUE(lacks_start({{"000010", {10, 19}}, {"000020", {20, 21}}, {"000022", {22}}}));
+  EXPECT_TRUE(lacks_start({{"053010", {10, 11, 14}}, {"053016", {16}}, {"053020", {20, 24}}}));
+  EXPECT_TRUE(lacks_start({{"000010", {10, 19}}}));
+  // `dumpcap` opens a file before its first packet comes, or cuts by size.
+  EXPECT_FALSE(lacks_start({{"000009", {10, 19}}, {"000020", {20, 21}}, {"000022", {22}}}));
+  EXPECT_FALSE(lacks_start({{"000010", {10, 11, 19}}, {"000020", {20, 21}}, {"000022", {22}}}));
 }
 
 TEST_F(CapturesTest, ALonePieceLacksWhatOtherSwitchesCover) {

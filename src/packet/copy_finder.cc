@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "base/hash.h"
 #include "packet/late_copies.h"
 #include "packet/link_layer.h"
@@ -51,14 +53,19 @@ class Periods {
     const auto doubt = [this](const Sighting& seen) { LeaveOut(seen, Fate::kInDoubt); };
     for (const Sighting& seen : held_[period]) {
       if (seen.fate != Fate::kCounts) LeaveOut(seen, seen.fate);
-      if (seen.fate == Fate::kCounts || seen.fate == Fate::kInDoubt) late_.Add(seen, doubt);
+      if (!seen.IsLikeItsOriginal()) late_.Add(seen, doubt);
+      if (seen.fate == Fate::kCounts && seen.place.is_core && seen.place.SendsOwnPackets()) {
+        copies_.own_at_core_ports.insert(seen.record);
+      }
     }
   }
 
   void LeaveOut(const Sighting& seen, Fate fate) {
     if (copies_.Has(seen.record)) return;
     copies_.records[seen.record] = true;
-    const bool in_doubt = fate == Fate::kInDoubt && !seen.place.is_core;
+    const bool in_doubt =
+        fate == Fate::kInDoubt && (!seen.place.is_core || seen.place.SendsOwnPackets());
+    copies_.at_tunnel_end |= fate == Fate::kTunnelled;
     ++(in_doubt ? copies_.doubtful : copies_.certain);
     if (in_doubt) copies_.windows_in_doubt.insert(WindowOf(seen.time, window_length_));
   }
@@ -79,6 +86,11 @@ std::vector<std::string> Copies::Warnings() const {
   if (certain > 0) {
     warnings.push_back(
         fmt::format("{} frames show a packet for the second time, and are left out", certain));
+  }
+  if (at_tunnel_end) {
+    warnings.emplace_back(
+        "a tunnel ends here, and its packets count only as they came in; to query the traffic "
+        "inside, capture only the tunnel's interface");
   }
   if (doubtful > 0) {
     warnings.push_back(fmt::format(
@@ -101,9 +113,10 @@ void CopyFinder::NotePlace(const CaptureReader::Record& record) {
   // Up to a TCP sequence number, and never into padding. A bridge may change that, and the tags.
   const Unwrapped inner = Unwrap(record.frame);
   const uint64_t frame = HashBytes(inner.rest.bytes.substr(0, inner.type == kEtherIpv4 ? 28 : 48));
-  const bool repeats = std::exchange(recent_frames_[frame % recent_frames_.size()], frame) == frame;
+  // Each tier takes half as many frames as the one before, and so remembers them twice as long.
+  auto& tier = recent_frames_[std::countl_zero(frame | uint64_t{1} << (64 - kTiers))];
   has_several_places_ =
-      place != first_place_ || (repeats && Sight(record, kMaxFrameBytes).is_numbered);
+      place != first_place_ || std::exchange(tier[frame % tier.size()], frame) == frame;
 }
 
 template <typename Visit>

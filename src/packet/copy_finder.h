@@ -3,6 +3,8 @@
 // bond, bridge or VLAN interface that it passes.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <map>
 #include <set>
@@ -23,6 +25,8 @@ struct Copies {
   uint64_t certain = 0;
   uint64_t doubtful = 0;
   std::set<Window> windows_in_doubt;  // Where a record that would count may have been no copy.
+  bool at_tunnel_end = false;
+  absl::flat_hash_set<uint64_t> own_at_core_ports;  // Records that count in spite of their port.
 };
 
 class CopyFinder {
@@ -40,8 +44,8 @@ class CopyFinder {
     if (!has_several_places_) NotePlace(record);
   }
 
-  // Reads the capture again, unless all its frames are from one sender on one link, and none that
-  // it numbered repeats.
+  // Reads the capture again, unless all its frames are from one sender on one link, and none
+  // repeats.
   absl::StatusOr<Copies> Finish(const std::vector<std::filesystem::path>& pieces,
                                 Nanos window_length, const std::vector<uint32_t>& core_ports) const;
 
@@ -57,8 +61,10 @@ class CopyFinder {
   uint64_t records_ = 0;
   bool has_cut_frames_ = false;
   bool has_several_places_ = false;
-  std::pair<uint32_t, uint64_t> first_place_;       // Its interface and sender.
-  std::array<uint64_t, 4'096> recent_frames_ = {};  // Hashes, each in the slot that it selects.
+  std::pair<uint32_t, uint64_t> first_place_;  // Its interface and sender.
+  // Hashes, each in the slot that it selects.
+  static constexpr int kTiers = 12;
+  std::array<std::array<uint64_t, 1'024>, kTiers> recent_frames_ = {};
 };
 
 }  // namespace needlepoint

@@ -1,7 +1,6 @@
 #include "packet/copy_rules.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
@@ -11,6 +10,9 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "packet/doubled_links.h"
+#include "packet/ipsec_ends.h"
+#include "packet/tunnel_ends.h"
 
 namespace needlepoint {
 namespace {
@@ -162,9 +164,7 @@ template <typename Rule, typename Visit>
 bool ForEachPairOfPlaces(Group group, Rule rule, Visit visit) {
   std::map<Place, std::vector<Sighting*>> by_place;
   for (Sighting* seen : group) {
-    if (seen->fate == Fate::kCounts || seen->fate == Fate::kInDoubt) {
-      by_place[seen->place].push_back(seen);
-    }
+    if (!seen->IsLikeItsOriginal()) by_place[seen->place].push_back(seen);
   }
   if (by_place.size() > kMostPlacesCompared) return false;
   for (const auto& [from, originals] : by_place) {
@@ -218,54 +218,6 @@ void FindStacked(Group group, SetFate set_fate) {
   }
 }
 
-// The interfaces that may show both sides of a bridge, as when two captures were merged or a switch
-// mirrors two ports. There, a sender that numbers its packets seems to send most of them twice.
-absl::flat_hash_set<uint64_t> DoublingInterfaces(Group sightings) {
-  struct Repeats {
-    const Sighting* first = nullptr;
-    int64_t count = 1;
-    bool is_pair = false;
-  };
-  absl::flat_hash_map<std::pair<uint64_t, uint16_t>, Repeats> by_frame;
-  for (const Sighting* seen : sightings) {
-    if (!seen->is_numbered || seen->place_number == kSeveralPlaces) continue;
-    const auto [at, is_new] = by_frame.try_emplace({seen->frame, seen->place_number}, seen);
-    Repeats& repeats = at->second;
-    if (is_new) continue;
-    repeats.is_pair = ++repeats.count == 2 &&
-                      seen->time - repeats.first->time <= kLongestBetweenStackedInterfaces;
-  }
-  absl::flat_hash_map<Place, int64_t> lead_of_pairs;
-  absl::flat_hash_map<uint64_t, int64_t> lead_at_interface;
-  for (const auto& [key, repeats] : by_frame) {
-    lead_of_pairs[repeats.first->place] += repeats.is_pair ? 1 : -1;
-    lead_at_interface[repeats.first->place.interface] += repeats.is_pair ? 1 : -1;
-  }
-  absl::flat_hash_set<uint64_t> interfaces;
-  for (const auto& [place, lead] : lead_of_pairs) {
-    // One pair is a sign only if there is little else.
-    if (lead > 1 || lead_at_interface[place.interface] > 0) interfaces.insert(place.interface);
-  }
-  return interfaces;
-}
-
-template <typename SetFate>
-void FindDoubled(Group sightings, SetFate set_fate) {
-  const absl::flat_hash_set<uint64_t> interfaces = DoublingInterfaces(sightings);
-  if (interfaces.empty()) return;
-  absl::flat_hash_map<std::pair<uint64_t, uint16_t>, const Sighting*> latest;
-  for (Sighting* seen : sightings) {
-    if (!interfaces.contains(seen->place.interface)) continue;
-    const Sighting* before =
-        std::exchange(latest[{seen->Key(Likeness::kPacket), seen->place_number}], seen);
-    // Of a flood, every second frame is left.
-    if (before != nullptr && before->fate == Fate::kCounts &&
-        seen->time - before->time <= kLongestForwarding) {
-      set_fate(*seen, Fate::kInDoubt);
-    }
-  }
-}
-
 template <typename SetFate>
 void FindDoubtful(Group group, Likeness likeness, SetFate set_fate) {
   const bool compared = ForEachPairOfPlaces(
@@ -300,7 +252,10 @@ void DecideFates(Group sightings, Nanos from, Nanos until) {
     ForEachGroup(sightings, Likeness::kPacket, /*with_addresses=*/false,
                  [&](Group group) { FindStacked(group, set_fate); });
   }
-  FindDoubled(sightings, set_fate);
+  FindTunnelEnds(sightings, set_fate);
+  const auto doubt = [&](Sighting& seen) { set_fate(seen, Fate::kInDoubt); };
+  FindIpsecEnds(sightings, doubt);
+  FindDoubled(sightings, doubt);
   const bool fragments = std::ranges::any_of(sightings, &Sighting::is_fragment);
   for (size_t i = 0; i < kLikenesses; ++i) {
     const auto likeness = static_cast<Likeness>(i);

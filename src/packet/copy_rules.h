@@ -1,8 +1,8 @@
 // Decides which records show a packet for the second time.
 //
-// A record is a copy only if the capture says so: the packet came in and went out, or one frame of
-// one sender passed interfaces that lie on top of each other. Any other record that may be a copy
-// is in doubt. Those that are left count on every reading of the capture.
+// A record is a copy only if the capture says so: the packet came in and went out, entered or left
+// a tunnel, or one frame of one sender passed interfaces that lie on top of each other. Any other
+// record that may be a copy is in doubt. Those that are left count on every reading of the capture.
 #pragma once
 
 #include <span>

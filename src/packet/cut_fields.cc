@@ -3,10 +3,8 @@
 namespace needlepoint {
 
 uint32_t CutBitsOf(Field field) {
-  const uint32_t headers = (Info(field).present << kCutShift) & ~kCutPort;
+  const uint32_t headers = Info(field).present << kCutShift;
   switch (field) {
-    case Field::kInPort:
-      return kCutPort;
     case Field::kIpDst:
     case Field::kNetDst:
       return headers | kCutIpv4Options;

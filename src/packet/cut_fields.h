@@ -5,10 +5,6 @@
 
 namespace needlepoint {
 
-// Linux's interface numbers can outgrow `in_port`, which then counts as cut.
-inline constexpr uint32_t kHighestPort = (1U << Info(Field::kInPort).width) - 1;
-inline constexpr uint32_t kCutPort = kHasFrame << kCutShift;
-
 // Whether the packet on the wire may have had another value for the field than was parsed, or may
 // have had one though none was. So it may in a frame that cannot be read.
 bool IsCut(Field field, const Packet& packet, std::string_view payload);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "packet/bytes.h"
-#include "packet/cut_fields.h"
 #include "packet/dns.h"
 #include "packet/link_layer.h"
 
@@ -69,6 +68,10 @@ class Parser {
     }
   }
 
+  std::optional<FrameRest> ParseIpHeaders(const Frame& frame) {
+    return Network(LinkLayer(frame)) ? std::optional(rest_) : std::nullopt;
+  }
+
  private:
   void Add(uint32_t bits) { packet_.words[kPresentWord] |= bits; }
 
@@ -128,7 +131,6 @@ class Parser {
     packet_.words[kSrcWord] = Load32(rest_.bytes, 12);
     const std::string_view header = rest_.bytes.substr(0, header_bytes);
     packet_.words[kDstWord] = Load32(header, DestinationOffset(header));
-    packet_.SetBits(Field::kIpLen, length);
     packet_.SetBits(Field::kIpTtl, Load8(rest_.bytes, 8));
     packet_.SetBits(Field::kIpProto, Load8(rest_.bytes, 9));
     packet_.SetBits(Field::kIpFlagsMf, more);
@@ -242,10 +244,13 @@ class Parser {
   packet = {};
   packet.words[kPresentWord] = kHasFrame;
   packet.SetBits(Field::kFrameLen, frame.wire_length);
-  packet.SetBits(Field::kInPort, std::min(frame.in_port, kHighestPort));
-  const std::string_view payload = Parser(frame, packet).Parse(frame);
-  if (frame.in_port > kHighestPort) packet.words[kPresentWord] |= kCutPort;
-  return payload;
+  packet.words[kPortWord] = frame.in_port;
+  return Parser(frame, packet).Parse(frame);
+}
+
+std::optional<FrameRest> ParseIpHeaders(const Frame& frame, Packet& packet) {
+  packet = {};
+  return Parser(frame, packet).ParseIpHeaders(frame);
 }
 
 }  // namespace needlepoint

@@ -1,6 +1,7 @@
 // From a captured frame to its fields, with Wireshark's values. Safe on any bytes.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "packet/frame.h"
@@ -10,6 +11,9 @@ namespace needlepoint {
 
 // Overwrites `packet`, and returns the part of the frame that is its payload.
 std::string_view ParseFrame(const Frame& frame, Packet& packet);
+
+// The same, up to the end of the IP headers. Gives what follows, except in a later fragment.
+std::optional<FrameRest> ParseIpHeaders(const Frame& frame, Packet& packet);
 
 // Needs !batch.Full().
 inline void AddFrame(Nanos time, const Frame& frame, PacketBatch& batch) {

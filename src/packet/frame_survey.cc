@@ -6,56 +6,13 @@
 #include "packet/cut_fields.h"
 #include "packet/frame_parser.h"
 #include "packet/link_layer.h"
+#include "packet/tunnel.h"
 
 namespace needlepoint {
 namespace {
 
 constexpr uint64_t kFramesAllSampled = 1'000;
 constexpr uint64_t kLongestSampleStep = 1'024;
-
-struct Tunnel {
-  std::string_view name;  // Empty if there is none.
-  bool only_mirrors = false;
-};
-
-Tunnel GreTunnel(const Frame& frame, const Packet& packet) {
-  const std::string_view ip = Unwrap(frame).rest.bytes;
-  const std::string_view gre =
-      After(ip, packet.Has(Field::kIpSrc) ? (Load8(ip, 0) & 0xf) * 4 : kIpv6HeaderBytes);
-  const uint32_t type = gre.size() >= 4 ? Load16(gre, 2) : 0;
-  if (type == 0x88be || type == 0x22eb) return {"ERSPAN", true};
-  return {"GRE", type == kEtherArista};
-}
-
-Tunnel TunnelOf(const Frame& frame, const Packet& packet) {
-  if (!packet.Has(Field::kNetProto)) return {};
-  const uint32_t protocol = packet.Bits(Field::kNetProto);
-  if (protocol == kProtoGre) return GreTunnel(frame, packet);
-  if (protocol == kProtoIpv4 || protocol == kProtoIpv6) return {"IP in IP"};
-  if (!packet.Has(Field::kUdpDstPort)) return {};
-  switch (packet.Bits(Field::kUdpDstPort)) {
-    case 4789:
-    case 4790:
-    case 8472:
-      return {"VXLAN"};
-    case 6081:
-      return {"Geneve"};
-    case 4754:
-      return {"GRE in UDP"};
-    case 6635:
-      return {"MPLS in UDP"};
-    case 2152:
-      return {"GTP"};
-    case 37008:
-      return {"TZSP"};
-    case 7932:
-      return {"HP ERM"};
-    case 30030:
-      return {"Juniper's packet mirror"};
-    default:
-      return {};
-  }
-}
 
 }  // namespace
 
@@ -69,7 +26,7 @@ void FrameSurvey::Sample(const Frame& frame) {
   for (size_t i = 0; i < static_cast<size_t>(Field::kPayload) && is_short && !cut_; ++i) {
     cut_ = IsCut(static_cast<Field>(i), packet, payload);
   }
-  const Tunnel tunnel = TunnelOf(frame, packet);
+  const Tunnel tunnel = FindTunnel(frame).value_or(Tunnel{});
   if (tunnel.name.empty()) return;
   ++tunneled_;
   tunnel_ = tunnel.name;
@@ -100,12 +57,6 @@ std::vector<std::string> FrameSurvey::Warnings() const {
     warnings.push_back(fmt::format(
         "this looks like a mirror session in a tunnel ({}), and queries see only the outer headers",
         mirror_.empty() ? tunnel_ : mirror_));
-  }
-  if (highest_port_ > kHighestPort) {
-    warnings.push_back(
-        fmt::format("interface {} has the `in_port` {}, so queries that tell such interfaces apart "
-                    "are degraded",
-                    highest_port_, kHighestPort));
   }
   if (cut_) {
     warnings.emplace_back(

@@ -15,7 +15,6 @@ class FrameSurvey {
     if (++frames_ == next_sampled_) [[unlikely]] {
       Sample(frame);
     }
-    highest_port_ = std::max(highest_port_, frame.in_port);
     if (!IsPlainIp(frame)) [[unlikely]] {
       CountIfUnreadable(frame);
     }
@@ -37,7 +36,6 @@ class FrameSurvey {
   void CountIfUnreadable(const Frame& frame);
 
   uint64_t frames_ = 0;
-  uint32_t highest_port_ = 0;
   uint64_t unreadable_ = 0;
   uint32_t first_unreadable_type_ = 0;
 

@@ -39,6 +39,7 @@ void LossFinder::Add(const CaptureReader::Note& note) {
     case Kind::kNewPiece:
       break;
     case Kind::kNewSection:
+      piece.is_anonymous = !note.names_program;
       drops_.clear();
       earliest_in_section_ = settled_in_ = kNever;
       break;
@@ -47,6 +48,7 @@ void LossFinder::Add(const CaptureReader::Note& note) {
       AddStatistics(note);
       break;
     case Kind::kCutShort:
+      piece.is_cut = true;
       piece.lost_all = is_timeless;
       if (is_timeless) break;
       MarkFromHere(fmt::format("{} is cut short, so results are degraded from its last packet on",

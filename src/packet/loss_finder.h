@@ -28,6 +28,7 @@ class LossFinder {
     PieceSummary& piece = pieces_[piece_];
     if (piece.HasPackets())
       piece.longest_pause = std::max(piece.longest_pause, record.time - piece.last);
+    if (piece.records++ == 0) piece.opening = record.time;
     piece.first = std::min(piece.first, record.time);
     piece.last = std::max(piece.last, record.time);
   }

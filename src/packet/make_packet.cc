@@ -19,7 +19,7 @@ Packet MakeIp(const Flow& flow, IpProtocol protocol, uint32_t transport_bytes) {
   packet.SetBits(Field::kNetLen, length);
   packet.SetBits(Field::kNetProto, protocol);
   // These lie in the same place for both versions, as the ports do for TCP and UDP.
-  packet.SetBits(Field::kIpLen, v6 ? transport_bytes : length);
+  if (v6) packet.SetBits(Field::kIpv6Plen, transport_bytes);
   packet.SetBits(Field::kIpProto, protocol);
   packet.SetBits(Field::kIpTtl, kHopLimit);
   packet.SetBits(Field::kTcpSrcPort, flow.source_port);

@@ -23,6 +23,10 @@ enum Cut : uint32_t {
 };
 static_assert(kHasDnsAnswers << kCutShift < kCutIpv4Options);
 
+// Above `in_port` in kPortWord: the switch itself sent the packet, so it counts at a core port too.
+inline constexpr uint32_t kOwnPacket = 1U << Info(Field::kInPort).width;
+inline constexpr uint32_t kHighestPort = kOwnPacket - 1;  // Also Linux's.
+
 // Every header field of one packet, in one cache line.
 struct alignas(64) Packet {
   std::array<uint32_t, kPacketWords> words;
@@ -65,7 +69,7 @@ struct Topology {
     std::vector<uint32_t> core_ports;  // Packets from these were counted where they entered.
 
     bool Counts(const Packet& packet) const {
-      return std::ranges::find(core_ports, packet.Bits(Field::kInPort)) == core_ports.end();
+      return std::ranges::find(core_ports, packet.words[kPortWord]) == core_ports.end();
     }
   };
   std::vector<Switch> switches;

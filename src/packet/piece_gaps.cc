@@ -4,12 +4,38 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 namespace needlepoint {
 namespace {
 
 // What the names say of a run of pieces. Each is worse than the one before.
 enum class Evidence : uint8_t { kWhole, kNone, kMissing };
+
+// `editcap` counts from 0 and `dumpcap` from 1, with the same names and the same headers. But
+// `editcap` names a piece for its first record's time, and cuts at an exact count or interval.
+bool MayBeEditcaps(std::span<const PieceSummary> all) {
+  const auto pieces = all.first(std::ranges::count_if(all, &PieceSummary::HasPackets));
+  constexpr int64_t kSecondsBetweenTimeZones = 900;
+  if (pieces.empty()) return false;
+  const uint64_t most_records = std::ranges::max(pieces, {}, &PieceSummary::records).records;
+  bool equal_counts = true;
+  Nanos least_interval = 0;
+  Nanos most_interval = kNever;
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    const PieceSummary& piece = pieces[i];
+    const absl::CivilSecond opening = absl::CivilSecond() + piece.opening / kSecond;
+    if (!piece.file.named_time || piece.is_anonymous ||
+        (*piece.file.named_time - opening) % kSecondsBetweenTimeZones != 0) {
+      return false;
+    }
+    // The last piece has what is left, and a damaged one less than it had.
+    equal_counts &= piece.records == most_records || i + 1 == pieces.size() || piece.is_cut;
+    least_interval = std::max(least_interval, piece.last - piece.opening);
+    if (i >= 2) most_interval = std::min(most_interval, piece.opening - pieces[i - 2].last);
+  }
+  return equal_counts || least_interval <= most_interval;
+}
 
 // The pieces in the order in which they are written. A ring starts again after the highest rank.
 class Sequence {
@@ -30,7 +56,9 @@ class Sequence {
     const auto filled = std::ranges::count_if(all, has_packets);
     highest_ = std::ranges::max(all, {}, &Piece::rank).rank;
     const int64_t first_number = numbered_ ? pieces[0].file.first_number : 0;
-    lowest_ = std::min(first_number, std::ranges::min(all, {}, &Piece::rank).rank);
+    lowest_ = MayBeEditcaps(pieces)
+                  ? 0
+                  : std::min(first_number, std::ranges::min(all, {}, &Piece::rank).rank);
     // logrotate numbers backwards.
     const auto counts_up = [](const PieceSummary& piece) { return piece.file.counts_up; };
     const bool backwards =

@@ -16,8 +16,12 @@ struct PieceSummary {
   CapturePiece file;
   Nanos first = kNever;  // Of its packets.
   Nanos last = 0;
+  Nanos opening = 0;  // The time of its first record.
+  uint64_t records = 0;
   Nanos longest_pause = 0;
-  bool lost_all = false;  // It has no packet, but is cut short or records drops.
+  bool is_cut = false;
+  bool lost_all = false;      // It has no packet, but is cut short or records drops.
+  bool is_anonymous = false;  // It is a pcapng file that does not name the program that wrote it.
 };
 
 struct PieceGap {

@@ -44,6 +44,7 @@ enum IpProtocol : uint32_t {
   kProtoRouting = 43,
   kProtoFragment = 44,
   kProtoGre = 47,
+  kProtoEsp = 50,
   kProtoAuthentication = 51,
   kProtoIcmpv6 = 58,
   kProtoNoNextHeader = 59,

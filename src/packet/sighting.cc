@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "packet/link_layer.h"
+#include "packet/tunnel.h"
 
 namespace needlepoint {
 namespace {
@@ -10,6 +11,7 @@ constexpr size_t kArpBytes = 28;
 constexpr size_t kPayloadBytes = 32;
 constexpr size_t kSequenceBytes = 8;  // With the acknowledgement.
 constexpr size_t kLinkAddressBytes = 6;
+constexpr uint64_t kAnyPacket = 1;
 
 std::string_view Part(std::string_view bytes, size_t at, size_t count) {
   return After(bytes, at).substr(0, count);
@@ -20,6 +22,8 @@ bool IsZero(std::string_view bytes) { return bytes.find_first_not_of('\0') == by
 // Fills in what the link's header says. Gives whether the link is a host's loopback.
 bool ReadLinkHeader(const CaptureReader::Record& record, Place& place) {
   constexpr uint32_t kOutgoing = 4, kLoopbackDevice = 772;
+  // Linux's ipip, ip6tnl, sit, gre and ip6gre, and those without a header, such as WireGuard's.
+  constexpr std::array kTunnelDevices = {768U, 769U, 776U, 778U, 823U, 0xfffeU};
   const std::string_view bytes = record.frame.bytes;
   const bool second = record.frame.link == Link::kLinuxCooked2;
   if (record.frame.link == Link::kEthernet) {
@@ -27,6 +31,7 @@ bool ReadLinkHeader(const CaptureReader::Record& record, Place& place) {
     place.receiver = HashBytes(Part(bytes, 0, kLinkAddressBytes));
   }
   if ((!second && record.frame.link != Link::kLinuxCooked) || bytes.size() < 16) {
+    place.is_tunnel = record.frame.link == Link::kRawIp;
     return record.frame.link == Link::kLoopback;
   }
   place.direction = Load8(bytes, second ? 10 : 1) == kOutgoing ? Direction::kOut : Direction::kIn;
@@ -34,7 +39,9 @@ bool ReadLinkHeader(const CaptureReader::Record& record, Place& place) {
   if (Load8(bytes, second ? 11 : 5) != 0) {
     place.sender = HashBytes(Part(bytes, second ? 12 : 6, kLinkAddressBytes));
   }
-  return Load16(bytes, second ? 8 : 2) == kLoopbackDevice;
+  const uint32_t device = Load16(bytes, second ? 8 : 2);
+  place.is_tunnel = std::ranges::count(kTunnelDevices, device) > 0;
+  return device == kLoopbackDevice;
 }
 
 // Others, such as those of groups, are used by many hosts at once.
@@ -66,6 +73,7 @@ void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
   const size_t width = v4 ? 4 : 16;
   const std::string_view addresses = ip.substr(v4 ? 12 : 8, 2 * width);
   seen.addresses = HashBytes(addresses);
+  seen.content = HashBytes(data, identification);
   seen.Key(Likeness::kPacket) =
       HashBytes(Part(transport, 0, tcp || udp ? 4 : 0), Mix(content, seen.addresses));
   if (!IsZero(data)) {
@@ -96,10 +104,8 @@ void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
   if (IsOfOneHost(destination)) seen.Key(Likeness::kDestination) = HashBytes(destination);
 }
 
-}  // namespace
-
-Sighting Sight(const CaptureReader::Record& record, size_t depth) {
-  const Unwrapped frame = Unwrap(record.frame);
+Sighting SightOuterHeaders(const CaptureReader::Record& record, const Unwrapped& frame,
+                           size_t depth) {
   Sighting seen = {.time = record.time,
                    .place = {.interface = uint64_t{record.interface} << 32 | record.frame.in_port,
                              .direction = record.direction,
@@ -112,13 +118,54 @@ Sighting Sight(const CaptureReader::Record& record, size_t depth) {
   if (ip && bytes.size() >= header_bytes) {
     ReadIp(bytes, v4, seen);
   } else if (depth == 0 || (ip && depth < header_bytes)) {
-    seen.Key(Likeness::kBareContent) = 1;  // It may be any packet.
+    seen.Key(Likeness::kBareContent) = kAnyPacket;
   } else {
     seen.frame = seen.Key(Likeness::kPacket) = HashBytes(bytes.substr(0, kArpBytes), frame.type);
+    seen.length = frame.rest.length;
   }
   // What a host sends to itself goes nowhere else.
   if (loopback) seen.keys = {seen.Key(Likeness::kPacket)};
   return seen;
+}
+
+Carried ReadInnerFrame(const Frame& inner, size_t depth) {
+  const Unwrapped frame = Unwrap(inner);
+  const Sighting seen = SightOuterHeaders({.frame = inner}, frame, depth);
+  // Its keys are those of the packet outside the tunnel, unless they lack bytes that it has.
+  const bool v4 = frame.type == kEtherIpv4;
+  const bool is_ip = seen.addresses != 0;
+  const bool tcp = is_ip && Load8(frame.rest.bytes, v4 ? 9 : 6) == kProtoTcp;
+  const size_t keyed = (v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes) +
+                       (tcp ? kTcpHeaderBytes : kUdpHeaderBytes + kPayloadBytes);
+  if (!frame.cut && !frame.rest.CutBefore(std::min(keyed, frame.rest.length))) {
+    return {KeyAsInner(seen, Clue::kPacket), seen.place.sender, Clue::kPacket};
+  }
+  if (is_ip) return {.key = seen.addresses, .clue = Clue::kAddresses};
+  const bool has_header = frame.cut && inner.link == Link::kEthernet;
+  return {.key = has_header ? inner.wire_length - kEthernetHeaderBytes : frame.rest.length,
+          .clue = Clue::kLength};
+}
+
+}  // namespace
+
+Sighting Sight(const CaptureReader::Record& record, size_t depth) {
+  Sighting seen = SightOuterHeaders(record, Unwrap(record.frame), depth);
+  if (seen.Key(Likeness::kDestination) == 0 && seen.Key(Likeness::kSource) == 0) return seen;
+  if (const std::optional<Tunnel> tunnel = FindTunnel(record.frame); tunnel && tunnel->inner) {
+    seen.carried = ReadInnerFrame(*tunnel->inner, depth);
+  } else if (tunnel && !seen.place.is_tunnel) {
+    seen.carried = {.key = kAnyPacket, .is_esp = tunnel->is_esp};
+  }
+  return seen;
+}
+
+uint64_t KeyAsInner(const Sighting& seen, Clue clue) {
+  if (clue == Clue::kAddresses) return seen.addresses;
+  if (clue == Clue::kLength) return seen.length;
+  if (clue == Clue::kNone) return seen.place.is_tunnel ? kAnyPacket : 0;
+  // Offload may merge TCP segments on one side of the tunnel's end, and not on the other.
+  const uint64_t stream = seen.Key(Likeness::kStream);
+  return stream != 0 ? Mix(stream, seen.addresses) : seen.Key(Likeness::kPacket);
 }
 
 }  // namespace needlepoint

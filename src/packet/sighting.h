@@ -30,8 +30,15 @@ struct Place {
   Direction direction = Direction::kUnknown;
   bool names_interface = true;  // A Linux cooked header of version 1 does not.
   bool is_core = false;
+  bool is_tunnel = false;  // The interface is of a kind that takes its packets out of others.
   bool has_label = false;  // A router that swaps an MPLS label leaves the TTL alone.
   bool went_out = false;   // It came in, and was seen to leave unchanged.
+
+  // Whether a packet that leaves here, and is no copy, is the host's own. One that came in at an
+  // interface that is not captured has lost some of the TTL that a sender starts with.
+  bool SendsOwnPackets() const {
+    return direction == Direction::kOut && (ttl <= 1 || ttl == 64 || ttl == 128 || ttl == 255);
+  }
 
   auto operator<=>(const Place&) const = default;
   template <typename Hash>
@@ -42,12 +49,24 @@ struct Place {
 
 inline constexpr uint16_t kSeveralPlaces = UINT16_MAX;
 
-enum class Fate : uint8_t { kCounts, kForwarded, kStacked, kInDoubt };
+enum class Fate : uint8_t { kCounts, kForwarded, kStacked, kTunnelled, kInDoubt };
+
+// How much a tunnel's packet shows of the one inside, which may be cut off or encrypted.
+enum class Clue : uint8_t { kPacket, kAddresses, kLength, kNone };
+
+struct Carried {
+  uint64_t key = 0;     // That packet's KeyAsInner, or 0 if there is none.
+  uint64_t sender = 0;  // Its link address.
+  Clue clue = Clue::kNone;
+  bool is_esp = false;
+};
 
 // Its hashes are equal in every process, so that all find the same copies.
 struct Sighting {
   uint64_t& Key(Likeness likeness) { return keys[static_cast<size_t>(likeness)]; }
   uint64_t Key(Likeness likeness) const { return keys[static_cast<size_t>(likeness)]; }
+  // It is a copy, and any copy of it is one of its original too.
+  bool IsLikeItsOriginal() const { return fate == Fate::kForwarded || fate == Fate::kStacked; }
 
   Nanos time = 0;
   uint64_t record = 0;
@@ -56,8 +75,9 @@ struct Sighting {
   uint16_t place_number = kSeveralPlaces;
   std::array<uint64_t, kLikenesses> keys = {};  // 0 for a likeness that it cannot have.
   uint64_t addresses = 0;
-  uint64_t frame =
-      0;  // Of all its bytes; 0 if too few were captured to tell it from the next packet.
+  uint64_t frame = 0;    // Of all its bytes; 0 if too few were captured to tell it from the next.
+  uint64_t content = 0;  // Of its identification, and its TCP numbers or the start of its payload.
+  Carried carried;
   uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
   uint32_t length = 0;
   bool is_fragment = false;
@@ -67,5 +87,8 @@ struct Sighting {
 
 // Reads `depth` bytes behind the link's headers, as many as the snap length left of every frame.
 Sighting Sight(const CaptureReader::Record& record, size_t depth);
+
+// 0 if no such clue can fit it.
+uint64_t KeyAsInner(const Sighting& seen, Clue clue);
 
 }  // namespace needlepoint

@@ -66,7 +66,9 @@ class Classifier::Builder {
   void Add(const Table& table) {
     Formula match;
     if (!origin_.core_ports.empty()) {
-      match.required.push_back(Compile(NoneOf(Field::kInPort, ~0U, origin_.core_ports)));
+      WordTest at_core = InWord(NoneOf(Field::kInPort, ~0U, origin_.core_ports));
+      at_core.mask |= kOwnPacket;
+      match.required.push_back({Presence(kHasFrame), Intern(at_core), /*negated=*/true});
     }
     for (const Rule& rule : table.match) {
       match.rules.emplace_back();

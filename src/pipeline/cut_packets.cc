@@ -65,7 +65,7 @@ void CutPackets::Withhold(const PacketBatch& batch, Classified& classified) {
 bool CutPackets::IsInDoubt(uint32_t t, const PacketBatch& batch, uint32_t i) const {
   const Table& table = program_.tables[t];
   const Packet& packet = batch.packets[i];
-  if (std::ranges::count(origin_.core_ports, packet.Bits(Field::kInPort)) > 0) return false;
+  if (std::ranges::count(origin_.core_ports, packet.words[kPortWord]) > 0) return false;
   const auto is_cut = [&](Field field) { return IsCut(field, packet, batch.Payload(i)); };
   const auto is_absent = [&](Field field) { return !packet.Has(field) && !is_cut(field); };
   const std::vector<Field>& needed = reads_[t].needed;

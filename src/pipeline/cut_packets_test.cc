@@ -7,6 +7,8 @@
 namespace needlepoint::pipeline {
 namespace {
 
+constexpr size_t kUpToPorts = 40;
+
 Packet Snapped(const Packet& whole, size_t bytes, uint32_t in_port = 0) {
   Packet cut;
   ParseFrame({Link::kEthernet, WriteFrame(whole, "").substr(0, bytes), whole.Bits(Field::kFrameLen),
@@ -46,7 +48,6 @@ TEST(CutPackets, OnlyTablesThatCouldReadWhatWasCutArePartial) {
                                      MirrorOf({Field::kTcpWindow}, {})};
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
-  constexpr size_t kUpToPorts = 40;
   EXPECT_EQ(Counts(*plane, tables.size(), 0, {TcpTo(1), Snapped(TcpTo(1), kUpToPorts)}),
             "2 1+ 0+ 0 0 1+ 1+ ");
   // Nor does the next window suffer, or a packet from a core port matter.
@@ -54,12 +55,23 @@ TEST(CutPackets, OnlyTablesThatCouldReadWhatWasCutArePartial) {
             "1 1 0 0 0 1 1 ");
 }
 
-TEST(CutPackets, APortNumberThatIsTooLargeIsUnknown) {
-  const std::vector<Table> tables = {CountBy({{Field::kInPort}}), CountBy({{Field::kFrameLen}})};
+TEST(CutPackets, APortNumberMayBeAsLargeAsLinuxs) {
+  const std::vector<Table> tables = {CountIf({Equals(Field::kInPort, 65'543)}),
+                                     CountIf({Equals(Field::kInPort, kHighestPort)})};
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
-  EXPECT_EQ(Counts(*plane, tables.size(), 0, {Snapped(TcpTo(1), 999, 65'535)}), "1 1 ");
-  EXPECT_EQ(Counts(*plane, tables.size(), 1, {Snapped(TcpTo(1), 999, 65'543)}), "0+ 1 ");
+  EXPECT_EQ(Counts(*plane, tables.size(), 0, {Snapped(TcpTo(1), 999, 65'543)}), "1 0 ");
+  EXPECT_EQ(Counts(*plane, tables.size(), 1, {Snapped(TcpTo(1), 999, kHighestPort)}), "0 1 ");
+}
+
+TEST(CutPackets, TheSwitchsOwnPacketCountsAtACorePort) {
+  const std::vector<Table> tables = {CountIf({Equals(Field::kInPort, 7)}),
+                                     CountIf({Equals(Field::kTcpFlagsAck, 1)})};
+  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
+  ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
+  EXPECT_EQ(Counts(*plane, tables.size(), 0,
+                   {Snapped(TcpTo(1), 999, 7), Snapped(TcpTo(1), kUpToPorts, 7 | kOwnPacket)}),
+            "1 0+ ");
 }
 
 // A switch's source does not know which switch it feeds.

@@ -31,7 +31,7 @@ TEST(Warnings, PointOutAQueryThatCanNeverGiveARow) {
 }
 
 // Linux's interface numbers do go past 65,535.
-TEST(Warnings, KnownBugALargeInterfaceNumberIsNotRuledOut) {
+TEST(Warnings, ALargeInterfaceNumberIsNotRuledOut) {
   EXPECT_TRUE(Warnings("filter in_port == 70000").empty());
 }
 

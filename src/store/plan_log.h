@@ -24,7 +24,7 @@ namespace needlepoint::store {
 
 // Of the binary parts. It follows the types inside planning::Plan by itself; raise the revision
 // when only their meaning changes. A planner rebuilds plans of another layout from their catalogs.
-inline constexpr int kPlanRevision = 2;
+inline constexpr int kPlanRevision = 3;
 uint32_t PlanLayout();
 
 inline constexpr size_t kPlanChunkBytes = 512 * 1024;

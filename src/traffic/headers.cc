@@ -33,8 +33,8 @@ constexpr auto kPatterns = std::to_array({
 });
 
 void Lengthen(Packet& packet, uint32_t bytes) {
-  for (const Field field : {Field::kFrameLen, Field::kNetLen, Field::kIpLen}) {
-    packet.SetBits(field, packet.Bits(field) + bytes);
+  for (const Field field : {Field::kFrameLen, Field::kNetLen, Field::kIpv6Plen}) {
+    if (packet.Has(field)) packet.SetBits(field, packet.Bits(field) + bytes);
   }
 }
 

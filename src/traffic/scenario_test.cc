@@ -99,7 +99,7 @@ TEST(Scenario, GivesThePacketsThatItAlwaysHas) {
     digest =
         HashBytes(batch.Payload(i), HashWords(batch.packets[i].words, digest + batch.times[i]));
   });
-  EXPECT_EQ(digest, 0x761624bd6c2a0aa9);
+  EXPECT_EQ(digest, 0x4d83d449c1621096);
 }
 
 TEST(Scenario, PacketsDoNotDependOnHowReadsAreCut) {

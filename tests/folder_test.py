@@ -76,7 +76,8 @@ class FolderTest(ClusterTestCase):
         self.succeed("down")
         for path in self.dir, *self.dir.rglob("*"):
             os.chown(path, NOBODY, NOBODY)
-        for command in ["up"], ["restore", backup], ["node", "add", "stream"]:
+        by_hand = [["etcd", "--id", 0, flag] for flag in ("--start-alone", "--trust-disk")]
+        for command in ["up"], ["restore", backup], ["node", "add", "stream"], *by_hand:
             self.assert_refused(f"user {NOBODY}", *command)
         self.assertEqual(processes_using(self.dir), [])
         self.succeed("down")

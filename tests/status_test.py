@@ -36,6 +36,14 @@ class StatusTest(ClusterTestCase):
         self.assertEqual(done.returncode, 1)
         self.assertIn("past the retention", done.stderr)
 
+    def test_a_late_collect_gets_every_result_though_their_plan_is_gone(self):
+        text = "".join(f"query q{i} {{ packets | reduce n = count() }}\n" for i in range(100))
+        self.start({"edge.pcap": pcap([10])}, "--queries", self.write("q.npq", text), "--speed", 10)
+        self.succeed("watch", "q0", "--from", 20, "--count", 1)
+        self.add_query("later")
+        self.succeed("watch", "later", "--count", 40)
+        self.assertEqual(len(self.succeed("collect", "--windows", 10).splitlines()), 1000)
+
     def test_the_key_that_a_switch_holds_cannot_write_to_the_store(self):
         self.start({"edge.pcap": pcap([10])})
         cluster = tomllib.loads((self.dir / "cluster.toml").read_text())["cluster"]

@@ -195,15 +195,23 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     response_ = MakeResponse(reply, parser_->get().version(), keep_alive);
     serializer_.emplace(response_);
     ExpireIn(kIdleTimeout);
-    const Completion next = Then(keep_alive ? &Connection::ReadHeader : &Connection::Linger);
     if (parser_->get().method() == http::verb::head) {
-      return http::async_write_header(*socket_, *serializer_, next);
+      return http::async_write_header(*socket_, *serializer_, Then(&Connection::Replied));
     }
-    if (!reply.stream) return http::async_write(*socket_, *serializer_, next);
+    if (!reply.stream) return WriteReply();
     stream_ = std::move(reply.stream);
     ++server_->streams;
     http::async_write_header(*socket_, *serializer_, Then(&Connection::BeginStream));
   }
+
+  // A slow client may take any time, as long as it takes something.
+  void WriteReply() {
+    if (serializer_->is_done()) return Replied();
+    ExpireIn(kIdleTimeout);
+    http::async_write_some(*socket_, *serializer_, Then(&Connection::WriteReply));
+  }
+
+  void Replied() { response_.keep_alive() ? ReadHeader() : Linger(); }
 
   // Closing with a refused body unread would reset the connection, and the reply could be lost.
   void Linger() {
@@ -235,8 +243,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     unsent_.clear();
     beating_ = false;
     heartbeat_.cancel();
-    ExpireIn(kIdleTimeout);
-    asio::async_write(*socket_, asio::buffer(sending_),
+    const auto while_it_takes = [this](ErrorCode error, size_t written) {
+      if (!closed_) ExpireIn(kIdleTimeout);
+      return asio::transfer_all()(error, written);
+    };
+    asio::async_write(*socket_, asio::buffer(sending_), while_it_takes,
                       Then(last ? &Connection::EndStream : &Connection::Flushed));
   }
 

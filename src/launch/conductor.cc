@@ -1,6 +1,7 @@
 #include "launch/conductor.h"
 
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -204,6 +205,7 @@ void Conductor::Subscribe() {
     results_ = *std::move(opened);
     const Window oldest = results_->position().Oldest();
     if (oldest > last_) return loop_.Stop(planner::PastRetention(last_, oldest));
+    if (oldest > first_) spdlog::warn("the windows before {} are past the retention", oldest);
     ReadResults();
   });
 }
@@ -235,10 +237,51 @@ Nanos Conductor::DelayOf(const store::StoredResult& result) {
   return arrived - (result.window + 1) * cluster_.config.window_length;
 }
 
-absl::Status Conductor::AwaitDelivered(const std::map<std::string, Window>& last_by_query,
-                                       Nanos timeout) {
-  for (const auto& [query, last] : last_by_query) {
-    const absl::Status waited = loop_.RunUntil(
+absl::Status Conductor::AwaitWhileReading(const std::function<bool()>& done, Nanos timeout) {
+  while (true) {
+    const int64_t before = statistics_.results();
+    absl::Status waited = loop_.RunUntil(done, timeout);
+    if (!absl::IsDeadlineExceeded(waited) || statistics_.results() == before) return waited;
+  }
+}
+
+absl::Status Conductor::AwaitCommittedResults() {
+  const auto read = [this] {
+    return loop_.Await<absl::StatusOr<store::Cursors>>(
+        [&](auto done) { store::ReadCursors(self_.store(), done); });
+  };
+  absl::StatusOr<store::Cursors> cursors = read();
+  const Nanos began = net::SteadyNow();
+  while (absl::IsUnavailable(cursors.status()) && net::SteadyNow() - began < kStallLimit) {
+    NP_RETURN_IF_ERROR(loop_.Sleep(kClockPoll));  // The error may be the loop's own, if it stopped.
+    cursors = read();
+  }
+  NP_RETURN_IF_ERROR(cursors.status());
+  const auto has_read_them = [&] {
+    return results_ && (results_->position().done >= cursors->latest_commit ||
+                        results_->position().Oldest() > last_);
+  };
+  absl::Status waited = AwaitWhileReading(has_read_them, kStallLimit);
+  if (!absl::IsDeadlineExceeded(waited)) return waited;
+  return absl::AbortedError("cannot read the results from the store");
+}
+
+absl::Status Conductor::AwaitLastResults() {
+  const Nanos deadline = api::kDeadlineWindows * cluster_.config.window_length;
+  const Nanos timeout = loop_.clock().WallDuration(deadline) + kStallLimit;
+  last_plans_.Start();
+  // A plan is deleted only once all its results are committed.
+  const auto deleted = [&] { return last_plans_.Ready() && last_plans_.FirstFrom() > last_; };
+  NP_RETURN_IF_ERROR(
+      AwaitWhileReading([&] { return last_plans_.At(last_) || deleted(); }, timeout));
+  if (deleted()) return absl::OkStatus();
+  std::map<std::string, Window> owed;
+  for (const planning::PlannedQuery& query : last_plans_.At(last_)->queries) {
+    const Window last = std::min(query.last_window, last_);
+    if (query.first_window <= last) owed[query.name] = std::max(owed[query.name], last);
+  }
+  for (const auto& [query, last] : owed) {
+    const absl::Status waited = AwaitWhileReading(
         [this, &query = query, last = last] {
           return delivered_.contains(query) && delivered_[query] >= last;
         },
@@ -249,41 +292,6 @@ absl::Status Conductor::AwaitDelivered(const std::map<std::string, Window>& last
     }
   }
   return absl::OkStatus();
-}
-
-absl::Status Conductor::AwaitCommittedResults() {
-  const auto read = [this] {
-    return loop_.Await<absl::StatusOr<store::Cursors>>(
-        [&](auto done) { store::ReadCursors(self_.store(), done); });
-  };
-  const Nanos began = net::SteadyNow();
-  absl::StatusOr<store::Cursors> cursors = read();
-  while (absl::IsUnavailable(cursors.status()) && net::SteadyNow() - began < kStallLimit) {
-    NP_RETURN_IF_ERROR(loop_.Sleep(kClockPoll));  // The error may be the loop's own, if it stopped.
-    cursors = read();
-  }
-  NP_RETURN_IF_ERROR(cursors.status());
-  std::map<std::string, Window> committed;
-  for (const auto& [query, cursor] : cursors->by_query) {
-    if (cursor.last <= last_ && cursor.last >= cursors->floor) committed[query] = cursor.last;
-  }
-  return AwaitDelivered(committed, kStallLimit);
-}
-
-absl::Status Conductor::AwaitLastResults() {
-  const Nanos deadline = api::kDeadlineWindows * cluster_.config.window_length;
-  const Nanos timeout = loop_.clock().WallDuration(deadline) + kStallLimit;
-  last_plans_.Start();
-  // A plan is deleted only once all its results are committed.
-  const auto deleted = [&] { return last_plans_.Ready() && last_plans_.FirstFrom() > last_; };
-  NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return last_plans_.At(last_) || deleted(); }, timeout));
-  if (deleted()) return absl::OkStatus();
-  std::map<std::string, Window> owed;
-  for (const planning::PlannedQuery& query : last_plans_.At(last_)->queries) {
-    const Window last = std::min(query.last_window, last_);
-    if (query.first_window <= last) owed[query.name] = std::max(owed[query.name], last);
-  }
-  return AwaitDelivered(owed, timeout);
 }
 
 }  // namespace needlepoint::launch

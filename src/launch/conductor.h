@@ -52,7 +52,8 @@ class Conductor {
   void ReadResults();
   Nanos DelayOf(const store::StoredResult& result);
 
-  absl::Status AwaitDelivered(const std::map<std::string, Window>& last_by_query, Nanos timeout);
+  // Gives up after `timeout` without a result. Delivering one can take any time.
+  absl::Status AwaitWhileReading(const std::function<bool()>& done, Nanos timeout);
   absl::Status AwaitCommittedResults();
   absl::Status AwaitLastResults();
 

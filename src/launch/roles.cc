@@ -9,6 +9,7 @@
 #include "launch/node_watch.h"
 #include "launch/participant.h"
 #include "launch/seat.h"
+#include "launch/state_folder.h"
 #include "packet/captures.h"
 #include "packet/live_source.h"
 #include "packet/timeline.h"
@@ -204,6 +205,10 @@ absl::Status RunPlanner(ClusterFile file, uint32_t index) {
 absl::Status RunEtcd(const ClusterFile& cluster, uint32_t index, const std::filesystem::path& dir,
                      store::Override override) {
   NP_RETURN_IF_ERROR(cluster.RaiseOpenFileLimitForStore());
+  // An override is typed by hand, and its files must be readable to the usual service afterwards.
+  if (override != store::Override::kNone) {
+    NP_RETURN_IF_ERROR(StateFolder{dir}.CheckIsOwn(EtcdFolder(dir, index)));
+  }
   net::EventLoop loop;
   return store::GuardEtcd(loop, cluster.EtcdOptionsOf(index, EtcdFolder(dir, index)), override);
 }

@@ -117,14 +117,16 @@ absl::Status StateFolder::CheckIsNoDeployment() const {
 
 // By a lock, as anyone's editor may have replaced the cluster file, and the folder may be shared.
 absl::Status StateFolder::CheckIsOwn() const {
-  struct stat lock = {};
-  if (stat(Lock({std::string(kEtcdRole), 0}).c_str(), &lock) != 0 || lock.st_uid == geteuid()) {
-    return absl::OkStatus();
-  }
+  return CheckIsOwn(Lock({std::string(kEtcdRole), 0}));
+}
+
+absl::Status StateFolder::CheckIsOwn(const fs::path& entry) const {
+  struct stat found = {};
+  if (stat(entry.c_str(), &found) != 0 || found.st_uid == geteuid()) return absl::OkStatus();
   return BadInput(
       "{0} holds the cluster of user {1}, so nothing was changed: run this as that user, for "
       "example with `sudo -u '#{1}'`",
-      path.string(), lock.st_uid);
+      path.string(), found.st_uid);
 }
 
 absl::Status StateFolder::Clear() const {

@@ -21,16 +21,20 @@ bool Installs(const Verdict& verdict) {
   return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
 }
 
+// The first window whose results show the request's removals, drains or nodes.
+Window StartOf(const Request& request, Window from) {
+  return std::max(from, request.window.value_or(from));
+}
+
 // Pruned queries come first, so that the others get their room.
-std::vector<Change> Expand(const Request& request, const Snapshot& base) {
+std::vector<Change> Expand(const Request& request, const Snapshot& base, Window from) {
   std::vector<Change> changes;
   if (request.prune) {
     std::set<std::string> named;
     for (const Change& change : request.changes) named.insert(change.name);
     for (const PlannedQuery& query : base.plan->queries) {
-      if (query.last_window == kNever && named.insert(query.name).second) {
-        changes.push_back({query.name});
-      }
+      if (query.expires || query.last_window < StartOf(request, from)) continue;
+      if (named.insert(query.name).second) changes.push_back({query.name});
     }
     for (const auto& [name, failed] : base.catalog.failed) {
       if (named.insert(name).second) changes.push_back({name});
@@ -74,11 +78,6 @@ planning::Decision Decide(planning::Planner& planner, const Snapshot& base,
     verdict = {verdict.name, Verdict::Kind::kRemoved, failed->second.version, from};
   }
   return decision;
-}
-
-// The first window whose results show the request's drains or nodes.
-Window StartOf(const Request& request, Window from) {
-  return std::max(from, request.window.value_or(from));
 }
 
 std::vector<planning::Drain> NextDrains(const Plan& plan, const std::vector<Request>& requests,
@@ -224,7 +223,7 @@ Revision Revise(planning::Planner& planner, const Snapshot& base,
   std::vector<Change> changes;
   std::vector<size_t> ends;
   for (const Request& request : requests) {
-    std::ranges::move(Expand(request, base), std::back_inserter(changes));
+    std::ranges::move(Expand(request, base, from), std::back_inserter(changes));
     ends.push_back(changes.size());
   }
   planning::Decision decision = Decide(planner, base, changes, from);

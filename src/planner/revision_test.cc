@@ -46,6 +46,25 @@ TEST_F(RevisionTest, PruningMakesRoomForTheRequestsOwnQueries) {
   EXPECT_EQ(answer.verdicts.at(1).kind, Kind::kRemoved);
 }
 
+TEST_F(RevisionTest, PruningTakesThePlaceOfALaterRemoval) {
+  Start();
+  Change(OnPort("old", 1));
+  Change(OnPort("asked", 2, 50));
+  ASSERT_TRUE(Submit({.changes = {{"old"}}, .window = kFirst + 50}).ok());
+  const Answer answer = Submit({.prune = true}).value();
+  ASSERT_EQ(answer.verdicts.size(), 1);
+  EXPECT_EQ(answer.verdicts[0].name, "old");
+  EXPECT_EQ(FindQuery(*Latest()->plan, "old"), nullptr);
+}
+
+TEST_F(RevisionTest, ASecondRemovalGivesTheWindowOfAnEarlierOne) {
+  Start();
+  Change(OnPort("old", 1));
+  ASSERT_TRUE(Submit({.changes = {{"old"}}, .window = kFirst + 50}).ok());
+  const Answer answer = Submit({.changes = {{"old"}}, .window = kFirst + 60}).value();
+  EXPECT_EQ(answer.verdicts.at(0).first_window, kFirst + 50);
+}
+
 TEST_F(RevisionTest, AScheduledPruningWithNoRoomToWaitChangesNothing) {
   Start();
   FillUp("old");

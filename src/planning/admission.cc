@@ -258,16 +258,20 @@ void NoteFallback(const PlannedQuery& query, std::string_view why, Verdict& verd
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision) {
   Plan& plan = decision.plan;
-  absl::flat_hash_map<std::string_view, int64_t> versions;
+  absl::flat_hash_map<std::string_view, const PlannedQuery*> versions;
   for (const PlannedQuery& query : plan.queries) {
-    versions[query.name] = std::max(versions[query.name], query.version);
+    const PlannedQuery*& latest = versions[query.name];
+    if (latest == nullptr || latest->version < query.version) latest = &query;
   }
   Ends ends;
   for (const Change& change : changes) {
     Verdict verdict{change.name, Verdict::Kind::kNotFound};
     if (const auto latest = versions.extract(change.name)) {
-      const Window end = ends[change.name] = std::max(plan.from, change.not_before);
-      verdict = {change.name, Verdict::Kind::kRemoved, latest.mapped(), end};
+      // It may be due to end sooner.
+      const Window last =
+          std::min(std::max(plan.from, change.not_before) - 1, latest.mapped()->last_window);
+      ends[change.name] = last + 1;
+      verdict = {change.name, Verdict::Kind::kRemoved, latest.mapped()->version, last + 1};
     }
     decision.verdicts.push_back(std::move(verdict));
     decision.drafts.emplace_back();

@@ -135,6 +135,7 @@ absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
       if (!entry.key.starts_with(kCursorPrefix)) return cursors;  // The caller's own reads follow.
       NP_ASSIGN_OR_RETURN(cursors.by_query[entry.key.substr(std::strlen(kCursorPrefix))],
                           DecodeValue<Cursor>(entry));
+      cursors.latest_commit = std::max(cursors.latest_commit, entry.modified);
     }
   }
   return cursors;

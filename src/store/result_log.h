@@ -51,6 +51,7 @@ struct Cursors {
   Window floor = 0;
   Window settled = 0;  // Lags, and may go back.
   Revision revision = 0;
+  Revision latest_commit = 0;  // Of these queries' results.
 };
 
 struct ResultId {

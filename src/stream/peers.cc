@@ -50,28 +50,32 @@ Nanos Peers::Silence(uint32_t node) const {
   return context_.clock.Awake() - *peer->second.unanswered_since;
 }
 
-std::vector<uint32_t> Peers::SilentPredecessors() {
+std::vector<uint32_t> Peers::FailedPredecessors(bool able) {
   const std::vector<uint32_t>& nodes = context_.roster.nodes;
-  std::vector<uint32_t> silent;
+  std::vector<uint32_t> failed;
   // In a small cluster every node is near the front, and a replay waits for all its nodes.
-  if (nodes.size() <= kNearRank + 1 || context_.cluster.unpaced) return silent;
+  if (nodes.size() <= kNearRank + 1 || context_.cluster.unpaced) return failed;
+  const auto has_failed = [able](Health health) {
+    return health == Health::kSilent ||
+           (able && (health == Health::kLacksStore || health == Health::kCutOff));
+  };
   const size_t own = std::ranges::lower_bound(nodes, context_.index) - nodes.begin();
   size_t answering = 0;
-  size_t untried = 0;  // More are tried at once, the more have been silent.
+  size_t untried = 0;  // More are tried at once, the more have failed.
   for (size_t back = 1;
-       back < nodes.size() && answering < kNearRank && untried < kNearRank + silent.size();
+       back < nodes.size() && answering < kNearRank && untried < kNearRank + failed.size();
        ++back) {
     const uint32_t node = nodes[(own + nodes.size() - back) % nodes.size()];
     const Peer& peer = peers_[node];
-    const bool recent = peer.ponged && !peer.unanswered_since &&
-                        context_.clock.Awake() - *peer.ponged < context_.timing.window;
-    if (!recent && Check(node) == Health::kSilent) {
-      silent.push_back(node);
+    const bool was_well = peer.ponged && !peer.unanswered_since && !has_failed(peer.health) &&
+                          context_.clock.Awake() - *peer.ponged < context_.timing.window;
+    if (!was_well && has_failed(Check(node))) {
+      failed.push_back(node);
     } else {
       ++(peer.ponged ? answering : untried);
     }
   }
-  return silent;
+  return failed;
 }
 
 void Peers::AskAboutUnheardSwitches() {

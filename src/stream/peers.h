@@ -24,9 +24,10 @@ class Peers {
   // For how long it has owed an answer.
   Nanos Silence(uint32_t node) const;
 
-  // Those of the nodes just before this one in every line that do not answer. It pings as many as
-  // it takes to find a few that do, each once a window.
-  std::vector<uint32_t> SilentPredecessors();
+  // Those of the nodes just before this one in every line that do not answer or, if this one is
+  // `able`, are not. It pings as many as it takes to find a few others, each of those once a
+  // window.
+  std::vector<uint32_t> FailedPredecessors(bool able);
 
   // Pings the next few nodes, if any switch does not answer this one, to learn if it answers them.
   void AskAboutUnheardSwitches();

@@ -147,12 +147,12 @@ void PendingResults::HandOverLate(Window closed) {
 
 void PendingResults::TakePlaceInLine(Pending& pending) const {
   pending.rank = pending.succession.RankOf(context_.index);
-  pending.turn = pending.succession.TurnOf(pending.rank, silent_);
+  pending.turn = pending.succession.TurnOf(pending.rank, failed_);
 }
 
-void PendingResults::PassOver(std::vector<uint32_t> silent) {
-  if (silent == silent_) return;
-  silent_ = std::move(silent);
+void PendingResults::PassOver(std::vector<uint32_t> failed) {
+  if (failed == failed_) return;
+  failed_ = std::move(failed);
   for (auto& [name, state] : queries_) {
     for (Pending& pending : state.open) TakePlaceInLine(pending);
   }

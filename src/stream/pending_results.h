@@ -64,7 +64,7 @@ class PendingResults {
   void Doubt() { doubted_ = true; }
 
   // This node moves up in line past these.
-  void PassOver(std::vector<uint32_t> silent);
+  void PassOver(std::vector<uint32_t> failed);
 
   bool Listed(Window window) const { return next_ > window; }
 
@@ -128,7 +128,7 @@ class PendingResults {
   store::Cursors cursors_;
   std::map<std::string, QueryState> queries_;
   mutable std::optional<std::vector<const QueryState*>> watched_;  // Unset when out of date.
-  std::vector<uint32_t> silent_;
+  std::vector<uint32_t> failed_;
 
   Window settled_ = 0;
   Window next_ = 0;                   // The first window whose results are not all listed.

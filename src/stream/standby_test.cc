@@ -54,6 +54,29 @@ TEST_F(StandbyTest, ResultsAreOnTimeThoughMostMembersNeverRan) {
   ExpectExact("a", 10, 2 * kWindow);
 }
 
+class StandbyOfManyTest : public Rig, public testing::WithParamInterface<bool> {};
+
+TEST_P(StandbyOfManyTest, NodesThatLoseTheSwitchesOrTheStoreArePassedOverLikeDeadOnes) {
+  std::vector<planning::PlannedQuery> queries;
+  for (uint32_t i = 0; i < 32; ++i) queries.push_back(Query(fmt::format("q{:02}", i), i % 12));
+  Publish(kFirst, queries);
+  Launch(12, 3);
+  time_.RunUntil(Close(kFirst + 2));
+  for (uint32_t index = 0; index < 10; ++index) {
+    (GetParam() ? hosts_[index].cut_from_switches : hosts_[index].store_down) = true;
+  }
+  time_.RunUntil(Close(kFirst + 14));
+  for (const planning::PlannedQuery& query : queries) {
+    const std::vector<Delivery> results = Results(query.name);
+    ASSERT_GE(results.size(), 14) << query.name;
+    for (const Delivery& result : std::span(results).subspan(4)) {
+      EXPECT_EQ(result.missing, 0) << query.name;
+      EXPECT_LT(result.delay, 2 * kWindow) << query.name;
+    }
+  }
+}
+INSTANTIATE_TEST_SUITE_P(, StandbyOfManyTest, testing::Bool());
+
 TEST_F(StandbyTest, ResultsAreOnTimeThoughMostNodesDieAtOnce) {
   std::vector<planning::PlannedQuery> queries;
   for (uint32_t owner = 0; owner < 64; ++owner) {

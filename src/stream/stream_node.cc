@@ -68,7 +68,7 @@ void StreamNode::Tick() {
   puller_.Tick();
   if (clock_.Trusted()) {
     peers_.AskAboutUnheardSwitches();
-    results_.PassOver(peers_.SilentPredecessors());
+    results_.PassOver(peers_.FailedPredecessors(IsAble()));
   }
   AnswerPings();
   Step();
@@ -123,10 +123,12 @@ void StreamNode::AnswerPings() {
   const bool reaches = puller_.ReachesSwitches();
   for (auto& [peer, ping] : std::exchange(pings_, {})) {
     std::erase_if(ping.unheard, [this](uint32_t index) { return puller_.Answers(index) != true; });
-    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), reaches,
-                              reaches && results_.StoreWorks(), std::move(ping.unheard)});
+    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), reaches, IsAble(),
+                              std::move(ping.unheard)});
   }
 }
+
+bool StreamNode::IsAble() const { return puller_.ReachesSwitches() && results_.StoreWorks(); }
 
 // The latest window that has closed, or is about to.
 Window StreamNode::Closing() const {
@@ -157,7 +159,7 @@ void StreamNode::Step() {
     FollowMembers(closing);
     look_ahead_.Advance();
     const bool reaches = puller_.ReachesSwitches();
-    runner_.Begin(closing, reaches && results_.StoreWorks());
+    runner_.Begin(closing, IsAble());
     runner_.Advance(closing, reaches && held_for_earlier_process_ == 0);
   } else {
     runner_.AbandonAll();

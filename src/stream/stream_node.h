@@ -25,6 +25,7 @@ class StreamNode : public net::Node {
   void Tick();
   void Wake();
   void Step();
+  bool IsAble() const;
   Window Closing() const;
   void FollowMembers(Window closing);
   void ReportUsageIfDue(Window closing);

@@ -44,10 +44,10 @@ class Succession {
     return 1 + (after_owner + size() - 1 - skip_) % (size() - 1);
   }
 
-  // The rank, but for the successors before it that are `silent`.
-  uint32_t TurnOf(uint32_t rank, std::span<const uint32_t> silent) const {
+  // The rank, but for the successors before it that are `failed`.
+  uint32_t TurnOf(uint32_t rank, std::span<const uint32_t> failed) const {
     if (rank == kNoRank) return kNoRank;
-    return rank - std::ranges::count_if(silent, [&](uint32_t node) {
+    return rank - std::ranges::count_if(failed, [&](uint32_t node) {
              return RankOf(node) > 0 && RankOf(node) < rank;
            });
   }

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from captures_test import pcap
 from local_cluster import ClusterTestCase, command
 
-
 ROWS = 4000
 
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "planning/witnesses.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
@@ -142,7 +143,7 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
 }
 
 void Scheduler::CheckClock(const SharedSnapshot& base) {
-  witness_.Ask(base->plan->members.SwitchesIn(base->Present(calendar_.Current())),
+  witness_.Ask(planning::WitnessesIn(*base->plan, base->Present(calendar_.Current())),
                [this, base](ClockWitness::Finding finding) {
                  if (finding == ClockWitness::Finding::kWrong) {
                    return FailBatch(absl::UnavailableError(fmt::format(

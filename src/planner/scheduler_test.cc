@@ -251,6 +251,17 @@ TEST_F(SchedulerTest, OneSwitchThatSharesItsErrorDoesNotVouchForAClock) {
   EXPECT_TRUE(absl::IsUnavailable(answer.status()));
 }
 
+TEST_F(SchedulerTest, ADrainedSwitchIsNotAskedTheTime) {
+  Start();
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());
+  sent_.clear();
+  ASSERT_TRUE(Submit({.changes = {TestChange(TestSource("q"))}}).ok());
+  const auto is_pull = [](const auto& sent) {
+    return std::holds_alternative<messages::Pull>(sent);
+  };
+  EXPECT_EQ(std::ranges::count_if(sent_, is_pull), cluster_.topology.switches.size() - 1);
+}
+
 TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {
   Start();
   planning::Change expiring = TestChange(TestSource("brief"));

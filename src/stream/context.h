@@ -1,6 +1,7 @@
 // What the parts of a stream node share. It all outlives them.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "net/environment.h"
@@ -14,6 +15,13 @@ namespace needlepoint::stream {
 struct Roster {
   std::vector<uint32_t> switches;
   std::vector<uint32_t> nodes;
+  std::vector<uint32_t> witnesses = switches;  // See planning::WitnessesIn.
+
+  bool IsWitness(uint32_t index) const { return std::ranges::binary_search(witnesses, index); }
+  // Whether `test` holds for the ids of most witnesses.
+  bool HoldsForMost(const auto& test) const {
+    return 2 * std::ranges::count_if(witnesses, test) > std::ssize(witnesses);
+  }
 };
 
 struct Context {

@@ -197,7 +197,10 @@ void Job::DropStragglers() {
   }
   // Going on without most switches would waste tuples, so that waits until time is short.
   const bool time_is_short = Deadline() - context_.clock.Trace() < context_.timing.least_run;
-  if (2 * stragglers.size() > questions_.size() && !time_is_short) return;
+  const auto straggles = [&](uint32_t index) {
+    return std::ranges::binary_search(stragglers, index);
+  };
+  if (!time_is_short && context_.roster.HoldsForMost(straggles)) return;
   for (const uint32_t index : stragglers) GiveUp(index);
 }
 
@@ -399,11 +402,15 @@ bool Job::ExpectsFirstAnswers() const {
   return false;
 }
 
+// `previous` and old windows also ask switches that are now removed or drained, and may be off.
+bool Job::HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const {
+  return context_.roster.HoldsForMost(
+      [&](uint32_t index) { return index < questions_.size() && test(questions_[index]); });
+}
+
 bool Job::AwaitsMostSwitches() const {
-  const auto asked = std::ranges::count_if(questions_, [](const Question& question) {
-    return question.Open() && question.request->first_sent;
-  });
-  return 2 * asked > context_.switches();
+  return HoldsForMost(
+      [](const Question& question) { return question.Open() && question.request->first_sent; });
 }
 
 bool Job::CheckCutOff() {
@@ -419,12 +426,11 @@ bool Job::IsStraggler(const Question& question, Nanos awake) const {
 
 bool Job::LacksMostSwitches() const {
   const Nanos awake = context_.clock.Awake();
-  const auto lacking = std::ranges::count_if(questions_, [&](const Question& question) {
+  const auto lacks = [&](const Question& question) {
     return question.Open() && (question.given_up || IsStraggler(question, awake));
-  });
-  if (lacking == 0) return false;
-  return !puller_.ReachesSwitches() ||
-         2 * lacking + std::ssize(pending_.plan->DrainedIn(pending_.window)) > context_.switches();
+  };
+  return std::ranges::any_of(questions_, lacks) &&
+         (!puller_.ReachesSwitches() || HoldsForMost(lacks));
 }
 
 bool Job::LacksOnlyTime() const { return WantsNothing() ? ExpectsAnswers() : !throttled_; }

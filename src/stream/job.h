@@ -1,6 +1,8 @@
 // Drives one run, of a whole query or of a part: its rounds, stragglers and deadline.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <vector>
 
@@ -88,6 +90,7 @@ class Job {
   bool Expects(uint32_t switch_index) const;
   bool IsExcused(uint32_t switch_index) const;
   bool IsStraggler(const Question& question, Nanos awake) const;
+  bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
   bool LacksMostSwitches() const;
   int64_t InFlight() const;
   int64_t Estimate(const dataflow::Demand& demand) const;

@@ -47,27 +47,29 @@ bool NodeClock::Tick() {
     witnessed_ = 0;
   }
   const Nanos vote_life = kVoteLifeWindows * std::max(timing_.window, kSecond);
-  switches_.ForgetBefore(lost ? kNever : awake_ - vote_life);
-  peers_.ForgetBefore(leapt ? kNever : awake_ - vote_life);
+  switches_.Forget([&](uint32_t, Nanos cast) { return lost || cast < awake_ - vote_life; });
+  peers_.Forget([&](uint32_t, Nanos cast) { return leapt || cast < awake_ - vote_life; });
   return leapt;
+}
+
+// Whatever transit and pauses took, the reading was made between then and now.
+bool NodeClock::Agrees(Nanos sent, Nanos reading) const {
+  return sent - timing_.clock_tolerance <= reading &&
+         reading <= environment_.Now() + timing_.clock_tolerance;
 }
 
 bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading,
                         bool reaches_switches) {
   const Nanos now = environment_.Now();
-  // Whatever transit and pauses took, the reading was made between then and now.
-  const auto fits = [&](Nanos time) {
-    return sent - timing_.clock_tolerance <= time && time <= now + timing_.clock_tolerance;
-  };
-  const bool agrees = fits(reading);
+  const bool agrees = Agrees(sent, reading);
   // An exchange that spans a step of this clock fits almost any reading.
   const bool prompt = now >= sent && now - sent <= timing_.grant_life;
   if (!prompt) return agrees;
   if (agrees) witnessed_ = std::max(witnessed_, reading);
 
-  const Vote vote = agrees                                ? Vote::kAgrees
-                    : fits(reading + leap_from_switches_) ? Vote::kExplained
-                                                          : Vote::kDissents;
+  const Vote vote = agrees                                        ? Vote::kAgrees
+                    : Agrees(sent, reading + leap_from_switches_) ? Vote::kExplained
+                                                                  : Vote::kDissents;
   const bool is_switch = witness.role == messages::Role::kSwitch;
   if (is_switch || reaches_switches)
     (is_switch ? switches_ : peers_).Cast(witness.index, vote, Awake());
@@ -91,7 +93,7 @@ bool NodeClock::IsOutvoted() const {
   const int margin = switches_.Margin();
   if (margin < 0 && switches_.Against() > 1) return true;
   if (margin <= 0 && switches_.Of(Vote::kExplained) > 0) return true;
-  return -peers_.Margin() > std::max(margin, switches_.empty() ? 0 : 1);
+  return -peers_.Margin() > (margin == 0 && !switches_.empty() ? 1 : std::max(margin, 0));
 }
 
 void NodeClock::Votes::Cast(uint32_t witness, Vote vote, Nanos awake) {
@@ -102,12 +104,18 @@ void NodeClock::Votes::Cast(uint32_t witness, Vote vote, Nanos awake) {
   ++counts_[static_cast<size_t>(vote)];
 }
 
-void NodeClock::Votes::ForgetBefore(Nanos awake) {
+void NodeClock::Votes::Forget(absl::FunctionRef<bool(uint32_t witness, Nanos cast)> is_void) {
   std::erase_if(votes_, [&](const auto& entry) {
     const auto [vote, cast] = entry.second;
-    if (cast < awake) --counts_[static_cast<size_t>(vote)];
-    return cast < awake;
+    if (!is_void(entry.first, cast)) return false;
+    --counts_[static_cast<size_t>(vote)];
+    return true;
   });
+}
+
+void NodeClock::KeepOnlyVotesOf(std::span<const uint32_t> switches) {
+  switches_.Forget(
+      [&](uint32_t witness, Nanos) { return !std::ranges::binary_search(switches, witness); });
 }
 
 bool NodeClock::Trusted() const {

@@ -1,8 +1,11 @@
 // A stream node's sense of time, and how far it can be trusted.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <map>
+#include <span>
 
 #include "net/environment.h"
 #include "stream/timing.h"
@@ -29,9 +32,14 @@ class NodeClock {
   // at most two ticks on real time. The budget is kept in this time.
   Nanos Awake() const;
 
-  // Notes another node's reading of the time, in answer to a message that left at `sent`. Returns
-  // whether it agrees with this node's. A stream node has a vote if it `reaches_switches`.
+  // With another node's reading of the time, in answer to a message that left at `sent`.
+  bool Agrees(Nanos sent, Nanos reading) const;
+
+  // The same, and notes it as a vote. A stream node has a vote if it `reaches_switches`.
   bool Compare(messages::NodeId witness, Nanos sent, Nanos reading, bool reaches_switches = false);
+
+  // Takes back the votes of all other switches. The ids are in order.
+  void KeepOnlyVotesOf(std::span<const uint32_t> switches);
 
   // Whether enough witnesses agree for the node to decide that a window has closed.
   bool Trusted() const;
@@ -51,7 +59,7 @@ class NodeClock {
   class Votes {
    public:
     void Cast(uint32_t witness, Vote vote, Nanos awake);
-    void ForgetBefore(Nanos awake);
+    void Forget(absl::FunctionRef<bool(uint32_t witness, Nanos cast)> is_void);
     bool empty() const { return votes_.empty(); }
     int Of(Vote vote) const { return counts_[static_cast<size_t>(vote)]; }
     int Against() const { return Of(Vote::kDissents) + Of(Vote::kExplained); }

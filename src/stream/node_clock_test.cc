@@ -24,5 +24,21 @@ TEST(NodeClock, IsTrustedAgainOnceHalfOfTheSwitchesAgree) {
   EXPECT_TRUE(clock.Trusted());
 }
 
+TEST(NodeClock, TheOnlySwitchAndOnePeerOutvoteAClockThatHasDrifted) {
+  net::VirtualTime time(100 * kSecond);
+  net::VirtualEnvironment environment(time);
+  const Timing timing(3 * kSecond);
+  NodeClock clock(environment, timing);
+  const auto hear = [&](messages::Role role, Nanos error) {
+    clock.Compare({role, 0}, time.Now(), time.Now() + error, true);
+  };
+  hear(messages::Role::kSwitch, 0);
+  hear(messages::Role::kSwitch, -5 * kSecond);
+  hear(messages::Role::kStream, 0);
+  EXPECT_TRUE(clock.Trusted());
+  hear(messages::Role::kStream, -5 * kSecond);
+  EXPECT_FALSE(clock.Trusted());
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

@@ -253,7 +253,7 @@ void Puller::CompareWithPeers() {
   const Nanos awake = context_.clock.Awake();
   unheard_.clear();
   peers_reach_more_ = false;
-  for (const uint32_t index : context_.roster.switches) {
+  for (const uint32_t index : context_.roster.witnesses) {
     if (index >= links_.size()) break;
     auto& heard = links_[index].heard_by_peers;
     if (!Overdue(index) || (heard && awake - heard->second > timing.silent_after)) heard.reset();
@@ -284,7 +284,9 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
     round_due_ = context_.clock.Awake() + context_.timing.answer_gap;
     if (--round_pulls_ == 0) context_.wake();
   }
-  if (!context_.clock.Compare({messages::Role::kSwitch, switch_index}, sent.clock, report.clock)) {
+  if (context_.roster.IsWitness(switch_index))
+    context_.clock.Compare({messages::Role::kSwitch, switch_index}, sent.clock, report.clock);
+  if (!context_.clock.Agrees(sent.clock, report.clock)) {
     // The switch does answer, and it may be this node that is wrong.
     if (!context_.clock.Trusted()) ForgiveSilence();
     return;
@@ -402,10 +404,8 @@ std::optional<bool> Puller::Answers(uint32_t switch_index) {
 
 bool Puller::ReachesMostSwitches() const {
   const Nanos awake = context_.clock.Awake();
-  const auto overdue = std::ranges::count_if(context_.roster.switches, [&](uint32_t index) {
-    return index < links_.size() && Overdue(links_[index], awake);
-  });
-  return 2 * overdue <= context_.switches();
+  return !context_.roster.HoldsForMost(
+      [&](uint32_t index) { return index < links_.size() && Overdue(links_[index], awake); });
 }
 
 }  // namespace needlepoint::stream

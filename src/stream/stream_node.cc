@@ -1,6 +1,7 @@
 #include "stream/stream_node.h"
 
 #include "packet/timeline.h"
+#include "planning/witnesses.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -139,7 +140,9 @@ void StreamNode::FollowMembers(Window closing) {
   const auto plan = results_.plans().LatestLoaded(closing);
   const std::pair<Window, const planning::Plan*> source(closing, plan.get());
   if (plan && std::exchange(roster_of_, source) != source) {
-    roster_ = {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing)};
+    roster_ = {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
+               planning::WitnessesIn(*plan, closing)};
+    clock_.KeepOnlyVotesOf(roster_.witnesses);
   }
   const int64_t nodes = context_.nodes();
   // Without planners, each switch watches and fetches plans at one of the nodes.
@@ -155,8 +158,9 @@ void StreamNode::Step() {
   const Window closing = Closing();
   results_.Advance(clock_.Trusted() ? closing : std::min(closing, results_.settled()));
   const Nanos began = context_.environment.Now();
+  // A node in doubt must also learn whose clocks count.
+  FollowMembers(closing);
   if (clock_.Trusted()) {
-    FollowMembers(closing);
     look_ahead_.Advance();
     const bool reaches = puller_.ReachesSwitches();
     runner_.Begin(closing, IsAble());

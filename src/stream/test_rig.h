@@ -31,7 +31,10 @@ class ScriptedRun : public dataflow::QueryRun {
         away_(needed_.size()),
         listed_(needed_.size()),
         asked_(needed_.size()),
-        heard_(needed_.size()) {}
+        heard_(needed_.size()) {
+    const std::vector<bool>& outsiders = setup.layouts.at(leaf_.lag).outsiders;
+    for (size_t i = 0; i < outsiders.size(); ++i) needed_[i] = outsiders[i] ? 0 : needed_[i];
+  }
 
   int64_t Wanted(int64_t budget) override {
     int64_t wanted = 0;

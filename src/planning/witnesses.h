@@ -1,0 +1,14 @@
+// The switches by which a node judges its own clock and its own links.
+#pragma once
+
+#include <vector>
+
+#include "planning/plan.h"
+
+namespace needlepoint::planning {
+
+// The ids of the window's members, in order. Drained ones may be off or have any time, so they are
+// left out, unless there are no others.
+std::vector<uint32_t> WitnessesIn(const Plan& plan, Window window);
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,58 @@
+// Whose word counts when a stream node judges its own clock and its own links.
+#include "stream/test_rig.h"
+
+namespace needlepoint::stream {
+namespace {
+
+class WitnessesTest : public Rig {
+ protected:
+  // Of five switches, the last three are drained.
+  void LaunchWithMostDrained(uint32_t nodes, const planning::PlannedQuery& query) {
+    for (const char* name : {"a", "b", "c", "d", "e"}) cluster_.topology.switches.push_back({name});
+    unpublished_.push_back({.from = kFirst, .queries = {query}, .drains = {{"c"}, {"d"}, {"e"}}});
+    Launch(nodes, 5);
+  }
+  std::span<FakeSwitch> Drained() { return std::span(switches_).subspan(2); }
+};
+
+TEST_F(WitnessesTest, DrainedSwitchesDoNotOutvoteAClock) {
+  LaunchWithMostDrained(2, Query("q", 0));
+  for (FakeSwitch& fake : Drained()) fake.clock_error = -5 * kSecond;
+  ExpectExact("q", 6, kSecond);
+}
+
+TEST_F(WitnessesTest, DrainedSwitchesDoNotVouchForAClock) {
+  LaunchWithMostDrained(1, Query("q", 0));
+  for (FakeSwitch& fake : Drained()) fake.clock_error = 10 * kWindow;
+  hosts_[0].process->environment->SetClockError(10 * kWindow);
+  time_.RunUntil(Close(kFirst + 3));
+  EXPECT_TRUE(Results("q").empty());
+}
+
+TEST_F(WitnessesTest, NodesStillRunPartsWhenDrainedSwitchesAreOff) {
+  cluster_.config.budget = 8'000;
+  planning::PlannedQuery wide = Divisible("wide", 0);
+  wide.split.leaves[0].view *= 2;
+  LaunchWithMostDrained(8, wide);
+  for (FakeSwitch& fake : Drained()) fake.deaf_until = kNever;
+  ExpectExact("wide", 6, kWindow);
+}
+
+TEST_F(WitnessesTest, PreviousNamesRemovedSwitchesThatAreOffWithoutDelay) {
+  planning::PlannedQuery query = Query("q", 0);
+  query.split.leaves[0].lag = 1;
+  Publish(kFirst, {query});
+  Launch(2, 5);
+  for (uint32_t index = 2; index < 5; ++index) members_.switches[index].terms = {{0, kFirst + 2}};
+  Publish(kFirst + 3, {query});
+  time_.RunUntil(Close(kFirst + 2) + kSecond);
+  for (uint32_t index = 2; index < 5; ++index) switches_[index].deaf_until = kNever;
+  time_.RunUntil(Close(kFirst + 6));
+  const std::vector<Delivery> results = Results("q");
+  EXPECT_EQ(results.at(3).missing, 3);
+  EXPECT_LT(results.at(3).delay, kWindow);
+  EXPECT_TRUE(results.at(4).exact);
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

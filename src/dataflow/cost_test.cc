@@ -1,4 +1,5 @@
 // The work that an evaluation takes, counted in what it makes.
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include "dataflow/operators.h"
@@ -106,6 +107,47 @@ TEST(Cost, NewTextsCountByTheirLength) {
   const std::string tail = fmt::format("{} | map note = \"{}\"", kPairs, std::string(1'000, 'X'));
   EXPECT_FALSE(Answer(tail + " | map copy = note", hosts).too_costly);
   EXPECT_TRUE(Answer(tail + " | map copy = lower(note)", hosts).too_costly);
+}
+
+// Tests each of so many rows, which have the same text, with 90 conditions.
+Relation Search(const std::string& term, uint32_t rows, const std::string& text) {
+  Relation texts{.rows = std::vector(rows, Row{.cells = {Bound::Of(text), Bound::Between(1, 1)}})};
+  const std::vector<std::string> terms(90, term);
+  return Evaluate(SplitAtReduces(fmt::format("packets | reduce n = count() by payload | filter {}",
+                                             fmt::join(terms, " or ")))
+                      .steps,
+                  {texts});
+}
+
+TEST(Cost, SearchesCountByTheBytesThatTheyLookAt) {
+  const Relation plain = Search("payload contains \"abc\"", 6'000, std::string(1'400, 'a'));
+  EXPECT_TRUE(plain.rows.empty());
+
+  std::string near_misses;
+  for (int i = 0; i < 140; ++i) near_misses += "abababbaba";
+  EXPECT_TRUE(Search("payload contains \"aabb\"", 6'000, near_misses).too_costly);
+  EXPECT_TRUE(Search("lower(payload) contains \"x\"", 6'000, near_misses).too_costly);
+}
+
+TEST(Cost, SkippingAheadMissesNoText) {
+  const auto spell = [](uint32_t bits) {
+    std::string text;
+    for (; bits > 1; bits /= 2) text += bits % 2 == 0 ? 'a' : 'b';
+    return text;
+  };
+  for (uint32_t part = 2; part < 32; ++part) {
+    const auto steps =
+        SplitAtReduces(
+            fmt::format("packets | reduce n = count() by payload | filter payload contains \"{}\"",
+                        spell(part)))
+            .steps;
+    for (uint32_t text = 1; text < 512; ++text) {
+      const Relation one{.rows = {{.cells = {Bound::Of(spell(text)), Bound::Between(1, 1)}}}};
+      ASSERT_EQ(Evaluate(steps, {one}).rows.empty(),
+                spell(text).find(spell(part)) == std::string::npos)
+          << spell(part) << " in " << spell(text);
+    }
+  }
 }
 
 TEST(Cost, APlainQueryStaysWithinItsLeavesAllowance) {

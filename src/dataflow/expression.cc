@@ -10,6 +10,9 @@ namespace {
 
 using query::Op;
 
+constexpr int64_t kBytesReadPerWork = 16;  // One by one.
+constexpr int64_t kWorkPerMember = 16;     // To sort a set.
+
 Truth Decide(bool certainly, bool possibly) {
   if (certainly) return Truth::kTrue;
   return possibly ? Truth::kMaybe : Truth::kFalse;
@@ -110,8 +113,24 @@ Truth Compare(Op op, const Bound& a, const Bound& b) {
     case Op::kGreaterEqual:
       return Not(Compare(Op::kLess, a, b));
     default:
-      if (!single) return Truth::kMaybe;
-      return Decide(a.text().find(b.text()) != std::string::npos, false);
+      return Truth::kMaybe;
+  }
+}
+
+// Skips ahead by the byte that last failed to match, so that a text which is full of one of the
+// part's bytes takes no longer than another. If the work runs out, the answer means nothing.
+bool Contains(std::string_view text, std::string_view part, Work& work) {
+  constexpr int64_t kWorkOfFalseStart = 2;
+  constexpr int64_t kBytesScannedPerWork = 256;
+  if (part.empty() || !work.Spend(std::ssize(text) / kBytesScannedPerWork)) return true;
+  for (size_t start = 0, anchor = 0;; ++start) {
+    const size_t found = text.find(part[anchor], start + anchor);
+    start = found - anchor;
+    if (found == std::string_view::npos || start + part.size() > text.size()) return false;
+    anchor = std::ranges::mismatch(part, text.substr(start)).in1 - part.begin();
+    if (anchor == part.size()) return true;
+    if (!work.Spend(kWorkOfFalseStart + static_cast<int64_t>(anchor) / kBytesReadPerWork))
+      return true;
   }
 }
 
@@ -138,11 +157,15 @@ int64_t WorkOf(const query::Expr& expr) {
   return work;
 }
 
-Expression::Expression(const query::Expr& expr, const Relation& input) : expr_(&expr) {
+Expression::Expression(const query::Expr& expr, const Relation& input, Work& work)
+    : expr_(&expr), work_(&work) {
   if (expr.op == Op::kColumn) column_ = input.IndexOf(expr.column);
   if (expr.op == Op::kLiteral) literal_ = Bound::Of(expr.literals[0]);
-  if (expr.op == Op::kIn) members_.emplace(expr.literals);
-  for (const query::Expr& arg : expr.args) args_.emplace_back(arg, input);
+  if (expr.op == Op::kIn) {
+    work.Spend(kWorkPerMember * std::ssize(expr.literals));
+    members_.emplace(expr.literals);
+  }
+  for (const query::Expr& arg : expr.args) args_.emplace_back(arg, input, work);
 }
 
 Bound Expression::Compute(const Row& row) const {
@@ -153,6 +176,7 @@ Bound Expression::Compute(const Row& row) const {
   }
   const Bound a = args_[0].Evaluate(row);
   if (!a.MayBePresent()) return {};
+  if (a.IsText() && expr_->op != Op::kLen) work_->Spend(std::ssize(a.text()) / kBytesReadPerWork);
   if (args_.size() == 1) return Unary(*expr_, a).OrAbsent(a.MayBeAbsent());
   const Bound b = args_[1].Evaluate(row);
   if (!b.MayBePresent()) return {};
@@ -182,7 +206,10 @@ Truth Expression::Test(const Row& row) const {
   if (op == Op::kIn) return Needing(a, members_->Has(a));
   const Bound b = args_[1].Evaluate(row);
   if (!a.MayBePresent() || !b.MayBePresent()) return Truth::kFalse;
-  return Needing(a, Needing(b, Compare(op, a, b)));
+  const bool searches = op == Op::kContains && a.IsSingle() && b.IsSingle();
+  const Truth truth =
+      searches ? Decide(Contains(a.text(), b.text(), *work_), false) : Compare(op, a, b);
+  return Needing(a, Needing(b, truth));
 }
 
 bool Expression::Narrow(Row& row, const ColumnSet& kept) const {

@@ -5,13 +5,15 @@
 
 #include "dataflow/member_set.h"
 #include "dataflow/relation.h"
+#include "dataflow/work.h"
 
 namespace needlepoint::dataflow {
 
-// An expression tied to a relation's columns. `expr` must outlive it.
+// An expression tied to a relation's columns. It spends the work that depends on the sizes of
+// texts and sets. `expr` and `work` must outlive it.
 class Expression {
  public:
-  Expression(const query::Expr& expr, const Relation& input);
+  Expression(const query::Expr& expr, const Relation& input, Work& work);
 
   Bound Evaluate(const Row& row) const { return column_ ? row.cells[*column_] : Compute(row); }
   Truth Test(const Row& row) const;
@@ -30,13 +32,14 @@ class Expression {
   Bound Compute(const Row& row) const;
 
   const query::Expr* expr_;
+  Work* work_;
   std::optional<uint32_t> column_;
   Bound literal_;
   std::optional<MemberSet> members_;
   std::vector<Expression> args_;
 };
 
-// For one row: see work.h.
+// For one row, apart from what the Expression spends: see work.h.
 int64_t WorkOf(const query::Expr& expr);
 
 __extension__ using Wide = __int128;

@@ -128,7 +128,7 @@ class Evaluator {
   Relation Operate(const query::Step& step, Relation input) {
     switch (step.kind) {
       case StepKind::kFilter:
-        return Filter(step, std::move(input));
+        return Filter(step, std::move(input), work_);
       case StepKind::kMap:
         return Project(step, std::move(input), work_);
       case StepKind::kDistinct:
@@ -163,10 +163,11 @@ class Evaluator {
 
 }  // namespace
 
-Relation Filter(const query::Step& step, Relation input) {
-  const Expression condition(step.condition, input);
+Relation Filter(const query::Step& step, Relation input, Work& work) {
+  const Expression condition(step.condition, input, work);
   const ColumnSet key = input.key.value_or(ColumnSet{});
   for (Row& row : input.rows) {
+    if (work.ran_out()) return {};
     if (row.most == 0) continue;
     const Truth truth = condition.Test(row);
     if (truth != Truth::kTrue) row.fewest = 0;
@@ -183,7 +184,7 @@ Relation Project(const query::Step& step, Relation input, Work& work) {
   std::vector<Expression> expressions;
   const auto add = [&](const std::string& name, const query::Expr& expr) {
     output.columns.push_back({name, expr.type});
-    expressions.emplace_back(expr, input);
+    expressions.emplace_back(expr, input, work);
   };
   for (const query::Item& item : step.items) add(item.name, item.expr);
   for (const query::Aggregate& aggregate : step.aggregates) add(aggregate.name, aggregate.argument);
@@ -191,6 +192,7 @@ Relation Project(const query::Step& step, Relation input, Work& work) {
 
   std::vector<Bound> cells(expressions.size());
   for (Row& row : input.rows) {
+    if (work.ran_out()) return {};
     for (size_t i = 0; i < cells.size(); ++i) {
       cells[i] = expressions[i].Evaluate(row);
       if (cells[i].IsText() && expressions[i].Computes() &&

@@ -9,11 +9,11 @@
 
 namespace needlepoint::dataflow {
 
-Relation Filter(const query::Step& step, Relation input);
 Relation Top(const query::Step& step, Relation input, DoubtBundles& bundles);
 
-// These three spend the work that the sizes of their inputs do not tell. If it runs out, their
+// These four spend the work that the sizes of their inputs do not tell. If it runs out, their
 // output means nothing. Reduce is also distinct.
+Relation Filter(const query::Step& step, Relation input, Work& work);
 Relation Reduce(const query::Step& step, Relation input, DoubtBundles& bundles, Work& work);
 Relation Join(const query::Step& step, Relation left, const Relation& right, Work& work);
 // Map. A row for each input row: the items, all present, then the aggregates' arguments.

@@ -157,7 +157,7 @@ class Run : public QueryRun {
   size_t SliceCount() const override { return readers_.SliceCount(); }
 
   bool IsCostly() const override {
-    return extra_work_ > kCostlyWork || (setup_.hints != nullptr && setup_.hints->costly);
+    return WasCostly() || (setup_.hints != nullptr && setup_.hints->costly);
   }
 
   Conclusion Finish(std::optional<Reason> stopped) override {
@@ -168,7 +168,7 @@ class Run : public QueryRun {
                               .rounds = std::max(rounds_, tuples_ > 0 ? 1 : 0),
                               .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
                               .throttled = stopped == Reason::kThrottled}};
-    readers_.Conclude(*answer_, extra_work_ > kCostlyWork, lessons);
+    readers_.Conclude(*answer_, WasCostly(), lessons);
     for (size_t s = 0; s < heard_.size() && !stopped; ++s) {
       if (heard_[s] && given_up_[s]) stopped = Reason::kDeadline;
     }
@@ -204,6 +204,7 @@ class Run : public QueryRun {
     return answer;
   }
 
+  bool WasCostly() const { return extra_work_ + readers_.work() > kCostlyWork; }
   bool IsWorkedOut() const { return extra_work_ >= kMaxExtraWorkOfRun; }
 
   void Reconsider() {

@@ -7,6 +7,7 @@
 #include "dataflow/mirror_reader.h"
 #include "dataflow/origins.h"
 #include "dataflow/parts.h"
+#include "dataflow/work.h"
 
 namespace needlepoint::dataflow {
 namespace {
@@ -227,16 +228,17 @@ std::optional<pipeline::Key> ReaderSet::KeyFor(const KeyedReader& to, const Keye
 // kept.
 Aim ReaderSet::AimFor(const KeyedReader& follower, const KeyedReader& from, const Doubt& key) {
   if (leader_ == nullptr) return {};
+  if (!prober_) prober_.emplace(query_, kMaxExtraWork);
   const uint32_t leaf = LeafOf(follower);
   const auto [enough, is_first] = enough_.try_emplace(leaf);
   if (is_first && follower.IsDistinct())
-    enough->second = QuietBound(query_, leaf, 0).value_or(-1) + 1;
+    enough->second = prober_->QuietBound(leaf, 0).value_or(-1) + 1;
   if (&from != leader_) return {.enough = enough->second};
   // Rounded, so that a surge's keys share a few evaluations.
   const int64_t least = from.LeastOf(key);
   const int64_t step = std::max<int64_t>(1, std::bit_floor<uint64_t>(least) / kRoundingSteps);
   const auto [under, is_new] = follower_bounds_.try_emplace({leaf, least / step * step});
-  if (is_new) under->second = FollowerBound(query_, LeafOf(from), least, leaf);
+  if (is_new) under->second = prober_->FollowerBound(LeafOf(from), least, leaf);
   return {under->second, enough->second};
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dataflow/keyed_reader.h"
+#include "dataflow/prober.h"
 
 namespace needlepoint::dataflow {
 
@@ -28,6 +29,9 @@ class ReaderSet {
   std::optional<uint32_t> divided_leaf() const { return divided_leaf_; }
   size_t SliceCount() const;
   bool IsDivided() const { return divided_leaf_ && setup_.slices != pipeline::kAllSlices; }
+
+  // What it has taken to aim the followers: see work.h.
+  int64_t work() const { return prober_ ? prober_->work() : 0; }
 
   void SetTriage(bool triage);
 
@@ -78,6 +82,7 @@ class ReaderSet {
   std::vector<bool> unplanned_;    // By leaf: its window ran without its view.
   KeyedReader* leader_ = nullptr;
   std::optional<uint32_t> divided_leaf_;
+  std::optional<Prober> prober_;
   std::map<std::pair<uint32_t, int64_t>, int64_t> follower_bounds_;  // By leaf and leader's count.
   std::map<uint32_t, int64_t> enough_;                               // By leaf; see Aim.
 };

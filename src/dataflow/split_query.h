@@ -67,8 +67,4 @@ std::vector<Relation> UnknownLeaves(const SplitQuery& query);
 std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure,
                                   std::optional<uint8_t> lowest = std::nullopt);
 
-// The largest count that a key can have in leaf `follower` and still certainly give a row, if it
-// has at least `least` in the leaf that leads; 0 if there is none. It only steers what is asked.
-int64_t FollowerBound(const SplitQuery& query, uint32_t leader, int64_t least, uint32_t follower);
-
 }  // namespace needlepoint::dataflow

@@ -1,8 +1,14 @@
 #include "dataflow/split_query.h"
 
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
+#include "dataflow/prober.h"
 #include "dataflow/test_queries.h"
+#include "dataflow/work.h"
 
 namespace needlepoint::dataflow {
 namespace {
@@ -47,7 +53,7 @@ TEST(FollowerBound, IsTheLargestCountThatStillGivesARow) {
         "let other = packets | reduce m = count() by ip.dst; a | filter n > 100 |" +
         tail);
     query.leaves[0].threshold = {0, 100};
-    return FollowerBound(query, 0, least, 1);
+    return Prober(query).FollowerBound(0, least, 1);
   };
   EXPECT_EQ(bound("left join other on ip.dst | filter n > 5 * m", 1'000), 199);
   EXPECT_EQ(bound("left join other on ip.dst | filter n - m > 300", 1'000), 699);
@@ -63,6 +69,43 @@ TEST(QuietBound, AllowsForAllThatALongWindowCanHold) {
   EXPECT_EQ(QuietBound(query, 0, 0), 9);
   query.ceilings = Ceilings::For(10 * 60 * kSecond);
   EXPECT_EQ(QuietBound(query, 0, 0), std::nullopt);
+}
+
+// With `numbers`, a set of 4,000.
+SplitQuery HalfOpen(const std::string& lets, const std::string& tail) {
+  std::vector<int> numbers(4'000);
+  std::iota(numbers.begin(), numbers.end(), 100'000);
+  SplitQuery query = SplitAtReduces(
+      absl::StrReplaceAll("let a = packets | reduce n = count() by port = tcp.dstport;"
+                          "let b = packets | reduce m = count() by port = tcp.dstport;" +
+                              lets + "a | left join b on port | filter n - m > 10 |" + tail,
+                          {{"numbers", fmt::format("{{{}}}", fmt::join(numbers, ","))}}));
+  query.leaves[0].threshold = {0, 10};
+  return query;
+}
+
+TEST(Prober, EvaluatesALongListOnce) {
+  const SplitQuery query = HalfOpen("let allow = rows(port = numbers);", "anti join allow on port");
+  Prober prober(query);
+  const int64_t once = prober.work();
+  EXPECT_EQ(prober.QuietBound(0, 0), 10);
+  EXPECT_EQ(prober.FollowerBound(0, 1'000, 1), 989);
+  EXPECT_LT(prober.work(), 2 * once);
+}
+
+TEST(Prober, TakesTheLowestThresholdOfALongList) {
+  const SplitQuery query =
+      HalfOpen("let ports = rows(port = numbers) | map port, most = 104_020 - port;",
+               "join ports on port | filter n > most");
+  EXPECT_EQ(Prober(query).QuietBound(0, 0), 21);
+}
+
+TEST(Prober, StopsAtItsLimitOfWork) {
+  const SplitQuery query = HalfOpen("", "filter not m in numbers");
+  Prober prober(query, kMaxExtraWork / 8);
+  for (int least = 100; least < 180; ++least) prober.FollowerBound(0, least, 1);
+  EXPECT_GE(prober.work(), kMaxExtraWork / 8);
+  EXPECT_LT(prober.work(), kMaxExtraWork / 7);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ inline SplitQuery SplitAtReduces(const std::string& body) {
   for (query::Step step : steps) {
     moved_to.push_back(split.steps.size());
     if (step.kind == query::StepKind::kPackets) continue;
-    if (steps[step.inputs[0]].kind == query::StepKind::kPackets) {
+    if (!step.inputs.empty() && steps[step.inputs[0]].kind == query::StepKind::kPackets) {
       split.leaves.push_back({.key_count = static_cast<uint32_t>(step.items.size())});
       step = {.kind = query::StepKind::kLeaf,
               .columns = step.columns,

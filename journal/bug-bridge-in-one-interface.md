@@ -23,7 +23,8 @@ as the sender's pace. That spares generators which send one payload from many ad
 and only the first if the bridge is slow: the copies that reach the next window would make its count too high.
 
 A real TCP capture of 216 frames, merged with one or two copies of itself 20 µs, 5 ms or 0.4 s later, gave an `exact` 432 or 648 in five of the six cases. All now give 216, degraded. The public captures are as before.
-A capture of one sender is now read a second time if any frame repeats.
+At first any repeat had a capture of one sender read a second time. The traces of `gen` have many, and took ten times as long to index. `repeat_sampler.h` now asks for the second pass only if most frames of a second come two to four times.
+Frames were also tallied by TTL, where a few of a generator's could agree by chance.
 
 **No fix is possible for the rest.** In each row the two files are equal byte for byte. To doubt the left is to degrade the right, which is ordinary, and whose full count is what a query about floods is for.
 

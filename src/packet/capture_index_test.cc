@@ -287,10 +287,24 @@ TEST_F(CaptureIndexTest, ABridgeNeedsNoNumbersAndMayBeSlowOrHaveThreeSides) {
   EXPECT_EQ(Fate(Repeated(NewPort, 1'000, {0, 20})), "k-k-k-k- degraded");
 }
 
+TEST_F(CaptureIndexTest, ABridgeIsFoundThoughManyFramesLieBetweenTheCopies) {
+  constexpr int kFrames = 20'000;
+  std::string side;
+  for (int i = 0; i < kFrames; ++i) {
+    side +=
+        Record(1, kMacs + "0800" + Ipv4("11", fmt::format("{0:04x} 0050 000a 0000 {0:04x}", i)));
+  }
+  EXPECT_EQ(Index(side + side)->copies.doubtful, kFrames);
+}
+
 TEST_F(CaptureIndexTest, AGeneratorOrARetryIsNoBridge) {
   EXPECT_EQ(Fate(Repeated(NewPort, 1'000, {0, 500})), "kkkkkkkk");
   EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 999'000})), "kkkkkkkk");
   EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 1, 2, 3, 4})), std::string(20, 'k'));
+  std::string others;  // Of the same sender, with another TTL.
+  for (int i = 0; i < 4; ++i) others += Record(1, kMacs + "0800" + NewPort(i).replace(20, 2, "3f"));
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 20}) + others + Record(1, kOtherMacs + "0806 0001")),
+            std::string(13, 'k'));
   const auto to_group = [](int i) {
     return absl::StrReplaceAll(NewPayload(i), {{"c6336407", "e00000fc"}});
   };

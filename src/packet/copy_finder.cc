@@ -3,14 +3,25 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
-#include <bit>
-
 #include "base/hash.h"
 #include "packet/late_copies.h"
 #include "packet/link_layer.h"
 
 namespace needlepoint {
 namespace {
+
+// Leaves out the tags and the padding, which a bridge may change, and so where a frame is cut.
+uint64_t HashStartOfPacket(const Frame& frame) {
+  constexpr size_t kLeastBytes = 8, kMostBytes = 40;  // Behind the IP header.
+  const Unwrapped inner = Unwrap(frame);
+  const std::string_view ip = inner.rest.bytes;
+  const bool v4 = inner.type == kEtherIpv4;
+  const size_t header_bytes = v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes;
+  const bool is_whole = ip.size() == inner.rest.length && ip.size() >= header_bytes;
+  const size_t length = !is_whole ? 0 : v4 ? Load16(ip, 2) : header_bytes + Load16(ip, 4);
+  return HashBytes(
+      ip.substr(0, std::clamp(length, header_bytes + kLeastBytes, header_bytes + kMostBytes)));
+}
 
 // Holds each period's sightings until it and its neighbours are decided. That is three periods,
 // unless the capture is out of order.
@@ -110,13 +121,9 @@ void CopyFinder::NotePlace(const CaptureReader::Record& record) {
   }
   const std::pair place(record.interface, uint64_t{Load32(bytes, 6)} << 16 | Load16(bytes, 10));
   if (records_ == 1) first_place_ = place;
-  // Up to a TCP sequence number, and never into padding. A bridge may change that, and the tags.
-  const Unwrapped inner = Unwrap(record.frame);
-  const uint64_t frame = HashBytes(inner.rest.bytes.substr(0, inner.type == kEtherIpv4 ? 28 : 48));
-  // Each tier takes half as many frames as the one before, and so remembers them twice as long.
-  auto& tier = recent_frames_[std::countl_zero(frame | uint64_t{1} << (64 - kTiers))];
+  const bool repeats = repeats_.Add(HashStartOfPacket(record.frame), record.time);
   has_several_places_ =
-      place != first_place_ || std::exchange(tier[frame % tier.size()], frame) == frame;
+      place != first_place_ || (repeats && Sight(record, kMaxFrameBytes).is_numbered);
 }
 
 template <typename Visit>
@@ -136,7 +143,7 @@ absl::StatusOr<Copies> CopyFinder::Finish(const std::vector<std::filesystem::pat
                                           Nanos window_length,
                                           const std::vector<uint32_t>& core_ports) const {
   Copies copies;
-  if (!has_several_places_) return copies;
+  if (!has_several_places_ && !repeats_.MayShowBridge()) return copies;
   size_t depth = kMaxFrameBytes;
   const auto limit_depth = [&](const CaptureReader::Record& record, uint64_t /*number*/) {
     const Unwrapped frame = Unwrap(record.frame);

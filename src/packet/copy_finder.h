@@ -5,13 +5,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <array>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "packet/copy_rules.h"
+#include "packet/repeat_sampler.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {
@@ -37,6 +37,7 @@ class CopyFinder {
         last_record_ == nullptr || into < 0 || into >= kLongestForwarding) [[unlikely]] {
       period_ = WindowOf(record.time, kLongestForwarding);
       last_record_ = &last_records_[period_];
+      repeats_.StartPeriod();
     }
     *last_record_ = reader.record();
     records_ = reader.record() + 1;
@@ -44,8 +45,8 @@ class CopyFinder {
     if (!has_several_places_) NotePlace(record);
   }
 
-  // Reads the capture again, unless all its frames are from one sender on one link, and none
-  // repeats.
+  // Reads the capture again, unless all its frames are from one sender on one link, and only
+  // a few repeat, which have no numbers.
   absl::StatusOr<Copies> Finish(const std::vector<std::filesystem::path>& pieces,
                                 Nanos window_length, const std::vector<uint32_t>& core_ports) const;
 
@@ -62,9 +63,7 @@ class CopyFinder {
   bool has_cut_frames_ = false;
   bool has_several_places_ = false;
   std::pair<uint32_t, uint64_t> first_place_;  // Its interface and sender.
-  // Hashes, each in the slot that it selects.
-  static constexpr int kTiers = 12;
-  std::array<std::array<uint64_t, 1'024>, kTiers> recent_frames_ = {};
+  RepeatSampler repeats_;
 };
 
 }  // namespace needlepoint

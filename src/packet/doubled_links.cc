@@ -13,7 +13,6 @@ namespace {
 using Group = std::span<Sighting* const>;
 using FrameAtPlace = std::pair<uint64_t, uint16_t>;
 
-constexpr int64_t kMostSides = 4;                   // More often is a flood.
 constexpr Nanos kUsualBridging = kMillisecond;      // No sender retries so soon.
 constexpr Nanos kUsualRetry = 900 * kMillisecond;   // A second, by a timer that may be early.
 constexpr int64_t kLeastLeadOfFramesSeenAlike = 3;  // Over all other frames.
@@ -87,8 +86,10 @@ absl::flat_hash_map<uint64_t, int64_t> DoublingInterfaces(Group sightings) {
   absl::flat_hash_map<Place, Tally> by_sender;
   absl::flat_hash_map<uint64_t, Tally> by_interface;
   for (const auto& [frame, repeats] : CountRepeats(sightings)) {
-    by_sender[repeats.first->place].Add(repeats);
-    by_interface[repeats.first->place.interface].Add(repeats);
+    Place place = repeats.first->place;
+    place.ttl = 0;  // A bridge is blind to it, and small groups of frames agree by chance.
+    by_sender[place].Add(repeats);
+    by_interface[place.interface].Add(repeats);
   }
   absl::flat_hash_map<uint64_t, int64_t> interfaces;
   for (const auto& [place, tally] : by_sender) {

@@ -10,6 +10,8 @@
 
 namespace needlepoint {
 
+inline constexpr int64_t kMostSides = 4;  // More often is a flood.
+
 // Calls `doubt` for the repeats on such interfaces. Takes the sightings in the order of time.
 void FindDoubled(std::span<Sighting* const> sightings, const std::function<void(Sighting&)>& doubt);
 

@@ -206,6 +206,45 @@ class ClusterFileTest(MembershipTestCase):
         self.succeed("restore", backup)
         eventually(counts_it)
 
+    def test_a_switch_that_was_out_at_the_backup_returns_after_the_restore(self) -> None:
+        def counts_it() -> bool:
+            result = self.results("canary_switches", "--count", 1)[0]
+            return result["status"] == "exact" and name in {row["switch"] for row in result["rows"]}
+
+        (name,) = self.start_without(1)
+        own_file = self.dir / "edited.toml"
+        own_file.write_text(self.whole_file)
+        self.background("switch", "--cluster", own_file, "--id", name, "--dir", self.dir)
+        eventually(counts_it)
+        (address,) = (p["address"] for p in self.processes("switch") if p["id"] == name)
+        self.ask("node", "rm", "switch", name)
+        backup = self.folder / "saved.backup"
+        self.succeed("backup", backup)
+        self.ask("node", "add", "switch", name, address)
+        self.await_window(self.status()["window"] + 1)
+        self.succeed("restore", backup)
+        self.await_window(self.status()["window"] + 1)
+        eventually(counts_it)
+
+    def test_a_stream_node_whose_place_in_the_file_is_another_hosts_keeps_its_address(self) -> None:
+        file, other = self.folder / "site" / "cluster.toml", self.folder / "other"
+        hosts = [f"--{role}-hosts=127.0.0.1" for role in ("switch", "planner", "etcd")]
+        init = ["init", "--out", file, "--scenario", self.scenario, "--stream-hosts=127.0.0.2"]
+        needlepoint(*init, *hosts).check_returncode()
+        self.background("host", "--cluster", file, "--name", "127.0.0.1", "--dir", self.dir)
+
+        def start_stream(own_file: Path, index: int) -> Any:
+            return self.background("stream", "--cluster", own_file, "--id", index, "--dir", other)
+
+        streams = [start_stream(file, i) for i in range(file.read_text().count("127.0.0.2:"))]
+        eventually(lambda: not self.status("--cluster", file)["problems"])
+        streams[0].kill()
+        streams[0].wait()
+        edited = file.with_name("edited.toml")
+        edited.write_text(file.read_text().replace("127.0.0.2:", "192.0.2.1:", 1))
+        start_stream(edited, 0)
+        eventually(lambda: not self.status("--cluster", file)["problems"])
+
     def test_a_stream_node_that_only_its_own_file_lists_joins(self) -> None:
         self.succeed("up", "--scenario", self.scenario, "--threads", 1)
         founders = len(self.processes("stream"))

@@ -62,9 +62,9 @@ absl::Status RunSwitch(launch::ClusterFile cluster, uint32_t index) {
   return launch::RunSwitch(std::move(cluster), index);
 }
 
-absl::Status RunStream(launch::ClusterFile cluster, uint32_t index) {
+absl::Status RunStream(const launch::ClusterFile& cluster, uint32_t index) {
   KeepFreedMemory();
-  return launch::RunStream(std::move(cluster), index);
+  return launch::RunStream(cluster, index);
 }
 
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,

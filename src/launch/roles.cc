@@ -147,11 +147,8 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
   return Serve(*self, node, [&](messages::Vitals& vitals) { vitals.packets = node.packets(); });
 }
 
-absl::Status RunStream(ClusterFile file, uint32_t index) {
-  if (index >= file.streams.size()) {
-    NP_ASSIGN_OR_RETURN(file, AwaitStreamEntry(file, index));
-  }
-  const net::Address address = file.streams[index];
+absl::Status RunStream(const ClusterFile& file, uint32_t index) {
+  NP_ASSIGN_OR_RETURN(const net::Address address, FindStreamAddress(file, index));
   while (true) {
     ClusterFile own = file;
     std::ranges::replace(own.streams, address, net::Address{});

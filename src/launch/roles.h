@@ -9,7 +9,7 @@
 namespace needlepoint::launch {
 
 absl::Status RunSwitch(ClusterFile file, uint32_t index);
-absl::Status RunStream(ClusterFile file, uint32_t index);
+absl::Status RunStream(const ClusterFile& file, uint32_t index);
 
 // Planner 0 also makes the first plan and starts the cluster, if that has not been done.
 absl::Status RunPlanner(ClusterFile file, uint32_t index);

@@ -94,6 +94,27 @@ class Retirement {
   bool warned_ = false;
 };
 
+// A backup may be from a time when the switch was out, or somewhere else.
+class Homecoming {
+ public:
+  // True while it asks for its place back.
+  bool Asks(Participant& self, const SwitchEntry& entry, const planning::Member& member,
+            const std::string& epoch) {
+    if (!member.IsRemoved()) {
+      member_in_ = epoch;
+    } else if (member_in_ == epoch) {
+      member_in_.reset();
+    }
+    if (!member.IsRemoved() || !member_in_) return false;
+    SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(),
+                            self.cluster().SiteOf(entry), "", /*returns=*/true});
+    return true;
+  }
+
+ private:
+  std::optional<std::string> member_in_;  // The store's epoch.
+};
+
 class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
  public:
   StreamSeat(Participant& self, uint32_t& id)
@@ -194,33 +215,43 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
   return seat;
 }
 
-absl::StatusOr<ClusterFile> AwaitStreamEntry(ClusterFile file, uint32_t id) {
-  NP_ASSIGN_OR_RETURN(const auto observer, Participant::Observe(std::move(file)));
+absl::StatusOr<net::Address> FindStreamAddress(const ClusterFile& file, uint32_t id) {
+  const bool listed = id < file.streams.size();
+  if (listed && file.streams[id].IsOfThisHost()) return file.streams[id];
+  ClusterFile without = file;
+  without.streams.clear();
+  NP_ASSIGN_OR_RETURN(const auto observer, Participant::Observe(std::move(without)));
   while (true) {
     absl::Status followed = observer->FollowPlans(kNoticeGap);
     if (followed.ok()) break;
     if (!absl::IsDeadlineExceeded(followed)) return followed;
     spdlog::warn("waiting for the store to give this node's address");
   }
-  const ClusterFile& current = observer->cluster();
-  if (id >= current.streams.size() || current.streams[id].port == 0) {
-    return BadInput("the cluster has no stream {}: see `needlepoint node add`", id);
-  }
-  if (current.credentials.empty() && !current.streams[id].IsLoopback()) {
+  const std::vector<net::Address>& planned = observer->cluster().streams;
+  const bool known = id < planned.size() && planned[id].port != 0;
+  // Behind NAT, neither is this host's.
+  if (listed && !(known && planned[id].IsOfThisHost())) return file.streams[id];
+  if (!known) return BadInput("the cluster has no stream {}: see `needlepoint node add`", id);
+  if (file.credentials.empty() && !planned[id].IsLoopback()) {
     return BadInput("stream {} is not on loopback, so the cluster file needs credentials", id);
   }
-  return current;
+  return planned[id];
 }
 
 void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
                const switches::PlanSubscriber& plans) {
-  self.loop().Every(
-      kCheckPeriod, [&self, &entry, id, &plans, retirement = std::make_shared<Retirement>()] {
-        const std::optional<uint32_t> seat = FindSeat(self, entry, plans);
-        if (!plans.At(kNever)) return;
-        if (seat != id) return self.loop().Stop(absl::AbortedError(kReseated));
-        retirement->Check(self.loop(), plans.At(kNever)->members.switches[id], plans.FirstFrom());
-      });
+  const auto retirement = std::make_shared<Retirement>();
+  const auto homecoming = std::make_shared<Homecoming>();
+  self.loop().Every(kCheckPeriod, [=, &self, &entry, &plans] {
+    const auto plan = plans.At(kNever);
+    if (!plan) return;
+    const std::optional<uint32_t> last =
+        plan->members.FindSeat(entry.name, entry.address.ToString(), self.cluster().SiteOf(entry));
+    const std::string epoch = plans.origin().value_or(messages::Origin{}).epoch;
+    if (last && homecoming->Asks(self, entry, plan->members.switches[*last], epoch)) return;
+    if (FindSeat(self, entry, plans) != id) return self.loop().Stop(absl::AbortedError(kReseated));
+    retirement->Check(self.loop(), plan->members.switches[id], plans.FirstFrom());
+  });
 }
 
 void WatchStreamSeat(Participant& self, uint32_t& id) {

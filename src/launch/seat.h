@@ -22,8 +22,9 @@ absl::StatusOr<net::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscr
 absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
                                const switches::PlanSubscriber& plans);
 
-// The file with the plans' stream nodes, once they include this one.
-absl::StatusOr<ClusterFile> AwaitStreamEntry(ClusterFile file, uint32_t id);
+// The file's entry with that number. But if there is none, or a deleted entry has moved another
+// host's into its place, it waits for the plans, and takes the address that they give that id.
+absl::StatusOr<net::Address> FindStreamAddress(const ClusterFile& file, uint32_t id);
 
 // These stop the loop once the node has been removed and no result can need it, or it has been
 // given a new id. For a stream node, `id` is then set to that.

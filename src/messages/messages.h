@@ -229,6 +229,7 @@ struct Enroll {
   std::string site;  // Empty if the file gives none.
   // Its old self, if it has seen that gone: a switch's former name, or a stream node's address.
   std::string replaces;
+  bool returns = false;  // It was a member until a restore undid that.
 };
 
 // In an unpaced replay, stream nodes keep virtual time, in steps that they all take together. Their

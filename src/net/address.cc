@@ -2,7 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
-#include <boost/asio/ip/address.hpp>
+#include <utility>  // Boost 1.81's Asio needs it first.
+//
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/udp.hpp>
 
 namespace needlepoint::net {
 
@@ -32,6 +35,18 @@ std::string Address::ToString() const {
 bool Address::IsLoopback() const {
   boost::system::error_code not_an_ip;
   return host == "localhost" || boost::asio::ip::make_address(host, not_an_ip).is_loopback();
+}
+
+bool Address::IsOfThisHost() const {
+  using boost::asio::ip::udp;
+  boost::asio::io_context io;
+  boost::system::error_code error;
+  for (const auto& found :
+       udp::resolver(io).resolve(host, "0", udp::resolver::numeric_service, error)) {
+    udp::socket socket(io);
+    if (!socket.open(found.endpoint().protocol(), error) && !socket.bind(found, error)) return true;
+  }
+  return false;
 }
 
 std::string Address::ListenIp() const {

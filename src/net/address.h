@@ -25,6 +25,9 @@ struct Address {
   // Judged by the text alone: any name but "localhost" may lead elsewhere.
   bool IsLoopback() const;
 
+  // Whether an interface here has the host's address. It blocks while a name is looked up.
+  bool IsOfThisHost() const;
+
   // The IP address to listen on: a loopback address itself, otherwise every interface.
   std::string ListenIp() const;
 };

@@ -20,7 +20,7 @@ class SealedWindow final : public Snapshot {
   SealedWindow(std::shared_ptr<const ProgramLayout> layout, std::vector<SealedTable> tables,
                std::vector<bool> partial, std::vector<double> slot_read_times)
       : layout_(std::move(layout)),
-        tables_(std::move(tables)),
+        tables_(std::make_move_iterator(tables.begin()), std::make_move_iterator(tables.end())),
         partial_(std::move(partial)),
         slot_read_times_(std::move(slot_read_times)) {}
 
@@ -28,7 +28,9 @@ class SealedWindow final : public Snapshot {
     const auto found = layout_->views.find(ask.view);
     if (found == layout_->views.end()) return Section{.state = Section::State::kUnknown};
     const View& view = *found->second;
-    Section section = AnswerAsk(ask, view, tables_[view.table], layout_->names);
+    std::optional<SealedTable>& table = tables_[view.table];
+    if (!table) return Section{.state = Section::State::kUnknown};
+    Section section = AnswerAsk(ask, view, *table, layout_->names);
     if (partial_[view.table] && section.state == Section::State::kComplete) {
       section.state = Section::State::kPartial;
     }
@@ -40,9 +42,11 @@ class SealedWindow final : public Snapshot {
     const auto found = layout_->views.find(id);
     if (found == layout_->views.end()) return {};
     const View& view = *found->second;
+    const std::optional<SealedTable>& table = tables_[view.table];
+    if (!table) return {};
     std::vector<RegisterRun> runs;
     for (const uint32_t index : view.regions) {
-      const RegionLayout& region = tables_[view.table].refinement().regions()[index];
+      const RegionLayout& region = table->refinement().regions()[index];
       const double time = slot_read_times_[view.table] * (region.cells + region.pins);
       runs.push_back({uint64_t{view.table} << 32 | index, static_cast<Nanos>(time)});
     }
@@ -51,15 +55,26 @@ class SealedWindow final : public Snapshot {
 
   void MarkPartial() override { partial_.assign(tables_.size(), true); }
 
+  bool DropLargestTable() override {
+    const auto largest = std::ranges::max_element(tables_, {}, BytesOf);
+    if (largest == tables_.end() || !*largest) return false;
+    largest->reset();
+    return true;
+  }
+
   int64_t Bytes() const override {
     int64_t bytes = sizeof(*this);
-    for (const SealedTable& table : tables_) bytes += table.Bytes();
+    for (const auto& table : tables_) bytes += BytesOf(table);
     return bytes;
   }
 
  private:
+  static int64_t BytesOf(const std::optional<SealedTable>& table) {
+    return table ? table->Bytes() : 0;
+  }
+
   std::shared_ptr<const ProgramLayout> layout_;
-  std::vector<SealedTable> tables_;
+  std::vector<std::optional<SealedTable>> tables_;
   std::vector<bool> partial_;  // By table, like the next.
   std::vector<double> slot_read_times_;
 };

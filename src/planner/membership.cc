@@ -324,8 +324,8 @@ Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
 }
 
 void Enrollment::Receive(const messages::Enroll& enroll) {
-  const NodeChange change{enroll.role, enroll.id, enroll.address, enroll.site,
-                          false,       true,      enroll.replaces};
+  const NodeChange change{enroll.role, enroll.id,       enroll.address, enroll.site,
+                          false,       !enroll.returns, enroll.replaces};
   if (!Validate(change).ok() || waiting_.size() >= kMaxChangesPerRequest) return;
   waiting_[change.address] = change;
   if (!busy_) Submit();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "pipeline/limits.h"
+#include "query/limits.h"
 
 namespace needlepoint::switches {
 namespace {
@@ -20,12 +21,9 @@ void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) 
   const int64_t bytes = sealed.snapshot->Bytes();
   NP_CHECK(snapshots_.try_emplace(window, Held{std::move(sealed), bytes}).second);
   bytes_ += bytes;
+  if (snapshots_.size() > kMaxSnapshots) Erase(snapshots_.begin(), std::next(snapshots_.begin()));
   // The program was checked to leave memory for kSnapshotsHeld.
-  while (snapshots_.size() > kMaxSnapshots ||
-         (bytes_ > memory_bytes_ && std::ssize(snapshots_) > pipeline::kSnapshotsHeld)) {
-    spdlog::debug("dropping window {} unreleased, for lack of memory", snapshots_.begin()->first);
-    Erase(snapshots_.begin(), std::next(snapshots_.begin()));
-  }
+  while (bytes_ > memory_bytes_ && std::ssize(snapshots_) > pipeline::kSnapshotsHeld) FreeMemory();
   const Nanos left = read_time - std::max<Nanos>(environment_.Now() - swapped, 0);
   if (left <= 0) return;
   being_read_.emplace(window, RegisterReader(swapped));
@@ -33,6 +31,23 @@ void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) 
     being_read_.erase(window);
     AnswerWaiting();
   });
+}
+
+// The windows that `previous` can reach lose only their largest tables, so that one query's flood
+// does not take another's past.
+void Archive::FreeMemory() {
+  if (std::ssize(snapshots_) <= pipeline::kSnapshotsHeld + query::kMaxLookbackWindows) {
+    const auto newer = std::prev(snapshots_.end(), pipeline::kSnapshotsHeld);
+    const auto bytes_of = [](const auto& entry) { return entry.second.bytes; };
+    Held& largest = std::ranges::max_element(snapshots_.begin(), newer, {}, bytes_of)->second;
+    if (largest.sealed.snapshot->DropLargestTable()) {
+      bytes_ -= std::exchange(largest.bytes, largest.sealed.snapshot->Bytes());
+      bytes_ += largest.bytes;
+      return;
+    }
+  }
+  spdlog::debug("dropping window {} unreleased, for lack of memory", snapshots_.begin()->first);
+  Erase(snapshots_.begin(), std::next(snapshots_.begin()));
 }
 
 void Archive::ExpectFrom(Window window) {

@@ -64,6 +64,7 @@ class Archive {
   };
   using Snapshots = std::map<Window, Held>;
 
+  void FreeMemory();
   bool IsReady(Window window) const;
   void ReportClock(messages::NodeId to, const messages::Pull& pull);
   void AnswerWaiting();

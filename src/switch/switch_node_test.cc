@@ -477,6 +477,22 @@ TEST_F(SwitchNodeTest, DropsTheOldestSnapshotsWhenMemoryRunsOut) {
   EXPECT_EQ(States(0, 5), "UUCCCC");
 }
 
+TEST_F(SwitchNodeTest, ALargeTableDoesNotTakeASmallOnesPastWithIt) {
+  std::vector<MemoryPacket> packets;
+  for (Nanos at = 0; at < kWindows * kLength; at += kLength / 1'000) {
+    packets.push_back({0, kFirst * kLength + at, pipeline::TcpTo(kHost, Mix(packets.size(), 0))});
+  }
+  traffic_ = MemoryTraffic(pipeline::kTestTopology, kLength, packets);
+  cluster_.config.limits.agent_memory_bytes = 100'000;
+  Publish(0, pipeline::ProgramOf({pipeline::CountBy({{Field::kIpDst}}, {.cells = 4}),
+                                  pipeline::CountBy({{Field::kIpSrc}}, {.cells = 1'024})}));
+  Start();
+  RunTo(20.1);
+  for (Window window = 8; window < 20; ++window) EXPECT_EQ(Read(window).state, State::kComplete);
+  EXPECT_EQ(Read(8, /*view=*/1).state, State::kUnknown);
+  EXPECT_EQ(Read(16, /*view=*/1).state, State::kComplete);
+}
+
 TEST_F(SwitchNodeTest, UnderAConductorRunsOnlyAsFarAsItIsTold) {
   cluster_.unpaced = true;
   cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5, kFirst + 9}}};

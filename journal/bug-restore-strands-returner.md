@@ -1,0 +1,11 @@
+# A switch that was out at the backup stayed out after the restore
+
+**Found by** an independent model tester of the operator's tools (`restore_strands_returner`).
+
+**How it showed.** It had been added again since, and was running. Results were `exact` without it, and `status` exited with 0.
+
+**Cause.** A file cannot undo a removal, and the switch could not tell a restore from a request.
+
+**Fix.** A running switch remembers the store's epoch in which it was a member. If it finds itself removed in another epoch, it asks for its place back. One that is restarted during the restore forgets that, and needs `node add`.
+
+**Test.** `test_a_switch_that_was_out_at_the_backup_returns_after_the_restore`.

@@ -299,6 +299,19 @@ class StandingClusterTest(ClusterTestCase):
         self.assertEqual(asking.wait(PATIENCE_SECONDS), 1)
         self.assertIn(b"was removed", asking.stderr.read())
 
+    def test_query_run_waits_for_late_results(self):
+        self.succeed("up", "--scenario", DEMO, "--speed", 3)
+        streams = [process["pid"] for process in self.processes("stream")]
+        for pid in streams:
+            os.kill(pid, signal.SIGSTOP)
+        count = "packets | reduce n = count()"
+        asking = self.background("query", "run", "-e", count, "--windows", 1, "--dir", self.dir)
+        asking.stderr.readline()
+        self.assertRaises(subprocess.TimeoutExpired, asking.wait, 8)
+        for pid in streams:
+            os.kill(pid, signal.SIGCONT)
+        self.assertEqual(asking.wait(PATIENCE_SECONDS), 0)
+
     def test_a_folders_cluster_is_never_replaced_silently(self):
         self.succeed("up", "--scenario", DEMO)
         self.succeed("down")

@@ -9,6 +9,7 @@
 #include "cli/expression.h"
 #include "cli/text_table.h"
 #include "net/credentials.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -91,24 +92,37 @@ absl::Status StatusOf(const planner::Answer& answer) {
   return absl::OkStatus();
 }
 
-// Fails once the query has left the plan and its last result is overdue. `gone_from` remembers a
-// window from which it has no result.
-absl::Status CheckStillOwed(api::Client& client, const std::string& name,
-                            std::optional<Window>& gone_from) {
-  if (!gone_from && !absl::IsNotFound(client.Get({"queries", name}).status())) {
-    return absl::OkStatus();
+// Tells when to stop waiting for a one-off query's results.
+struct Owed {
+  // Fails once the query has left the plan and its last result is overdue.
+  absl::Status Check(api::Client& client) {
+    if (!gone_from && !absl::IsNotFound(client.Get({"queries", name}).status())) {
+      return absl::OkStatus();
+    }
+    const absl::StatusOr<api::Json> status = client.Get({"status"});
+    // The watch waits out an outage.
+    if (!status.ok() || !status->contains("plan")) return absl::OkStatus();
+    const Window now = status->at("window");
+    if (!gone_from) gone_from = std::max<Window>(now, status->at("plan").at("from"));
+    if (now <= *gone_from + api::kDeadlineWindows) return absl::OkStatus();
+    if (!overdue_since) overdue_since = net::SteadyNow();
+    const bool may_have_expired = *gone_from - first >= windows;
+    if (may_have_expired && net::SteadyNow() - *overdue_since < timeout) {
+      return absl::OkStatus();
+    }
+    return absl::AbortedError(fmt::format(
+        "{0} was removed, or its last results are overdue; `needlepoint watch {0} --from oldest` "
+        "shows any that still come",
+        name));
   }
-  const absl::StatusOr<api::Json> status = client.Get({"status"});
-  // The watch waits out an outage.
-  if (!status.ok() || !status->contains("plan")) return absl::OkStatus();
-  const Window now = status->at("window");
-  if (!gone_from) gone_from = std::max<Window>(now, status->at("plan").at("from"));
-  if (now <= *gone_from + api::kDeadlineWindows) return absl::OkStatus();
-  return absl::AbortedError(fmt::format(
-      "{0} was removed, or its last results are overdue; `needlepoint watch {0} --from oldest` "
-      "shows any that still come",
-      name));
-}
+
+  std::string name;
+  Window first = 0;
+  int64_t windows = 0;
+  Nanos timeout = 0;
+  std::optional<Window> gone_from;  // A window from which it has no result.
+  std::optional<Nanos> overdue_since;
+};
 
 }  // namespace
 
@@ -152,15 +166,16 @@ absl::Status RunQuery(const ChangeOptions& options) {
   fmt::print(stderr, "{}", AnswerText(answer, options));
   NP_RETURN_IF_ERROR(StatusOf(answer));
   int64_t printed = 0;
-  std::optional<Window> gone_from;
+  const Owed all{name, answer.verdicts.at(0).first_window, request.windows,
+                 static_cast<Nanos>(options.remote.timeout_seconds * kSecond)};
+  Owed owed = all;
   return PrintLog(
-      options.remote, "results",
-      {{"query", name}, {"from", std::to_string(answer.verdicts.at(0).first_window)}},
+      options.remote, "results", {{"query", name}, {"from", std::to_string(all.first)}},
       [&](const std::string&) {
-        gone_from.reset();  // A slow reader, such as a pager, does not make the next one overdue.
+        owed = all;  // A slow reader, such as a pager, does not make the next one overdue.
         return ++printed == request.windows;
       },
-      [&] { return CheckStillOwed(*client, name, gone_from); });
+      [&] { return owed.Check(*client); });
 }
 
 }  // namespace needlepoint::cli

@@ -7,6 +7,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
+#include "net/names.h"
+
 namespace needlepoint::net {
 
 std::string WithoutFinalDot(std::string_view host) {
@@ -38,13 +40,12 @@ bool Address::IsLoopback() const {
 }
 
 bool Address::IsOfThisHost() const {
-  using boost::asio::ip::udp;
   boost::asio::io_context io;
-  boost::system::error_code error;
-  for (const auto& found :
-       udp::resolver(io).resolve(host, "0", udp::resolver::numeric_service, error)) {
-    udp::socket socket(io);
-    if (!socket.open(found.endpoint().protocol(), error) && !socket.bind(found, error)) return true;
+  for (const boost::asio::ip::address& ip : LookUp(host).addresses) {
+    const boost::asio::ip::udp::endpoint here(ip, 0);
+    boost::asio::ip::udp::socket socket(io);
+    boost::system::error_code error;
+    if (!socket.open(here.protocol(), error) && !socket.bind(here, error)) return true;
   }
   return false;
 }

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "net/credentials.h"
+#include "net/names.h"
 
 namespace needlepoint::net {
 namespace {
@@ -70,23 +71,23 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   Dialer(asio::io_context& io, Address address, const Tls& tls, Done done)
       : address_(std::move(address)),
         socket_(std::make_shared<Socket>(tcp::socket(io), tls)),
-        resolver_(io),
+        names_(asio::use_service<Names>(io)),
         timer_(io),
         done_(std::move(done)) {}
 
   void Start(Nanos timeout) {
     connect_timeout_ = timeout;
-    // Only names need the resolver, which costs a thread.
+    // Only names need a lookup, which costs a thread.
     ErrorCode not_an_ip;
     const asio::ip::address ip = asio::ip::make_address(address_.host, not_an_ip);
     if (!not_an_ip) return Connect({{ip, address_.port}});
     is_name_ = true;
-    resolver_.async_resolve(
-        address_.host, std::to_string(address_.port), tcp::resolver::numeric_service,
-        [self = shared_from_this()](ErrorCode error, const tcp::resolver::results_type& found) {
-          if (error || !self->done_) return self->Finish(error);
-          self->Connect({found.begin(), found.end()});
-        });
+    names_.Find(address_.host, [self = shared_from_this()](const Found& found) {
+      if (found.addresses.empty()) return self->Finish(found.error);
+      std::vector<tcp::endpoint> endpoints;
+      for (const auto& one : found.addresses) endpoints.emplace_back(one, self->address_.port);
+      self->Connect(std::move(endpoints));
+    });
   }
 
  private:
@@ -147,7 +148,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
 
   const Address address_;
   const std::shared_ptr<Socket> socket_;
-  tcp::resolver resolver_;
+  Names& names_;
   asio::steady_timer timer_;
   Nanos connect_timeout_ = 0;
   bool is_name_ = false;

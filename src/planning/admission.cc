@@ -87,7 +87,7 @@ struct Addition {
 class Fitter {
  public:
   Fitter(const Training& training, const Network& network, Plan& plan)
-      : training_(training), network_(network), plan_(plan) {}
+      : training_(training), network_(network), plan_(plan), margin_(Margin::Use::kNewcomers, plan, network) {}
 
   void Run(std::vector<Addition*> waiting) {
     for (bool hopeful = true;;) {
@@ -147,7 +147,7 @@ class Fitter {
       EndBefore(ends, plan_.from, queries);
     }
     absl::Status fits = AppendWithinBudget(additions);
-    if (fits.ok()) fits = (late ? CheckLeftoverRoom : CheckRoom)(queries, cut, training_, network_);
+    if (fits.ok()) fits = (late ? CheckLeftoverRoom : CheckRoom)(queries, cut, training_, network_, margin_);
     if (fits.ok()) {
       cut_is_known_ &= late;
       return fits;
@@ -164,7 +164,7 @@ class Fitter {
   uint8_t PresentCut() {
     uint8_t& cut = plan_.spare_cut;
     if (std::exchange(cut_is_known_, true)) return cut;
-    while (cut < FairCut(plan_) && !CheckRoom(plan_.queries, cut, training_, network_).ok()) ++cut;
+    while (cut < FairCut(plan_) && !CheckRoom(plan_.queries, cut, training_, network_, margin_).ok()) ++cut;
     return cut;
   }
 
@@ -201,6 +201,7 @@ class Fitter {
   const Training& training_;
   const Network& network_;
   Plan& plan_;
+  const Margin margin_;
   bool cut_is_known_ = true;
 };
 

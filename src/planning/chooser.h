@@ -28,7 +28,7 @@ struct Choice {
   }
 };
 
-// The most cut that a newcomer may force on the plan's queries.
+// The deepest cut that a newcomer may be admitted whole at.
 uint8_t FairCut(const Plan& plan);
 
 // Whether it takes no more than a fair share of what is left for so many coarse queries.

@@ -256,25 +256,26 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& prog
   }
 }
 
-bool PlainlyTooLarge(const Program& program, const SwitchLimits& limits) {
-  int64_t bits = 0;
-  for (const Table& table : program.tables) {
-    for (const pipeline::Array& array : pipeline::ArraysOf(table, limits)) bits += array.Bits();
-  }
-  return bits > UsableRegisterBits(limits);
+// What a tap wants without measurements is only a guess.
+bool KeepsAll(const Tap& tap, const Margin& margin) {
+  return tap.first && !tap.load.small && margin.GivesSpareRoom();
 }
 
 absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t cut,
-                                const Network& network) {
+                                const Network& network, Margin margin) {
   const Config& config = network.config;
   Program program = Build(shared, cut, network);
-  if (cut < kDeepestCut && PlainlyTooLarge(program, config.limits)) {
+  if (cut < kDeepestCut && RegisterBitsOf(program, config.limits) > UsableRegisterBits(config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
   NP_RETURN_IF_ERROR(SetSpillQuotas(shared, cut, network, program));
   AddViews(shared, cut, program);
   NP_RETURN_IF_ERROR(pipeline::Place(program, config.limits));
   NP_RETURN_IF_ERROR(pipeline::Check(program, config.limits, config.window_length));
+  const bool keeps_all = std::ranges::any_of(shared, [&](const SharedTable& table) {
+    return std::ranges::any_of(table.taps, [&](const Tap* tap) { return KeepsAll(*tap, margin); });
+  });
+  NP_RETURN_IF_ERROR(margin.Check(program, keeps_all ? SpareShare(cut) : 0));
   return program;
 }
 
@@ -294,15 +295,15 @@ void KeepSpills(const pipeline::View& view, const Table& table, Tap& tap) {
   }
 }
 
-void Adopt(Program program, uint8_t cut, Plan& plan) {
+void Adopt(Program program, uint8_t cut, const Margin& margin, Plan& plan) {
   absl::flat_hash_map<uint64_t, const pipeline::View*> views;
   for (const pipeline::View& view : program.views) views[view.tap] = &view;
-  const double spare = SpareShare(std::max<uint8_t>(kShallowestKeptCut, cut + 1));
   for (PlannedQuery& query : plan.queries) {
     for (dataflow::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap)->id;
     for (Tap& tap : query.taps) {
       const pipeline::View& view = *views.at(tap.id);
-      KeepRegisters(spare, tap);
+      const uint8_t lent_under = tap.first ? kShallowestFirstCut : kShallowestKeptCut;
+      KeepRegisters(SpareShare(KeepsAll(tap, margin) ? cut : std::max(lent_under, cut)), tap);
       KeepSpills(view, program.tables[view.table], tap);
     }
   }
@@ -313,12 +314,12 @@ void Adopt(Program program, uint8_t cut, Plan& plan) {
 
 }  // namespace
 
-absl::Status LayOut(Plan& plan, const Training& training, const Network& network) {
+absl::Status LayOut(Plan& plan, const Training& training, const Network& network, Margin margin) {
   const std::vector<SharedTable> shared = Share(plan.queries, training, network);
   for (uint8_t cut = plan.spare_cut;; ++cut) {
-    absl::StatusOr<Program> program = Attempt(shared, cut, network);
+    absl::StatusOr<Program> program = Attempt(shared, cut, network, cut < kDeepestCut ? margin : Margin{});
     if (program.ok()) {
-      Adopt(*std::move(program), cut, plan);
+      Adopt(*std::move(program), cut, margin, plan);
       return absl::OkStatus();
     }
     if (cut >= kDeepestCut) return program.status();
@@ -326,42 +327,33 @@ absl::Status LayOut(Plan& plan, const Training& training, const Network& network
 }
 
 absl::Status CheckRoom(const std::vector<PlannedQuery>& queries, uint8_t cut,
-                       const Training& training, const Network& network) {
-  return Attempt(Share(queries, training, network), cut, network).status();
+                       const Training& training, const Network& network, Margin margin) {
+  return Attempt(Share(queries, training, network), cut, network, margin).status();
 }
 
 absl::Status CheckLeftoverRoom(const std::vector<PlannedQuery>& queries, uint8_t cut,
-                               const Training& training, const Network& network) {
+                               const Training& training, const Network& network, Margin margin) {
   const std::vector<SharedTable> shared = Share(queries, training, network);
-  NP_RETURN_IF_ERROR(Attempt(shared, cut, network).status());
+  NP_RETURN_IF_ERROR(Attempt(shared, cut, network, margin).status());
   Network smaller = network;
   int64_t& tables = smaller.config.limits.tables_per_stage;
   tables -= tables / kSlackDivisor;
-  return Attempt(shared, kDeepestCut, smaller).status();
+  return Attempt(shared, kDeepestCut, smaller, {}).status();
 }
 
-void KeepMore(Plan& first) {
-  const double spare = SpareShare(std::max<uint8_t>(kShallowestFirstCut, first.spare_cut + 1));
-  for (PlannedQuery& query : first.queries) {
-    for (Tap& tap : query.taps) KeepRegisters(spare, tap);
+void KeepShare(PlannedQuery& revised) {
+  for (Tap& tap : revised.taps) KeepRegisters(tap.kept_spare, tap);
+}
+
+bool KeepLess(PlannedQuery& query) {
+  bool less = false;
+  for (Tap& tap : query.taps) {
+    if (tap.kept_spare <= SpareShare(kShallowestKeptCut) + kRoundingError) continue;
+    tap.kept = {.spills = tap.kept.spills};
+    KeepRegisters(std::exchange(tap.kept_spare, 0) * SpareShare(1), tap);
+    less = true;
   }
-}
-
-void KeepLess(std::vector<PlannedQuery>& queries) {
-  const double spare = SpareShare(kShallowestKeptCut);
-  for (PlannedQuery& query : queries) {
-    for (Tap& tap : query.taps) {
-      if (tap.kept_spare <= spare) continue;
-      tap.kept = {.spills = tap.kept.spills};
-      tap.kept_spare = 0;
-      KeepRegisters(spare, tap);
-    }
-  }
-}
-
-int64_t UsableRegisterBits(const SwitchLimits& limits) {
-  // The first stage looks fields up, and the last one meters.
-  return std::max<int64_t>(1, limits.stages - 2) * limits.register_bits_per_stage;
+  return less;
 }
 
 }  // namespace needlepoint::planning

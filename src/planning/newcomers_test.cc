@@ -127,8 +127,7 @@ TEST(Newcomers, ThoseThatComeToAFullClusterTakeNoRoomFromRunningQueries) {
   EXPECT_GT(late, 0);
 }
 
-// Those that are admitted whole may take under a third of the spare ones.
-TEST(Newcomers, KnownBugTheyTakeNoCellsFromRunningQueries) {
+TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
   const auto storm = Storm();
   TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
                       Must(query::Compile({storm->Queries()})));

@@ -52,6 +52,7 @@ struct PlannedQuery {
   void SetLate(bool late) {
     for (Tap& tap : taps) tap.late = late;
   }
+  bool IsFirst() const { return !taps.empty() && taps.front().first; }
   // What it counts for in admission.
   int64_t Demand() const { return fallback ? expected_tuples : reservation; }
 };
@@ -62,6 +63,7 @@ struct Plan {
   std::vector<PlannedQuery> queries;
   std::vector<Drain> drains;
   uint8_t spare_cut = 0;  // Each step cuts what taps get beyond their needs; see layout.h.
+  double grown_share = 0;  // Of the registers: what running queries have taken of the margin.
   Members members;
 
   std::vector<uint32_t> DrainedIn(Window window) const {

@@ -67,8 +67,10 @@ class NetworkPlanner : public TrainedPlanner {
       NoteFallback(running[i], whys[i],
                    *std::ranges::find(decision.verdicts, running[i].name, &Verdict::name));
     }
-    Finish(decision.plan);
-    KeepMore(decision.plan);
+    for (PlannedQuery& query : running) {
+      for (Tap& tap : query.taps) tap.first = true;
+    }
+    Finish(decision.plan, Margin::Use::kSpareRoom);
     return decision;
   }
 
@@ -87,9 +89,9 @@ class NetworkPlanner : public TrainedPlanner {
         RemoveQueries(rest.first(removals), decision);
       }
       rest = rest.subspan(additions + removals);
-      if (additions > 0 && !rest.empty() && !rest.front().query) Finish(plan);
+      if (additions > 0 && !rest.empty() && !rest.front().query) Finish(plan, Margin::Use::kNewcomers);
     }
-    Finish(plan);
+    Finish(plan, Margin::Use::kNewcomers);
     Log("admitted", plan);
     return decision;
   }
@@ -110,10 +112,11 @@ class NetworkPlanner : public TrainedPlanner {
 
   // Placement is a heuristic, so it can fail after a removal. The program that is in place then
   // stays, as it serves all that is left. It cannot fail right after an addition that fitted.
-  void Finish(Plan& plan) const {
+  void Finish(Plan& plan, Margin::Use use) const {
     AssignOwners(plan.queries, network_.config);
     const std::vector<pipeline::View> before = plan.program.views;
-    if (LayOut(plan, training_, network_).ok()) SeedViews(before, plan);
+    const Margin margin(use, plan, network_);
+    if (LayOut(plan, training_, network_, margin).ok()) SeedViews(before, plan);
   }
 
   void SeedViews(const std::vector<pipeline::View>& before, Plan& plan) const {

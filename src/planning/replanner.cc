@@ -130,21 +130,54 @@ std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<Hi
 
   const bool calm = IsCalm(current, histories);
   const uint8_t harmless = std::max(current.spare_cut, kHarmlessCut);
-  const bool fit = CheckRoom(Grown(current, revisions, 0), kDeepestCut, training_, network_).ok();
-  if (fit) {
-    std::optional<Plan> plan = WithRevisions(current, revisions, calm);
+  if (const std::vector<Revised> all = WithShares(revisions); Fit(current, all)) {
+    std::optional<Plan> plan = WithRevisions(current, all, calm);
     if (!plan || plan->spare_cut <= harmless) return plan;
   }
   // The room would come from queries that are doing well, as when a surge hits a hundred others.
   for (auto& [index, revision] : revisions) Temper(current.queries[index], revision.query);
   // No room would make a surge's queries exact, and what they took would come out of the cells that
   // name its victims.
-  if (surges || (!fit && current.spare_cut >= kShallowestKeptCut))
-    KeepHarmless(current, surges ? harmless : kDeepestCut, revisions);
-  Plan lenient = current;
-  // At a deeper cut, what they would give up would go to newcomers.
-  if (!surges && current.spare_cut < kShallowestKeptCut) KeepLess(lenient.queries);
-  return WithRevisions(lenient, revisions, calm);
+  if (surges) {
+    revisions = WithShares(std::move(revisions));
+    KeepHarmless(current, harmless, revisions);
+    return WithRevisions(current, revisions, calm);
+  }
+  Plan plan = current;
+  MakeRoomForFirst(plan, revisions);
+  if (!Fit(plan, revisions)) KeepHarmless(plan, kDeepestCut, revisions);
+  SortByGrowth(&Tap::want, plan, revisions);
+  const size_t shares = MostThatFit(
+      revisions.size(), [&](size_t count) { return Fit(plan, WithShares(revisions, count)); });
+  return WithRevisions(plan, WithShares(revisions, shares), calm);
+}
+
+// The first `count` keep their shares of what they now want.
+std::vector<Replanner::Revised> Replanner::WithShares(std::vector<Revised> revisions, size_t count) {
+  for (Revised& one : std::span(revisions).first(std::min(count, revisions.size())))
+    KeepShare(one.revision.query);
+  return revisions;
+}
+
+bool Replanner::HasRoom(const Plan& plan, const std::vector<PlannedQuery>& queries, uint8_t cut) const {
+  return CheckRoom(queries, cut, training_, network_, Margin(Margin::Use::kGrowth, plan, network_)).ok();
+}
+
+// Whether they do without taking what another query keeps.
+bool Replanner::Fit(const Plan& plan, const std::vector<Revised>& revisions) const {
+  return HasRoom(plan, Grown(plan, revisions, 0), kDeepestCut);
+}
+
+// The first plan's queries give up what they keep only for each other.
+void Replanner::MakeRoomForFirst(Plan& plan, std::vector<Revised>& revisions) const {
+  for (bool less = true; less;) {
+    std::vector<PlannedQuery> alone = Grown(plan, WithShares(revisions), 0);
+    std::erase_if(alone, std::not_fn(&PlannedQuery::IsFirst));
+    if (HasRoom(plan, alone, kDeepestCut)) return;
+    less = false;
+    for (PlannedQuery& query : plan.queries) less |= KeepLess(query);
+    for (Revised& one : revisions) KeepLess(one.revision.query);
+  }
 }
 
 // Returns whether one is under way.
@@ -174,7 +207,7 @@ void Replanner::KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>
     std::vector<PlannedQuery> queries = plan.queries;
     for (const auto& [index, revision] : std::span(revisions).first(count))
       queries[index] = revision.query;
-    return CheckRoom(queries, cut, training_, network_).ok();
+    return HasRoom(plan, queries, cut);
   });
   revisions.resize(harmless);
 }
@@ -198,17 +231,17 @@ std::optional<Plan> Replanner::WithRevisions(const Plan& current,
   changed |= Refine(plan);
   changed |= DropFallbacks(plan.queries, calm, network_);
   changed |= Rebalance(plan.queries, network_.config);
-  if (!changed && current.spare_cut < kWorthwhileCutSteps) return std::nullopt;
 
   // A new cut moves every view, which costs a window's standing bounds.
-  plan.spare_cut = 0;
-  if (!LayOut(plan, training_, network_).ok()) return std::nullopt;
-  if (plan.spare_cut + kWorthwhileCutSteps <= current.spare_cut) return plan;
-  if (!changed) return std::nullopt;
-  if (plan.spare_cut < current.spare_cut) {
-    plan.spare_cut = current.spare_cut;
-    if (!LayOut(plan, training_, network_).ok()) return std::nullopt;
-  }
+  const Margin spare(Margin::Use::kSpareRoom, current, network_);
+  const bool roomier =
+      current.spare_cut >= kWorthwhileCutSteps &&
+      CheckRoom(plan.queries, current.spare_cut - kWorthwhileCutSteps, training_, network_, spare).ok();
+  if (!roomier && !changed) return std::nullopt;
+  if (roomier) plan.spare_cut = 0;
+  const Margin margin = roomier ? spare : Margin(Margin::Use::kGrowth, current, network_);
+  if (!LayOut(plan, training_, network_, margin).ok()) return std::nullopt;
+  plan.grown_share = margin.GrownShare(plan.program);
   return plan;
 }
 
@@ -254,7 +287,7 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Plan& plan) const {
   const auto growing = [&](size_t count) { return Grown(plan, revisions, count); };
   std::vector<PlannedQuery> queries = growing(MostThatFit(revisions.size(), [&](size_t count) {
     return CheckRoom(WithBareNeeds(growing(count)), kDeepestCut, training_, with_headroom_).ok() &&
-           CheckRoom(growing(count), FairCut(plan), training_, network_).ok();
+           HasRoom(plan, growing(count), FairCut(plan));
   }));
   if (!CheckRoom(queries, kDeepestCut, training_, network_).ok()) return false;
   plan.queries = std::move(queries);
@@ -325,9 +358,9 @@ bool Replanner::Refine(Plan& plan) const {
   const size_t count = MostThatFit(finer.size(), [&](size_t tried) {
     const bool late = std::ranges::any_of(std::span(finer).first(tried),
                                           [](const auto& one) { return one.second->IsLate(); });
-    return (late ? CheckLeftoverRoom(with(tried), plan.spare_cut, training_, network_)
-                 : CheckRoom(with(tried), FairCut(plan), training_, network_))
-        .ok();
+    if (!late) return HasRoom(plan, with(tried), FairCut(plan));
+    const Margin margin(Margin::Use::kNewcomers, plan, network_);
+    return CheckLeftoverRoom(with(tried), plan.spare_cut, training_, network_, margin).ok();
   });
   // What was reserved for each stays, for a fallback to the form that it had.
   std::vector<PlannedQuery> queries = with(count);

@@ -176,6 +176,10 @@ class ResizablePlanner : public Planner {
             "afterwards",
             running.name);
       }
+      for (size_t i = 0; i < running.taps.size(); ++i) {
+        form->taps[i].late = running.taps[i].late;
+        form->taps[i].first = running.taps[i].first;
+      }
       running.split = std::move(form->split);
       running.taps = std::move(form->taps);
       changed = true;

@@ -65,7 +65,8 @@ struct Tap {
   bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
   double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
   Load load;
-  bool late = false;  // See PlannedQuery::IsLate.
+  bool late = false;   // See PlannedQuery::IsLate.
+  bool first = false;  // Its query is of the first plan.
 
   Room need;              // Reserved: no later query takes from it.
   Room kept;              // What it has had while running. Later queries leave it that too.

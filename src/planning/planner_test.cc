@@ -264,6 +264,32 @@ TEST_F(PlannerTest, NewcomersThatFillTheSwitchesLeaveARunningQueryItsSpillsAndSp
   EXPECT_GT(plan_.program.tables[view->table].spill_pool, 0);
 }
 
+TEST_F(PlannerTest, ARunningQueryGrowsAsMuchBesideNewcomersThatFillTheSwitches) {
+  config_.limits.mirrors_per_second = 10'000;
+  config_.limits.register_bits_per_stage = 400'000;
+  const auto cells_after_a_flood = [&](int most_newcomers) {
+    Start({Syns("q", "0.0.0.0/0", 20'000)});
+    Verdict last;
+    for (int i = 0; i < most_newcomers && last.kind != Kind::kRefused; ++i) {
+      const auto body = "packets | filter frame.len > {} | reduce n = count() by ip.src";
+      last = Add(CompileBody(fmt::format(fmt::runtime(body), i), fmt::format("greedy_{}", i)), 12);
+    }
+    const auto cells = [&] {
+      const auto view =
+          std::ranges::find(plan_.program.views, Find("q").taps[0].id, &pipeline::View::tap);
+      return CellsOf(plan_.program.tables[view->table], *view);
+    };
+    const uint32_t before = cells();
+    for (Window window = 12; window < 16; ++window) Flood("q", window);
+    plan_ = planner_->Replan(plan_).value();
+    return std::pair(before, cells());
+  };
+  const auto alone = cells_after_a_flood(0);
+  EXPECT_GT(alone.second, alone.first);
+  EXPECT_EQ(cells_after_a_flood(200), alone);
+  EXPECT_GE(plan_.spare_cut, kShallowestKeptCut);
+}
+
 TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse) {
   config_.stream_nodes = 1;
   config_.limits.register_bits_per_stage = 4'000;

@@ -159,8 +159,8 @@ std::vector<Replanner::Revised> Replanner::WithShares(std::vector<Revised> revis
   return revisions;
 }
 
-bool Replanner::HasRoom(const Plan& plan, const std::vector<PlannedQuery>& queries, uint8_t cut) const {
-  return CheckRoom(queries, cut, training_, network_, Margin(Margin::Use::kGrowth, plan, network_)).ok();
+bool Replanner::HasRoom(const Plan& plan, const std::vector<PlannedQuery>& queries, uint8_t cut, Margin::Use use) const {
+  return CheckRoom(queries, cut, training_, network_, Margin(use, plan, network_)).ok();
 }
 
 // Whether they do without taking what another query keeps.
@@ -201,24 +201,24 @@ void Replanner::SortByGrowth(Room Tap::*room, const Plan& plan, std::vector<Revi
 }
 
 // Keeps the smallest revisions, as far as they fit at that cut.
-void Replanner::KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions) const {
+void Replanner::KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions, Margin::Use use) const {
   SortByGrowth(&Tap::want, plan, revisions);
   const size_t harmless = MostThatFit(revisions.size(), [&](size_t count) {
     std::vector<PlannedQuery> queries = plan.queries;
     for (const auto& [index, revision] : std::span(revisions).first(count))
       queries[index] = revision.query;
-    return HasRoom(plan, queries, cut);
+    return HasRoom(plan, queries, cut, use);
   });
   revisions.resize(harmless);
 }
 
-// Late queries grow only into room that is free.
+// Late queries grow only into room that a newcomer could have.
 void Replanner::LimitLate(const Plan& plan, std::vector<Revised>& revisions) const {
   const auto rest = std::ranges::stable_partition(
       revisions, [&](const Revised& one) { return !plan.queries[one.index].IsLate(); });
   std::vector<Revised> late(rest.begin(), rest.end());
   revisions.erase(rest.begin(), rest.end());
-  KeepHarmless(plan, plan.spare_cut, late);
+  KeepHarmless(plan, plan.spare_cut, late, Margin::Use::kNewcomers);
   std::ranges::move(late, std::back_inserter(revisions));
 }
 

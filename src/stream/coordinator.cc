@@ -22,19 +22,20 @@ constexpr size_t kRowsWorthAThread = 500;
 }  // namespace
 
 Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
-                         dataflow::RunSetup setup, messages::Priority priority)
+                         dataflow::RunSetup setup, messages::Priority priority, bool stays)
     : context_(context),
       tools_(tools),
       pending_(std::move(pending)),
       setup_(std::move(setup)),
       priority_(priority),
+      stays_(stays),
       record_(tools.partitions.RecordOf(*pending_.query)) {
   setup_.last_place = tools.partitions.LastPlace(*pending_.query);
   // They have yielded the result to this node, so they would not run its parts either.
   for (uint32_t rank = 0; rank < pending_.rank; ++rank) {
     NoteFailure(pending_.succession.NodeAt(rank));
   }
-  if (!HasTimeForPeers()) {
+  if (stays_ || !HasTimeForPeers()) {
     parts_.push_back({{.tuples = tools.partitions.Price(*pending_.query)}, kMostRestarts});
     return;
   }
@@ -223,7 +224,7 @@ void Coordinator::Place(Part& part) {
   // A whole query needs no peer, and so does not wait for room for a peer's answers.
   if (!room && !no_time_for_peers && (parts_.size() > 1 || !part.tried.empty())) return;
   const Placer::Offer offer =
-      room && !no_time_for_peers
+      room && !no_time_for_peers && !stays_
           ? tools_.placer.Choose(pending_, part.piece, IsLight(context_, priority_, Rank()),
                                  part.tried)
           : Placer::Offer{context_.index, std::numeric_limits<int64_t>::max()};

@@ -27,8 +27,9 @@ class Coordinator {
     Puller& puller;
   };
 
+  // One that `stays` offers no part to a peer.
   Coordinator(const Context& context, Tools tools, Pending pending, dataflow::RunSetup setup,
-              messages::Priority priority);
+              messages::Priority priority, bool stays);
   Coordinator(const Coordinator&) = delete;
   ~Coordinator();
 
@@ -107,6 +108,7 @@ class Coordinator {
   const Pending pending_;
   dataflow::RunSetup setup_;
   const messages::Priority priority_;
+  const bool stays_;
   const Record record_;  // When it began.
   std::optional<Shape> shape_;
   std::list<Part> parts_;

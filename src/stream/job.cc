@@ -279,8 +279,10 @@ Claim Job::MakeClaim() const {
     claim.capacity = ample > 0 ? context_.budget.Capacity(ample) : 0;
   }
   if (parked_at_ || claim.all_or_nothing) claim.reserved = claim.naming = 0;
+  // Only their first answers show that a surge has hit the other queries.
+  const Nanos start = claim.late ? 2 * timing.round_trip : -context_.PullLead();
   const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
-                     context_.SinceClose(pending_.window) >= -context_.PullLead();
+                     context_.SinceClose(pending_.window) >= start;
   if (!ready || !puller_.BetweenRounds()) return claim;
   claim.round = Booking();
   claim.least = std::min(claim.round, std::max(WorthwhileGrant(context_), least_useful_));

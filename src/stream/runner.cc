@@ -13,6 +13,8 @@ constexpr int kBacklogRunsPerQuery = 3;  // More would only starve each other.
 constexpr int kBlanksAhead = 8;         // For each query.
 constexpr int kMostBlanksAtOnce = 500;  // The node has other work too.
 
+constexpr Window kShortWindows = 2;  // For so long after a shortage, the next is expected.
+
 // No round takes the room to place so many parts, or this fraction of the share if that is less.
 constexpr int64_t kPartsToPlace = 96;
 constexpr int64_t kPlacingFraction = 8;
@@ -113,6 +115,8 @@ void Runner::CommitBlank(const Pending& pending) {
 
 void Runner::Open(const Pending& pending) {
   const planning::PlannedQuery& query = *pending.query;
+  // Its parts would take other results' offers, grants and messages, and then get no tuples.
+  const bool stays = query.IsLate() && short_in_ && pending.window <= *short_in_ + kShortWindows;
   for (const bool fallback : {true, false}) {
     const auto before = slots_.find({pending.window - 1, query.name, fallback});
     if (before != slots_.end()) before->second.coordinator->Remember();
@@ -127,7 +131,7 @@ void Runner::Open(const Pending& pending) {
                                    placer_, puller_};
     slots_[{pending.window, query.name, fallback}] = {std::make_unique<Coordinator>(
         context_, tools, pending, *std::move(setup),
-        priorities_.Of(query, fallback, tools.partitions.Price(query)))};
+        priorities_.Of(query, fallback, tools.partitions.Price(query)), stays)};
   }
 }
 
@@ -235,6 +239,7 @@ void Runner::Grant(Window closed) {
   for (size_t i = 0; i < claims.size(); ++i) {
     const Claim& claim = claims[i];
     if (!claim.late && (claim.usual > 0 || claim.need <= claim.reserved)) held += rations[i].held;
+    if (!claim.late && claim.begun && !rations[i].finishes) short_in_ = closed;
   }
   puller_.Hold(std::min(held, share / 2));
 

@@ -70,6 +70,7 @@ class Runner {
   std::map<SlotKey, Slot> slots_;
   std::vector<Claim> looming_;  // Of results that the node may be about to take over.
   int blanks_ = 0;              // Made in this call of Begin.
+  std::optional<Window> short_in_;  // When a run that is not late last lacked tuples here.
 };
 
 }  // namespace needlepoint::stream

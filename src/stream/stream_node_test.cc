@@ -190,6 +190,42 @@ TEST_F(StreamNodeTest, AQueryWithAFallbackIsWholeUntilAnEarlierOneNeedsTheTuples
   EXPECT_LE(PeakIntake(0), 2'000);
 }
 
+planning::PlannedQuery Late(planning::PlannedQuery query, int64_t expected_tuples) {
+  query.expected_tuples = expected_tuples;
+  query.fallback = {dataflow::Threshold{.value = 1'000}};
+  query.taps = {{.late = true}};
+  return query;
+}
+
+TEST_F(StreamNodeTest, ALateQueryTakesNothingInASurgesFirstWindow) {
+  cluster_.config.budget = 2'000;
+  const planning::PlannedQuery late = Late(Query("late", 0, 360), 3'600);
+  Publish(kFirst, {Query("earlier", 0), late});
+  Publish(kFirst + 3, {Query("earlier", 0, 530), late});
+  Launch(1, 10);
+  ExpectExact("earlier", 4, kWindow);
+  EXPECT_TRUE(Results("late").at(2).exact);
+}
+
+TEST_F(StreamNodeTest, ALateQueryOffersNoPartsWhileOthersLackTuples) {
+  cluster_.config.budget = 4'000;
+  const planning::PlannedQuery late = Late(Divisible("late", 0), 5'000);
+  std::vector<planning::PlannedQuery> queries = {late};
+  Publish(kFirst, queries);
+  queries.push_back(Query("glutton", 0, 100'000));
+  Publish(kFirst + 4, queries);
+  Launch(4, 4);
+  const auto offers_until = [&](Window window) {
+    time_.RunUntil(Close(window) - kSecond);
+    int offers = 0;
+    for (Host& host : hosts_) offers += std::exchange(host.offers, 0);
+    return offers;
+  };
+  EXPECT_GE(offers_until(kFirst + 4), 8);
+  offers_until(kFirst + 7);
+  EXPECT_EQ(offers_until(kFirst + 12), 0);
+}
+
 TEST_F(StreamNodeTest, GluttonsLeaveALightQueryWhatItUsuallyNeeds) {
   cluster_.config.budget = 2'000;
   std::vector<planning::PlannedQuery> queries = {Query("unreserved", 0, 45)};

@@ -56,12 +56,28 @@ struct Addition {
   Verdict verdict;  // Holds its version and first window from the start.
   uint32_t owner = kNoOwner;
   bool replaces = false;
-  absl::Status booked;  // Fails if it is late.
+  std::optional<PlannedQuery> relabelled;  // The running version, if only labels change.
+  int64_t running_tuples = 0;              // The running version's reservation,
+  int64_t overpriced = 0;                  // and what training overstated that by.
+  absl::Status booked;                     // Fails if it is late.
+  int64_t reservation = 0;
 
   bool Refused() const { return draft.first == draft.candidates->size(); }
   const PlannedQuery& Candidate() const { return (*draft.candidates)[draft.first]; }
   // Each may use more of the budget than those before it.
   int BudgetClass() const { return change->windows > 0 ? 2 : Candidate().coarse ? 1 : 0; }
+
+  // In a full cluster, a new version is priced from what the running one really takes.
+  void Book(Bookings& bookings) {
+    const PlannedQuery& form = Candidate();
+    reservation = form.reservation;
+    booked = bookings.Book(change->name, reservation, form.coarse);
+    if (booked.ok() || form.coarse || overpriced <= 0) return;
+    const int64_t corrected = std::max(reservation - overpriced, running_tuples);
+    if (!bookings.Book(change->name, corrected, false).ok()) return;
+    reservation = corrected;
+    booked = absl::OkStatus();
+  }
 
   PlannedQuery Planned() const {
     PlannedQuery query = Candidate();
@@ -87,7 +103,10 @@ struct Addition {
 class Fitter {
  public:
   Fitter(const Training& training, const Network& network, Plan& plan)
-      : training_(training), network_(network), plan_(plan), margin_(Margin::Use::kNewcomers, plan, network) {}
+      : training_(training),
+        network_(network),
+        plan_(plan),
+        margin_(Margin::Use::kNewcomers, plan, network) {}
 
   void Run(std::vector<Addition*> waiting) {
     for (bool hopeful = true;;) {
@@ -136,7 +155,7 @@ class Fitter {
     Bookings bookings(queries, network_);
     bool late = false;
     for (Addition* one : additions) {
-      one->booked = bookings.Book(one->change->name, one->Candidate());
+      one->Book(bookings);
       late |= !one->booked.ok();
       if (one->replaces) ends[one->change->name] = one->verdict.first_window;
     }
@@ -147,7 +166,8 @@ class Fitter {
       EndBefore(ends, plan_.from, queries);
     }
     absl::Status fits = AppendWithinBudget(additions);
-    if (fits.ok()) fits = (late ? CheckLeftoverRoom : CheckRoom)(queries, cut, training_, network_, margin_);
+    if (fits.ok())
+      fits = (late ? CheckLeftoverRoom : CheckRoom)(queries, cut, training_, network_, margin_);
     if (fits.ok()) {
       cut_is_known_ &= late;
       return fits;
@@ -164,7 +184,9 @@ class Fitter {
   uint8_t PresentCut() {
     uint8_t& cut = plan_.spare_cut;
     if (std::exchange(cut_is_known_, true)) return cut;
-    while (cut < FairCut(plan_) && !CheckRoom(plan_.queries, cut, training_, network_, margin_).ok()) ++cut;
+    while (cut < FairCut(plan_) &&
+           !CheckRoom(plan_.queries, cut, training_, network_, margin_).ok())
+      ++cut;
     return cut;
   }
 
@@ -172,6 +194,7 @@ class Fitter {
     size_t first_new = plan_.queries.size();
     for (size_t i = 0; i < additions.size(); ++i) {
       plan_.queries.push_back(additions[i]->Planned());
+      plan_.queries.back().reservation = additions[i]->reservation;
       const int budget_class = additions[i]->BudgetClass();
       if (i + 1 < additions.size() && additions[i + 1]->BudgetClass() == budget_class) continue;
       NP_RETURN_IF_ERROR(CheckBudget(plan_.queries, first_new, network_.config));
@@ -211,8 +234,10 @@ Addition Begin(const Change& change, const Plan& plan, const Training& training,
   const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
   Addition addition{.change = &change, .verdict = {change.name}, .replaces = latest != nullptr};
   const Window first_window = std::max(plan.from + query::Lookback(query), change.not_before);
-  if (latest != nullptr && latest->meaning == MeaningOf(query) && latest->last_window == kNever &&
-      latest->first_window <= first_window && change.windows == 0) {
+  const bool same_steps = latest != nullptr && latest->meaning == MeaningOf(query) &&
+                          latest->last_window == kNever && latest->first_window <= first_window &&
+                          change.windows == 0;
+  if (same_steps && latest->labels == query.labels) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
                         latest->first_window};
     return addition;
@@ -220,6 +245,15 @@ Addition Begin(const Change& change, const Plan& plan, const Training& training,
   addition.verdict.version = std::max(change.last_version, latest ? latest->version : 0) + 1;
   addition.verdict.first_window = first_window;
   if (latest != nullptr) addition.owner = latest->owner;
+  if (latest != nullptr && !latest->IsCoarse()) {
+    addition.running_tuples = latest->reservation;
+    addition.overpriced = latest->trained_tuples - latest->reservation;
+    if (same_steps) {
+      addition.relabelled = *latest;
+      addition.verdict.kind = Verdict::Kind::kAdmitted;
+      return addition;
+    }
+  }
   if (change.draft) {
     addition.draft = *change.draft;
   } else {
@@ -229,6 +263,17 @@ Addition Begin(const Change& change, const Plan& plan, const Training& training,
         std::make_shared<const Candidates>(AllCandidates(query, best, training, network));
   }
   return addition;
+}
+
+// The new version has all that the running one had, so it needs no admission.
+void Relabel(Addition& addition, Plan& plan) {
+  PlannedQuery& query = *addition.relabelled;
+  query.version = addition.verdict.version;
+  query.first_window = addition.verdict.first_window;
+  query.text = addition.change->query->text;
+  query.labels = addition.change->query->labels;
+  EndBefore({{query.name, query.first_window}}, plan.from, plan.queries);
+  plan.queries.push_back(std::move(query));
 }
 
 }  // namespace
@@ -287,6 +332,7 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
           [&](size_t i) { additions[i] = Begin(changes[i], decision.plan, training, network); });
   std::vector<Addition*> waiting;
   for (Addition& addition : additions) {
+    if (addition.relabelled) Relabel(addition, decision.plan);
     if (addition.draft.candidates) waiting.push_back(&addition);
   }
   Fitter(training, network, decision.plan).Run(std::move(waiting));

@@ -272,9 +272,11 @@ PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method met
 
 PlannedQuery BestCandidate(const query::Query& query, const Training& training,
                            const Network& network) {
-  return Propose(
+  PlannedQuery best = Propose(
       {.name = query.name, .text = query.text, .labels = query.labels, .meaning = MeaningOf(query)},
       query, MethodsOf(network.config.strategy).front(), training, network);
+  best.trained_tuples = best.reservation;
+  return best;
 }
 
 std::vector<PlannedQuery> AllCandidates(const query::Query& query, const PlannedQuery& best,
@@ -322,8 +324,6 @@ void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_
   }
 }
 
-uint64_t MeaningOf(const query::Query& query) {
-  return wire::Fingerprint(query.steps, query.labels);
-}
+uint64_t MeaningOf(const query::Query& query) { return wire::Fingerprint(query.steps); }
 
 }  // namespace needlepoint::planning

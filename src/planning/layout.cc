@@ -265,7 +265,8 @@ absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t 
                                 const Network& network, Margin margin) {
   const Config& config = network.config;
   Program program = Build(shared, cut, network);
-  if (cut < kDeepestCut && RegisterBitsOf(program, config.limits) > UsableRegisterBits(config.limits)) {
+  if (cut < kDeepestCut &&
+      RegisterBitsOf(program, config.limits) > UsableRegisterBits(config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
   NP_RETURN_IF_ERROR(SetSpillQuotas(shared, cut, network, program));
@@ -317,7 +318,8 @@ void Adopt(Program program, uint8_t cut, const Margin& margin, Plan& plan) {
 absl::Status LayOut(Plan& plan, const Training& training, const Network& network, Margin margin) {
   const std::vector<SharedTable> shared = Share(plan.queries, training, network);
   for (uint8_t cut = plan.spare_cut;; ++cut) {
-    absl::StatusOr<Program> program = Attempt(shared, cut, network, cut < kDeepestCut ? margin : Margin{});
+    absl::StatusOr<Program> program =
+        Attempt(shared, cut, network, cut < kDeepestCut ? margin : Margin{});
     if (program.ok()) {
       Adopt(*std::move(program), cut, margin, plan);
       return absl::OkStatus();

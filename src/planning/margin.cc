@@ -12,7 +12,7 @@ constexpr double kGrowthShare = 2.0 / 64;
 constexpr double kMarginShare = kGrowthShare + 1.0 / 64;
 constexpr double kFreeShare = kMarginShare + 1.0 / 64;
 constexpr double kRoomyFreeShare = 1.0 / 3;  // If queries get all that they want.
-constexpr double kSmallShare = 1.0 / 512;  // The most that a small newcomer adds.
+constexpr double kSmallShare = 1.0 / 512;    // The most that a small newcomer adds.
 
 }  // namespace
 
@@ -39,7 +39,8 @@ absl::Status Margin::Check(const pipeline::Program& changed, double kept_spare) 
   const double added = ShareAddedBy(changed);
   if (added <= 0) return absl::OkStatus();
   const double for_growth = std::max(0.0, kGrowthShare - grown_share_);
-  if (GivesSpareRoom()) return CheckLeaves(changed, std::max(kFreeShare, kept_spare * kRoomyFreeShare));
+  if (GivesSpareRoom())
+    return CheckLeaves(changed, std::max(kFreeShare, kept_spare * kRoomyFreeShare));
   if (use_ == Use::kGrowth && added <= for_growth) return absl::OkStatus();
   const bool small = use_ == Use::kNewcomers && added <= kSmallShare;
   return CheckLeaves(changed, small ? for_growth : kMarginShare);

@@ -37,9 +37,10 @@ struct PlannedQuery {
   std::optional<LeafThresholds> fallback;
 
   // For planners only.
-  uint64_t meaning = 0;    // A hash of its steps and labels.
-  bool expires = false;    // It may draw on the reserve.
-  uint8_t coarseness = 0;  // Above 0 if `coarse`; see coarse_forms.h.
+  uint64_t meaning = 0;        // A hash of its steps.
+  int64_t trained_tuples = 0;  // What training said that it takes, whole.
+  bool expires = false;        // It may draw on the reserve.
+  uint8_t coarseness = 0;      // Above 0 if `coarse`; see coarse_forms.h.
   std::vector<Tap> taps;
   std::optional<int64_t> live_tuples;  // A window, when it was last revised.
   Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
@@ -62,7 +63,7 @@ struct Plan {
   pipeline::Program program;
   std::vector<PlannedQuery> queries;
   std::vector<Drain> drains;
-  uint8_t spare_cut = 0;  // Each step cuts what taps get beyond their needs; see layout.h.
+  uint8_t spare_cut = 0;   // Each step cuts what taps get beyond their needs; see layout.h.
   double grown_share = 0;  // Of the registers: what running queries have taken of the margin.
   Members members;
 

@@ -89,7 +89,8 @@ class NetworkPlanner : public TrainedPlanner {
         RemoveQueries(rest.first(removals), decision);
       }
       rest = rest.subspan(additions + removals);
-      if (additions > 0 && !rest.empty() && !rest.front().query) Finish(plan, Margin::Use::kNewcomers);
+      if (additions > 0 && !rest.empty() && !rest.front().query)
+        Finish(plan, Margin::Use::kNewcomers);
     }
     Finish(plan, Margin::Use::kNewcomers);
     Log("admitted", plan);

@@ -349,6 +349,34 @@ TEST_F(PlannerTest, LargeNewcomersLeaveRoomForASurgeUntilReservationsAreFreed) {
   EXPECT_EQ(Find("c").reservation, Find("b").reservation);
 }
 
+TEST_F(PlannerTest, ANewVersionThatTakesNoMoreStaysWholeInAFullCluster) {
+  LimitBudgetTo(2.5, &Capacity::served);
+  Start({EveryHost("a"), EveryHost("b")});
+  const int64_t trained = Find("a").reservation;
+  for (Window window = 10; window < 16; ++window) {
+    for (const char* name : {"a", "b"})
+      planner_->Observe(name, 1, window, {.tuples = trained / 2, .exact = true});
+  }
+  plan_ = planner_->Replan(plan_).value();
+  const int64_t reserved = Find("a").reservation;
+  ASSERT_LT(reserved, trained);
+
+  const std::string taps = wire::Encode(Find("a").taps);
+  query::Query labelled = EveryHost("a");
+  labelled.labels = {{"team", "noc"}};
+  EXPECT_EQ(Add(labelled, 20).kind, Kind::kAdmitted);
+  EXPECT_EQ(Find("a").version, 2);
+  EXPECT_EQ(Find("a").labels, labelled.labels);
+  EXPECT_EQ(Find("a").reservation, reserved);
+  EXPECT_EQ(wire::Encode(Find("a").taps), taps);
+  EXPECT_EQ(Add(labelled, 21).kind, Kind::kUnchanged);
+
+  const auto renamed_column = CompileBody("packets | reduce m = count() by ip.dst", "b");
+  EXPECT_EQ(Add(renamed_column, 21).kind, Kind::kAdmitted);
+  EXPECT_EQ(Find("b").reservation, reserved);
+  EXPECT_EQ(Add(EveryHost("c"), 22).kind, Kind::kCoarse);
+}
+
 TEST_F(PlannerTest, ARefusedReplacementLeavesTheOldVersionRunning) {
   config_.limits.parsed_field_bits = 64;
   Start({Syns("q", "10.0.0.0/8")});

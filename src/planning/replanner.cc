@@ -153,13 +153,15 @@ std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<Hi
 }
 
 // The first `count` keep their shares of what they now want.
-std::vector<Replanner::Revised> Replanner::WithShares(std::vector<Revised> revisions, size_t count) {
+std::vector<Replanner::Revised> Replanner::WithShares(std::vector<Revised> revisions,
+                                                      size_t count) {
   for (Revised& one : std::span(revisions).first(std::min(count, revisions.size())))
     KeepShare(one.revision.query);
   return revisions;
 }
 
-bool Replanner::HasRoom(const Plan& plan, const std::vector<PlannedQuery>& queries, uint8_t cut, Margin::Use use) const {
+bool Replanner::HasRoom(const Plan& plan, const std::vector<PlannedQuery>& queries, uint8_t cut,
+                        Margin::Use use) const {
   return CheckRoom(queries, cut, training_, network_, Margin(use, plan, network_)).ok();
 }
 
@@ -201,7 +203,8 @@ void Replanner::SortByGrowth(Room Tap::*room, const Plan& plan, std::vector<Revi
 }
 
 // Keeps the smallest revisions, as far as they fit at that cut.
-void Replanner::KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions, Margin::Use use) const {
+void Replanner::KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions,
+                             Margin::Use use) const {
   SortByGrowth(&Tap::want, plan, revisions);
   const size_t harmless = MostThatFit(revisions.size(), [&](size_t count) {
     std::vector<PlannedQuery> queries = plan.queries;
@@ -236,7 +239,8 @@ std::optional<Plan> Replanner::WithRevisions(const Plan& current,
   const Margin spare(Margin::Use::kSpareRoom, current, network_);
   const bool roomier =
       current.spare_cut >= kWorthwhileCutSteps &&
-      CheckRoom(plan.queries, current.spare_cut - kWorthwhileCutSteps, training_, network_, spare).ok();
+      CheckRoom(plan.queries, current.spare_cut - kWorthwhileCutSteps, training_, network_, spare)
+          .ok();
   if (!roomier && !changed) return std::nullopt;
   if (roomier) plan.spare_cut = 0;
   const Margin margin = roomier ? spare : Margin(Margin::Use::kGrowth, current, network_);

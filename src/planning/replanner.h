@@ -28,10 +28,12 @@ class Replanner {
   bool NoteSurge(const Plan& plan, const std::vector<Revised>& revisions, Window now);
   static void SortByGrowth(Room Tap::*room, const Plan& plan, std::vector<Revised>& revisions);
   static std::vector<Revised> WithShares(std::vector<Revised> revisions, size_t count = SIZE_MAX);
-  bool HasRoom(const Plan& plan, const std::vector<PlannedQuery>& queries, uint8_t cut, Margin::Use use = Margin::Use::kGrowth) const;
+  bool HasRoom(const Plan& plan, const std::vector<PlannedQuery>& queries, uint8_t cut,
+               Margin::Use use = Margin::Use::kGrowth) const;
   bool Fit(const Plan& plan, const std::vector<Revised>& revisions) const;
   void MakeRoomForFirst(Plan& plan, std::vector<Revised>& revisions) const;
-  void KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions, Margin::Use use = Margin::Use::kGrowth) const;
+  void KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions,
+                    Margin::Use use = Margin::Use::kGrowth) const;
   void LimitLate(const Plan& plan, std::vector<Revised>& revisions) const;
   std::optional<Plan> WithRevisions(const Plan& current, const std::vector<Revised>& revisions,
                                     bool calm) const;

@@ -115,15 +115,15 @@ std::vector<std::string> ReserveFirst(std::vector<PlannedQuery>& queries, const 
 Bookings::Bookings(const std::vector<PlannedQuery>& running, const Network& network)
     : network_(network), held_(HeldBy(running, IsEarly)), taken_(Sum(held_)) {}
 
-absl::Status Bookings::Book(const std::string& name, const PlannedQuery& newcomer) {
+absl::Status Bookings::Book(const std::string& name, int64_t tuples, bool coarse) {
   // A new version has what its predecessor had.
-  const int64_t more = newcomer.reservation - held_[name];
+  const int64_t more = tuples - held_[name];
   if (network_.IsBaseline() || more <= 0) return absl::OkStatus();
-  if (newcomer.coarse) return OverLimit("only a coarse form of it fits");
+  if (coarse) return OverLimit("only a coarse form of it fits");
   const Capacity capacity = CapacityOf(network_.config);
   const bool small = more <= SmallPrice(taken_, network_);
   const int64_t left = (small ? capacity.small : capacity.reserved) - taken_;
-  if (more > left) return TooDear(newcomer.reservation, left);
+  if (more > left) return TooDear(tuples, left);
   held_[name] += more;
   taken_ += more;
   return absl::OkStatus();

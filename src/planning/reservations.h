@@ -26,7 +26,7 @@ class Bookings {
   Bookings(const std::vector<PlannedQuery>& running, const Network& network);
 
   // Fails if the cluster is too full for it, which makes it late.
-  absl::Status Book(const std::string& name, const PlannedQuery& newcomer);
+  absl::Status Book(const std::string& name, int64_t tuples, bool coarse);
 
  private:
   const Network& network_;

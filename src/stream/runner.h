@@ -68,8 +68,8 @@ class Runner {
   Placer placer_;
   PartRunner parts_;
   std::map<SlotKey, Slot> slots_;
-  std::vector<Claim> looming_;  // Of results that the node may be about to take over.
-  int blanks_ = 0;              // Made in this call of Begin.
+  std::vector<Claim> looming_;      // Of results that the node may be about to take over.
+  int blanks_ = 0;                  // Made in this call of Begin.
   std::optional<Window> short_in_;  // When a run that is not late last lacked tuples here.
 };
 

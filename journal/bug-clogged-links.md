@@ -26,6 +26,19 @@ its successors run its queries too, and the queues grow. The guess had been that
 None was kept. A longer life moves the edge by a tenth of a second, and makes every restarted node wait as much longer for its budget.
 The rest needs a node to tell a slow link from a cut one, which would slow every failover, or fewer nodes that ask each switch.
 
+**A second attempt** used the report with only a clock, which a real switch sends for an expired pull, as proof of a slow link. The rig was made to send it too.
+
+| tried, with 400 switches; exact of about 200 | 0.9 s | 1.1 s | 1.5 s |
+|---|---|---|---|
+| nothing | 47 | 27 | 24 |
+| ask again at once on that report | 32 | 27 | 24 |
+| that, and no probes for two windows after it | 208 | 27 | 24 |
+| that, 4 vain probes at a time and not 32, no sweep of links that owe an answer, and each node begins its probes at another switch | 208 | 107 | 44 |
+| that, a wait of 2 s for stragglers after the report, and no debt for a pull whose run has ended | 208 | 208 | 24 |
+
+With 50 switches, even the last row collapses at 1.1 s. Nodes at the front of the queues see no expiry, so they still take over from those at the back.
+Five changes to how a node detects failures, for 0.3 s more, were not kept. One finding stands: all nodes probe the same first switches, whose links clog first.
+
 **What this does not show.** No result was late here: the late ones probably came from stream nodes that were short of CPU, two to a host.
 One machine cannot run 1,320 processes in real time, nor saturate separate hosts' networks.
 

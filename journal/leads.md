@@ -27,3 +27,11 @@ Models that read release 0.5.0 left 23 leads: things seen once, or only read. Th
 | 21 | `collect` past the retention; a large request at a silent planner | Both true; fixed ([`collect`](bug-collect-past-retention.md); the client probes the planner) |
 | 22 | A slow catch-up; "Address already in use" | The catch-up is [open](bug-old-backup-backlog.md). A tester traced the address to an overlap of ports, and it was not seen again in 152 faults of the store |
 | 23 | A config of only a mark; a link to a sibling folder; ids in bytes | All true; the first two are [fixed](bug-files-as-saved.md), and the API's description now says bytes |
+
+Later testers left these.
+
+| lead | verdict |
+|---|---|
+| Drained switches vote on clocks, and count towards "most switches" | Both true on virtual time; [fixed](bug-drained-witnesses.md) |
+| With one switch, a stream node's drifting clock is never doubted | True. One peer now decides it. If all stream nodes drift together, [nothing can](bug-drained-witnesses.md) |
+| `previous` is late or throttled after most switches are removed | True on virtual time: 5.3 s, and `throttled`; [fixed](bug-drained-witnesses.md) |

@@ -43,4 +43,4 @@ The generator can join a bag of packets with its own past more than once. The tr
 with the cube of the packets: on ample seed 7163 the reference evaluator did not finish in a minute.
 Such a seed is now left out, and counted: see bug-reference-does-not-finish.md.
 
-Crowded seed 32380 takes 58 tuples where the check of its price allows 57. It did so before the limit on work, too. The cause is not known.
+Crowded seed 32380 failed the check of its price, and rightly: see bug-cell-read-two-at-a-time.md.

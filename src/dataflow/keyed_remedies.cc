@@ -37,6 +37,15 @@ constexpr int64_t kSpillsPerProbe = 5;
 // each that the quiet bound allows.
 constexpr int64_t kNamingSpills = 4;
 
+// A cell with many pinned keys is read in doubling steps, as each takes a round.
+int64_t EntriesToAskFor(const CellRecord& cell, uint32_t s) {
+  const auto is_listed = [s](const KeyRecord* key) {
+    const KeyRecord::AtSwitch* at = key->at.Find(s);
+    return at != nullptr && at->listed;
+  };
+  return std::max<int64_t>(kEntriesPerCell, std::ranges::count_if(cell.keys, is_listed));
+}
+
 // In the whole query, if this part of it has so many.
 bool AreMany(int64_t keys, const RunSetup& run) {
   return keys * int64_t{pipeline::kSlices} >= kFewestKeysToTighten * std::popcount(run.slices);
@@ -325,7 +334,7 @@ bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
     const uint32_t s = unread[i];
     if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
     pipeline::Ask* ask = cutoffs[i] > 0 ? round.Expect(s, blank_, ChanceOfAnswer())
-                                        : round.Buy(s, blank_, kEntriesPerCell);
+                                        : round.Buy(s, blank_, EntriesToAskFor(cell, s));
     if (ask == nullptr) return true;
     const bool is_first = !std::exchange(asked, true);
     if (round.rehearsal()) continue;

@@ -69,6 +69,11 @@ TEST(Results, HoldTheTruthUnderHarshLimits) {
             "overflow", "throttled", "switch_missing"});
 }
 
+TEST(Results, ACellWithManyPinnedKeysIsReadInFewRounds) {
+  Tally tally;
+  EXPECT_EQ(RunTrial(CrowdedTrial(32'380), tally), absl::OkStatus());
+}
+
 TEST(Results, AKeyAndItsCellAreNotFetchedInOneRound) {
   Tally tally;
   EXPECT_EQ(RunTrial(CrowdedTrial(723), tally), absl::OkStatus());

@@ -9,7 +9,8 @@
 **Fix.** The credentials tell them apart: a local cluster's are named `store-credentials`. `down`, `up`, a local `restore` and a local `node add` refuse any other file.
 A new mark in the file would have left the local clusters of earlier releases with no way to stop.
 
-**What is left.** A file that was written by hand, all on loopback and without credentials, is a local cluster's. So is any file on loopback
-if the kernel lacks `CONFIG_INET_DIAG`, as earlier releases wrote the same for both there.
+A file without any credentials still counted as a local cluster's, in case an early release wrote such. The history shows that none did, so it is refused too.
 
-**Test.** `FolderTest.test_a_deployment_on_loopback_is_not_purged_either`.
+**What is left.** If the kernel lacks `CONFIG_INET_DIAG`, a file from `init` on loopback is taken for a local cluster's, as earlier releases wrote the same for both there.
+
+**Tests.** `FolderTest.test_a_deployment_on_loopback_is_not_purged_either` and `test_nor_is_one_without_credentials`.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import stat
 from pathlib import Path
@@ -95,6 +96,22 @@ class BackupTest(ClusterTestCase):
         eventually(lambda: "forgotten" not in self.succeed("query", "ls"))
         self.assert_runs("precious")
         self.assertEqual(len(list(self.dir.glob("etcd-*/replaced"))), 3)
+
+    def test_a_restore_where_the_member_does_not_run_is_refused(self) -> None:
+        text = (self.dir / "cluster.toml").read_text()
+        hosts = iter(f"127.0.0.{1 + port // 3}" for port in range(9))
+        etcd = re.compile(r"\[\[cluster\.nodes\.etcd\]\][^[]*")
+        text = etcd.sub(lambda one: re.sub(r"127\.0\.0\.1", lambda _: next(hosts), one[0]), text)
+        file = self.dir / "apart.toml"
+        file.write_text(text)
+        self.succeed("down")
+        (self.folder / "host-1" / "etcd-1").mkdir(parents=True)
+        for name, words in ("mistyped", "does not exist"), ("host-1", "the folder of etcd 1"):
+            place = self.folder / name
+            done = needlepoint("restore", self.file, "--cluster", file, "--id=0", "--dir", place)
+            self.assertEqual(done.returncode, 2, done.stdout)
+            self.assertIn(words, done.stderr)
+            self.assertFalse((place / "etcd-0").exists())
 
     def test_a_bad_file_changes_nothing(self) -> None:
         whole = self.file.read_bytes()

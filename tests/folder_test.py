@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import subprocess
 import sys
 import time
@@ -55,6 +56,13 @@ class FolderTest(ClusterTestCase):
         self.assert_refused("deployment", "down", "--purge")
         self.assert_refused("deployment", "down")
         self.assert_refused("deployment", "up")
+
+    def test_nor_is_one_without_credentials(self):
+        hosts = [f"--{role}-hosts=127.0.0.1" for role in ("switch", "stream", "planner", "etcd")]
+        file = self.dir / "cluster.toml"
+        needlepoint("init", "--out", file, "--scenario", DEMO, *hosts)
+        file.write_text(re.sub(r"(?m)^credentials = .*$", "", file.read_text()))
+        self.assert_refused("deployment's cluster file", "down", "--purge")
 
     def test_down_signals_no_other_program(self):
         for lock in "locks/nightly-job", "locks/stream-0", "etcd-0/lock":

@@ -8,6 +8,7 @@
 #include "launch/roles.h"
 #include "launch/supervisor.h"
 #include "net/credentials.h"
+#include "net/this_machine.h"
 #include "store/etcd_admin.h"
 #include "store/etcd_backup.h"
 #include "store/etcd_folder.h"
@@ -59,6 +60,27 @@ absl::Status RestoreMember(const Options& options, const launch::ClusterFile& cl
   return store::RestoreBackup(loop, etcd, tls, options.file);
 }
 
+// A restore where the member does not run would seem to work, and change nothing.
+absl::Status CheckPlace(const fs::path& dir, const launch::ClusterFile& cluster, size_t member) {
+  const fs::path folder = launch::EtcdFolder(dir, member);
+  if (fs::exists(folder)) return absl::OkStatus();
+  const auto refuse = [&](const std::string& doubt) {
+    return BadInput(
+        "{}, so nothing was changed: check --id and --dir. If etcd {} is to run on a new disk "
+        "there, create {} first",
+        doubt, member, folder.string());
+  };
+  if (!fs::exists(dir)) return refuse(fmt::format("{} does not exist", dir.string()));
+  const std::string& host = cluster.etcd[member].address.host;
+  for (size_t other = 0; other < cluster.etcd.size(); ++other) {
+    if (cluster.etcd[other].address.host != host && fs::exists(launch::EtcdFolder(dir, other))) {
+      return refuse(fmt::format("{} is the folder of etcd {}", dir.string(), other));
+    }
+  }
+  if (net::IsThisMachine(host)) return absl::OkStatus();
+  return refuse(fmt::format("etcd {} runs on {}, which seems to be another host", member, host));
+}
+
 absl::Status RestoreDeployment(const Options& options, const store::BackupHeader& header) {
   NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
   if (cluster.id != header.cluster_id) {
@@ -70,9 +92,10 @@ absl::Status RestoreDeployment(const Options& options, const store::BackupHeader
     return BadInput("give this host's etcd member with --id, from 0 to {}",
                     cluster.etcd.size() - 1);
   }
+  NP_RETURN_IF_ERROR(CheckPlace(options.cluster.dir, cluster, member));
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, member));
-  fmt::print("Restored etcd {} to {}. Start it first, and then the other members.\n", member,
-             header.time);
+  fmt::print("Restored etcd {} to {}. Start it first, with --dir {}, and then the other members.\n",
+             member, header.time, options.cluster.dir);
   return absl::OkStatus();
 }
 

@@ -15,11 +15,17 @@ The old disk still won if it listed two members, or if all three restarted toget
 - A store that an earlier release founded has no such term. Two of its disks beat one of a restored store that had all three members.
 - A guard no longer deletes a disk whose term is far from that of the store that it copies. It moves it to `replaced`.
 
-**What is left.** Beside a store that an earlier release founded, an old disk that lists under three members looks just like a restore that is under way.
-It wins, and the other data is in `replaced`. A backup and a restore give such a store a term from the clock.
+**Last part.** Beside a store that an earlier release founded, an old disk that listed two members still looked like a restore that is under way, and won.
+Now this release adds a large constant to its terms, so its own restores are known to be later than any such store. Of two stores that earlier releases made,
+the one with two disks wins, and two members that disagree wait for the third. We ran that with 0.5.0 making both stores.
+We thought of dating a store by its files, but a copy changes their times.
+
+A disk that was restored and never took a second member still wins. That is the documented rule, and nothing on it shows that the restore was given up.
 
 **Cost.** A founding starts etcd once more. After a restore, all three members of a deployment keep their earlier data, so they need room for two copies.
 A restore onto an empty disk outranks nothing if that host's clock is set before the founding.
+A restore by 0.5.0 that was killed in the second in which it takes its partner, and is then started by this release, is called off.
 
 **Tests.** `BadDiskTest.test_a_store_that_was_begun_anew_outranks_a_disk_of_the_one_before`, which failed before with "the store was restored from an earlier state, or replaced";
-`RecoveryTest.AStoreThatAnEarlierReleaseBeganAnewBeatsADiskOfTheOneBefore`, `OnlyADiskOfAnotherStoreIsWorthKeeping`, and `GuardRulesTest.AnOldDiskOfAStoreThatWasOnceRestoredSupersedesNothing`.
+`RecoveryTest.AStoreThatAnEarlierReleaseBeganAnewBeatsADiskOfTheOneBefore`, `OnlyADiskOfAnotherStoreIsWorthKeeping`, `GuardRulesTest.AnOldDiskOfAStoreThatWasOnceRestoredSupersedesNothing`
+and `ADiskOfAPairThatAnEarlierReleaseRestoredStopsNoStoreThatItFounded`.

@@ -19,7 +19,7 @@ constexpr size_t kEpochBytes = 8;
 // Of the quota.
 constexpr double kRoomyShare = 0.8;
 constexpr double kCrowdedShare = 0.9;
-constexpr double kFullShare = 0.99;
+constexpr double kFullShare = 0.99;  // Of etcd's own limit.
 
 EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
   EtcdEndpoints endpoints{.tls = tls};
@@ -151,7 +151,7 @@ void EtcdAdmin::ClearSpaceAlarm() {
   // nothing is written. It is slow, so it is done once for each revision.
   const uint64_t revision = NumberField(Child(before, "header"), "revision");
   if (revision != defragmented_at_) {
-    spdlog::error("the store has reached store_quota_bytes, and takes no write until it has room");
+    spdlog::error("the store is far past store_quota_bytes, and takes no write until it has room");
     const json compaction = {{"revision", std::to_string(revision)}, {"physical", true}};
     Call(self, "/v3/kv/compaction", compaction, kMaintenancePatience).IgnoreError();
     if (!Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience).ok())
@@ -159,21 +159,27 @@ void EtcdAdmin::ClearSpaceAlarm() {
     defragmented_at_ = revision;
   }
   const auto size = static_cast<double>(NumberField(status(), "dbSize"));
-  const double share = size / static_cast<double>(options_.quota_bytes);
-  if (size == 0 || share >= kFullShare) return;
+  if (size == 0 || size >= kFullShare * static_cast<double>(options_.LimitBytes())) return;
   LiftSpaceAlarm();
-  if (share >= kCrowdedShare) Put(kCrowdedKey, "").IgnoreError();
+  if (size >= kCrowdedShare * static_cast<double>(options_.quota_bytes)) {
+    Put(kCrowdedKey, "").IgnoreError();
+  }
+}
+
+std::optional<int64_t> EtcdAdmin::BytesInUse(size_t member) {
+  const absl::StatusOr<json> status = Call(member, "/v3/maintenance/status");
+  if (!status.ok()) return std::nullopt;
+  return static_cast<int64_t>(NumberField(*status, "dbSizeInUse"));
 }
 
 void EtcdAdmin::RationSpace() {
   const size_t self = options_.self;
   const json key = {{"key", absl::Base64Escape(kCrowdedKey)}};
-  const absl::StatusOr<json> status = Call(self, "/v3/maintenance/status");
+  const std::optional<int64_t> bytes = BytesInUse(self);
   const absl::StatusOr<json> found = Call(self, "/v3/kv/range", key);
-  if (!status.ok() || !found.ok()) return;
+  if (!bytes || !found.ok()) return;
   const bool was_crowded = found->contains("kvs");
-  const double share = static_cast<double>(NumberField(*status, "dbSizeInUse")) /
-                       static_cast<double>(options_.quota_bytes);
+  const double share = static_cast<double>(*bytes) / static_cast<double>(options_.quota_bytes);
   if (share >= (was_crowded ? kRoomyShare : kCrowdedShare)) {
     // Each time, as only a write brings the size in use up to date.
     if (!Put(kCrowdedKey, "").ok() || was_crowded) return;

@@ -38,6 +38,8 @@ class EtcdAdmin {
   void ClearSpaceAlarm();
   void LiftSpaceAlarm();  // Whether there is room or not.
 
+  std::optional<int64_t> BytesInUse(size_t member);  // Of its file.
+
   // Puts kCrowdedKey when the data nears the quota, and deletes it once there is room again.
   void RationSpace();
 

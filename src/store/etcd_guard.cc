@@ -29,6 +29,7 @@ constexpr int kMaxStopDoublings = 5;
 constexpr uint64_t kAttemptsBeforeRebuilding = 2;
 constexpr uint64_t kMaxFailedStarts = 4;
 static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
+constexpr int kSwollenRoundsBeforeStopping = 10;  // Members compact at different moments.
 constexpr Nanos kScratchStartTimeout = 60 * kSecond;
 constexpr size_t kQuorum = 2;
 
@@ -101,14 +102,17 @@ class Guard {
       GuardStates states = admin_.AskGuards();
       const Recovery recovery =
           PlanRecovery(states, earlier, peer_urls_, failed_attempts_ >= kAttemptsBeforeRebuilding);
-      if (!recovery.members.empty() && recovery.members.front() == options_.self && HasRoom()) {
+      if (!recovery.members.empty() && recovery.members.front() == options_.self &&
+          !state_.disk.full && HasRoom()) {
         if (recovery.rebuild) return Rebuild(recovery.members[1], *states[recovery.members[1]]);
         if (!state_.disk.log.end.HasData()) state_.term = SupersedingTerm(net::WallNow(), 0, 0);
         for (const size_t member : recovery.members)
           state_.invited.push_back(states[member]->stop_id);
       }
       states[options_.self] = state_;
-      if (const auto caller = CallerOf(state_.stop_id, states); caller && HasRoom()) {
+      // The others take a stop with a full disk to last, even if it is called.
+      const auto caller = state_.disk.full ? std::nullopt : CallerOf(state_.stop_id, states);
+      if (caller && HasRoom()) {
         return StartAsCalled(*caller, *states[*caller]);
       }
       if (const std::optional<uint64_t> term = QuorumOfOthers(states)) {
@@ -128,6 +132,7 @@ class Guard {
     Disk disk = ReadDisk(options_);
     disk.trusted = trusted_;
     disk.full = !HasRoom();
+    disk.failed = failed_starts_ > 0;
     state_ = {.cluster_id = options_.cluster_id,
               .stop_id = loop_.Random() | 1,
               .disk = disk,
@@ -230,6 +235,10 @@ class Guard {
       if (term) {
         if (!state_.serving) last_whole_ = net::SteadyNow();
         TendInQuorum();
+        if (IsHeldByAReader()) {
+          spdlog::warn("this member cannot free space, as if a backup had stalled: starting over");
+          return absl::OkStatus();
+        }
         last_quorum = net::SteadyNow();
         continue;
       }
@@ -279,6 +288,15 @@ class Guard {
     admin_.ClearSpaceAlarm();
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > kQuorum) RemoveLostMember();
+  }
+
+  // etcd reuses no page while it sends a copy of its file, and waits for the reader for ever.
+  bool IsHeldByAReader() {
+    const auto bytes_of = [this](size_t member) { return admin_.BytesInUse(member); };
+    const bool swollen =
+        IsSwollen(options_, bytes_of, [this] { return admin_.CountVoters().value_or(0); });
+    swollen_rounds_ = swollen ? swollen_rounds_ + 1 : 0;
+    return swollen_rounds_ >= kSwollenRoundsBeforeStopping;
   }
 
   // Only at the leader, or two members that cannot see each other would remove each other.
@@ -349,6 +367,7 @@ class Guard {
   GuardState state_;
   uint64_t failed_attempts_ = 0;
   uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
+  int swollen_rounds_ = 0;
   bool needs_epoch_ = false;
   bool trusted_ = false;                 // By --trust-disk, until the member serves.
   Nanos last_whole_ = net::SteadyNow();  // When no member was last found to be lost.

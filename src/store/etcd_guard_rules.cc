@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kQuorum = 2;
 
 bool IsWaiting(const std::optional<GuardState>& state, const GuardStates& states) {
-  return IsStopped(state) && !CallerOf(state->stop_id, states);
+  return IsStopped(state) && (state->disk.full || !CallerOf(state->stop_id, states));
 }
 
 }  // namespace
@@ -25,8 +25,9 @@ std::optional<size_t> CallerOf(uint64_t stop_id, const GuardStates& states) {
 bool IsSuperseded(uint64_t term, const GuardStates& states) {
   return std::ranges::any_of(states, [&](const std::optional<GuardState>& state) {
     if (!state || !Supersedes(state->term, term)) return false;
+    if (!IsStopped(state)) return true;
     // A store that had all its members needs no help from one disk, which may be an old one.
-    return !IsStopped(state) || state->disk.log.members.size() < states.size();
+    return state->disk.log.members.size() < states.size() && !MayBeEarlier(state->disk.log, term);
   });
 }
 
@@ -69,6 +70,18 @@ bool MustStop(const GuardStates& states, size_t self, const std::function<LogSta
          std::ranges::any_of(waiting, [&](const LogState* log) {
            return log->end >= own.end && HoldEveryWrite(present, *log, peer_urls);
          });
+}
+
+bool IsSwollen(const EtcdOptions& options,
+               const std::function<std::optional<int64_t>(size_t member)>& bytes_in_use,
+               const std::function<size_t()>& count_voters) {
+  const int64_t own = bytes_in_use(options.self).value_or(0);
+  if (own < options.quota_bytes / 2) return false;
+  size_t lean = 0;
+  for (size_t other = 0; other < options.members.size(); ++other) {
+    if (other != options.self && bytes_in_use(other).value_or(own) < own / 2) ++lean;
+  }
+  return lean > 0 && lean + 1 == count_voters();
 }
 
 bool MayRemoveVoter(const GuardStates& states, size_t self, size_t voter) {

@@ -22,6 +22,12 @@ Recovery PlanRecovery(const GuardStates& now, const GuardStates& earlier,
 bool MustStop(const GuardStates& states, size_t self, const std::function<LogState()>& read_log,
               const std::vector<std::string>& peer_urls, bool stuck);
 
+// Whether this member uses much of the quota, and twice as much as each other voter, all of which
+// answer. It asks about the others only in the first case.
+bool IsSwollen(const EtcdOptions& options,
+               const std::function<std::optional<int64_t>(size_t member)>& bytes_in_use,
+               const std::function<size_t()>& count_voters);
+
 // Two removals at once would leave one voter, and etcd cannot make a removal conditional. So a
 // guard first shows that it is stopped or `removing`, and then reads `states`. Of two that do so,
 // at least one sees the other.

@@ -64,5 +64,34 @@ TEST(GuardRulesTest, NoTwoGuardsRemoveAVoterAtOnce) {
   EXPECT_FALSE(MayRemoveVoter({removing, removing, std::nullopt}, 0, 2));
 }
 
+TEST(GuardRulesTest, ADiskOfAPairThatAnEarlierReleaseRestoredStopsNoStoreThatItFounded) {
+  const LogEnd end{1'800'000'000'000, 9};
+  EXPECT_FALSE(IsSuperseded(2, {Stopped({end, 10, kFirstTwo}), kServing, kServing}));
+  EXPECT_TRUE(IsSuperseded(2, {Stopped({end, 10, {{10, "a"}}}), kServing, kServing}));
+}
+
+TEST(GuardRulesTest, AMemberThatWasCalledButHasNoRoomIsNoVoter) {
+  GuardState full = Stopped({{3, 9}, 10, kThree});
+  full.disk.full = true;
+  GuardState caller = kServing;
+  caller.invited = {full.stop_id};
+  const auto own = [] { return LogState{{4, 20}, 11, kThree}; };
+  EXPECT_TRUE(MustStop({full, caller, Stopped({{4, 20}, 12, kThree})}, 1, own, kPeers, false));
+  EXPECT_FALSE(MustStop({full, caller, kServing}, 1, own, kPeers, false));
+}
+
+TEST(GuardRulesTest, AMemberStartsOverIfOnlyItsOwnFileSwells) {
+  const auto is_swollen = [](std::vector<std::optional<int64_t>> bytes, size_t voters) {
+    return IsSwollen(
+        {.members = {{}, {}, {}}, .quota_bytes = 100}, [&](size_t member) { return bytes[member]; },
+        [&] { return voters; });
+  };
+  EXPECT_TRUE(is_swollen({60, 25, 25}, 3));
+  EXPECT_TRUE(is_swollen({60, 25, std::nullopt}, 2));
+  EXPECT_FALSE(is_swollen({60, 25, std::nullopt}, 3));
+  EXPECT_FALSE(is_swollen({60, 25, 55}, 3));
+  EXPECT_FALSE(is_swollen({40, 5, 5}, 3));
+}
+
 }  // namespace
 }  // namespace needlepoint::store

@@ -11,9 +11,13 @@ using Standing = LoggedMember::Standing;
 constexpr uint64_t kTermsPerSecond = 1'000;
 constexpr uint64_t kTermsPerMember = 300;  // Sets apart stores that are made in the same second.
 constexpr uint64_t kLeastLead = 100;
+// Up to 0.5.0, a founding began at term 2, and a restore took the bare milliseconds.
 constexpr uint64_t kLeastClockTerm = 1'000'000'000;
+constexpr uint64_t kFirstOrderedSecond = 1'000'000'000'000;  // Added to the clock since then.
 
 bool MayVote(const LoggedMember& member) { return member.standing != Standing::kLearner; }
+
+bool IsFit(const Disk& disk) { return !disk.full && !disk.failed; }
 
 // None for one that was removed. A log whose members cannot be read is given the benefit.
 std::optional<Standing> StandingIn(const LogState& log, uint64_t id) {
@@ -22,18 +26,16 @@ std::optional<Standing> StandingIn(const LogState& log, uint64_t id) {
   return member != nullptr ? std::optional(member->standing) : std::nullopt;
 }
 
-// Earlier releases founded a store at term 2, so the terms do not say whether it came before a
-// restored one. If that had all its members, and this is its only disk, then this is the old one.
-bool IsOutnumbered(const Disks& disks, const LogState& log) {
-  const auto undated = std::ranges::count_if(disks, [](const std::optional<Disk>& disk) {
+// The disks of a store that may be later than this log's, though their terms are lower.
+int64_t CountRivals(const Disks& disks, const LogState& log) {
+  return std::ranges::count_if(disks, [&](const std::optional<Disk>& disk) {
     return disk && !disk->rejoining && disk->log.end.HasData() &&
-           disk->log.end.term < kLeastClockTerm;
+           MayBeEarlier(log, disk->log.end.term);
   });
-  return log.end.term >= kLeastClockTerm && log.members.size() == disks.size() && undated > 1;
 }
 
 // The members with data, the furthest first, and among equals those that are surely voters and
-// have room.
+// are fit to start.
 // No write was acknowledged for being on a learner's disk.
 std::vector<size_t> RankLogs(const Disks& disks) {
   std::vector<size_t> ranked;
@@ -41,11 +43,11 @@ std::vector<size_t> RankLogs(const Disks& disks) {
     if (!disks[member]) continue;
     const LogState& log = disks[member]->log;
     if (!log.end.HasData() || StandingIn(log, log.id) == Standing::kLearner) continue;
-    if (!IsOutnumbered(disks, log)) ranked.push_back(member);
+    if (CountRivals(disks, log) < 2) ranked.push_back(member);
   }
   std::ranges::stable_sort(ranked, std::greater(), [&](size_t member) {
     const LogState& log = disks[member]->log;
-    return std::tuple(log.end, StandingIn(log, log.id) == Standing::kVoter, !disks[member]->full);
+    return std::tuple(log.end, StandingIn(log, log.id) == Standing::kVoter, IsFit(*disks[member]));
   });
   return ranked;
 }
@@ -53,7 +55,7 @@ std::vector<size_t> RankLogs(const Disks& disks) {
 std::vector<size_t> ChooseStarters(const Disks& disks, std::vector<size_t> ranked) {
   const LogState& furthest = disks[ranked.front()]->log;
   std::stable_partition(ranked.begin() + 1, ranked.end(),
-                        [&](size_t member) { return !disks[member]->full; });
+                        [&](size_t member) { return IsFit(*disks[member]); });
   std::vector<size_t> starters;
   for (const size_t member : ranked) {
     const LogState& log = disks[member]->log;
@@ -91,15 +93,19 @@ bool AreEnough(const Disks& disks, const Disk& furthest,
     if (disk && disk->rejoining && !(disk->copy_of && *disk->copy_of <= log.end))
       log.members.clear();
   }
+  if (CountRivals(disks, furthest.log) > 0) log.members.clear();  // The third disk decides.
   return trusted > 1 || HoldEveryWrite(present, log, peer_urls);
 }
 
-// One that has room, and then the one with the least to lose, as it is wiped.
+// One that has room, then one on which etcd starts, and then the one with the least to lose, as it
+// is wiped.
 size_t ChoosePartner(const Disks& disks, size_t source) {
   if (const auto promised = PromisedPartner(*disks[source]); promised && disks[*promised]) {
     return *promised;
   }
-  const auto order = [&](size_t one) { return std::pair(disks[one]->full, disks[one]->log.end); };
+  const auto order = [&](size_t one) {
+    return std::tuple(disks[one]->full, disks[one]->failed, disks[one]->log.end);
+  };
   std::optional<size_t> partner;
   for (size_t member = 0; member < disks.size(); ++member) {
     if (member == source || !disks[member]) continue;
@@ -118,11 +124,16 @@ bool IsSoleVoter(const LogState& log) {
 uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member) {
   // The clock may be behind the one that made the old store.
   const uint64_t second =
-      std::max<uint64_t>(wall_now / kSecond, old_term / kTermsPerSecond + 1) + 1;
+      std::max(kFirstOrderedSecond + wall_now / kSecond, old_term / kTermsPerSecond + 1) + 1;
   return second * kTermsPerSecond + member * kTermsPerMember;
 }
 
 bool Supersedes(uint64_t term, uint64_t other) { return term > other + kLeastLead; }
+
+bool MayBeEarlier(const LogState& log, uint64_t term) {
+  return term < kLeastClockTerm && log.end.term >= kLeastClockTerm &&
+         log.end.term < kFirstOrderedSecond * kTermsPerSecond && !IsSoleVoter(log);
+}
 
 bool HoldsAnotherStore(const Disk& disk, uint64_t term) {
   const LogEnd& end = disk.log.end;
@@ -165,8 +176,12 @@ Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_u
                 "no disk is sure to have every acknowledged write: --start-alone accepts that"};
   }
   std::vector<size_t> starters = ChooseStarters(disks, ranked);
-  if (!rebuild && own == Standing::kVoter && starters.size() > 1) return {std::move(starters)};
-  return {.members = {ranked.front(), ChoosePartner(disks, ranked.front())}, .rebuild = true};
+  if (!rebuild && own == Standing::kVoter && starters.size() > 1 && IsFit(*disks[starters[1]])) {
+    return {std::move(starters)};
+  }
+  const size_t partner = ChoosePartner(disks, ranked.front());
+  if (disks[partner]->full) return {.obstacle = "waiting for free space on another member's disk"};
+  return {.members = {ranked.front(), partner}, .rebuild = true};
 }
 
 }  // namespace needlepoint::store

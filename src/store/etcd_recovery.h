@@ -26,6 +26,7 @@ struct Disk {
   std::optional<size_t> partner;  // The member that it last set out to pair with.
   bool trusted = false;           // An operator says that it is not old.
   bool full = false;              // It has no room for etcd to start.
+  bool failed = false;            // etcd has ended on it without serving, so it may be damaged.
 };
 
 // By member. None for one that is not known to be stopped.
@@ -53,6 +54,11 @@ uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member);
 
 // Whether the term is of a later store than the other, and not just a few elections ahead.
 bool Supersedes(uint64_t term, uint64_t other);
+
+// Whether the log's store may be older than the one of this term, though it supersedes it. That is
+// so if 0.5.0 or an earlier release restored the first and founded the second. Then the store with
+// two disks is the later one. A restore that has not taken a second member yet is never in doubt.
+bool MayBeEarlier(const LogState& log, uint64_t term);
 
 // Whether the disk may have writes that the store of this term never had.
 bool HoldsAnotherStore(const Disk& disk, uint64_t term);

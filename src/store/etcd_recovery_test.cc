@@ -36,11 +36,21 @@ TEST(RecoveryTest, ALaterTermBeatsALongerLog) {
 }
 
 TEST(RecoveryTest, AStoreThatAnEarlierReleaseBeganAnewBeatsADiskOfTheOneBefore) {
+  const LogEnd end{1'800'000'000'000, 9};  // As 0.5.0 restored it.
+  const auto starters = [](const Disk& disk) {
+    return Plan({disk, DiskOf(11, {2, 9}), DiskOf(12, {2, 9})}).members;
+  };
+  EXPECT_EQ(starters(DiskOf(7, end, {{7, "a"}, {8, "b"}, {9, "c"}})), (Members{1, 2}));
+  const Disk of_a_pair = DiskOf(7, end, {{7, "a"}, {8, "b"}});
+  EXPECT_EQ(starters(of_a_pair), (Members{1, 2}));
+  EXPECT_EQ(Plan({of_a_pair, DiskOf(11, {2, 9}), std::nullopt}).members, Members{});
+  EXPECT_EQ(Plan({of_a_pair, DiskOf(8, end, of_a_pair.log.members), DiskOf(12, {2, 9})}).members,
+            (Members{0, 1}));
+
+  // Restores that are under way.
+  EXPECT_EQ(starters(DiskOf(7, end, {{7, "a"}})), (Members{0, 1}));
   const uint64_t term = SupersedingTerm(1'800'000'000 * kSecond, 0, 0);
-  const Disk old = DiskOf(7, {term, 9}, {{7, "a"}, {8, "b"}, {9, "c"}});
-  EXPECT_EQ(Plan({old, DiskOf(11, {2, 9}), DiskOf(12, {2, 9})}).members, (Members{1, 2}));
-  const Disk restored = DiskOf(7, {term, 9}, {{7, "a"}, {8, "b"}});
-  EXPECT_EQ(Plan({restored, DiskOf(11, {2, 9}), DiskOf(12, {2, 9})}).members, (Members{0, 1}));
+  EXPECT_EQ(starters(DiskOf(7, {term, 9}, {{7, "a"}, {8, "b"}})), (Members{0, 1}));
 }
 
 TEST(RecoveryTest, OnlyADiskOfAnotherStoreIsWorthKeeping) {
@@ -149,6 +159,26 @@ TEST(RecoveryTest, AFullDiskHoldsUpTheOthersOnlyIfItIsAhead) {
   full.full = true;
   EXPECT_EQ(Plan({full, DiskOf(11, {3, 9}), DiskOf(12, {3, 8})}).members, (Members{1, 2, 0}));
   EXPECT_EQ(Plan({full, DiskOf(11, {3, 8}), DiskOf(12, {3, 8})}).members, (Members{0, 1}));
+}
+
+TEST(RecoveryTest, AVoterWhoseDiskIsFullIsNotCountedOnToStart) {
+  Disk full = DiskOf(11, {3, 9}, kTwo);
+  full.full = true;
+  EXPECT_EQ(Plan({DiskOf(10, {3, 9}, kTwo), full, std::nullopt}).members, Members{});
+  const Recovery recovery = Plan({DiskOf(10, {3, 9}, kTwo), full, DiskOf(12, {3, 5})});
+  EXPECT_EQ(recovery.members, (Members{0, 2}));
+  EXPECT_TRUE(recovery.rebuild);
+}
+
+TEST(RecoveryTest, ADiskOnWhichEtcdFailsHoldsUpTheOthersOnlyIfItIsAhead) {
+  Disk failed = DiskOf(10, {3, 9});
+  failed.failed = true;
+  EXPECT_EQ(Plan({failed, DiskOf(11, {3, 9}), DiskOf(12, {3, 8})}).members, (Members{1, 2, 0}));
+  EXPECT_EQ(Plan({failed, DiskOf(11, {3, 8}), DiskOf(12, {3, 8})}).members, (Members{0, 1}));
+  failed.log.members = kTwo;
+  const Recovery recovery = Plan({failed, DiskOf(11, {3, 9}, kTwo), std::nullopt});
+  EXPECT_EQ(recovery.members, (Members{1, 0}));
+  EXPECT_TRUE(recovery.rebuild);
 }
 
 TEST(RecoveryTest, ThePartnerIsOneThatHasRoom) {

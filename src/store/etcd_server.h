@@ -24,9 +24,13 @@ struct EtcdOptions {
   std::string credentials;       // Empty is plain TCP.
   Nanos election_timeout = 250 * kMillisecond;
   int64_t quota_bytes = int64_t{8} << 30;
+  // The guards hold results to the quota, but look only once a second. etcd's own limit stops all
+  // writes, also those that make room, so it lies this much higher.
+  int64_t slack_bytes = int64_t{1} << 30;
   bool scratch = false;                    // Writes are not synced.
   int entries_between_snapshots = 10'000;  // Held in memory, and replayed on a start.
 
+  int64_t LimitBytes() const { return quota_bytes + slack_bytes; }
   std::filesystem::path DataFolder() const { return folder / "data"; }
   std::filesystem::path Database() const { return DataFolder() / "member" / "snap" / "db"; }
   std::string Url(const net::Address& address) const;

@@ -282,7 +282,7 @@ EtcdStore::~EtcdStore() = default;
 bool IsRestoredStore(const absl::Status& status) { return status.message() == kRestored; }
 
 void EtcdStore::Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) {
-  const bool needs_room = std::ranges::any_of(txn.then, PutsAResult);
+  const bool needs_room = !txn.makes_room && std::ranges::any_of(txn.then, PutsAResult);
   if (needs_room) {
     txn.conditions.push_back(NoKeyIn({kCrowdedKey}));
     txn.otherwise.push_back(Get({kCrowdedKey}));

@@ -20,8 +20,14 @@ constexpr Nanos kPatience = 60 * kSecond;
 
 class EtcdStoreTest : public testing::Test {
  protected:
-  void StartCluster(size_t size, int64_t quota_bytes = EtcdOptions().quota_bytes) {
-    ASSERT_EQ(etcd_.Start(size, quota_bytes), absl::OkStatus());
+  void StartCluster(size_t size, int64_t quota_bytes) {
+    etcd_.options.quota_bytes = quota_bytes;
+    etcd_.options.slack_bytes = 0;
+    StartCluster(size);
+  }
+
+  void StartCluster(size_t size) {
+    ASSERT_EQ(etcd_.Start(size), absl::OkStatus());
     store_.emplace(loop_, etcd_.endpoints);
     admin_.emplace(loop_, etcd_.options, etcd_.endpoints.tls);
     for (size_t i = 0; i < size; ++i) ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(i); }));
@@ -325,6 +331,30 @@ TEST_F(EtcdStoreTest, ResultsLeaveRoomForTheWritesThatDeleteThem) {
   EXPECT_TRUE(absl::IsResourceExhausted(rationed()));
   ASSERT_EQ(Compact(*deleted), absl::OkStatus());
   EXPECT_TRUE(Eventually([&] { return commit().ok(); }));
+}
+
+TEST_F(EtcdStoreTest, ABurstPastTheQuotaStopsNoWriteThatMakesRoom) {
+  etcd_.options.quota_bytes = 1 << 20;
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const auto commit = [&](Window window, bool makes_room = false) {
+    const Operation put = Put(kResults.Key(window, "total"), std::string(500'000, 'x'));
+    return Run({.then = {put}, .makes_room = makes_room}).status();
+  };
+  Window next = 2;
+  for (; next < 10; ++next) ASSERT_EQ(commit(next), absl::OkStatus());
+  ASSERT_TRUE(Eventually([&] {
+    admin_->RationSpace();
+    return absl::IsResourceExhausted(commit(next++));
+  }));
+  EXPECT_EQ(commit(1, /*makes_room=*/true), absl::OkStatus());
+  const auto deleted = loop_.Await<absl::StatusOr<Revision>>(
+      [&](auto done) { DeleteResultsBefore(*store_, next, done); });
+  ASSERT_EQ(deleted.status(), absl::OkStatus());
+  ASSERT_EQ(Compact(*deleted), absl::OkStatus());
+  EXPECT_TRUE(Eventually([&] {
+    admin_->RationSpace();
+    return commit(next).ok();
+  }));
 }
 
 TEST_F(EtcdStoreTest, TheBackupOfAFullStoreCanBeRestored) {

@@ -52,6 +52,7 @@ struct Txn {
   std::vector<Condition> conditions;
   std::vector<Operation> then;
   std::vector<Operation> otherwise;
+  bool makes_room = false;  // Its results are taken even by a store that is near its quota.
 };
 
 struct TxnResult {

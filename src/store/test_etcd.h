@@ -10,12 +10,9 @@ namespace needlepoint::store {
 
 struct TestEtcd {
   // Returns before there is a quorum.
-  absl::Status Start(size_t size, int64_t quota_bytes = EtcdOptions().quota_bytes) {
+  absl::Status Start(size_t size) {
     NP_RETURN_IF_ERROR(net::IssueCredentials(folder.path(), {}));
-    options = {.cluster_id = "test",
-               .credentials = folder.path(),
-               .quota_bytes = quota_bytes,
-               .scratch = true};
+    options.credentials = folder.path();
     NP_ASSIGN_OR_RETURN(endpoints.tls, net::LoadTls(folder.path(), net::TlsUse::kMutual));
     std::vector<size_t> everyone;
     for (size_t i = 0; i < size; ++i) {
@@ -37,7 +34,7 @@ struct TestEtcd {
 
   TemporaryFolder folder;
   net::PortReservations ports;
-  EtcdOptions options;  // The last member's.
+  EtcdOptions options{.cluster_id = "test", .scratch = true};  // After Start, the last member's.
   EtcdEndpoints endpoints;
   std::vector<Process> members;
 };

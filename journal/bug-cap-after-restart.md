@@ -6,8 +6,11 @@
 
 **Cause.** A new leader weighed older results at 8 MiB a sweep, and counted the rest as nothing.
 
-**Fix.** It weighs 64 MiB a sweep, so the excess is about an eighth. Guessing the weight of the rest could delete results that fit.
+**First fix.** It weighed 64 MiB a sweep, which left an excess of about an eighth for three minutes. Guessing the weight of the rest could delete results that fit.
 
-**Still open.** That eighth, for up to three minutes. The cap is a quarter of the quota, so the store does not fill. The cure is for the leader to store its total.
+**Fix.** The leader stores the weight of each window that the alerts have passed, and a new leader reads those in its first sweep.
+It reads back only what was stored while no planner led, and there one reading takes many windows if they are nearly empty.
 
-**Tests.** `JanitorTest.WeighsAnHourOfOlderResultsInItsFirstSweeps`, and `KnownBugKeepsToTheCapWhileItWeighsOlderResults`, expected to fail.
+**Cost.** One small key for each window, and two more transactions in a sweep. A store of an earlier release has no weights, so its first leader reads it back as before.
+
+**Tests.** `JanitorTest.ANewLeaderTakesTheStoredWeightsAndNeedsNoNewResult`, `KeepsToTheCapWhileItWeighsOlderResults` and `WeighsAnHourOfOlderResultsInItsFirstSweeps`.

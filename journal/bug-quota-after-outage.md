@@ -17,11 +17,19 @@ A deletion without puts looked simpler, but the two marks would still stand befo
 Two longer runs followed, on a busy machine. In one, no alarm was seen, and results were back within a minute, though 3 to 26 s old. In the other,
 which shared three cores with two more clusters, the store filled and made room three times, and had not caught up after 200 s.
 
-**What is left.** Results wait while no planner runs. An operator must still raise the quota if one burst passes 99%, or if 80% of it is results that are not settled.
+The script still failed about every second run, as one burst passed 99% between two looks of the guard.
 
-A later run of the script, beside many other tests, did pass 99% in one burst, and the store stayed stopped. The next run, on a quieter machine, passed. So the bug is open for small quotas, where a tenth
-is less than a second of backlog. Not yet tried: giving etcd a fixed slack above `store_quota_bytes`, and rationing by the smaller figure.
+**Second fix.** There were three more ways to stay stopped.
+- etcd's own limit is now 1 GiB above `store_quota_bytes`, and the guards ration by the smaller figure. The script's bursts reach 96 to 107 MiB under a quota of 64.
+- If one node's backlog filled the store before another's came, no window was whole and none could be deleted. A crowded store still takes the results of its oldest 16 windows.
+  Without a planner that ends there, as the floor does not rise.
+- A planner weighed older results only once a new one had passed, and a full store takes none. It now goes by the cursors too.
 
-**Cost.** Results get 90% of the quota at most, and each commit has one more condition. A backlog of large results writes more cursors.
+The script then passed three runs of three, on a loaded machine. Results were current again 30 to 50 s after the outage.
 
-**Tests.** `EtcdStoreTest.ResultsLeaveRoomForTheWritesThatDeleteThem`, `CommitterTest.ABacklogOfLargeResultsIsStoredInWindowOrder`.
+**What is left.** Results wait while no planner runs. An operator must raise the quota if the file is over 1 GiB past it.
+
+**Cost.** Results get 90% of the quota at most, and each commit has one more condition. A backlog of large results writes more cursors. A burst can make the file larger than the quota.
+
+**Tests.** `EtcdStoreTest.ResultsLeaveRoomForTheWritesThatDeleteThem`, `ABurstPastTheQuotaStopsNoWriteThatMakesRoom`, `CommitterTest.ABacklogOfLargeResultsIsStoredInWindowOrder`,
+`ACrowdedStoreGetsTheResultsThatKeepItsOldestWindowsFromBeingDeleted` and `JanitorTest.ANewLeaderTakesTheStoredWeightsAndNeedsNoNewResult`.

@@ -44,9 +44,10 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const planner::SharedRecord
 }
 
 void ResultBoard::Note(Digest digest, Nanos window_length) {
+  const int64_t repeats = digest.record->repeats.count;  // They are all late.
   const Summary summary = NoteEarlier(std::move(digest), window_length);
-  ++(summary.exact ? exact : degraded);
-  late += summary.delay > kDeadlineWindows * window_length ? 1 : 0;
+  (summary.exact ? exact : degraded) += repeats + 1;
+  late += repeats + (summary.delay > kDeadlineWindows * window_length ? 1 : 0);
 }
 
 ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length) {
@@ -60,10 +61,16 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
   const Summary summary{record.window, digest.affected == 0, digest.rows,
                         record.committed - (record.window + 1) * window_length};
   Query& query = queries[record.query];
-  const auto place = std::ranges::lower_bound(query.recent, summary.window, {}, &Summary::window);
-  const bool newest = place == query.recent.end();
-  if (newest || place->window != summary.window) query.recent.insert(place, summary);
-  if (std::ssize(query.recent) > planner::kUsageHistoryWindows) query.recent.pop_front();
+  const bool newest = query.recent.empty() || query.recent.back().window < summary.window;
+  for (auto back = std::min<int64_t>(record.repeats.count, planner::kUsageHistoryWindows);
+       back >= 0; --back) {
+    Summary one = summary;
+    one.window -= back;
+    one.delay += back * window_length;
+    const auto place = std::ranges::lower_bound(query.recent, one.window, {}, &Summary::window);
+    if (place == query.recent.end() || place->window != one.window) query.recent.insert(place, one);
+    if (std::ssize(query.recent) > planner::kUsageHistoryWindows) query.recent.pop_front();
+  }
   if (!newest) return summary;
 
   for (const std::string& name : digest.missing)

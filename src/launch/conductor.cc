@@ -8,6 +8,7 @@
 #include "api/limits.h"
 #include "launch/node_name.h"
 #include "packet/timeline.h"
+#include "store/keys.h"
 
 namespace needlepoint::launch {
 namespace {
@@ -246,9 +247,17 @@ absl::Status Conductor::AwaitWhileReading(const std::function<bool()>& done, Nan
 }
 
 absl::Status Conductor::AwaitCommittedResults() {
-  const auto read = [this] {
-    return loop_.Await<absl::StatusOr<store::Cursors>>(
-        [&](auto done) { store::ReadCursors(self_.store(), done); });
+  Window last_key = last_;  // A repeated result is stored under the last of its windows.
+  const auto read = [&]() -> absl::StatusOr<store::Cursors> {
+    store::Txn txn{.then = store::CursorReads()};
+    txn.then.push_back(store::GetLast(store::kRepeats.From(last_)));
+    NP_ASSIGN_OR_RETURN(const store::TxnResult found,
+                        loop_.Await<absl::StatusOr<store::TxnResult>>(
+                            [&](auto done) { self_.store().Run(txn, done); }));
+    for (const store::Entry& entry : found.entries.back()) {
+      last_key = store::kRepeats.Parse(entry.key).value_or(store::ResultId{last_}).window;
+    }
+    return store::DecodeCursors(found);
   };
   absl::StatusOr<store::Cursors> cursors = read();
   const Nanos began = net::SteadyNow();
@@ -259,7 +268,7 @@ absl::Status Conductor::AwaitCommittedResults() {
   NP_RETURN_IF_ERROR(cursors.status());
   const auto has_read_them = [&] {
     return results_ && (results_->position().done >= cursors->latest_commit ||
-                        results_->position().Oldest() > last_);
+                        results_->position().Oldest() > last_key);
   };
   absl::Status waited = AwaitWhileReading(has_read_them, kStallLimit);
   if (!absl::IsDeadlineExceeded(waited)) return waited;

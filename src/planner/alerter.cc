@@ -37,7 +37,7 @@ void SkipDeleted(Position& at, Window floor) {
   spdlog::error("alerts skip windows {} to {}, whose results were deleted to make room",
                 at.Oldest(), floor - 1);
   at.low = std::max(at.low, floor);
-  if (at.done < at.through && at.window < floor) at = {at.low, at.done, at.through, floor};
+  if (at.done < at.through && at.window < floor) at.MoveTo(floor);
 }
 
 std::set<std::string> RunningIn(const store::Catalog& catalog, Window window) {
@@ -99,7 +99,8 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
     NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[3]));
     SkipDeleted(*position, floor);
   }
-  Subscription::Open(results_, {.position = position, .from = 0, .from_oldest = true},
+  Subscription::Open(results_,
+                     {.position = position, .from = 0, .from_oldest = true, .skips_repeats = true},
                      [this](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
                        if (!subscription.ok()) return Fail(subscription.status());
                        subscription_ = *std::move(subscription);
@@ -133,7 +134,7 @@ void Alerter::Pump() {
 }
 
 bool Alerter::FollowsGap(const Record& record) const {
-  return open_.contains(record.query) && awaited_.at(record.query) < record.window;
+  return open_.contains(record.query) && awaited_.at(record.query) < record.FirstWindow();
 }
 
 QueryAlerts Alerter::AlertsOf(const std::string& query) const {
@@ -221,7 +222,7 @@ Window Alerter::OldestAwaited() const {
 std::vector<std::string> Alerter::Passed() const {
   std::map<std::string, Window> coming;
   for (const Delivery& delivery : pending_) {
-    coming.try_emplace(delivery.record->query, delivery.record->window);
+    coming.try_emplace(delivery.record->query, delivery.record->FirstWindow());
   }
   std::vector<std::string> passed;
   for (const auto& [query, window] : awaited_) {
@@ -238,6 +239,7 @@ void Alerter::AskResults(const std::vector<std::string>& queries) {
   for (const std::string& query : queries) {
     txn.then.push_back(store::GetKeys({kResultLog.keys.Key(awaited_.at(query), query)}));
   }
+  txn.then.push_back(store::Get(store::kRepeats.From(OldestAwaited())));
   txn.then.push_back(store::kFloor.Read());
   context_.store.Run(std::move(txn), [this, queries](absl::StatusOr<store::TxnResult> read) {
     if (!read.ok()) return Stop();
@@ -247,6 +249,9 @@ void Alerter::AskResults(const std::vector<std::string>& queries) {
       Window& window = awaited_.at(queries[i]);
       if (window < floor) {
         window = context_.cluster.timeline.AtOrAfter(floor);
+      } else if (const auto last =
+                     store::FindRepeated(read->entries[queries.size()], queries[i], window)) {
+        window = WindowAfter(*last);
       } else if (read->entries[i].empty()) {
         ended.push_back(queries[i]);
       } else {

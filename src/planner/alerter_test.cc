@@ -53,6 +53,22 @@ TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
   EXPECT_EQ(writes, 2);
 }
 
+TEST_F(AlerterTest, AnAlertOutlastsTheWindowsOfARepeatedResult) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  time_.RunFor(2 * kBeat);
+  for (auto& planner : planners_) planner.reset();
+  PutRepeated(database_, kFirst + 2, TestResult("q", kFirst + 99, {}, {"0.0.0.0/0"}), kLength);
+  Commit(kFirst + 100, kFlood);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+
+  PutRepeated(database_, kFirst + 101, TestResult("q", kFirst + 199, {}, {"0.0.0.0/0"}), kLength);
+  for (Window window = kFirst + 200; window < kFirst + 203; ++window) Commit(window, {});
+  EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 201"));
+}
+
 TEST_F(AlerterTest, RemovingAQueryEndsItsAlerts) {
   Start();
   Change(TestChange(TestSource("q")));

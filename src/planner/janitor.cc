@@ -119,14 +119,18 @@ Window Janitor::Horizon() const {
 
 void Janitor::DeleteResults() {
   Window oldest = kNever;
+  Window latest = 0;
   for (const auto& [name, cursor] : survey_->cursors.by_query) {
     oldest = std::min(oldest, std::max(cursor.first, survey_->cursors.floor));
+    latest = std::max(latest, cursor.last);
   }
   if (oldest == kNever) return Compact();
-  scales_.CatchUp(oldest, [this, oldest] {
-    const Window horizon = Horizon();
-    if (horizon <= oldest) return Compact();
-    DeleteUpTo(oldest, horizon, kMaxDeletionsPerSweep);
+  scales_.CatchUp(oldest, latest, [this, oldest] {
+    Run(scales_.StoreWeights(survey_->alerted), [this, oldest] {
+      const Window horizon = Horizon();
+      if (horizon <= oldest) return Compact();
+      DeleteUpTo(oldest, horizon, kMaxDeletionsPerSweep);
+    });
   });
 }
 
@@ -136,7 +140,9 @@ void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {
   store::DeleteResultsBefore(
       context_.store, floor, [=, this](const absl::StatusOr<store::Revision>& deleted) {
         if (!deleted.ok()) return Compact();
-        Run({.then = {store::Delete(kEventLog.keys.Before(floor))}}, [=, this] {
+        const store::Txn rest{.then = {store::Delete(kEventLog.keys.Before(floor)),
+                                       store::Delete(kWeights.Before(floor))}};
+        Run(rest, [=, this] {
           if (floor == horizon || deletions_left == 1) return Compact();
           DeleteUpTo(floor, horizon, deletions_left - 1);
         });

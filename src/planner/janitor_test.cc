@@ -173,8 +173,7 @@ TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
   EXPECT_EQ(OldestResult(), kFirst + 5);
 }
 
-// Those that it has not weighed yet count as nothing.
-TEST_F(JanitorTest, KnownBugKeepsToTheCapWhileItWeighsOlderResults) {
+TEST_F(JanitorTest, KeepsToTheCapWhileItWeighsOlderResults) {
   Start();
   for (auto& planner : planners_) planner.reset();
   const auto put = [&](Window window) { PutResults(database_, {TestResult("q", window)}, window); };
@@ -186,6 +185,29 @@ TEST_F(JanitorTest, KnownBugKeepsToTheCapWhileItWeighsOlderResults) {
   put(kFirst + 10'000);
   time_.RunFor(2 * kSweepInterval + 2 * kBeat);
   EXPECT_LE(ResultBytes(), max_bytes_);
+}
+
+TEST_F(JanitorTest, ANewLeaderTakesTheStoredWeightsAndNeedsNoNewResult) {
+  Start();
+  for (Window window = kFirst; window < kFirst + 100; ++window) {
+    std::vector<query::Result> results;
+    for (int i = 0; i < 40; ++i) results.push_back(TestResult(fmt::format("q{}", i), window));
+    PutResults(database_, results, window);
+  }
+  time_.RunFor(4 * kSweepInterval);
+  for (auto& planner : planners_) planner.reset();
+  size_t stored = 0;
+  for (const store::Entry& entry : Stored(kWeights.From(0))) stored += std::stoul(entry.value);
+  EXPECT_NEAR(stored, ResultBytes(), ResultBytes() / 50.0);
+
+  // Only the stored weight says that the cap is passed.
+  max_bytes_ = 2 * ResultBytes();
+  const store::Operation heavy = store::Put(kWeights.Key(kFirst + 50, "all"), "1000000000");
+  ASSERT_TRUE(database_.Apply({.then = {heavy}}).ok());
+  Restart(0);
+  time_.RunFor(3 * kSweepInterval);
+  EXPECT_EQ(OldestResult(), kFirst + 51);
+  EXPECT_TRUE(Stored(kWeights.Before(kFirst + 51)).empty());
 }
 
 TEST_F(JanitorTest, WeighsAnHourOfOlderResultsInItsFirstSweeps) {

@@ -49,6 +49,7 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   } else {
     NP_ASSIGN_OR_RETURN(store::StoredResult result, store::DecodeResult(entry));
     record.committed = result.committed;
+    record.repeats = result.repeats;
     record.lines.push_back(std::move(result.line));
   }
   return record;
@@ -85,21 +86,31 @@ absl::Status FromAnotherStore() {
       "that event id is from another cluster, or from before a restore: start again from a window");
 }
 
+void Position::MoveTo(Window record_window, std::string record_query) {
+  window = record_window;
+  query = std::move(record_query);
+  lines = 0;
+}
+
 size_t Position::LinesHad(const Record& record) const {
-  if (record.revision <= done) return record.lines.size();
-  if (record.revision > through) return record.window < low ? record.lines.size() : 0;
+  if (record.revision <= done) return record.LineCount();
+  const size_t unwanted = std::clamp<Window>(from - record.FirstWindow(), 0, record.repeats.count);
+  if (record.revision > through) return record.window < low ? record.LineCount() : unwanted;
   const auto order = std::tie(record.window, record.query) <=> std::tie(window, query);
-  return order < 0 ? record.lines.size() : order == 0 ? lines : 0;
+  return order < 0 ? record.LineCount() : std::max(order == 0 ? lines : 0, unwanted);
 }
 
 std::string Position::ToString() const {
-  return fmt::format("{}-{}-{}-{}-{}-{}", low, done, through, window, lines, query);
+  const std::string bounds = from > 0 ? fmt::format("{}.{}", low, from) : std::to_string(low);
+  return fmt::format("{}-{}-{}-{}-{}-{}", bounds, done, through, window, lines, query);
 }
 
 absl::StatusOr<Position> Position::Parse(const std::string& text) {
   const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('-', 5));
+  const std::vector<std::string> bounds = absl::StrSplit(parts[0], absl::MaxSplits('.', 1));
   Position at;
-  if (parts.size() != 6 || !absl::SimpleAtoi(parts[0], &at.low) ||
+  if (parts.size() != 6 || !absl::SimpleAtoi(bounds[0], &at.low) ||
+      (bounds.size() > 1 && !absl::SimpleAtoi(bounds[1], &at.from)) ||
       !absl::SimpleAtoi(parts[1], &at.done) || !absl::SimpleAtoi(parts[2], &at.through) ||
       !absl::SimpleAtoi(parts[3], &at.window) || !absl::SimpleAtoi(parts[4], &at.lines) ||
       at.done > at.through || !std::ranges::all_of(parts[5], absl::ascii_isgraph)) {

@@ -17,12 +17,17 @@ struct Record {
   size_t Bytes() const;  // In memory.
   bool IsLarge() const;  // Too large to parse on the role's thread.
 
+  // These count the windows that repeat it.
+  Window FirstWindow() const { return window - repeats.count; }
+  size_t LineCount() const { return lines.size() + repeats.count; }
+
   store::Revision revision = 0;
   Window window = 0;
   std::string query;
   Nanos committed = 0;             // For a result.
   std::vector<std::string> lines;  // JSON.
   size_t stored_bytes = 0;
+  store::Repeats repeats;  // For a result.
 };
 
 struct Log {
@@ -56,6 +61,11 @@ struct Position {
   Window window = 0;
   std::string query;
   size_t lines = 0;
+  Window from =
+      0;  // Earlier windows are not wanted, even where a later record is repeated in them.
+
+  // At the first line of that record, or of the first after it.
+  void MoveTo(Window record_window, std::string record_query = {});
 
   // The lowest window that the reader may still get a record of.
   Window Oldest() const { return done < through ? std::min(low, window) : low; }

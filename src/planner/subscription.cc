@@ -33,6 +33,17 @@ absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_ent
   return needed >= floor ? absl::OkStatus() : PastRetention(needed, floor);
 }
 
+// The result of one of the windows that repeat the record, counted from the first.
+SharedRecord EarlierResult(const Record& record, int64_t index) {
+  const Window window = record.FirstWindow() + index;
+  return std::make_shared<const Record>(
+      Record{record.revision,
+             window,
+             record.query,
+             record.committed,
+             {record.repeats.MoveLine(record.lines[0], record.window, window)}});
+}
+
 absl::StatusOr<Position> StartOf(const Subscription::Options& options,
                                  const store::TxnResult& read) {
   NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[0]));
@@ -43,7 +54,7 @@ absl::StatusOr<Position> StartOf(const Subscription::Options& options,
   } else if (options.from) {
     // Its first pass begins at once, so that the next sweep takes nothing from it.
     const Window first = std::max<Window>(*options.from, options.from_oldest ? floor : 0);
-    at = {.low = std::max(at.low, first), .through = read.revision, .window = first};
+    at = {.low = std::max(at.low, first), .through = read.revision, .window = first, .from = first};
   }
   NP_RETURN_IF_ERROR(CheckKept(at.Oldest(), read.entries[0]));
   return at;
@@ -57,8 +68,8 @@ void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Su
   if (const std::optional<Position>& at = options.position;
       at && feed.through_ > 0 && at->through <= std::max(feed.through_, feed.read_) &&
       at->Oldest() >= feed.floor_) {
-    return feed.environment_.After(0, [done, resumed = std::make_shared<Subscription>(
-                                                 feed, *at, options.queries)] { done(resumed); });
+    return feed.environment_.After(
+        0, [done, resumed = std::make_shared<Subscription>(feed, *at, options)] { done(resumed); });
   }
   feed.store_.Run({.then = feed.MarkReads()},
                   [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
@@ -66,7 +77,7 @@ void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Su
                     feed.TakeMarks(*read);
                     const absl::StatusOr<Position> at = StartOf(options, *read);
                     if (!at.ok()) return done(at.status());
-                    done(std::make_shared<Subscription>(feed, *at, options.queries));
+                    done(std::make_shared<Subscription>(feed, *at, options));
                   });
 }
 
@@ -100,11 +111,12 @@ void Subscription::FromRecent(const Callback<Page>& done) {
   const auto first = after(at_.done);
   if (at_.done == at_.through && first != recent.end()) {
     const SharedRecord& last = first[std::min<int64_t>(kPassRecords, recent.end() - first) - 1];
-    at_ = {at_.low, at_.done, last->revision, at_.low};
+    at_.through = last->revision;
+    at_.MoveTo(at_.low);
   }
   std::vector<SharedRecord> owed;
   std::copy_if(first, after(at_.through), std::back_inserter(owed), [&](const auto& record) {
-    return Wants(record->query) && at_.LinesHad(*record) < record->lines.size();
+    return Wants(record->query) && at_.LinesHad(*record) < record->LineCount();
   });
   const auto sorted_end = owed.begin() + std::min(kPageRecords, std::ssize(owed));
   std::ranges::partial_sort(owed, sorted_end, {}, [](const SharedRecord& record) {
@@ -112,9 +124,7 @@ void Subscription::FromRecent(const Callback<Page>& done) {
   });
   Page page;
   auto page_end = owed.begin();
-  for (size_t bytes = 0; page_end != sorted_end && bytes < kPageBytes; ++page_end) {
-    bytes += Deliver(*page_end, at_.LinesHad(**page_end), page);
-  }
+  for (size_t bytes = 0; page_end != sorted_end && Deliver(*page_end, page, bytes);) ++page_end;
   if (page_end == owed.end()) {
     if (after(at_.through) == recent.end()) at_.through = std::max(at_.through, feed_.through_);
     EndPass();
@@ -125,10 +135,9 @@ void Subscription::FromRecent(const Callback<Page>& done) {
 
 void Subscription::BeginScan(const Callback<Page>& done) {
   Read({.then = {feed_.log_.settled.Read()}}, done, [this, done](const store::TxnResult& read) {
-    at_ = {.low = std::max(at_.low, DecodeSettled(read.entries[0])),
-           .done = at_.done,
-           .through = read.revision,
-           .window = at_.low};
+    at_.MoveTo(at_.low);
+    at_.low = std::max(at_.low, DecodeSettled(read.entries[0]));
+    at_.through = read.revision;
     span_ = 1;
     ContinueScan(done);
   });
@@ -163,25 +172,23 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
   size_t bytes = 0;
   const int64_t limit = std::exchange(scan_limit_, ScanLimitAfter(read.entries[1], scan_limit_));
   for (const store::Entry& entry : read.entries[1]) {
-    if (bytes >= kPageBytes) {
-      span_ = 1;
-      return page;
-    }
     NP_ASSIGN_OR_RETURN(Record record, feed_.log_.DecodeKey(entry));
     if (record.revision <= at_.done || record.revision > at_.through || !Wants(record.query)) {
-      at_ = {at_.low, at_.done, at_.through, record.window, record.query};
+      at_.MoveTo(record.window, record.query);
       continue;
     }
     NP_ASSIGN_OR_RETURN(record, feed_.log_.Decode(entry));
-    const size_t had = at_.LinesHad(record);
-    bytes += Deliver(std::make_shared<const Record>(std::move(record)), had, page);
+    if (!Deliver(std::make_shared<const Record>(std::move(record)), page, bytes)) {
+      span_ = 1;
+      return page;
+    }
   }
   if (std::ssize(read.entries[1]) == limit) {
     span_ = 1;
   } else if (end == kNever) {
     EndPass();
   } else {
-    at_ = {at_.low, at_.done, at_.through, end};
+    at_.MoveTo(end);
     if (std::ssize(read.entries[1]) < kPageRecords / kSpanGrowth) span_ *= kSpanGrowth;
   }
   return page;
@@ -200,17 +207,29 @@ void Subscription::Read(store::Txn txn, const Callback<Page>& done,
              });
 }
 
-size_t Subscription::Deliver(const SharedRecord& record, size_t first_line, Page& page) {
-  at_.window = record->window;
-  at_.query = record->query;
-  at_.lines = first_line;
-  while (at_.lines < record->lines.size()) {
-    const size_t index = at_.lines++;
+bool Subscription::Deliver(const SharedRecord& record, Page& page, size_t& bytes) {
+  if (bytes >= kPageBytes) return false;
+  const size_t had = at_.LinesHad(*record);
+  const size_t repeats = record->repeats.count;
+  at_.MoveTo(record->window, record->query);
+  at_.lines = skips_repeats_ ? std::max(had, repeats) : had;
+  while (at_.lines < repeats) {
+    const SharedRecord earlier = EarlierResult(*record, static_cast<int64_t>(at_.lines++));
+    page.push_back({earlier, 0, at_});
+    bytes += earlier->Bytes();
+    if (bytes >= kPageBytes) return false;
+  }
+  if (at_.lines < record->LineCount()) bytes += record->Bytes();
+  while (at_.lines < record->LineCount()) {
+    const size_t index = at_.lines++ - repeats;
     page.push_back({record, index, at_});
   }
-  return at_.lines > first_line ? record->Bytes() : 0;
+  return true;
 }
 
-void Subscription::EndPass() { at_ = {at_.low, at_.through, at_.through}; }
+void Subscription::EndPass() {
+  at_.done = at_.through;
+  at_.MoveTo(0);
+}
 
 }  // namespace needlepoint::planner

@@ -24,6 +24,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
     std::optional<Window> from;        // the first window; or else whatever is committed next.
     bool from_oldest = false;          // Takes a `from` that is past retention for the oldest kept.
     std::set<std::string> queries;     // None means all.
+    bool skips_repeats = false;        // A repeated result then comes once, for its last window.
   };
   using Page = std::vector<Delivery>;
 
@@ -41,8 +42,11 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   // Past the last page.
   const Position& position() const { return at_; }
 
-  Subscription(Feed& feed, Position at, std::set<std::string> queries)
-      : feed_(feed), at_(std::move(at)), queries_(std::move(queries)) {}
+  Subscription(Feed& feed, Position at, const Options& options)
+      : feed_(feed),
+        at_(std::move(at)),
+        queries_(options.queries),
+        skips_repeats_(options.skips_repeats) {}
 
  private:
   bool InRecent() const;
@@ -52,8 +56,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   absl::StatusOr<Page> TakeScanned(const store::TxnResult& read, Window end);
   void Read(store::Txn txn, const Callback<Page>& done,
             std::function<void(const store::TxnResult&)> then);
-  // Gives the bytes that it adds.
-  size_t Deliver(const SharedRecord& record, size_t first_line, Page& page);
+  // Adds to the page and its `bytes`. False if the page is full before the record's end.
+  bool Deliver(const SharedRecord& record, Page& page, size_t& bytes);
   void EndPass();
   bool Wants(const std::string& query) const {
     return queries_.empty() || queries_.contains(query);
@@ -62,6 +66,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Feed& feed_;
   Position at_;
   const std::set<std::string> queries_;
+  const bool skips_repeats_;
   Window span_ = 1;         // Windows that the next page of a scan covers.
   int64_t scan_limit_ = 0;  // And the most records in it.
 };

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <random>
 
+#include "planner/look_up.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::planner {
@@ -50,6 +51,50 @@ TEST_F(SubscriptionTest, StartsAtAWindowOrAtWhatComesNext) {
   ReadAll(*from, seen_from);
   EXPECT_EQ(seen_live, (Seen{{"a", {kFirst + 2}}, {"b", {kFirst + 1}}}));
   EXPECT_EQ(seen_from, (Seen{{"a", {kFirst + 1, kFirst + 2}}}));
+}
+
+TEST_F(SubscriptionTest, ARepeatedResultComesOnceForEachWindowThatIsAskedFor) {
+  constexpr Window kLast = kFirst + 9'999;
+  const auto line_of = [](const std::string& query, Window window) {
+    query::Result result = TestResult(query, window, {}, {"0.0.0.0/0"});
+    result.start = window * kLength;
+    return query::FormatResult(result);
+  };
+  Start();
+  const Position live = Open({}).value()->position();
+  const Position ahead = Open({.from = kFirst + 500}).value()->position();
+  for (const char* query : {"a", "b"}) {
+    PutRepeated(database_, kFirst, TestResult(query, kLast, {}, {"0.0.0.0/0"}), kLength);
+  }
+  Restart(1);  // So it reads the store, and the other its memory.
+  time_.RunFor(kBeat);
+  const Position behind = Open({.from = kFirst + 700}).value()->position();
+  for (auto [at, first] :
+       {std::pair(live, kFirst), {ahead, kFirst + 500}, {behind, kFirst + 700}}) {
+    std::map<std::string, Window> next = {{"a", first}, {"b", first}};
+    for (int turn = 0; next["b"] <= kLast; ++turn) {
+      ASSERT_LT(turn, 100);
+      const auto reader = Open({.position = *Position::Parse(at.ToString())}, turn % 2).value();
+      Subscription::Page page;
+      for (int tries = 0; page.empty() && tries < 10; ++tries) page = Next(*reader).value();
+      ASSERT_LT(page.size(), 5'000);
+      // It leaves in the middle of the page.
+      for (const Delivery& got : std::span(page).first(std::min<size_t>(page.size(), 1'234))) {
+        ASSERT_EQ(got.record->window, next[got.record->query]++);
+        ASSERT_EQ(got.line(), line_of(got.record->query, got.record->window));
+        at = got.after;
+      }
+    }
+    EXPECT_EQ(next["a"], kLast + 1);
+  }
+  const auto look_up = [&](Window window) {
+    return Await<std::string>(
+        [&](auto done) { LookUpResult(Node(0).context().store, "b", window, done); });
+  };
+  for (const Window window : {kFirst, kFirst + 77, kLast}) {
+    EXPECT_EQ(look_up(window).value(), line_of("b", window));
+  }
+  EXPECT_TRUE(absl::IsNotFound(look_up(kFirst - 1).status()));
 }
 
 // Queries run at uneven paces while the reader stops after any line and resumes at any planner.

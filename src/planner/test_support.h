@@ -57,6 +57,17 @@ inline store::Cursors TestCursors(store::MemoryDatabase& database) {
   return store::DecodeCursors(database.Apply({.then = store::CursorReads()}).value()).value();
 }
 
+// The result of its own window, and of all from `first` on.
+inline void PutRepeated(store::MemoryDatabase& database, Window first, query::Result result,
+                        Nanos window_length) {
+  store::Txn txn;
+  result.start = result.window * window_length;
+  const store::PackedLine line = store::PackLine(query::FormatResult(result)).value();
+  store::AddCommit(txn, TestCursors(database), result.query,
+                   {{{result.window, &line, {result.window - first, window_length}}}}, 0);
+  NP_CHECK(database.Apply(txn).value().succeeded);
+}
+
 // In one transaction.
 inline void PutResults(store::MemoryDatabase& database, const std::vector<query::Result>& results,
                        std::optional<Window> settled = std::nullopt) {

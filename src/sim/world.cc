@@ -104,7 +104,9 @@ void World::NotePut(const store::Entry& put) {
     history_.plans.push_back({store::ParsePlanHead(put)->from, time_.Now()});
   } else if (put.key.starts_with("results/")) {
     const store::StoredResult result = *store::DecodeResult(put);
-    history_.commits.push_back({result, time_.Now(), writer_.index});
+    for (Window window = result.window - result.repeats.count; window <= result.window; ++window) {
+      history_.commits.push_back({result.At(window), time_.Now(), writer_.index});
+    }
     uint32_t& last = last_committers_.try_emplace(result.query, writer_.index).first->second;
     const bool same_plan =
         std::ranges::count(history_.plans, result.window, &History::Plan::from) == 0;

@@ -2,9 +2,11 @@
 
 #include <absl/strings/numbers.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <cstring>
 
 #include "base/compress.h"
+#include "base/time_format.h"
 #include "base/wire.h"
 #include "store/keys.h"
 
@@ -12,6 +14,7 @@ namespace needlepoint::store {
 namespace {
 
 constexpr char kFormatVersion = 1;
+constexpr char kRepeatedFormatVersion = 2;
 constexpr size_t kCompressFromBytes = 400;
 constexpr size_t kWindowDigits = 20;
 
@@ -22,19 +25,68 @@ struct Record {
   PackedLine line;
 };
 
+struct RepeatedRecord {
+  Record record;
+  Repeats repeats;
+};
+
 template <typename T>
-std::string EncodeValue(const T& value) {
-  return kFormatVersion + wire::Encode(value);
+std::string EncodeValue(const T& value, char version = kFormatVersion) {
+  return version + wire::Encode(value);
 }
 
 template <typename T>
-absl::StatusOr<T> DecodeValue(const Entry& entry) {
-  if (!entry.value.starts_with(kFormatVersion)) {
+absl::StatusOr<T> DecodeValue(const Entry& entry, char version = kFormatVersion) {
+  if (!entry.value.starts_with(version)) {
     return absl::DataLossError(
         fmt::format("{} is in a format that this version cannot read", entry.key));
   }
   absl::StatusOr<T> value = wire::Decode<T>(std::string_view(entry.value).substr(1));
   return value.ok() ? value : absl::DataLossError(fmt::format("{} is damaged", entry.key));
+}
+
+absl::StatusOr<RepeatedRecord> DecodeRecord(const Entry& entry) {
+  if (entry.value.starts_with(kRepeatedFormatVersion)) {
+    return DecodeValue<RepeatedRecord>(entry, kRepeatedFormatVersion);
+  }
+  NP_ASSIGN_OR_RETURN(Record record, DecodeValue<Record>(entry));
+  return RepeatedRecord{std::move(record)};
+}
+
+void AddPuts(Txn& txn, const std::string& query, const NewResult& result, Nanos now) {
+  const std::string key = kResults.Key(result.window, query);
+  const Record record{now, *result.line};
+  if (result.repeats.count == 0) return txn.then.push_back(Put(key, EncodeValue(record)));
+  txn.then.push_back(
+      Put(key, EncodeValue(RepeatedRecord{record, result.repeats}, kRepeatedFormatVersion)));
+  txn.then.push_back(
+      Put(kRepeats.Key(result.window, query), EncodeValue(result.window - result.repeats.count)));
+}
+
+using ResultCallback = std::function<void(absl::StatusOr<StoredResult>)>;
+
+absl::Status NoResult(const std::string& query, Window window) {
+  return absl::NotFoundError(fmt::format("{} has no result for window {}", query, window));
+}
+
+void ReadKey(Store& store, const std::string& query, Window window, ResultCallback done) {
+  store.Run({.then = {Get({kResults.Key(window, query)})}},
+            [=, done = std::move(done)](absl::StatusOr<TxnResult> result) {
+              if (!result.ok()) return done(result.status());
+              const std::vector<Entry>& found = result->entries.at(0);
+              done(found.empty() ? NoResult(query, window) : DecodeResult(found.front()));
+            });
+}
+
+void ReadRepeated(Store& store, const std::string& query, Window window, ResultCallback done) {
+  store.Run({.then = {Get(kRepeats.From(window))}}, [=, &store](absl::StatusOr<TxnResult> read) {
+    if (!read.ok()) return done(read.status());
+    const std::optional<Window> last = FindRepeated(read->entries.at(0), query, window);
+    if (!last) return done(NoResult(query, window));
+    ReadKey(store, query, *last, [=](const absl::StatusOr<StoredResult>& result) {
+      result.ok() ? done(result->At(window)) : done(result.status());
+    });
+  });
 }
 
 absl::StatusOr<std::string> Unpack(PackedLine packed) {
@@ -56,8 +108,9 @@ Condition FloorUnchanged(const Cursors& known) {
 
 Txn DeletionTxn(const Cursors& known, Window window) {
   const Window floor = std::max(window, known.floor);
-  Txn txn{.conditions = {FloorUnchanged(known)},
-          .then = {kFloor.Put(floor), Delete(kResults.Before(floor))}};
+  Txn txn{
+      .conditions = {FloorUnchanged(known)},
+      .then = {kFloor.Put(floor), Delete(kResults.Before(floor)), Delete(kRepeats.Before(floor))}};
   for (const auto& [query, cursor] : known.by_query) {
     // The cursor of a running query may lie just under the floor.
     if (cursor.last + 1 >= floor || txn.then.size() == kMaxTxnOperations) continue;
@@ -68,6 +121,19 @@ Txn DeletionTxn(const Cursors& known, Window window) {
 }
 
 }  // namespace
+
+std::string Repeats::MoveLine(std::string line, Window from, Window to) const {
+  const auto members = [this](Window window) {
+    return fmt::format(R"("window":{},"start":"{}")", window,
+                       FormatInstant(window * window_length));
+  };
+  if (from != to) boost::replace_first(line, members(from), members(to));
+  return line;
+}
+
+StoredResult StoredResult::At(Window repeated) const {
+  return {query, repeated, committed, revision, repeats.MoveLine(line, window, repeated)};
+}
 
 absl::StatusOr<PackedLine> PackLine(std::string line) {
   if (line.size() < kCompressFromBytes) return PackedLine{.bytes = std::move(line)};
@@ -98,6 +164,18 @@ std::optional<ResultId> WindowKeys::Parse(const std::string& key) const {
   return ResultId{window, key.substr(name_start)};
 }
 
+std::optional<Window> FindRepeated(const std::vector<Entry>& repeats, std::string_view query,
+                                   Window window) {
+  for (const Entry& entry : repeats) {
+    const std::optional<ResultId> id = kRepeats.Parse(entry.key);
+    if (id && id->query == query && id->window >= window &&
+        DecodeValue<Window>(entry).value_or(kNever) <= window) {
+      return id->window;
+    }
+  }
+  return std::nullopt;
+}
+
 Operation WindowMark::Read() const { return Get({key}); }
 
 Operation WindowMark::Put(Window window) const { return store::Put(key, EncodeValue(window)); }
@@ -107,11 +185,15 @@ absl::StatusOr<Window> WindowMark::Decode(const std::vector<Entry>& found) {
 }
 
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
-  NP_ASSIGN_OR_RETURN(Record record, DecodeValue<Record>(entry));
+  NP_ASSIGN_OR_RETURN(RepeatedRecord stored, DecodeRecord(entry));
+  auto& [record, repeats] = stored;
   const std::optional<ResultId> id = kResults.Parse(entry.key);
   absl::StatusOr<std::string> line = Unpack(std::move(record.line));
-  if (!id || !line.ok()) return absl::DataLossError(fmt::format("{} is damaged", entry.key));
-  return StoredResult{id->query, id->window, record.committed, entry.modified, *std::move(line)};
+  if (!id || !line.ok() || repeats.count < 0 || repeats.count > id->window) {
+    return absl::DataLossError(fmt::format("{} is damaged", entry.key));
+  }
+  return StoredResult{id->query,      id->window,       record.committed,
+                      entry.modified, *std::move(line), repeats};
 }
 
 std::vector<Operation> CursorReads(Revision known) {
@@ -150,7 +232,7 @@ void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
                  std::span<const NewResult> results, Nanos now) {
   NP_CHECK(!results.empty());
-  Cursor moved{results.front().window, results.back().window};
+  Cursor moved{results.front().window - results.front().repeats.count, results.back().window};
   if (const auto old = known.by_query.find(query); old != known.by_query.end()) {
     NP_CHECK(old->second.last < moved.first);
     moved.first = old->second.first;
@@ -160,22 +242,16 @@ Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
     // Or else the cursor may have come and gone since it was read.
     txn.conditions.push_back(FloorUnchanged(known));
   }
-  for (const NewResult& result : results) {
-    txn.then.push_back(
-        Put(kResults.Key(result.window, query), EncodeValue(Record{now, *result.line})));
-  }
+  for (const NewResult& result : results) AddPuts(txn, query, result, now);
   txn.then.push_back(Put(CursorKey(query), EncodeValue(moved)));
   return moved;
 }
 
 void ReadResult(Store& store, const std::string& query, Window window,
                 std::function<void(absl::StatusOr<StoredResult>)> done) {
-  store.Run({.then = {Get({kResults.Key(window, query)})}}, [=, done = std::move(done)](
-                                                                absl::StatusOr<TxnResult> result) {
-    if (!result.ok()) return done(result.status());
-    const std::vector<Entry>& found = result->entries.at(0);
-    if (!found.empty()) return done(DecodeResult(found.front()));
-    done(absl::NotFoundError(fmt::format("{} has no result for window {}", query, window)));
+  ReadKey(store, query, window, [=, &store](absl::StatusOr<StoredResult> result) {
+    if (absl::IsNotFound(result.status())) return ReadRepeated(store, query, window, done);
+    done(std::move(result));
   });
 }
 

@@ -1,6 +1,7 @@
 // Results in the store, and the cursors that give each query one result per window.
 //
 //   results/<window, 20 digits>/<query>   a result; written once
+//   repeats/<window, 20 digits>/<query>   the first window, if that result is also earlier ones'
 //   cursors/<query>                       the first and the last window committed under that name
 //   floor                                 results before this window are deleted, and not owed
 //   settled                               every result before this window is committed
@@ -21,12 +22,25 @@ inline constexpr size_t kMaxResultBytes = 1'000'000;       // Packed.
 inline constexpr size_t kMaxResultLineBytes = 64'000'000;  // Unpacked.
 static_assert(kMaxResultBytes < kMaxTxnBytes);
 
+// The windows just before a result's own that have the same line, but for `window` and `start`. So
+// a long stretch about which nothing is known takes one key.
+struct Repeats {
+  int64_t count = 0;
+  Nanos window_length = 0;
+
+  // The line of window `to`, given that of `from`.
+  std::string MoveLine(std::string line, Window from, Window to) const;
+};
+
 struct StoredResult {
+  StoredResult At(Window repeated) const;  // The result of that window alone.
+
   std::string query;
   Window window = 0;
   Nanos committed = 0;    // On the committer's clock.
   Revision revision = 0;  // Of the commit.
   std::string line;       // JSON, without the newline.
+  Repeats repeats;
 };
 
 // A JSON line as it is stored.
@@ -69,6 +83,11 @@ struct WindowKeys {
   const char* prefix;
 };
 inline constexpr WindowKeys kResults{"results/"};
+inline constexpr WindowKeys kRepeats{"repeats/"};
+
+// Of what was read from kRepeats, the window whose result is also that of `window`.
+std::optional<Window> FindRepeated(const std::vector<Entry>& repeats, std::string_view query,
+                                   Window window);
 
 // A key that holds a window. One that was never put holds 0.
 struct WindowMark {
@@ -96,10 +115,13 @@ void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done
 struct NewResult {
   Window window = 0;
   const PackedLine* line = nullptr;
+  Repeats repeats;
+
+  size_t Operations() const { return repeats.count > 0 ? 2 : 1; }
 };
 
 // Makes `txn` put a query's next results, which ascend, provided that its cursor is still as in
-// `known`. Adds at most two conditions, and one operation more than there are results. Returns the
+// `known`. Adds at most two conditions, and one operation more than the results have. Returns the
 // cursor that it leaves. The caller adds each window's plan guard.
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
                  std::span<const NewResult> results, Nanos now);

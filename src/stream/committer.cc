@@ -17,6 +17,8 @@ constexpr size_t kSpareOperations = 4;  // For a cursor, its conditions, and the
 // No query of a backlog runs far ahead of the others, as only windows that are whole can be
 // deleted.
 constexpr size_t kBytesPerTurn = 32'000;
+// A crowded store still takes the results of so many of its oldest windows, for the same reason.
+constexpr Window kWindowsThatMakeRoom = 16;
 constexpr Window kFocusLag = 2;
 
 std::vector<std::string> NamesOf(const std::map<std::string, store::Cursor>& moves) {
@@ -36,7 +38,17 @@ void Committer::Add(Finished finished) {
 
 bool Committer::Holds(const Pending& pending) const {
   const auto queue = held_.find(pending.query->name);
-  return queue != held_.end() && queue->second.results.contains(pending.window);
+  if (queue == held_.end()) return false;
+  const auto later = queue->second.results.upper_bound(pending.window);
+  return later != queue->second.results.begin() &&
+         std::prev(later)->second.finished.Last() >= pending.window;
+}
+
+Window Committer::NextHeld(const Pending& pending) const {
+  const auto queue = held_.find(pending.query->name);
+  if (queue == held_.end()) return kNever;
+  const auto later = queue->second.results.upper_bound(pending.window);
+  return later == queue->second.results.end() ? kNever : later->first;
 }
 
 bool Committer::Full() const { return held_bytes_ > kMaxHeldBytes; }
@@ -45,11 +57,25 @@ void Committer::Flush() {
   DropSpent();
   while (in_flight_ < kMaxTxnsInFlight && operations_in_flight_ <= kMostOperationsInFlight &&
          context_.clock.Awake() >= retry_at_) {
-    Batch batch;
-    for (auto* entry : InTurn()) AddTurn(entry->first, entry->second, batch);
+    Batch batch = crowded_ ? Gather(OldestStored() + kWindowsThatMakeRoom) : Batch{};
+    batch.txn.makes_room = !batch.moves.empty();
+    if (batch.moves.empty()) batch = Gather(kNever);
     if (batch.moves.empty()) return;
     Send(std::move(batch));
   }
+}
+
+Window Committer::OldestStored() const {
+  const store::Cursors& cursors = results_.cursors();
+  Window oldest = results_.settled();
+  for (const auto& [query, cursor] : cursors.by_query) oldest = std::min(oldest, cursor.first);
+  return context_.cluster.timeline.AtOrAfter(std::max(oldest, cursors.floor));
+}
+
+Committer::Batch Committer::Gather(Window end) {
+  Batch batch;
+  for (auto* entry : InTurn()) AddTurn(entry->first, entry->second, end, batch);
+  return batch;
 }
 
 // Results that are still on time go first, and then the oldest.
@@ -71,7 +97,9 @@ void Committer::DropSpent() {
     if (queue.in_flight) continue;
     for (auto entry = queue.results.begin(); entry != queue.results.end();) {
       Held& held = entry->second;
-      if (results_.Stands(held.finished.pending)) {
+      const Pending& pending = held.finished.pending;
+      if (results_.Stands(pending) &&
+          results_.plans().Guard(held.finished.Last()).revision == pending.guard) {
         ++entry;
         continue;
       }
@@ -86,25 +114,28 @@ void Committer::DropSpent() {
   std::erase_if(held_, [](const auto& entry) { return entry.second.results.empty(); });
 }
 
-void Committer::AddTurn(const std::string& query, Queue& queue, Batch& batch) {
+void Committer::AddTurn(const std::string& query, Queue& queue, Window end, Batch& batch) {
   const auto state = results_.queries().find(query);
   if (state == results_.queries().end()) return;
   std::vector<store::NewResult> turn;
   size_t turn_bytes = 0;
+  size_t puts = batch.txn.then.size();
   for (const Pending& pending : state->second.open) {
+    if (!turn.empty() && pending.window <= turn.back().window) continue;
     const auto held = queue.results.find(pending.window);
-    if (held == queue.results.end() || turn_bytes >= kBytesPerTurn) break;
-    const store::PackedLine& line = held->second.finished.line;
+    if (held == queue.results.end() || pending.window >= end || turn_bytes >= kBytesPerTurn) break;
+    const Finished& finished = held->second.finished;
+    const store::PackedLine& line = finished.line;
     const size_t bytes = batch.bytes + line.bytes.size() + kOverheadBytes;
-    const size_t operations =
-        std::max(batch.txn.conditions.size(), batch.txn.then.size() + turn.size());
+    const size_t operations = std::max(batch.txn.conditions.size(), puts);
     if (bytes + kOverheadBytes > store::kMaxTxnBytes ||
         operations + kSpareOperations > store::kMaxTxnOperations) {
       break;
     }
     batch.bytes = bytes;
     turn_bytes += line.bytes.size();
-    turn.push_back({pending.window, &line});
+    puts +=
+        turn.emplace_back(store::NewResult{finished.Last(), &line, finished.repeats}).Operations();
   }
   if (turn.empty()) return;
   queue.in_flight = true;
@@ -120,8 +151,10 @@ void Committer::Send(Batch batch) {
   ++in_flight_;
   const size_t operations = batch.txn.then.size();
   operations_in_flight_ += operations;
+  const bool needs_room = !batch.txn.makes_room;
   results_.Run(std::move(batch.txn),
-               [this, operations, moves = std::move(batch.moves)](const auto& result) {
+               [this, operations, needs_room, moves = std::move(batch.moves)](const auto& result) {
+                 if (needs_room) crowded_ = absl::IsResourceExhausted(result.status());
                  --in_flight_;
                  operations_in_flight_ -= operations;
                  Conclude(moves, result);

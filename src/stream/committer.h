@@ -18,6 +18,7 @@ class Committer {
 
   void Add(Finished finished);
   bool Holds(const Pending& pending) const;
+  Window NextHeld(const Pending& pending) const;  // Of the query's later windows, or kNever.
   // Whether to compute only the results that can be committed next.
   bool Full() const;
 
@@ -63,7 +64,9 @@ class Committer {
 
   std::vector<Queues::value_type*> InTurn();
   void DropSpent();
-  void AddTurn(const std::string& query, Queue& queue, Batch& batch);
+  Window OldestStored() const;
+  Batch Gather(Window end);  // Of the results before that window.
+  void AddTurn(const std::string& query, Queue& queue, Window end, Batch& batch);
   void Send(Batch batch);
   void Conclude(const std::map<std::string, store::Cursor>& moves,
                 const absl::StatusOr<store::TxnResult>& result);
@@ -76,7 +79,8 @@ class Committer {
   size_t held_bytes_ = 0;
   int in_flight_ = 0;
   size_t operations_in_flight_ = 0;
-  Nanos retry_at_ = 0;  // In awake time.
+  Nanos retry_at_ = 0;    // In awake time.
+  bool crowded_ = false;  // The store has refused results for lack of room.
   std::map<Window, News> news_;
   Nanos last_report_ = 0;
   Nanos announced_ = 0;  // When Announce last ran.

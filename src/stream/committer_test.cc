@@ -36,5 +36,31 @@ TEST_F(CommitterTest, ABacklogOfLargeResultsIsStoredInWindowOrder) {
   }
 }
 
+TEST_F(CommitterTest, ACrowdedStoreGetsTheResultsThatKeepItsOldestWindowsFromBeingDeleted) {
+  Publish(kFirst, {Query("ahead", 0), Query("behind", 1)});
+  Launch(2, 4);
+  time_.RunFor(kWindow + kSecond);
+  for (Host& host : hosts_) host.store_down = true;
+  time_.RunFor(60 * kWindow);
+  hosts_[0].store_down = false;
+  time_.RunFor(kWindow);
+  for (Host& host : hosts_) {
+    host.store_down = false;
+    host.process->store->refuses = [](const store::Txn& txn) {
+      return !txn.makes_room && !txn.then.empty() && store::kResults.Parse(txn.then[0].range.first);
+    };
+  }
+  time_.RunFor(3 * kWindow);
+  ASSERT_GT(Results("ahead").size(), 60);
+  ASSERT_FALSE(Results("behind").empty());
+  const Window last = Results("behind").back().window;
+  EXPECT_GT(last, kFirst + 5);
+  EXPECT_LT(last, kFirst + 30);  // No more, unless a planner deletes some.
+
+  ASSERT_TRUE(database_.Apply({.then = {store::kFloor.Put(last + 1)}}).ok());
+  time_.RunFor(3 * kWindow);
+  EXPECT_GT(Results("behind").back().window, last + 5);
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

@@ -11,12 +11,16 @@ namespace needlepoint::stream {
 inline constexpr size_t kMaxRows = 100'000;
 
 struct Finished {
+  Window Last() const { return pending.window + repeats.count; }
+
   Pending pending;
   store::PackedLine line;
   dataflow::Usage usage;
   size_t rows = 0;
   // Kept only for a query with a fallback, until its two runs are merged.
   std::shared_ptr<const query::Result> result;
+  store::Repeats
+      repeats;  // With these, `line` is that of the last window, and not the pending one.
 };
 
 using FormatFunction = absl::FunctionRef<std::string(const query::Result&)>;

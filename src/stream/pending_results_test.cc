@@ -88,8 +88,7 @@ TEST_F(PendingResultsTest, WindowsThatNoSwitchHoldsCostNoQuestions) {
   EXPECT_LT(switches_[0].pulls, 100);
 }
 
-// Each such window is still a key in the store, which then sets the pace.
-TEST_F(PendingResultsTest, KnownBugHoursThatNoSwitchHoldsTakeFewTransactions) {
+TEST_F(PendingResultsTest, HoursThatNoSwitchHoldsTakeFewTransactions) {
   constexpr int kMissed = 5'000;
   Publish(kFirst, {Query("a", 0)});
   time_.RunFor(kMissed * kWindow);
@@ -97,6 +96,31 @@ TEST_F(PendingResultsTest, KnownBugHoursThatNoSwitchHoldsTakeFewTransactions) {
   for (FakeSwitch& fake : switches_) fake.windows_held = 5;
   time_.RunFor(2 * kWindow);
   EXPECT_LT(hosts_[0].process->store->transactions(), kMissed / store::kMaxTxnOperations);
+}
+
+TEST_F(PendingResultsTest, NoResultIsRepeatedAcrossAChange) {
+  planning::PlannedQuery expiring = Query("expiring", 0);
+  expiring.last_window = kFirst + 199;
+  Publish(kFirst, {Query("a", 0), expiring});
+  Publish(kFirst + 300, {Query("a", 0)});
+  unpublished_.back().drains = {{"drained", kFirst + 400, kFirst + 499}};
+  Publish(kFirst + 600, {});
+  Publish(kFirst + 700, {Query("a", 1)});
+  time_.RunUntil(Close(kFirst + 5'000));
+  cluster_.topology.switches = {{.name = "drained"}};
+  Launch(2, 4);
+  for (FakeSwitch& fake : switches_) fake.windows_held = 5;
+  time_.RunUntil(Close(kFirst + 5'005) - kSecond / 10);
+  EXPECT_EQ(Results("expiring").size(), 200);
+  const std::vector<Delivery> results = Results("a");
+  ASSERT_EQ(results.size(), 5'005 - 100);
+  for (int i = 0; i < 4'890; ++i) {
+    ASSERT_EQ(results[i].window, kFirst + (i < 600 ? i : i + 100));
+    ASSERT_EQ(results[i].missing, i >= 400 && i < 500 ? 3 : 4) << i;
+  }
+  EXPECT_TRUE(results.back().exact);
+  EXPECT_LT(database_.Apply({.then = {store::Get(store::kResults.From(0))}})->entries[0].size(),
+            50);
 }
 
 }  // namespace

@@ -73,6 +73,27 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
   return setup;
 }
 
+Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
+                      const Pending& pending) {
+  const planning::Plan& plan = *pending.plan;
+  Window last = kNever;
+  const auto changes_after = [&](Window window) {
+    if (window + 1 >= pending.window - Lookback(*pending.query)) last = std::min(last, window);
+  };
+  const auto lasts = [&](const auto& stretch) {
+    changes_after(stretch.first - 1);
+    if (stretch.last != kNever) changes_after(stretch.last);
+  };
+  lasts(Timeline::Stretch{plan.from, plans.NextFrom(pending.window) - 1});
+  lasts(Timeline::Stretch{pending.query->first_window, pending.query->last_window});
+  std::ranges::for_each(context.cluster.timeline.stretches, lasts);
+  std::ranges::for_each(plan.drains, lasts);
+  for (const auto* members : {&plan.members.switches, &plan.members.streams}) {
+    for (const planning::Member& member : *members) std::ranges::for_each(member.terms, lasts);
+  }
+  return std::max(last, pending.window);
+}
+
 int64_t PartSize(const Context& context) {
   const int64_t share = std::max<int64_t>(context.budget.share(), kPartsPerShare);
   return std::clamp(kPartTuplesPerSwitch * context.switches(), share / kPartsPerShare, share / 2);

@@ -17,6 +17,12 @@ using RunFactory = std::function<std::unique_ptr<dataflow::QueryRun>(dataflow::R
 std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
                                            const Pending& pending, bool fallback);
 
+// The last window up to which runs differ from this one's only in their window: no plan, member or
+// drain changes. It is the pending window itself if that looks back to a change, or begins with
+// one.
+Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
+                      const Pending& pending);
+
 // A run of more tuples than this is worth dividing. Each part costs some at every switch.
 int64_t PartSize(const Context& context);
 

@@ -31,6 +31,7 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
       puller_(puller),
       committer_(committer),
       standby_(context, results, peers),
+      blank_results_(context, make_run_, results.plans(), puller),
       partitions_(context, false),
       fallback_partitions_(context, true),
       placer_(context),
@@ -50,7 +51,8 @@ void Runner::Begin(Window closed, bool able) {
 void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
   int backlog_runs = 0;
   const auto is_dropped = [&](const Pending& pending) {
-    return pending.window <= closed - kWindowsUntilLate && IsDropped(pending);
+    return pending.window <= closed - kWindowsUntilLate &&
+           blank_results_.IsDropped(*pending.plan, pending.window);
   };
   for (auto next = state.open.begin(); next != state.open.end();) {
     const Pending& pending = *next++;
@@ -72,7 +74,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
     if (!has_turn || !has_room) continue;
     if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(state, pending, able)) {
       backlog_runs += dropped ? 0 : 1;
-      dropped ? CommitBlank(pending) : Open(pending);
+      dropped ? CommitBlank(pending, closed) : Open(pending);
     } else if (pending.window == closed && standby_.Looms(pending)) {
       const Partitions& partitions = pending.query->fallback ? fallback_partitions_ : partitions_;
       const int64_t price = std::max(partitions.Price(*pending.query), pending.query->reservation);
@@ -83,34 +85,23 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
   }
 }
 
-// Whether no switch could say anything about the window.
-bool Runner::IsDropped(const Pending& pending) const {
-  const planning::Plan& plan = *pending.plan;
-  const std::vector<uint32_t> drained = plan.DrainedIn(pending.window);
-  int64_t margin = 0;  // Most must have said so, or this node may just be cut off.
-  for (uint32_t index = 0; index < plan.members.switches.size(); ++index) {
-    if (puller_.HasDropped(index, pending.window)) {
-      ++margin;
-    } else if (plan.members.switches[index].Serves(pending.window) &&
-               std::ranges::count(drained, index) == 0) {
-      if (!puller_.Silent(index)) return false;
-      --margin;
+// The next window of the query that this node is running, or holds a result of.
+Window Runner::FirstBegunAfter(const Pending& pending) const {
+  Window first = committer_.NextHeld(pending);
+  for (const auto& [key, slot] : slots_) {
+    if (key.window > pending.window && key.query == pending.query->name) {
+      first = std::min(first, key.window);
     }
   }
-  return margin > 0;
+  return first;
 }
 
-// The result of a run that every switch has failed.
-void Runner::CommitBlank(const Pending& pending) {
-  const auto setup = SetUpRun(context_, results_.plans(), pending, false);
-  if (!setup) return;
+void Runner::CommitBlank(const Pending& pending, Window closed) {
+  const Window last = std::min(closed - kWindowsUntilLate, FirstBegunAfter(pending) - 1);
+  std::optional<Finished> blank = blank_results_.Make(pending, last);
+  if (!blank) return;
   ++blanks_;
-  const std::unique_ptr<dataflow::QueryRun> run = make_run_(*setup);
-  for (uint32_t index = 0; index < pending.plan->members.switches.size(); ++index) {
-    run->GiveUp(index);
-  }
-  const std::array findings = {run->Finish(std::nullopt).findings};
-  Commit(FinishResult(*setup, findings, pending, context_.timing.window));
+  Commit(*std::move(blank));
 }
 
 void Runner::Open(const Pending& pending) {

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "stream/blank_results.h"
 #include "stream/committer.h"
 #include "stream/coordinator.h"
 #include "stream/part_runner.h"
@@ -47,8 +48,8 @@ class Runner {
   };
 
   void BeginFor(const QueryState& state, Window closed, bool able);
-  bool IsDropped(const Pending& pending) const;
-  void CommitBlank(const Pending& pending);
+  Window FirstBegunAfter(const Pending& pending) const;
+  void CommitBlank(const Pending& pending, Window closed);
   void Open(const Pending& pending);
   void Conclude(const SlotKey& key, Finished finished);
   void Commit(Finished finished);
@@ -62,6 +63,7 @@ class Runner {
   Puller& puller_;
   Committer& committer_;
   Standby standby_;
+  BlankResults blank_results_;
   Partitions partitions_;
   Partitions fallback_partitions_;
   Priorities priorities_;

@@ -25,6 +25,7 @@ class ScriptedRun : public dataflow::QueryRun {
       : on_round_(std::move(on_round)),
         leaf_(setup.layouts[0].query->leaves[0]),
         window_(setup.window),
+        drained_(setup.drained),
         slices_(setup.slices),
         round_size_((AppetiteOf(setup.slices) + 2) / 3),
         needed_(setup.topology->switches.size(), AppetiteOf(setup.slices)),
@@ -88,7 +89,7 @@ class ScriptedRun : public dataflow::QueryRun {
       findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
     }
     for (uint32_t i = 0; i < asked_.size(); ++i) {
-      if (!asked_[i] || heard_[i]) continue;
+      if (!asked_[i] || heard_[i] || (!drained_.empty() && drained_[i])) continue;
       findings.missing.push_back(i);
       findings.bounded = findings.seen;
     }
@@ -104,6 +105,7 @@ class ScriptedRun : public dataflow::QueryRun {
   std::function<void()> on_round_;
   dataflow::Leaf leaf_;
   Window window_;
+  std::vector<bool> drained_;
   pipeline::Slices slices_;
   int rounds_ = 0;
   int64_t round_size_;
@@ -122,11 +124,16 @@ class FallibleStore : public store::MemoryStore {
       : MemoryStore(environment, database), down_(down) {}
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override {
     ++transactions_;
+    if (refuses && refuses(txn)) {
+      return MemoryStore::Run({}, [done](const auto&) { done(OverLimit("the store is crowded")); });
+    }
     if (!down_) return MemoryStore::Run(std::move(txn), std::move(done));
     MemoryStore::Run({}, [done](const auto&) { done(absl::UnavailableError("no leader")); });
   }
 
   int transactions() const { return transactions_; }
+
+  std::function<bool(const store::Txn&)> refuses;  // For lack of room.
 
  private:
   const bool& down_;
@@ -315,9 +322,11 @@ class Rig : public testing::Test {
       const store::StoredResult result = *store::DecodeResult(entry);
       if (result.query != query) continue;
       nlohmann::json line = nlohmann::json::parse(result.line);
-      results.push_back({result.window, line["status"] == "exact",
-                         result.committed - Close(result.window),
-                         line["affected"][0]["switches"].size()});
+      for (Window window = result.window - result.repeats.count; window <= result.window;
+           ++window) {
+        results.push_back({window, line["status"] == "exact", result.committed - Close(window),
+                           line["affected"][0]["switches"].size()});
+      }
     }
     return results;
   }

@@ -1,0 +1,61 @@
+#include "stream/blank_results.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace needlepoint::stream {
+namespace {
+
+// A look-up reads the whole index of repeated results, so short stretches stay out of it.
+constexpr int64_t kLeastRepeats = 32;
+
+}  // namespace
+
+bool BlankResults::IsDropped(const planning::Plan& plan, Window window) const {
+  const std::vector<uint32_t> drained = plan.DrainedIn(window);
+  int64_t margin = 0;  // Most must have said so, or this node may just be cut off.
+  for (uint32_t index = 0; index < plan.members.switches.size(); ++index) {
+    if (puller_.HasDropped(index, window)) {
+      ++margin;
+    } else if (plan.members.switches[index].Serves(window) &&
+               std::ranges::count(drained, index) == 0) {
+      if (!puller_.Silent(index)) return false;
+      --margin;
+    }
+  }
+  return margin > 0;
+}
+
+std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) {
+  if (last - pending.window < kLeastRepeats) return MakeOne(pending);
+  Pending end = pending;
+  // Switches drop windows in order.
+  for (Window held = std::min(last, LastSetUpAlike(context_, plans_, pending)) + 1;
+       end.window + 1 < held;) {
+    const Window middle = std::midpoint(end.window, held);
+    (IsDropped(*pending.plan, middle) ? end.window : held) = middle;
+  }
+  const int64_t repeats = end.window - pending.window;
+  if (repeats < kLeastRepeats) return MakeOne(pending);
+  std::optional<Finished> finished = MakeOne(end);
+  if (finished) {
+    finished->pending = pending;
+    finished->repeats = {repeats, context_.timing.window};
+  }
+  return finished;
+}
+
+// The result of a run that every switch has failed.
+std::optional<Finished> BlankResults::MakeOne(const Pending& pending) {
+  const auto setup = SetUpRun(context_, plans_, pending, false);
+  if (!setup) return std::nullopt;
+  const std::unique_ptr<dataflow::QueryRun> run = make_run_(*setup);
+  for (uint32_t index = 0; index < pending.plan->members.switches.size(); ++index) {
+    run->GiveUp(index);
+  }
+  const std::array findings = {run->Finish(std::nullopt).findings};
+  return FinishResult(*setup, findings, pending, context_.timing.window);
+}
+
+}  // namespace needlepoint::stream

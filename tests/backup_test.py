@@ -1,5 +1,6 @@
 """`backup` and `restore` bring back the queries and results of one moment."""
 
+import hashlib
 import json
 import os
 import re
@@ -112,6 +113,15 @@ class BackupTest(ClusterTestCase):
             self.assertEqual(done.returncode, 2, done.stdout)
             self.assertIn(words, done.stderr)
             self.assertFalse((place / "etcd-0").exists())
+
+    def test_a_restore_that_fails_leaves_no_copy_behind(self) -> None:
+        header = self.file.read_bytes().partition(b"\n")[0]
+        body = header + b"\n" + bytes(100_000)
+        self.file.write_bytes(body + hashlib.sha256(body).digest())
+        self.assert_refused(self.file, 2, "a kind that is not known")
+        self.assertEqual(list(self.dir.glob("etcd-*/restoring")), [])
+        self.succeed("up")
+        self.assert_runs("forgotten")
 
     def test_a_bad_file_changes_nothing(self) -> None:
         whole = self.file.read_bytes()

@@ -12,6 +12,7 @@
 #include "store/etcd_admin.h"
 #include "store/etcd_backup.h"
 #include "store/etcd_folder.h"
+#include "store/etcd_guard.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -42,6 +43,18 @@ absl::Status Backup(const Options& options) {
   fmt::print("Saved the store and the cluster file to {}: {:.1f} MB.\n", options.file,
              static_cast<double>(bytes) / 1e6);
   return absl::OkStatus();
+}
+
+// The earlier data stays. Each member needs room for a copy and its log, and then more to start.
+absl::Status CheckRoom(const Options& options, const fs::path& folder, size_t members) {
+  const uint64_t needed =
+      members * (fs::file_size(options.file) + store::kMinFreeBytes) + store::kMinFreeBytes;
+  const fs::path disk = fs::exists(folder) ? folder : folder.parent_path();
+  if (fs::space(disk).available >= needed) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("the restore needs {} MB free in {}, so nothing was changed. You may delete any "
+                  "`etcd-N/replaced` and `etcd-N/restoring` there",
+                  needed >> 20, options.cluster.dir));
 }
 
 absl::Status RestoreMember(const Options& options, const launch::ClusterFile& cluster,
@@ -93,6 +106,7 @@ absl::Status RestoreDeployment(const Options& options, const store::BackupHeader
                     cluster.etcd.size() - 1);
   }
   NP_RETURN_IF_ERROR(CheckPlace(options.cluster.dir, cluster, member));
+  NP_RETURN_IF_ERROR(CheckRoom(options, launch::EtcdFolder(options.cluster.dir, member), 1));
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, member));
   fmt::print("Restored etcd {} to {}. Start it first, with --dir {}, and then the other members.\n",
              member, header.time, options.cluster.dir);
@@ -132,6 +146,9 @@ absl::Status RestoreLocal(const Options& options, const store::BackupHeader& hea
   NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));
   NP_RETURN_IF_ERROR(folder.CheckIsOwn());
   NP_RETURN_IF_ERROR(CheckFolder(options, header));
+  const size_t members = options.cluster.Read().value_or(launch::ClusterFile{}).etcd.size();
+  NP_RETURN_IF_ERROR(
+      CheckRoom(options, launch::EtcdFolder(folder.path, 0), std::max<size_t>(members, 1)));
   NP_RETURN_IF_ERROR(folder.StopAll().status());
   // The folder's own file may have been edited since.
   if (!fs::exists(options.cluster.Path())) {

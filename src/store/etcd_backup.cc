@@ -170,6 +170,10 @@ absl::Status ReplaceData(net::EventLoop& loop, const EtcdOptions& options, const
   EtcdOptions staged = options;
   staged.folder = options.folder / "restoring";
   fs::remove_all(staged.folder);
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(staged.folder, ignored);
+  };
   const fs::path database = staged.Database();
   NP_RETURN_IF_ERROR(MakeFolder(database.parent_path()));
   for (fs::path inner = database.parent_path(); inner != staged.folder;
@@ -185,7 +189,6 @@ absl::Status ReplaceData(net::EventLoop& loop, const EtcdOptions& options, const
   NP_RETURN_IF_ERROR(alone.Supersede(SupersedingTerm(net::WallNow(), old_term, options.self)));
   SetDataAside(options);
   MoveDurably(staged.DataFolder(), options.DataFolder());
-  fs::remove_all(staged.folder);
   return absl::OkStatus();
 }
 

@@ -16,8 +16,17 @@ struct Receipt {
   uint64_t request = 0;
   Window from = 0;
   std::vector<planning::Verdict> verdicts;
+  uint64_t timing = 0;  // Earlier releases stored none.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, request, from, verdicts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Receipt, request, from, verdicts, timing)
+
+uint64_t TimingOf(const Request& request) {
+  uint64_t hash = wire::Fingerprint(request.window.value_or(kNever));
+  for (const planning::Change& change : request.changes) {
+    hash = wire::Fingerprint(hash, change.windows);
+  }
+  return hash;
+}
 
 uint64_t Fingerprint(const Request& request) {
   uint64_t hash = wire::Fingerprint(request.prune, request.drain, request.undrain);
@@ -73,12 +82,13 @@ store::KeyRange CutoffsFrom(store::Revision arrived) {
 store::KeyRange ReceiptKey(const Request& request) { return {kReceiptPrefix + request.id}; }
 
 std::string FormatReceipt(const Request& request, const Answer& answer) {
-  return PackRecord(Receipt{Fingerprint(request), answer.from, answer.verdicts});
+  return PackRecord(Receipt{Fingerprint(request), answer.from, answer.verdicts, TimingOf(request)});
 }
 
 absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt) {
   NP_ASSIGN_OR_RETURN(Receipt parsed, UnpackRecord<Receipt>(receipt));
-  if (parsed.request != Fingerprint(request)) {
+  if (parsed.request != Fingerprint(request) ||
+      (parsed.timing != 0 && parsed.timing != TimingOf(request))) {
     return BadInput("request id '{}' was already used for another change", request.id);
   }
   return Answer{parsed.from, std::move(parsed.verdicts)};

@@ -65,6 +65,15 @@ TEST_F(RevisionTest, ASecondRemovalGivesTheWindowOfAnEarlierOne) {
   EXPECT_EQ(answer.verdicts.at(0).first_window, kFirst + 50);
 }
 
+TEST_F(RevisionTest, AnIdCannotBeUsedAgainForOtherWindows) {
+  Start();
+  const Request first{.id = "one", .changes = {OnPort("q", 1)}, .window = kFirst + 50};
+  ASSERT_TRUE(Submit(first).ok());
+  EXPECT_TRUE(Submit(first).ok());
+  EXPECT_FALSE(Submit({.id = "one", .changes = {OnPort("q", 1)}}).ok());
+  EXPECT_FALSE(Submit({.id = "one", .changes = {OnPort("q", 1, 5)}, .window = kFirst + 50}).ok());
+}
+
 TEST_F(RevisionTest, AScheduledPruningWithNoRoomToWaitChangesNothing) {
   Start();
   FillUp("old");

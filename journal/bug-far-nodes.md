@@ -12,4 +12,8 @@ where 51 are needed. `full` was not run again.
 Runs could end earlier by as much as an election takes. That was not built: it would cost every heavy query tuples in every window, and does nothing
 for the elections that took longer than two windows.
 
+`short` ran again later with the same options, at two runnable processes to a core, and every promise held. It killed etcd's leader once, and the worst result outside an outage took 4.57 s.
+One election proves little. With the 800 ms timeout that this distance needs, a write that went to the dead leader is sent again after 2.4 s, and a split vote adds up to 1.6 s.
+After a run that ends at 2.85 s, that is over 6 s. The test would pass if runs ended 0.2 s sooner, but an election that began 0.2 s sooner and ended at the same time would then fail it again.
+
 **Test.** `TimingTest.KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds`, expected to fail.

@@ -59,7 +59,7 @@ TEST_F(Simulation, EveryPromiseHolds) {
 }
 
 TEST_F(Simulation, SeedsWhoseFailoverIsHardOnLightResultsKeepEveryPromise) {
-  for (const uint64_t seed : {2'604, 7'251, 8'067}) {
+  for (const uint64_t seed : {2'604, 3'622, 7'251, 8'067}) {
     for (const Violation& violation : Simulate(seed).violations) {
       ADD_FAILURE() << "simulate --replay " << seed << ": " << violation.what;
     }

@@ -229,9 +229,10 @@ int64_t Job::Booking() const {
 
 // Parts that share rank by what they have had so far for each result, as if a
 // fraction of the nodes took that much, since they cannot move. Among them, the one with fewest
-// rounds goes next.
+// rounds goes next. A result that was light and exact keeps its own rank.
 int64_t Job::Rank() const {
-  if (Sharers() == 1 || !Names()) return Price();
+  const bool known_light = steady_ && IsLight(context_, priority_, Price());
+  if (Sharers() == 1 || !Names() || known_light) return Price();
   const int64_t had =
       CountsDistinct() ? kDistinctWeight * (shared_->tuples() + Booking()) : shared_->tuples();
   return kLightRuns * PartSize(context_) + had * context_.nodes() / kSharingPrecedence / Sharers() +

@@ -226,6 +226,25 @@ class ClusterFileTest(MembershipTestCase):
         self.await_window(self.status()["window"] + 1)
         eventually(counts_it)
 
+    def test_a_stream_node_that_was_added_after_a_backup_joins_again(self) -> None:
+        def is_up() -> bool:
+            return any(
+                p["address"] == address and p["state"] == "up" for p in self.processes("stream")
+            )
+
+        self.succeed("up", "--scenario", self.scenario, "--threads", 1)
+        backup = self.folder / "saved.backup"
+        self.succeed("backup", backup)
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            address = f"127.0.0.1:{free.getsockname()[1]}"
+        index = self.ask("node", "add", "stream", address)["verdicts"][0]["name"]
+        self.background(
+            "stream", "--cluster", self.file, "--id", index, "--dir", self.folder / "own"
+        )
+        eventually(is_up)
+        self.succeed("restore", backup)
+        eventually(is_up)
+
     def test_a_stream_node_whose_place_in_the_file_is_another_hosts_keeps_its_address(self) -> None:
         file, other = self.folder / "site" / "cluster.toml", self.folder / "other"
         hosts = [f"--{role}-hosts=127.0.0.1" for role in ("switch", "planner", "etcd")]

@@ -13,6 +13,7 @@
 #include "packet/captures.h"
 #include "packet/live_source.h"
 #include "packet/timeline.h"
+#include "store/etcd_store.h"
 #include "stream/replay_host.h"
 #include "switch/switch_node.h"
 
@@ -155,6 +156,8 @@ absl::Status RunStream(const ClusterFile& file, uint32_t index) {
     own.streams.resize(std::max<size_t>(own.streams.size(), index + 1));
     own.streams[index] = address;
     absl::Status ended = RunStreamAs(std::move(own), index);
+    // After a restore, the plans may lack an address that only they gave. It then joins again.
+    if (store::IsRestoredStore(ended) && std::ranges::count(file.streams, address) == 0) continue;
     if (!IsReseated(ended)) return ended;
     spdlog::info("this node is stream {}, whatever its place in the cluster file", index);
   }

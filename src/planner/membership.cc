@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "net/address.h"
 
@@ -18,6 +19,7 @@ using Kind = Verdict::Kind;
 
 constexpr size_t kMaxIds = 16'384;  // For each role, with those of removed nodes.
 constexpr size_t kMaxTextBytes = 255;
+constexpr Nanos kRefusalMemory = 3 * kSecond;
 
 // These two also cancel what was scheduled from that window on.
 void Close(Member& member, Window from) {
@@ -78,8 +80,9 @@ bool IsLoopback(const std::string& address) {
 class Editor {
  public:
   // The plan that holds the changes begins at `plan_from`, which is earlier if they are scheduled.
-  Editor(Members& members, Window from, Window plan_from)
-      : members_(members), from_(from), plan_from_(plan_from) {}
+  // The `moving` switches are about to give up the addresses that they had before.
+  Editor(Members& members, Window from, Window plan_from, const std::set<std::string>& moving)
+      : members_(members), from_(from), plan_from_(plan_from), moving_(moving) {}
 
   Verdict Apply(const NodeChange& change) {
     if (change.remove) return Remove(change);
@@ -129,6 +132,8 @@ class Editor {
       for (uint32_t id = 0; id < all.size(); ++id) {
         if (!all[id].ServesFrom(from_) || all[id].address != change.address) continue;
         if (role == change.role && std::ranges::count(selves, id) > 0) continue;
+        if (role == Role::kSwitch && moving_.contains(members_.topology.switches[id].name))
+          continue;
         return fmt::format(
             "another node has the address {}; pick another, or remove {} {} first", change.address,
             RoleName(role),
@@ -253,6 +258,7 @@ class Editor {
   Members& members_;
   const Window from_;
   const Window plan_from_;
+  const std::set<std::string>& moving_;
 };
 
 bool Changes(const Verdict& verdict) {
@@ -291,16 +297,34 @@ Revision ReviseMembers(planning::Planner& planner, const Snapshot& base,
   Members members = base.plan->members;
   Revision revision{.answers = {{start}}};
   std::vector<Verdict>& verdicts = revision.answers[0].verdicts;
+  std::set<std::string> moving;
   const auto apply = [&](NodeChange change) {
     if (const auto address = net::Address::Parse(change.address); address.ok()) {
       change.address = address->ToString();
     }
-    return Editor(members, start, from).Apply(change);
+    return Editor(members, start, from, moving).Apply(change);
   };
   std::ranges::transform(changes, std::back_inserter(verdicts), apply);
   // They take effect together, so a later one may free the address that an earlier one needs.
+  std::vector<size_t> refused;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (verdicts[i].kind == Kind::kRefused) verdicts[i] = apply(changes[i]);
+    if (verdicts[i].kind == Kind::kRefused) refused.push_back(i);
+  }
+  // And switches may trade addresses, if all of them can go.
+  const Members untraded = members;
+  std::vector<Verdict> traded = verdicts;
+  for (const size_t i : refused) {
+    if (changes[i].role == Role::kSwitch && !changes[i].remove) moving.insert(changes[i].id);
+  }
+  for (const size_t i : refused) {
+    moving.erase(changes[i].id);  // Its new address is an obstacle to the rest.
+    traded[i] = apply(changes[i]);
+  }
+  if (std::ranges::count(traded, Kind::kRefused, &Verdict::kind) == 0) {
+    verdicts = std::move(traded);
+  } else {
+    members = untraded;
   }
   if (std::ranges::none_of(verdicts, Changes) && members.switches == base.plan->members.switches) {
     return revision;
@@ -327,7 +351,7 @@ void Enrollment::Receive(const messages::Enroll& enroll) {
   const NodeChange change{enroll.role, enroll.id,       enroll.address, enroll.site,
                           false,       !enroll.returns, enroll.replaces};
   if (!Validate(change).ok() || waiting_.size() >= kMaxChangesPerRequest) return;
-  waiting_[change.address] = change;
+  waiting_[change.address] = {change, context_.environment.Now()};
   if (!busy_) Submit();
 }
 
@@ -336,9 +360,20 @@ void Enrollment::Submit() {
   busy_ = !waiting_.empty();
   if (!busy_) return;
   Request request{.id = fmt::format("enroll-{:016x}", context_.environment.Random())};
-  for (auto& [address, change] : std::exchange(waiting_, {})) request.nodes.push_back(change);
-  scheduler_.Submit(std::move(request), [this](const absl::StatusOr<Answer>& answer) {
+  // Switches that trade addresses get them only in one request.
+  std::erase_if(refused_, [this](const auto& entry) {
+    return std::abs(context_.environment.Now() - entry.second.received) > kRefusalMemory;
+  });
+  Wishes wishes = std::exchange(waiting_, {});
+  while (!refused_.empty() && wishes.size() < kMaxChangesPerRequest) {
+    wishes.insert(refused_.extract(refused_.begin()));
+  }
+  for (const auto& [address, wish] : wishes) request.nodes.push_back(wish.change);
+  scheduler_.Submit(std::move(request), [this, wishes](const absl::StatusOr<Answer>& answer) {
+    auto wish = wishes.begin();
     for (const Verdict& verdict : answer.value_or(Answer{}).verdicts) {
+      if (verdict.kind == Kind::kRefused) refused_.insert(*wish);
+      ++wish;
       if (Changes(verdict))
         spdlog::info("node {} joins from window {}", verdict.name, verdict.first_window);
       if (verdict.kind == Kind::kRefused)

@@ -24,11 +24,18 @@ class Enrollment {
   void Receive(const messages::Enroll& enroll);
 
  private:
+  struct Wish {
+    NodeChange change;
+    Nanos received = 0;
+  };
+  using Wishes = std::map<std::string, Wish>;  // By address.
+
   void Submit();
 
   const Context& context_;
   Scheduler& scheduler_;
-  std::map<std::string, NodeChange> waiting_;  // By address.
+  Wishes waiting_;
+  Wishes refused_;
   bool busy_ = false;
 };
 

@@ -73,6 +73,27 @@ TEST_F(MembershipTest, ASwitchWhoseFileAddsASiteStillJoinsAsScheduled) {
   EXPECT_EQ(SiteFor("lon"), "lon");
 }
 
+TEST_F(MembershipTest, TwoSwitchesCanTradeAddresses) {
+  Apply({Role::kSwitch, "a", "h:1"});
+  Apply({Role::kSwitch, "b", "h:2"});
+  Node().Receive({}, messages::Enroll{Role::kSwitch, "a", "h:2"}, 0);
+  time_.RunFor(kSecond);
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2, 3));
+  Enroll({Role::kSwitch, "b", "h:1"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 4, 5));
+  EXPECT_EQ(Members().FindSwitchAt("b", "h:1", ""), 4);
+}
+
+TEST_F(MembershipTest, TwoSwitchesCannotBothMoveToAnAddressThatStaysTaken) {
+  Apply({Role::kSwitch, "a", "h:1"});
+  Apply({Role::kSwitch, "b", "h:2"});
+  Apply({Role::kSwitch, "c", "h:3"});
+  const Answer answer =
+      Submit({.nodes = {{Role::kSwitch, "a", "h:2"}, {Role::kSwitch, "b", "h:3"}}}).value();
+  for (const Verdict& verdict : answer.verdicts) EXPECT_EQ(verdict.kind, Kind::kRefused);
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2, 3, 4));
+}
+
 TEST_F(MembershipTest, AStreamNodesMoveCannotBeScheduled) {
   Apply({Role::kStream, "5", "h:5"});
   EXPECT_EQ(Schedule({Role::kStream, "5", "h:9"}, kFirst + 50).kind, Kind::kRefused);

@@ -54,7 +54,7 @@ TEST_F(MembershipTest, ASwitchThatMovesByItselfStillLeavesAsScheduled) {
   EXPECT_THAT(Members().SwitchesIn(kFirst + 50), ElementsAre(0, 1));
 }
 
-TEST_F(MembershipTest, KnownBugAQueryAboutASiteDoesNotKeepItsFirstSwitchOut) {
+TEST_F(MembershipTest, AQueryAboutASiteDoesNotKeepItsFirstSwitchOut) {
   Change(TestChange(R"(query half_open {
     let here = packets | filter site == "lon";
     let opens = here | filter tcp.flags & 0x12 == 0x02 | reduce syns = count() by ip.dst;

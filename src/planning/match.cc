@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
 #include "pipeline/match.h"
 #include "planning/expressions.h"
 
@@ -17,6 +18,8 @@ using query::Op;
 using Ranges = std::vector<Test::Range>;
 
 constexpr size_t kMaxRules = 64;
+constexpr uint32_t kLastOriginId = 0xffff;
+constexpr uint32_t kStandIns = 0x4000;
 
 // A match that passes at least the packets of some condition.
 struct Cover {
@@ -225,12 +228,17 @@ void AddAddresses(Op op, const Operand& operand, const Prefix& literal, Test& te
 
 void AddOrigins(Op op, const std::string& literal, const Topology& topology, Test& test) {
   const bool sites = test.field == Field::kSite;
-  for (uint32_t i = 0; i < (sites ? topology.sites.size() : topology.switches.size()); ++i) {
+  const size_t count = sites ? topology.sites.size() : topology.switches.size();
+  const size_t before = test.ranges.size();
+  for (uint32_t i = 0; i < count; ++i) {
     const std::string& name = sites ? topology.sites[i] : topology.switches[i].name;
     if (op == Op::kContains ? name.find(literal) != std::string::npos : name == literal) {
       test.ranges.push_back({i, i});
     }
   }
+  // An id that nothing has stands in for one that may join, so the query is split the same then.
+  const auto unused = static_cast<uint32_t>(kLastOriginId - wire::Fingerprint(literal) % kStandIns);
+  if (test.ranges.size() == before && unused >= count) test.ranges.push_back({unused, unused});
 }
 
 Cover Compare(const Operand& operand, Op op, const std::vector<Value>& literals, bool negated,

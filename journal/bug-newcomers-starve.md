@@ -105,13 +105,19 @@ Eight cores, with the machine's load at 55 to 85 on 32. The reference checked 1%
 | the margin | Passed twice. A third did not start, as the harness was newer than the build. | 27, 20 in the first |
 | and the late runs' changes | Passed, passed, **failed** on that query. | 28, 15; 16, 22; 36, 14 |
 | the same, **with no newcomers in either twin** | **Failed:** `many_source_ddos_87` named 22 of 75 rows. | 32, 18 |
+| as landed | **Failed:** `many_source_ddos_87` was degraded 7 times, and never in the twin. | 19, 27 |
+
+`run crowded --seed 1`, with a tenth of the queries checked against the reference, passed, and so did `simulate --seeds 1500`.
 
 ## What is left
 
-**`twins` is not steady, and newcomers are no longer the reason.** Which of the flooded distinct counts gets a surge's last tuples is luck. Over three unpaced replays with no newcomers,
+**`twins` is not steady, even without newcomers.** Which of the flooded distinct counts gets a surge's last tuples is luck. Over three unpaced replays with no newcomers,
 `many_source_ddos_87` named 24, 33 and 56 rows, and the check allows a factor of two. A trace shows why: it takes 2,000 to 3,700 tuples when it is served. Once throttled, its price
 includes a guess of what it lacked, rises to 5,000 to 10,000, and is then over the bound for light results, so it stays throttled. `many_source_ddos_55` gets a
 fraction of what it needs, and names 14 to 40 rows. We did not change that scheduling.
+
+Newcomers may still cost a little. In all four runs since the late runs' changes, the three network-wide SYN queries lost 6 to 16 more exact results beside newcomers than they gained.
+With no newcomers that figure was 7, but that is one run. Whole newcomers take 1% of a surge's tuples, and those queries are on the edge.
 
 Queries that were added later still lose lent room to newer ones, and whole queries share a surge's tuples whichever came first. A running query can grow further
 alone than beside newcomers, by the room that they hold.

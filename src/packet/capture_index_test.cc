@@ -437,6 +437,12 @@ TEST_F(CaptureIndexTest, TheHostsOwnPacketsCountAtACorePort) {
   EXPECT_EQ(Fate(translated("40"), kCooked2), "k- degraded");
 }
 
+TEST_F(CaptureIndexTest, KnownBugTheHostsOwnProbeCountsAtACorePort) {
+  core_ports_ = {3};
+  const std::string probe = Cooked(3, Way::kOut, Ipv4("06", kTcp, kEnds, "05"));
+  EXPECT_EQ(Index(probe, kCooked2)->copies.own_at_core_ports.size(), 1);
+}
+
 TEST_F(CaptureIndexTest, ACopyThatIsSecondsAwayIsInDoubt) {
   const std::string routed = kOtherMacs + "0800" + Ipv4("06", kTcp, kEnds, "3f");
   EXPECT_EQ(Lacking(Interface(1) + Record(1, kFrame, kInbound) + Record(4, kFrame, kOutbound, 1)),

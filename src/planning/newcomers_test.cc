@@ -127,10 +127,7 @@ TEST(Newcomers, ThoseThatComeToAFullClusterTakeNoRoomFromRunningQueries) {
   EXPECT_GT(late, 0);
 }
 
-TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
-  const auto storm = Storm();
-  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
-                      Must(query::Compile({storm->Queries()})));
+int64_t TapsThatLoseCellsToGreedyQueries(TestCluster& cluster) {
   cluster.RunWindow();
   const auto cells_by_tap = [&] {
     const pipeline::Program& program = cluster.latest_plan().program;
@@ -143,7 +140,21 @@ TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
   cluster.Add(GreedyQueries());
   const auto after = cells_by_tap();
   const auto has_fewer = [&](const auto& tap) { return after.at(tap.first) < tap.second; };
-  EXPECT_EQ(std::ranges::count_if(before, has_fewer), 0);
+  return std::ranges::count_if(before, has_fewer);
+}
+
+TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
+  const auto storm = Storm();
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
+                      Must(query::Compile({storm->Queries()})));
+  EXPECT_EQ(TapsThatLoseCellsToGreedyQueries(cluster), 0);
+}
+
+TEST(Newcomers, KnownBugTheyTakeNoCellsFromQueriesThatWereAddedBeforeThem) {
+  const auto storm = Storm();
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000), {});
+  cluster.Add(Must(query::Compile({storm->Queries()})));
+  EXPECT_EQ(TapsThatLoseCellsToGreedyQueries(cluster), 0);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ Models that read release 0.5.0 left 23 leads: things seen once, or only read. Th
 | 10 | `len(payload)` differs from tshark | No bug: tshark shows no payload for those packets |
 | 11 | Two hosts under one stream id | True; [fixed](bug-stream-ids.md) |
 | 12 | A planner that hears nobody skips its clock check | True in a unit test; [fixed](bug-unwitnessed-clock.md) |
-| 13 | Lagging alerts block deletion; bytes are undercounted after a restart | Both true. The first is fixed, the second is [open](bug-cap-after-restart.md) |
+| 13 | Lagging alerts block deletion; bytes are undercounted after a restart | Both true, and [fixed](bug-cap-after-restart.md) |
 | 14 | A kill while pairing, or a full disk, blocks a start | Both true; fixed ([pairing](bug-pair-deadlock.md), [disk](bug-full-partner.md)) |
 | 15 | An owner names a switch that only it cannot reach | True; [fixed](bug-one-switch-out-of-reach.md) |
 | 16 | Reports over 64 MiB are dropped | True with more agent memory than the default; [fixed](bug-report-too-large.md) |
@@ -25,7 +25,7 @@ Models that read release 0.5.0 left 23 leads: things seen once, or only read. Th
 | 19 | Hour-long windows replay slowly; grouping by a value takes gigabytes | The first is true: three throttled windows took 105 s, as the virtual clock moves 40 ms a step. Nothing was wrong or late, so only the manual changed. The second did not show with 20,000 keys a window: 33 MB in the launcher, and the stream nodes were not measured. [Runs now have a bound](bug-costly-join-stops-all.md) |
 | 20 | A frame from the future blocks the ring | True in a unit test; [fixed](bug-frame-from-the-future.md) |
 | 21 | `collect` past the retention; a large request at a silent planner | Both true; fixed ([`collect`](bug-collect-past-retention.md); the client probes the planner) |
-| 22 | A slow catch-up; "Address already in use" | The catch-up is [open](bug-old-backup-backlog.md). A tester traced the address to an overlap of ports, and it was not seen again in 152 faults of the store |
+| 22 | A slow catch-up; "Address already in use" | The catch-up is [fixed](bug-old-backup-backlog.md). A tester traced the address to an overlap of ports, and it was not seen again in 152 faults of the store |
 | 23 | A config of only a mark; a link to a sibling folder; ids in bytes | All true; the first two are [fixed](bug-files-as-saved.md), and the API's description now says bytes |
 
 Later testers left these.
@@ -35,3 +35,12 @@ Later testers left these.
 | Drained switches vote on clocks, and count towards "most switches" | Both true on virtual time; [fixed](bug-drained-witnesses.md) |
 | With one switch, a stream node's drifting clock is never doubted | True. One peer now decides it. If all stream nodes drift together, [nothing can](bug-drained-witnesses.md) |
 | `previous` is late or throttled after most switches are removed | True on virtual time: 5.3 s, and `throttled`; [fixed](bug-drained-witnesses.md) |
+| `watch` removes duplicates by count, not by position | No bug, by reading: each record is written once and deleted only with its whole window, so two streams from one position give a query the same lines. A tester's 24 faults of planners gave no gap or repeat |
+| Two processes can run under one stream id | True after an entry is deleted from the file; [fixed](bug-tidied-stream-list.md). Results stayed exact meanwhile |
+| A scheduled join without `site` is made at once; HTTP/1.0 gets chunks; `query run` gives up under faults | All true; fixed ([join](bug-scheduled-join-at-once.md), [chunks](bug-http-10-chunks.md), [`query run`](bug-query-run-gives-up.md)) |
+| A drain outlasts a scheduled removal and return | True by reading, and left: results name the switch and `status` shows the drain. Ending it would undrain a switch whose removal is then called off |
+| `why` refuses an empty key | No bug: `column=` asks for the empty text |
+| `query run -e 'query x {…}'` does not turn alerts off | True by reading, and left: a whole query has the labels that it was given |
+| A join within the work limit takes 2 to 5 s and up to 1 GB while a switch is down | Seen by a tester, and late once. Not looked into |
+| With 1,200 queries on three starved nodes, a backlog was still there 70 s after an outage | Seen once, and not on free cores. Not looked into |
+| With no query left, results outlive the retention; an upgrade may drop a query that is about to end | Seen once, and only read. Not looked into |

@@ -6,6 +6,8 @@
 
 **Cause.** A file cannot undo a removal, and the switch could not tell a restore from a request.
 
-**Fix.** A running switch remembers the store's epoch in which it was a member. If it finds itself removed in another epoch, it asks for its place back. One that is restarted during the restore forgets that, and needs `node add`.
+**Fix.** A running switch remembers the window in which its term began. If it finds itself removed in a restored store that knows of nothing for its name since then, it asks for its place back. One that is restarted during the restore forgets that, and needs `node add`.
 
 **Test.** `test_a_switch_that_was_out_at_the_backup_returns_after_the_restore`.
+
+**The first fix caused a bug,** which its reviewer found (`removed_switch_readds_itself`). It went by the store's epoch alone, so a switch that was away during a restore undid a removal or replacement that was acknowledged afterwards. `Seat.OnlyAStoreFromBeforeASwitchsReturnKnowsNothingOfIt` has the new rule.

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -89,6 +90,19 @@ class FolderTest(ClusterTestCase):
             self.assert_refused(f"user {NOBODY}", *command)
         self.assertEqual(processes_using(self.dir), [])
         self.succeed("down")
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    @unittest.expectedFailure
+    def test_a_guard_that_root_starts_leaves_its_owner_a_readable_disk(self):
+        self.succeed("up", "--scenario", DEMO, "--config", self.write("c.toml", "store.nodes = 1"))
+        self.succeed("down")
+        disk = self.dir / "etcd-0"
+        shutil.rmtree(disk / "data")
+        for path in self.dir, *self.dir.rglob("*"):
+            os.chown(path, NOBODY, NOBODY)
+        guard = self.background("etcd", "--id", 0, "--dir", self.dir)
+        eventually(lambda: guard.poll() is not None or (disk / "data" / "member").exists())
+        self.assertEqual({path.stat().st_uid for path in disk.iterdir()}, {NOBODY})
 
     def test_locks_that_any_user_can_take_hold_up_nothing(self):
         self.succeed("up", "--scenario", DEMO)

@@ -98,21 +98,26 @@ class Retirement {
 class Homecoming {
  public:
   // True while it asks for its place back.
-  bool Asks(Participant& self, const SwitchEntry& entry, const planning::Member& member,
-            const std::string& epoch) {
-    if (!member.IsRemoved()) {
-      member_in_ = epoch;
-    } else if (member_in_ == epoch) {
-      member_in_.reset();
+  bool Asks(Participant& self, const SwitchEntry& entry, const planning::Members& members,
+            uint32_t seat, const std::string& epoch) {
+    if (const planning::Member& member = members.switches[seat]; !member.IsRemoved()) {
+      term_ = {epoch, member.terms.back().first};
+      return false;
     }
-    if (!member.IsRemoved() || !member_in_) return false;
+    if (term_ && (term_->epoch == epoch || !KnowsNothingSince(members, entry.name, term_->first)))
+      term_.reset();
+    if (!term_) return false;
     SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(),
                             self.cluster().SiteOf(entry), "", /*returns=*/true});
     return true;
   }
 
  private:
-  std::optional<std::string> member_in_;  // The store's epoch.
+  struct Term {
+    std::string epoch;  // The store's.
+    Window first = 0;
+  };
+  std::optional<Term> term_;
 };
 
 class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
@@ -168,6 +173,16 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
 };
 
 }  // namespace
+
+bool KnowsNothingSince(const planning::Members& members, std::string_view name, Window since) {
+  for (uint32_t id = 0; id < members.switches.size(); ++id) {
+    if (members.topology.switches[id].name != name) continue;
+    for (const planning::Member::Term& term : members.switches[id].terms) {
+      if ((term.last == kNever ? term.first : term.last) >= since) return false;
+    }
+  }
+  return true;
+}
 
 uint32_t SeatIn(const planning::Members& members, uint32_t seat, Window window) {
   const planning::Member& later = members.switches[seat];
@@ -248,7 +263,7 @@ void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
     const std::optional<uint32_t> last =
         plan->members.FindSeat(entry.name, entry.address.ToString(), self.cluster().SiteOf(entry));
     const std::string epoch = plans.origin().value_or(messages::Origin{}).epoch;
-    if (last && homecoming->Asks(self, entry, plan->members.switches[*last], epoch)) return;
+    if (last && homecoming->Asks(self, entry, plan->members, *last, epoch)) return;
     if (FindSeat(self, entry, plans) != id) return self.loop().Stop(absl::AbortedError(kReseated));
     retirement->Check(self.loop(), plan->members.switches[id], plans.FirstFrom());
   });

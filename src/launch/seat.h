@@ -15,6 +15,9 @@ struct Seat {
 // The switch's id in that window, if `seat` starts only later at the same address; else `seat`.
 uint32_t SeatIn(const planning::Members& members, uint32_t seat, Window window);
 
+// Whether no switch of that name joins, moves or leaves from that window on.
+bool KnowsNothingSince(const planning::Members& members, std::string_view name, Window since);
+
 // Starts `plans`, and runs the loop until the cluster has started.
 absl::StatusOr<net::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscriber& plans);
 

@@ -15,5 +15,16 @@ TEST(Seat, ASwitchThatIsToChangeItsSiteKeepsItsIdUntilThen) {
   EXPECT_EQ(SeatIn(members, 1, 89), 1);
 }
 
+TEST(Seat, OnlyAStoreFromBeforeASwitchsReturnKnowsNothingOfIt) {
+  planning::Members members{.topology = {.switches = {{"s", 0}, {"s", 0}}},
+                            .switches = {{"h:1", {{0, 9}}}, {"other:1", {{10}}}}};
+  EXPECT_TRUE(KnowsNothingSince(members, "s", 50));
+  members.switches[1].terms = {{60}};
+  EXPECT_FALSE(KnowsNothingSince(members, "s", 50));
+  members.switches[1].terms = {};
+  members.switches[0].terms = {{0, 59}};
+  EXPECT_FALSE(KnowsNothingSince(members, "s", 50));
+}
+
 }  // namespace
 }  // namespace needlepoint::launch

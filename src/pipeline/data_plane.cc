@@ -55,12 +55,11 @@ class SealedWindow final : public Snapshot {
 
   void MarkPartial() override { partial_.assign(tables_.size(), true); }
 
-  bool DropLargestTable() override {
-    const auto largest = std::ranges::max_element(tables_, {}, BytesOf);
-    if (largest == tables_.end() || !*largest) return false;
-    largest->reset();
-    return true;
+  int64_t LargestTableBytes() const override {
+    return tables_.empty() ? 0 : BytesOf(*std::ranges::max_element(tables_, {}, BytesOf));
   }
+
+  void DropLargestTable() override { std::ranges::max_element(tables_, {}, BytesOf)->reset(); }
 
   int64_t Bytes() const override {
     int64_t bytes = sizeof(*this);

@@ -31,8 +31,8 @@ class Snapshot {
   // Makes every later answer kPartial.
   virtual void MarkPartial() = 0;
 
-  // Asks about that table then get kUnknown. False if none is left.
-  virtual bool DropLargestTable() { return false; }
+  virtual int64_t LargestTableBytes() const { return 0; }
+  virtual void DropLargestTable() {}  // Asks about it then get kUnknown.
 
   virtual int64_t Bytes() const = 0;
 };

@@ -11,6 +11,7 @@ namespace needlepoint::switches {
 namespace {
 
 constexpr int64_t kLeastLoweredLimit = 3;  // With less room, an ask waits for the next pull.
+constexpr int64_t kAboutAsLarge = 4;
 constexpr Nanos kLongestWait = 86'400 * kSecond;
 constexpr size_t kMostMirroredBytes = 48 << 20;  // Over one full section, and under one message.
 constexpr Nanos kClockReportGap = 200 * kMillisecond;
@@ -38,11 +39,17 @@ void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) 
 void Archive::FreeMemory() {
   if (std::ssize(snapshots_) <= pipeline::kSnapshotsHeld + query::kMaxLookbackWindows) {
     const auto newer = std::prev(snapshots_.end(), pipeline::kSnapshotsHeld);
-    const auto bytes_of = [](const auto& entry) { return entry.second.bytes; };
-    Held& largest = std::ranges::max_element(snapshots_.begin(), newer, {}, bytes_of)->second;
-    if (largest.sealed.snapshot->DropLargestTable()) {
-      bytes_ -= std::exchange(largest.bytes, largest.sealed.snapshot->Bytes());
-      bytes_ += largest.bytes;
+    int64_t largest = 0;
+    for (auto held = snapshots_.begin(); held != newer; ++held) {
+      largest = std::max(largest, held->second.sealed.snapshot->LargestTableBytes());
+    }
+    // Of those that are about as large, the oldest is the least likely to be needed.
+    for (auto held = snapshots_.begin(); held != newer && largest > 0; ++held) {
+      auto& [sealed, bytes] = held->second;
+      if (sealed.snapshot->LargestTableBytes() * kAboutAsLarge < largest) continue;
+      sealed.snapshot->DropLargestTable();
+      bytes_ -= std::exchange(bytes, sealed.snapshot->Bytes());
+      bytes_ += bytes;
       return;
     }
   }

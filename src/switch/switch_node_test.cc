@@ -1,6 +1,6 @@
 #include "switch/switch_node.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "net/virtual_time.h"
 #include "packet/memory_source.h"
@@ -479,18 +479,21 @@ TEST_F(SwitchNodeTest, DropsTheOldestSnapshotsWhenMemoryRunsOut) {
 
 TEST_F(SwitchNodeTest, ALargeTableDoesNotTakeASmallOnesPastWithIt) {
   std::vector<MemoryPacket> packets;
-  for (Nanos at = 0; at < kWindows * kLength; at += kLength / 1'000) {
+  for (Nanos at = 0; at < kWindows * kLength; at += kLength / (300 + 10 * (at / kLength))) {
     packets.push_back({0, kFirst * kLength + at, pipeline::TcpTo(kHost, Mix(packets.size(), 0))});
   }
   traffic_ = MemoryTraffic(pipeline::kTestTopology, kLength, packets);
-  cluster_.config.limits.agent_memory_bytes = 100'000;
+  cluster_.config.limits.agent_memory_bytes = 70'000;
   Publish(0, pipeline::ProgramOf({pipeline::CountBy({{Field::kIpDst}}, {.cells = 4}),
                                   pipeline::CountBy({{Field::kIpSrc}}, {.cells = 1'024})}));
   Start();
   RunTo(20.1);
   for (Window window = 8; window < 20; ++window) EXPECT_EQ(Read(window).state, State::kComplete);
-  EXPECT_EQ(Read(8, /*view=*/1).state, State::kUnknown);
-  EXPECT_EQ(Read(16, /*view=*/1).state, State::kComplete);
+  std::string large;
+  for (Window window = 8; window < 20; ++window) {
+    large += Read(window, /*view=*/1).state == State::kComplete ? 'C' : 'U';
+  }
+  EXPECT_THAT(large, testing::MatchesRegex("U+C{5,}"));
 }
 
 TEST_F(SwitchNodeTest, UnderAConductorRunsOnlyAsFarAsItIsTold) {

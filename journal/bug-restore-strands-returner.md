@@ -13,3 +13,5 @@
 **The first fix caused a bug,** which its reviewer found (`removed_switch_readds_itself`). It went by the store's epoch alone, so a switch that was away during a restore undid a removal or replacement that was acknowledged afterwards. `Seat.OnlyAStoreFromBeforeASwitchsReturnKnowsNothingOfIt` has the new rule.
 
 The script fails by itself (status 2) if its removal comes before the cluster's first window, as the switch then ends at once. That happened in some reruns.
+
+It also forgot its term as soon as its removal was scheduled (`leaving_returner_stranded`), and now remembers it until that is due. Only the script shows this.

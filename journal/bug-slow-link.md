@@ -9,3 +9,5 @@
 **Fix.** The 30 s begin anew whenever the client takes something, for plain replies too. A request must still arrive whole in 30 s, as its body holds room that changes need.
 
 **Test.** `test_a_large_result_may_take_over_half_a_minute`.
+
+**That was not enough** for a reader of 20 kB a second on a fast link, as its reviewer showed (`steady_reader_cut`). The kernel calls a socket writable only when a third of its 4 MB is free. The API's sockets now keep 128 kB unsent at most, and the test reads at that rate.

@@ -9,3 +9,5 @@
 **Fix.** If it does not, and the plans give that id an address that does, it takes that. Behind NAT neither does, and the file holds; such a node now waits for the store before it listens. Where one host has several units, they still follow the file's order, and `status` shows the one that is missing.
 
 **Test.** `test_a_stream_node_whose_place_in_the_file_is_another_hosts_keeps_its_address`.
+
+**Its reviewer found another way in** (`reseated_twin`): neither the file's entry nor the plans' id was this host's, which was taken for NAT. If another entry is this host's, the node takes that, and refuses if there are several. Only the script shows this. `status` still believes any stream node that answers at an address.

@@ -56,7 +56,7 @@ class SlowReadersTest(ClusterTestCase):
             response = connection.getresponse()
             text = b""
             for _ in range(35):
-                text += response.read(150_000)
+                text += response.read(20_000)
                 time.sleep(1)
             text += response.readline()
             return len(json.loads(text[text.index(b"{") :])["rows"])

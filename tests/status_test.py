@@ -49,17 +49,23 @@ class StatusTest(ClusterTestCase):
         cluster = tomllib.loads((self.dir / "cluster.toml").read_text())["cluster"]
         keys = self.dir / cluster["store_credentials"]
 
-        def write_with(folder):
+        def connect(folder):
             tls = ssl.create_default_context(cafile=folder / "ca.pem")
             tls.load_cert_chain(folder / "node.pem", folder / "node-key.pem")
             store = http.client.HTTPSConnection(self.processes("etcd")[0]["address"], context=tls)
             self.addCleanup(store.close)
-            put = json.dumps({"key": base64.b64encode(b"x").decode()})
-            store.request("POST", "/v3/kv/put", put)
-            return store.getresponse().status
+            return store
 
-        self.assertEqual(write_with(keys), 200)
-        self.assertRaises(OSError, write_with, keys / "for-switches")
+        def call(store, method):
+            key = json.dumps({"key": base64.b64encode(b"x").decode()})
+            store.request("POST", f"/v3/kv/{method}", key)
+            return json.load(store.getresponse())
+
+        full, lesser = connect(keys), connect(keys / "for-switches")
+        self.assertRaises((ssl.SSLError, ConnectionError), call, lesser, "put")
+        self.assertNotIn("kvs", call(full, "range"))
+        call(full, "put")
+        self.assertIn("kvs", call(full, "range"))
 
     def test_a_planner_that_starts_without_the_store_says_so(self):
         self.start({"edge.pcap": pcap([10])})

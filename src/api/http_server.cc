@@ -92,6 +92,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
         socket_(std::move(socket)),
         deadline_(socket_->get_executor()),
         heartbeat_(socket_->get_executor()) {
+    socket_->KeepLittleUnsent();
     server_->connections.insert(this);
     server_->strangers[arrival_] = this;
   }

@@ -10,6 +10,7 @@
 #include "launch/participant.h"
 #include "launch/supervisor.h"
 #include "packet/timeline.h"
+#include "store/etcd_store.h"
 #include "store/keys.h"
 #include "store/plan_log.h"
 #include "store/result_log.h"
@@ -173,6 +174,12 @@ absl::Status Status(const Options& options) {
   return absl::UnavailableError(absl::StrJoin(health.problems, "\n"));
 }
 
+// The store may be replaced while it is read.
+absl::Status StatusOfOneStore(const Options& options) {
+  absl::Status shown = Status(options);
+  return store::IsRestoredStore(shown) ? Status(options) : shown;
+}
+
 }  // namespace
 
 void AddStatusCommand(CLI::App& program) {
@@ -180,7 +187,7 @@ void AddStatusCommand(CLI::App& program) {
   CLI::App& command =
       AddCommand(program, "status", "Show a cluster's processes; exits with 1 if any need repair",
                  "needlepoint status\nneedlepoint status --cluster cluster.toml --json",
-                 [options] { return Status(*options); });
+                 [options] { return StatusOfOneStore(*options); });
   AddClusterOptions(command, options->cluster);
   command.add_flag("--json", options->json, "Print one JSON object");
 }

@@ -98,9 +98,12 @@ class Retirement {
 class Homecoming {
  public:
   // True while it asks for its place back.
-  bool Asks(Participant& self, const SwitchEntry& entry, const planning::Members& members,
-            uint32_t seat, const std::string& epoch) {
-    if (const planning::Member& member = members.switches[seat]; !member.IsRemoved()) {
+  bool Asks(Participant& self, const SwitchEntry& entry, const planning::Plan& plan, uint32_t seat,
+            const std::string& epoch) {
+    const planning::Members& members = plan.members;
+    const Window now = WindowOf(self.loop().Now(), self.cluster().config.window_length);
+    if (const planning::Member& member = members.switches[seat];
+        member.ServesFrom(std::max(plan.from, now))) {
       term_ = {epoch, member.terms.back().first};
       return false;
     }
@@ -244,8 +247,16 @@ absl::StatusOr<net::Address> FindStreamAddress(const ClusterFile& file, uint32_t
   }
   const std::vector<net::Address>& planned = observer->cluster().streams;
   const bool known = id < planned.size() && planned[id].port != 0;
-  // Behind NAT, neither is this host's.
-  if (listed && !(known && planned[id].IsOfThisHost())) return file.streams[id];
+  if (listed && !(known && planned[id].IsOfThisHost())) {
+    std::vector<net::Address> own;
+    std::ranges::copy_if(file.streams, std::back_inserter(own), &net::Address::IsOfThisHost);
+    if (own.size() > 1) {
+      return BadInput(
+          "stream {} is at {}, which is another host: give the id of one of this host's", id,
+          file.streams[id].ToString());
+    }
+    return own.empty() ? file.streams[id] : own[0];  // Behind NAT, none is this host's.
+  }
   if (!known) return BadInput("the cluster has no stream {}: see `needlepoint node add`", id);
   if (file.credentials.empty() && !planned[id].IsLoopback()) {
     return BadInput("stream {} is not on loopback, so the cluster file needs credentials", id);
@@ -263,7 +274,7 @@ void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
     const std::optional<uint32_t> last =
         plan->members.FindSeat(entry.name, entry.address.ToString(), self.cluster().SiteOf(entry));
     const std::string epoch = plans.origin().value_or(messages::Origin{}).epoch;
-    if (last && homecoming->Asks(self, entry, plan->members, *last, epoch)) return;
+    if (last && homecoming->Asks(self, entry, *plan, *last, epoch)) return;
     if (FindSeat(self, entry, plans) != id) return self.loop().Stop(absl::AbortedError(kReseated));
     retirement->Check(self.loop(), plan->members.switches[id], plans.FirstFrom());
   });

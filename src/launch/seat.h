@@ -26,7 +26,8 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const SwitchEntry& entry,
                                const switches::PlanSubscriber& plans);
 
 // The file's entry with that number. But if there is none, or a deleted entry has moved another
-// host's into its place, it waits for the plans, and takes the address that they give that id.
+// host's into its place, it waits for the plans, and takes the address that they give that id,
+// or else this host's only entry.
 absl::StatusOr<net::Address> FindStreamAddress(const ClusterFile& file, uint32_t id);
 
 // These stop the loop once the node has been removed and no result can need it, or it has been

@@ -277,6 +277,11 @@ Socket::Path Socket::CheckPath() {
 
 void Socket::ProbeClosely(bool on) { Tune(tcp_, on ? kCloseKeepAlive : kUsualKeepAlive); }
 
+void Socket::KeepLittleUnsent() {
+  constexpr int kBytes = 128 << 10;
+  setsockopt(tcp_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kBytes, sizeof kBytes);
+}
+
 bool Socket::IsQuiet() {
   char byte = 0;
   return recv(tcp_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;

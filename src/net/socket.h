@@ -77,6 +77,9 @@ class Socket {
   // a lost path from a slow program, which is then worth waiting for.
   void ProbeClosely(bool on);
 
+  // So that writes finish in small steps, even if the peer reads slowly over a fast link.
+  void KeepLittleUnsent();
+
   // Whether the peer has neither closed the connection nor sent anything unread.
   bool IsQuiet();
   bool IsClosedByPeer();

@@ -129,8 +129,26 @@ void Janitor::DeleteResults() {
     Run(scales_.StoreWeights(survey_->alerted), [this, oldest] {
       const Window horizon = Horizon();
       if (horizon <= oldest) return Compact();
-      DeleteUpTo(oldest, horizon, kMaxDeletionsPerSweep);
+      DeleteFromFirstKey(oldest, horizon);
     });
+  });
+}
+
+// After a long stop, most windows have no key. Looking for the first visits them all, so it is done
+// only if the sweep would otherwise fall short.
+void Janitor::DeleteFromFirstKey(Window oldest, Window horizon) {
+  if (horizon - oldest <= kMaxWindowsPerDeletion * kMaxDeletionsPerSweep) {
+    return DeleteUpTo(oldest, horizon, kMaxDeletionsPerSweep);
+  }
+  const store::Operation first{
+      .range = store::kResults.Before(horizon), .limit = 1, .keys_only = true};
+  context_.store.Run({.then = {first}}, [=, this](const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok()) return Compact();
+    const std::vector<store::Entry>& found = read->entries[0];
+    const Window keyed =
+        found.empty() ? horizon
+                      : store::kResults.Parse(found[0].key).value_or(store::ResultId{}).window;
+    DeleteUpTo(std::max(oldest, keyed), horizon, kMaxDeletionsPerSweep);
   });
 }
 

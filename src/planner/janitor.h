@@ -43,6 +43,7 @@ class Janitor {
   size_t InRealTime(int sweeps) const;
   void DeleteReceipts();
   void DeleteResults();
+  void DeleteFromFirstKey(Window oldest, Window horizon);
   void DeleteUpTo(Window oldest, Window horizon, int deletions_left);
   Window Horizon() const;
   void Compact();

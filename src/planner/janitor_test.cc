@@ -173,6 +173,19 @@ TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
   EXPECT_EQ(OldestResult(), kFirst + 5);
 }
 
+TEST_F(JanitorTest, DeletionPassesALongStopAtOnce) {
+  constexpr Window kLater = kFirst + 1'000'000;
+  cluster_.config.retention = 20 * kLength;
+  Start();
+  for (const auto& planner : planners_)
+    planner->environment.SetClockError((kLater + 31 - kFirst) * kLength);
+  for (const Window window : {kFirst, kLater, kLater + 30}) {
+    PutResults(database_, {TestResult("q", window)}, window);
+  }
+  time_.RunFor(6 * kSweepInterval);
+  EXPECT_EQ(OldestResult(), kLater + 30);
+}
+
 TEST_F(JanitorTest, KeepsToTheCapWhileItWeighsOlderResults) {
   Start();
   for (auto& planner : planners_) planner.reset();

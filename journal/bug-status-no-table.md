@@ -6,6 +6,6 @@
 
 **Cause.** The store's epoch changed between two of its reads, which stops a client.
 
-**Fix.** It starts over once.
+**Fix.** It starts over, as often as that happens. Once was not enough, probably because each of the two members writes an epoch.
 
 **Test.** None but the script, as it is a race with a real store.

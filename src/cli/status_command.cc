@@ -176,8 +176,10 @@ absl::Status Status(const Options& options) {
 
 // The store may be replaced while it is read.
 absl::Status StatusOfOneStore(const Options& options) {
-  absl::Status shown = Status(options);
-  return store::IsRestoredStore(shown) ? Status(options) : shown;
+  while (true) {
+    absl::Status shown = Status(options);
+    if (!store::IsRestoredStore(shown)) return shown;
+  }
 }
 
 }  // namespace

@@ -28,6 +28,16 @@ Window CountBack(const Timeline& timeline, Window end, Window windows) {
   return end - windows;
 }
 
+// A stretch that is stored as one result uses up no retention either. Readers that waited it out
+// are still before its first window until they have read every query's.
+Window CountPastStretches(const std::vector<store::Entry>& repeats, Window horizon) {
+  for (auto entry = repeats.rbegin(); entry != repeats.rend(); ++entry) {
+    const std::optional<store::RepeatedWindows> one = store::ParseRepeated(*entry);
+    if (one && one->first < horizon && horizon <= one->last) horizon -= one->last - one->first;
+  }
+  return horizon;
+}
+
 }  // namespace
 
 void Janitor::Sweep() {
@@ -35,7 +45,8 @@ void Janitor::Sweep() {
   survey_ = Survey{};
   store::Txn read{.then = store::CursorReads()};
   read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
-                                     store::GetKeys(Receipts()), store::Get(WebhookCursors())});
+                                     store::GetKeys(Receipts()), store::Get(WebhookCursors()),
+ store::Get(store::kRepeats.From(0))});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
     DeletePlans();
@@ -44,13 +55,14 @@ void Janitor::Sweep() {
 
 absl::Status Janitor::Read(store::TxnResult result) {
   NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
-  const auto found = std::span(result.entries).last(4);
+  const auto found = std::span(result.entries).last(5);
   for (const store::Entry& entry : found[0]) {
     NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
   }
   if (survey_->heads.empty()) return absl::UnavailableError("there is no plan yet");
   survey_->alerted = DecodeSettled(found[1]);
   survey_->receipts = std::move(found[2]);
+  survey_->repeats = std::move(found[4]);
   for (const Position& position : WebhookPositions(context_.cluster.config, found[3])) {
     survey_->posted = std::min(survey_->posted, position.Oldest());
   }
@@ -101,6 +113,7 @@ Window Janitor::Horizon() const {
       context_.cluster.unpaced ? kNever : context_.WindowAt(context_.environment.Now());
   Window horizon = CountBack(context_.cluster.timeline, std::min(survey_->cursors.settled, now),
                              (context_.cluster.config.retention + length - 1) / length);
+  horizon = CountPastStretches(survey_->repeats, horizon);
   // A replay can run through the retention faster than any receiver takes its events.
   const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
   if (replay) horizon = std::min(horizon, survey_->posted);

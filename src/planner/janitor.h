@@ -36,6 +36,7 @@ class Janitor {
     Window alerted = 0;      // Alerts have seen every result of an earlier window.
     Window posted = kNever;  // Every webhook has had the events of earlier windows.
     std::vector<store::Entry> receipts;
+    std::vector<store::Entry> repeats;
   };
 
   absl::Status Read(store::TxnResult result);

@@ -186,6 +186,25 @@ TEST_F(JanitorTest, DeletionPassesALongStopAtOnce) {
   EXPECT_EQ(OldestResult(), kLater + 30);
 }
 
+TEST_F(JanitorTest, AStretchIsKeptFromBeforeItsFirstWindowForAsLongAsItsLast) {
+  constexpr Window kLater = kFirst + 10'000;
+  cluster_.config.retention = 20 * kLength;
+  Start();
+  for (const auto& planner : planners_)
+    planner->environment.SetClockError((kLater + 31 - kFirst) * kLength);
+  const auto floor_after = [&](Window window) {
+    PutResults(database_, {TestResult("q", window)}, window);
+    time_.RunFor(6 * kSweepInterval);
+    return store::WindowMark::Decode(Stored({store::kFloor.key})).value();
+  };
+  PutResults(database_, {TestResult("q", kFirst - 100), TestResult("r", kFirst - 100)}, 0);
+  for (const char* query : {"q", "r"}) {
+    PutRepeated(database_, kFirst, TestResult(query, kLater), kLength);
+  }
+  EXPECT_EQ(floor_after(kLater + 5), kFirst - 15);
+  EXPECT_EQ(floor_after(kLater + 30), kLater + 10);
+}
+
 TEST_F(JanitorTest, KeepsToTheCapWhileItWeighsOlderResults) {
   Start();
   for (auto& planner : planners_) planner.reset();

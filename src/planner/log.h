@@ -61,8 +61,8 @@ struct Position {
   Window window = 0;
   std::string query;
   size_t lines = 0;
-  Window from =
-      0;  // Earlier windows are not wanted, even where a later record is repeated in them.
+  // Earlier windows are not wanted, even where a later record is repeated in them.
+  Window from = 0;
 
   // At the first line of that record, or of the first after it.
   void MoveTo(Window record_window, std::string record_query = {});

@@ -63,6 +63,10 @@ absl::StatusOr<Position> StartOf(const Subscription::Options& options,
 }  // namespace
 
 void Subscription::Open(Feed& feed, Options options, Callback<std::shared_ptr<Subscription>> done) {
+  // The ids of earlier releases do not hold the first window that was asked for.
+  if (options.position && options.position->from == 0) {
+    options.position->from = options.from.value_or(0);
+  }
   // A reader that moves here has often lost its planner together with a member of the store, and
   // has no time for an election. The floor may have risen since it was read, but a scan checks it.
   if (const std::optional<Position>& at = options.position;

@@ -87,6 +87,8 @@ TEST_F(SubscriptionTest, ARepeatedResultComesOnceForEachWindowThatIsAskedFor) {
     }
     EXPECT_EQ(next["a"], kLast + 1);
   }
+  const auto with_old_id = Open({.position = live, .from = kFirst + 500}).value();
+  EXPECT_EQ(Next(*with_old_id).value().at(0).record->window, kFirst + 500);
   const auto look_up = [&](Window window) {
     return Await<std::string>(
         [&](auto done) { LookUpResult(Node(0).context().store, "b", window, done); });

@@ -164,14 +164,18 @@ std::optional<ResultId> WindowKeys::Parse(const std::string& key) const {
   return ResultId{window, key.substr(name_start)};
 }
 
+std::optional<RepeatedWindows> ParseRepeated(const Entry& entry) {
+  const std::optional<ResultId> id = kRepeats.Parse(entry.key);
+  const absl::StatusOr<Window> first = DecodeValue<Window>(entry);
+  if (!id || !first.ok()) return std::nullopt;
+  return RepeatedWindows{id->query, *first, id->window};
+}
+
 std::optional<Window> FindRepeated(const std::vector<Entry>& repeats, std::string_view query,
                                    Window window) {
   for (const Entry& entry : repeats) {
-    const std::optional<ResultId> id = kRepeats.Parse(entry.key);
-    if (id && id->query == query && id->window >= window &&
-        DecodeValue<Window>(entry).value_or(kNever) <= window) {
-      return id->window;
-    }
+    const std::optional<RepeatedWindows> one = ParseRepeated(entry);
+    if (one && one->query == query && one->first <= window && window <= one->last) return one->last;
   }
   return std::nullopt;
 }

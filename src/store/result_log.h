@@ -85,6 +85,14 @@ struct WindowKeys {
 inline constexpr WindowKeys kResults{"results/"};
 inline constexpr WindowKeys kRepeats{"repeats/"};
 
+// An entry of kRepeats. None if it is damaged.
+struct RepeatedWindows {
+  std::string query;
+  Window first = 0;
+  Window last = 0;
+};
+std::optional<RepeatedWindows> ParseRepeated(const Entry& entry);
+
 // Of what was read from kRepeats, the window whose result is also that of `window`.
 std::optional<Window> FindRepeated(const std::vector<Entry>& repeats, std::string_view query,
                                    Window window);

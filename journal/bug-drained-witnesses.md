@@ -21,4 +21,7 @@ To stop instead would let one switch's clock stop all results.
 
 **What failed.** A node that had just started kept, for 6 s, the votes that drained switches cast before it had read the plan. They are now taken back.
 
-**Tests.** `WitnessesTest`, `NodeClock.TheOnlySwitchAndOnePeerOutvoteAClockThatHasDrifted` and `SchedulerTest.ADrainedSwitchIsNotAskedTheTime`.
+**Tests.** `WitnessesTest`, `NodeClock.TheOnlySwitchAndOnePeerOutvoteAClockThatHasDrifted` and `SchedulerTest.ADrainedSwitchIsAskedTheTimeOnlyForItsReturn`.
+
+**Its reviewer saw two things, once each.** With the switches in service dead or wrong, healthy drained ones could not be undrained, as they no longer outvoted them. A request that undrains now asks all members.
+And if every switch is drained, they all vote again, so wrong clocks among them stop results, as they did before this fix. That is **open**: `Witnesses.KnownBugNoDrainedSwitchJudgesAClock`.

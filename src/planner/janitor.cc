@@ -46,7 +46,7 @@ void Janitor::Sweep() {
   store::Txn read{.then = store::CursorReads()};
   read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
                                      store::GetKeys(Receipts()), store::Get(WebhookCursors()),
- store::Get(store::kRepeats.From(0))});
+                                     store::Get(store::kRepeats.From(0))});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
     DeletePlans();

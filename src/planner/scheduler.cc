@@ -142,18 +142,22 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
   });
 }
 
+// Drained switches may be the cure for those in service, so they have a say on their own return.
 void Scheduler::CheckClock(const SharedSnapshot& base) {
-  witness_.Ask(planning::WitnessesIn(*base->plan, base->Present(calendar_.Current())),
-               [this, base](ClockWitness::Finding finding) {
-                 if (finding == ClockWitness::Finding::kWrong) {
-                   return FailBatch(absl::UnavailableError(fmt::format(
-                       "planner {}'s clock disagrees with the switches'", context_.index)));
-                 }
-                 const absl::Status plausible = finding == ClockWitness::Finding::kRight
-                                                    ? absl::OkStatus()
-                                                    : calendar_.CheckClock();
-                 plausible.ok() ? Prepare(base) : FailBatch(plausible);
-               });
+  const Window present = base->Present(calendar_.Current());
+  const bool undrains =
+      std::ranges::any_of(batch_, [](const Job& job) { return !job.request.undrain.empty(); });
+  std::vector<uint32_t> switches = undrains ? base->plan->members.SwitchesIn(present)
+                                            : planning::WitnessesIn(*base->plan, present);
+  witness_.Ask(std::move(switches), [this, base](ClockWitness::Finding finding) {
+    if (finding == ClockWitness::Finding::kWrong) {
+      return FailBatch(absl::UnavailableError(
+          fmt::format("planner {}'s clock disagrees with the switches'", context_.index)));
+    }
+    const absl::Status plausible =
+        finding == ClockWitness::Finding::kRight ? absl::OkStatus() : calendar_.CheckClock();
+    plausible.ok() ? Prepare(base) : FailBatch(plausible);
+  });
 }
 
 absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {

@@ -251,7 +251,7 @@ TEST_F(SchedulerTest, OneSwitchThatSharesItsErrorDoesNotVouchForAClock) {
   EXPECT_TRUE(absl::IsUnavailable(answer.status()));
 }
 
-TEST_F(SchedulerTest, ADrainedSwitchIsNotAskedTheTime) {
+TEST_F(SchedulerTest, ADrainedSwitchIsAskedTheTimeOnlyForItsReturn) {
   Start();
   ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());
   sent_.clear();
@@ -260,6 +260,9 @@ TEST_F(SchedulerTest, ADrainedSwitchIsNotAskedTheTime) {
     return std::holds_alternative<messages::Pull>(sent);
   };
   EXPECT_EQ(std::ranges::count_if(sent_, is_pull), cluster_.topology.switches.size() - 1);
+  sent_.clear();
+  ASSERT_TRUE(Submit({.undrain = {"ams-1"}}).ok());
+  EXPECT_EQ(std::ranges::count_if(sent_, is_pull), cluster_.topology.switches.size());
 }
 
 TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {

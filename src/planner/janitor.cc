@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "planner/request.h"
 #include "planner/webhook_cursor.h"
@@ -31,8 +32,8 @@ Window CountBack(const Timeline& timeline, Window end, Window windows) {
 // A stretch that is stored as one result uses up no retention either. Readers that waited it out
 // are still before its first window until they have read every query's.
 Window CountPastStretches(const std::vector<store::Entry>& repeats, Window horizon) {
-  for (auto entry = repeats.rbegin(); entry != repeats.rend(); ++entry) {
-    const std::optional<store::RepeatedWindows> one = store::ParseRepeated(*entry);
+  for (const store::Entry& entry : std::views::reverse(repeats)) {
+    const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
     if (one && one->first < horizon && horizon <= one->last) horizon -= one->last - one->first;
   }
   return horizon;

@@ -320,6 +320,25 @@ TEST_F(CaptureIndexTest, AFloodOnABridgeIsNotOvercounted) {
             "k-k-k-k-k--- degraded");
 }
 
+TEST_F(CaptureIndexTest, ABridgesFramesMayPassDifferentNumbersOfSides) {
+  const auto other = [](int i) { return NewPayload(i + 4); };
+  EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 20}) + Repeated(other, 10, {0, 20, 30})),
+            "k-k-k-k-k--k--k--k-- degraded");
+}
+
+TEST_F(CaptureIndexTest, ABridgesFramesMayBeCutOrSentToAGroup) {
+  const auto to_group = [](int i) {
+    return absl::StrReplaceAll(NewPayload(i), {{"c6336407", "ef010101"}});
+  };
+  EXPECT_EQ(Fate(Repeated(to_group, 10, {0, 20})), "k-k-k-k- degraded");
+  std::string cut;
+  for (int i = 0; i < 8; ++i) {
+    const std::string udp = fmt::format("04d{0} 0050 006c 0000 {0:0<200}", i / 2 + 1);
+    cut += RecordAt(1'000'000 + 20 * i, kMacs + "0800" + Ipv4("11", udp), "", 0, 96);
+  }
+  EXPECT_EQ(Fate(cut), "k-k-k-k- degraded");
+}
+
 // Byte for byte, this is also a sender that repeats itself.
 TEST_F(CaptureIndexTest, KnownBugABridgeOfOneFrameWithoutANumberCountsTwice) {
   EXPECT_NE(Fate(Record(1) + Record(1)), "kk");
@@ -339,6 +358,8 @@ TEST_F(CaptureIndexTest, AtATunnelsEndAPacketCountsAsItCameIn) {
       {Ipv4("04", kSyn, kOtherEnds), 0},
       {in_ipv6 + kSyn, 0},
       {kInGre, 0},
+      {InUdp("06a5", "0002 0001 0001 ff03 0021" + kSyn), 0},
+      {InUdp("06a5", "4a02 003c 0001 0001 00000000 0002 0000 0021" + kSyn), 0},
       {InUdp("0868", "34ff 0030 00000001 00000085 01100100" + kSyn), 0},
       {Ipv4("2f", "0000 6558" + kInnerFrame, kOtherEnds), 9},
       {InUdp("12b5", "08000000 00000100" + kInnerFrame), 9},
@@ -363,6 +384,71 @@ TEST_F(CaptureIndexTest, AtATunnelsEndAPacketCountsAsItCameIn) {
   }
 }
 
+// It comes in, this long after the first second, at an interface without link addresses.
+std::string Headerless(uint32_t interface, int64_t micros, const std::string& ip) {
+  return RecordAt(1'000'000 + micros,
+                  fmt::format("0800 0000 {:08x} fffe 00 00 0000000000000000 {}", interface, ip));
+}
+
+TEST_F(CaptureIndexTest, ASegmentIsATunnelsCopyOnlyIfItHasTheSameData) {
+  const auto data = [](uint32_t sequence, size_t bytes) {
+    return Ipv4("06", fmt::format("04d2 0050 {:08x} 00000077 5010 2000 0000 0000 {}", sequence,
+                                  std::string(2 * bytes, '6')));
+  };
+  const auto wrapped = [&](uint32_t sequence, size_t bytes, Way way = Way::kIn) {
+    return Cooked(2, way, Ipv4("04", data(sequence, bytes), kOtherEnds));
+  };
+  const auto plain = [&](uint32_t sequence, size_t bytes, int64_t micros = 10) {
+    return Headerless(5, micros, data(sequence, bytes));
+  };
+  EXPECT_EQ(Fate(wrapped(10, 4) + plain(14, 4) + plain(6, 4), kCooked2), "kkk");
+  EXPECT_EQ(Fate(wrapped(10, 4) + plain(10, 2) + plain(12, 2) + plain(14, 2), kCooked2), "k--k");
+  EXPECT_EQ(Fate(wrapped(10, 2) + wrapped(12, 2) + wrapped(14, 2) + plain(10, 4), kCooked2),
+            "kkk-");
+  EXPECT_EQ(Fate(wrapped(UINT32_MAX, 4) + wrapped(9, 1) + plain(1, 2), kCooked2), "kk-");
+  // A retransmission may have come by another way, and so may what is in a tunnel that goes on.
+  EXPECT_EQ(Fate(wrapped(10, 4) + plain(10, 4, 200'000), kCooked2), "k- degraded");
+  EXPECT_EQ(Fate(wrapped(10, 4) + wrapped(10, 4, Way::kOut) + plain(10, 4), kCooked2),
+            "k-- degraded");
+}
+
+TEST_F(CaptureIndexTest, ADatagramElsewhereMakesNoTunnelOfAHeaderlessInterface) {
+  const auto datagram = [](size_t bytes) {
+    return Cooked(2, Way::kIn, InUdp("007b", std::string(2 * bytes, 'a')));
+  };
+  std::string uplink;
+  for (int i = 0; i < 4; ++i) uplink += Headerless(5, 10 + i, NewPayload(i));
+  EXPECT_EQ(Fate(datagram(48) + uplink, kCooked2), "kkkkk");
+  EXPECT_EQ(Fate(datagram(500) + Headerless(5, 10, kSyn), kCooked2), "kk");
+  // Offload has merged what came out of the tunnel.
+  const std::string merged = Headerless(5, 10, Ipv4("06", kTcp + std::string(5'400, '6')));
+  EXPECT_EQ(Fate(datagram(1'420) + datagram(1'421) + merged, kCooked2), "kk- degraded");
+}
+
+TEST_F(CaptureIndexTest, AnUnreadableTunnelsInterfaceMayBeATapOrAloneHaveDirections) {
+  const std::string sealed(100, 'a');
+  const std::string tap = Cooked(5, Way::kIn, kSyn, 9);
+  EXPECT_EQ(Fate(Cooked(2, Way::kIn, InUdp("04aa", sealed)) + tap, kCooked2), "k- degraded");
+  const std::string in_tcp = Ipv4("06", "04aa" + kTcp.substr(4) + sealed, kOtherEnds);
+  EXPECT_EQ(Fate(Cooked(2, Way::kIn, in_tcp) + tap, kCooked2), "k- degraded");
+  EXPECT_EQ(Fate(Interface(kCooked) + Record(1, kMacs + "0800" + Ipv4("32", sealed, kOtherEnds)) +
+                 Record(1, "0000 030a 0000 0000000000000000 0800" + kSyn, "", 1)),
+            "k- degraded");
+}
+
+// Byte for byte, these are also a datagram from one network and a shorter packet from another.
+TEST_F(CaptureIndexTest, KnownBugATapsTunnelOnAnUnusualPortCountsTwice) {
+  const std::string sealed = Cooked(2, Way::kIn, InUdp("01bb", std::string(100, 'a')));
+  EXPECT_NE(Fate(sealed + Cooked(5, Way::kIn, kSyn, 9), kCooked2), "kk");
+}
+
+TEST_F(CaptureIndexTest, ATunnelsEndOnOneLinkIsInDoubtAlsoIfItIsCut) {
+  const std::string inner = Ipv4("11", "04d2 0050 006c 0000" + std::string(200, '6'));
+  const std::string outer = kOtherMacs + "0800" + Ipv4("04", inner, kOtherEnds);
+  EXPECT_EQ(Fate(RecordAt(1, outer, "", 0, 64) + RecordAt(9, kMacs + "0800" + inner, "", 0, 64)),
+            "k- degraded");
+}
+
 TEST_F(CaptureIndexTest, WhatLeavesATunnelMayBeTranslatedOrEnterAnother) {
   const std::string in = Cooked(2, Way::kIn, kInGre);
   const std::string translated = Ipv4("06", kTcp, "c0000209 c6336407", "3f");
@@ -377,6 +463,14 @@ TEST_F(CaptureIndexTest, AllFragmentsOfAnOuterPacketAreCopies) {
   EXPECT_EQ(
       Fate(Cooked(3, Way::kIn, kSyn) + Cooked(2, Way::kOut, first) + Cooked(2, Way::kOut, last),
            kCooked2),
+      "k--");
+  const auto in_ipv6 = [](const std::string& offset, const std::string& data) {
+    return Cooked(2, Way::kOut,
+                  fmt::format("60000000 {:04x} 2c40 {}1 0400 {} 00000007 {}", 8 + Hex(data).size(),
+                              std::string(63, '2'), offset, data));
+  };
+  EXPECT_EQ(
+      Fate(Cooked(3, Way::kIn, kSyn) + in_ipv6("0001", kSyn) + in_ipv6("0028", "0000"), kCooked2),
       "k--");
 }
 
@@ -409,6 +503,7 @@ TEST_F(CaptureIndexTest, IpsecWithoutAnInterfaceOfItsOwnIsInDoubt) {
   EXPECT_EQ(Fate(at(0, esp(1)) + at(0, kSyn)), "k- degraded");
   EXPECT_EQ(Fate(pair(1) + pair(2) + pair(3)), "k-k-k- degraded");
   EXPECT_EQ(Fate(at(0, kSyn) + at(20, esp(1), kOutbound)), "k- degraded");
+  EXPECT_EQ(Fate(at(0, kSyn) + at(50'000, esp(1), kOutbound)), "k- degraded");
   // These pass through, or are the host's own.
   EXPECT_EQ(Fate(at(0, esp(0)) + pair(1) + pair(2) + pair(3)), "kkkkkkk");
   EXPECT_EQ(Fate(at(0, esp(1)) + at(0, kSyn) + at(20, esp(1), kOutbound)), "kk-");
@@ -441,6 +536,13 @@ TEST_F(CaptureIndexTest, KnownBugTheHostsOwnProbeCountsAtACorePort) {
   core_ports_ = {3};
   const std::string probe = Cooked(3, Way::kOut, Ipv4("06", kTcp, kEnds, "05"));
   EXPECT_EQ(Index(probe, kCooked2)->copies.own_at_core_ports.size(), 1);
+}
+
+TEST_F(CaptureIndexTest, APortNumberOfOver31BitsIsRefused) {
+  EXPECT_EQ(Fate(Cooked(0x7fffffff, Way::kIn, kSyn), kCooked2), "k");
+  const std::string bytes = kBigSection + Interface(kCooked2) + Cooked(0x80000000, Way::kIn, kSyn);
+  EXPECT_THAT(IndexCapture({{Save("a", bytes)}}, kSecond, {}).status().ToString(),
+              HasSubstr("a record is damaged"));
 }
 
 TEST_F(CaptureIndexTest, ACopyThatIsSecondsAwayIsInDoubt) {

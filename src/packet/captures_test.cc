@@ -143,7 +143,8 @@ TEST_F(CapturesTest, ACountThatStartsAtZeroMayLoseItsFirstPiece) {
 TEST_F(CapturesTest, PiecesAsEditcapCutsThemLackTheFileNumberedZero) {
   // Each piece is its name's time, and those of its packets in seconds.
   using Pieces = std::vector<std::pair<std::string, std::vector<Nanos>>>;
-  const auto lacks_start = [&](const Pieces& pieces) {
+  // Gives a mark for each window of a second.
+  const auto lacking = [&](const Pieces& pieces) {
     std::filesystem::remove_all(folder_);
     std::filesystem::create_directory(folder_);
     Write("other.pcap", {0});
@@ -152,14 +153,17 @@ TEST_F(CapturesTest, PiecesAsEditcapCutsThemLackTheFileNumberedZero) {
       Write(fmt::format("a_{:05}_19700101{}.pcap", number++, time), packets);
     }
     known_ = {};
-    return Replay(ListCaptures(folder_)->at(0).path)[0]->Lacks(0);
+    return Lacking(*OpenCapture(ListCaptures(folder_)->at(0).path, kSecond, {}, known_), 26);
   };
-  EXPECT_TRUE(lacks_start({{"000010", {10, 19}}, {"000020", {20, 21}}, {"000022", {22}}}));
-  EXPECT_TRUE(lacks_start({{"053010", {10, 11, 14}}, {"053016", {16}}, {"053020", {20, 24}}}));
-  EXPECT_TRUE(lacks_start({{"000010", {10, 19}}}));
+  const std::string up_to_first = std::string(11, 'x') + std::string(15, '.');
+  const std::string none(26, '.');
+  EXPECT_EQ(lacking({{"000010", {10, 19}}, {"000020", {20, 21}}, {"000022", {22}}}), up_to_first);
+  EXPECT_EQ(lacking({{"053010", {10, 11, 14}}, {"053016", {16}}, {"053020", {20, 24}}}),
+            up_to_first);
+  EXPECT_EQ(lacking({{"000010", {10, 19}}}), up_to_first);
   // `dumpcap` opens a file before its first packet comes, or cuts by size.
-  EXPECT_FALSE(lacks_start({{"000009", {10, 19}}, {"000020", {20, 21}}, {"000022", {22}}}));
-  EXPECT_FALSE(lacks_start({{"000010", {10, 11, 19}}, {"000020", {20, 21}}, {"000022", {22}}}));
+  EXPECT_EQ(lacking({{"000009", {10, 19}}, {"000020", {20, 21}}, {"000022", {22}}}), none);
+  EXPECT_EQ(lacking({{"000010", {10, 11, 19}}, {"000020", {20, 21}}, {"000022", {22}}}), none);
 }
 
 TEST_F(CapturesTest, ALonePieceLacksWhatOtherSwitchesCover) {

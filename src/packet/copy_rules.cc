@@ -198,7 +198,7 @@ bool IsOneFrame(std::vector<Sighting*>& run) {
   std::ranges::sort(run, {}, order);
   const Place& first = run.front()->place;
   return first.direction != Direction::kUnknown && first.sender != 0 && run.front()->frame != 0 &&
-         std::ranges::adjacent_find(run, {}, order) == run.end() &&
+         !run.front()->may_differ && std::ranges::adjacent_find(run, {}, order) == run.end() &&
          std::ranges::adjacent_find(run, std::not_equal_to(), frame) == run.end();
 }
 

@@ -13,8 +13,9 @@ namespace {
 using Group = std::span<Sighting* const>;
 using FrameAtPlace = std::pair<uint64_t, uint16_t>;
 
-constexpr Nanos kUsualBridging = kMillisecond;      // No sender retries so soon.
-constexpr Nanos kUsualRetry = 900 * kMillisecond;   // A second, by a timer that may be early.
+constexpr Nanos kUsualBridging = kMillisecond;     // No sender retries so soon.
+constexpr Nanos kUsualRetry = 900 * kMillisecond;  // A second, by a timer that may be early.
+constexpr Nanos kQuickestGroupRetry = kMillisecond / 10;
 constexpr int64_t kLeastLeadOfFramesSeenAlike = 3;  // Over all other frames.
 
 // The sightings of one frame at one place.
@@ -28,8 +29,9 @@ struct Repeats {
   // A packet generator sends the same content from many addresses, and repeats itself at its usual
   // pace. What is sent to a group is often sent twice, as nobody acknowledges it.
   bool MayBeBridged() const {
-    return count > 1 && count <= kMostSides && span < kUsualRetry &&
-           first->Key(Likeness::kDestination) != 0 && (has_new_content || 10 * span < pause);
+    const Nanos retry = first->Key(Likeness::kDestination) != 0 ? kUsualRetry : kQuickestGroupRetry;
+    return count > 1 && count <= kMostSides && span < retry &&
+           (has_new_content || 10 * span < pause);
   }
 };
 
@@ -43,17 +45,19 @@ class Tally {
     }
     if (!repeats.MayBeBridged()) return;
     ++by_count_[repeats.count];
-    slow_ += repeats.span > kUsualBridging ? 1 : 0;
+    ++(repeats.span > kUsualBridging ? slow_ : quick_);
+    sides_ = std::max(sides_, repeats.count);
   }
 
   // Of how many equal frames one is sure to be no copy; 1 if nothing shows a bridge.
   int64_t OneIn(int64_t least_lead_of_numbered_pairs) const {
-    const auto* const usual = std::ranges::max_element(by_count_);
-    if (2 * *usual - frames_ < kLeastLeadOfFramesSeenAlike) {
+    // Frames may pass different numbers of sides. Slow repeats must agree, as retries do not.
+    const int64_t alike = std::max(std::ranges::max(by_count_), quick_);
+    if (2 * alike - frames_ < kLeastLeadOfFramesSeenAlike) {
       return lead_of_numbered_pairs_ >= least_lead_of_numbered_pairs ? 2 : 1;
     }
     // A slow bridge's copies of a flood may be all that the next window has of it.
-    return 2 * slow_ > *usual ? INT64_MAX : usual - by_count_.begin();
+    return 2 * slow_ > alike ? INT64_MAX : sides_;
   }
 
  private:
@@ -61,6 +65,8 @@ class Tally {
   int64_t lead_of_numbered_pairs_ = 0;
   std::array<int64_t, kMostSides + 1> by_count_ = {};
   int64_t slow_ = 0;
+  int64_t quick_ = 0;
+  int64_t sides_ = 0;
 };
 
 absl::flat_hash_map<FrameAtPlace, Repeats> CountRepeats(Group sightings) {

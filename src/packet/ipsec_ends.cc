@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "packet/copy_rules.h"
+
 namespace needlepoint {
 namespace {
 
@@ -46,6 +48,7 @@ void FindDecrypted(Group sightings, const Doubt& doubt) {
   }
 }
 
+// What leaves is captured behind the queue, where it may have waited.
 void FindEncrypted(Group sightings, const Doubt& doubt) {
   const Sighting* stayed = nullptr;  // The last arrival that was not seen to leave.
   for (Sighting* seen : sightings) {
@@ -53,7 +56,7 @@ void FindEncrypted(Group sightings, const Doubt& doubt) {
     if (!seen->carried.is_esp) {
       if (place.direction == Direction::kIn && !place.went_out && place.ttl != 0) stayed = seen;
     } else if (place.direction == Direction::kOut && stayed != nullptr &&
-               seen->time - stayed->time <= kLongestCiphering) {
+               seen->time - stayed->time <= kLongestForwarding) {
       doubt(*seen);
     }
   }

@@ -49,7 +49,20 @@ bool IsOfOneHost(std::string_view address) {
   return !IsZero(address) && Load8(address, 0) < (address.size() == 4 ? 224U : 255U);
 }
 
-void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
+// Takes what follows the IPv6 header.
+void ReadIpv6Fragment(uint32_t next, std::string_view rest, Sighting& seen) {
+  constexpr size_t kUnitBytes = 8;
+  for (; rest.size() >= kUnitBytes && IsExtensionHeader(next) && next != kProtoAuthentication;
+       next = Load8(rest, 0), rest = After(rest, (Load8(rest, 1) + 1) * kUnitBytes)) {
+    if (next != kProtoFragment) continue;
+    seen.is_fragment = (Load16(rest, 2) & 0xfff9) != 0;  // The offset and "more fragments".
+    if (Load16(rest, 2) >> 3 != 0) seen.start = 0;
+    seen.Key(Likeness::kDatagram) = Mix(kProtoFragment, Load32(rest, 4));
+    return;
+  }
+}
+
+void ReadIp(std::string_view ip, size_t wire_length, bool v4, Sighting& seen) {
   const uint32_t protocol = Load8(ip, v4 ? 9 : 6);
   const bool tcp = protocol == kProtoTcp;
   const bool udp = protocol == kProtoUdp;
@@ -83,7 +96,8 @@ void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
   }
 
   const bool is_whole = ip.size() >= seen.length;
-  if (is_whole || identification > 1 || (tcp && data.size() == kSequenceBytes)) {
+  seen.may_differ = !is_whole && identification <= 1 && !(tcp && data.size() == kSequenceBytes);
+  if (!seen.may_differ || data.size() >= kPayloadBytes / 2) {
     seen.frame = HashBytes(transport, seen.Key(Likeness::kPacket));
   }
 
@@ -91,9 +105,13 @@ void ReadIp(std::string_view ip, bool v4, Sighting& seen) {
     seen.start = HashBytes(Part(transport, tcp || udp ? 4 : 0, tcp ? 4 : 2));
   }
   if (v4) seen.Key(Likeness::kDatagram) = number;
-  if (tcp && fragment == 0 && transport.size() > 12 &&
-      seen.length != header_bytes + size_t{Load8(transport, 12) >> 4} * 4) {
-    seen.Key(Likeness::kStream) = HashBytes(Part(transport, 8, 4));  // The acknowledgement.
+  if (!v4) ReadIpv6Fragment(protocol, transport, seen);
+  if (tcp && fragment == 0 && transport.size() > 12) {
+    const size_t headers = header_bytes + size_t{Load8(transport, 12) >> 4} * 4;
+    if (const size_t length = stated == 0 ? wire_length : seen.length; length > headers) {
+      seen.Key(Likeness::kStream) = HashBytes(Part(transport, 8, 4));  // The acknowledgement.
+      seen.segment = {Load32(transport, 4), static_cast<uint32_t>(length - headers)};
+    }
   }
 
   seen.is_numbered = identification > 1 || (seen.Key(Likeness::kStream) != 0 && !IsZero(data));
@@ -116,7 +134,7 @@ Sighting SightOuterHeaders(const CaptureReader::Record& record, const Unwrapped&
   const bool ip = v4 || frame.type == kEtherIpv6;
   const size_t header_bytes = v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes;
   if (ip && bytes.size() >= header_bytes) {
-    ReadIp(bytes, v4, seen);
+    ReadIp(bytes, frame.rest.length, v4, seen);
   } else if (depth == 0 || (ip && depth < header_bytes)) {
     seen.Key(Likeness::kBareContent) = kAnyPacket;
   } else {
@@ -138,7 +156,10 @@ Carried ReadInnerFrame(const Frame& inner, size_t depth) {
   const size_t keyed = (v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes) +
                        (tcp ? kTcpHeaderBytes : kUdpHeaderBytes + kPayloadBytes);
   if (!frame.cut && !frame.rest.CutBefore(std::min(keyed, frame.rest.length))) {
-    return {KeyAsInner(seen, Clue::kPacket), seen.place.sender, Clue::kPacket};
+    return {.key = KeyAsInner(seen, Clue::kPacket),
+            .sender = seen.place.sender,
+            .clue = Clue::kPacket,
+            .segment = seen.segment};
   }
   if (is_ip) return {.key = seen.addresses, .clue = Clue::kAddresses};
   const bool has_header = frame.cut && inner.link == Link::kEthernet;
@@ -154,7 +175,8 @@ Sighting Sight(const CaptureReader::Record& record, size_t depth) {
   if (const std::optional<Tunnel> tunnel = FindTunnel(record.frame); tunnel && tunnel->inner) {
     seen.carried = ReadInnerFrame(*tunnel->inner, depth);
   } else if (tunnel && !seen.place.is_tunnel) {
-    seen.carried = {.key = kAnyPacket, .is_esp = tunnel->is_esp};
+    seen.carried = {
+        .key = kAnyPacket, .is_esp = tunnel->is_esp, .is_open_vpn = tunnel->is_open_vpn};
   }
   return seen;
 }
@@ -162,7 +184,7 @@ Sighting Sight(const CaptureReader::Record& record, size_t depth) {
 uint64_t KeyAsInner(const Sighting& seen, Clue clue) {
   if (clue == Clue::kAddresses) return seen.addresses;
   if (clue == Clue::kLength) return seen.length;
-  if (clue == Clue::kNone) return seen.place.is_tunnel ? kAnyPacket : 0;
+  if (clue == Clue::kNone) return kAnyPacket;
   // Offload may merge TCP segments on one side of the tunnel's end, and not on the other.
   const uint64_t stream = seen.Key(Likeness::kStream);
   return stream != 0 ? Mix(stream, seen.addresses) : seen.Key(Likeness::kPacket);

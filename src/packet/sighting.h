@@ -54,11 +54,23 @@ enum class Fate : uint8_t { kCounts, kForwarded, kStacked, kTunnelled, kInDoubt 
 // How much a tunnel's packet shows of the one inside, which may be cut off or encrypted.
 enum class Clue : uint8_t { kPacket, kAddresses, kLength, kNone };
 
+// The sequence numbers of a TCP segment's data. Any other packet has the default.
+struct Segment {
+  bool Overlaps(Segment other) const {
+    return first - other.first < other.bytes || other.first - first < bytes;
+  }
+
+  uint32_t first = 0;
+  uint32_t bytes = 1;
+};
+
 struct Carried {
   uint64_t key = 0;     // That packet's KeyAsInner, or 0 if there is none.
   uint64_t sender = 0;  // Its link address.
   Clue clue = Clue::kNone;
   bool is_esp = false;
+  bool is_open_vpn = false;
+  Segment segment;
 };
 
 // Its hashes are equal in every process, so that all find the same copies.
@@ -80,7 +92,9 @@ struct Sighting {
   Carried carried;
   uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
   uint32_t length = 0;
+  Segment segment;
   bool is_fragment = false;
+  bool may_differ = false;   // From one with the same `frame`, in the bytes that were cut off.
   bool is_numbered = false;  // It has an IPv4 identification, or TCP data with a sequence number.
   Fate fate = Fate::kCounts;
 };

@@ -8,6 +8,8 @@
 namespace needlepoint {
 namespace {
 
+constexpr uint32_t kOpenVpnPort = 1194, kL2tpPort = 1701, kEspPort = 4500;
+
 std::optional<Frame> Behind(FrameRest rest, size_t header_bytes, Link link) {
   if (link == Link::kUnknown || rest.length <= header_bytes) return std::nullopt;
   rest.Skip(header_bytes);
@@ -46,13 +48,30 @@ size_t GtpHeaderBytes(const FrameRest& rest) {
   return bytes;
 }
 
+// Control messages, and versions other than 2, have no PPP frame.
+std::optional<Frame> InL2tp(const FrameRest& rest) {
+  constexpr uint32_t kHasLength = 0x4000, kSequenced = 0x800, kHasOffset = 0x200;
+  if (!rest.Captured(2) || (Load16(rest.bytes, 0) & 0x800f) != 2) return std::nullopt;
+  const uint32_t flags = Load16(rest.bytes, 0);
+  size_t bytes = 6 + ((flags & kHasLength) != 0 ? 2 : 0) + ((flags & kSequenced) != 0 ? 4 : 0);
+  if ((flags & kHasOffset) != 0) {
+    bytes += 2 + (rest.Captured(bytes + 2) ? Load16(rest.bytes, bytes) : 0);
+  }
+  return Behind(rest, bytes, Link::kSerial);
+}
+
+bool HasPort(const FrameRest& rest, uint32_t port) {
+  return rest.Captured(4) && (Load16(rest.bytes, 0) == port || Load16(rest.bytes, 2) == port);
+}
+
 Tunnel InUdp(FrameRest rest) {
   constexpr size_t kVxlanBytes = 8;
   constexpr uint32_t kVxlanStart = 0x08000000, kNextIsEthernet = 3;
   if (!rest.Captured(4)) return {};
-  constexpr uint32_t kEspPort = 4500;
   const uint32_t port = Load16(rest.bytes, 2);
-  if (port == kEspPort || Load16(rest.bytes, 0) == kEspPort) return {.is_esp = true};
+  if (HasPort(rest, kEspPort)) return {.is_esp = true};
+  const bool is_open_vpn = HasPort(rest, kOpenVpnPort);
+  const bool is_l2tp = HasPort(rest, kL2tpPort);
   rest.Skip(kUdpHeaderBytes);
   const uint32_t start = rest.Captured(4) ? Load32(rest.bytes, 0) : 0;
   switch (port) {
@@ -77,7 +96,8 @@ Tunnel InUdp(FrameRest rest) {
     case 30030:
       return {"Juniper's packet mirror"};
     default:
-      return {"", start == kVxlanStart ? Behind(rest, kVxlanBytes, Link::kEthernet) : std::nullopt};
+      if (start == kVxlanStart) return {"", Behind(rest, kVxlanBytes, Link::kEthernet)};
+      return {.inner = is_l2tp ? InL2tp(rest) : std::nullopt, .is_open_vpn = is_open_vpn};
   }
 }
 
@@ -95,6 +115,9 @@ std::optional<Tunnel> FindTunnel(const Frame& frame) {
       return Gre(*rest);
     case kProtoUdp:
       return InUdp(*rest);
+    case kProtoTcp:
+      return HasPort(*rest, kOpenVpnPort) ? std::optional(Tunnel{.is_open_vpn = true})
+                                          : std::nullopt;
     case kProtoEsp:
       return Tunnel{.is_esp = true};
     default:

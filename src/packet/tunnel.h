@@ -13,9 +13,10 @@ struct Tunnel {
   std::optional<Frame> inner;  // If it can be read.
   bool only_mirrors = false;   // Its kind is used for nothing but mirror sessions.
   bool is_esp = false;
+  bool is_open_vpn = false;
 };
 
-// Nothing if the frame cannot be a tunnel's. Any UDP or ESP packet can.
+// Nothing if the frame cannot be a tunnel's. Any UDP or ESP packet can, and TCP at OpenVPN's port.
 std::optional<Tunnel> FindTunnel(const Frame& frame);
 
 }  // namespace needlepoint

@@ -1,0 +1,25 @@
+// Finds the interfaces of tunnels whose packets cannot be read, such as WireGuard's and OpenVPN's.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <span>
+#include <tuple>
+
+#include "packet/sighting.h"
+
+namespace needlepoint {
+
+// One direction of an interface.
+using LinkId = std::tuple<uint64_t, bool, Direction>;
+
+inline LinkId LinkIdOf(const Place& place) {
+  return {place.interface, place.is_tunnel, place.direction};
+}
+
+// Those where a good part of the packets each have an unreadable one that may hold them. Takes
+// sightings in the order of time, and those among them whose outer packet is known.
+absl::flat_hash_set<LinkId> FindSealedLinks(std::span<Sighting* const> sightings,
+                                            const absl::flat_hash_set<const Sighting*>& explained);
+
+}  // namespace needlepoint

@@ -9,3 +9,5 @@
 **Fix.** `sighting.cc` reads the IPv6 fragment header.
 
 **Test.** `CaptureIndexTest.AllFragmentsOfAnOuterPacketAreCopies`.
+
+The test first failed on the fixed code, because its helper labelled every frame as IPv4.

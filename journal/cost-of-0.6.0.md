@@ -27,3 +27,13 @@ With the later fixes, among them the rule for a full cluster and the limit on a 
 
 At full size, four windows of `kestrel-storm` on seed 903 had no refusal and 1,999 results marked exact, in each of three runs of 0.5.0 and of 68a320d.
 They took 228,000 to 230,000 tuples a second before, and 229,000 to 234,000 after. Those answers were not checked: the reference ran out of the time that it was given.
+
+With the margin of registers, the stretches and the changes to slow runs, on seed 904. All 1,994 results of each run were checked:
+
+| at 48440c7 | 0.5.0 | with the fixes |
+|---|---|---|
+| wrong, missing, doubled, late or refused | 0 | 0 |
+| `small-storm`: exact results | all | all |
+| `small-surge`: exact of 1,994 | 1,921; 1,916; 1,915 | 1,920; 1,922; 1,914 |
+| `small-surge`: delivery at p99 | 2.64; 2.68; 2.68 s | 2.64; 2.60; 2.64 s |
+| CPU for both runs and their checks | 191; 212; 194 s | 210; 201; 195 s |

@@ -66,7 +66,8 @@ const std::string kOutbound = "0002 0004 00000002";
 enum class Way : uint8_t { kIn = 0, kOut = 4 };
 
 std::string Cooked(uint32_t interface, Way way, const std::string& ip, int neighbor = 1) {
-  return Record(1, fmt::format("0800 0000 {:08x} 0001 {:02x} {:02x} {:012x}0000 {}", interface,
+  return Record(1, fmt::format("{} 0000 {:08x} 0001 {:02x} {:02x} {:012x}0000 {}",
+                               ip.starts_with('6') ? "86dd" : "0800", interface,
                                static_cast<int>(way), neighbor == 0 ? 0 : 6, neighbor, ip));
 }
 

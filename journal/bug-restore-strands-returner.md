@@ -6,7 +6,7 @@
 
 **Cause.** A file cannot undo a removal, and the switch could not tell a restore from a request.
 
-**Fix.** A running switch remembers the window in which its term began. If it finds itself removed in a restored store that knows of nothing for its name since then, it asks for its place back. One that is restarted during the restore forgets that, and needs `node add`.
+**Fix.** A running switch remembers the latest plan in which it was a member. If it finds itself removed in a restored store that knows of nothing for its name since then, it asks for its place back. One that is restarted during the restore forgets that, and needs `node add`.
 
 **Test.** `test_a_switch_that_was_out_at_the_backup_returns_after_the_restore`.
 
@@ -15,3 +15,5 @@
 The script fails by itself (status 2) if its removal comes before the cluster's first window, as the switch then ends at once. That happened in some reruns.
 
 It also forgot its term as soon as its removal was scheduled (`leaving_returner_stranded`), and now remembers it until that is due. Only the script shows this.
+
+**The second fix broke the first test,** which was not run again until CI. A removal that is called off before it is due leaves one unbroken term, so the term's start says nothing. The switch now remembers the first window of the latest plan that had it.

@@ -99,7 +99,10 @@ absl::Status StandingCluster::AwaitChosen(const Choice& chosen, Nanos timeout) {
     awaited = launch::Enumerate(cluster(), behind);
     for (const NodeName& node : launch::ListNodes(cluster())) {
       if (!awaited.empty() || node.role != launch::kEtcdRole || !chosen(node)) continue;
-      if (!self_->store_admin().HasQuorum(node.index)) awaited = node.ToString();
+      // A founder's first etcd may have a quorum, though its guard is about to start it over.
+      const std::optional<store::GuardState> guard = self_->store_admin().AskGuards()[node.index];
+      const bool serves = guard && guard->serving && self_->store_admin().HasQuorum(node.index);
+      if (!serves) awaited = node.ToString();
     }
     if (awaited.empty()) return absl::OkStatus();
     progress.Show("Waiting for " + awaited);

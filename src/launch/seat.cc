@@ -102,25 +102,24 @@ class Homecoming {
             const std::string& epoch) {
     const planning::Members& members = plan.members;
     const Window now = WindowOf(self.loop().Now(), self.cluster().config.window_length);
-    if (const planning::Member& member = members.switches[seat];
-        member.ServesFrom(std::max(plan.from, now))) {
-      term_ = {epoch, member.terms.back().first};
+    if (members.switches[seat].ServesFrom(std::max(plan.from, now))) {
+      seen_ = {epoch, plan.from};
       return false;
     }
-    if (term_ && (term_->epoch == epoch || !KnowsNothingSince(members, entry.name, term_->first)))
-      term_.reset();
-    if (!term_) return false;
+    if (seen_ && (seen_->epoch == epoch || !KnowsNothingSince(members, entry.name, seen_->from)))
+      seen_.reset();
+    if (!seen_) return false;
     SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(),
                             self.cluster().SiteOf(entry), "", /*returns=*/true});
     return true;
   }
 
  private:
-  struct Term {
+  struct Seen {
     std::string epoch;  // The store's.
-    Window first = 0;
+    Window from = 0;
   };
-  std::optional<Term> term_;
+  std::optional<Seen> seen_;  // The latest plan in which it was a member.
 };
 
 class StreamSeat : public std::enable_shared_from_this<StreamSeat> {

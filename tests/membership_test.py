@@ -191,6 +191,17 @@ class ClusterFileTest(MembershipTestCase):
         self.await_window(self.watched_from)
         self.assert_canaries(self.watched_from)
 
+    def test_a_switch_follows_a_request_for_another_site_than_its_files(self) -> None:
+        self.start_without(1)
+        switch = self.processes("switch")[0]
+        entry = ["switch", switch["id"], switch["address"], "--site", "elsewhere"]
+        moved = self.ask("node", "add", *entry)["from"]
+        query = "query sites { packets | reduce n = count() by site }"
+        self.succeed("query", "add", self.write("sites.npq", query))
+        result = self.results("sites", "--from", moved + 4, "--count", 1)[0]
+        self.assertEqual(result["status"], "exact", result)
+        self.assertIn("elsewhere", [row["site"] for row in result["rows"]])
+
     def test_a_switch_that_joined_after_a_backup_joins_again_after_the_restore(self) -> None:
         def counts_it() -> bool:
             result = self.results("canary_switches", "--count", 1)[0]

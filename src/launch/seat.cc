@@ -69,7 +69,7 @@ void EnrollIfDue(Participant& self, const SwitchEntry& entry,
   const std::string site = self.cluster().SiteOf(entry);
   if (const auto id = FindSeat(self, entry, plans)) {
     const planning::Member& member = plan->members.switches[*id];
-    if (site.empty() || member.IsRemoved() || !member.site_by_request) return;
+    if (site != plan->members.SiteOf(*id) || member.IsRemoved() || !member.site_by_request) return;
   }
   SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(), site,
                           FormerName(self, entry, plan->members)});

@@ -144,8 +144,9 @@ class Editor {
   }
 
   // For a switch that asks to join, and has a seat. Its file's site is the file's to take away.
-  Verdict Confirm(const NodeChange& change, Member& member) const {
-    if (!change.site.empty() && !member.IsRemoved()) member.site_by_request = false;
+  Verdict Confirm(const NodeChange& change, uint32_t id) const {
+    Member& member = members_.switches[id];
+    if (change.site == members_.SiteOf(id) && !member.IsRemoved()) member.site_by_request = false;
     return Keep(change.id, member);
   }
 
@@ -166,7 +167,7 @@ class Editor {
     const std::optional<uint32_t> same =
         change.only_if_new ? members_.FindSeat(change.id, change.address, change.site)
                            : members_.FindSwitchAt(change.id, change.address, change.site);
-    if (same && change.only_if_new) return Confirm(change, all[*same]);
+    if (same && change.only_if_new) return Confirm(change, *same);
     const bool returns = same && same == last;
     if (returns && IsOpen(all[*same], from_)) return Keep(change.id, all[*same]);
     const std::vector<uint32_t> selves = OldSelves(change);
@@ -196,7 +197,7 @@ class Editor {
     std::string site = change.site.empty() ? change.id : change.site;
     if (change.site.empty() && old &&
         (members_.switches[*old].site_by_request || !change.only_if_new)) {
-      site = topology.sites[topology.switches[*old].site];
+      site = members_.SiteOf(*old);
       member.site_by_request = true;
     }
     const auto site_id =

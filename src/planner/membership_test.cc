@@ -261,7 +261,7 @@ TEST_F(MembershipTest, AFileUndoesNoRequest) {
   Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
   Apply({Role::kSwitch, "lon-1", "h:1", "par"});
   Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
-  EXPECT_EQ(SiteFor("lon"), "removed");
+  EXPECT_EQ(SiteFor("lon"), "par");
   Enroll({Role::kSwitch, "lon-1", "h:1", "par"});
   Remove(Role::kSwitch, "lon-1");
   Enroll({Role::kSwitch, "lon-1", "h:1"});

@@ -145,10 +145,11 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
 // Drained switches may be the cure for those in service, so they have a say on their own return.
 void Scheduler::CheckClock(const SharedSnapshot& base) {
   const Window present = base->Present(calendar_.Current());
-  const bool undrains =
-      std::ranges::any_of(batch_, [](const Job& job) { return !job.request.undrain.empty(); });
-  std::vector<uint32_t> switches = undrains ? base->plan->members.SwitchesIn(present)
-                                            : planning::WitnessesIn(*base->plan, present);
+  std::vector<planning::Drain> drains = base->plan->drains;
+  for (const Job& job : batch_) {
+    for (const std::string& name : job.request.undrain) SetDrained(drains, name, false, present);
+  }
+  std::vector<uint32_t> switches = planning::WitnessesIn(base->plan->members, drains, present);
   witness_.Ask(std::move(switches), [this, base](ClockWitness::Finding finding) {
     if (finding == ClockWitness::Finding::kWrong) {
       return FailBatch(absl::UnavailableError(

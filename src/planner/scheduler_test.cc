@@ -265,6 +265,17 @@ TEST_F(SchedulerTest, ADrainedSwitchIsAskedTheTimeOnlyForItsReturn) {
   EXPECT_EQ(std::ranges::count_if(sent_, is_pull), cluster_.topology.switches.size());
 }
 
+TEST_F(SchedulerTest, SwitchesThatStayDrainedHaveNoSayOnAnothersReturn) {
+  Start();
+  ASSERT_TRUE(Submit({.drain = {"ams-1", "fra-1"}}).ok());
+  sent_.clear();
+  ASSERT_TRUE(Submit({.undrain = {"ams-1"}}).ok());
+  const auto is_pull = [](const auto& sent) {
+    return std::holds_alternative<messages::Pull>(sent);
+  };
+  EXPECT_EQ(std::ranges::count_if(sent_, is_pull), 1);
+}
+
 TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {
   Start();
   planning::Change expiring = TestChange(TestSource("brief"));

@@ -53,9 +53,9 @@ std::optional<uint32_t> Members::FindSeat(std::string_view name, std::string_vie
                                           std::string_view site) const {
   const std::optional<uint32_t> last = FindSwitchAt(name, address, "");
   if (!last || switches[*last].IsRemoved() || switches[*last].site_by_request) {
-    return FindSwitchAt(name, address, site);
+    return FindSwitchAt(name, address, site) ? last : std::nullopt;
   }
-  const bool stays = topology.sites[topology.switches[*last].site] == (site.empty() ? name : site);
+  const bool stays = SiteOf(*last) == (site.empty() ? name : site);
   return stays ? last : std::nullopt;
 }
 

@@ -38,6 +38,10 @@ struct Members {
   std::vector<uint32_t> SwitchesIn(Window window) const;
   std::vector<uint32_t> StreamsIn(Window window) const;
 
+  const std::string& SiteOf(uint32_t id) const {
+    return topology.sites[topology.switches[id].site];
+  }
+
   // The ids under which a switch serves in that window or later. It has several if it is to move.
   std::vector<uint32_t> SwitchesNamed(std::string_view name, Window from) const;
 

@@ -4,11 +4,13 @@
 
 namespace needlepoint::planning {
 
-std::vector<uint32_t> WitnessesIn(const Plan& plan, Window window) {
-  const std::vector<uint32_t> members = plan.members.SwitchesIn(window);
+std::vector<uint32_t> WitnessesIn(const Members& members, const std::vector<Drain>& drains,
+                                  Window window) {
+  const std::vector<uint32_t> all = members.SwitchesIn(window);
   std::vector<uint32_t> undrained;
-  std::ranges::set_difference(members, plan.DrainedIn(window), std::back_inserter(undrained));
-  return undrained.empty() ? members : undrained;
+  std::ranges::set_difference(all, DrainedIn(drains, members, window),
+                              std::back_inserter(undrained));
+  return undrained.empty() ? all : undrained;
 }
 
 }  // namespace needlepoint::planning

@@ -3,12 +3,13 @@
 
 #include <vector>
 
-#include "planning/plan.h"
+#include "planning/drains.h"
 
 namespace needlepoint::planning {
 
 // The ids of the window's members, in order. Drained ones may be off or have any time, so they are
 // left out, unless there are no others.
-std::vector<uint32_t> WitnessesIn(const Plan& plan, Window window);
+std::vector<uint32_t> WitnessesIn(const Members& members, const std::vector<Drain>& drains,
+                                  Window window);
 
 }  // namespace needlepoint::planning

@@ -6,10 +6,8 @@ namespace needlepoint::planning {
 namespace {
 
 TEST(Witnesses, KnownBugNoDrainedSwitchJudgesAClock) {
-  Plan plan;
-  plan.members = FirstMembers({.switches = {{"a", 0}}}, 1);
-  plan.drains = {{"a", 0, kNever}};
-  EXPECT_TRUE(WitnessesIn(plan, 5).empty());
+  const Members members = FirstMembers({.switches = {{"a", 0}}}, 1);
+  EXPECT_TRUE(WitnessesIn(members, {{"a", 0, kNever}}, 5).empty());
 }
 
 }  // namespace

@@ -141,7 +141,7 @@ void StreamNode::FollowMembers(Window closing) {
   const std::pair<Window, const planning::Plan*> source(closing, plan.get());
   if (plan && std::exchange(roster_of_, source) != source) {
     roster_ = {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
-               planning::WitnessesIn(*plan, closing)};
+               planning::WitnessesIn(plan->members, plan->drains, closing)};
     clock_.KeepOnlyVotesOf(roster_.witnesses);
   }
   const int64_t nodes = context_.nodes();

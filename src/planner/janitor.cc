@@ -69,7 +69,20 @@ absl::Status Janitor::Read(store::TxnResult result) {
   }
   sweeps_.push_back(result.revision);
   if (sweeps_.size() > InRealTime(kReceiptLifeSweeps)) sweeps_.pop_front();
+  CountIdleSweep();
   return absl::OkStatus();
+}
+
+// With no query, the settled mark stands still. Sweeps then tell the time, as they cannot leap.
+void Janitor::CountIdleSweep() {
+  const Window settled = survey_->cursors.settled;
+  const SharedSnapshot& latest = latest_.Cached();
+  const bool stands = std::exchange(idle_mark_, settled) == settled;
+  const bool idle = stands && latest && !context_.cluster.unpaced &&
+                    std::ranges::all_of(latest->plan->queries, [&](const auto& query) {
+                      return query.last_window < settled;
+                    });
+  idle_sweeps_ = idle ? idle_sweeps_ + 1 : 0;
 }
 
 void Janitor::DeletePlans() {
@@ -106,13 +119,14 @@ void Janitor::DeleteReceipts() {
   Run(std::move(txn), [this] { DeleteReceipts(); });
 }
 
-// Judged by commits alone, so that a wrong clock deletes nothing.
+// Judged by commits and sweeps, so that a wrong clock deletes nothing.
 Window Janitor::Horizon() const {
   const Nanos length = context_.WindowLength();
   // Either the stream nodes' clocks or this one may be far ahead.
   const Window now =
       context_.cluster.unpaced ? kNever : context_.WindowAt(context_.environment.Now());
-  Window horizon = CountBack(context_.cluster.timeline, std::min(survey_->cursors.settled, now),
+  const Window end = survey_->cursors.settled + idle_sweeps_ * kSweepInterval / length;
+  Window horizon = CountBack(context_.cluster.timeline, std::min(end, now),
                              (context_.cluster.config.retention + length - 1) / length);
   horizon = CountPastStretches(survey_->repeats, horizon);
   // A replay can run through the retention faster than any receiver takes its events.

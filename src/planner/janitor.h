@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "planner/context.h"
+#include "planner/latest_plan.h"
 #include "planner/scales.h"
 #include "store/plan_log.h"
 #include "store/result_log.h"
@@ -20,8 +21,8 @@ inline constexpr int kReceiptLifeSweeps = kRetrySweeps + kRequestLifeSweeps + 2;
 
 class Janitor {
  public:
-  Janitor(const Context& context, size_t max_retained_bytes)
-      : context_(context), max_retained_bytes_(max_retained_bytes) {}
+  Janitor(const Context& context, const LatestPlan& latest, size_t max_retained_bytes)
+      : context_(context), latest_(latest), max_retained_bytes_(max_retained_bytes) {}
 
   // Every planner weighs what is committed, so that it can take over.
   Scales& scales() { return scales_; }
@@ -40,6 +41,7 @@ class Janitor {
   };
 
   absl::Status Read(store::TxnResult result);
+  void CountIdleSweep();
   void DeletePlans();
   size_t InRealTime(int sweeps) const;
   void DeleteReceipts();
@@ -51,10 +53,13 @@ class Janitor {
   void Run(store::Txn txn, std::function<void()> then);
 
   const Context& context_;
+  const LatestPlan& latest_;
   const size_t max_retained_bytes_;
   std::optional<Survey> survey_;  // Of the sweep under way.
   Scales scales_{context_};
   std::deque<store::Revision> sweeps_;  // Where the last few began.
+  int64_t idle_sweeps_ = 0;             // In a row, that found no query and this settled mark.
+  Window idle_mark_ = 0;
 };
 
 }  // namespace needlepoint::planner

@@ -66,6 +66,47 @@ TEST_F(JanitorTest, ResultsThatAreDatedFarAheadDeleteNothing) {
   EXPECT_EQ(OldestResult(), kFirst);
 }
 
+class IdleJanitorTest : public JanitorTest {
+ protected:
+  void SetUp() override {
+    cluster_.config.retention = 20 * kLength;
+    Start();
+    Play(10);
+  }
+
+  void Idle(Window windows) { time_.RunFor(windows * kLength); }
+
+  void RemoveTheQuery() {
+    const Window end = Change({"q"}).first_window;
+    time_.RunUntil(end * kLength);
+    for (Window window = kFirst + 10; window < end; ++window) {
+      PutResults(database_, {TestResult("q", window)}, window + 1);
+    }
+  }
+};
+
+TEST_F(IdleJanitorTest, ResultsExpireThoughNoQueryIsLeft) {
+  RemoveTheQuery();
+  Idle(1);
+  EXPECT_EQ(OldestResult(), kFirst);
+  Idle(14);
+  EXPECT_LE(std::abs(time_.Now() / kLength - 22 - OldestResult()), 2);
+  Idle(10);
+  EXPECT_TRUE(Stored(store::kResults.From(0)).empty());
+}
+
+TEST_F(IdleJanitorTest, NothingExpiresWhileResultsAreOwed) {
+  Idle(40);
+  EXPECT_EQ(OldestResult(), kFirst);
+}
+
+TEST_F(IdleJanitorTest, AClockThatLeapsDeletesNothing) {
+  RemoveTheQuery();
+  for (auto& planner : planners_) planner->environment.SetClockError(1'000 * kLength);
+  Idle(4);
+  EXPECT_EQ(OldestResult(), kFirst);
+}
+
 TEST_F(JanitorTest, ShortensTheRetentionRatherThanFillTheStore) {
   max_bytes_ = 2'000;
   Start();
@@ -165,6 +206,7 @@ TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
   cluster_.config.retention = 20 * kLength;
   cluster_.timeline = {{{kFirst, kFirst + 9}, {kFirst + 5'000}}};
   Start();
+  Change(TestChange(TestSource("q")));
   for (const auto& planner : planners_) planner->environment.SetClockError(5'016 * kLength);
   for (const Window window : {kFirst, kFirst + 4, kFirst + 5, kFirst + 5'015}) {
     PutResults(database_, {TestResult("q", window)}, window);
@@ -190,6 +232,7 @@ TEST_F(JanitorTest, AStretchIsKeptFromBeforeItsFirstWindowForAsLongAsItsLast) {
   constexpr Window kLater = kFirst + 10'000;
   cluster_.config.retention = 20 * kLength;
   Start();
+  Change(TestChange(TestSource("q")));
   for (const auto& planner : planners_)
     planner->environment.SetClockError((kLater + 31 - kFirst) * kLength);
   const auto floor_after = [&](Window window) {

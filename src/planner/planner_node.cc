@@ -6,7 +6,7 @@ PlannerNode::PlannerNode(net::Cluster cluster, uint32_t index, net::Environment&
                          store::Store& store, std::shared_ptr<planning::Planner> planner,
                          size_t max_retained_bytes)
     : context_{std::move(cluster), index, environment, store, std::move(planner)},
-      janitor_(context_, max_retained_bytes) {}
+      janitor_(context_, latest_, max_retained_bytes) {}
 
 void PlannerNode::Start() {
   results_.Observe([this](const SharedRecord& record) {

@@ -8,6 +8,7 @@
 #include "planner/request.h"
 #include "query/compile.h"
 #include "store/keys.h"
+#include "store/result_log.h"
 
 namespace needlepoint::planner {
 namespace {
@@ -55,13 +56,19 @@ void Take(planning::Decision decision, const std::vector<query::Query>& queries,
   rebuilt.all = std::move(decision.plan);
 }
 
-Rebuilt PlanStanding(planning::Planner& planner, Catalog catalog, uint64_t secret) {
-  std::erase_if(catalog.queries, [](const auto& query) { return query.last_window != kNever; });
-  Rebuilt rebuilt;
+// Plans the queries as a cluster's first ones.
+void PlanAfresh(planning::Planner& planner, const Catalog& catalog, uint64_t secret,
+                Rebuilt& rebuilt) {
   const std::vector<query::Query> queries = CompileMissing(catalog.queries, rebuilt);
   Take(catalog.members ? planner.StartWith(*catalog.members, queries, 0, secret)
                        : planner.Start(queries, 0, secret),
        queries, rebuilt);
+}
+
+Rebuilt PlanStanding(planning::Planner& planner, Catalog catalog, uint64_t secret) {
+  std::erase_if(catalog.queries, [](const auto& query) { return query.last_window != kNever; });
+  Rebuilt rebuilt;
+  PlanAfresh(planner, catalog, secret, rebuilt);
   return rebuilt;
 }
 
@@ -80,6 +87,29 @@ void PlanRest(planning::Planner& planner, const Catalog& catalog, Window from, R
                        ends.at(query.text) == kNever ? 0 : kNever / 2});
   }
   Take(planner.Admit(rebuilt.all, changes, from), queries, rebuilt);
+}
+
+// The room that is left is less than the queries had before. So if that drops one that still owes
+// a result in `owed`, they are all planned afresh, provided that they all fit.
+void PlanOwed(planning::Planner& planner, const Catalog& catalog, Window from,
+              Timeline::Stretch owed, Rebuilt& rebuilt) {
+  const auto earlier = rebuilt.failures;
+  PlanRest(planner, catalog, from, rebuilt);
+  const auto is_dropped = [&](const Catalog::Query& query) {
+    return std::min(query.last_window, owed.last) >= owed.first &&
+           rebuilt.failures.contains(query.text) && !earlier.contains(query.text);
+  };
+  if (std::ranges::none_of(catalog.queries, is_dropped)) return;
+  Rebuilt afresh{.failures = earlier};
+  CompileMissing(catalog.queries, afresh);
+  const size_t failures = afresh.failures.size();
+  PlanAfresh(planner, catalog, rebuilt.all.program.secret, afresh);
+  if (afresh.failures.size() == failures) rebuilt = std::move(afresh);
+  for (const Catalog::Query& query : catalog.queries) {
+    if (!is_dropped(query)) continue;
+    spdlog::error("version {} of the query {} ends early: {}", query.version, query.name,
+                  rebuilt.failures.at(query.text));
+  }
 }
 
 // Takes the queries that cannot run off the catalog's list, and keeps the standing ones as failed.
@@ -121,6 +151,7 @@ void Rebuilder::Run() {
   const auto on_heads = [this](absl::StatusOr<store::TxnResult> read) {
     if (!read.ok()) return Stop(read.status(), kBeat);
     revision_ = read->revision;
+    settled_ = store::WindowMark::Decode(read->entries[1]).value_or(0);
     for (const store::Entry& entry : read->entries[0]) {
       const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(entry);
       if (!head.ok()) return Stop(head.status(), kPauseAfterDamage);
@@ -130,7 +161,7 @@ void Rebuilder::Run() {
     spdlog::info("another release wrote the plans: compiling its queries again");
     ReadCatalogs();
   };
-  context_.store.Run({.then = {store::Get(store::PlanHeads())}}, on_heads);
+  context_.store.Run({.then = {store::Get(store::PlanHeads()), store::kSettled.Read()}}, on_heads);
 }
 
 void Rebuilder::ReadCatalogs() {
@@ -146,12 +177,14 @@ void Rebuilder::ReadCatalogs() {
 
 void Rebuilder::Compile() {
   const auto work = [planner = context_.planner, heads = heads_, catalogs = catalogs_,
-                     secret = context_.environment.Random(), id = context_.environment.Random()] {
+                     settled = settled_, secret = context_.environment.Random(),
+                     id = context_.environment.Random()] {
     // The latest plan goes first, so that no query that has ended takes a running one's room.
     Rebuilt rebuilt = PlanStanding(*planner, catalogs.back(), secret);
     std::vector<store::Publication> publications(heads.size());
     for (size_t i = heads.size(); i-- > 0;) {
-      PlanRest(*planner, catalogs[i], heads[i].from, rebuilt);
+      const Window last = i + 1 < heads.size() ? heads[i + 1].from - 1 : kNever;
+      PlanOwed(*planner, catalogs[i], heads[i].from, {settled, last}, rebuilt);
       const Catalog catalog = SetAside(catalogs[i], rebuilt.failures);
       const Plan plan = planner->Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan;
       publications[i] = store::PrepareRewrite(plan, catalog, heads[i], id);

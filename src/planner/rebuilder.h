@@ -28,6 +28,7 @@ class Rebuilder {
   const Context& context_;
   bool busy_ = false;
   store::Revision revision_ = 0;  // No other planner has written a head since.
+  Window settled_ = 0;
   std::vector<store::PlanHead> heads_;
   std::vector<store::Catalog> catalogs_;
   std::vector<store::Publication> publications_;

@@ -116,6 +116,63 @@ TEST_F(RebuilderTest, QueriesThatWereRemovedTakeNoRoomFromRunningOnes) {
   EXPECT_EQ(Latest()->catalog.queries, running);
 }
 
+class EndingQueryTest : public RebuilderTest {
+ protected:
+  // A first plan that is full, of which some queries are to end later.
+  void SetUp() override {
+    std::vector<query::Query> queries;
+    for (int i = 0; i < kFillers; ++i) queries.push_back(*Filler("q", i).query);
+    const planning::Plan full = make_planner_(cluster_)->Start(queries, kFirst, 1).plan;
+    ASSERT_LT(full.queries.size(), kFillers);
+    Start();
+    time_.RunFor(kBeat);
+    const store::PlanHead head = Latest()->head;
+    const store::Publication first = store::PreparePlan(full, store::MakeCatalog(full), &head, 1);
+    ASSERT_TRUE(Await<store::TxnResult>([&](auto done) { Publish(store_, first, done); }).ok());
+    for (size_t i = 0; i < full.queries.size(); i += 3) {
+      ending_.changes.push_back({full.queries[i].name});
+    }
+  }
+
+  void Upgrade() {
+    before_ = Catalogs();
+    for (auto& planner : planners_) planner.reset();
+    MakeForeign();
+    Restart(0);
+    time_.RunFor(10 * kBeat);
+  }
+
+  Request ending_{.window = kFirst + 90};
+};
+
+TEST_F(EndingQueryTest, RunsOnInAFullCluster) {
+  ASSERT_TRUE(Submit(ending_).ok());
+  const size_t running = Latest()->plan->queries.size();
+  Upgrade();
+  ASSERT_EQ(Latest()->plan->queries.size(), running);
+  EXPECT_TRUE(Catalogs() == before_);
+}
+
+TEST_F(EndingQueryTest, StillOwesItsLastWindows) {
+  ending_.window.reset();
+  time_.RunFor(2 * kLength);
+  ASSERT_TRUE(Submit(ending_).ok());
+  Upgrade();
+  EXPECT_TRUE(Catalogs() == before_);
+}
+
+TEST_F(EndingQueryTest, RunsUntilItsNextVersionBegins) {
+  const SharedSnapshot latest = Latest();
+  for (planning::Change& change : ending_.changes) {
+    std::string text = FindQuery(*latest->plan, change.name)->text;
+    change = TestChange(text.insert(text.find('{'), R"([severity = "high"] )"));
+  }
+  ASSERT_TRUE(Submit(ending_).ok());
+  ASSERT_EQ(FindQuery(*Latest()->plan, ending_.changes[0].name)->version, 2);
+  Upgrade();
+  EXPECT_TRUE(Catalogs() == before_);
+}
+
 class FailedQueryTest : public RebuilderTest {
  protected:
   static constexpr const char* kText = "query outdated { packets | frobnicate }";

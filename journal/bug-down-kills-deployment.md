@@ -11,6 +11,7 @@ A new mark in the file would have left the local clusters of earlier releases wi
 
 A file without any credentials still counted as a local cluster's, in case an early release wrote such. The history shows that none did, so it is refused too.
 
-**What is left.** If the kernel lacks `CONFIG_INET_DIAG`, a file from `init` on loopback is taken for a local cluster's, as earlier releases wrote the same for both there.
+Without `CONFIG_INET_DIAG`, a file from `init` on loopback was still taken for a local cluster's, as earlier releases wrote the same for both there.
+That exception is gone, so the rule asks the kernel nothing. **Cost:** on such a kernel, an earlier release's local cluster needs its `credentials` renamed to `store-credentials`.
 
-**Tests.** `FolderTest.test_a_deployment_on_loopback_is_not_purged_either` and `test_nor_is_one_without_credentials`.
+**Tests.** `FolderTest.test_a_deployment_on_loopback_is_not_purged_either` and `test_nor_is_one_without_credentials`, and `LocalUsersTest.ADeploymentOnLoopbackIsNoLocalCluster`.

@@ -3,9 +3,9 @@
 import hashlib
 import json
 import os
-import re
 import shutil
 import stat
+import unittest
 from pathlib import Path
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
@@ -99,20 +99,25 @@ class BackupTest(ClusterTestCase):
         self.assertEqual(len(list(self.dir.glob("etcd-*/replaced"))), 3)
 
     def test_a_restore_where_the_member_does_not_run_is_refused(self) -> None:
-        text = (self.dir / "cluster.toml").read_text()
-        hosts = iter(f"127.0.0.{1 + port // 3}" for port in range(9))
-        etcd = re.compile(r"\[\[cluster\.nodes\.etcd\]\][^[]*")
-        text = etcd.sub(lambda one: re.sub(r"127\.0\.0\.1", lambda _: next(hosts), one[0]), text)
-        file = self.dir / "apart.toml"
-        file.write_text(text)
+        cluster = "--cluster", self.dir / "cluster.toml", "--id=0"
         self.succeed("down")
         (self.folder / "host-1" / "etcd-1").mkdir(parents=True)
-        for name, words in ("mistyped", "does not exist"), ("host-1", "the folder of etcd 1"):
+        (self.folder / "wrong").mkdir()
+        for name in "mistyped", "host-1", "wrong":
             place = self.folder / name
-            done = needlepoint("restore", self.file, "--cluster", file, "--id=0", "--dir", place)
+            done = needlepoint("restore", self.file, *cluster, "--dir", place)
             self.assertEqual(done.returncode, 2, done.stdout)
-            self.assertIn(words, done.stderr)
+            self.assertIn("has not run in", done.stderr)
             self.assertFalse((place / "etcd-0").exists())
+        (place / "etcd-0").mkdir()
+        self.assertEqual(needlepoint("restore", self.file, *cluster, "--dir", place).returncode, 0)
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_a_member_that_root_runs_in_a_users_folder_stays_roots(self) -> None:
+        self.succeed("down")
+        os.chown(self.dir, NOBODY, NOBODY)
+        self.succeed("restore", self.file, "--cluster", self.dir / "cluster.toml")
+        self.assertEqual((self.dir / "etcd-0").stat().st_uid, 0)
 
     def test_a_restore_that_fails_leaves_no_copy_behind(self) -> None:
         header = self.file.read_bytes().partition(b"\n")[0]

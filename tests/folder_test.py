@@ -3,7 +3,6 @@
 import fcntl
 import os
 import re
-import shutil
 import subprocess
 import sys
 import time
@@ -86,23 +85,18 @@ class FolderTest(ClusterTestCase):
         for path in self.dir, *self.dir.rglob("*"):
             os.chown(path, NOBODY, NOBODY)
         by_hand = [["etcd", "--id", 0, flag] for flag in ("--start-alone", "--trust-disk")]
+        by_hand.append(["etcd", "--id", 0])
         for command in ["up"], ["restore", backup], ["node", "add", "stream"], *by_hand:
             self.assert_refused(f"user {NOBODY}", *command)
         self.assertEqual(processes_using(self.dir), [])
         self.succeed("down")
 
     @unittest.skipUnless(os.geteuid() == 0, "needs root")
-    @unittest.expectedFailure
-    def test_a_guard_that_root_starts_leaves_its_owner_a_readable_disk(self):
-        self.succeed("up", "--scenario", DEMO, "--config", self.write("c.toml", "store.nodes = 1"))
-        self.succeed("down")
-        disk = self.dir / "etcd-0"
-        shutil.rmtree(disk / "data")
-        for path in self.dir, *self.dir.rglob("*"):
-            os.chown(path, NOBODY, NOBODY)
-        guard = self.background("etcd", "--id", 0, "--dir", self.dir)
-        eventually(lambda: guard.poll() is not None or (disk / "data" / "member").exists())
-        self.assertEqual({path.stat().st_uid for path in disk.iterdir()}, {NOBODY})
+    def test_root_starts_no_guard_on_another_users_disk(self):
+        hosts = [f"--{role}-hosts=127.0.0.1" for role in ("switch", "stream", "planner", "etcd")]
+        needlepoint("init", "--out", self.dir / "cluster.toml", "--scenario", DEMO, *hosts)
+        os.chown(self.put("etcd-0/cluster-id").parent, NOBODY, NOBODY)
+        self.assert_refused(f"user {NOBODY}", "etcd", "--id", 0)
 
     def test_locks_that_any_user_can_take_hold_up_nothing(self):
         self.succeed("up", "--scenario", DEMO)

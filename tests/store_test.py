@@ -1,14 +1,32 @@
 """An etcd member that returns with an old, empty or full disk loses no acknowledged query."""
 
+import base64
+import contextlib
+import http.client
 import json
 import os
+import re
 import shutil
 import signal
+import ssl
 import subprocess
+import tomllib
 import unittest.mock
 from pathlib import Path
 
 from local_cluster import DEMO, PATIENCE_SECONDS, ClusterTestCase, eventually, needlepoint
+
+
+def ask_etcd(folder, path, **fields):
+    """Member 0's response, unread. Bytes are sent as etcd wants them."""
+    keys = folder / "store-credentials"
+    tls = ssl.create_default_context(cafile=keys / "ca.pem")
+    tls.load_cert_chain(keys / "node.pem", keys / "node-key.pem")
+    member = tomllib.loads((folder / "cluster.toml").read_text())["cluster"]["nodes"]["etcd"][0]
+    link = http.client.HTTPSConnection(member["address"], timeout=PATIENCE_SECONDS, context=tls)
+    body = json.dumps(fields, default=lambda value: base64.b64encode(value).decode())
+    link.request("POST", f"/v3/{path}", body, {"Connection": "close"})
+    return link.getresponse()
 
 
 class BadDiskTest(ClusterTestCase):
@@ -216,6 +234,26 @@ class BadDiskTest(ClusterTestCase):
         eventually(lambda: self.states() == ["up", "down", "up"])
         self.assert_runs("precious")
 
+    def test_trusted_disks_serve_nothing_in_the_epoch_that_may_have_lost_writes(self):
+        epochs = []
+
+        def read_epoch():
+            with contextlib.suppress(OSError), ask_etcd(self.dir, "kv/range", key=b"epoch") as read:
+                if read.status == http.HTTPStatus.OK:
+                    epochs.append(json.load(read).get("kvs"))
+                    return True
+            return False
+
+        eventually(read_epoch)
+        self.succeed("down")
+        for member in 0, 1:
+            self.guard(member, "--trust-disk")
+        eventually(read_epoch)
+        self.assertNotEqual(*epochs)
+        self.guard(2)
+        eventually(lambda: self.states() == ["up"] * 3)
+        self.assertTrue((self.data(2).parent / "replaced").exists())
+
     def test_a_store_that_was_begun_anew_outranks_a_disk_of_the_one_before(self):
         self.succeed("backup", self.folder / "saved")
         self.succeed("restore", self.folder / "saved")
@@ -271,6 +309,25 @@ class BadDiskTest(ClusterTestCase):
         eventually(lambda: self.states() == ["up"] * 3)
         self.kill("etcd", 0)
         self.assert_runs("precious")
+
+
+class LoneMemberTest(ClusterTestCase):
+    def test_a_copy_that_stalls_is_cut_off_before_the_quota_is_full(self):
+        self.succeed("up", "--scenario", DEMO, "--config", self.write("c.toml", "store.nodes = 1"))
+        self.succeed("down")
+        file = self.dir / "cluster.toml"
+        quota = f"[cluster]\nstore_quota_bytes = {64 << 20}\n"
+        text = re.sub(r"store_quota_bytes = .*\n", "", file.read_text())
+        file.write_text(text.replace("[cluster]\n", quota))
+        self.succeed("up")
+        self.add_query("precious")
+        for i in range(40):
+            ask_etcd(self.dir, "kv/put", key=b"ballast/%d" % i, value=bytes(1 << 20)).close()
+        with ask_etcd(self.dir, "maintenance/snapshot"):
+            log = self.dir / "logs" / "etcd-0.log"
+            eventually(lambda: "as if a backup had stalled" in log.read_text())
+        self.assert_runs("precious")
+        self.succeed("backup", self.folder / "saved")
 
 
 class EtcdProgramTest(ClusterTestCase):

@@ -8,7 +8,6 @@
 #include "launch/roles.h"
 #include "launch/supervisor.h"
 #include "net/credentials.h"
-#include "net/this_machine.h"
 #include "store/etcd_admin.h"
 #include "store/etcd_backup.h"
 #include "store/etcd_folder.h"
@@ -74,24 +73,13 @@ absl::Status RestoreMember(const Options& options, const launch::ClusterFile& cl
 }
 
 // A restore where the member does not run would seem to work, and change nothing.
-absl::Status CheckPlace(const fs::path& dir, const launch::ClusterFile& cluster, size_t member) {
+absl::Status CheckPlace(const fs::path& dir, size_t member) {
   const fs::path folder = launch::EtcdFolder(dir, member);
   if (fs::exists(folder)) return absl::OkStatus();
-  const auto refuse = [&](const std::string& doubt) {
-    return BadInput(
-        "{}, so nothing was changed: check --id and --dir. If etcd {} is to run on a new disk "
-        "there, create {} first",
-        doubt, member, folder.string());
-  };
-  if (!fs::exists(dir)) return refuse(fmt::format("{} does not exist", dir.string()));
-  const std::string& host = cluster.etcd[member].address.host;
-  for (size_t other = 0; other < cluster.etcd.size(); ++other) {
-    if (cluster.etcd[other].address.host != host && fs::exists(launch::EtcdFolder(dir, other))) {
-      return refuse(fmt::format("{} is the folder of etcd {}", dir.string(), other));
-    }
-  }
-  if (net::IsThisMachine(host)) return absl::OkStatus();
-  return refuse(fmt::format("etcd {} runs on {}, which seems to be another host", member, host));
+  return BadInput(
+      "etcd {} has not run in {}, so nothing was changed: check the host, --id and --dir. If it is "
+      "to run on a new disk there, create {} first",
+      member, dir.string(), folder.string());
 }
 
 absl::Status RestoreDeployment(const Options& options, const store::BackupHeader& header) {
@@ -105,7 +93,7 @@ absl::Status RestoreDeployment(const Options& options, const store::BackupHeader
     return BadInput("give this host's etcd member with --id, from 0 to {}",
                     cluster.etcd.size() - 1);
   }
-  NP_RETURN_IF_ERROR(CheckPlace(options.cluster.dir, cluster, member));
+  NP_RETURN_IF_ERROR(CheckPlace(options.cluster.dir, member));
   NP_RETURN_IF_ERROR(CheckRoom(options, launch::EtcdFolder(options.cluster.dir, member), 1));
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, member));
   fmt::print("Restored etcd {} to {}. Start it first, with --dir {}, and then the other members.\n",

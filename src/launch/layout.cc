@@ -105,10 +105,8 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
 
 bool IsLocalCluster(const ClusterFile& cluster) {
   if (!std::ranges::all_of(cluster.StoreAddresses(), &net::Address::IsLoopback)) return false;
-  const fs::path name = fs::path(cluster.credentials).filename();
-  // Where the kernel cannot tell users apart, earlier releases named them as `init` does.
-  return !cluster.store_credentials.empty() || name == kLocalCredentials ||
-         (name == "credentials" && !net::CanTellUsersApart());
+  return !cluster.store_credentials.empty() ||
+         fs::path(cluster.credentials).filename() == kLocalCredentials;
 }
 
 absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,

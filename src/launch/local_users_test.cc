@@ -57,8 +57,19 @@ TEST(LocalUsersTest, ANewClusterGetsCredentialsAndOneWithoutThemDoesNotStart) {
     net::PortReservations ports;
     ASSERT_EQ(CreateLocalCluster(cluster, folder.path(), ports), absl::OkStatus());
     EXPECT_EQ(Participant::Observe(cluster).status(), absl::OkStatus());
+    EXPECT_TRUE(IsLocalCluster(cluster));
     std::swap(cluster.credentials, cluster.store_credentials);
     EXPECT_TRUE(absl::IsInvalidArgument(Participant::Observe(cluster).status()));
+  });
+}
+
+TEST(LocalUsersTest, ADeploymentOnLoopbackIsNoLocalCluster) {
+  WithoutSocketDiagnostics([] {
+    ClusterFile cluster{.config = {.store_nodes = 1}};
+    const std::vector<std::string> here = {"127.0.0.1"};
+    ASSERT_EQ(PlaceNodes(cluster, {here, here, here, here}, PortsFrom(7'400)), absl::OkStatus());
+    cluster.credentials = "/site/credentials";
+    EXPECT_FALSE(IsLocalCluster(cluster));
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "api/server.h"
 #include "launch/change_player.h"
@@ -205,9 +206,9 @@ absl::Status RunPlanner(ClusterFile file, uint32_t index) {
 absl::Status RunEtcd(const ClusterFile& cluster, uint32_t index, const std::filesystem::path& dir,
                      store::Override override) {
   NP_RETURN_IF_ERROR(cluster.RaiseOpenFileLimitForStore());
-  // An override is typed by hand, and its files must be readable to the usual service afterwards.
-  if (override != store::Override::kNone) {
-    NP_RETURN_IF_ERROR(StateFolder{dir}.CheckIsOwn(EtcdFolder(dir, index)));
+  // The files of one that is started by hand must be readable to the usual service afterwards.
+  if (override != store::Override::kNone || geteuid() == 0) {
+    NP_RETURN_IF_ERROR(StateFolder{dir}.CheckRunsEtcd(index));
   }
   net::EventLoop loop;
   return store::GuardEtcd(loop, cluster.EtcdOptionsOf(index, EtcdFolder(dir, index)), override);

@@ -75,6 +75,15 @@ std::map<pid_t, Holder> LockHolders(const StateFolder& folder, const std::string
   return holders;
 }
 
+absl::Status CheckOwner(const fs::path& folder, const fs::path& entry) {
+  struct stat found = {};
+  if (stat(entry.c_str(), &found) != 0 || found.st_uid == geteuid()) return absl::OkStatus();
+  return BadInput(
+      "{0} holds the cluster of user {1}, so nothing was changed: run this as that user, for "
+      "example with `sudo -u '#{1}'`. To take it over for good, `chown -R` that folder",
+      folder.string(), found.st_uid);
+}
+
 }  // namespace
 
 fs::path StateFolder::Log(const NodeName& node) const {
@@ -117,16 +126,13 @@ absl::Status StateFolder::CheckIsNoDeployment() const {
 
 // By a lock, as anyone's editor may have replaced the cluster file, and the folder may be shared.
 absl::Status StateFolder::CheckIsOwn() const {
-  return CheckIsOwn(Lock({std::string(kEtcdRole), 0}));
+  return CheckOwner(path, Lock({std::string(kEtcdRole), 0}));
 }
 
-absl::Status StateFolder::CheckIsOwn(const fs::path& entry) const {
-  struct stat found = {};
-  if (stat(entry.c_str(), &found) != 0 || found.st_uid == geteuid()) return absl::OkStatus();
-  return BadInput(
-      "{0} holds the cluster of user {1}, so nothing was changed: run this as that user, for "
-      "example with `sudo -u '#{1}'`",
-      path.string(), found.st_uid);
+// A member that no Supervisor has started has no lock.
+absl::Status StateFolder::CheckRunsEtcd(uint32_t index) const {
+  const fs::path lock = Lock({std::string(kEtcdRole), index});
+  return CheckOwner(path, fs::exists(lock) ? lock : EtcdFolder(path, index));
 }
 
 absl::Status StateFolder::Clear() const {

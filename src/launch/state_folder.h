@@ -29,7 +29,7 @@ struct StateFolder {
 
   // Bad input if another user started the cluster here: its nodes would refuse this user's.
   absl::Status CheckIsOwn() const;
-  absl::Status CheckIsOwn(const std::filesystem::path& entry) const;  // Judged by that entry.
+  absl::Status CheckRunsEtcd(uint32_t index) const;  // The same for that member.
 
   // Bad input if the folder holds a store that is not this cluster's.
   absl::Status CheckStoresAreOf(std::string_view cluster_id) const;

@@ -1,6 +1,9 @@
 #include "store/etcd_admin.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -25,6 +28,18 @@ EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
   EtcdEndpoints endpoints{.tls = tls};
   for (const EtcdMember& member : options.members) endpoints.members.push_back(member.address);
   return endpoints;
+}
+
+// The sum of a Prometheus counter's series for etcd's Snapshot call.
+uint64_t CountOfCopies(const std::string& metrics, const char* metric) {
+  double total = 0;
+  for (const absl::string_view line : absl::StrSplit(metrics, '\n')) {
+    if (!absl::StartsWith(line, metric) || !absl::StrContains(line, "method=\"Snapshot\""))
+      continue;
+    if (double value = 0; absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value))
+      total += value;
+  }
+  return static_cast<uint64_t>(total);
 }
 
 }  // namespace
@@ -170,6 +185,16 @@ std::optional<int64_t> EtcdAdmin::BytesInUse(size_t member) {
   const absl::StatusOr<json> status = Call(member, "/v3/maintenance/status");
   if (!status.ok()) return std::nullopt;
   return static_cast<int64_t>(NumberField(*status, "dbSizeInUse"));
+}
+
+std::optional<uint64_t> EtcdAdmin::CopyProgress() {
+  const auto metrics = loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
+    client_.member(options_.self).Send({.method = "GET", .target = "/metrics"}, kSecond, done);
+  });
+  if (!metrics.ok()) return std::nullopt;
+  const auto total = [&](const char* metric) { return CountOfCopies(metrics->body, metric); };
+  if (total("grpc_server_started_total") <= total("grpc_server_handled_total")) return std::nullopt;
+  return total("grpc_server_msg_sent_total");
 }
 
 void EtcdAdmin::RationSpace() {

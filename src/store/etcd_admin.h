@@ -40,6 +40,9 @@ class EtcdAdmin {
 
   std::optional<int64_t> BytesInUse(size_t member);  // Of its file.
 
+  // Rises as this member sends copies of its file. None unless one is under way.
+  std::optional<uint64_t> CopyProgress();
+
   // Puts kCrowdedKey when the data nears the quota, and deletes it once there is room again.
   void RationSpace();
 

@@ -24,8 +24,11 @@ absl::Status LoneEtcd::PairWith(size_t partner) {
 
 absl::Status LoneEtcd::Supersede(uint64_t term) {
   NP_RETURN_IF_ERROR(MarkPartner(options_, std::nullopt));
+  NP_RETURN_IF_ERROR(MarkEpochOwed(options_));
   NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder(), term));
-  return Run(EtcdStart::kAlone, [](EtcdAdmin& admin) { return admin.BeginEpoch(); });
+  NP_RETURN_IF_ERROR(Run(EtcdStart::kAlone, [](EtcdAdmin& admin) { return admin.BeginEpoch(); }));
+  MarkEpochBegun(options_);
+  return absl::OkStatus();
 }
 
 absl::Status LoneEtcd::Found() {

@@ -17,6 +17,7 @@ constexpr char kMark[] = "cluster-id";
 constexpr char kReplaced[] = "replaced";
 constexpr char kRejoining[] = "rejoining";
 constexpr char kPartner[] = "partner";
+constexpr char kOwesEpoch[] = "owes-epoch";
 constexpr size_t kMaxMarkBytes = 4'096;
 
 }  // namespace
@@ -69,6 +70,14 @@ absl::Status MarkPartner(const EtcdOptions& options, std::optional<size_t> partn
   return ReplaceFile(options.DataFolder() / kPartner, partner ? std::to_string(*partner) : "");
 }
 
+absl::Status MarkEpochOwed(const EtcdOptions& options) {
+  return ReplaceFile(options.DataFolder() / kOwesEpoch, "");
+}
+
+void MarkEpochBegun(const EtcdOptions& options) { fs::remove(options.DataFolder() / kOwesEpoch); }
+
+bool OwesEpoch(const EtcdOptions& options) { return fs::exists(options.DataFolder() / kOwesEpoch); }
+
 void SetDataAside(const EtcdOptions& options) {
   if (!fs::exists(options.DataFolder())) return;
   fs::remove_all(options.folder / kReplaced);
@@ -77,7 +86,8 @@ void SetDataAside(const EtcdOptions& options) {
 
 absl::Status ReturnToOwner(const fs::path& folder) {
   struct stat owner = {};
-  for (const fs::path& path : {folder, folder.parent_path()}) {
+  for (const fs::path& path :
+       {folder, fs::exists(EtcdLock(folder)) ? folder : folder.parent_path()}) {
     if (owner.st_uid == 0 && stat(path.c_str(), &owner) != 0) {
       return SystemError("cannot read " + path.string());
     }

@@ -5,6 +5,7 @@
 //   replaced     the data that a restore has displaced
 //   rejoining    exists from when the guard wipes the data until the member votes again
 //   data/partner the member that this one last set out to pair with
+//   data/owes-epoch  exists from before the data becomes a new store until it has its epoch
 #pragma once
 
 #include "store/etcd_recovery.h"
@@ -29,11 +30,16 @@ absl::Status MarkRejoining(const EtcdOptions& options, std::optional<LogEnd> cop
 void MarkRejoined(const EtcdOptions& options);
 absl::Status MarkPartner(const EtcdOptions& options, std::optional<size_t> partner);
 
+absl::Status MarkEpochOwed(const EtcdOptions& options);
+void MarkEpochBegun(const EtcdOptions& options);
+bool OwesEpoch(const EtcdOptions& options);
+
 // Moves a stopped member's data, if it has any, to `replaced`.
 void SetDataAside(const EtcdOptions& options);
 
-// Gives all that is in the folder to the user who runs the member: the owner of the folder, or else
-// of the one above it. Root may have put files there that this user could not read.
+// Gives all that is in the folder to the user who runs the member: the owner of the folder, or if
+// that is root and the member has not run there, of the one above it. Root may have put files there
+// that this user could not read.
 absl::Status ReturnToOwner(const std::filesystem::path& folder);
 
 }  // namespace needlepoint::store

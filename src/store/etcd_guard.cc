@@ -75,8 +75,7 @@ class Guard {
     if (override != Override::kStartAlone && everyone_.size() > 1) return StartSafely();
     while (!HasRoom()) NP_RETURN_IF_ERROR(loop_.Sleep(kRestartDelay));
     NoteStarted(/*voting=*/true);
-    needs_epoch_ |= trusted_;
-    if (override == Override::kStartAlone) NP_RETURN_IF_ERROR(Supersede());
+    if (override != Override::kNone) NP_RETURN_IF_ERROR(Supersede());
     return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
@@ -104,7 +103,7 @@ class Guard {
           PlanRecovery(states, earlier, peer_urls_, failed_attempts_ >= kAttemptsBeforeRebuilding);
       if (!recovery.members.empty() && recovery.members.front() == options_.self &&
           !state_.disk.full && HasRoom()) {
-        if (recovery.rebuild) return Rebuild(recovery.members[1], *states[recovery.members[1]]);
+        if (recovery.rebuild) return Rebuild(recovery, *states[recovery.members[1]]);
         if (!state_.disk.log.end.HasData()) state_.term = SupersedingTerm(net::WallNow(), 0, 0);
         for (const size_t member : recovery.members)
           state_.invited.push_back(states[member]->stop_id);
@@ -154,7 +153,6 @@ class Guard {
     const LogEnd end = state_.disk.log.end;
     NoteStarted(/*voting=*/true);
     state_.term = caller_state.term;
-    needs_epoch_ |= trusted_;
     if (joins) {
       spdlog::info("joining member {}, whose disk has every acknowledged write", caller);
       if (end.HasData() || state_.disk.rejoining) {
@@ -171,10 +169,11 @@ class Guard {
     return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
-  absl::StatusOr<Process> Rebuild(size_t partner, const GuardState& partner_state) {
+  absl::StatusOr<Process> Rebuild(const Recovery& recovery, const GuardState& partner_state) {
+    const size_t partner = recovery.members[1];
     spdlog::warn("no other disk can vote beside this one: copying it to member {}", partner);
     NoteStarted(/*voting=*/true);
-    needs_epoch_ |= trusted_;
+    if (recovery.on_trust) NP_RETURN_IF_ERROR(Supersede());
     NP_RETURN_IF_ERROR(alone_.PairWith(partner));
     NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(options_, EtcdStart::kAsIs, everyone_));
     const LogState log = ReadLog(options_.DataFolder());
@@ -284,7 +283,7 @@ class Guard {
     trusted_ = state_.removing = false;
     state_.serving = state_.voting = true;
     failed_attempts_ = failed_starts_ = 0;
-    if (needs_epoch_) needs_epoch_ = !admin_.BeginEpoch().ok();
+    if (OwesEpoch(options_) && admin_.BeginEpoch().ok()) MarkEpochBegun(options_);
     admin_.ClearSpaceAlarm();
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > kQuorum) RemoveLostMember();
@@ -293,10 +292,18 @@ class Guard {
   // etcd reuses no page while it sends a copy of its file, and waits for the reader for ever.
   bool IsHeldByAReader() {
     const auto bytes_of = [this](size_t member) { return admin_.BytesInUse(member); };
+    const auto may_vote = [this](size_t member) { return admin_.IsVoter(member).value_or(true); };
     const bool swollen =
-        IsSwollen(options_, bytes_of, [this] { return admin_.CountVoters().value_or(0); });
+        everyone_.size() > 1 ? IsSwollen(options_, bytes_of, may_vote) : IsLargeAndStalled();
     swollen_rounds_ = swollen ? swollen_rounds_ + 1 : 0;
     return swollen_rounds_ >= kSwollenRoundsBeforeStopping;
+  }
+
+  // A lone member has no other file to compare its own with.
+  bool IsLargeAndStalled() {
+    if (admin_.BytesInUse(options_.self).value_or(0) < options_.quota_bytes / 2) return false;
+    const std::optional<uint64_t> sent = admin_.CopyProgress();
+    return std::exchange(copy_progress_, sent) == sent && sent.has_value();
   }
 
   // Only at the leader, or two members that cannot see each other would remove each other.
@@ -368,7 +375,7 @@ class Guard {
   uint64_t failed_attempts_ = 0;
   uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
   int swollen_rounds_ = 0;
-  bool needs_epoch_ = false;
+  std::optional<uint64_t> copy_progress_;
   bool trusted_ = false;                 // By --trust-disk, until the member serves.
   Nanos last_whole_ = net::SteadyNow();  // When no member was last found to be lost.
   Nanos last_notice_ = 0;

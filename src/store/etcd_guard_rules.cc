@@ -74,14 +74,16 @@ bool MustStop(const GuardStates& states, size_t self, const std::function<LogSta
 
 bool IsSwollen(const EtcdOptions& options,
                const std::function<std::optional<int64_t>(size_t member)>& bytes_in_use,
-               const std::function<size_t()>& count_voters) {
+               const std::function<bool(size_t member)>& may_vote) {
   const int64_t own = bytes_in_use(options.self).value_or(0);
   if (own < options.quota_bytes / 2) return false;
-  size_t lean = 0;
+  bool compared = false;
   for (size_t other = 0; other < options.members.size(); ++other) {
-    if (other != options.self && bytes_in_use(other).value_or(own) < own / 2) ++lean;
+    if (other == options.self || !may_vote(other)) continue;
+    if (bytes_in_use(other).value_or(own) >= own / 2) return false;
+    compared = true;
   }
-  return lean > 0 && lean + 1 == count_voters();
+  return compared;
 }
 
 bool MayRemoveVoter(const GuardStates& states, size_t self, size_t voter) {

@@ -26,7 +26,7 @@ bool MustStop(const GuardStates& states, size_t self, const std::function<LogSta
 // answer. It asks about the others only in the first case.
 bool IsSwollen(const EtcdOptions& options,
                const std::function<std::optional<int64_t>(size_t member)>& bytes_in_use,
-               const std::function<size_t()>& count_voters);
+               const std::function<bool(size_t member)>& may_vote);
 
 // Two removals at once would leave one voter, and etcd cannot make a removal conditional. So a
 // guard first shows that it is stopped or `removing`, and then reads `states`. Of two that do so,

@@ -84,13 +84,16 @@ TEST(GuardRulesTest, AMemberStartsOverIfOnlyItsOwnFileSwells) {
   const auto is_swollen = [](std::vector<std::optional<int64_t>> bytes, size_t voters) {
     return IsSwollen(
         {.members = {{}, {}, {}}, .quota_bytes = 100}, [&](size_t member) { return bytes[member]; },
-        [&] { return voters; });
+        [&](size_t member) { return member < voters; });
   };
   EXPECT_TRUE(is_swollen({60, 25, 25}, 3));
   EXPECT_TRUE(is_swollen({60, 25, std::nullopt}, 2));
   EXPECT_FALSE(is_swollen({60, 25, std::nullopt}, 3));
   EXPECT_FALSE(is_swollen({60, 25, 55}, 3));
   EXPECT_FALSE(is_swollen({40, 5, 5}, 3));
+  // A learner's file is small while it copies the store.
+  EXPECT_FALSE(is_swollen({60, 60, 5}, 2));
+  EXPECT_TRUE(is_swollen({60, 25, 5}, 2));
 }
 
 }  // namespace

@@ -82,19 +82,17 @@ bool IsPairing(const Disk& disk) {
 bool AreEnough(const Disks& disks, const Disk& furthest,
                const std::vector<std::string>& peer_urls) {
   std::vector<bool> present;
-  size_t trusted = 0;
   LogState log = furthest.log;
   if (const auto partner = PromisedPartner(furthest))
     log.members.push_back({0, peer_urls.at(*partner)});
   for (const std::optional<Disk>& disk : disks) {
     present.push_back(disk.has_value());
-    trusted += disk && disk->trusted ? 1 : 0;
     // A disk that was wiped no longer shows that the other's members are out of date.
     if (disk && disk->rejoining && !(disk->copy_of && *disk->copy_of <= log.end))
       log.members.clear();
   }
   if (CountRivals(disks, furthest.log) > 0) log.members.clear();  // The third disk decides.
-  return trusted > 1 || HoldEveryWrite(present, log, peer_urls);
+  return HoldEveryWrite(present, log, peer_urls);
 }
 
 // One that has room, then one on which etcd starts, and then the one with the least to lose, as it
@@ -155,17 +153,20 @@ bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
 Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_urls, bool rebuild) {
   size_t with_data = 0;
   size_t lost = 0;
+  size_t trusted = 0;
   bool damaged = false;
   for (const std::optional<Disk>& disk : disks) {
     if (!disk) continue;
     with_data += disk->log.end.HasData() ? 1 : 0;
     lost += !disk->rejoining && !disk->log.end.HasData() ? 1 : 0;
+    trusted += disk->trusted ? 1 : 0;
     damaged |= disk->log.damaged;
   }
   const std::vector<size_t> ranked = RankLogs(disks);
   const Disk first = ranked.empty() ? Disk{} : *disks[ranked.front()];
   const LogState& furthest = first.log;
-  if (!AreEnough(disks, first, peer_urls)) {
+  const bool on_trust = !AreEnough(disks, first, peer_urls);
+  if (on_trust && trusted < 2) {
     return {.obstacle = "waiting for all three members, to compare their disks"};
   }
   if (with_data == 0 && damaged) return {.obstacle = "no disk has an intact log: restore a backup"};
@@ -176,12 +177,13 @@ Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_u
                 "no disk is sure to have every acknowledged write: --start-alone accepts that"};
   }
   std::vector<size_t> starters = ChooseStarters(disks, ranked);
-  if (!rebuild && own == Standing::kVoter && starters.size() > 1 && IsFit(*disks[starters[1]])) {
+  if (!rebuild && !on_trust && own == Standing::kVoter && starters.size() > 1 &&
+      IsFit(*disks[starters[1]])) {
     return {std::move(starters)};
   }
   const size_t partner = ChoosePartner(disks, ranked.front());
   if (disks[partner]->full) return {.obstacle = "waiting for free space on another member's disk"};
-  return {.members = {ranked.front(), partner}, .rebuild = true};
+  return {.members = {ranked.front(), partner}, .rebuild = true, .on_trust = on_trust};
 }
 
 }  // namespace needlepoint::store

@@ -37,6 +37,8 @@ struct Recovery {
   std::vector<size_t> members;
   // The second has no disk that can vote beside the first, and must take a copy.
   bool rebuild = false;
+  // Only an operator says that no write is lost, so the first must begin a new store.
+  bool on_trust = false;
   std::string obstacle;  // Why none may start.
 };
 

@@ -154,6 +154,14 @@ TEST(RecoveryTest, TwoTrustedDisksNeedNoThirdEvenIfOneWasRemoved) {
   EXPECT_TRUE(recovery.rebuild);
 }
 
+TEST(RecoveryTest, TrustedDisksBeginANewStoreOnlyIfAWriteMayBeLost) {
+  Disks disks = {DiskOf(10, {3, 9}), DiskOf(11, {3, 9}), std::nullopt};
+  disks[0]->trusted = disks[1]->trusted = true;
+  EXPECT_TRUE(Plan(disks).rebuild && Plan(disks).on_trust);
+  disks[2] = DiskOf(12, {3, 9});
+  EXPECT_FALSE(Plan(disks).rebuild || Plan(disks).on_trust);
+}
+
 TEST(RecoveryTest, AFullDiskHoldsUpTheOthersOnlyIfItIsAhead) {
   Disk full = DiskOf(10, {3, 9});
   full.full = true;

@@ -11,6 +11,9 @@
 **Fix.** A departure at a core port that is no copy, and has a TTL that senders start with (1, 64, 128 or 255) or is not IP, is the host's own. The replay marks it with the bit above `in_port`,
 and the test for core ports reads the whole word. If it may be a copy, its window is degraded, as at any other port.
 
-**What cannot be known.** A probe that the host sends with a TTL of 5 is the same frame as one that it forwards from an interface that is not captured. So is a frame that it bridges from there.
+**Later,** a departure with another TTL came to degrade its window if the host has sent packets of its own from that address, as `traceroute` does with its first probe
+(`AProbeFromTheHostsOwnAddressIsInDoubtAtACorePort`). It is not counted, as it may also have been translated.
+
+**What cannot be known.** Without that sign, a probe that the host sends with a TTL of 5 is the same frame as one that it forwards from an interface that is not captured. So is a frame that it bridges from there.
 
 **Tests.** `CaptureIndexTest.TheHostsOwnPacketsCountAtACorePort` and `CutPackets.TheSwitchsOwnPacketCountsAtACorePort`.

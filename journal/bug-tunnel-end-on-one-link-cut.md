@@ -6,6 +6,6 @@
 
 **Cause.** On one link only a whole inner packet was a clue.
 
-**Fix.** Its addresses are one too. Its length alone is not, as lengths agree by chance on any link, so a still shorter snap length counts twice.
+**Fix.** Its addresses are one too. Its length alone is not, as lengths agree by chance on any link, so a still shorter snap length needs [many lengths](bug-sealed-tunnels.md).
 
 **Test.** `CaptureIndexTest.ATunnelsEndOnOneLinkIsInDoubtAlsoIfItIsCut`.

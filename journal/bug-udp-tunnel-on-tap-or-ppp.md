@@ -8,6 +8,6 @@
 
 **Fix.** L2TPv2 is read. OpenVPN's port makes any other interface a candidate.
 
-**Open.** A tap's tunnel on another port looks like UDP from one network and shorter packets from another. To doubt that would degrade ordinary routers (`KnownBugATapsTunnelOnAnUnusualPortCountsTwice`).
+**Open.** A tap's tunnel on another port looks like UDP from one network and shorter packets from another. [Its lengths](bug-sealed-tunnels.md) now give it away, unless they are few (`KnownBugATapsTunnelOnAnUnusualPortCountsTwice`).
 
 **Test.** `CaptureIndexTest.AnUnreadableTunnelsInterfaceMayBeATapOrAloneHaveDirections`.

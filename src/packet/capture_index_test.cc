@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "packet/test_files.h"
+#include "packet/test_records.h"
 
 namespace needlepoint {
 namespace {
@@ -10,97 +10,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-const std::string kMacs = "020000000001 020000000002";
-const std::string kOtherMacs = "020000000003 020000000004";
-const std::string kEnds = "c0000201 c6336407";
-const std::string kOtherEnds = "0a000001 0a000002";
-
-std::string Ipv4(const std::string& protocol, const std::string& data,
-                 const std::string& ends = kEnds, const std::string& ttl = "40") {
-  return fmt::format("4500 {:04x} 0001 0000 {}{} 0000 {} {}", 20 + Hex(data).size(), ttl, protocol,
-                     ends, data);
-}
-
-const std::string kTcp = "04d2 0050 00000001 00000000 5002 2000 0000 0000";
-const std::string kSyn = Ipv4("06", kTcp);
-const std::string kFrame = kMacs + "0800" + kSyn;
-
-std::string Numbered(std::string ip) { return ip.replace(10, 4, "1234"); }
-
-std::string FirstFragment(const std::string& ends) {
-  return Numbered(Ipv4("06", kTcp.substr(0, 37), ends, "3f")).replace(15, 4, "2000");
-}
-
-std::string LastFragment(const std::string& ends) {
-  return Numbered(Ipv4("06", "00000000", ends, "3f")).replace(15, 4, "0002");
-}
-
-std::string Interface(uint32_t link_type) {
-  return Block(1, fmt::format("{:04x} 0000 00000000", link_type));
-}
-
-std::string RecordAt(int64_t micros, const std::string& hex = kFrame,
-                     const std::string& options = "", uint32_t interface = 0,
-                     size_t snap_length = kMaxFrameBytes) {
-  const std::string kept = Hex(hex).substr(0, snap_length);
-  return Block(6, fmt::format("{:08x} {:016x} {:08x} {:08x} {}{} {}", interface, micros,
-                              kept.size(), Hex(hex).size(), absl::BytesToHexString(kept),
-                              std::string(2 * (-kept.size() % 4), '0'), options));
-}
-
-std::string Record(int64_t second, const std::string& hex = kFrame, const std::string& options = "",
-                   uint32_t interface = 0) {
-  return RecordAt(second * 1'000'000, hex, options, interface);
-}
-
-std::string Statistics(int64_t second, uint64_t drops, uint32_t option = 5) {
-  return Block(
-      5, fmt::format("00000000 {:016x} {:04x} 0008 {:016x}", second * 1'000'000, option, drops));
-}
-
-constexpr uint32_t kCooked = 113, kCooked2 = 276;
-const std::string kInbound = "0002 0004 00000001";
-const std::string kOutbound = "0002 0004 00000002";
-
-enum class Way : uint8_t { kIn = 0, kOut = 4 };
-
-std::string Cooked(uint32_t interface, Way way, const std::string& ip, int neighbor = 1) {
-  return Record(1, fmt::format("{} 0000 {:08x} 0001 {:02x} {:02x} {:012x}0000 {}",
-                               ip.starts_with('6') ? "86dd" : "0800", interface,
-                               static_cast<int>(way), neighbor == 0 ? 0 : 6, neighbor, ip));
-}
-
-class CaptureIndexTest : public TestWithFolder {
- protected:
-  std::shared_ptr<const CaptureIndex> Index(const std::string& blocks, uint32_t link_type = 1) {
-    const auto index = IndexCapture({{Save("a", kBigSection + Interface(link_type) + blocks)}},
-                                    kSecond, core_ports_);
-    EXPECT_TRUE(index.ok()) << index.status();
-    return index.value_or(std::make_shared<CaptureIndex>());
-  }
-
-  // A mark for each of the first windows.
-  std::string Lacking(const std::string& blocks) {
-    const auto index = Index(blocks);
-    std::string marks;
-    for (Window w = 0; w < 8; ++w) marks += boost::icl::contains(index->lacking, w) ? 'x' : '.';
-    return marks;
-  }
-
-  // `k` for each record that is kept, and `-` for each that is left out.
-  std::string Fate(const std::string& blocks, uint32_t link_type = 1) {
-    const auto index = Index(blocks, link_type);
-    uint64_t last = 0;
-    for (const auto& [window, span] : index->windows) last = std::max(last, span.last_record);
-    std::string marks;
-    for (uint64_t record = 0; record <= last; ++record)
-      marks += index->copies.Has(record) ? '-' : 'k';
-    return index->lacking.empty() ? marks : marks + " degraded";
-  }
-
-  std::vector<uint32_t> core_ports_;
-};
 
 TEST_F(CaptureIndexTest, RecordedDropsMarkTheWindowsThatTheyMayBeIn) {
   EXPECT_EQ(Lacking(Record(1) + Record(3) + Statistics(4, 0)), "........");
@@ -278,9 +187,6 @@ std::string Repeated(std::string (*ip)(int), int64_t pace_micros, std::vector<in
   return blocks;
 }
 
-std::string NewPayload(int i) { return Ipv4("11", fmt::format("04d2 0050 0009 0000 6{}", i)); }
-std::string NewPort(int i) { return Ipv4("11", fmt::format("04d{} 0050 0009 0000 61", i)); }
-
 TEST_F(CaptureIndexTest, ABridgeNeedsNoNumbersAndMayBeSlowOrHaveThreeSides) {
   EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 20})), "k-k-k-k- degraded");
   EXPECT_EQ(Fate(Repeated(NewPayload, 10, {0, 500'000})), "k-k-k-k- degraded");
@@ -345,178 +251,6 @@ TEST_F(CaptureIndexTest, KnownBugABridgeOfOneFrameWithoutANumberCountsTwice) {
   EXPECT_NE(Fate(Record(1) + Record(1)), "kk");
 }
 
-std::string InUdp(const std::string& port, const std::string& data) {
-  return Ipv4("11", fmt::format("c350 {} {:04x} 0000 {}", port, 8 + Hex(data).size(), data),
-              kOtherEnds);
-}
-
-const std::string kInGre = Ipv4("2f", "2000 0800 00000007" + kSyn, kOtherEnds);
-const std::string kInnerFrame = "000000000008 000000000009 0800" + kSyn;
-
-TEST_F(CaptureIndexTest, AtATunnelsEndAPacketCountsAsItCameIn) {
-  const std::string in_ipv6 = "60000000 0030 3c40" + std::string(63, '2') + "1 04 00 040104 010100";
-  const std::vector<std::pair<std::string, int>> tunnels = {
-      {Ipv4("04", kSyn, kOtherEnds), 0},
-      {in_ipv6 + kSyn, 0},
-      {kInGre, 0},
-      {InUdp("06a5", "0002 0001 0001 ff03 0021" + kSyn), 0},
-      {InUdp("06a5", "4a02 003c 0001 0001 00000000 0002 0000 0021" + kSyn), 0},
-      {InUdp("0868", "34ff 0030 00000001 00000085 01100100" + kSyn), 0},
-      {Ipv4("2f", "0000 6558" + kInnerFrame, kOtherEnds), 9},
-      {InUdp("12b5", "08000000 00000100" + kInnerFrame), 9},
-      {InUdp("3039", "08000000 00000100" + kInnerFrame), 9},
-      {InUdp("17c1", "0100 6558 00000100 01020300" + kInnerFrame), 9}};
-  for (const auto& [outer, neighbor] : tunnels) {
-    SCOPED_TRACE(outer);
-    const std::string inner = Cooked(5, Way::kIn, kSyn, neighbor);
-    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + inner, kCooked2), "k-");
-    EXPECT_EQ(Fate(inner + Cooked(2, Way::kIn, outer), kCooked2), "-k");
-    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(3, Way::kOut, kSyn), kCooked2), "k-");
-    EXPECT_EQ(Fate(Cooked(3, Way::kIn, kSyn) + Cooked(5, Way::kOut, kSyn, neighbor) +
-                       Cooked(2, Way::kOut, outer),
-                   kCooked2),
-              "k--");
-    // It may have come in by two ways.
-    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(3, Way::kIn, kSyn, 3), kCooked2),
-              "k- degraded");
-    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(3, Way::kOut, outer), kCooked2), "k-");
-    EXPECT_EQ(Fate(Cooked(2, Way::kIn, outer) + Cooked(5, Way::kIn, Numbered(kSyn), 0), kCooked2),
-              "kk");
-  }
-}
-
-// It comes in, this long after the first second, at an interface without link addresses.
-std::string Headerless(uint32_t interface, int64_t micros, const std::string& ip) {
-  return RecordAt(1'000'000 + micros,
-                  fmt::format("0800 0000 {:08x} fffe 00 00 0000000000000000 {}", interface, ip));
-}
-
-TEST_F(CaptureIndexTest, ASegmentIsATunnelsCopyOnlyIfItHasTheSameData) {
-  const auto data = [](uint32_t sequence, size_t bytes) {
-    return Ipv4("06", fmt::format("04d2 0050 {:08x} 00000077 5010 2000 0000 0000 {}", sequence,
-                                  std::string(2 * bytes, '6')));
-  };
-  const auto wrapped = [&](uint32_t sequence, size_t bytes, Way way = Way::kIn) {
-    return Cooked(2, way, Ipv4("04", data(sequence, bytes), kOtherEnds));
-  };
-  const auto plain = [&](uint32_t sequence, size_t bytes, int64_t micros = 10) {
-    return Headerless(5, micros, data(sequence, bytes));
-  };
-  EXPECT_EQ(Fate(wrapped(10, 4) + plain(14, 4) + plain(6, 4), kCooked2), "kkk");
-  EXPECT_EQ(Fate(wrapped(10, 4) + plain(10, 2) + plain(12, 2) + plain(14, 2), kCooked2), "k--k");
-  EXPECT_EQ(Fate(wrapped(10, 2) + wrapped(12, 2) + wrapped(14, 2) + plain(10, 4), kCooked2),
-            "kkk-");
-  EXPECT_EQ(Fate(wrapped(UINT32_MAX, 4) + wrapped(9, 1) + plain(1, 2), kCooked2), "kk-");
-  // A retransmission may have come by another way, and so may what is in a tunnel that goes on.
-  EXPECT_EQ(Fate(wrapped(10, 4) + plain(10, 4, 200'000), kCooked2), "k- degraded");
-  EXPECT_EQ(Fate(wrapped(10, 4) + wrapped(10, 4, Way::kOut) + plain(10, 4), kCooked2),
-            "k-- degraded");
-}
-
-TEST_F(CaptureIndexTest, ADatagramElsewhereMakesNoTunnelOfAHeaderlessInterface) {
-  const auto datagram = [](size_t bytes) {
-    return Cooked(2, Way::kIn, InUdp("007b", std::string(2 * bytes, 'a')));
-  };
-  std::string uplink;
-  for (int i = 0; i < 4; ++i) uplink += Headerless(5, 10 + i, NewPayload(i));
-  EXPECT_EQ(Fate(datagram(48) + uplink, kCooked2), "kkkkk");
-  EXPECT_EQ(Fate(datagram(500) + Headerless(5, 10, kSyn), kCooked2), "kk");
-  // Offload has merged what came out of the tunnel.
-  const std::string merged = Headerless(5, 10, Ipv4("06", kTcp + std::string(5'400, '6')));
-  EXPECT_EQ(Fate(datagram(1'420) + datagram(1'421) + merged, kCooked2), "kk- degraded");
-}
-
-TEST_F(CaptureIndexTest, AnUnreadableTunnelsInterfaceMayBeATapOrAloneHaveDirections) {
-  const std::string sealed(100, 'a');
-  const std::string tap = Cooked(5, Way::kIn, kSyn, 9);
-  EXPECT_EQ(Fate(Cooked(2, Way::kIn, InUdp("04aa", sealed)) + tap, kCooked2), "k- degraded");
-  const std::string in_tcp = Ipv4("06", "04aa" + kTcp.substr(4) + sealed, kOtherEnds);
-  EXPECT_EQ(Fate(Cooked(2, Way::kIn, in_tcp) + tap, kCooked2), "k- degraded");
-  EXPECT_EQ(Fate(Interface(kCooked) + Record(1, kMacs + "0800" + Ipv4("32", sealed, kOtherEnds)) +
-                 Record(1, "0000 030a 0000 0000000000000000 0800" + kSyn, "", 1)),
-            "k- degraded");
-}
-
-// Byte for byte, these are also a datagram from one network and a shorter packet from another.
-TEST_F(CaptureIndexTest, KnownBugATapsTunnelOnAnUnusualPortCountsTwice) {
-  const std::string sealed = Cooked(2, Way::kIn, InUdp("01bb", std::string(100, 'a')));
-  EXPECT_NE(Fate(sealed + Cooked(5, Way::kIn, kSyn, 9), kCooked2), "kk");
-}
-
-TEST_F(CaptureIndexTest, ATunnelsEndOnOneLinkIsInDoubtAlsoIfItIsCut) {
-  const std::string inner = Ipv4("11", "04d2 0050 006c 0000" + std::string(200, '6'));
-  const std::string outer = kOtherMacs + "0800" + Ipv4("04", inner, kOtherEnds);
-  EXPECT_EQ(Fate(RecordAt(1, outer, "", 0, 64) + RecordAt(9, kMacs + "0800" + inner, "", 0, 64)),
-            "k- degraded");
-}
-
-TEST_F(CaptureIndexTest, WhatLeavesATunnelMayBeTranslatedOrEnterAnother) {
-  const std::string in = Cooked(2, Way::kIn, kInGre);
-  const std::string translated = Ipv4("06", kTcp, "c0000209 c6336407", "3f");
-  EXPECT_EQ(Fate(in + Cooked(5, Way::kIn, kSyn, 0) + Cooked(3, Way::kOut, translated), kCooked2),
-            "k-- degraded");
-  EXPECT_EQ(Fate(in + Cooked(3, Way::kOut, Ipv4("04", kSyn, "0a000003 0a000004")), kCooked2), "k-");
-}
-
-TEST_F(CaptureIndexTest, AllFragmentsOfAnOuterPacketAreCopies) {
-  const std::string first = Numbered(Ipv4("04", kSyn, kOtherEnds)).replace(15, 4, "2000");
-  const std::string last = Numbered(Ipv4("04", "0000", kOtherEnds)).replace(15, 4, "0005");
-  EXPECT_EQ(
-      Fate(Cooked(3, Way::kIn, kSyn) + Cooked(2, Way::kOut, first) + Cooked(2, Way::kOut, last),
-           kCooked2),
-      "k--");
-  const auto in_ipv6 = [](const std::string& offset, const std::string& data) {
-    return Cooked(2, Way::kOut,
-                  fmt::format("60000000 {:04x} 2c40 {}1 0400 {} 00000007 {}", 8 + Hex(data).size(),
-                              std::string(63, '2'), offset, data));
-  };
-  EXPECT_EQ(
-      Fate(Cooked(3, Way::kIn, kSyn) + in_ipv6("0001", kSyn) + in_ipv6("0028", "0000"), kCooked2),
-      "k--");
-}
-
-TEST_F(CaptureIndexTest, ATunnelsEndIsInDoubtWithoutDirectionsOrIfItCannotBeRead) {
-  const std::string outer = Record(1, kOtherMacs + "0800" + kInGre);
-  const std::string inner = Record(1, kFrame, "", 1);
-  EXPECT_EQ(Fate(Interface(1) + outer + inner + outer + inner), "k-k- degraded");
-  EXPECT_EQ(Fate(Interface(1) + inner + outer + inner + outer), "k-k- degraded");
-
-  const std::string sealed =
-      Cooked(2, Way::kIn, InUdp("ca6c", "04000000" + std::string(99, 'a') + "a"));
-  const std::string opened = Record(1, "0800 0000 00000005 fffe 00 00 0000000000000000" + kSyn);
-  EXPECT_EQ(Fate(sealed + opened, kCooked2), "k- degraded");
-  EXPECT_EQ(Fate(sealed + Cooked(3, Way::kIn, kSyn), kCooked2), "kk");
-  EXPECT_EQ(Fate(sealed + Cooked(2, Way::kIn, kInGre) + opened, kCooked2), "kk-");
-
-  const std::string vxlan = kOtherMacs + "0800" + InUdp("12b5", "08000000 00000100" + kInnerFrame);
-  for (const size_t snap : {56, 76, 96}) {
-    const std::string cut = RecordAt(1'000'000, vxlan, kInbound, 0, snap);
-    EXPECT_EQ(Fate(Interface(1) + cut + Record(1, kFrame, kInbound, 1)), "k- degraded") << snap;
-  }
-}
-
-TEST_F(CaptureIndexTest, IpsecWithoutAnInterfaceOfItsOwnIsInDoubt) {
-  const auto esp = [](int n) { return Ipv4("32", fmt::format("{:0152}", n), kOtherEnds); };
-  const auto at = [](int64_t micros, const std::string& ip, const std::string& way = kInbound) {
-    return RecordAt(1'000'000 + micros, kMacs + "0800" + ip, way);
-  };
-  const auto pair = [&](int n) { return at(100 * n, esp(n)) + at(100 * n + 20, NewPort(n)); };
-  EXPECT_EQ(Fate(at(0, esp(1)) + at(0, kSyn)), "k- degraded");
-  EXPECT_EQ(Fate(pair(1) + pair(2) + pair(3)), "k-k-k- degraded");
-  EXPECT_EQ(Fate(at(0, kSyn) + at(20, esp(1), kOutbound)), "k- degraded");
-  EXPECT_EQ(Fate(at(0, kSyn) + at(50'000, esp(1), kOutbound)), "k- degraded");
-  // These pass through, or are the host's own.
-  EXPECT_EQ(Fate(at(0, esp(0)) + pair(1) + pair(2) + pair(3)), "kkkkkkk");
-  EXPECT_EQ(Fate(at(0, esp(1)) + at(0, kSyn) + at(20, esp(1), kOutbound)), "kk-");
-  EXPECT_EQ(Fate(at(0, kSyn) + at(10, kSyn, kOutbound) + at(20, esp(1), kOutbound)), "k-k");
-}
-
-// Byte for byte, these are also two packets on a link between routers.
-TEST_F(CaptureIndexTest, KnownBugAnIpsecEndWithoutDirectionsCountsTwice) {
-  const std::string esp = Ipv4("32", std::string(152, 'a'), kOtherEnds);
-  EXPECT_NE(Fate(Record(1, kMacs + "0800" + esp) + Record(1)), "kk");
-}
-
 TEST_F(CaptureIndexTest, TheHostsOwnPacketsCountAtACorePort) {
   core_ports_ = {3};
   const auto own = [&](const std::string& blocks) {
@@ -533,6 +267,17 @@ TEST_F(CaptureIndexTest, TheHostsOwnPacketsCountAtACorePort) {
   EXPECT_EQ(Fate(translated("40"), kCooked2), "k- degraded");
 }
 
+TEST_F(CaptureIndexTest, AProbeFromTheHostsOwnAddressIsInDoubtAtACorePort) {
+  core_ports_ = {3};
+  const std::string own = Cooked(3, Way::kOut, Ipv4("06", kTcp, kEnds, "01"));
+  const auto probe = [](const std::string& ends) {
+    return Cooked(3, Way::kOut, Numbered(Ipv4("06", kTcp, ends, "02")));
+  };
+  EXPECT_EQ(Fate(own + probe(kEnds), kCooked2), "kk degraded");
+  EXPECT_EQ(Fate(own + probe(kOtherEnds), kCooked2), "kk");
+}
+
+// Byte for byte, this is also a packet from an interface that is not captured.
 TEST_F(CaptureIndexTest, KnownBugTheHostsOwnProbeCountsAtACorePort) {
   core_ports_ = {3};
   const std::string probe = Cooked(3, Way::kOut, Ipv4("06", kTcp, kEnds, "05"));

@@ -4,16 +4,17 @@
 #include <fmt/core.h>
 
 #include "base/hash.h"
+#include "packet/changed_copies.h"
 #include "packet/late_copies.h"
 #include "packet/link_layer.h"
+#include "packet/sealed_flows.h"
 
 namespace needlepoint {
 namespace {
 
 // Leaves out the tags and the padding, which a bridge may change, and so where a frame is cut.
-uint64_t HashStartOfPacket(const Frame& frame) {
+uint64_t HashStartOfPacket(const Unwrapped& inner) {
   constexpr size_t kLeastBytes = 8, kMostBytes = 40;  // Behind the IP header.
-  const Unwrapped inner = Unwrap(frame);
   const std::string_view ip = inner.rest.bytes;
   const bool v4 = inner.type == kEtherIpv4;
   const size_t header_bytes = v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes;
@@ -21,6 +22,13 @@ uint64_t HashStartOfPacket(const Frame& frame) {
   const size_t length = !is_whole ? 0 : v4 ? Load16(ip, 2) : header_bytes + Load16(ip, 4);
   return HashBytes(
       ip.substr(0, std::clamp(length, header_bytes + kLeastBytes, header_bytes + kMostBytes)));
+}
+
+// IPsec may show what it has decrypted as a second frame from the same sender.
+bool IsEsp(const Unwrapped& inner) {
+  const bool v4 = inner.type == kEtherIpv4;
+  return (v4 || inner.type == kEtherIpv6) && inner.rest.Captured(kIpv4HeaderBytes) &&
+         Load8(inner.rest.bytes, v4 ? 9 : 6) == kProtoEsp;
 }
 
 // Holds each period's sightings until it and its neighbours are decided. That is three periods,
@@ -44,6 +52,12 @@ class Periods {
     }
   }
 
+  // After the last Add, the capture must be read once more if this is true.
+  bool HasSealedFlows() const { return !sealed_.empty(); }
+  void AddAgain(const Sighting& seen) {
+    if (sealed_.MayBeCopy(seen)) LeaveOut(seen, Fate::kInDoubt);
+  }
+
  private:
   bool IsReadAround(int64_t period, uint64_t record) const {
     return std::all_of(next_, last_records_.upper_bound(period + 1),
@@ -65,8 +79,30 @@ class Periods {
     for (const Sighting& seen : held_[period]) {
       if (seen.fate != Fate::kCounts) LeaveOut(seen, seen.fate);
       if (!seen.IsLikeItsOriginal()) late_.Add(seen, doubt);
-      if (seen.fate == Fate::kCounts && seen.place.is_core && seen.place.SendsOwnPackets()) {
-        copies_.own_at_core_ports.insert(seen.record);
+    }
+    std::erase_if(around, [&](const Sighting* seen) {
+      return WindowOf(seen->time, kLongestForwarding) != period;
+    });
+    sealed_.Learn(around);
+    for (const Sighting* seen : around) {
+      if (!copies_.Has(seen->record) && changed_.Add(*seen)) doubt(*seen);
+    }
+    FindOwnPackets(around);
+  }
+
+  void FindOwnPackets(std::span<Sighting* const> sightings) {
+    for (const Sighting* seen : sightings) {
+      if (copies_.Has(seen->record) || !seen->place.SendsOwnPackets()) continue;
+      if (seen->place.is_core) copies_.own_at_core_ports.insert(seen->record);
+      if (seen->Key(Likeness::kSource) != 0) own_addresses_.insert(seen->Key(Likeness::kSource));
+    }
+    // With another TTL it may be a probe, or may have come from an interface that is not captured.
+    for (const Sighting* seen : sightings) {
+      const Place& place = seen->place;
+      if (place.is_core && place.direction == Direction::kOut && !place.SendsOwnPackets() &&
+          !copies_.Has(seen->record) && own_addresses_.contains(seen->Key(Likeness::kSource))) {
+        copies_.unsure_of_sender = true;
+        copies_.windows_in_doubt.insert(WindowOf(seen->time, window_length_));
       }
     }
   }
@@ -88,6 +124,9 @@ class Periods {
   std::map<int64_t, std::vector<Sighting>> held_;
   absl::flat_hash_map<Place, uint16_t> place_numbers_;
   LateCopies late_;
+  ChangedCopies changed_;
+  SealedFlows sealed_;
+  absl::flat_hash_set<uint64_t> own_addresses_;
 };
 
 }  // namespace
@@ -109,6 +148,11 @@ std::vector<std::string> Copies::Warnings() const {
         "are degraded; to be sure, capture with `tcpdump -i any -y LINUX_SLL2 -Q in`",
         doubtful));
   }
+  if (unsure_of_sender) {
+    warnings.emplace_back(
+        "packets with an unusual TTL leave by a core port from the host's own address; it may have "
+        "sent them or passed them on, so their windows are degraded");
+  }
   return warnings;
 }
 
@@ -121,9 +165,10 @@ void CopyFinder::NotePlace(const CaptureReader::Record& record) {
   }
   const std::pair place(record.interface, uint64_t{Load32(bytes, 6)} << 16 | Load16(bytes, 10));
   if (records_ == 1) first_place_ = place;
-  const bool repeats = repeats_.Add(HashStartOfPacket(record.frame), record.time);
-  has_several_places_ =
-      place != first_place_ || (repeats && Sight(record, kMaxFrameBytes).is_numbered);
+  const Unwrapped inner = Unwrap(record.frame);
+  const bool repeats = repeats_.Add(HashStartOfPacket(inner), record.time);
+  has_several_places_ = place != first_place_ || IsEsp(inner) ||
+                        (repeats && Sight(record, kMaxFrameBytes).is_numbered);
 }
 
 template <typename Visit>
@@ -155,12 +200,16 @@ absl::StatusOr<Copies> CopyFinder::Finish(const std::vector<std::filesystem::pat
 
   copies.records.resize(records_);
   Periods periods(last_records_, window_length, copies);
-  NP_RETURN_IF_ERROR(ReadAgain(pieces, [&](const CaptureReader::Record& record, uint64_t number) {
-    Sighting seen = Sight(record, depth);
-    seen.record = number;
-    seen.place.is_core = std::ranges::count(core_ports, record.frame.in_port) > 0;
-    periods.Add(seen);
-  }));
+  const auto read_into = [&](auto add) {
+    return ReadAgain(pieces, [&](const CaptureReader::Record& record, uint64_t number) {
+      Sighting seen = Sight(record, depth);
+      seen.record = number;
+      seen.place.is_core = std::ranges::count(core_ports, record.frame.in_port) > 0;
+      std::invoke(add, periods, seen);
+    });
+  };
+  NP_RETURN_IF_ERROR(read_into(&Periods::Add));
+  if (periods.HasSealedFlows()) NP_RETURN_IF_ERROR(read_into(&Periods::AddAgain));
   return copies;
 }
 

@@ -26,6 +26,7 @@ struct Copies {
   uint64_t doubtful = 0;
   std::set<Window> windows_in_doubt;  // Where a record that would count may have been no copy.
   bool at_tunnel_end = false;
+  bool unsure_of_sender = false;                    // Of a packet that left by a core port.
   absl::flat_hash_set<uint64_t> own_at_core_ports;  // Records that count in spite of their port.
 };
 
@@ -45,8 +46,8 @@ class CopyFinder {
     if (!has_several_places_) NotePlace(record);
   }
 
-  // Reads the capture again, unless all its frames are from one sender on one link, and only
-  // a few repeat, which have no numbers.
+  // Reads the capture again, unless all its frames are from one sender on one link, none is ESP,
+  // and only a few repeat, which have no numbers.
   absl::StatusOr<Copies> Finish(const std::vector<std::filesystem::path>& pieces,
                                 Nanos window_length, const std::vector<uint32_t>& core_ports) const;
 

@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "packet/doubled_links.h"
 #include "packet/ipsec_ends.h"
+#include "packet/sealed_links.h"
 #include "packet/tunnel_ends.h"
 
 namespace needlepoint {
@@ -237,6 +238,23 @@ void FindDoubtful(Group group, Likeness likeness, SetFate set_fate) {
   }
 }
 
+// An outer packet is captured behind the queue, where it may wait for long. But while the queue
+// holds some of a flow, the flow does not pause.
+template <typename Doubt>
+void FollowQueues(Group sightings, Doubt doubt) {
+  absl::flat_hash_map<Flow, Nanos> last_queued;
+  for (Sighting* seen : sightings) {
+    if (!last_queued.empty() && seen->carried.key != 0) {
+      const auto last = last_queued.find(FlowOf(*seen));
+      seen->may_be_queued |=
+          last != last_queued.end() && seen->time - last->second <= kLongestForwarding;
+    }
+    if (!seen->may_be_queued) continue;
+    last_queued[FlowOf(*seen)] = seen->time;
+    doubt(*seen);
+  }
+}
+
 }  // namespace
 
 void DecideFates(Group sightings, Nanos from, Nanos until) {
@@ -252,9 +270,12 @@ void DecideFates(Group sightings, Nanos from, Nanos until) {
     ForEachGroup(sightings, Likeness::kPacket, /*with_addresses=*/false,
                  [&](Group group) { FindStacked(group, set_fate); });
   }
+  // The call for the period before did not see all that bears on these.
+  for (Sighting* seen : sightings) seen->may_be_queued &= seen->time < from;
   FindTunnelEnds(sightings, set_fate);
   const auto doubt = [&](Sighting& seen) { set_fate(seen, Fate::kInDoubt); };
   FindIpsecEnds(sightings, doubt);
+  FollowQueues(sightings, doubt);
   FindDoubled(sightings, doubt);
   const bool fragments = std::ranges::any_of(sightings, &Sighting::is_fragment);
   for (size_t i = 0; i < kLikenesses; ++i) {

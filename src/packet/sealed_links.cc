@@ -80,7 +80,11 @@ absl::flat_hash_set<LinkId> FindSealedLinks(std::span<Sighting* const> sightings
   }
   absl::flat_hash_set<LinkId> links;
   for (const auto& [link, lead] : leads) {
-    if (lead >= 0) links.insert(link);
+    if (lead < 0) continue;
+    links.insert(link);
+    // Most of what goes the other way may wait in a queue, or be dropped there.
+    const auto& [interface, is_tunnel, direction] = link;
+    if (direction == Direction::kIn) links.insert({interface, is_tunnel, Direction::kOut});
   }
   return links;
 }

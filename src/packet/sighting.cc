@@ -146,7 +146,23 @@ Sighting SightOuterHeaders(const CaptureReader::Record& record, const Unwrapped&
   return seen;
 }
 
-Carried ReadInnerFrame(const Frame& inner, size_t depth) {
+void NoteInnermost(const Sighting& inner, Innermost& innermost) {
+  const uint64_t stream = inner.Key(Likeness::kStream);
+  const uint64_t content = inner.Key(Likeness::kContent) | inner.Key(Likeness::kBareContent);
+  innermost = {.key = inner.addresses == 0 ? 0
+                      : stream != 0        ? stream
+                      : content != 0       ? content
+                                           : inner.Key(Likeness::kPacket),
+               .source = inner.Key(Likeness::kSource),
+               .destination = inner.Key(Likeness::kDestination),
+               .segment = inner.segment,
+               .ttl = inner.place.ttl,
+               .layers = innermost.layers,
+               .is_numbered = inner.is_numbered};
+}
+
+Carried ReadInnerFrame(const Frame& inner, size_t depth, Innermost& innermost) {
+  constexpr uint8_t kMostLayers = 4;
   const Unwrapped frame = Unwrap(inner);
   const Sighting seen = SightOuterHeaders({.frame = inner}, frame, depth);
   // Its keys are those of the packet outside the tunnel, unless they lack bytes that it has.
@@ -156,6 +172,12 @@ Carried ReadInnerFrame(const Frame& inner, size_t depth) {
   const size_t keyed = (v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes) +
                        (tcp ? kTcpHeaderBytes : kUdpHeaderBytes + kPayloadBytes);
   if (!frame.cut && !frame.rest.CutBefore(std::min(keyed, frame.rest.length))) {
+    ++innermost.layers;
+    NoteInnermost(seen, innermost);
+    if (const std::optional<Tunnel> next = FindTunnel(inner);
+        next && next->inner && innermost.layers < kMostLayers) {
+      ReadInnerFrame(*next->inner, depth, innermost);
+    }
     return {.key = KeyAsInner(seen, Clue::kPacket),
             .sender = seen.place.sender,
             .clue = Clue::kPacket,
@@ -172,12 +194,16 @@ Carried ReadInnerFrame(const Frame& inner, size_t depth) {
 Sighting Sight(const CaptureReader::Record& record, size_t depth) {
   Sighting seen = SightOuterHeaders(record, Unwrap(record.frame), depth);
   if (seen.Key(Likeness::kDestination) == 0 && seen.Key(Likeness::kSource) == 0) return seen;
-  if (const std::optional<Tunnel> tunnel = FindTunnel(record.frame); tunnel && tunnel->inner) {
-    seen.carried = ReadInnerFrame(*tunnel->inner, depth);
-  } else if (tunnel && !seen.place.is_tunnel) {
+  NoteInnermost(seen, seen.innermost);
+  const std::optional<Tunnel> tunnel = FindTunnel(record.frame);
+  if (!tunnel) return seen;
+  if (tunnel->inner) {
+    seen.carried = ReadInnerFrame(*tunnel->inner, depth, seen.innermost);
+  } else if (!seen.place.is_tunnel) {
     seen.carried = {
         .key = kAnyPacket, .is_esp = tunnel->is_esp, .is_open_vpn = tunnel->is_open_vpn};
   }
+  seen.may_be_sealed = seen.carried.clue >= Clue::kLength && !tunnel->is_dns;
   return seen;
 }
 

@@ -73,6 +73,17 @@ struct Carried {
   Segment segment;
 };
 
+// The packet inside all the tunnels that can be read, or else the packet itself.
+struct Innermost {
+  uint64_t key = 0;  // With `segment`, what translation and offload leave alone. 0 if it is not IP.
+  uint64_t source = 0;
+  uint64_t destination = 0;
+  Segment segment;
+  int ttl = 0;
+  uint8_t layers = 0;  // Of tunnels around it.
+  bool is_numbered = false;
+};
+
 // Its hashes are equal in every process, so that all find the same copies.
 struct Sighting {
   uint64_t& Key(Likeness likeness) { return keys[static_cast<size_t>(likeness)]; }
@@ -90,12 +101,15 @@ struct Sighting {
   uint64_t frame = 0;    // Of all its bytes; 0 if too few were captured to tell it from the next.
   uint64_t content = 0;  // Of its identification, and its TCP numbers or the start of its payload.
   Carried carried;
+  Innermost innermost;
   uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
   uint32_t length = 0;
   Segment segment;
   bool is_fragment = false;
-  bool may_differ = false;   // From one with the same `frame`, in the bytes that were cut off.
-  bool is_numbered = false;  // It has an IPv4 identification, or TCP data with a sequence number.
+  bool may_differ = false;     // From one with the same `frame`, in the bytes that were cut off.
+  bool is_numbered = false;    // It has an IPv4 identification, or TCP data with a sequence number.
+  bool may_be_sealed = false;  // It may hold a packet of which it shows no more than the length.
+  bool may_be_queued = false;  // It left, and is in doubt for the packet that it may hold.
   Fate fate = Fate::kCounts;
 };
 

@@ -72,6 +72,7 @@ Tunnel InUdp(FrameRest rest) {
   if (HasPort(rest, kEspPort)) return {.is_esp = true};
   const bool is_open_vpn = HasPort(rest, kOpenVpnPort);
   const bool is_l2tp = HasPort(rest, kL2tpPort);
+  const bool is_dns = HasPort(rest, kDnsPort);
   rest.Skip(kUdpHeaderBytes);
   const uint32_t start = rest.Captured(4) ? Load32(rest.bytes, 0) : 0;
   switch (port) {
@@ -97,7 +98,9 @@ Tunnel InUdp(FrameRest rest) {
       return {"Juniper's packet mirror"};
     default:
       if (start == kVxlanStart) return {"", Behind(rest, kVxlanBytes, Link::kEthernet)};
-      return {.inner = is_l2tp ? InL2tp(rest) : std::nullopt, .is_open_vpn = is_open_vpn};
+      return {.inner = is_l2tp ? InL2tp(rest) : std::nullopt,
+              .is_open_vpn = is_open_vpn,
+              .is_dns = is_dns};
   }
 }
 

@@ -14,6 +14,7 @@ struct Tunnel {
   bool only_mirrors = false;   // Its kind is used for nothing but mirror sessions.
   bool is_esp = false;
   bool is_open_vpn = false;
+  bool is_dns = false;
 };
 
 // Nothing if the frame cannot be a tunnel's. Any UDP or ESP packet can, and TCP at OpenVPN's port.

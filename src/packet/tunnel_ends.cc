@@ -119,7 +119,10 @@ class Pairing {
     Originals& latest = latest_[seen.carried.key];
     const auto copy_of = [&](const Segments& originals) {
       const Sighting* inner = originals.Find(segment, seen.time);
-      if (inner != nullptr) set_fate_(seen, FateOfCopy(seen, *inner, clue_));
+      if (inner == nullptr) return;
+      const Fate fate = FateOfCopy(seen, *inner, clue_);
+      seen.may_be_queued |= direction == Direction::kOut && fate == Fate::kInDoubt;
+      set_fate_(seen, fate);
     };
     if (direction != Direction::kIn) copy_of(latest.inner);
     // It went from one tunnel into another.

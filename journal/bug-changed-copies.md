@@ -1,0 +1,33 @@
+# A copy that was changed twice, or changed and queued, counted again
+
+**Found by** the `captures` fixer, a model, with real captures of a Linux router. Its 30 set-ups had routing, bridging, VXLAN, and GRE, ESP, UDP and TCP tunnels made by a program on a
+`tun` or `tap`, with and without masquerading, offload and a `tbf` queue of 3 s. `dumpcap` took each in six or seven ways, and the truth was what came in at the two physical ports.
+The kernel has no GRE, IP in IP, Geneve, WireGuard or ESP of its own, so Linux's IPsec is still tested only with made-up frames.
+
+**It showed** so:
+
+| the router | `dumpcap` | true | before | now |
+|---|---|---|---|---|
+| VXLAN, queued | `-i any` | 160 | 217, exact | 160, degraded |
+| VXLAN after NAT | `-i lan0 -i wan0` | 196 | 392, exact | 196, degraded |
+| VXLAN in VXLAN, TCP | `-i any` | 322 | 329, exact | 322, degraded |
+| NAT, queued | `-i any` | 160 | 215, degraded | 160, degraded |
+| a bridge, queued | `-i lan0 -i wan0` | 164 | 221, degraded | 164, degraded |
+| an encrypted tunnel, queued | `-i any` | 160 | 240, degraded | 160, degraded |
+
+**Cause.** Each rule undid one change, and only within a second. Later than that, only an unchanged copy was known.
+
+**Fix.** `changed_copies.cc` is one last check of what would count: no such packet may have the same innermost packet as an earlier one, if a router, a bridge or a tunnel's end can lie between them.
+It compares what translation and offload leave alone, and one address. It only ever adds doubt, so it cannot make an `exact` result wrong.
+A packet whose inside is encrypted or cut off has nothing to compare. But a queue that drains does not pause, so once such a packet has left in doubt, its flow stays in doubt until it pauses for a second.
+
+**What failed.** The doubt first stopped at the end of each second, as the next second's packets were marked before they were decided.
+Two groups' addresses counted as one shared host. A flood from many addresses may repeat its TCP numbers, so a translated copy is left to the older rules for the first second.
+
+**Cost.** With [the search for lengths](bug-sealed-tunnels.md), indexing a capture of several senders takes 5 to 65% more CPU and 30 to 40 MB more memory (eight captures of 300,000 packets, one run each).
+Without directions, a retransmission that comes by another uplink with a TTL one lower is in doubt for a minute, and not for a second.
+
+**Open.** Of the 204 captures, 32 were wrong and `exact`, and 35 more were degraded with a count that is too high. Two are still `exact` and wrong, as [nothing in them shows a tunnel](bug-sealed-tunnels.md).
+Three still have too high a degraded count. They have no directions, and show two tunnels in each other, or an encrypted one behind a long queue.
+
+**Tests.** `CaptureIndexTest.APacketMayBeTranslatedAndWrappedAtOnce`, `AChangedCopyMayWaitInAQueueForSeconds` and `AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause`.

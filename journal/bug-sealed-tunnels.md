@@ -1,0 +1,40 @@
+# An unreadable tunnel counted twice unless its port or interface gave it away
+
+**Found by** the `r-inputs` tester, an independent model, and in [the real captures](bug-changed-copies.md) of the `captures` fixer.
+
+**It showed** so:
+
+| the tunnel | `dumpcap` | true | before | now |
+|---|---|---|---|---|
+| UDP on a `tap`, port 443 | `-i any` | 470 | 1,045, exact | 470, degraded |
+| UDP on a `tun` | `-i lan0 -i wan0` | 439 | 985, exact | 439, degraded |
+| ESP on a `tun` | `-i lan0 -i wan0` | 467 | 1,039, exact | 467, degraded |
+| TCP on a `tun` | `-i any` | 397 | 880, exact | 397, degraded |
+
+The same went for a tunnel over an interface without link headers, for IPsec without directions, and for a tunnel's end on one link with the inner addresses cut off.
+
+**A wrong guess** was that these files say nothing, since one pair of packets does not. But a cipher keeps the length.
+
+**Fix.** `sealed_flows.cc` guesses, for each flow that may be a tunnel's, which sender's packets it holds and with what overhead. Each packet with a neighbour of the guessed length adds as many bits as that length is rare,
+and each other packet takes one away. At 40 bits the flow is a tunnel's in the whole capture, and its second side is left out and degraded. The rule only adds doubt.
+A packet that shares an address with the flow, and DNS, are no evidence, as an answer may be longer than its question by a fixed amount.
+
+**What failed.** Timing alone would take two calls on two uplinks for a tunnel, as they keep in step. So would lengths that repeat, which therefore count for nothing.
+An echo was taken for the packet inside, which put the wrong side in doubt. The older rules for ports and interfaces stay, as they need only one packet.
+
+Eight busy made-up captures of one link or two uplinks (small, uniform, steady and alternating lengths, and ESP in transit), and the 22 public ones, are as before.
+
+**Cost.** One more pass if a tunnel is found, and a second pass for a capture of one sender that has ESP. If such a capture has no directions and shows the tunnel's interface too, old and new rules may
+doubt opposite sides, and the degraded count is then only 30 to 60% of the truth.
+
+**No fix is possible for the rest.** In each row the two files are equal byte for byte, and the right one is ordinary.
+
+| a tunnel's end | no tunnel's end | test |
+|---|---|---|
+| a `tap`'s, with few packets or one length | a call on each of two networks | `KnownBugATapsTunnelOnAnUnusualPortCountsTwice` |
+| the same over an interface without link headers | a call on each of two such uplinks | `KnownBugOneLengthOverAHeaderlessInterfaceCountsTwice` |
+| the same for IPsec without directions | ESP and a call that pass through one link | `KnownBugAnIpsecEndWithoutDirectionsCountsTwice` |
+| the same on one link, cut before the inner addresses | a call, and a tunnel that holds another | `KnownBugOneLengthOnOneLinkCountsTwiceIfItIsCut` |
+| in TCP, without its interface | a proxy that adds a header to each request | `KnownBugATunnelInTcpWithoutItsInterfaceCountsTwice` |
+
+**Tests.** `CaptureIndexTest.ATunnelShowsInLengthsThatFollowOthers` and `TwoUplinksOrAServerAreNoTunnel`.

@@ -54,6 +54,15 @@ class RunTest(ClusterTestCase):
         (traces / f"{name}.pcap").write_bytes(data)
         return ["--traces", traces, "--queries", self.write("count.npq", COUNT)]
 
+    def test_a_restore_starts_no_switch_beside_the_one_that_it_replaced(self):
+        self.capture("a", [0])
+        self.succeed("up", *self.capture("b", [0]))
+        self.succeed("backup", self.folder / "saved")
+        self.succeed("node", "rm", "switch", "b")
+        self.succeed("node", "add", "switch", "new", "--capture", self.folder / "traces/b.pcap")
+        self.assertIn("new came after the backup", self.succeed("restore", self.folder / "saved"))
+        self.assertEqual([process["id"] for process in self.processes("switch")], ["a", "b"])
+
     def assert_agrees_with_reference(self, inputs, *options):
         out = self.folder / "results.jsonl"
         self.succeed("run", *inputs, "--out", out, *options)

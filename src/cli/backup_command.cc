@@ -127,6 +127,31 @@ absl::Status CheckFolder(const Options& options, const store::BackupHeader& head
   return folder.CheckStoresAreOf(header.cluster_id);
 }
 
+// `up` starts every switch of the file, and one that is new joins. So a later switch could count
+// the packets of one that it replaced, which the backup brings back.
+absl::Status RestoreSwitches(const fs::path& path, launch::ClusterFile cluster,
+                             const store::BackupHeader& header) {
+  using launch::SwitchEntry;
+  const auto saved = launch::ParseClusterFile(header.cluster_file, path);
+  if (!saved.ok()) return absl::OkStatus();  // An earlier release's may need the edits.
+  std::vector<SwitchEntry> kept;
+  for (const SwitchEntry& entry : cluster.switches) {
+    const auto took_the_source_of = [&](const SwitchEntry& other) {
+      return other.name != entry.name && !(entry.capture + entry.interface).empty() &&
+             other.capture == entry.capture && other.interface == entry.interface;
+    };
+    const auto earlier = std::ranges::find(saved->switches, entry.name, &SwitchEntry::name);
+    if (earlier == saved->switches.end()) {
+      fmt::print("Switch {} came after the backup: `node add` brings it back.\n", entry.name);
+    } else {
+      kept.push_back(std::ranges::any_of(saved->switches, took_the_source_of) ? *earlier : entry);
+    }
+  }
+  if (kept == cluster.switches) return absl::OkStatus();
+  cluster.switches = kept.empty() ? saved->switches : kept;
+  return launch::WriteClusterFile(std::move(cluster), path);
+}
+
 absl::Status RestoreLocal(const Options& options, const store::BackupHeader& header) {
   const launch::StateFolder folder{options.cluster.dir};
   if (header.local) NP_RETURN_IF_ERROR(MakeFolder(folder.path));
@@ -147,6 +172,7 @@ absl::Status RestoreLocal(const Options& options, const store::BackupHeader& hea
     NP_RETURN_IF_ERROR(net::IssueCredentials(cluster.StoreCredentials(), {}));
   }
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, 0));
+  NP_RETURN_IF_ERROR(RestoreSwitches(options.cluster.Path(), cluster, header));
   // Or two of them could serve the old store until they hear of member 0.
   for (size_t other = 1; other < cluster.etcd.size(); ++other) {
     store::SetDataAside(cluster.EtcdOptionsOf(other, launch::EtcdFolder(folder.path, other)));

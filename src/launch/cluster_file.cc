@@ -378,6 +378,10 @@ absl::Status ClusterFile::RaiseOpenFileLimitForStore() const {
 
 absl::StatusOr<ClusterFile> ReadClusterFile(const fs::path& path) {
   NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, kMaxConfigBytes));
+  return ParseClusterFile(text, path);
+}
+
+absl::StatusOr<ClusterFile> ParseClusterFile(const std::string& text, const fs::path& path) {
   ClusterFile cluster;
   NP_ASSIGN_OR_RETURN(cluster.config, ParseConfig(text, path, {}, {"cluster"}));
   const toml::table root = toml::parse(text, path.string());  // ParseConfig checked the syntax.

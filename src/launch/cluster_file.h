@@ -90,6 +90,8 @@ struct ClusterFile {
 
 // Relative paths in the file are taken from the file's folder.
 absl::StatusOr<ClusterFile> ReadClusterFile(const std::filesystem::path& path);
+absl::StatusOr<ClusterFile> ParseClusterFile(const std::string& text,
+                                             const std::filesystem::path& path);
 
 absl::Status WriteClusterFile(ClusterFile cluster, const std::filesystem::path& path);
 

@@ -32,9 +32,12 @@ Window CountBack(const Timeline& timeline, Window end, Window windows) {
 // A stretch that is stored as one result uses up no retention either. Readers that waited it out
 // are still before its first window until they have read every query's.
 Window CountPastStretches(const std::vector<store::Entry>& repeats, Window horizon) {
+  Window counted = kNever;  // Many queries have the same stretch.
   for (const store::Entry& entry : std::views::reverse(repeats)) {
     const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
-    if (one && one->first < horizon && horizon <= one->last) horizon -= one->last - one->first;
+    if (!one || one->last < horizon || one->first >= counted) continue;
+    horizon -= std::min(one->last, counted) - one->first;
+    counted = one->first;
   }
   return horizon;
 }
@@ -45,9 +48,10 @@ void Janitor::Sweep() {
   if (survey_) return;
   survey_ = Survey{};
   store::Txn read{.then = store::CursorReads()};
-  read.then.insert(read.then.end(), {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
-                                     store::GetKeys(Receipts()), store::Get(WebhookCursors()),
-                                     store::Get(store::kRepeats.From(0))});
+  read.then.insert(read.then.end(),
+                   {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
+                    store::GetKeys(Receipts()), store::Get(WebhookCursors()),
+                    store::Get(store::kRepeats.From(0)), store::Get({store::kCrowdedKey})});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
     DeletePlans();
@@ -56,7 +60,7 @@ void Janitor::Sweep() {
 
 absl::Status Janitor::Read(store::TxnResult result) {
   NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
-  const auto found = std::span(result.entries).last(5);
+  const auto found = std::span(result.entries).last(6);
   for (const store::Entry& entry : found[0]) {
     NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
   }
@@ -64,6 +68,7 @@ absl::Status Janitor::Read(store::TxnResult result) {
   survey_->alerted = DecodeSettled(found[1]);
   survey_->receipts = std::move(found[2]);
   survey_->repeats = std::move(found[4]);
+  survey_->crowded = !found[5].empty();
   for (const Position& position : WebhookPositions(context_.cluster.config, found[3])) {
     survey_->posted = std::min(survey_->posted, position.Oldest());
   }
@@ -94,6 +99,7 @@ void Janitor::DeletePlans() {
   txn.then.push_back(store::Delete({store::PlanHeads().first, store::PlanHeadKey(kept->from)}));
   // This takes the bodies of lost races too: none of them can be published any more.
   txn.then.push_back(store::Delete(store::PlanBodiesBefore(kept->sequence)));
+  if (survey_->crowded) txn.then.push_back(store::kSwept.Put(survey_->cursors.settled));
   Run(std::move(txn), [this] { DeleteReceipts(); });
 }
 

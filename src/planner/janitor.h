@@ -38,6 +38,7 @@ class Janitor {
     Window posted = kNever;  // Every webhook has had the events of earlier windows.
     std::vector<store::Entry> receipts;
     std::vector<store::Entry> repeats;
+    bool crowded = false;
   };
 
   absl::Status Read(store::TxnResult result);

@@ -248,6 +248,48 @@ TEST_F(JanitorTest, AStretchIsKeptFromBeforeItsFirstWindowForAsLongAsItsLast) {
   EXPECT_EQ(floor_after(kLater + 30), kLater + 10);
 }
 
+TEST_F(JanitorTest, AStretchThatIsShorterThanTheRetentionUsesUpNoneOfIt) {
+  cluster_.config.retention = 60 * kLength;
+  Start();
+  Change(TestChange(TestSource("q")));
+  for (const auto& planner : planners_) planner->environment.SetClockError(100 * kLength);
+  PutResults(database_, {TestResult("q", kFirst - 100), TestResult("r", kFirst - 100)}, 0);
+  PutRepeated(database_, kFirst, TestResult("q", kFirst + 45), kLength);
+  PutRepeated(database_, kFirst + 5, TestResult("r", kFirst + 50), kLength);
+  PutResults(database_, {TestResult("q", kFirst + 55)}, kFirst + 55);
+  time_.RunFor(6 * kSweepInterval);
+  EXPECT_EQ(store::WindowMark::Decode(Stored({store::kFloor.key})).value(), kFirst - 55);
+}
+
+TEST_F(JanitorTest, WeighsMoreWindowsThanItCanTellApart) {
+  net::VirtualEnvironment environment(time_);
+  store::MemoryStore store(environment, database_);
+  const Context context{cluster_, 0, environment, store};
+  Scales scales(context);
+  constexpr Window kWindows = 500'000;
+  for (Window window = 0; window < kWindows; ++window) {
+    scales.WeighResult({.window = window, .stored_bytes = 1});
+  }
+  Window bytes = 0;
+  for (const auto& [window, weight] : scales.bytes()) {
+    ASSERT_EQ(bytes += static_cast<Window>(weight), window + 1);
+    ASSERT_LT(weight, kWindows / 1'000);
+  }
+  EXPECT_EQ(bytes, kWindows);
+  EXPECT_LE(scales.bytes().size(), kWindows / 5);
+}
+
+TEST_F(JanitorTest, ACrowdedStoreTakesNoNewQueryAndLetsResultsFollowTheSweeps) {
+  Start();
+  Play(10);
+  EXPECT_TRUE(Stored({store::kSwept.key}).empty());
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kCrowdedKey, "")}}).ok());
+  time_.RunFor(2 * kSweepInterval);
+  EXPECT_EQ(store::WindowMark::Decode(Stored({store::kSwept.key})).value(), kFirst + 9);
+  EXPECT_TRUE(absl::IsUnavailable(Submit({.changes = {TestChange(TestSource("r"))}}).status()));
+  EXPECT_EQ(Change({"q"}).kind, planning::Verdict::Kind::kRemoved);
+}
+
 TEST_F(JanitorTest, KeepsToTheCapWhileItWeighsOlderResults) {
   Start();
   for (auto& planner : planners_) planner.reset();

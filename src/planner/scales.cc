@@ -11,6 +11,7 @@ namespace needlepoint::planner {
 namespace {
 
 constexpr size_t kMaxWeighedWindows = 100'000;
+constexpr Window kOlderRuns = kMaxWeighedWindows / 4;
 constexpr int64_t kPageWeights = 10'000;
 constexpr int64_t kPageResults = 64;
 constexpr int64_t kBytesPerCatchUp = 64 << 20;
@@ -33,7 +34,21 @@ void Scales::NoteWindows(Window first, Window last) {
 
 void Scales::Add(Window window, size_t bytes) {
   bytes_[window] += bytes;
-  if (bytes_.size() > kMaxWeighedWindows) bytes_.erase(bytes_.begin());
+  if (bytes_.size() > kMaxWeighedWindows) Coarsen();
+}
+
+// All but the newest windows are weighed in runs, each under its last.
+void Scales::Coarsen() {
+  const auto end = std::prev(bytes_.end(), kMaxWeighedWindows / 2);
+  const Window run = (end->first - bytes_.begin()->first) / kOlderRuns + 1;
+  for (auto weight = bytes_.begin(); weight != end;) {
+    const auto next = std::next(weight);
+    if (next != end && next->first / run == weight->first / run) {
+      next->second += weight->second;
+      bytes_.erase(weight);
+    }
+    weight = next;
+  }
 }
 
 void Scales::CatchUp(Window oldest, Window latest, std::function<void()> done) {

@@ -40,6 +40,7 @@ class Scales {
 
   void NoteWindows(Window first, Window last);
   void Add(Window window, size_t bytes);
+  void Coarsen();
   void TakeWeights(const store::TxnResult& read);
   void ReadMissed(int64_t bytes_left, std::function<void()> done);
   int64_t TakePage(const store::TxnResult& read);  // Gives its bytes.

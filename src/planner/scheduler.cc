@@ -122,11 +122,14 @@ void Scheduler::TakeBatch() {
 void Scheduler::ReadReceipts(const SharedSnapshot& base) {
   store::Txn read;
   for (const Job& job : batch_) read.then.push_back(store::Get(ReceiptKey(job.request)));
+  read.then.push_back(store::Get({store::kCrowdedKey}));
   read.then.push_back(store::GetLast(CutoffsFrom(0)));
   context_.store.Run(std::move(read), [this, base](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok()) return FailAll(result.status());
     std::vector<Job> jobs = std::exchange(batch_, {});
     const std::vector<store::Entry>& cutoff = result->entries.back();
+    const bool crowded = !result->entries[jobs.size()].empty();
+    const auto adds = [](const planning::Change& change) { return change.query.has_value(); };
     for (size_t i = 0; i < jobs.size(); ++i) {
       if (!result->entries[i].empty()) {
         jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));
@@ -134,6 +137,10 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
         jobs[i].done(absl::UnavailableError(fmt::format(
             "planner {} was held up for too long to know whether this change was already made",
             context_.index)));
+      } else if (crowded && std::ranges::any_of(jobs[i].request.changes, adds)) {
+        // Or plans would fill it to where it takes no write. Other changes may be the cure.
+        jobs[i].done(absl::UnavailableError(
+            "the store is near store_quota_bytes, and takes no new query until it has room"));
       } else {
         batch_.push_back(std::move(jobs[i]));
       }

@@ -10,6 +10,7 @@
 
 #include "net/credentials.h"
 #include "store/etcd_store.h"
+#include "store/result_log.h"
 
 namespace needlepoint::store {
 namespace {

@@ -16,11 +16,7 @@ inline constexpr Nanos kWatchProgressPeriod = kSecond;
 // that a node knew from before can be trusted.
 inline constexpr char kEpochKey[] = "epoch";
 
-// While this key exists, results are refused as by a full store. The room that is left goes to the
-// small writes that must come before old results can be deleted.
-inline constexpr char kCrowdedKey[] = "crowded";
-
-// An EtcdStore adds conditions and reads for those two keys to a transaction.
+// An EtcdStore adds conditions and reads for that key and kCrowdedKey to a transaction.
 inline constexpr size_t kAddedOperations = 2;
 
 // Whether this is what an EtcdStore stopped its loop with, on meeting a new epoch.

@@ -109,6 +109,12 @@ inline constexpr WindowMark kFloor{"floor"};
 // Spares stream nodes the reading of all cursors, and a new one the search of older plans.
 inline constexpr WindowMark kSettled{"settled"};
 
+// While this key exists, results are refused as by a full store. The room that is left goes to the
+// small writes that must come before old results can be deleted.
+inline constexpr char kCrowdedKey[] = "crowded";
+// Then each sweep puts the settled mark here, as it has deleted what those windows alone needed.
+inline constexpr WindowMark kSwept{"swept"};
+
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry);
 
 // The reads that can start a transaction's branch, and what they found there: the floor, the

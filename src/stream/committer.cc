@@ -57,7 +57,8 @@ void Committer::Flush() {
   DropSpent();
   while (in_flight_ < kMaxTxnsInFlight && operations_in_flight_ <= kMostOperationsInFlight &&
          context_.clock.Awake() >= retry_at_) {
-    Batch batch = crowded_ ? Gather(OldestStored() + kWindowsThatMakeRoom) : Batch{};
+    Batch batch =
+        crowded_ ? Gather(std::max(OldestStored(), swept_) + kWindowsThatMakeRoom) : Batch{};
     batch.txn.makes_room = !batch.moves.empty();
     if (batch.moves.empty()) batch = Gather(kNever);
     if (batch.moves.empty()) return;
@@ -70,6 +71,15 @@ Window Committer::OldestStored() const {
   Window oldest = results_.settled();
   for (const auto& [query, cursor] : cursors.by_query) oldest = std::min(oldest, cursor.first);
   return context_.cluster.timeline.AtOrAfter(std::max(oldest, cursors.floor));
+}
+
+// Plans too can crowd the store, and they are deleted only once their windows have all results.
+void Committer::ReadSwept() {
+  if (std::exchange(reading_swept_, true)) return;
+  results_.Run({.then = {store::kSwept.Read()}}, [this](const auto& read) {
+    reading_swept_ = false;
+    if (read.ok()) swept_ = store::WindowMark::Decode(read->entries.at(0)).value_or(0);
+  });
 }
 
 Committer::Batch Committer::Gather(Window end) {
@@ -155,6 +165,7 @@ void Committer::Send(Batch batch) {
   results_.Run(std::move(batch.txn),
                [this, operations, needs_room, moves = std::move(batch.moves)](const auto& result) {
                  if (needs_room) crowded_ = absl::IsResourceExhausted(result.status());
+                 if (needs_room && crowded_) ReadSwept();
                  --in_flight_;
                  operations_in_flight_ -= operations;
                  Conclude(moves, result);

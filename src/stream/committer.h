@@ -65,6 +65,7 @@ class Committer {
   std::vector<Queues::value_type*> InTurn();
   void DropSpent();
   Window OldestStored() const;
+  void ReadSwept();
   Batch Gather(Window end);  // Of the results before that window.
   void AddTurn(const std::string& query, Queue& queue, Window end, Batch& batch);
   void Send(Batch batch);
@@ -81,6 +82,8 @@ class Committer {
   size_t operations_in_flight_ = 0;
   Nanos retry_at_ = 0;    // In awake time.
   bool crowded_ = false;  // The store has refused results for lack of room.
+  Window swept_ = 0;
+  bool reading_swept_ = false;
   std::map<Window, News> news_;
   Nanos last_report_ = 0;
   Nanos announced_ = 0;  // When Announce last ran.

@@ -59,7 +59,14 @@ TEST_F(CommitterTest, ACrowdedStoreGetsTheResultsThatKeepItsOldestWindowsFromBei
 
   ASSERT_TRUE(database_.Apply({.then = {store::kFloor.Put(last + 1)}}).ok());
   time_.RunFor(3 * kWindow);
-  EXPECT_GT(Results("behind").back().window, last + 5);
+  const Window further = Results("behind").back().window;
+  EXPECT_GT(further, last + 5);
+
+  // Or unless it has swept, and found only plans to delete.
+  ASSERT_TRUE(database_.Apply({.then = {store::kSwept.Put(further + 1)}}).ok());
+  time_.RunFor(3 * kWindow);
+  EXPECT_GT(Results("behind").back().window, further + 5);
+  EXPECT_LT(Results("behind").back().window, further + 25);
 }
 
 }  // namespace

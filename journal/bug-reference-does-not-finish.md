@@ -9,6 +9,6 @@ The property tests leave out such a seed, and count it.
 
 **Cost.** A join whose rows only stream into a `reduce` counts as if they were kept, so it may need a larger `--memory` than it uses.
 
-**Still open.** A surge whose distinct counts lie near their thresholds defeats the sieve, and takes hours (journal/counting-rules.md). That is slow, not endless, and stays within memory.
+A surge whose distinct counts lie near their thresholds was [another matter](bug-reference-near-thresholds.md).
 
 **Test.** `EvaluatorTest.AJoinThatMultipliesRowsPastTheMemoryIsAnError`.

@@ -78,7 +78,7 @@ Queries that differ only in N share one sieve and one table of groups.
 |---|---|---|
 | Coarse cells | Always | Packets are added up by the hash of their key. No key outweighs its cell, so only the keys of cells over N remain, also on the right side of a join. |
 | Fine cells | The remaining distinct rows exceed `--memory`, and keys are many, as with spoofed sources | The same, with enough cells for them. Beside its share of `--memory`, this takes one byte a cell for each thread. |
-| Bounds | They still exceed it, and the query only tests the count with `>` | A key's count is at most its packets, and at least the bits that it was the first to set in a bitmap of rows. Only enough of its rows are tried to pass the highest test that a sample puts within its reach. If no test lies between the two, the lower one stands in for it. |
+| Bounds | They still exceed it, and the query only tests the count with `>` | A key's count is at most its packets, and at least the rows that set a new bit in a Bloom filter. Only enough of its rows are tried to pass the highest test that a sample puts within its reach. If no test lies between the two, the lower one stands in for it. |
 | Groups | Any key remains | Their true values. |
 
 ## Cheaper truths

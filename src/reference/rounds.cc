@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "reference/groups.h"
+#include "reference/sight_filter.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -101,8 +102,7 @@ class SettlingRound : public Round {
         query_(BoundsQuery(state)),
         codec_(query_, query_.steps.size() - 1, {}, /*seed=*/0),
         bounds_(codec_),
-        words_(std::clamp<size_t>(bytes / sizeof(uint32_t), 1, UINT32_MAX)),
-        seen_(AllocateZeros(words_)) {}
+        seen_(shares_.rows() + KeyCells::kRowsPerSampledRow, bytes) {}
 
   std::unique_ptr<Consumer> NewWriter(const Scope& input) override {
     return std::make_unique<Writer>(*this, input);
@@ -155,22 +155,14 @@ class SettlingRound : public Round {
 
    private:
     void MarkFirstSights(const Selection& rows, Hashes whole) {
-      const auto word = [&](size_t row) {
-        return round_.seen_.get() + Spread(whole[row] >> 32, round_.words_);
-      };
-      // Nearly every word misses the cache, and is not worth keeping there.
       const uint16_t* ahead = rows.begin();
       const auto prefetch = [&] {
-        if (ahead != rows.end()) __builtin_prefetch(word(*ahead++), /*write*/ 1, /*locality*/ 0);
+        if (ahead != rows.end()) round_.seen_.Prefetch(whole[*ahead++]);
       };
       for (size_t i = 0; i < kPrefetchRows; ++i) prefetch();
       for (const size_t row : rows) {
         prefetch();
-        const uint32_t bit = 1U << (whole[row] % 32);
-        const std::atomic_ref seen(*word(row));
-        const bool first =
-            (seen.load(std::memory_order_relaxed) & bit) == 0 && (seen.fetch_or(bit) & bit) == 0;
-        first_sight_->cells.SetNumber(row, first ? 1 : 0);
+        first_sight_->cells.SetNumber(row, round_.seen_.IsFirstSight(whole[row]) ? 1 : 0);
       }
     }
 
@@ -234,8 +226,7 @@ class SettlingRound : public Round {
   const query::Query query_;
   GroupCodec codec_;
   Groups bounds_;
-  const size_t words_;
-  const std::shared_ptr<uint32_t[]> seen_;
+  SightFilter seen_;
 };
 
 }  // namespace

@@ -35,7 +35,7 @@ class Round : public Table {
 std::unique_ptr<Round> MakeFineRound(SieveState& state, size_t cells);
 
 // Bounds each remaining key's distinct count from both sides: by its packets, and by those of them
-// that were tried and were the first to set their row's bit in a bitmap of `bytes`. A key is
+// that were tried and were first sights in a filter of at most `bytes`. A key is
 // settled if no test of the queries lies between its bounds.
 std::unique_ptr<Round> MakeSettlingRound(SieveState& state, TrialShares shares, size_t bytes);
 

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kBytesPerDistinctRow = 20;   // Two or three words, in a table that is half full.
 constexpr size_t kFineCellsPerThreshold = 2;  // So that a cell seldom opens by chance.
-constexpr size_t kBitmapBytesPerRow = 1;      // Then a lower bound is about 6% short.
 
 }  // namespace
 
@@ -57,8 +56,7 @@ bool Sieve::StartRound(size_t bytes) {
   } else if (!thresholded.only_tests.empty()) {
     has_settled_ = true;
     TrialShares shares(cells_.SampledRows(key_filters()), thresholded.only_tests);
-    const size_t wanted = (shares.rows() + KeyCells::kRowsPerSampledRow) * kBitmapBytesPerRow;
-    round_ = MakeSettlingRound(state_, std::move(shares), std::min(wanted, bytes));
+    round_ = MakeSettlingRound(state_, std::move(shares), bytes);
   }
   return round_ != nullptr;
 }

@@ -120,6 +120,12 @@ TEST_F(SieveTest, FloodedHostsAreSettledWithoutTheirSources) {
   EXPECT_GT(readings_, 2);
 }
 
+TEST_F(SieveTest, HostsJustOverAThresholdAreSettledToo) {
+  for (uint32_t host = 1; host <= 8; ++host) Flood(host, 60'000);
+  EXPECT_EQ(Hosts(kSources + " | filter n > 59400 | map ip.dst", kLittleMemory).size(), 8);
+  EXPECT_EQ(readings_, 2);
+}
+
 TEST_F(SieveTest, AKeyNearAnyTestIsCountedExactly) {
   Flood(1, 40'000, 2);
   Flood(2, 40'001);

@@ -6,7 +6,7 @@
 namespace needlepoint::reference {
 namespace {
 
-constexpr double kFirstSights = 0.9;  // Of the rows tried. The others find their bit already set.
+constexpr double kFirstSights = 0.9;  // Of the rows tried. The others find their bits already set.
 constexpr double kDeviations = 3;     // So that a sample seldom overstates a key by more.
 
 }  // namespace

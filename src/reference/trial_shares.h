@@ -24,7 +24,7 @@ class TrialShares {
  private:
   static constexpr size_t kCells = 1 << 16;
   static constexpr uint8_t kWhole = 128;
-  static constexpr int kTakenHashBits = 16;  // The lowest choose the sample, and a bitmap's bit.
+  static constexpr int kTakenHashBits = 16;  // The lowest choose the sample.
 
   static uint8_t ShareFor(size_t sampled, std::span<const int64_t> tests);
 

@@ -102,12 +102,19 @@ TEST_F(LookoutTest, TakesNoTuplesWhenHeavyKeysArePinnedAlready) {
   EXPECT_EQ(tuples_, 0);
 }
 
-// Another query has pinned it where it leads, so no look reports it.
-TEST_F(LookoutTest, KnownBugAVictimThatIsPinnedAlreadyIsPinnedWhereItIsFollowed) {
+// Another query has pinned it where it leads, and only there.
+TEST_F(LookoutTest, AVictimThatIsPinnedAlreadyIsPinnedWhereItIsFollowed) {
   Plan(1'024);
   usual_.assign(1, pipeline::TcpTo(7));
   Count({{7, 400}}, {{7}});
   EXPECT_THAT(Pins()[kCloses], UnorderedElementsAre(Key{7}));
+}
+
+TEST_F(LookoutTest, APinnedKeyThatStaysHeavyIsNotReportedAgain) {
+  Plan(1'024);
+  usual_.assign(250, pipeline::TcpTo(7));
+  Count({{7, 400}}, {{7}});
+  EXPECT_THAT(Pins(), IsEmpty());
 }
 
 TEST_F(LookoutTest, FindsAKeyThatAHeavierOneKeepsOutOfItsCell) {

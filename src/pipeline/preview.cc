@@ -15,7 +15,7 @@ namespace {
 
 constexpr uint32_t kFewestSpillsOfKey = 4;
 
-// Pairs have leapt by what they are over this many times the last window's.
+// Packets or pairs have leapt by what they are over this many times the last window's.
 constexpr uint64_t kLeapFactor = 2;
 
 // One large flow lies at one switch, but a flood's victim is spread over many. So where a view's
@@ -50,6 +50,8 @@ class Search {
     cutoff_ = 1 + static_cast<double>(look_.cutoff) / (flooded ? kFloodedCutoffDivisor : 1);
     for (const uint32_t region : view.regions) SearchCells(table_.refinement->regions()[region]);
     if (!contested_.empty()) SearchSpills();
+    if (table_.last_pins == nullptr) return;
+    for (const uint32_t region : view.regions) SearchPins(region);
   }
 
   // Elements rank below all keys, as a pin can name a row.
@@ -71,15 +73,41 @@ class Search {
     uint32_t spills = 0;  // Of other keys than the incumbent.
   };
 
+  size_t FirstFrom(uint32_t slot) const {
+    return std::ranges::lower_bound(table_.slots, slot) - table_.slots.begin();
+  }
+
   std::pair<size_t, size_t> CellsOf(const RegionLayout& region) const {
-    const auto from = [&](uint32_t slot) {
-      return std::ranges::lower_bound(table_.slots, slot) - table_.slots.begin();
-    };
-    return {from(region.first_slot), from(region.FirstPin())};
+    return {FirstFrom(region.first_slot), FirstFrom(region.FirstPin())};
+  }
+
+  // What one count is, as a multiple of the cutoff.
+  double UnitOf(const RegionLayout& region) const {
+    return std::ldexp(1, static_cast<int>(region.sample_shift)) / cutoff_;
+  }
+
+  // A key that one query has long had pinned is not pinned where another would follow it. One that
+  // was pinned only for this window has been found already.
+  void SearchPins(uint32_t index) {
+    const RegionLayout& region = table_.refinement->regions()[index];
+    const PinnedPackets& last = *table_.last_pins;
+    const double unit = UnitOf(region);
+    for (size_t pin = FirstFrom(region.FirstPin()), end = FirstFrom(region.EndSlot()); pin < end;
+         ++pin) {
+      const size_t at = pin * layout_.measures;
+      const double excess = unit * static_cast<double>(table_.totals[at + look_.measure]);
+      if (excess < 1) continue;
+      const Words key = table_.refinement->KeyOfPin(table_.slots[pin]);
+      const uint32_t slot = last.refinement->PinOf(index, key, TagOf(HashKey(key, layout_.secret)));
+      if (slot == kNoSlot) continue;
+      const auto before = std::ranges::lower_bound(last.by_slot, std::pair(slot, uint64_t{0}));
+      const bool was_used = before != last.by_slot.end() && before->first == slot;
+      if (table_.totals[at] > kLeapFactor * (was_used ? before->second : 0)) Add(key, excess);
+    }
   }
 
   void SearchCells(const RegionLayout& region) {
-    const double unit = std::ldexp(1, static_cast<int>(region.sample_shift)) / cutoff_;
+    const double unit = UnitOf(region);
     for (auto [cell, end] = CellsOf(region); cell < end; ++cell) {
       const size_t at = cell * layout_.measures + look_.measure;
       const double total = unit * static_cast<double>(table_.totals[at]);

@@ -1,5 +1,5 @@
-// An early reading of the open window. It names keys that are heavy and not pinned, in time to pin
-// them for the next window. It proves nothing, so no result rests on it.
+// An early reading of the open window. It names keys that have become heavy, in time to pin them
+// for the next window. It proves nothing, so no result rests on it.
 #pragma once
 
 #include <memory>
@@ -18,7 +18,13 @@ inline constexpr uint64_t kFewestPreviewedPackets = 8;
 // A flood drains a table's meters at once, so the latest spills are those that show it.
 inline constexpr size_t kPreviewedSpills = 32'768;
 
-// The cells of one table that have enough packets, in the order of their slots.
+// What one table's pins counted in a window.
+struct PinnedPackets {
+  std::shared_ptr<const Refinement> refinement;
+  std::vector<std::pair<uint32_t, uint64_t>> by_slot;  // In order. Those that a packet reached.
+};
+
+// The cells and pins of one table that have enough packets, in the order of their slots.
 struct TablePreview {
   std::shared_ptr<const Refinement> refinement;
   std::vector<uint32_t> slots;
@@ -27,6 +33,7 @@ struct TablePreview {
   std::vector<uint32_t> keys;     // The incumbent's.
   std::vector<uint32_t> spills;   // The latest; see SpillWords.
   std::vector<uint64_t> pairs;    // By region, if it has skip entries; see TableState::Pairs.
+  std::shared_ptr<const PinnedPackets> last_pins;  // None in a program's first window.
 };
 
 // The packets in each view's cells in the last window. If it can skip elements, those count too.

@@ -59,8 +59,8 @@ struct Fetch {
   bool tell_loss = false;    // kKey: also read the key, if some of its spills may have been lost.
 };
 
-// Asks the open window's preview for keys of a view that are not pinned and seem to be over a
-// cutoff.
+// Asks the open window's preview for keys of a view that seem to be over a cutoff, and are not
+// pinned or have just leapt.
 struct Look {
   uint64_t view = 0;
   uint8_t measure = 0;

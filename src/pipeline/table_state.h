@@ -176,6 +176,7 @@ struct TableState {
   void Merge(Copy& copy);
   void MergeCopies();
   void MoveSlot(uint32_t index, SealedTable::Contents& contents) const;
+  void NotePins(const SealedTable::Contents& contents);
   void ClearCache();
 
   alignas(kLineBytes) std::mutex mutex_;
@@ -183,6 +184,7 @@ struct TableState {
   std::vector<Copy> copies_;  // By worker, if there are several.
   std::atomic<int64_t>* switch_pool_ = nullptr;
   std::atomic<int64_t> borrowed_ = 0;  // From that.
+  std::shared_ptr<const PinnedPackets> last_pins_;
 };
 
 }  // namespace needlepoint::pipeline

@@ -14,7 +14,7 @@ Other steps that were quadratic: `in` compared each row with each member, and no
 past 4 million tests it merges neighbouring entries for that purpose.
 
 **Cost.** A query over the limit was exact and late, and is now `overflow` with no rows. A result is cut at 2 million values, or names of missing switches.
-Admission still does not price work: many costly queries on one node share its worker thread, and delay its other heavy runs.
+Admission still does not price work: many costly queries on one node [share its worker thread](bug-many-costly-queries.md).
 
 **Test.** `Cost.StepsAfterAJoinCountAgainstTheSameLimit`, `Cost.APlainQueryStaysWithinItsLeavesAllowance`, `QueryRunTest.ARunThatTakesTooMuchWorkEndsDegraded`.
 The first replaces a test that allowed 1.5 million cells. The limit is 3 million, so that joins which were exact and on time still are.

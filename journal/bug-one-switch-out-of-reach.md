@@ -11,6 +11,11 @@ though the other nodes reached it.
 while this node does not, this node counts as cut off, and the usual takeover follows. The wait keeps a switch that has just restarted from
 setting this off. If every node in line lacks some switch, the owner gives the result, at its deadline.
 
+**Asking only the next three was not enough.** A tester cut ten of sixteen nodes from half of the switches. Most of the ten asked only each other, and kept their queries.
+The half was a coincidence: any four neighbours that lose the same switch did that. The three are now spread around the ring, and move on by one every 0.65 s until a peer hears more.
+Passing on what a neighbour had heard of was rejected: in a ring, the rumour would outlive the switch. With 14 of 16 nodes cut, every result is whole from the sixth window of the cut.
+
 **Cost.** While a switch is down, each node sends 15 pings a second. One cut path moves all of a node's queries to its successors.
 
-**Tests.** `StandbyTest.AnOwnerThatLosesOneSwitchLeavesResultsToAPeerThatHasIt` and `NodesThatEachLoseAnotherSwitchStillGiveResultsOnTime`.
+**Tests.** `StandbyTest.AnOwnerThatLosesOneSwitchLeavesResultsToAPeerThatHasIt` and `NodesThatEachLoseAnotherSwitchStillGiveResultsOnTime`, and
+`ManyNodesThatLoseTheSameSwitchesLeaveResultsToTheFewThatHaveAll`.

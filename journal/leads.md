@@ -41,10 +41,10 @@ Later testers left these.
 | A drain outlasts a scheduled removal and return | True by reading, and left: results name the switch and `status` shows the drain. Ending it would undrain a switch whose removal is then called off |
 | `why` refuses an empty key | No bug: `column=` asks for the empty text |
 | `query run -e 'query x {…}'` does not turn alerts off | True by reading, and left: a whole query has the labels that it was given |
-| A join within the work limit takes 2 to 5 s and up to 1 GB while a switch is down | Seen by a tester, and late once. Not looked into |
+| A join within the work limit takes 2 to 5 s and up to 1 GB while a switch is down | True. It is [no longer late](bug-many-costly-queries.md), and takes as much time and memory |
 | With 1,200 queries on three starved nodes, a backlog was still there 70 s after an outage | Seen once, and not on free cores. Not looked into |
 | With no query left, results outlive the retention; an upgrade may drop a query that is about to end | Both true; fixed ([retention](bug-idle-retention.md), [upgrade](bug-upgrade-drops-ending-query.md)) |
 | `IsSwollen` counts a learner; `--trust-disk` writes its epoch late | Both true; fixed ([learner](bug-stalled-backup.md), [epoch](bug-late-epoch.md)) |
 | An edit of a threshold may cost a first plan's query its room for a surge | Seen once, and perhaps noise. Only a change of labels carries that room over. Not looked into |
-| Ten nodes that reach exactly half of the switches keep their queries from six that reach all | Seen once; the results are marked. Not looked into |
+| Ten nodes that reach exactly half of the switches keep their queries from six that reach all | True on virtual time, for any switches that four neighbours lose; [fixed](bug-one-switch-out-of-reach.md) |
 | `/v1/status` misses stream nodes that the certificate does not name; a site given by request, against the file's, leaves a switch missing | Seen by a tester. Not looked into |

@@ -200,6 +200,16 @@ Outcome Assemble(const RunSetup& setup, std::span<const Findings> parts, size_t 
   return Assembly(setup, parts).Conclude(max_rows);
 }
 
+Findings NothingFound(RunSetup setup) {
+  Findings findings{.seen = {AnyRow(setup.layouts[0].query->steps.back().columns)}};
+  // A part's rows have other columns, and stand only for its own keys.
+  if (setup.slices != pipeline::kAllSlices)
+    findings = QueryRun::Create(std::move(setup))->Finish(Reason::kDeadline).findings;
+  findings.stopped = Reason::kDeadline;
+  findings.focus.clear();
+  return findings;
+}
+
 std::optional<LastPlace> FindLastPlace(const RunSetup& setup, std::span<const Findings> parts) {
   if (parts.empty() || !parts[0].top_floor) return std::nullopt;
   const std::optional<Division> division =

@@ -27,4 +27,7 @@ void Abridge(Findings& part, int64_t max_tuples);
 // Whether the findings have the shape that a run of this setup gives, as another node's need not.
 bool Fits(const Findings& part, const RunSetup& setup);
 
+// Stands in for the findings of a run that had no time to end.
+Findings NothingFound(RunSetup setup);
+
 }  // namespace needlepoint::dataflow

@@ -46,14 +46,8 @@ class LocalRun {
       return snapshot_at_(s, ask.window) == nullptr;
     };
     if (std::ranges::any_of(asks, is_gone)) return run_->GiveUp(s);
-    std::vector<pipeline::Section> sections;
-    for (uint32_t i = 0; i < asks.size(); ++i) {
-      std::optional<pipeline::Section> section = snapshot_at_(s, asks[i].window)->Answer(asks[i]);
-      if (!section) continue;
-      section->ask = i;
-      spent_ += section->Tuples();
-      sections.push_back(*std::move(section));
-    }
+    const std::vector<pipeline::Section> sections = AnswerLocally(snapshot_at_, s, asks);
+    for (const pipeline::Section& section : sections) spent_ += section.Tuples();
     run_->Absorb(s, asks, sections);
   }
 
@@ -98,6 +92,18 @@ LocalOutcome Divide(const RunSetup& whole, const SnapshotAt& snapshot_at, int64_
 }
 
 }  // namespace
+
+std::vector<pipeline::Section> AnswerLocally(const SnapshotAt& snapshot_at, uint32_t switch_index,
+                                             std::span<const pipeline::Ask> asks) {
+  std::vector<pipeline::Section> sections;
+  for (uint32_t i = 0; i < asks.size(); ++i) {
+    auto section = snapshot_at(switch_index, asks[i].window)->Answer(asks[i]);
+    if (!section) continue;
+    section->ask = i;
+    sections.push_back(*std::move(section));
+  }
+  return sections;
+}
 
 LocalOutcome RunLocally(const RunSetup& setup, const SnapshotAt& snapshot_at, int64_t budget,
                         int64_t grant, size_t max_rows, size_t helpers) {

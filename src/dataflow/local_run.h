@@ -11,6 +11,10 @@ namespace needlepoint::dataflow {
 // Null for a switch that does not answer.
 using SnapshotAt = std::function<pipeline::Snapshot*(uint32_t switch_index, Window window)>;
 
+// The switch must hold every ask's window.
+std::vector<pipeline::Section> AnswerLocally(const SnapshotAt& snapshot_at, uint32_t switch_index,
+                                             std::span<const pipeline::Ask> asks);
+
 struct LocalOutcome {
   Outcome outcome;
   int rounds = 0;

@@ -156,9 +156,7 @@ class Run : public QueryRun {
 
   size_t SliceCount() const override { return readers_.SliceCount(); }
 
-  bool IsCostly() const override {
-    return WasCostly() || (setup_.hints != nullptr && setup_.hints->costly);
-  }
+  bool IsCostly() const override { return extra_work_ + readers_.work() > kCostlyWork; }
 
   Conclusion Finish(std::optional<Reason> stopped) override {
     Deliberate();
@@ -168,7 +166,7 @@ class Run : public QueryRun {
                               .rounds = std::max(rounds_, tuples_ > 0 ? 1 : 0),
                               .exact = std::ranges::all_of(answer_->rows, &Row::IsExact),
                               .throttled = stopped == Reason::kThrottled}};
-    readers_.Conclude(*answer_, WasCostly(), lessons);
+    readers_.Conclude(*answer_, lessons);
     for (size_t s = 0; s < heard_.size() && !stopped; ++s) {
       if (heard_[s] && given_up_[s]) stopped = Reason::kDeadline;
     }
@@ -204,7 +202,6 @@ class Run : public QueryRun {
     return answer;
   }
 
-  bool WasCostly() const { return extra_work_ + readers_.work() > kCostlyWork; }
   bool IsWorkedOut() const { return extra_work_ >= kMaxExtraWorkOfRun; }
 
   void Reconsider() {

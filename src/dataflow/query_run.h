@@ -122,7 +122,7 @@ class QueryRun {
   // Into how many parts the query can be divided; 1 if it cannot be.
   virtual size_t SliceCount() const = 0;
 
-  // Whether a step may be slow, however few tuples the run has taken.
+  // Whether its steps have been slow, however few tuples it has taken.
   virtual bool IsCostly() const { return false; }
 
   // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline.

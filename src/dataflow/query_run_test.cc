@@ -114,8 +114,17 @@ TEST_F(QueryRunTest, ARunThatTakesTooMuchWorkEndsDegraded) {
   EXPECT_TRUE(result.rows.empty());
   ASSERT_EQ(result.affected.size(), 1);
   EXPECT_EQ(result.affected[0].reason, query::Reason::kOverflow);
-  const RunSetup next{.topology = &topology_, .layouts = {layout_}, .hints = hints_};
-  EXPECT_TRUE(QueryRun::Create(next)->IsCostly());
+
+  const auto run =
+      QueryRun::Create({.topology = &topology_, .window = window_, .layouts = {layout_}});
+  const SnapshotAt snapshot_at = [&](uint32_t s, Window) { return snapshots_[s].get(); };
+  EXPECT_FALSE(run->IsCostly());
+  while (const int64_t wanted = run->Wanted(kAmple)) {
+    const Round round = run->Next(wanted);
+    for (uint32_t s = 0; s < round.asks.size(); ++s)
+      run->Absorb(s, round.asks[s], AnswerLocally(snapshot_at, s, round.asks[s]));
+  }
+  EXPECT_TRUE(run->IsCostly());
 }
 
 TEST_F(QueryRunTest, QuietTrafficIsProvedEmptyAlmostForFree) {

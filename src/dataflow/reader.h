@@ -101,7 +101,6 @@ class Hints {
   std::vector<ReaderHints> readers;
   bool exact = false;
   bool throttled = false;
-  bool costly = false;  // See QueryRun::IsCostly.
 };
 
 // Which rows to give.

@@ -332,7 +332,7 @@ void ReaderSet::AddWatchedKeys(Hints& hints) const {
   }
 }
 
-void ReaderSet::Conclude(const Relation& answer, bool costly, Outcome& outcome) {
+void ReaderSet::Conclude(const Relation& answer, Outcome& outcome) {
   for (const Row& row : answer.rows) {
     for (const uint64_t packed : row.doubts) {
       const Doubt doubt = Doubt::Unpack(packed);
@@ -349,7 +349,6 @@ void ReaderSet::Conclude(const Relation& answer, bool costly, Outcome& outcome) 
   }
   auto hints = std::make_shared<Hints>();
   hints->exact = outcome.usage.exact;
-  hints->costly = costly;
   hints->throttled = outcome.usage.throttled;
   for (const auto& reader : readers_) hints->readers.push_back(reader->Lessons());
   if (leader_ != nullptr) AddWatchedKeys(*hints);

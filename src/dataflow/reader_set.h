@@ -52,7 +52,7 @@ class ReaderSet {
   static bool HasOverflow(const Row& row);
 
   // Fills in the outcome's focus, hints and usage of leaves.
-  void Conclude(const Relation& answer, bool costly, Outcome& outcome);
+  void Conclude(const Relation& answer, Outcome& outcome);
 
  private:
   // The leaf, if the query can be divided by it.

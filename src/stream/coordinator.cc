@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 namespace needlepoint::stream {
 namespace {
@@ -18,6 +19,7 @@ constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
 constexpr int64_t kMostPriceLag = 2;
 constexpr int kMostRestarts = 2;
 constexpr size_t kRowsWorthAThread = 500;
+constexpr size_t kCostlyRows = 10'000;
 
 }  // namespace
 
@@ -443,6 +445,11 @@ void Coordinator::Remember() {
 }
 
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
+  if (last_step_ && tools_.queue.IsOverdue(*last_step_)) {
+    last_step_.reset();
+    const std::array nothing = {dataflow::NothingFound(setup_)};
+    return done(FinishResult(setup_, nothing, pending_, context_.timing.window));
+  }
   if (finishing_ || !std::ranges::all_of(parts_, &Part::done)) return;
   if (LookLowerForTop()) return context_.wake();
   finishing_ = true;
@@ -459,10 +466,15 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
                      tuples = other_tuples_] {
     finished->emplace(FinishResult(setup, *all, pending, length)).usage.tuples += tuples;
   };
-  const auto hand_over = [finished, done = std::move(done), alive = std::weak_ptr(alive_)] {
-    if (!alive.expired()) done(std::move(**finished));
+  const auto hand_over = [this, finished, done = std::move(done)] {
+    last_step_.reset();
+    done(std::move(**finished));
   };
-  if (rows >= kRowsWorthAThread) return context_.environment.Offload(work, hand_over);
+  if (rows >= kRowsWorthAThread) {
+    const Effort effort = rows >= kCostlyRows ? Effort::kCostly : Effort::kOrdinary;
+    last_step_ = tools_.queue.Add(pending_, effort, work, hand_over);
+    return;
+  }
   work();
   hand_over();
 }

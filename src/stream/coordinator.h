@@ -25,6 +25,7 @@ class Coordinator {
     Partitions& partitions;
     Placer& placer;
     Puller& puller;
+    WorkQueue& queue;
   };
 
   // One that `stays` offers no part to a peer.
@@ -49,8 +50,8 @@ class Coordinator {
   // Leaves the parts as they are now for the next window's result.
   void Remember();
 
-  // Once, when every part has its findings or is given up: makes the result. `done` may run at
-  // once.
+  // Makes the result when every part has its findings or is given up. `done` may run at once. Call
+  // it until one has run.
   void FinishIfComplete(std::function<void(Finished)> done);
 
  private:
@@ -116,7 +117,7 @@ class Coordinator {
   std::optional<int64_t> last_place_;  // As the parts of a `top` found it.
   bool follows_failure_ = false;
   bool finishing_ = false;
-  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::shared_ptr<WorkQueue::Step> last_step_;  // While the result is made on another thread.
 };
 
 }  // namespace needlepoint::stream

@@ -57,7 +57,7 @@ bool IsTooLate(const Context& context, Window window) {
 }  // namespace
 
 Job::Job(const Context& context, Puller& puller, Pending pending, const messages::Assign& terms,
-         std::unique_ptr<dataflow::QueryRun> run)
+         Worker::Setup worker)
     : context_(context),
       puller_(puller),
       pending_(std::move(pending)),
@@ -67,7 +67,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const messages
       steady_(terms.steady),
       names_(terms.names),
       follows_failure_(terms.follows_failure),
-      worker_(context, std::move(run)),
+      worker_(context, pending_, std::move(worker)),
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
       began_(context.clock.Trace()),
@@ -469,6 +469,11 @@ void Job::Finish(std::function<void(dataflow::Conclusion)> done) {
   worker_.Compute(
       IsHeavy(), [stopped](dataflow::QueryRun& run) { return run.Finish(stopped); },
       std::move(done));
+}
+
+void Job::Abandon() {
+  for (Question& question : questions_) question.request.reset();
+  worker_.Abandon();
 }
 
 }  // namespace needlepoint::stream

@@ -17,7 +17,7 @@ namespace needlepoint::stream {
 class Job {
  public:
   Job(const Context& context, Puller& puller, Pending pending, const messages::Assign& terms,
-      std::unique_ptr<dataflow::QueryRun> run);
+      Worker::Setup worker);
 
   // From now on it takes turns with the others there, and takes in their answers too.
   void Share(std::shared_ptr<SharedReads> shared, LeadingView view);
@@ -54,6 +54,9 @@ class Job {
   void MakeUpForPause();
 
   bool Computing() const { return worker_.busy(); }
+  // It has computed, or waited to, for so long that it must be abandoned.
+  bool Overdue() const { return worker_.Overdue(); }
+  bool proved_costly() const { return worker_.proved_costly(); }
   bool WantsNothing() const { return awaited_ == 0 && priced_ && demand_.round == 0; }
   // Its allowance buys nothing, though a larger one would.
   bool Parked() const { return awaited_ == 0 && parked_at_; }
@@ -77,6 +80,8 @@ class Job {
 
   // Needs !Computing(). `done` may run at once, and must not destroy the job.
   void Finish(std::function<void(dataflow::Conclusion)> done);
+  // Ends it at once, with nothing to show. A Finish that is under way never ends.
+  void Abandon();
 
  private:
   struct Question {

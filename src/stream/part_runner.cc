@@ -25,13 +25,14 @@ constexpr int64_t kOutgrownParts = 3;
 }  // namespace
 
 PartRunner::PartRunner(const Context& context, RunFactory make_run, PendingResults& results,
-                       Puller& puller, Standby& standby, Committer& committer)
+                       Puller& puller, Standby& standby, Committer& committer, WorkQueue& queue)
     : context_(context),
       make_run_(std::move(make_run)),
       results_(results),
       puller_(puller),
       standby_(standby),
-      committer_(committer) {}
+      committer_(committer),
+      queue_(queue) {}
 
 void PartRunner::Receive(uint32_t owner, messages::Assign assign) {
   const auto is_repeat = [&](const Part& part) { return part.terms.id == assign.id; };
@@ -73,6 +74,11 @@ void PartRunner::Advance(Window closed, bool able) {
                 [&](const auto& entry) { return entry.second.window + kMemoryWindows < closed; });
 }
 
+PartRunner::MemoryKey PartRunner::MemoryKeyOf(const Pending& pending,
+                                              const messages::Assign& terms) {
+  return {terms.query, pending.query->version, terms.slices, terms.priority.fallback};
+}
+
 const Pending* PartRunner::Find(const messages::Assign& terms) const {
   const auto state = results_.queries().find(terms.query);
   if (state == results_.queries().end()) return nullptr;
@@ -96,13 +102,16 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
     return Return(part, true);
   setup->slices = terms.slices;
   setup->last_place = terms.last_place;
-  const auto memory =
-      memories_.find({terms.query, pending->query->version, terms.slices, terms.priority.fallback});
-  if (memory != memories_.end()) setup->hints = memory->second.hints;
+  Effort effort = Effort::kUnknown;
+  if (const auto memory = memories_.find(MemoryKeyOf(*pending, terms)); memory != memories_.end()) {
+    setup->hints = memory->second.hints;
+    effort = memory->second.costly ? Effort::kCostly : Effort::kOrdinary;
+  }
   const std::optional<LeadingView> view = LeadingView::Of(*setup);
   std::unique_ptr<dataflow::QueryRun> run = make_run_(*std::move(setup));
   part.slices = std::popcount(terms.slices << (pipeline::kSlices - run->SliceCount()));
-  part.job = std::make_unique<Job>(context_, puller_, *pending, terms, std::move(run));
+  part.job = std::make_unique<Job>(context_, puller_, *pending, terms,
+                                   Worker::Setup{queue_, std::move(run), effort});
   if (view && terms.slices != pipeline::kAllSlices && !pending->query->fallback)
     part.job->Share(ReadsFor(*view), *view);
   part.asked = true;
@@ -122,7 +131,9 @@ void PartRunner::Tend(Part& part) {
                                  context_.SinceClose(part.terms.window) - timing.round_trip);
   if (!results_.Stands(part.job->pending())) return Drop(part);
   if (!IsOwn(part) && unasked > timing.pong_wait + 2 * timing.ping_interval) return Drop(part);
-  if (!part.ending) {
+  if (part.job->Overdue()) {
+    EndWithNothing(part);
+  } else if (!part.ending) {
     part.job->Advance();
     part.job->CheckCutOff() ? LeaveToOthers(part) : EndIfOver(part);
   }
@@ -199,21 +210,36 @@ void PartRunner::End(Part& part) {
   part.ending = true;
   messages::PartReport report = Describe(part, State::kDone);
   report.unheard = part.job->Unheard();
-  part.job->Finish([this, &part, report](dataflow::Conclusion conclusion) mutable {
+  part.job->Finish([this, &part, report](dataflow::Conclusion conclusion) {
     const Pending& pending = part.job->pending();
-    Memory& memory = memories_[{pending.query->name, pending.query->version, part.terms.slices,
-                                part.terms.priority.fallback}];
+    Memory& memory = memories_[MemoryKeyOf(pending, part.terms)];
     if (pending.window >= memory.window && conclusion.findings.usage.rounds > 0) {
-      memory = {pending.window, std::move(conclusion.hints)};
+      memory = {pending.window, std::move(conclusion.hints), part.job->proved_costly()};
     }
     committer_.AddFocus(pending.window, std::exchange(conclusion.findings.focus, {}));
-    if (conclusion.findings.usage.exact) report.unmet = 0;
-    conclusion.findings.usage.tuples = report.spent;
-    report.size = conclusion.findings.Tuples();
-    report.findings = std::move(conclusion.findings);
-    part.ended = std::move(report);
-    part.asked = true;
+    KeepFindings(part, report, std::move(conclusion.findings));
   });
+}
+
+void PartRunner::EndWithNothing(Part& part) {
+  auto setup =
+      SetUpRun(context_, results_.plans(), part.job->pending(), part.terms.priority.fallback);
+  if (!setup) return;
+  setup->slices = part.terms.slices;
+  setup->last_place = part.terms.last_place;
+  part.ending = true;
+  KeepFindings(part, Describe(part, State::kDone), dataflow::NothingFound(*std::move(setup)));
+  part.job->Abandon();
+}
+
+void PartRunner::KeepFindings(Part& part, messages::PartReport report,
+                              dataflow::Findings findings) {
+  if (findings.usage.exact) report.unmet = 0;
+  findings.usage.tuples = report.spent;
+  report.size = findings.Tuples();
+  report.findings = std::move(findings);
+  part.ended = std::move(report);
+  part.asked = true;
 }
 
 void PartRunner::Answer(Part& part) {
@@ -255,6 +281,11 @@ void PartRunner::Drop(Part& part) {
   if (std::exchange(part.gone, true)) return;
   if (!IsOwn(part)) context_.budget.Release(kPartMessagesPerSecond);
   if (!part.job) return;
+  // A costly run that never ends must still be known as such in the next window.
+  const MemoryKey key = MemoryKeyOf(part.job->pending(), part.terms);
+  if (part.job->proved_costly()) memories_[key].costly = true;
+  if (const auto memory = memories_.find(key); memory != memories_.end() && memory->second.costly)
+    memory->second.window = std::max(memory->second.window, part.terms.window);
   Spending& spending = spent_[part.terms.window];
   spending.load.Add(part.job->spent() / part.job->Sharers(),
                     IsLight(context_, part.terms.priority, part.job->Price()));

@@ -19,7 +19,7 @@ inline constexpr int64_t kPartMessagesPerSecond = 7;
 class PartRunner {
  public:
   PartRunner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
-             Standby& standby, Committer& committer);
+             Standby& standby, Committer& committer, WorkQueue& queue);
 
   void Receive(uint32_t owner, messages::Assign assign);
   void Receive(uint32_t owner, const messages::Collect& collect);
@@ -61,6 +61,7 @@ class PartRunner {
   struct Memory {
     Window window = 0;
     std::shared_ptr<const dataflow::Hints> hints;
+    bool costly = false;
   };
   struct Spending {
     messages::Load load;
@@ -70,6 +71,7 @@ class PartRunner {
   using MemoryKey = std::tuple<std::string, int64_t, pipeline::Slices, bool>;
 
   bool IsOwn(const Part& part) const { return part.owner == context_.index; }
+  static MemoryKey MemoryKeyOf(const Pending& pending, const messages::Assign& terms);
   const Pending* Find(const messages::Assign& terms) const;
   int64_t LoadOf(const Part& part) const;
   int64_t LoadBefore(const messages::Assign& terms) const;
@@ -82,6 +84,8 @@ class PartRunner {
   bool ShouldReturn(const Part& part) const;
   bool IsOver(const Job& job) const;
   void End(Part& part);
+  void EndWithNothing(Part& part);
+  static void KeepFindings(Part& part, messages::PartReport report, dataflow::Findings findings);
   void Answer(Part& part);
   messages::PartReport Describe(const Part& part, messages::PartReport::State state) const;
   void Return(Part& part, bool able);
@@ -93,6 +97,7 @@ class PartRunner {
   Puller& puller_;
   Standby& standby_;
   Committer& committer_;
+  WorkQueue& queue_;
   std::list<Part> parts_;
   std::map<MemoryKey, Memory> memories_;
   std::vector<std::shared_ptr<SharedReads>> shared_;

@@ -79,11 +79,20 @@ std::vector<uint32_t> Peers::FailedPredecessors(bool able) {
 }
 
 void Peers::AskAboutUnheardSwitches() {
+  const Nanos awake = context_.clock.Awake();
+  if (puller_.Unheard().empty() || puller_.PeersHearMore()) asked_since_ = awake;
   if (puller_.Unheard().empty()) return;
+  // A peer has to probe the switch, and says what it found in its next pong.
+  if (awake - asked_since_ >= context_.timing.ping_interval + context_.timing.pong_wait) {
+    asked_since_ = awake;
+    ++first_asked_;
+  }
   const std::vector<uint32_t>& nodes = context_.roster.nodes;
+  const size_t others = nodes.size() - 1;
+  const size_t count = std::min<size_t>(kNearRank, others);
   const size_t next = std::ranges::upper_bound(nodes, context_.index) - nodes.begin();
-  for (size_t i = 0; i < kNearRank && i + 1 < nodes.size(); ++i) {
-    Check(nodes[(next + i) % nodes.size()]);
+  for (size_t i = 0; i < count; ++i) {
+    Check(nodes[(next + (first_asked_ + i * others / count) % others) % nodes.size()]);
   }
 }
 

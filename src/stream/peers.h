@@ -29,7 +29,8 @@ class Peers {
   // window.
   std::vector<uint32_t> FailedPredecessors(bool able);
 
-  // Pings the next few nodes, if any switch does not answer this one, to learn if it answers them.
+  // If any switch does not answer this node, pings a few others to learn if it answers them. They
+  // change until one says so: a node's neighbours often share its faults.
   void AskAboutUnheardSwitches();
 
   void Receive(uint32_t node, const messages::Pong& pong);
@@ -49,6 +50,8 @@ class Peers {
   const Context& context_;
   Puller& puller_;
   std::map<uint32_t, Peer> peers_;
+  size_t first_asked_ = 0;  // About switches. Counted from the next node.
+  Nanos asked_since_ = 0;   // In awake time.
 };
 
 }  // namespace needlepoint::stream

@@ -264,6 +264,11 @@ void Puller::CompareWithPeers() {
   unheard_.resize(std::min(unheard_.size(), kMostUnheard));
 }
 
+bool Puller::PeersHearMore() const {
+  return std::ranges::any_of(
+      unheard_, [&](uint32_t index) { return links_[index].heard_by_peers.has_value(); });
+}
+
 void Puller::NoteHeardByPeer(uint32_t switch_index) {
   if (!Overdue(switch_index)) return;
   auto& heard = links_[switch_index].heard_by_peers;

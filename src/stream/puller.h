@@ -86,6 +86,8 @@ class Puller {
   // A few of the overdue switches, unless most are.
   const std::vector<uint32_t>& Unheard() const { return unheard_; }
   void NoteHeardByPeer(uint32_t switch_index);
+  // A peer has lately heard one of them, though perhaps not yet for long.
+  bool PeersHearMore() const;
 
  private:
   struct Link {

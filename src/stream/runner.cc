@@ -35,7 +35,8 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
       partitions_(context, false),
       fallback_partitions_(context, true),
       placer_(context),
-      parts_(context, make_run_, results, puller, standby_, committer) {}
+      queue_(context),
+      parts_(context, make_run_, results, puller, standby_, committer, queue_) {}
 
 void Runner::Begin(Window closed, bool able) {
   std::erase_if(slots_, [&](const auto& entry) {
@@ -119,7 +120,7 @@ void Runner::Open(const Pending& pending) {
     auto setup = SetUpRun(context_, results_.plans(), pending, fallback);
     if (!setup) return;
     const Coordinator::Tools tools{make_run_, fallback ? fallback_partitions_ : partitions_,
-                                   placer_, puller_};
+                                   placer_, puller_, queue_};
     slots_[{pending.window, query.name, fallback}] = {std::make_unique<Coordinator>(
         context_, tools, pending, *std::move(setup),
         priorities_.Of(query, fallback, tools.partitions.Price(query)), stays)};
@@ -143,6 +144,7 @@ void Runner::Advance(Window closed, bool can_help) {
   }
   std::erase_if(slots_, [](const auto& entry) { return entry.second.ended; });
   Grant(closed);
+  queue_.Advance();
 }
 
 // A run that had all the tuples that it wanted is the result. Otherwise the result has its rows and
@@ -151,7 +153,8 @@ void Runner::Conclude(const SlotKey& key, Finished finished) {
   Slot& slot = slots_.at(key);
   if (slot.ended) return;
   priorities_.Note(finished, partitions_.Price(*finished.pending.query), key.fallback);
-  const bool served = !key.fallback && !finished.usage.throttled;
+  const dataflow::Usage& usage = finished.usage;
+  const bool served = !key.fallback && !usage.throttled && (usage.exact || usage.rounds > 0);
   finished.usage.fell_back = FallsBack(*finished.pending.query) && !served;
   if (const auto twin = slots_.find({key.window, key.query, !key.fallback}); twin != slots_.end()) {
     std::optional<Finished>& other = twin->second.finished;

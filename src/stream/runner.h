@@ -68,6 +68,7 @@ class Runner {
   Partitions fallback_partitions_;
   Priorities priorities_;
   Placer placer_;
+  WorkQueue queue_;
   PartRunner parts_;
   std::map<SlotKey, Slot> slots_;
   std::vector<Claim> looming_;      // Of results that the node may be about to take over.

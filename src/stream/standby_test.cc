@@ -11,9 +11,9 @@ TEST_F(StandbyTest, AnOwnerThatLosesOneSwitchLeavesResultsToAPeerThatHasIt) {
   Publish(kFirst, {Query("a", 0)});
   Launch(3, 5);
   time_.RunFor(kWindow + kSecond);
-  hosts_[0].cut_from_switch = 2;
+  hosts_[0].lost_switches = {2};
   ExpectExact("a", 8, kWindow);
-  hosts_[0].cut_from_switch.reset();
+  hosts_[0].lost_switches.clear();
   time_.RunFor(2 * kWindow);
   const int runs_of_others = hosts_[1].runs + hosts_[2].runs;
   ExpectExact("a", 14, kWindow);
@@ -24,13 +24,30 @@ TEST_F(StandbyTest, NodesThatEachLoseAnotherSwitchStillGiveResultsOnTime) {
   Publish(kFirst, {Query("a", 0), Query("b", 1)});
   Launch(2, 5);
   time_.RunFor(kWindow + kSecond);
-  hosts_[0].cut_from_switch = 2;
-  hosts_[1].cut_from_switch = 3;
+  hosts_[0].lost_switches = {2};
+  hosts_[1].lost_switches = {3};
   time_.RunUntil(Close(kFirst + 9));
   ASSERT_GE(Results("a").size(), 8);
   for (const Delivery& result : Results("a")) {
     EXPECT_LE(result.missing, 1);
     EXPECT_LT(result.delay, 2 * kWindow);
+  }
+}
+
+TEST_F(StandbyTest, ManyNodesThatLoseTheSameSwitchesLeaveResultsToTheFewThatHaveAll) {
+  std::vector<planning::PlannedQuery> queries;
+  for (uint32_t i = 0; i < 32; ++i) queries.push_back(Query(fmt::format("q{:02}", i), i % 16));
+  Publish(kFirst, queries);
+  Launch(16, 4);
+  time_.RunUntil(Close(kFirst + 2));
+  for (uint32_t index = 0; index < 14; ++index) hosts_[index].lost_switches = {0, 1};
+  time_.RunUntil(Close(kFirst + 14));
+  for (const planning::PlannedQuery& query : queries) {
+    const std::vector<Delivery> results = Results(query.name);
+    ASSERT_GE(results.size(), 13) << query.name;
+    for (const Delivery& result : results) EXPECT_LT(result.delay, 2 * kWindow) << query.name;
+    for (const Delivery& result : std::span(results).subspan(7))
+      EXPECT_EQ(result.missing, 0) << query.name << " " << result.window;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "net/virtual_time.h"
 #include "store/keys.h"
@@ -15,10 +16,12 @@
 namespace needlepoint::stream {
 
 inline constexpr uint64_t kDivisible = 1;
+inline constexpr uint64_t kCostly = 2;
 
 // Needs so many records from every switch, over three rounds or more. The number travels in its
-// only leaf's view, and the leaf's tap says whether it is kDivisible. A threshold divides the
-// number, and makes the run inexact.
+// only leaf's view, and the leaf's tap says whether it is kDivisible or kCostly. A threshold
+// divides the number, and makes the run inexact. An exact run has as many rows as the leaf has
+// keys.
 class ScriptedRun : public dataflow::QueryRun {
  public:
   ScriptedRun(const dataflow::RunSetup& setup, std::function<void()> on_round)
@@ -81,9 +84,11 @@ class ScriptedRun : public dataflow::QueryRun {
     return {round, tuples, false, leaf_.tap == kDivisible};
   }
   size_t SliceCount() const override { return leaf_.tap == kDivisible ? pipeline::kSlices : 1; }
+  bool IsCostly() const override { return leaf_.tap == kCostly && rounds_ > 0; }
   dataflow::Conclusion Finish(std::optional<query::Reason> stopped) override {
     const bool exact = std::ranges::max(needed_) <= 0 && !leaf_.threshold;
     dataflow::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};
+    findings.seen.assign(leaf_.key_count, {.cells = {dataflow::Bound::Between(1, 1)}});
     if (!exact) {
       findings.seen = {dataflow::AnyRow({{"n"}})};
       findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
@@ -155,7 +160,7 @@ class Rig : public testing::Test {
     std::unique_ptr<Process> process;
     bool store_down = false;
     bool cut_from_switches = false;
-    std::optional<uint32_t> cut_from_switch;
+    std::set<uint32_t> lost_switches;
     int runs = 0;
     int offers = 0;  // Of parts, sent to it.
     std::vector<std::pair<Nanos, int64_t>> intake;
@@ -269,7 +274,7 @@ class Rig : public testing::Test {
       FakeSwitch& fake = switches_[to.index];
       ++fake.pulls;
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
-      if (hosts_[from].cut_from_switch == to.index) return;
+      if (hosts_[from].lost_switches.contains(to.index)) return;
       if (!pull->asks.empty() && time_.Now() < fake.loses_asks_until) return;
       const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
       if (wait > pull->expires - pull->sent) return;

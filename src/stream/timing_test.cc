@@ -46,23 +46,6 @@ TEST_F(TimingTest, RunsWithSlowStepsEndSoonEnoughToBeOnTime) {
   }
 }
 
-class CostlyQueriesTest : public Rig {
- protected:
-  void ExpectExactBeside(int others) {
-    std::vector<planning::PlannedQuery> queries = {Query("z", 0, 10'000)};
-    for (int i = 0; i < others; ++i) queries.push_back(Query(fmt::format("q{}", i), 0, 10'000));
-    Publish(kFirst, queries);
-    Launch(1, 3);
-    hosts_[0].process->environment->SetOffloadTime(150 * kMillisecond);
-    for (const planning::PlannedQuery& query : queries) ExpectExact(query.name, 4, 2 * kWindow);
-  }
-};
-
-TEST_F(CostlyQueriesTest, OneIsExactAlone) { ExpectExactBeside(0); }
-
-// Their tuples fit, and admission does not price their work.
-TEST_F(CostlyQueriesTest, KnownBugTwelveAreExactOnOneNode) { ExpectExactBeside(11); }
-
 // As when the store's members are 80 ms apart.
 TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds) {
   cluster_.config.budget = 1'000;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "dataflow/query_run.h"
-#include "stream/context.h"
+#include "stream/work_queue.h"
 
 namespace needlepoint::stream {
 
@@ -15,28 +15,46 @@ namespace needlepoint::stream {
 // runs, pings and commits do not wait for it.
 class Worker {
  public:
-  Worker(const Context& context, std::unique_ptr<dataflow::QueryRun> run)
-      : context_(context), run_(std::move(run)) {}
+  struct Setup {
+    WorkQueue& queue;
+    std::unique_ptr<dataflow::QueryRun> run;
+    Effort expected = Effort::kUnknown;  // By the last run of the same part on this node.
+  };
 
-  bool busy() const { return busy_; }
+  Worker(const Context& context, const Pending& pending, Setup setup)
+      : context_(context),
+        pending_(pending),
+        queue_(setup.queue),
+        run_(std::move(setup.run)),
+        expected_(setup.expected) {}
 
-  // The longest that a step has taken on the other thread, with its wait for that.
+  bool busy() const { return step_ != nullptr; }
+  bool Overdue() const { return busy() && queue_.IsOverdue(*step_); }
+  bool proved_costly() const { return proved_costly_; }
+
+  // The longest that a step has taken on the other thread, with its wait from Step::joined.
   Nanos slowest_step() const { return slowest_step_; }
 
-  // Gives the value of `work(run)` to `done`: at once, unless it is `heavy` or the run is costly.
+  // Gives the value of `work(run)` to `done`: at once, unless it is `heavy` or may be costly.
   // `work` must own all else that it uses, and `done` is dropped with the worker. Needs !busy().
   template <typename Work, typename Done>
   void Compute(bool heavy, Work work, Done done) {
-    if (!heavy && !run_->IsCostly()) return done(work(*run_));
-    busy_ = true;
+    Effort effort = proved_costly_ ? Effort::kCostly : expected_;
+    if (effort == Effort::kUnknown && !queue_.Stalls()) effort = Effort::kOrdinary;
+    if (!heavy && effort == Effort::kOrdinary) {
+      auto value = work(*run_);
+      proved_costly_ = run_->IsCostly();
+      if (proved_costly_) queue_.NoteStall();
+      return done(std::move(value));
+    }
     auto value = std::make_shared<std::optional<decltype(work(*run_))>>();
-    context_.environment.Offload(
+    step_ = queue_.Add(
+        pending_, effort,
         [run = run_, value, work = std::move(work)] { value->emplace(work(*run)); },
-        [this, alive = std::weak_ptr(alive_), value, done = std::move(done),
-         began = context_.clock.Awake()] {
-          if (alive.expired()) return;
-          slowest_step_ = std::max(slowest_step_, context_.clock.Awake() - began);
-          busy_ = false;
+        [this, value, done = std::move(done)] {
+          slowest_step_ = std::max(slowest_step_, context_.clock.Awake() - step_->joined);
+          step_.reset();
+          proved_costly_ = run_->IsCostly();
           done(std::move(**value));
           for (const auto& step : std::exchange(waiting_, {})) step(*run_);
           context_.wake();
@@ -45,16 +63,25 @@ class Worker {
 
   // Runs a short step on this thread, as soon as the run is free.
   void Apply(std::function<void(dataflow::QueryRun&)> step) {
-    busy_ ? waiting_.push_back(std::move(step)) : step(*run_);
+    busy() ? waiting_.push_back(std::move(step)) : step(*run_);
+  }
+
+  // Drops the step that is under way, which may still use the run. Nothing more may be computed.
+  void Abandon() {
+    step_.reset();
+    run_.reset();
   }
 
  private:
   const Context& context_;
-  const std::shared_ptr<dataflow::QueryRun> run_;
-  bool busy_ = false;
+  const Pending& pending_;
+  WorkQueue& queue_;
+  std::shared_ptr<dataflow::QueryRun> run_;
+  const Effort expected_;
+  bool proved_costly_ = false;
+  std::shared_ptr<WorkQueue::Step> step_;
   Nanos slowest_step_ = 0;
   std::vector<std::function<void(dataflow::QueryRun&)>> waiting_;  // One for each switch at most.
-  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
 
 }  // namespace needlepoint::stream

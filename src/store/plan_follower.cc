@@ -76,6 +76,11 @@ Condition PlanFollower::Guard(Window window) const {
           slot->second.head.published};
 }
 
+Revision PlanFollower::RevisionAt(Window window) const {
+  const auto slot = Find(slots_, window);
+  return slot == slots_.end() ? 0 : slot->second.head.published;
+}
+
 Window PlanFollower::FirstFrom() const { return slots_.empty() ? kNever : slots_.begin()->first; }
 
 Window PlanFollower::NextFrom(Window window) const {

@@ -30,6 +30,7 @@ class PlanFollower {
   // Holds until a plan that starts at or before `window` is published, other than those seen so
   // far. Take it together with At, and commit the result under it.
   Condition Guard(Window window) const;
+  Revision RevisionAt(Window window) const;  // That guard's.
 
   // The plans that it knows of, in order.
   std::vector<PlanHead> Heads() const;

@@ -36,12 +36,20 @@ void Committer::Add(Finished finished) {
   queue.results.emplace(window, Held{std::move(finished)});
 }
 
-bool Committer::Holds(const Pending& pending) const {
+Window Committer::FirstUnheld(const Pending& pending) const {
+  Window window = pending.window;
   const auto queue = held_.find(pending.query->name);
-  if (queue == held_.end()) return false;
-  const auto later = queue->second.results.upper_bound(pending.window);
-  return later != queue->second.results.begin() &&
-         std::prev(later)->second.finished.Last() >= pending.window;
+  if (queue == held_.end()) return window;
+  const std::map<Window, Held>& results = queue->second.results;
+  const Window first = results.begin()->first;
+  const Window end = results.rbegin()->second.finished.Last() + 1;
+  if (end - first == std::ssize(results)) return window < first ? window : std::max(window, end);
+  auto held = results.upper_bound(window);
+  if (held != results.begin()) --held;
+  for (; held != results.end() && held->first <= window; ++held) {
+    window = std::max(window, held->second.finished.Last() + 1);
+  }
+  return window;
 }
 
 Window Committer::NextHeld(const Pending& pending) const {
@@ -101,24 +109,26 @@ std::vector<Committer::Queues::value_type*> Committer::InTurn() {
   return queues;
 }
 
+bool Committer::Stands(const Finished& finished) const {
+  return results_.Stands(finished.pending) &&
+         results_.plans().RevisionAt(finished.Last()) == finished.pending.guard;
+}
+
+// Commits spend a query's oldest results, and a new plan its latest.
 void Committer::DropSpent() {
   const auto& cursors = results_.cursors().by_query;
   for (auto& [query, queue] : held_) {
-    if (queue.in_flight) continue;
-    for (auto entry = queue.results.begin(); entry != queue.results.end();) {
+    while (!queue.in_flight && !queue.results.empty()) {
+      auto entry = queue.results.begin();
+      if (Stands(entry->second.finished)) entry = std::prev(queue.results.end());
       Held& held = entry->second;
-      const Pending& pending = held.finished.pending;
-      if (results_.Stands(pending) &&
-          results_.plans().Guard(held.finished.Last()).revision == pending.guard) {
-        ++entry;
-        continue;
-      }
+      if (Stands(held.finished)) break;
       const auto cursor = cursors.find(query);
       const bool committed =
           held.maybe_committed && cursor != cursors.end() && cursor->second.last >= entry->first;
       if (committed) NoteNews(held.finished);
       held_bytes_ -= held.finished.line.bytes.size();
-      entry = queue.results.erase(entry);
+      queue.results.erase(entry);
     }
   }
   std::erase_if(held_, [](const auto& entry) { return entry.second.results.empty(); });
@@ -135,6 +145,7 @@ void Committer::AddTurn(const std::string& query, Queue& queue, Window end, Batc
     const auto held = queue.results.find(pending.window);
     if (held == queue.results.end() || pending.window >= end || turn_bytes >= kBytesPerTurn) break;
     const Finished& finished = held->second.finished;
+    if (!Stands(finished)) break;
     const store::PackedLine& line = finished.line;
     const size_t bytes = batch.bytes + line.bytes.size() + kOverheadBytes;
     const size_t operations = std::max(batch.txn.conditions.size(), puts);

@@ -17,8 +17,8 @@ class Committer {
       : context_(context), results_(results) {}
 
   void Add(Finished finished);
-  bool Holds(const Pending& pending) const;
-  Window NextHeld(const Pending& pending) const;  // Of the query's later windows, or kNever.
+  Window FirstUnheld(const Pending& pending) const;  // Of the query's windows from this one on.
+  Window NextHeld(const Pending& pending) const;     // Of the query's later windows, or kNever.
   // Whether to compute only the results that can be committed next.
   bool Full() const;
 
@@ -63,6 +63,7 @@ class Committer {
   };
 
   std::vector<Queues::value_type*> InTurn();
+  bool Stands(const Finished& finished) const;
   void DropSpent();
   Window OldestStored() const;
   void ReadSwept();

@@ -55,7 +55,7 @@ void PendingResults::Advance(Window closed) {
 
 bool PendingResults::Stands(const Pending& pending) const {
   const auto cursor = cursors_.by_query.find(pending.query->name);
-  return pending.window >= settled_ && plans_.Guard(pending.window).revision == pending.guard &&
+  return pending.window >= settled_ && plans_.RevisionAt(pending.window) == pending.guard &&
          (cursor == cursors_.by_query.end() || cursor->second.last < pending.window);
 }
 

@@ -62,6 +62,22 @@ TEST_F(PendingResultsTest, ResultsHeldThroughAnOutageAreNotReplacedByEmptyOnes) 
   ExpectExact("a", 75, 75 * kWindow);
 }
 
+TEST_F(PendingResultsTest, SuccessorsDoNotAllRunWhatWaitsBehindAnOwnersBacklog) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(4, 4);
+  time_.RunFor(kWindow + kSecond);
+  for (Host& host : hosts_) host.store_down = true;
+  time_.RunFor(30 * kWindow);
+  for (Host& host : hosts_) host.store_down = &host == &hosts_.front();
+  time_.RunFor(3 * kWindow);
+  for (Host& host : hosts_) host.runs = 0;
+  time_.RunFor(10 * kWindow);
+  // The owner, and the first in line in case that never reaches the store.
+  EXPECT_EQ(std::ranges::count_if(hosts_, [](const Host& host) { return host.runs > 0; }), 2);
+  hosts_[0].store_down = false;
+  ExpectExact("a", 48, 48 * kWindow);
+}
+
 TEST_F(PendingResultsTest, AnOwnerThatDiesInAnOutageIsNotWaitedFor) {
   Publish(kFirst, {Query("a", 0)});
   Launch(4, 4);

@@ -55,6 +55,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
     return pending.window <= closed - kWindowsUntilLate &&
            blank_results_.IsDropped(*pending.plan, pending.window);
   };
+  const auto may_be_held = [&](const Pending& one) { return standby_.MayBeHeld(state, one); };
   for (auto next = state.open.begin(); next != state.open.end();) {
     const Pending& pending = *next++;
     if (pending.window > closed) return;
@@ -63,8 +64,20 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
       next = std::partition_point(next, state.open.end(), is_dropped);
       continue;
     }
+    // A backlog is passed in strides, as this runs for every query at every step.
+    if (const Window unheld = committer_.FirstUnheld(pending); unheld > pending.window) {
+      next = std::ranges::lower_bound(next, state.open.end(), unheld, {}, &Pending::window);
+      continue;
+    }
+    if (pending.rank > 0 && may_be_held(pending) &&
+        (standby_.StandingOf(state, pending) == Standby::Standing::kNotYet ||
+         !standby_.PredecessorsYield(state, pending, able))) {
+      const auto end = std::partition_point(next, state.open.end(), may_be_held);
+      next = std::find_if(next, end, [&](const Pending& one) { return one.rank != pending.rank; });
+      continue;
+    }
     const Standby::Standing standing = standby_.StandingOf(state, pending);
-    if (standing == Standby::Standing::kNotYet || committer_.Holds(pending)) continue;
+    if (standing == Standby::Standing::kNotYet) continue;
     if (slots_.contains({pending.window, pending.query->name, FallsBack(*pending.query)})) {
       ++backlog_runs;
       continue;

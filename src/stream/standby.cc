@@ -32,7 +32,8 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   const int64_t reluctance = pending.turn > kNearRank ? pending.turn - kNearRank : 1;
   const Nanos patience = timing.hard_deadline + timing.round_trip +
                          (pending.turn - 1) * reluctance * timing.next_in_line;
-  if (stuck_for >= patience && !MayBeHeld(state, pending)) return Standing::kDue;
+  // An owner that works off a backlog holds the later results too.
+  if (stuck_for >= patience && !MayBeHeld(state, state.open.front())) return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
   const bool overdue = pending.turn <= kNearRank

@@ -21,6 +21,9 @@ class Standby {
   // switches.
   bool PredecessorsYield(const QueryState& state, const Pending& pending, bool able);
 
+  // Whether another node may hold the result through an outage. If so, it may hold all before it.
+  bool MayBeHeld(const QueryState& state, const Pending& pending) const;
+
   // All the nodes before this one are slow to answer, so the pending may soon be this node's.
   bool Looms(const Pending& pending) const;
 
@@ -32,7 +35,6 @@ class Standby {
   using Health = Peers::Health;
 
   Nanos StuckSince(const QueryState& state, const Pending& pending) const;
-  bool MayBeHeld(const QueryState& state, const Pending& pending) const;
 
   const Context& context_;
   const PendingResults& results_;

@@ -18,6 +18,8 @@ class SseParser {
   // The events that these bytes complete.
   std::vector<ServerEvent> Feed(std::string_view bytes);
 
+  bool IsInMidLine() const { return !line_.empty(); }
+
  private:
   std::string line_;
   ServerEvent event_;

@@ -9,11 +9,14 @@
 namespace needlepoint::api {
 namespace {
 
-// It doubles with each round of silent planners, as they may only be busy.
+// It doubles with each round of silent planners, as they may only be busy. It also does with each
+// stall in the middle of a line, as a link with a long queue would else never carry that line.
 constexpr Nanos kFirstPatience = 4 * kHeartbeatInterval;
-constexpr size_t kMostDoublings = 2;
+constexpr size_t kMostDoublings = 3;
 constexpr Nanos kOutageNotice = 5 * kSecond;
 constexpr Nanos kPauseBetweenSpares = kSecond;
+constexpr Nanos kPauseBetweenChecks = kSecond;
+constexpr Nanos kLongestSharedBusy = 3 * kSecond;
 
 }  // namespace
 
@@ -40,6 +43,7 @@ absl::Status Watcher::Run(size_t planner) {
     for (Stream& stream : streams_) {
       if (std::optional<absl::Status> outcome = Read(stream)) return *std::move(outcome);
     }
+    RelieveLink();
   }
 }
 
@@ -49,8 +53,9 @@ void Watcher::Open(Stream& stream, size_t planner) {
     request.headers.emplace_back("Last-Event-ID", stream.place.last_id);
   }
   stream.planner = planner;
+  const size_t doublings = std::min(stalls_ + timeouts_ / planners_.size(), kMostDoublings);
   stream.cancel = planners_[planner].Send(
-      std::move(request), kFirstPatience << std::min(timeouts_ / planners_.size(), kMostDoublings),
+      std::move(request), kFirstPatience << doublings,
       [&stream](auto response) { stream.ended = BodyOf(std::move(response)).status(); },
       [&stream](std::string_view bytes) { stream.unread += bytes; });
 }
@@ -64,8 +69,20 @@ void Watcher::OpenSpareOf(const Stream& stream) {
   Open(spare, next == stream.planner ? (next + 1) % planners_.size() : next);
 }
 
+void Watcher::Drop(Stream& stream) {
+  stream.cancel();
+  stream = {std::move(stream.place), stream.planner};
+}
+
+// A link that is never quiet may have no room to carry each line twice.
+void Watcher::RelieveLink() {
+  if (heard_ - quiet_ < kLongestSharedBusy || !std::ranges::all_of(streams_, &Stream::live)) return;
+  Drop(*std::ranges::min_element(streams_, {}, &Stream::busy_bytes));
+}
+
 std::optional<absl::Status> Watcher::Read(Stream& stream) {
   if (!stream.unread.empty()) {
+    stream.busy_bytes += stream.unread.size();
     heard_ = net::SteadyNow();
     timeouts_ = 0;
     if (std::exchange(noticed_, false)) handlers_.notify("connected again; nothing was lost");
@@ -87,12 +104,7 @@ std::optional<absl::Status> Watcher::Take(Stream& stream, const ServerEvent& eve
   const bool is_first = !std::exchange(stream.live, true);
   Place& place = stream.place;
   place.last_id = event.id;
-  if (event.type.empty()) {
-    // The stream is quiet, so no backlog will be read twice.
-    if (!is_first) OpenSpareOf(stream);
-    absl::Status checked = handlers_.check ? handlers_.check(stream.planner) : absl::OkStatus();
-    return checked.ok() ? std::nullopt : std::optional(std::move(checked));
-  }
+  if (event.type.empty()) return TakeHeartbeat(stream, is_first);
   const absl::StatusOr<planner::Position> position = planner::Position::Parse(event.id);
   if (!position.ok()) return absl::InternalError("the answer is not a planner's");
   if (const auto behind = place.behind.find(position->query); behind != place.behind.end()) {
@@ -103,9 +115,21 @@ std::optional<absl::Status> Watcher::Take(Stream& stream, const ServerEvent& eve
   return handlers_.take(event.data) ? std::nullopt : std::optional(absl::OkStatus());
 }
 
+std::optional<absl::Status> Watcher::TakeHeartbeat(const Stream& stream, bool is_first) {
+  quiet_ = heard_;
+  for (Stream& each : streams_) each.busy_bytes = 0;
+  // The stream is quiet, so no backlog will be read twice.
+  if (!is_first) OpenSpareOf(stream);
+  // A check takes a round trip, in which more heartbeats may come.
+  if (!handlers_.check || net::SteadyNow() - checked_ < kPauseBetweenChecks) return std::nullopt;
+  absl::Status checked = handlers_.check(stream.planner);
+  checked_ = net::SteadyNow();
+  return checked.ok() ? std::nullopt : std::optional(std::move(checked));
+}
+
 std::optional<absl::Status> Watcher::Close(Stream& stream, const absl::Status& why) {
-  stream.cancel();
-  stream = {std::move(stream.place), stream.planner};
+  if (absl::IsDeadlineExceeded(why) && stream.parser.IsInMidLine()) ++stalls_;
+  Drop(stream);
   if (OtherThan(stream).live) return std::nullopt;
   if (!why.ok() && !WorthRetrying(why)) return why;
   if (absl::IsDeadlineExceeded(why)) ++timeouts_;

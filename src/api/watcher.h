@@ -14,8 +14,8 @@ namespace needlepoint::api {
 struct WatchHandlers {
   std::function<bool(const std::string& line)> take;      // The watch ends when it returns false.
   std::function<void(const std::string& notice)> notify;  // Hears of outages. May be null.
-  // Asked at each planner's heartbeats, and an error from it ends the watch. It may run the event
-  // loop, and may be null.
+  // Asked at a planner's heartbeat, once a second at most, and an error from it ends the watch.
+  // It may run the event loop, and may be null.
   std::function<absl::Status(size_t planner)> check;
 };
 
@@ -42,7 +42,8 @@ class Watcher {
     size_t planner = 0;
     net::HttpClient::Cancel cancel;  // Null if it is closed.
     SseParser parser;
-    bool live = false;  // It has had an event since it was opened.
+    bool live = false;      // It has had an event since it was opened.
+    size_t busy_bytes = 0;  // Since either stream was quiet.
     // Left by the HTTP client's callbacks.
     std::string unread;
     std::optional<absl::Status> ended;
@@ -53,9 +54,12 @@ class Watcher {
   Stream& OtherThan(const Stream& stream) { return streams_[&stream == streams_.data() ? 1 : 0]; }
   void Open(Stream& stream, size_t planner);
   void OpenSpareOf(const Stream& stream);
+  static void Drop(Stream& stream);
+  void RelieveLink();
   // Each gives the watch's outcome, if it ends.
   std::optional<absl::Status> Read(Stream& stream);
   std::optional<absl::Status> Take(Stream& stream, const ServerEvent& event);
+  std::optional<absl::Status> TakeHeartbeat(const Stream& stream, bool is_first);
   std::optional<absl::Status> Close(Stream& stream, const absl::Status& why);
 
   net::asio::io_context& io_;
@@ -67,7 +71,10 @@ class Watcher {
   std::array<Stream, 2> streams_;
   Nanos heard_;
   Nanos spare_opened_ = 0;
+  Nanos quiet_ = 0;      // The last heartbeat.
+  Nanos checked_ = 0;    // When the last check ended.
   size_t timeouts_ = 0;  // Since anything was heard.
+  size_t stalls_ = 0;    // Timeouts in the middle of a line.
   bool noticed_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "api/watcher.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
@@ -14,6 +15,7 @@ namespace asio = net::asio;
 using asio::ip::tcp;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using namespace std::chrono_literals;
 
 // The test speaks for two planners. A line is a query's one-letter name and a window.
 class WatcherTest : public testing::Test {
@@ -40,6 +42,11 @@ class WatcherTest : public testing::Test {
       }
     }
 
+    bool IsLeftWithin(std::chrono::milliseconds wait) {
+      pollfd hangup{socket.native_handle(), POLLRDHUP, 0};
+      return poll(&hangup, 1, static_cast<int>(wait.count())) > 0;
+    }
+
     tcp::acceptor acceptor;
     tcp::socket socket;
     std::string id = "0-1-1-0-0-";
@@ -58,7 +65,12 @@ class WatcherTest : public testing::Test {
         taken_.release();
         return line != "z9";
       };
-      return Watcher(client_io_, clients_, {.method = "GET", .target = "/"}, kSecond, {take})
+      const auto check = [this](size_t /*planner*/) {
+        ++checks_;
+        return absl::OkStatus();
+      };
+      return Watcher(client_io_, clients_, {.method = "GET", .target = "/"}, kSecond,
+                     {take, nullptr, check})
           .Run(0);
     });
     first_.Accept();
@@ -76,6 +88,7 @@ class WatcherTest : public testing::Test {
   asio::io_context client_io_;
   std::vector<net::HttpClient> clients_;
   std::vector<std::string> lines_;
+  int checks_ = 0;
   std::counting_semaphore<> taken_{0};
   std::future<absl::Status> outcome_;
 };
@@ -115,6 +128,44 @@ TEST_F(WatcherTest, AStreamThatIsOpenedFromOneThatLagsSkipsWhatThatWould) {
   first_.Give({"a2", "a3", "z9"});
   EXPECT_TRUE(outcome_.get().ok());
   EXPECT_THAT(lines_, ElementsAre("a1", "a2", "b1", "a3", "z9"));
+}
+
+TEST_F(WatcherTest, HeartbeatsThatHaveQueuedUpAreNotEachChecked) {
+  for (int i = 0; i < 100; ++i) first_.Beat();
+  first_.Give({"z9"});
+  EXPECT_TRUE(outcome_.get().ok());
+  EXPECT_THAT(checks_, testing::AllOf(testing::Gt(0), testing::Lt(10)));
+}
+
+TEST_F(WatcherTest, OnALinkThatIsNeverQuietTheSlowerStreamIsGivenUp) {
+  bool left = false;
+  for (int i = 0; i < 200 && !left; ++i) {
+    second_.Write(": a long comment\n: and another\n");
+    net::ErrorCode gone;
+    asio::write(first_.socket, asio::buffer(std::string(":\n")), gone);
+    left = gone || first_.IsLeftWithin(50ms);
+  }
+  EXPECT_TRUE(left);
+  second_.Give({"z9"});
+  EXPECT_TRUE(outcome_.get().ok());
+}
+
+TEST_F(WatcherTest, AfterAStallInMidResultItWaitsLonger) {
+  first_.Write("id: ");
+  second_.Write("id: ");
+  ASSERT_TRUE(first_.IsLeftWithin(10s) && second_.IsLeftWithin(10s));
+  std::array<pollfd, 2> calls = {{{first_.acceptor.native_handle(), POLLIN, 0},
+                                  {second_.acceptor.native_handle(), POLLIN, 0}}};
+  ASSERT_EQ(poll(calls.data(), calls.size(), -1), 1);
+  Planner* planner = calls[0].revents != 0 ? &first_ : &second_;
+  planner->Accept();
+  if (planner->IsLeftWithin(1500ms)) {
+    ADD_FAILURE() << "it gave up as soon as before";
+    planner = planner == &first_ ? &second_ : &first_;
+    planner->Accept();
+  }
+  planner->Give({"z9"});
+  EXPECT_TRUE(outcome_.get().ok());
 }
 
 TEST_F(WatcherTest, ItFailsOnlyWhenBothStreamsDo) {

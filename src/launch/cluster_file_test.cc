@@ -77,7 +77,7 @@ TEST_F(ClusterFileTest, ARemovedSwitchStaysOutWhenItIsTakenOutOfItsSite) {
   planning::Members members = cluster_.MakeMembers();
   members.switches[0].terms = {{0, 7}};
   cluster_.config.sites.clear();
-  EXPECT_EQ(members.FindSeat(node.name, node.address.ToString(), cluster_.SiteOf(node)), 0);
+  EXPECT_EQ(members.FindSeat(node.name, node.address.ToString(), cluster_.SiteOf(node), 8), 0);
 }
 
 TEST_F(ClusterFileTest, ASwitchThatIsTakenOutOfItsSiteLosesItsSeat) {
@@ -87,7 +87,7 @@ TEST_F(ClusterFileTest, ASwitchThatIsTakenOutOfItsSiteLosesItsSeat) {
     planning::Members members = cluster_.MakeMembers();
     members.switches[0].terms = {{joined}};
     const auto seat = [&] {
-      return members.FindSeat(node.name, node.address.ToString(), cluster_.SiteOf(node));
+      return members.FindSeat(node.name, node.address.ToString(), cluster_.SiteOf(node), 8);
     };
     EXPECT_EQ(seat(), 0);
     cluster_.config.sites.clear();

@@ -33,14 +33,21 @@ void SendToAnyPlanner(Participant& self, const messages::Enroll& enroll) {
   self.loop().Send({Role::kPlanner, index}, enroll);
 }
 
+std::optional<uint32_t> LastSeat(Participant& self, const SwitchEntry& entry,
+                                 const planning::Plan& plan) {
+  const ClusterFile& file = self.cluster();
+  const Window now = file.speed == 0 ? 0 : WindowOf(self.loop().Now(), file.config.window_length);
+  return plan.members.FindSeat(entry.name, entry.address.ToString(), file.SiteOf(entry),
+                               std::max(plan.from, now));
+}
+
 // None until the latest plan is loaded, as an earlier one may give an id that is about to end.
 std::optional<uint32_t> FindSeat(Participant& self, const SwitchEntry& entry,
                                  const switches::PlanSubscriber& plans) {
   const auto plan = plans.At(kNever);
   if (!plan) return std::nullopt;
   const ClusterFile& file = self.cluster();
-  const std::optional<uint32_t> id =
-      plan->members.FindSeat(entry.name, entry.address.ToString(), file.SiteOf(entry));
+  const std::optional<uint32_t> id = LastSeat(self, entry, *plan);
   if (!id || file.speed == 0) return id;
   const Window now = WindowOf(self.loop().Now(), file.config.window_length);
   return SeatIn(plan->members, *id, now + kWindowsToReseat);
@@ -270,8 +277,7 @@ void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
   self.loop().Every(kCheckPeriod, [=, &self, &entry, &plans] {
     const auto plan = plans.At(kNever);
     if (!plan) return;
-    const std::optional<uint32_t> last =
-        plan->members.FindSeat(entry.name, entry.address.ToString(), self.cluster().SiteOf(entry));
+    const std::optional<uint32_t> last = LastSeat(self, entry, *plan);
     const std::string epoch = plans.origin().value_or(messages::Origin{}).epoch;
     if (last && homecoming->Asks(self, entry, *plan, *last, epoch)) return;
     if (FindSeat(self, entry, plans) != id) return self.loop().Stop(absl::AbortedError(kReseated));

@@ -165,7 +165,7 @@ class Editor {
     std::vector<Member>& all = members_.switches;
     const std::optional<uint32_t> last = planning::FindSwitch(members_.topology, change.id);
     const std::optional<uint32_t> same =
-        change.only_if_new ? members_.FindSeat(change.id, change.address, change.site)
+        change.only_if_new ? members_.FindSeat(change.id, change.address, change.site, from_)
                            : members_.FindSwitchAt(change.id, change.address, change.site);
     if (same && change.only_if_new) return Confirm(change, *same);
     const bool returns = same && same == last;

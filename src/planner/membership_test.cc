@@ -32,7 +32,7 @@ class MembershipTest : public PlannersTest {
   // Of the switch that has the seat for a file with that site.
   std::string SiteFor(const std::string& site) {
     const planning::Members members = Members();
-    const std::optional<uint32_t> id = members.FindSeat("lon-1", "h:1", site);
+    const std::optional<uint32_t> id = members.FindSeat("lon-1", "h:1", site, Latest()->plan->from);
     if (!id) return "no seat";
     if (members.switches[*id].IsRemoved()) return "removed";
     return members.topology.sites[members.topology.switches[*id].site];
@@ -266,6 +266,8 @@ TEST_F(MembershipTest, AFileUndoesNoRequest) {
   Remove(Role::kSwitch, "lon-1");
   Enroll({Role::kSwitch, "lon-1", "h:1"});
   EXPECT_EQ(SiteFor(""), "removed");
+  Enroll({Role::kSwitch, "lon-1", "h:1", "london"});
+  EXPECT_EQ(SiteFor("london"), "removed");
 }
 
 TEST_F(MembershipTest, AScheduledChangeOfNodesHoldsUpNoOther) {

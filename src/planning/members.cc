@@ -50,9 +50,10 @@ std::vector<uint32_t> Members::SwitchesNamed(std::string_view name, Window from)
 
 // A file cannot undo a request. Otherwise it alone says where the switch is.
 std::optional<uint32_t> Members::FindSeat(std::string_view name, std::string_view address,
-                                          std::string_view site) const {
+                                          std::string_view site, Window from) const {
   const std::optional<uint32_t> last = FindSwitchAt(name, address, "");
-  if (!last || switches[*last].IsRemoved() || switches[*last].site_by_request) {
+  if (!last || !switches[*last].ServesFrom(from)) return last;
+  if (switches[*last].IsRemoved() || switches[*last].site_by_request) {
     return FindSwitchAt(name, address, site) ? last : std::nullopt;
   }
   const bool stays = SiteOf(*last) == (site.empty() ? name : site);

@@ -46,9 +46,9 @@ struct Members {
   std::vector<uint32_t> SwitchesNamed(std::string_view name, Window from) const;
 
   // The id for a switch whose own file gives it that address, and that site or none. It may be one
-  // that was removed. None if the switch has to ask to join.
+  // that has left by window `from`. None if the switch has to ask to join.
   std::optional<uint32_t> FindSeat(std::string_view name, std::string_view address,
-                                   std::string_view site) const;
+                                   std::string_view site, Window from) const;
 
   // The last switch with that name and address, and that site unless it is empty.
   std::optional<uint32_t> FindSwitchAt(std::string_view name, std::string_view address,

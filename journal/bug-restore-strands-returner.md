@@ -17,3 +17,6 @@ The script fails by itself (status 2) if its removal comes before the cluster's 
 It also forgot its term as soon as its removal was scheduled (`leaving_returner_stranded`), and now remembers it until that is due. Only the script shows this.
 
 **The second fix broke the first test,** which was not run again until CI. A removal that is called off before it is due leaves one unbroken term, so the term's start says nothing. The switch now remembers the first window of the latest plan that had it.
+
+**What stays.** A later tester showed that a switch which has restarted, or a stream node, stays out after such a restore (`returner_restarted`). The manual had promised too much, and was corrected: this is no fix.
+Nodes keep nothing on disk, so a restarted one cannot tell a restore from a removal. The `node add` is one of the changes that a restore loses. The node's log says what to type.

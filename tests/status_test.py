@@ -67,6 +67,17 @@ class StatusTest(ClusterTestCase):
         call(full, "put")
         self.assertIn("kvs", call(full, "range"))
 
+    def test_a_stream_node_that_nobody_could_call_says_so(self):
+        file = self.folder / "site" / "cluster.toml"
+        roles = ("--planner-hosts", "--etcd-hosts")
+        hosts = [word for role in roles for word in (role, "127.0.0.1")]
+        hosts += ["--switch", "a=127.0.0.1/lo", "--stream-hosts", "127.0.0.2"]
+        self.succeed("init", "--out", file, *hosts)
+        file.write_text(file.read_text().replace("127.0.0.2", "127.0.0.3"))
+        done = needlepoint("stream", "--cluster", file, "--id", 0, "--dir", self.dir)
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("does not name 127.0.0.3", done.stderr)
+
     def test_a_planner_that_starts_without_the_store_says_so(self):
         self.start({"edge.pcap": pcap([10])})
         api = self.processes("planner")[0]["api"]

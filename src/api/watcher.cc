@@ -15,6 +15,7 @@ constexpr Nanos kFirstPatience = 4 * kHeartbeatInterval;
 constexpr size_t kMostDoublings = 3;
 constexpr Nanos kOutageNotice = 5 * kSecond;
 constexpr Nanos kPauseBetweenSpares = kSecond;
+constexpr Nanos kPauseAfterCrowding = 30 * kSecond;
 constexpr Nanos kPauseBetweenChecks = kSecond;
 constexpr Nanos kLongestSharedBusy = 3 * kSecond;
 
@@ -62,8 +63,8 @@ void Watcher::Open(Stream& stream, size_t planner) {
 
 void Watcher::OpenSpareOf(const Stream& stream) {
   Stream& spare = OtherThan(stream);
-  if (spare.cancel || planners_.size() == 1 || heard_ - spare_opened_ < kPauseBetweenSpares) return;
-  spare_opened_ = heard_;
+  if (spare.cancel || planners_.size() == 1 || heard_ < next_spare_) return;
+  next_spare_ = heard_ + kPauseBetweenSpares;
   spare.place = stream.place;
   const size_t next = (spare.planner + 1) % planners_.size();
   Open(spare, next == stream.planner ? (next + 1) % planners_.size() : next);
@@ -78,6 +79,7 @@ void Watcher::Drop(Stream& stream) {
 void Watcher::RelieveLink() {
   if (heard_ - quiet_ < kLongestSharedBusy || !std::ranges::all_of(streams_, &Stream::live)) return;
   Drop(*std::ranges::min_element(streams_, {}, &Stream::busy_bytes));
+  next_spare_ = heard_ + kPauseAfterCrowding;
 }
 
 std::optional<absl::Status> Watcher::Read(Stream& stream) {

@@ -70,7 +70,7 @@ class Watcher {
 
   std::array<Stream, 2> streams_;
   Nanos heard_;
-  Nanos spare_opened_ = 0;
+  Nanos next_spare_ = 0;
   Nanos quiet_ = 0;      // The last heartbeat.
   Nanos checked_ = 0;    // When the last check ended.
   size_t timeouts_ = 0;  // Since anything was heard.

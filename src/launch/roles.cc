@@ -11,6 +11,7 @@
 #include "launch/participant.h"
 #include "launch/seat.h"
 #include "launch/state_folder.h"
+#include "net/credentials.h"
 #include "packet/captures.h"
 #include "packet/live_source.h"
 #include "packet/timeline.h"
@@ -151,6 +152,8 @@ absl::Status RunSwitch(ClusterFile file, uint32_t index) {
 
 absl::Status RunStream(const ClusterFile& file, uint32_t index) {
   NP_ASSIGN_OR_RETURN(const net::Address address, FindStreamAddress(file, index));
+  if (!file.credentials.empty())
+    NP_RETURN_IF_ERROR(net::CheckNamesHost(file.credentials, address.host));
   while (true) {
     ClusterFile own = file;
     std::ranges::replace(own.streams, address, net::Address{});

@@ -271,6 +271,18 @@ absl::Status CheckCredentials(SSL_CTX* loaded, const fs::path& folder) {
   return absl::OkStatus();
 }
 
+absl::Status CheckNamesHost(const fs::path& folder, const std::string& host) {
+  const fs::path path = folder / kCertificateFile;
+  const Certificate node = ReadCertificate(path);
+  // Loading says what is wrong with a file that cannot be read, or is a switch's.
+  if (!node || IsForSwitches(node.get()) || X509_check_ip_asc(node.get(), host.c_str(), 0) == 1 ||
+      X509_check_host(node.get(), host.data(), host.size(), 0, nullptr) == 1) {
+    return absl::OkStatus();
+  }
+  return BadInput("{0} does not name {1}: run `needlepoint certs --out {2} {1}`, and copy it here",
+                  path.string(), host, folder.string());
+}
+
 absl::Status IssueCredentials(const fs::path& folder, const std::vector<std::string>& hosts) {
   std::set<std::string> all = HostsOf(folder / kCertificateFile);
   all.insert(hosts.begin(), hosts.end());

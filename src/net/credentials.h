@@ -37,6 +37,9 @@ absl::Status IssueCredentials(const std::filesystem::path& folder,
 // warning if it, or its authority, is about to expire.
 absl::Status CheckCredentials(SSL_CTX* loaded, const std::filesystem::path& folder);
 
+// Bad input if those who dial that host would refuse the folder's node certificate for its name.
+absl::Status CheckNamesHost(const std::filesystem::path& folder, const std::string& host);
+
 // Whether it is the certificate of a kSwitchFolder. That names no host and has no use in TLS, so
 // etcd and every other usual verifier refuse it.
 bool IsForSwitches(X509* certificate);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "base/wire.h"
@@ -254,6 +255,8 @@ PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method met
       AddZoomLevels(tap.source, method.zoom_step_bits);
     }
     tap.id = wire::Fingerprint(query.name, tap.source, SharingClass(tap));
+    // A running tap keeps its id as switches join, when the same source may mean other packets.
+    if (TestsOrigin(tap.source)) tap.id = Mix(tap.id, network.topology.switches.size());
   }
   PriceZooms(planned, training, network);
 
@@ -322,6 +325,12 @@ void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_
     }
     if (key && known.insert(*key).second) view.first_pins.push_back(*std::move(key));
   }
+}
+
+bool TestsOrigin(const Source& source) {
+  return std::ranges::any_of(source.shape.match | std::views::join, [](const pipeline::Test& test) {
+    return Info(test.field).storage == Storage::kOrigin;
+  });
 }
 
 uint64_t MeaningOf(const query::Query& query) { return wire::Fingerprint(query.steps); }

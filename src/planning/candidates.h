@@ -21,6 +21,9 @@ std::vector<PlannedQuery> AllCandidates(const query::Query& query, const Planned
 void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,
           const Training& training, const Network& network);
 
+// Whether the match tests `switch` or `site`.
+bool TestsOrigin(const Source& source);
+
 // Equal for queries that compute the same, whatever their labels.
 uint64_t MeaningOf(const query::Query& query);
 

@@ -8,6 +8,7 @@
 
 #include "base/wire.h"
 #include "pipeline/limits.h"
+#include "planning/candidates.h"
 #include "planning/close_hosts.h"
 #include "planning/sharing.h"
 #include "planning/spill_quotas.h"
@@ -226,6 +227,11 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network
   return program;
 }
 
+// A tap keeps its id when a switch joins that its match must take in.
+uint64_t IdOfCounts(const Tap& tap) {
+  return TestsOrigin(tap.source) ? wire::Fingerprint(tap.id, tap.source) : tap.id;
+}
+
 // Two versions of a query can have the same tap, and then read one view.
 void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& program) {
   absl::flat_hash_map<uint64_t, size_t> by_tap;
@@ -237,7 +243,7 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& prog
       for (const Atom::Reader& reader : shared[t].atoms[r].readers) {
         const Tap& tap = *shared[t].taps[reader.tap];
         const auto [entry, added] = by_tap.try_emplace(tap.id, program.views.size());
-        if (added) program.views.push_back({.id = tap.id, .tap = tap.id, .table = t});
+        if (added) program.views.push_back({.id = IdOfCounts(tap), .tap = tap.id, .table = t});
         pipeline::View& view = program.views[entry->second];
         view.pin_quota = std::max(view.pin_quota, PinQuota(tap, SpareShare(cut)));
         if (!view.regions.empty() && view.regions.back() == r) continue;

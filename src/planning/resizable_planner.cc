@@ -67,6 +67,35 @@ bool RunsAlike(const PlannedQuery& one, const PlannedQuery& other) {
          std::ranges::equal(one.taps, other.taps, {}, levels, levels);
 }
 
+bool SameButForMatch(Source one, const Source& other) {
+  one.shape.match = other.shape.match;
+  return wire::Encode(one) == wire::Encode(other);
+}
+
+// The query keeps its room and its measured loads. Its taps keep their ids, which own the pins,
+// unless another version of it has them too, or could be given them.
+void CountAs(PlannedQuery form, bool alone, PlannedQuery& running) {
+  std::map<uint64_t, uint64_t> ids;
+  for (size_t i = 0; i < running.taps.size(); ++i) {
+    Tap& tap = running.taps[i];
+    Tap& fresh = form.taps[i];
+    if (tap.role != fresh.role || SharingClass(tap) != SharingClass(fresh) ||
+        !SameButForMatch(tap.source, fresh.source)) {
+      fresh.late = tap.late;
+      fresh.first = tap.first;
+      tap = fresh;
+    } else {
+      const bool same = tap.source.shape.match == fresh.source.shape.match;
+      if (!same && !(alone && TestsOrigin(tap.source))) tap.id = fresh.id;
+      tap.source = fresh.source;
+      tap.origins = fresh.origins;
+    }
+    ids[fresh.id] = tap.id;
+  }
+  running.split = std::move(form.split);
+  for (dataflow::Leaf& leaf : running.split.leaves) leaf.tap = ids.at(leaf.tap);
+}
+
 class ResizablePlanner : public Planner {
  public:
   ResizablePlanner(const Config& config, const Topology& topology, TrafficSample sample)
@@ -176,12 +205,8 @@ class ResizablePlanner : public Planner {
             "afterwards",
             running.name);
       }
-      for (size_t i = 0; i < running.taps.size(); ++i) {
-        form->taps[i].late = running.taps[i].late;
-        form->taps[i].first = running.taps[i].first;
-      }
-      running.split = std::move(form->split);
-      running.taps = std::move(form->taps);
+      const bool alone = std::ranges::count(plan.queries, running.name, &PlannedQuery::name) == 1;
+      CountAs(std::move(*form), alone, running);
       changed = true;
     }
     return changed ? LayOut(plan, training_, network) : absl::OkStatus();

@@ -1,0 +1,84 @@
+// What running queries keep when a switch joins that their filters match.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "planning/planner.h"
+#include "planning/test_inputs.h"
+
+namespace needlepoint::planning {
+namespace {
+
+class JoinTest : public testing::Test {
+ protected:
+  void Start(int queries, const std::string& settings = "") {
+    const auto scenario = SmallScenario(200'000, 2, settings);
+    planner_ = Planner::Create(scenario->config(), scenario->traffic().topology,
+                               scenario->SampleTraining(300'000));
+    std::vector<query::Query> all;
+    for (int i = 0; i < queries; ++i) {
+      all.push_back(Busy(fmt::format(R"(switch contains "switch" and ip.ttl > {})", i), i));
+    }
+    plan_ = planner_->Start(all, 0, 1).plan;
+    ASSERT_EQ(plan_.queries.size(), queries);
+  }
+
+  static query::Query Busy(const std::string& test, int number) {
+    return CompileBody(
+        fmt::format("packets | filter {} | reduce n = count() by ip.dst | filter n > 1000", test),
+        fmt::format("q{}", number));
+  }
+
+  absl::StatusOr<Plan> Join() {
+    Members members = plan_.members;
+    members.topology.switches.push_back({"switch-5", 0});
+    members.switches.push_back({"h:1", {{5}}});
+    return planner_->ChangeMembers(plan_, members, 5);
+  }
+
+  // Of the first switches, by name, which compiles as the filter above does until one joins.
+  static constexpr char kListed[] =
+      R"(switch in {"switch-1", "switch-2", "switch-3", "switch-4"} and ip.ttl > 0)";
+
+  static void ExpectATapForEach(const Plan& plan) {
+    ASSERT_EQ(plan.queries.size(), 2);
+    EXPECT_NE(plan.queries[0].taps.at(0).id, plan.queries[1].taps.at(0).id);
+  }
+
+  std::unique_ptr<Planner> planner_;
+  Plan plan_;
+};
+
+TEST_F(JoinTest, QueriesThatWereCutToFitStillFit) {
+  Start(10, "[switch]\nregister_bits_per_stage = 300_000");
+  EXPECT_EQ(Join().status(), absl::OkStatus());
+}
+
+TEST_F(JoinTest, AQueryKeepsItsPinsAndWhatWasLearntOfIt) {
+  Start(1);
+  Tap& before = plan_.queries[0].taps.at(0);
+  before.load.crowding = 4;
+  const Plan joined = Must(Join());
+  const Tap& after = joined.queries[0].taps.at(0);
+  EXPECT_NE(after.source.shape.match, before.source.shape.match);
+  EXPECT_EQ(after.id, before.id);
+  EXPECT_EQ(after.load.crowding, 4);
+  EXPECT_NE(joined.program.views.at(0).id, plan_.program.views.at(0).id);
+}
+
+TEST_F(JoinTest, ALaterVersionThatCountsWhatItUsedToHasItsOwnTap) {
+  Start(1);
+  Change change{"q0", Busy(kListed, 0)};
+  change.not_before = 20;
+  ExpectATapForEach(planner_->Admit(Must(Join()), {change}, 6).plan);
+}
+
+TEST_F(JoinTest, TwoVersionsThatNoLongerCountTheSameGetATapEach) {
+  Start(1);
+  Change change{"q0", Busy(kListed, 0)};
+  change.not_before = 20;
+  plan_ = planner_->Admit(plan_, {change}, 1).plan;
+  ExpectATapForEach(Must(Join()));
+}
+
+}  // namespace
+}  // namespace needlepoint::planning

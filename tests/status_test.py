@@ -72,7 +72,7 @@ class StatusTest(ClusterTestCase):
         roles = ("--planner-hosts", "--etcd-hosts")
         hosts = [word for role in roles for word in (role, "127.0.0.1")]
         hosts += ["--switch", "a=127.0.0.1/lo", "--stream-hosts", "127.0.0.2"]
-        self.succeed("init", "--out", file, *hosts)
+        self.assertEqual(needlepoint("init", "--out", file, *hosts).returncode, 0)
         file.write_text(file.read_text().replace("127.0.0.2", "127.0.0.3"))
         done = needlepoint("stream", "--cluster", file, "--id", 0, "--dir", self.dir)
         self.assertEqual(done.returncode, 2)

@@ -27,7 +27,7 @@ Eight busy made-up captures of one link or two uplinks (small, uniform, steady a
 **Cost.** One more pass if a tunnel is found, and a second pass for a capture of one sender that has ESP. If such a capture has no directions and shows the tunnel's interface too, old and new rules may
 doubt opposite sides, and the degraded count is then only 30 to 60% of the truth.
 
-**No fix is possible for the rest.** In each row the two files are equal byte for byte, and the right one is ordinary.
+**No fix is possible for the rest.** In each row the two files can be equal byte for byte, and the right one is ordinary.
 
 | a tunnel's end | no tunnel's end | test |
 |---|---|---|
@@ -36,5 +36,9 @@ doubt opposite sides, and the degraded count is then only 30 to 60% of the truth
 | the same for IPsec without directions | ESP and a call that pass through one link | `KnownBugAnIpsecEndWithoutDirectionsCountsTwice` |
 | the same on one link, cut before the inner addresses | a call, and a tunnel that holds another | `KnownBugOneLengthOnOneLinkCountsTwiceIfItIsCut` |
 | in TCP, without its interface | a proxy that adds a header to each request | `KnownBugATunnelInTcpWithoutItsInterfaceCountsTwice` |
+
+The first two rows were built on a real kernel, both ways, and `dumpcap` wrote the same frames. So it did for the fourth, apart from the random identification that the kernel gives
+an outer packet. The kernel has no ESP for the third, and the fifth was not built. The same was done for [a bridge](bug-bridge-in-one-interface.md) against a sender that repeats itself,
+and for [the host's probe](bug-own-packets-at-core.md) against one forwarded from an interface that is not captured.
 
 **Tests.** `CaptureIndexTest.ATunnelShowsInLengthsThatFollowOthers` and `TwoUplinksOrAServerAreNoTunnel`.

@@ -44,8 +44,10 @@ class CountingKernel final : public Kernel {
     }
   }
 
+  void ApplyWaiting() override { Apply(waiting_); }
+
   void Flush() override {
-    Apply(waiting_);
+    ApplyWaiting();
     if (tallies_) tallies_->Flush();
   }
 
@@ -173,7 +175,7 @@ class CountingKernel final : public Kernel {
       if (update[kUpdateSlot] < regions[region].FirstPin()) continue;
       kept.words[i / 64] &= ~(uint64_t{1} << i % 64);
       if (!state_.bitmaps.Add(update[kUpdateSlot], update[kUpdateKey + KeyWords()])) continue;
-      HoldPair(update, state_.shared);
+      HoldPair(update, {}, state_.shared);
       region |= kMuted;
       CountEach(update, 1, state_.shared);
       region &= ~kMuted;
@@ -233,7 +235,8 @@ class CountingKernel final : public Kernel {
     }
   }
 
-  void HoldPair(Cursor update, Registers& registers) const {
+  void HoldPair(Cursor update, SpillOrigin origin, Registers& registers) const {
+    registers.origins.push_back(origin);
     registers.spills.push_back(update[kUpdateSlot]);
     for (size_t w = 0; w < PairWords(); ++w) registers.spills.push_back(update[kUpdateKey + w]);
   }
@@ -246,10 +249,11 @@ class CountingKernel final : public Kernel {
       Key pair;
       for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
       if (state_.PassMeter(region) || state_.PassReserve(region, update[kUpdateSlot], pair))
-        HoldPair(update, registers);
+        HoldPair(update, {region, scratch_.second}, registers);
       return;
     }
     if (!state_.PassMeter(region)) return;
+    registers.origins.push_back({region, scratch_.second});
     out.push_back(update[kUpdateSlot]);
     const SlotView slot = SlotAt(registers.slots, update[kUpdateSlot]);
     for (size_t w = 0; w < KeyWords(); ++w) {

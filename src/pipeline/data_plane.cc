@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "pipeline/answer.h"
 #include "pipeline/cut_packets.h"
 #include "pipeline/kernel.h"
+#include "pipeline/mirror_rate.h"
 #include "pipeline/resources.h"
 #include "pipeline/taps.h"
 
@@ -86,6 +88,7 @@ class Emulator final : public DataPlane {
         window_length_(window_length),
         topology_(std::move(topology)),
         switch_index_(switch_index),
+        mirror_rate_(limits.mirrors_per_second, window_length),
         workers_(workers),
         staged_(LayOut(std::make_shared<Program>())) {}
 
@@ -119,6 +122,7 @@ class Emulator final : public DataPlane {
   void Begin(Window window) override {
     Prepare();
     writes_left_.reset();
+    window_ = window;
     if (prepared_ != nullptr) Load(std::exchange(prepared_, nullptr));
     spill_pool_ = layout_->program->spill_pool;
     for (size_t t = 0; t < states_.size(); ++t)
@@ -135,10 +139,17 @@ class Emulator final : public DataPlane {
     Classified& classified = worker.classified;
     layout_->classifier.Run(batch, classified);
     if (batch.cut != 0) worker.cut_packets->Withhold(batch, classified);
-    for (uint32_t t = 0; t < worker.kernels.size(); ++t) {
-      if (classified.tables[t].Any())
-        worker.kernels[t]->Process(batch, classified.tables[t], classified);
+    if (batch.size == 0) return;
+    const auto [earliest, latest] = std::ranges::minmax(std::span(batch.times).first(batch.size));
+    const uint32_t first = mirror_rate_.SecondOf(earliest, window_);
+    if (first == mirror_rate_.SecondOf(latest, window_))
+      return RunKernels(batch, first, PacketMask::First(batch.size), worker);
+    std::map<uint32_t, PacketMask> by_second;
+    for (uint32_t i = 0; i < batch.size; ++i) {
+      PacketMask& mask = by_second[mirror_rate_.SecondOf(batch.times[i], window_)];
+      mask.words[i / 64] |= uint64_t{1} << i % 64;
     }
+    for (const auto& [second, mask] : by_second) RunKernels(batch, second, mask, worker);
   }
 
   std::unique_ptr<Preview> Peek() override {
@@ -174,6 +185,20 @@ class Emulator final : public DataPlane {
     return std::make_shared<ProgramLayout>(std::move(program), topology_, switch_index_, limits_);
   }
 
+  // For those of the batch's packets that came in one second.
+  static void RunKernels(const PacketBatch& batch, uint32_t second, const PacketMask& packets,
+                         Worker& worker) {
+    if (second != worker.scratch.second) {
+      for (const auto& kernel : worker.kernels) kernel->ApplyWaiting();
+      worker.scratch.second = second;
+    }
+    for (uint32_t t = 0; t < worker.kernels.size(); ++t) {
+      PacketMask mask = worker.classified.tables[t];
+      for (uint32_t w = 0; w < PacketMask::kWords; ++w) mask.words[w] &= packets.words[w];
+      if (mask.Any()) worker.kernels[t]->Process(batch, mask, worker.classified);
+    }
+  }
+
   void NotePairs(const std::vector<SealedTable>& tables) {
     std::vector<std::vector<uint64_t>> by_region(tables.size());
     for (size_t t = 0; t < tables.size(); ++t) {
@@ -200,6 +225,7 @@ class Emulator final : public DataPlane {
     for (Worker& worker : workers_) {
       for (const auto& kernel : worker.kernels) kernel->Flush();
     }
+    mirror_rate_.DropExcess(states_);
   }
 
   void Load(std::shared_ptr<const ProgramLayout> layout) {
@@ -234,6 +260,7 @@ class Emulator final : public DataPlane {
   const Nanos window_length_;
   const Topology topology_;
   const uint32_t switch_index_;
+  const MirrorRate mirror_rate_;
   std::vector<Worker> workers_;
 
   std::shared_ptr<const ProgramLayout> staged_;
@@ -244,6 +271,7 @@ class Emulator final : public DataPlane {
   std::optional<int64_t> writes_left_;             // For the next Begin, once any are prepared.
 
   std::shared_ptr<const ProgramLayout> layout_;
+  Window window_ = 0;
   int64_t running_bank_bytes_ = 0;
   std::vector<double> slot_read_times_;  // By table, in nanoseconds.
   std::optional<RegisterMemory> memory_;

@@ -378,7 +378,7 @@ TEST_F(DataPlaneTest, MirrorsCarryTheirFieldsAndSkipCorePorts) {
   EXPECT_FALSE(all.summary->spills_whole);
 }
 
-TEST_F(DataPlaneTest, KnownBugABurstIsMirroredNoFasterThanTheRate) {
+TEST_F(DataPlaneTest, ABurstIsMirroredNoFasterThanTheRate) {
   limits_.mirrors_per_second = 10;
   const auto quota = static_cast<uint32_t>(limits_.mirrors_per_second * kTestWindow / kSecond);
   Install(MirrorOf({Field::kIpDst}, {.spill_quota = quota}));

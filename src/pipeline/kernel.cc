@@ -34,17 +34,19 @@ class MirrorKernel final : public Kernel {
       slot.counted[0] = ++slot.totals[0];
       if (!region.ThinsOut(scratch_.draws) && registers.spill_credit[index]-- > 0 &&
           state_.PassMeter(index)) {
-        Keep(batch, i, region.first_slot, registers.spills);
+        Keep(batch, i, index, registers);
       }
     }
   }
 
  private:
-  void Keep(const PacketBatch& batch, uint32_t i, uint32_t slot, std::vector<uint32_t>& out) const {
+  void Keep(const PacketBatch& batch, uint32_t i, uint32_t region, Registers& registers) const {
     const std::string_view payload = keeps_payloads_ ? batch.Payload(i) : std::string_view();
     const int64_t bytes = std::ssize(payload);
     if (bytes > 0 && payload_room_.fetch_sub(bytes, std::memory_order_relaxed) < bytes) return;
-    out.push_back(slot);
+    registers.origins.push_back({region, scratch_.second});
+    std::vector<uint32_t>& out = registers.spills;
+    out.push_back(state_.refinement->regions()[region].first_slot);
     out.insert(out.end(), batch.packets[i].words.begin(), batch.packets[i].words.end());
     out.insert(out.end(),
                {static_cast<uint32_t>(state_.payloads.size()), static_cast<uint32_t>(bytes)});

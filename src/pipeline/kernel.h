@@ -17,6 +17,7 @@ struct KernelScratch {
   Column sets;
   std::array<uint32_t, 1 + kMaxKeyWords> discarded;  // A way of a cache that nothing reads.
   uint64_t draws = 0;                                // For thinning.
+  uint32_t second = 0;  // Of the window, for all packets that the kernels take or have waiting.
 };
 
 class Kernel {
@@ -31,7 +32,10 @@ class Kernel {
   virtual void Process(const PacketBatch& batch, const PacketMask& mask,
                        const Classified& classified) = 0;
 
-  // Ends the wait.
+  // Ends the wait of those that may spill.
+  virtual void ApplyWaiting() {}
+
+  // Ends the wait of all. No other worker may be running.
   virtual void Flush() {}
 };
 

@@ -61,6 +61,12 @@ void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
   }
 }
 
+std::vector<Registers*> TableState::AllRegisters() {
+  std::vector<Registers*> all = {&shared};
+  for (Copy& copy : copies_) all.push_back(&copy);
+  return all;
+}
+
 // What a kDistinct table spills is the update itself, whatever its slot holds.
 int64_t TableState::FirstCreditOfCopy(size_t region) const {
   return layout.table.kind == TableKind::kDistinct ? layout.regions[region].Credit() : 0;
@@ -180,6 +186,8 @@ void TableState::Merge(Copy& copy) {
   std::memset(copy.slots, 0, SlotBytes(layout));
   shared.spills.insert(shared.spills.end(), copy.spills.begin(), copy.spills.end());
   copy.spills.clear();
+  shared.origins.insert(shared.origins.end(), copy.origins.begin(), copy.origins.end());
+  copy.origins.clear();
   for (size_t region = 0; region < layout.regions.size(); ++region) {
     shared.spill_credit[region] -= FirstCreditOfCopy(region) - copy.spill_credit[region];
   }
@@ -290,6 +298,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   if (!contents.slots.empty()) contents.spills_wanted.resize(layout.regions.size());
   contents.spills = shared.spills;
   shared.spills.clear();
+  shared.origins.clear();
   for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
     contents.spills_wanted[region] = layout.regions[region].Credit() - shared.spill_credit[region];
   }

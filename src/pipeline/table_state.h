@@ -99,12 +99,20 @@ class TouchLog {
   bool overflowed_ = false;
 };
 
+struct SpillOrigin {
+  bool IsMirrored() const { return region != kNoRegion; }
+
+  uint32_t region = kNoRegion;  // None if it is read from a bitmap.
+  uint32_t second = 0;          // Of the window.
+};
+
 // A table's slots, and what has left them.
 struct alignas(kLineBytes) Registers {
   uint64_t* Counters() const { return reinterpret_cast<uint64_t*>(slots); }
 
-  std::byte* slots = nullptr;    // See SlotView; for an anonymous table, Counters.
-  std::vector<uint32_t> spills;  // See SpillWords.
+  std::byte* slots = nullptr;        // See SlotView; for an anonymous table, Counters.
+  std::vector<uint32_t> spills;      // See SpillWords.
+  std::vector<SpillOrigin> origins;  // By spill.
   // By region: how many more spills are worth a look at the meter. Each that is wanted takes one.
   std::vector<int64_t> spill_credit;
   TouchLog touched;
@@ -129,6 +137,9 @@ struct TableState {
   void Begin(std::shared_ptr<const Refinement> refined, Window window,
              std::atomic<int64_t>& switch_pool);
   SealedTable Seal(std::vector<uint32_t>& scratch);
+
+  // The shared ones and the copies.
+  std::vector<Registers*> AllRegisters();
 
   // A lone worker does without, as a locked instruction waits for all its cache misses.
   std::unique_lock<std::mutex> Lock() {

@@ -28,6 +28,6 @@ Two groups' addresses counted as one shared host. A flood from many addresses ma
 Without directions, a retransmission that comes by another uplink with a TTL one lower is in doubt for a minute, and not for a second.
 
 **Open.** Of the 204 captures, 32 were wrong and `exact`, and 35 more were degraded with a count that is too high. Two are still `exact` and wrong, as [nothing in them shows a tunnel](bug-sealed-tunnels.md).
-Three still have too high a degraded count. They have no directions, and show two tunnels in each other, or an encrypted one behind a long queue.
+Two still have too high a degraded count. They have no directions, and show VXLAN in VXLAN with the middle packet in fragments, or an encrypted tunnel of one length behind a long queue.
 
 **Tests.** `CaptureIndexTest.APacketMayBeTranslatedAndWrappedAtOnce`, `AChangedCopyMayWaitInAQueueForSeconds` and `AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause`.

@@ -16,16 +16,17 @@ The same went for a tunnel over an interface without link headers, for IPsec wit
 **A wrong guess** was that these files say nothing, since one pair of packets does not. But a cipher keeps the length.
 
 **Fix.** `sealed_flows.cc` guesses, for each flow that may be a tunnel's, which sender's packets it holds and with what overhead. Each packet with a neighbour of the guessed length adds as many bits as that length is rare,
-and each other packet takes one away. At 40 bits the flow is a tunnel's in the whole capture, and its second side is left out and degraded. The rule only adds doubt.
+and each other packet takes one away. At 40 bits the flow is a tunnel's in the whole capture, and its packets are left out and degrade their windows. The inner ones count in their place, unless they come in at a tunnel's own interface: then those are left out. The rule only adds doubt.
 A packet that shares an address with the flow, and DNS, are no evidence, as an answer may be longer than its question by a fixed amount.
 
 **What failed.** Timing alone would take two calls on two uplinks for a tunnel, as they keep in step. So would lengths that repeat, which therefore count for nothing.
-An echo was taken for the packet inside, which put the wrong side in doubt. The older rules for ports and interfaces stay, as they need only one packet.
+The first version left out whichever side came second. For packets that come out of a tunnel that was all that their sender sent, so a VPN gateway behind a tapped link
+would have cost half the link (`ATunnelThatShowsInLengthsCostsNoOtherPackets`). The older rules for ports and interfaces stay, as they need only one packet.
 
 Eight busy made-up captures of one link or two uplinks (small, uniform, steady and alternating lengths, and ESP in transit), and the 22 public ones, are as before.
 
 **Cost.** One more pass if a tunnel is found, and a second pass for a capture of one sender that has ESP. If such a capture has no directions and shows the tunnel's interface too, old and new rules may
-doubt opposite sides, and the degraded count is then only 30 to 60% of the truth.
+doubt opposite sides, and the degraded count was then 65 to 90% of the truth.
 
 **No fix is possible for the rest.** In each row the two files can be equal byte for byte, and the right one is ordinary.
 

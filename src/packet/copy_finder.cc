@@ -55,7 +55,7 @@ class Periods {
   // After the last Add, the capture must be read once more if this is true.
   bool HasSealedFlows() const { return !sealed_.empty(); }
   void AddAgain(const Sighting& seen) {
-    if (sealed_.MayBeCopy(seen)) LeaveOut(seen, Fate::kInDoubt);
+    if (sealed_.Has(seen)) LeaveOut(seen, Fate::kInDoubt);
   }
 
  private:

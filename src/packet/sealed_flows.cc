@@ -16,9 +16,18 @@ constexpr int64_t kLeastOverhead = 20, kMostOverhead = 160, kMostPadding = 15;
 constexpr double kEnoughBits = 40;  // Chance gives as many once in 2^40 tries.
 constexpr size_t kMostRemembered = 100'000;
 
+// A tunnel's own interface shows nothing else there.
+bool IsExit(const Lane& lane) {
+  const auto& [interface, is_tunnel, direction] = lane.first;
+  return is_tunnel && direction == Direction::kIn;
+}
+
 // Of two packets, whatever their lengths.
 bool MayHold(const Sighting& outer, const Sighting& inner) {
-  if (inner.place.ttl == 0 || inner.fate == Fate::kStacked || inner.carried.is_esp) return false;
+  if (inner.place.ttl == 0 || inner.carried.is_esp) return false;
+  // Another rule may have left out this side of a tunnel in UDP or ESP, and one side must stay.
+  const bool in_tcp = outer.Key(Likeness::kStream) != 0;
+  if (in_tcp ? !inner.place.is_tunnel : inner.fate != Fate::kCounts) return false;
   if (outer.carried.is_esp) return true;
   // An answer may be longer than its question by a fixed amount, as may what a proxy passes on.
   const auto is_outer_end = [&](Likeness end) {
@@ -26,8 +35,7 @@ bool MayHold(const Sighting& outer, const Sighting& inner) {
            inner.Key(end) == outer.Key(Likeness::kDestination);
   };
   return !is_outer_end(Likeness::kSource) && !is_outer_end(Likeness::kDestination) &&
-         LaneOf(inner.place) != LaneOf(outer.place) &&
-         (inner.place.is_tunnel || outer.Key(Likeness::kStream) == 0);
+         LaneOf(inner.place) != LaneOf(outer.place);
 }
 
 int64_t Overhead(const Sighting& outer, const Sighting& inner) {
@@ -43,12 +51,6 @@ void VisitNear(Group sightings, size_t outer, bool later, Visit visit) {
   for (size_t step = 1; step <= count; ++step) {
     const Sighting& inner = *sightings[later ? outer + step : outer - step];
     if (std::abs(inner.time - seen.time) > kLongestCiphering) return;
-    // What lies beyond an echo belongs to that.
-    if (inner.length == seen.length &&
-        inner.Key(Likeness::kSource) == seen.Key(Likeness::kDestination) &&
-        inner.Key(Likeness::kDestination) == seen.Key(Likeness::kSource)) {
-      return;
-    }
     if (MayHold(seen, inner) && visit(inner)) return;
   }
 }
@@ -116,10 +118,12 @@ void SealedFlows::Examine(Group sightings, size_t outer) {
     if (const std::optional<Guess> guess = GuessFor(sightings, outer)) suspects_[flow] = {*guess};
     return;
   }
-  const auto& [guess, evidence] = found->second;
-  if (std::max(evidence[0].bits, evidence[1].bits) < kEnoughBits) return;
-  tunnels_[flow] = guess;
-  if (guess.inner_is_later && guess.inner != flow.first) exits_.insert(guess.inner);
+  const auto& [exact, padded] = found->second.evidence;
+  if (std::max(exact.bits, padded.bits) < kEnoughBits) return;
+  const Guess& guess = found->second.guess;
+  const bool has_exit = guess.inner_is_later && IsExit(guess.inner);
+  tunnels_[flow] = has_exit;
+  if (has_exit) exits_.insert(guess.inner);
 }
 
 void SealedFlows::Learn(Group sightings) {
@@ -138,21 +142,9 @@ void SealedFlows::Learn(Group sightings) {
   }
 }
 
-bool SealedFlows::MayBeCopy(const Sighting& seen) {
-  const Lane lane = LaneOf(seen.place);
-  if (exits_.contains(lane)) return true;
+bool SealedFlows::Has(const Sighting& seen) const {
   const auto tunnel = tunnels_.find(FlowOf(seen));
-  if (tunnel != tunnels_.end() && !tunnel->second.inner_is_later) return true;
-  if (tunnel != tunnels_.end() && seen.carried.is_esp) {
-    if (tunnel->second.inner == lane) last_outer_[lane] = seen;
-    return false;
-  }
-  // IPsec shows a decrypted packet among all others from the same neighbour.
-  const auto outer = last_outer_.find(lane);
-  if (outer == last_outer_.end() || seen.time - outer->second.time > kLongestCiphering)
-    return false;
-  const int64_t overhead = Overhead(outer->second, seen);
-  return overhead >= kLeastOverhead && overhead <= kMostOverhead;
+  return (tunnel != tunnels_.end() && !tunnel->second) || exits_.contains(LaneOf(seen.place));
 }
 
 }  // namespace needlepoint

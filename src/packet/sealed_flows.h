@@ -20,9 +20,10 @@ class SealedFlows {
   void Learn(std::span<Sighting* const> sightings);
   bool empty() const { return tunnels_.empty(); }
 
-  // Then takes them all again, in the capture's order. Lengths cannot pair each packet with its
-  // copy, so all are in doubt that may be a tunnel's second side.
-  bool MayBeCopy(const Sighting& seen);
+  // Whether it is on the side that is left out. Lengths cannot pair each packet with the one
+  // inside, which may lie among others. So that is the outer side, unless the inner has its own
+  // interface.
+  bool Has(const Sighting& seen) const;
 
  private:
   // A flow's guess at the packets that it holds.
@@ -52,9 +53,8 @@ class SealedFlows {
 
   absl::flat_hash_map<Lane, Lengths> lengths_;
   absl::flat_hash_map<Flow, Suspect> suspects_;
-  absl::flat_hash_map<Flow, Guess> tunnels_;
-  absl::flat_hash_set<Lane> exits_;                 // Where nothing but a tunnel's end sends.
-  absl::flat_hash_map<Lane, Sighting> last_outer_;  // On lanes that show both sides.
+  absl::flat_hash_map<Flow, bool> tunnels_;  // Whether it ends in one of these:
+  absl::flat_hash_set<Lane> exits_;
 };
 
 }  // namespace needlepoint

@@ -261,32 +261,55 @@ std::string Times(const std::string& marks) {
 }
 
 TEST_F(CaptureIndexTest, ATunnelShowsInLengthsThatFollowOthers) {
-  const std::string second_is_in_doubt = Times("k-") + " degraded";
+  const std::string inner_first = Times("k-") + " degraded";
+  const std::string outer_first = Times("-k") + " degraded";
   EXPECT_EQ(Fate(Pairs([](int n, int t) { return At(t, 0, Plain(n)) + At(t + 50, 1, Sealed(n)); })),
-            second_is_in_doubt);
+            inner_first);
   EXPECT_EQ(Fate(Pairs([](int n, int t) {
               return At(t, 0, Sealed(n, 60 + -Length(n) % 16), kInbound) +
                      At(t + 50, 1, Plain(n), kInbound);
             })),
-            second_is_in_doubt);
+            outer_first);
   // Over an interface without link headers.
   EXPECT_EQ(Fate(Pairs([](int n, int t) {
                    return Headerless(2, t, Sealed(n)) + Headerless(5, t + 50, Plain(n));
                  }),
                  kCooked2),
-            second_is_in_doubt);
+            Times("k-") + " degraded");
+  // In TCP, from a router's tunnel interface.
+  EXPECT_EQ(Fate(Pairs([](int n, int /*t*/) {
+                   const std::string tun = "0800 0000 00000005 fffe 04 00 0000000000000000";
+                   return Cooked(2, Way::kIn, Plain(n)) + Record(1, tun + Plain(n)) +
+                          Cooked(3, Way::kOut, Data(2'000 * n, Length(n) + 60, kOtherEnds, "40"));
+                 }),
+                 kCooked2),
+            Times("k--") + " degraded");
   // IPsec without an interface or directions.
   EXPECT_EQ(Fate(Pairs([](int n, int t) {
               const std::string esp = Ipv4("32", std::string(2 * Length(n) + 120, 'a'), kOtherEnds);
               return At(t, 0, esp) + At(t + 9, 0, Plain(n));
             })),
-            second_is_in_doubt);
+            outer_first);
   // On one link, and cut before the inner addresses.
   EXPECT_EQ(Fate(Pairs([](int n, int t) {
               return At(t, 0, Plain(n), "", 48) +
                      RecordAt(1'000'050 + t, kOtherMacs + "0800" + Wrapped(Plain(n)), "", 0, 48);
             })),
-            second_is_in_doubt);
+            inner_first);
+}
+
+TEST_F(CaptureIndexTest, ATunnelThatShowsInLengthsCostsNoOtherPackets) {
+  EXPECT_EQ(Fate(Pairs([](int n, int t) {
+              return At(t, 0, Sealed(n)) + At(t + 50, 1, Plain(n)) +
+                     At(t + 900, 1, Datagram(n, 20, "c0000209 c6336409"));
+            })),
+            Times("-kk") + " degraded");
+  // The inner packets are in doubt already.
+  EXPECT_EQ(Fate(Pairs([](int n, int /*t*/) {
+                   return Cooked(2, Way::kIn, Sealed(n)) + Headerless(5, 0, Plain(n));
+                 }),
+                 kCooked2),
+            Times("k-") + " degraded");
 }
 
 TEST_F(CaptureIndexTest, TwoUplinksOrAServerAreNoTunnel) {

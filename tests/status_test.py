@@ -3,11 +3,14 @@
 import base64
 import http.client
 import json
+import os
 import ssl
+import subprocess
 import tomllib
+import unittest
 
 from captures_test import pcap
-from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
+from local_cluster import ClusterTestCase, command, eventually, fetch, needlepoint
 
 SMALL = "[planner]\nnodes = 1\n[store]\nnodes = 1\n[stream]\nnodes = 1\n"
 
@@ -66,6 +69,18 @@ class StatusTest(ClusterTestCase):
         self.assertNotIn("kvs", call(full, "range"))
         call(full, "put")
         self.assertIn("kvs", call(full, "range"))
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_a_command_does_not_abort_where_loopback_is_down(self):
+        network = (
+            "ip link add a type veth peer name b; ip addr add 192.0.2.1/24 dev a; ip link set a up"
+        )
+        words = command("query", "ls", "--api", "127.0.0.1:7403", "--timeout", 0.1)
+        script = ["unshare", "--net", "sh", "-c", f'{network}; exec "$@"', "-", *words]
+        done = subprocess.run(script, capture_output=True, text=True, check=False)
+        if done.stderr.startswith("unshare:"):
+            self.skipTest("needs network namespaces")
+        self.assertIn("no planner could answer", done.stderr)
 
     def test_a_stream_node_that_nobody_could_call_says_so(self):
         file = self.folder / "site" / "cluster.toml"

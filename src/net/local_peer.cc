@@ -60,7 +60,11 @@ bool PeerIsAnotherUser(Socket& socket, uid_t user, bool dialed) {
 
 bool CanTellUsersApart() {
   asio::io_context io;
-  const tcp::acceptor own(io, {asio::ip::address_v4::loopback(), 0});
+  tcp::acceptor own(io, tcp::v4());
+  ErrorCode no_loopback;
+  own.bind({asio::ip::address_v4::loopback(), 0}, no_loopback);
+  if (no_loopback) return true;  // Then no other user can call, or be called.
+  own.listen();
   return OwnerOf(own.local_endpoint(), {}) == geteuid();
 }
 

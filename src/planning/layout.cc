@@ -196,6 +196,7 @@ absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut,
   int64_t budget = pipeline::SpillsPerWindow(config.limits, config.window_length);
   if (late_needs > budget / kLateSpillsDivisor && cut < kDeepestCut)
     return OverLimit("mirrors_per_second is used up");
+  if (!network.IsBaseline()) NP_RETURN_IF_ERROR(LimitMirrors(claims, memory, program));
   for (;; budget = budget / 4 * 3) {
     DivideSpills(claims, budget, program);
     if (pipeline::MostSpillBytes(program) <= memory || budget == 0) return absl::OkStatus();

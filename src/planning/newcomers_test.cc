@@ -143,6 +143,30 @@ int64_t TapsThatLoseCellsToGreedyQueries(TestCluster& cluster) {
   return std::ranges::count_if(before, has_fewer);
 }
 
+TEST(Newcomers, ThoseThatMirrorPayloadsLeaveACountItsSpills) {
+  const auto calm = SmallScenario(300'000, 4);
+  const query::Query running = CompileBody(
+      "packets | distinct ip.dst, ip.src | reduce k = count() by ip.src | filter k > 5", "q");
+  TestCluster cluster(calm->config(), calm->traffic(), calm->SampleTraining(1'000'000), {running});
+  ASSERT_TRUE(cluster.RunWindow().at(0).outcome.usage.exact);
+  std::vector<query::Query> newcomers;
+  for (const char* service :
+       {"udp.length > 0", "tcp.dstport == 80", "tcp.srcport == 80", "udp.dstport == 443"}) {
+    newcomers.push_back(CompileBody(
+        fmt::format(R"(packets | filter {} and payload contains "wget" | distinct ip.src)",
+                    service),
+        fmt::format("new_{}", newcomers.size())));
+  }
+  for (const Verdict& verdict : cluster.Add(newcomers)) {
+    EXPECT_NE(verdict.kind, Verdict::Kind::kRefused) << verdict.why;
+  }
+  for (int window = 1; window < 4; ++window) {
+    for (const auto& [query, outcome] : cluster.RunWindow()) {
+      EXPECT_TRUE(query->name != "q" || outcome.usage.exact) << window;
+    }
+  }
+}
+
 TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
   const auto storm = Storm();
   TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),

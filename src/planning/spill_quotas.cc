@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "pipeline/limits.h"
+
 namespace needlepoint::planning {
 namespace {
 
@@ -29,8 +31,7 @@ constexpr int64_t kPoolDivisor = 3;
 // Claims on the switch's pool are for homes, peaks and attacks, which seldom meet at one switch.
 constexpr int64_t kSwitchBookings = 2;
 
-// Estimates can be far too low, so what nobody claims enlarges the pools, by up to this factor.
-constexpr double kMostEnlargement = 16;
+constexpr int64_t kCountsMargin = 4;  // Mirrors leave counts this many times their claims.
 
 int64_t Usual(const SpillClaim& claim) { return std::max<int64_t>(0, claim.usual - claim.need); }
 int64_t Headroom(const SpillClaim& claim) {
@@ -201,14 +202,52 @@ std::vector<Pool> PoolsWithin(const std::vector<std::vector<SpillClaim>>& claims
   for (const Pool& pool : pools) granted += pool.granted;
   const double factor =
       std::clamp(static_cast<double>(room) / static_cast<double>(granted), 1.0, kMostEnlargement);
-  for (Pool& pool : pools) {
+  for (size_t t = 0; t < pools.size(); ++t) {
+    Pool& pool = pools[t];
     pool.enlargement = factor;
+    for (const SpillClaim& claim : claims[t])
+      pool.enlargement = std::min(pool.enlargement, claim.most_enlargement);
     pool.granted = pool.Enlarged(pool.granted);
   }
   return pools;
 }
 
 }  // namespace
+
+absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
+                          const pipeline::Program& program) {
+  const auto mirrors = [&](size_t t) {
+    return program.tables[t].kind == pipeline::TableKind::kMirror;
+  };
+  int64_t counted = 0;
+  int64_t needed = 0;
+  int64_t wished = 0;
+  for (size_t t = 0; t < claims.size(); ++t) {
+    const int64_t bytes = pipeline::SpillBytes(program.tables[t]);
+    Pool pool;
+    for (const SpillClaim& claim : claims[t]) {
+      (mirrors(t) ? needed : counted) += claim.need * bytes;
+      if (mirrors(t) || !claim.late) pool.Add(0, claim);
+    }
+    (mirrors(t) ? wished : counted) += (pool.usual + pool.headroom) * bytes;
+  }
+  if (needed > std::max<int64_t>(0, memory / 2)) return OverLimit("agent_memory_bytes is used up");
+  const int64_t spare =
+      std::max<int64_t>(0, memory - std::min(kCountsMargin * counted, memory / 2) - needed);
+  const double share = static_cast<double>(spare) / static_cast<double>(wished + 1);
+  for (size_t t = 0; t < claims.size(); ++t) {
+    if (!mirrors(t)) continue;
+    for (SpillClaim& claim : claims[t]) {
+      claim.most_enlargement = std::max(1.0, share);
+      if (share >= 1) continue;
+      for (int64_t* spills : {&claim.usual, &claim.peak, &claim.steady}) {
+        const auto more = static_cast<double>(std::max<int64_t>(0, *spills - claim.need));
+        *spills = claim.need + static_cast<int64_t>(share * more);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
 
 void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   pipeline::Program& program) {

@@ -11,11 +11,15 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/status.h"
 #include "pipeline/program.h"
 
 namespace needlepoint::planning {
 
 inline constexpr int64_t kPoolParts = 3;  // A table keeps one of them to itself.
+
+// Estimates can be far too low, so what nobody claims enlarges the pools, by up to this factor.
+inline constexpr double kMostEnlargement = 16;
 
 struct SpillClaim {
   int64_t need = 0;
@@ -28,7 +32,13 @@ struct SpillClaim {
   int64_t steady = 0;           // Wanted in every window, though admission does not count it.
   bool guessed = false;         // Nothing tells what it usually takes.
   bool late = false;            // Of a late query's table. Only its need comes before the others'.
+  double most_enlargement = kMostEnlargement;
 };
+
+// Mirrors take far more of the agent's `memory` than counts do, so they get only what leaves
+// the counts a margin, or else half. Cuts their claims to that, and fails if their needs pass half.
+absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
+                          const pipeline::Program& program);
 
 // `claims` are by table, then region. Each gets its need; then those that can use any amount get
 // fair shares of the rest, and the others are met in full, cheapest for their worth first. All

@@ -73,7 +73,8 @@ class StatusTest(ClusterTestCase):
     @unittest.skipUnless(os.geteuid() == 0, "needs root")
     def test_a_command_does_not_abort_where_loopback_is_down(self):
         network = (
-            "ip link add a type veth peer name b; ip addr add 192.0.2.1/24 dev a; ip link set a up"
+            "ip link add a type veth peer name b; ip addr add 192.0.2.1/24 dev a;"
+            "ip link set a up; ip link set b up"
         )
         words = command("query", "ls", "--api", "127.0.0.1:7403", "--timeout", 0.1)
         script = ["unshare", "--net", "sh", "-c", f'{network}; exec "$@"', "-", *words]

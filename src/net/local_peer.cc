@@ -62,8 +62,8 @@ bool CanTellUsersApart() {
   asio::io_context io;
   tcp::acceptor own(io, tcp::v4());
   ErrorCode no_loopback;
-  own.bind({asio::ip::address_v4::loopback(), 0}, no_loopback);
-  if (no_loopback) return true;  // Then no other user can call, or be called.
+  // Without loopback, no other user can call or be called.
+  if (own.bind({asio::ip::address_v4::loopback(), 0}, no_loopback)) return true;
   own.listen();
   return OwnerOf(own.local_endpoint(), {}) == geteuid();
 }

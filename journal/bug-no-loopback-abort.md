@@ -8,4 +8,4 @@
 
 **Fix.** With no loopback there is no local peer to tell apart.
 
-**Test.** `test_a_command_does_not_abort_where_loopback_is_down`.
+**Test.** `test_a_command_does_not_abort_where_loopback_is_down`. Its first version passed without the fix, as `ip` had refused its links.

@@ -3,11 +3,9 @@
 import base64
 import http.client
 import json
-import os
 import ssl
 import subprocess
 import tomllib
-import unittest
 
 from captures_test import pcap
 from local_cluster import ClusterTestCase, command, eventually, fetch, needlepoint
@@ -70,17 +68,17 @@ class StatusTest(ClusterTestCase):
         call(full, "put")
         self.assertIn("kvs", call(full, "range"))
 
-    @unittest.skipUnless(os.geteuid() == 0, "needs root")
     def test_a_command_does_not_abort_where_loopback_is_down(self):
         network = (
-            "ip link add a type veth peer name b; ip addr add 192.0.2.1/24 dev a;"
-            "ip link set a up; ip link set b up"
+            "ip link add near type veth peer name far && ip addr add 192.0.2.1/24 dev near"
+            " && ip link set near up && ip link set far up"
         )
+        alone = ["unshare", "--net", "sh", "-c"]
+        if subprocess.run([*alone, network], capture_output=True, check=False).returncode != 0:
+            self.skipTest("needs network namespaces and veth")
         words = command("query", "ls", "--api", "127.0.0.1:7403", "--timeout", 0.1)
-        script = ["unshare", "--net", "sh", "-c", f'{network}; exec "$@"', "-", *words]
+        script = [*alone, f'{network} && exec "$@"', "-", *words]
         done = subprocess.run(script, capture_output=True, text=True, check=False)
-        if done.stderr.startswith("unshare:"):
-            self.skipTest("needs network namespaces")
         self.assertIn("no planner could answer", done.stderr)
 
     def test_a_stream_node_that_nobody_could_call_says_so(self):

@@ -47,4 +47,4 @@ Later testers left these.
 | `IsSwollen` counts a learner; `--trust-disk` writes its epoch late | Both true; fixed ([learner](bug-stalled-backup.md), [epoch](bug-late-epoch.md)) |
 | An edit of a threshold may cost a first plan's query its room for a surge | Seen once, and perhaps noise. Only a change of labels carries that room over. Not looked into |
 | Ten nodes that reach exactly half of the switches keep their queries from six that reach all | True on virtual time, for any switches that four neighbours lose; [fixed](bug-one-switch-out-of-reach.md) |
-| `/v1/status` misses stream nodes that the certificate does not name; a site given by request, against the file's, leaves a switch missing | Seen by a tester. Not looked into |
+| `/v1/status` misses stream nodes that the certificate does not name; a site given by request, against the file's, leaves a switch missing | Both true; fixed ([certificate](bug-unnamed-stream-host.md), [site](bug-site-by-request.md)) |

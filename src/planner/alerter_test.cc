@@ -133,6 +133,22 @@ TEST_F(AlerterTest, ALargeResultIsReadOffTheEventLoop) {
   EXPECT_EQ(Events().size(), kMaxAlertsPerQuery + 1);
 }
 
+TEST_F(AlerterTest, KnownBugALargeResultIsUnpackedOffTheEventLoop) {
+  Start();
+  Change(TestChange(TestSource("q")));
+  time_.RunFor(2 * kLength);
+  bool unpacked = false;
+  Node().results().Observe([&](const SharedRecord& record) { unpacked |= record->IsLarge(); });
+  query::Result result = TestResult("q", kFirst + 1);
+  for (uint32_t i = 0; i < 20'000; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  planners_[0]->environment.next_work_takes = 4 * kBeat;
+  PutResults(database_, {result});
+  time_.RunFor(kBeat);
+  EXPECT_FALSE(unpacked);
+  time_.RunFor(4 * kBeat);
+  EXPECT_TRUE(unpacked);
+}
+
 TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {
   Start();
   Change(TestChange(TestSource("q")));

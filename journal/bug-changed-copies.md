@@ -30,4 +30,4 @@ Without directions, a retransmission that comes by another uplink with a TTL one
 **Open.** Of the 204 captures, 32 were wrong and `exact`, and 35 more were degraded with a count that is too high. Two are still `exact` and wrong, as [nothing in them shows a tunnel](bug-sealed-tunnels.md).
 Two still have too high a degraded count. They have no directions, and show VXLAN in VXLAN with the middle packet in fragments, or an encrypted tunnel of one length behind a long queue.
 
-**Tests.** `CaptureIndexTest.APacketMayBeTranslatedAndWrappedAtOnce`, `AChangedCopyMayWaitInAQueueForSeconds` and `AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause`.
+**Tests.** `CaptureIndexTest.APacketMayBeTranslatedAndWrappedAtOnce`, `AChangedCopyMayWaitInAQueueForSeconds`, `ACopyInFragmentsMayWaitInAQueueForSeconds` and `AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause`.

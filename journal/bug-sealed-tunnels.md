@@ -37,9 +37,10 @@ doubt opposite sides, and the degraded count was then 65 to 90% of the truth.
 | the same for IPsec without directions | ESP and a call that pass through one link | `KnownBugAnIpsecEndWithoutDirectionsCountsTwice` |
 | the same on one link, cut before the inner addresses | a call, and a tunnel that holds another | `KnownBugOneLengthOnOneLinkCountsTwiceIfItIsCut` |
 | in TCP, without its interface | a proxy that adds a header to each request | `KnownBugATunnelInTcpWithoutItsInterfaceCountsTwice` |
+| behind a queue of over a second from its first packet on | a host that drops what comes, and sends ESP of its own | `KnownBugAnUnreadableFlowThatIsAllQueuedCountsTwice` |
 
 The first two rows were built on a real kernel, both ways, and `dumpcap` wrote the same frames. So it did for the fourth, apart from the random identification that the kernel gives
-an outer packet. The kernel has no ESP for the third, and the fifth was not built. The same was done for [a bridge](bug-bridge-in-one-interface.md) against a sender that repeats itself,
+an outer packet. The kernel has no ESP for the third and the sixth, and the fifth was not built. The same was done for [a bridge](bug-bridge-in-one-interface.md) against a sender that repeats itself,
 and for [the host's probe](bug-own-packets-at-core.md) against one forwarded from an interface that is not captured.
 
 **Tests.** `CaptureIndexTest.ATunnelShowsInLengthsThatFollowOthers` and `TwoUplinksOrAServerAreNoTunnel`.

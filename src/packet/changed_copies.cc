@@ -53,12 +53,12 @@ void ChangedCopies::Original::Extend(Segment segment) {
 bool ChangedCopies::Add(const Sighting& seen) {
   const bool is_copy = FindOrKeep(seen);
   if (!seen.is_fragment) return is_copy;
-  // Only an outer packet's first fragment shows what it carries.
+  // Only a packet's first fragment shows what it carries.
   const std::pair datagram(FlowOf(seen), seen.Key(Likeness::kDatagram));
-  if (seen.start == 0) return is_copy || wrapped_copies_.contains(datagram);
-  if (wrapped_copies_.size() == kRemembered) wrapped_copies_.clear();
-  wrapped_copies_.erase(datagram);
-  if (is_copy && seen.innermost.layers > 0) wrapped_copies_.insert(datagram);
+  if (seen.start == 0) return is_copy || fragmented_copies_.contains(datagram);
+  if (fragmented_copies_.size() == kRemembered) fragmented_copies_.clear();
+  fragmented_copies_.erase(datagram);
+  if (is_copy) fragmented_copies_.insert(datagram);
   return is_copy;
 }
 

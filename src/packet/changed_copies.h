@@ -35,7 +35,7 @@ class ChangedCopies {
 
   bool FindOrKeep(const Sighting& seen);
 
-  absl::flat_hash_set<std::pair<Flow, uint64_t>> wrapped_copies_;       // Datagrams in fragments.
+  absl::flat_hash_set<std::pair<Flow, uint64_t>> fragmented_copies_;    // With their numbers.
   std::array<absl::flat_hash_map<uint64_t, Original>, 2> generations_;  // The newer first.
 };
 

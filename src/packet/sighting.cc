@@ -146,13 +146,17 @@ Sighting SightOuterHeaders(const CaptureReader::Record& record, const Unwrapped&
   return seen;
 }
 
+uint64_t KeyAsInnermost(const Sighting& inner) {
+  if (inner.addresses == 0) return 0;
+  if (inner.Key(Likeness::kStream) != 0) return inner.Key(Likeness::kStream);
+  const uint64_t content = inner.Key(Likeness::kContent);
+  if (content != 0) return inner.is_numbered ? inner.content : content;  // As its first fragment's.
+  const uint64_t bare_content = inner.Key(Likeness::kBareContent);
+  return bare_content != 0 ? bare_content : inner.Key(Likeness::kPacket);
+}
+
 void NoteInnermost(const Sighting& inner, Innermost& innermost) {
-  const uint64_t stream = inner.Key(Likeness::kStream);
-  const uint64_t content = inner.Key(Likeness::kContent) | inner.Key(Likeness::kBareContent);
-  innermost = {.key = inner.addresses == 0 ? 0
-                      : stream != 0        ? stream
-                      : content != 0       ? content
-                                           : inner.Key(Likeness::kPacket),
+  innermost = {.key = KeyAsInnermost(inner),
                .source = inner.Key(Likeness::kSource),
                .destination = inner.Key(Likeness::kDestination),
                .segment = inner.segment,

@@ -223,6 +223,23 @@ TEST_F(CaptureIndexTest, AChangedCopyMayWaitInAQueueForSeconds) {
             "kk");
 }
 
+TEST_F(CaptureIndexTest, ACopyInFragmentsMayWaitInAQueueForSeconds) {
+  const std::string start = "04d2 0050 0038 0000" + std::string(80, '6'), end(16, '7');
+  const auto piece = [](const std::string& offset, const std::string& data) {
+    return At(5'000'000, 1, Numbered(Ipv4("11", data, kEnds, "3f")).replace(15, 4, offset),
+              kOutbound);
+  };
+  EXPECT_EQ(Fate(Interface(1) + At(0, 0, Numbered(Ipv4("11", start + end)), kInbound) +
+                 piece("2000", start) + piece("0006", end)),
+            "k-- degraded");
+}
+
+// Byte for byte, these are also an arrival that was dropped, and ESP of the host's own.
+TEST_F(CaptureIndexTest, KnownBugAnUnreadableFlowThatIsAllQueuedCountsTwice) {
+  const std::string esp = Ipv4("32", std::string(152, 'a'), kOtherEnds);
+  EXPECT_NE(Fate(Interface(1) + At(0, 0, kSyn, kInbound) + At(2'000'000, 1, esp, kOutbound)), "kk");
+}
+
 TEST_F(CaptureIndexTest, AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause) {
   std::string blocks = Interface(1) + At(0, 0, kSyn, kInbound);
   for (const int millis : {1, 900, 1'800, 2'700, 3'600, 4'700}) {

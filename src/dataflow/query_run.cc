@@ -83,7 +83,7 @@ class Run : public QueryRun {
     // What does not fit is begun with half the budget, to leave some for what its answers call for.
     const auto least = static_cast<int64_t>(kLeastHalvedRound * asked_.size());
     if (!starved_ || price == 0 || proposals_[0].remedy == Remedy::kScan) return price;
-    if (price > least) return price / 2;
+    if (price > least) return std::max(price / 2, least_);
     // Grants are mostly left unspent, so the last of a budget could trickle out for ever.
     return rounds_ < kRoundsBeforeTrickle ? price : 0;
   }
@@ -137,6 +137,7 @@ class Run : public QueryRun {
         round, 0, false,
         proposals_.size() >= kFewestDoubtsToDivide || std::ranges::any_of(proposals_, scans)};
     demand.held = std::min(held_, round);
+    demand.least = std::min(least_, round);
     KeyedReader* leader = readers_.leader();
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
     if (leader->IsFlooded() && leader->SeeksHotElements()) return {.round = round};
@@ -264,6 +265,7 @@ class Run : public QueryRun {
     starved_ = round.forgone();
     price_ = round.granted();
     held_ = round.held();
+    least_ = round.least();
   }
 
   void SetTriage(bool triage) {
@@ -350,7 +352,8 @@ class Run : public QueryRun {
   int triage_rounds_ = 0;
   std::optional<int64_t> priced_for_;  // A budget.
   int64_t price_ = 0;
-  int64_t held_ = 0;  // Of the price: see Demand.
+  int64_t held_ = 0;  // Of the price, like the next: see Demand.
+  int64_t least_ = 0;
   bool starved_ = false;
   bool triage_ = false;  // See keyed_triage.cc.
   bool began_triage_ = false;

@@ -72,12 +72,19 @@ class RoundBuilder {
   // Notes that so many of the records that were bought are known to be at their switch.
   void NoteHeld(int64_t records) { held_ += records; }
 
+  // Notes that so many were bought for one key's sample, which is of use only whole.
+  void NoteSample(int64_t tuples) {
+    NoteHeld(tuples);
+    if (tuples == granted()) least_ = tuples;
+  }
+
   // Notes that something useful was left out for want of budget.
   void Forgo() { forgone_ = true; }
 
   int64_t room() const { return grant_ - round_.granted; }
   int64_t granted() const { return round_.granted; }
   int64_t held() const { return held_; }
+  int64_t least() const { return least_; }  // A smaller grant would cut a sample off.
   bool rehearsal() const { return rehearsal_; }
   bool forgone() const { return forgone_; }
   Round Finish() && { return round_.granted > 0 ? std::move(round_) : Round{}; }
@@ -99,6 +106,7 @@ class RoundBuilder {
   bool rehearsal_;
   bool forgone_ = false;
   int64_t held_ = 0;
+  int64_t least_ = 0;
   Round round_;
   absl::flat_hash_map<std::pair<const void*, bool>, Use> claims_;
   std::span<const uint32_t> among_;

@@ -265,6 +265,7 @@ void SpillFetcher::Take(KeyRecord& key, const FetchStep& step, RoundBuilder& rou
     fetch.known.assign(key.elements.begin(), key.elements.end());
     std::ranges::sort(fetch.known);
   }
+  const int64_t before = round.granted();
   bool asked = false;
   for (auto [s, expected, limit] : step.from) {
     const KeyRecord::AtSwitch* at = key.at.Find(s);
@@ -278,7 +279,7 @@ void SpillFetcher::Take(KeyRecord& key, const FetchStep& step, RoundBuilder& rou
         sure || !fits ? round.Buy(s, blank_, limit) : round.Expect(s, blank_, expected);
     if (ask == nullptr) break;
     asked = true;
-    if (sure && read) round.NoteHeld(limit);
+    if (sure && read && step.shift == 0) round.NoteHeld(limit);
     if (round.rehearsal()) continue;
     fetch.skip = at != nullptr && step.shift == 0 ? at->spills.fetched : 0;
     fetch.limit = static_cast<uint32_t>(limit);
@@ -286,6 +287,7 @@ void SpillFetcher::Take(KeyRecord& key, const FetchStep& step, RoundBuilder& rou
     fetch.tell_loss = !read && step.shift == 0;
     ask->fetches.push_back(fetch);
   }
+  if (step.shift > 0) round.NoteSample(round.granted() - before);
   if (!asked || round.rehearsal()) return;
   ++key.fetches;
   if (step.shift == 0) return;

@@ -244,6 +244,21 @@ bool Job::CountsDistinct() const {
   return led.program->tables[led.view->table].kind == pipeline::TableKind::kDistinct;
 }
 
+// Its result's parts divide that by what each was expected to take.
+int64_t Job::FairPart() const {
+  const double part = static_cast<double>(expected_ + 1) / static_cast<double>(price_ + 1);
+  return static_cast<int64_t>(part * static_cast<double>(kFairRuns * PartSize(context_)));
+}
+
+// A round's limits may exceed its grant, but not for what the switches are known to hold. That
+// would be cut off, and a sample that is cut off is taken for one that has failed.
+int64_t Job::LimitFor(int64_t grant) const {
+  const int64_t most = finishes_ ? std::max(kOverbooking * grant, context_.budget.share())
+                                 : kNamingOverbooking * grant;
+  return std::min(most,
+                  demand_.held > grant ? demand_.round * grant / demand_.held : demand_.round);
+}
+
 Claim Job::MakeClaim() const {
   const Timing& timing = context_.timing;
   const int64_t need = (Need() + Sharers() - 1) / Sharers();
@@ -254,6 +269,7 @@ Claim Job::MakeClaim() const {
               .reserved = late_ ? 0 : std::max<int64_t>(priority_.reserved - spent_, 0),
               .capacity = context_.budget.Capacity(left),
               .in_flight = InFlight() + being_built_,
+              .had = shared_ && !CountsDistinct() ? spent_ / Sharers() : spent_,
               .begun = spent_ > context_.switches() || awaited_ > 0 || being_built_ > 0,
               .fruitless = !names_,
               .handicap = priority_.handicap,
@@ -268,6 +284,8 @@ Claim Job::MakeClaim() const {
         std::min(spent_ / Sharers() + need, claim.capacity * kNamingFraction) / kNamingFraction -
             spent_ / Sharers(),
         0);
+  if (!late_ && !Futile() && priority_.handicap == 0)
+    claim.fair_part = std::max<int64_t>(FairPart() - claim.had, 0);
   // One that is given nothing else still gets an early look at how things stand.
   if (rounds_ == 0 && !Names()) {
     claim.naming = std::min(need, FirstLook(context_));
@@ -279,14 +297,15 @@ Claim Job::MakeClaim() const {
         -context_.SinceClose(pending_.window + 1) - context_.PullLead() - timing.round_trip;
     claim.capacity = ample > 0 ? context_.budget.Capacity(ample) : 0;
   }
-  if (parked_at_ || claim.all_or_nothing) claim.reserved = claim.naming = 0;
+  if (parked_at_ || claim.all_or_nothing) claim.reserved = claim.naming = claim.fair_part = 0;
   // Only their first answers show that a surge has hit the other queries.
   const Nanos start = claim.late ? 2 * timing.round_trip : -context_.PullLead();
   const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
                      context_.SinceClose(pending_.window) >= start;
   if (!ready || !puller_.BetweenRounds()) return claim;
   claim.round = Booking();
-  claim.least = std::min(claim.round, std::max(WorthwhileGrant(context_), least_useful_));
+  claim.least = std::min(claim.round, std::max({WorthwhileGrant(context_), least_useful_,
+                                                std::min(demand_.least, PartSize(context_))}));
   // Each piece of a round costs a header or two at every switch, so a run that can wait begins only
   // once there is room for nearly all of it.
   if (claim.all_or_nothing && !claim.begun)
@@ -309,9 +328,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   if (AwaitsTurn()) return;
   const bool whole = ration.grant >= Booking();
   throttled_ |= !whole;
-  const int64_t most = finishes_ ? std::max(kOverbooking * ration.grant, context_.budget.share())
-                                 : kNamingOverbooking * ration.grant;
-  const int64_t limit = std::min(demand_.round, most);
+  const int64_t limit = LimitFor(ration.grant);
   // A run that cannot finish plans for what it has.
   const int64_t budget =
       finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance * Sharers(), ration.grant);

@@ -105,6 +105,8 @@ class Job {
   bool CountsDistinct() const;  // Needs shared reads.
   int64_t Rank() const;
   int64_t Booking() const;
+  int64_t FairPart() const;
+  int64_t LimitFor(int64_t grant) const;
   bool AwaitsTurn() const;
   void Overhear();
   void DropStragglers();

@@ -11,8 +11,8 @@ namespace {
 // Naming a result's keys ranks like a whole result of this fraction of its price, but after the
 // light ones.
 constexpr int64_t kNamingFraction = 16;
-// An assured result goes ahead of all others in time, if it takes no more than so many times
-// `most_held`.
+// An assured result goes ahead of the other dear ones in time, if it takes no more than so many
+// times `most_held`.
 constexpr int64_t kEarlyRuns = 16;
 
 bool FitsReservation(const Claim& claim) { return claim.need <= claim.reserved; }
@@ -31,16 +31,21 @@ int64_t NamingRank(const Claim& claim, const Supply& supply) {
   return (claim.looks ? 0 : RankOf(claim) / kNamingFraction) + (kLightRuns + 1) * supply.most_held;
 }
 
+// However dear its result seems, a run is owed its fair part, and a first round: its price is a
+// guess until then.
+bool IsOwed(const Claim& claim) {
+  return claim.handicap == 0 && (!claim.begun || claim.fair_part > 0);
+}
+
 // The order in time.
 std::pair<int, int64_t> TurnOf(const Claim& claim, const Ration& ration, const Supply& supply) {
-  const int last = claim.handicap > 0 ? 3 : 2;
-  // Its price is a guess until it has asked, and it may prove light.
-  if (!ration.finishes && !claim.begun && claim.handicap == 0)
-    return {1, kLightRuns * supply.most_held + 1};
-  if (!ration.finishes) return {last, NamingRank(claim, supply)};
-  if (FitsReservation(claim) || (claim.all_or_nothing && claim.begun)) return {0, claim.price};
-  const bool early = ration.assured && claim.price <= kEarlyRuns * supply.most_held;
-  return {early || IsLight(claim, supply) ? 1 : last, RankOf(claim)};
+  if (ration.finishes) {
+    if (FitsReservation(claim) || (claim.all_or_nothing && claim.begun)) return {0, claim.price};
+    if (IsLight(claim, supply)) return {1, claim.price};
+  }
+  if (IsOwed(claim)) return {2, ration.finishes ? 0 : claim.had + 1};
+  if (ration.assured && claim.price <= kEarlyRuns * supply.most_held) return {3, RankOf(claim)};
+  return {claim.handicap > 0 ? 5 : 4, ration.finishes ? RankOf(claim) : NamingRank(claim, supply)};
 }
 
 // Shares out what the node can take in, in one pass after another.
@@ -96,18 +101,18 @@ class Allotment {
     }
   }
 
-  // With a surge or a failed node's work, reservations can add up to more than a node can take.
-  // Those that do not finish their runs then leave half of the rest to whole results.
+  // In a surge or after a failure, reservations and fair parts can add up to more than a node can
+  // take. Those that do not finish their runs then leave half of the rest to whole results.
   void ReserveForTheRest() {
     std::vector<int64_t> parts(claims_.size());
+    const auto owed = [&](size_t i) { return std::max(claims_[i].reserved, claims_[i].fair_part); };
     int64_t all = 1;
-    for (size_t i = 0; i < claims_.size(); ++i)
-      all += rations_[i].finishes ? 0 : claims_[i].reserved;
+    for (size_t i = 0; i < claims_.size(); ++i) all += rations_[i].finishes ? 0 : owed(i);
     for (size_t i = 0; i < claims_.size(); ++i) {
       if (rations_[i].finishes) continue;
       const double fits =
           std::min(static_cast<double>(Left(i)) / 2 / static_cast<double>(all), 1.0);
-      parts[i] = static_cast<int64_t>(fits * static_cast<double>(claims_[i].reserved));
+      parts[i] = static_cast<int64_t>(fits * static_cast<double>(owed(i)));
     }
     for (size_t i = 0; i < claims_.size(); ++i)
       Give(i, std::min(parts[i], claims_[i].need - firm_[i]));
@@ -152,6 +157,27 @@ class Allotment {
   std::map<int64_t, int64_t> taken_;  // By the claims' capacity.
 };
 
+// What no run that can finish has a use for goes to the others, whatever their allowances. Those
+// that had too few rows take turns.
+void GrantTheRest(std::span<const Claim> claims, const Supply& supply, int64_t available,
+                  std::vector<size_t> order, std::vector<Ration>& rations) {
+  std::ranges::stable_sort(order, {}, [&](size_t i) {
+    return std::pair(claims[i].handicap > 0, claims[i].fruitless ? claims[i].had : 0);
+  });
+  for (const size_t i : order) {
+    Ration& ration = rations[i];
+    if (ration.finishes || claims[i].all_or_nothing) continue;
+    const int64_t grant = std::min(claims[i].round, ration.grant + available);
+    if (grant < claims[i].least) {
+      // Or smaller rounds could pass it for ever.
+      available -= std::min(claims[i].least, supply.most_held);
+    } else if (grant > ration.grant) {
+      available -= grant - std::exchange(ration.grant, grant);
+      ration.allowance = std::max(ration.allowance, grant);
+    }
+  }
+}
+
 std::vector<Ration> Divide(std::span<const Claim> claims, const Supply& supply) {
   std::vector<size_t> order(claims.size());
   std::iota(order.begin(), order.end(), 0);
@@ -188,25 +214,13 @@ std::vector<Ration> Divide(std::span<const Claim> claims, const Supply& supply) 
       const int64_t room = available - supply.kept;
       const int64_t grant = std::max(
           std::min({claim.round, firm[i], room / std::max<int64_t>(naming--, 1)}), claim.least);
-      // Without a first round, it would never learn that it has turned light, or where to move.
-      const bool owed = firm[i] > 0 || (!claim.begun && claim.handicap == 0);
-      if (owed && grant <= room) ration.grant = grant;
-      available -= ration.grant;
+      const bool owed = firm[i] > 0 || IsOwed(claim);
+      if (owed && grant <= (IsOwed(claim) ? available : room)) ration.grant = grant;
+      if (owed) available -= std::max(ration.grant, std::min(grant, supply.most_held));
     }
   }
 
-  // What no run that can finish has a use for goes to the others, whatever their allowances.
-  available -= supply.kept + unheld_needs;
-  for (const size_t i : order) {
-    Ration& ration = rations[i];
-    const int64_t grant = std::min(claims[i].round, ration.grant + available);
-    if (ration.finishes || claims[i].all_or_nothing || grant < claims[i].least ||
-        grant <= ration.grant)
-      continue;
-    available -= grant - ration.grant;
-    ration.grant = grant;
-    ration.allowance = std::max(ration.allowance, grant);
-  }
+  GrantTheRest(claims, supply, available - supply.kept - unheld_needs, std::move(order), rations);
   return rations;
 }
 

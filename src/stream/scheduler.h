@@ -9,6 +9,8 @@ namespace needlepoint::stream {
 
 // A result is light if it takes no more than so many times Supply::most_held.
 inline constexpr int64_t kLightRuns = 5;
+// A dearer one gets so many times that before any other dear one gets more.
+inline constexpr int64_t kFairRuns = 4;
 
 constexpr bool IsLight(int64_t price, int64_t handicap, int64_t most_held) {
   return handicap == 0 && price <= kLightRuns * most_held;
@@ -27,6 +29,9 @@ struct Claim {
   int64_t usual = 0;   // What is left of enough for a run like the last, if that was exact.
   bool looks = false;  // `naming` is only for a first look, which goes early.
   int64_t naming = 0;  // What is likely to name its keys, if it cannot be exact.
+
+  int64_t had = 0;        // What counts as spent on it.
+  int64_t fair_part = 0;  // What is left of its part of kFairRuns.
 
   bool begun = false;
   bool fruitless = false;  // Its last result was throttled, and had too few rows for its tuples.
@@ -52,9 +57,10 @@ struct Ration {
 };
 
 // Runs that fit in their reservations come first, then light results, then runs that need no more
-// than they usually do. The rest goes to the cheapest first: to finish a whole result, or to name
-// the keys of one that is far dearer. Runs with a handicap come last. Late runs change no other's
-// ration: they share, in the same order, what would be left if all the others finished.
+// than they usually do, then each other run's fair part. The rest goes to the cheapest first: to
+// finish a whole result, or to name the keys of one that is far dearer. Runs with a handicap come
+// last. Late runs change no other's ration: they share, in the same order, what would be left if
+// all the others finished.
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply);
 
 }  // namespace needlepoint::stream

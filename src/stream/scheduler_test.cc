@@ -125,7 +125,44 @@ TEST(Schedule, ARunThatCannotFinishGetsOnlyWhatIsLeft) {
   EXPECT_THAT(Each(&Ration::grant, {Ready(90'000), Ready(300)}), ElementsAre(600, 300));
 }
 
+// Its result is far too dear, and its next round is a sample that is of use only whole.
+Claim Sampling(int64_t had) {
+  Claim claim = Ready(90'000);
+  claim.least = 200;
+  claim.had = had;
+  claim.begun = claim.fruitless = true;
+  return claim;
+}
+
+TEST(Schedule, AFairPartGoesAfterLightResultsAndBeforeTheRestOfAHeavyOne) {
+  Claim heavy = Ready(2'000);
+  heavy.begun = true;
+  Claim owed = Sampling(50);
+  owed.fair_part = 100;
+  EXPECT_THAT(Each(&Ration::grant, {heavy, owed, Ready(700)}), ElementsAre(100, 200, 700));
+}
+
+TEST(Schedule, FruitlessRunsTakeTurnsAndSmallRoundsDoNotPassALargeOne) {
+  Claim cheaper = Sampling(900);
+  cheaper.price /= 2;
+  cheaper.least = 10;
+  EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50)}), ElementsAre(0, 900));
+  EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50), Ready(750)}), ElementsAre(0, 0, 750));
+}
+
 using ScheduledNode = Rig;
+
+// Room is kept for placing parts, for surprises and for the next window's light results.
+TEST_F(ScheduledNode, KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle) {
+  constexpr int kWindows = 8;
+  cluster_.config.budget = 2'000;
+  Publish(kFirst, {Query("light", 0, 30), Query("glutton", 0, 100'000)});
+  Launch(1, 10);
+  time_.RunUntil(Close(kFirst + kWindows));
+  int64_t taken = 0;
+  for (const auto& [time, tuples] : hosts_[0].intake) taken += tuples;
+  EXPECT_GE(taken, cluster_.config.budget * kWindows * kWindow / kSecond * 85 / 100);
+}
 
 TEST_F(ScheduledNode, LightResultsThatCrowdOneWindowGetMoreTime) {
   cluster_.config.budget = 2'000;

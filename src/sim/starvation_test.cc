@@ -83,14 +83,15 @@ TEST_F(Starvation, EveryFloodedDistinctCountNamesVictimsInEveryWindow) {
 
 // Spoofed sources fill every cell until the switches skip the victims.
 TEST_F(Starvation, KnownBugAResultKeyedBySourceListsItsAffectedKeysInAFloodsFirstWindow) {
-  workload_.cluster.config.limits.register_bits_per_stage = 40'000;
+  workload_.cluster.config.limits.register_bits_per_stage = 10'000;
+  workload_.cluster.config.limits.mirrors_per_second = 2'000;
   AddFloodedQuery("victims", 4);
   workload_.first_queries.push_back(query::CompileBody(
       "packets | distinct ip.src, ip.dst | reduce n = count() by ip.src | filter n > 20",
       "sources"));
   RunFlood();
   for (const nlohmann::json& entry : results_.at("sources").at(0)["affected"])
-    EXPECT_FALSE(entry["keys"].empty()) << entry;
+    EXPECT_NE(entry["keys"].value("ip.src", "0.0.0.0/0"), "0.0.0.0/0");
 }
 
 }  // namespace

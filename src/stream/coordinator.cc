@@ -17,6 +17,7 @@ constexpr int64_t kMarginFraction = 4;
 constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
 // A price that falls stays within this factor of the last cost.
 constexpr int64_t kMostPriceLag = 2;
+constexpr int64_t kTrialRuns = kFairRuns / 2;  // Parts' worth.
 constexpr int kMostRestarts = 2;
 constexpr size_t kRowsWorthAThread = 500;
 constexpr size_t kCostlyRows = 10'000;
@@ -115,6 +116,7 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
   } else if (holder.node != context_.index) {
     NoteFailure(holder.node);
   }
+  part.spent = report.spent;
   if (report.state == State::kDone) return TakeFindings(part, std::move(report));
   if (report.state == State::kReturned) return TakeBack(part, report);
   part.piece.node = holder.node;
@@ -437,9 +439,24 @@ Record Coordinator::Judge() const {
   return tuples <= worth && !last_place_ ? Record::kNaming : Record::kFruitless;
 }
 
-void Coordinator::Remember() {
+// A price that rests on guesses could keep a light result waiting among the dear ones, and so never
+// be put right. One that has had too little to tell is taken for light again.
+std::vector<Piece> Coordinator::PiecesToRemember() const {
+  const int64_t trial = kTrialRuns * PartSize(context_);
   std::vector<Piece> pieces;
-  for (const Part& part : parts_) pieces.push_back(part.piece);
+  int64_t spent = 0;
+  for (const Part& part : parts_) {
+    pieces.push_back(part.piece);
+    spent += part.spent;
+  }
+  const int64_t price = Price();
+  if (spent >= trial || price <= trial || priority_.handicap > 0 || pieces[0].fixed) return pieces;
+  for (Piece& piece : pieces) piece.tuples = piece.tuples * trial / price;
+  return pieces;
+}
+
+void Coordinator::Remember() {
+  std::vector<Piece> pieces = PiecesToRemember();
   const size_t slices = pieces.size() > 1 ? shape().slices : 1;
   tools_.partitions.Remember(pending_, std::move(pieces), slices, Judge(), last_place_);
 }

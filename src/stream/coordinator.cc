@@ -17,7 +17,6 @@ constexpr int64_t kMarginFraction = 4;
 constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
 // A price that falls stays within this factor of the last cost.
 constexpr int64_t kMostPriceLag = 2;
-constexpr int64_t kTrialRuns = kFairRuns / 2;  // Parts' worth.
 constexpr int kMostRestarts = 2;
 constexpr size_t kRowsWorthAThread = 500;
 constexpr size_t kCostlyRows = 10'000;
@@ -440,9 +439,9 @@ Record Coordinator::Judge() const {
 }
 
 // A price that rests on guesses could keep a light result waiting among the dear ones, and so never
-// be put right. One that has had too little to tell is taken for light again.
+// be put right. One that has had too little to tell is taken for the dearest of the light.
 std::vector<Piece> Coordinator::PiecesToRemember() const {
-  const int64_t trial = kTrialRuns * PartSize(context_);
+  const int64_t fair = kFairRuns * PartSize(context_);
   std::vector<Piece> pieces;
   int64_t spent = 0;
   for (const Part& part : parts_) {
@@ -450,8 +449,9 @@ std::vector<Piece> Coordinator::PiecesToRemember() const {
     spent += part.spent;
   }
   const int64_t price = Price();
-  if (spent >= trial || price <= trial || priority_.handicap > 0 || pieces[0].fixed) return pieces;
-  for (Piece& piece : pieces) piece.tuples = piece.tuples * trial / price;
+  if (spent >= fair / 2 || price <= fair || priority_.handicap > 0 || pieces[0].fixed)
+    return pieces;
+  for (Piece& piece : pieces) piece.tuples = piece.tuples * fair / price;
   return pieces;
 }
 

@@ -75,7 +75,7 @@ class Coordinator {
     std::optional<dataflow::Findings> findings;
     std::vector<uint32_t> unheard;  // By the peer that made them, and not yet checked.
     int64_t spent = 0;
-    int64_t unmet = 0;              // As it last said.
+    int64_t unmet = 0;  // As it last said.
     bool looked_in = false;
     bool done = false;
   };

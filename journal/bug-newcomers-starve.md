@@ -109,7 +109,7 @@ Eight cores, with the machine's load at 55 to 85 on 32. The reference checked 1%
 
 `run crowded --seed 1`, with a tenth of the queries checked against the reference, passed, and so did `simulate --seeds 1500`.
 
-## What is left
+## What was left after it
 
 **`twins` is not steady, even without newcomers.** Which of the flooded distinct counts gets a surge's last tuples is luck. Over three unpaced replays with no newcomers,
 `many_source_ddos_87` named 24, 33 and 56 rows, and the check allows a factor of two. A trace shows why: it takes 2,000 to 3,700 tuples when it is served. Once throttled, its price
@@ -121,3 +121,70 @@ With no newcomers that figure was 7, but that is one run. Whole newcomers take 1
 
 Queries that were added later still lose lent room to newer ones, and whole queries share a surge's tuples whichever came first. A running query can grow further
 alone than beside newcomers, by the room that they hold.
+
+## Third attempt: the running queries starved each other
+
+An unpaced replay of `twins.toml` takes 15 s and varies like the real thing. We ran six to nine for each build, with the surge moved to window 6,
+and gave every ordered pair to `twin.check`. With ten times the budget, `many_source_ddos_87` takes 1,800 tuples for its 8 rows, and `_55` 18,000 for its 40.
+
+**Causes.**
+
+1. **A sample that was cut off counted as one that had failed.** A round's limits may be 16 times its grant, as most questions get silence. Samples do not,
+   so the switches cut them off. The run then took a denser sample, and after three asked for every spill: 9,000 to 14,000 tuples. That became the query's price.
+2. **Grants were smaller than one sample.** `_55` ran in up to 15 parts, each of which got 80 to 130 tuples at a time. A sample is 450.
+3. **Nothing was due to a dear result.** Runs that could finish held the room. Those that could not had to leave a reserve besides, so later and smaller rounds
+   passed them, for a whole window.
+4. **Guesses kept a price high.** Parts that never ran kept their guessed prices, so a query of 800 tuples could wait among the dear ones for six windows.
+
+**Fix.** Samples count as tuples that will come, so they are not overbooked, and a round waits for a grant that covers one. Each whole result has a
+[fair part](../docs/architecture.md#the-budget), right after the light results. A round that does not fit holds its room. A result that has had under half of its fair part is priced
+as the dearest of the light ones.
+
+| build, each on top of the last | pairs that fail | `_87`: degraded of 12 | `_55`: rows of 480 | `syn_flood_11`: thousands of rows, of 9.6 |
+|---|---|---|---|---|
+| before | 15 of 56 | 2 to 12 | 17 to 42 | 8.6 to 9.2 |
+| known spills are not overbooked | 13 of 56 | 0 to 12 | 22 to 46 | 8.0 to 9.5 |
+| nor are samples | 0 of 56 | up to 2 | **1 to 6**, too few to be compared | 9.1 to 9.4 |
+| a grant covers a sample | 1 of 30 | up to 2 | 12 to 27 | 8.7 to 9.2 |
+| rounds hold their room, and fruitless runs take turns | 7 of 30 | up to 2 | 23 to 76 | 8.2 to 9.4 |
+| a fair part of 5 parts' size, for results that bear fruit | 5 of 30 | up to 2 | 131 to 183, and once 12 | 5.3 to 7.2 |
+| of 3, for all | 0 of 30 | up to 2 | 84 to 155 | 6.3 to 7.3 |
+| of 4; runs that can finish go first; distinct counts that share reads share one | 0 of 56 | up to 2 | 93 to 140 | 6.7 to 8.0 |
+| only a run's least round may use the reserve | 5 of 56, on `carpet_bombing_24` | up to 2 | 94 to 156 | 7.0 to 8.2 |
+| guesses alone do not keep a price high: **as landed** | 0 of 72 | up to 2 | 85 to 142 | 7.1 to 8.0 |
+
+**What failed.** The third row passes the check by starving `_55` in both twins, so we went on. Counting a row as worth a sample, so that `_55` bears fruit, changed nothing:
+the next window reads a result's record before its parts have ended, and so the record mostly stays as it was. For that reason the fair part does not depend on it.
+Pricing a locked-out result at half of its fair part put gluttons ahead of a light query, which `AQueryWhoseNeedsJumpGoesBeforeGluttons` caught.
+
+**Tests.** `Starvation.EveryFloodedDistinctCountNamesVictimsInEveryWindow`, on the simulator: before, the lightest query named 2, 1, 4 and 1 of its 4 victims, and the dearest none in one window.
+Also `Schedule.AFairPart...` and `Schedule.FruitlessRunsTakeTurns...`.
+
+**Costs.** The two network-wide SYN queries that join two counts name about an eighth fewer of a surge's victims, and are hardly ever exact in it, where they were in about a sixth of its windows.
+Exact results of 1,994, before and after: `small-surge` 1,863 and 1,868, then 1,874 and 1,875; `small-hostile` 1,814 and 1,814. No full-size scenario was run.
+
+### Every run of `twins`
+
+Eight cores, with the machine's load at 30 to 95 on 32. The reference checked 1% of the queries, except where it says all.
+
+| build | verdict | `_55`'s rows: alone, beside |
+|---|---|---|
+| before | Passed, by luck: `_87` named 21 rows alone and 86 beside, and the check looks one way. | 13, 23 |
+| samples are not overbooked | Passed. | 11, 1 |
+| a grant covers a sample | Passed. | 17, 9 |
+| a first form of the fair part | Passed. | 109, 58 |
+| a fair part of 5 | The twins agreed, but it **failed**: results were late, and one named two switches. We had overloaded its cores with replays. | 55, 52 |
+| of 3 | Passed. | 124, 141 |
+| of 4 | Passed twice. | 159, 138; 139, 102 |
+| the least round and the reserve | Passed, with all queries checked. | 127, 132 |
+
+## What is left
+
+- **A third of the budget is still idle in a surge:** 38%, for 39% before. A node keeps an eighth of its share for placing parts and a sixteenth for surprises. In a window's last
+  1.2 s it keeps up to a third more for the next one's light results, and a grant is booked for a round trip before its tuples count. Taking those would
+  cost light results their promptness, and we did not try. `ScheduledNode.KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle` is expected to fail.
+- A fair part is due on each part's node. Where light results fill that node, the part gets little.
+- A sample that is larger than a part's usual size, as `many_source_ddos_39`'s, is still cut off. That query names next to nothing, as before.
+- `carpet_bombing_24` needs 6,500 tuples instead of 800 in about one window of 30, and is then degraded in that one and often the next.
+- A result that is keyed by source covers all keys in a flood's first window: `Starvation.KnownBugAResultKeyedBySource...`.
+- Queries that were added later still lose lent room to newer ones. We made no attempt on that.

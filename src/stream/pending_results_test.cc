@@ -78,6 +78,20 @@ TEST_F(PendingResultsTest, SuccessorsDoNotAllRunWhatWaitsBehindAnOwnersBacklog) 
   ExpectExact("a", 48, 48 * kWindow);
 }
 
+// On a small host, etcd was seen to take 3,000 results a second. See journal/bug-backlog-stalls.md.
+TEST_F(PendingResultsTest, KnownBugTheBacklogOfTwoThousandQueriesIsStoredInFiveWindows) {
+  constexpr size_t kKeysPerQuery = 3'000 * (5 * kWindow / kSecond) / 2'000;
+  Publish(kFirst, {Query("a", 0)});
+  Launch(2, 4);
+  time_.RunFor(kWindow + kSecond);
+  for (Host& host : hosts_) host.store_down = true;
+  time_.RunFor(90 * kWindow);
+  for (Host& host : hosts_) host.store_down = false;
+  ExpectExact("a", 95, 95 * kWindow);
+  const auto stored = database_.Apply({.then = {store::GetKeys(store::kResults.From(0))}});
+  EXPECT_LE(stored->entries[0].size(), kKeysPerQuery);
+}
+
 TEST_F(PendingResultsTest, AnOwnerThatDiesInAnOutageIsNotWaitedFor) {
   Publish(kFirst, {Query("a", 0)});
   Launch(4, 4);

@@ -15,7 +15,7 @@ constexpr int kMostPlansListed = 100;  // They all stay in memory.
 constexpr Window kMostLead = 1'000;
 // With so many results of a query open, the audits have stopped, and every node makes its own.
 constexpr size_t kOpenWithoutAudits = 6;
-constexpr Window kWindowsToRecover = 10;  // From trouble with the store.
+constexpr Window kWindowsToRecover = 10;  // From trouble with the store, at least.
 constexpr Window kWindowsBetweenBacklogReads = 2;
 constexpr size_t kMarks = 2;  // The floor and the settled mark, which go with every reading.
 constexpr size_t kOtherReads = kMarks + 1;  // And the look for a newer plan.
@@ -304,7 +304,8 @@ bool PendingResults::AuditIsDue(Window closed) const {
 
 // Results have piled up for the store, which then needs its time to take them in.
 bool PendingResults::HasBacklog() const {
-  return context_.clock.Trace() - last_trouble_ < kWindowsToRecover * context_.timing.window &&
+  const Window to_recover = std::clamp(next_ - settled_, kWindowsToRecover, kMaxOpenWindows);
+  return context_.clock.Trace() - last_trouble_ < to_recover * context_.timing.window &&
          Stalled(kOpenWithoutAudits);
 }
 

@@ -78,6 +78,27 @@ TEST_F(PendingResultsTest, SuccessorsDoNotAllRunWhatWaitsBehindAnOwnersBacklog) 
   ExpectExact("a", 48, 48 * kWindow);
 }
 
+TEST_F(PendingResultsTest, CursorsAreReadSeldomForAsLongAsABacklogMayTake) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(4, 4);
+  time_.RunFor(kWindow + kSecond);
+  for (Host& host : hosts_) host.store_down = true;
+  time_.RunFor(60 * kWindow);
+  for (Host& host : hosts_) host.store_down = &host == &hosts_.front();
+  time_.RunFor(20 * kWindow);
+  int reads = 0;
+  hosts_[1].process->store->refuses = [&](const store::Txn& txn) {
+    for (const store::Operation& one : txn.then) reads += one.range.first == "cursors/a" ? 1 : 0;
+    return false;
+  };
+  time_.RunFor(10 * kWindow);
+  hosts_[1].process->store->refuses = nullptr;
+  EXPECT_GT(reads, 0);
+  EXPECT_LE(reads, 10);
+  hosts_[0].store_down = false;
+  ExpectExact("a", 95, 95 * kWindow);
+}
+
 // On a small host, etcd was seen to take 3,000 results a second. See journal/bug-backlog-stalls.md.
 TEST_F(PendingResultsTest, KnownBugTheBacklogOfTwoThousandQueriesIsStoredInFiveWindows) {
   constexpr size_t kKeysPerQuery = 3'000 * (5 * kWindow / kSecond) / 2'000;

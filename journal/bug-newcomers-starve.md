@@ -158,7 +158,8 @@ the next window reads a result's record before its parts have ended, and so the 
 Pricing a locked-out result at half of its fair part put gluttons ahead of a light query, which `AQueryWhoseNeedsJumpGoesBeforeGluttons` caught.
 
 **Tests.** `Starvation.EveryFloodedDistinctCountNamesVictimsInEveryWindow`, on the simulator: before, the lightest query named 2, 1, 4 and 1 of its 4 victims, and the dearest none in one window.
-Also `Schedule.AFairPart...` and `Schedule.FruitlessRunsTakeTurns...`.
+Also `Schedule.AFairPart...`, `Schedule.FruitlessRunsTakeTurns...` and `CrowdedNodes.GuessesAtItsParts...`. Of 30 mixes that we tried for the last, the rule on prices
+made the query recover sooner in 7 and later in 3; the test is one of the former, and the expected failure below the worst of the latter.
 
 **Costs.** The two network-wide SYN queries that join two counts name about an eighth fewer of a surge's victims, and are hardly ever exact in it, where they were in about a sixth of its windows.
 Exact results of 1,994, before and after: `small-surge` 1,863 and 1,868, then 1,874 and 1,875; `small-hostile` 1,814 and 1,814. No full-size scenario was run.
@@ -177,13 +178,18 @@ Eight cores, with the machine's load at 30 to 95 on 32. The reference checked 1%
 | of 3 | Passed. | 124, 141 |
 | of 4 | Passed twice. | 159, 138; 139, 102 |
 | the least round and the reserve | Passed, with all queries checked. | 127, 132 |
+| **as landed** | Passed twice. There was no time for more. | 143, 165; 150, 90 |
+
+On the landed code `simulate --seeds 1500` passed. `run short` and `run crowded --seed 1`, with a tenth of its queries checked, passed on the build before it,
+which priced a locked-out result at half as much.
 
 ## What is left
 
 - **A third of the budget is still idle in a surge:** 38%, for 39% before. A node keeps an eighth of its share for placing parts and a sixteenth for surprises. In a window's last
   1.2 s it keeps up to a third more for the next one's light results, and a grant is booked for a round trip before its tuples count. Taking those would
   cost light results their promptness, and we did not try. `ScheduledNode.KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle` is expected to fail.
-- A fair part is due on each part's node. Where light results fill that node, the part gets little.
+- A fair part is due on each part's node. Where light results fill that node, the part gets little. If they fill all, a query that was dear and has turned light
+  can stay throttled: `CrowdedNodes.KnownBugAQueryRecovers...`. That mix recovers without the rule on prices, while another then never does. We did not trace either.
 - A sample that is larger than a part's usual size, as `many_source_ddos_39`'s, is still cut off. That query names next to nothing, as before.
 - `carpet_bombing_24` needs 6,500 tuples instead of 800 in about one window of 30, and is then degraded in that one and often the next.
 - A result that is keyed by source covers all keys in a flood's first window: `Starvation.KnownBugAResultKeyedBySource...`.

@@ -152,6 +152,35 @@ TEST(Schedule, FruitlessRunsTakeTurnsAndSmallRoundsDoNotPassALargeOne) {
 
 using ScheduledNode = Rig;
 
+class CrowdedNodes : public Rig {
+ protected:
+  // Of its last six results, after a query was far too dear for two windows.
+  int64_t ExactAfterASpikeBeside(uint64_t others_appetite) {
+    cluster_.config.budget = 4'000;
+    std::vector<planning::PlannedQuery> queries = {Divisible("spike", 0)};
+    queries[0].split.leaves[0].view = 12'800;
+    for (int i = 0; i < 16; ++i)
+      queries.push_back(Query(fmt::format("busy_{}", i), i % 4, others_appetite));
+    Publish(kFirst, queries);
+    queries[0].split.leaves[0].view = 64;
+    Publish(kFirst + 2, queries);
+    Launch(4, 4);
+    time_.RunUntil(Close(kFirst + 12));
+    return std::ranges::count_if(Results("spike"), [](const Delivery& result) {
+      return result.window >= kFirst + 6 && result.exact;
+    });
+  }
+};
+
+TEST_F(CrowdedNodes, GuessesAtItsPartsDoNotKeepALightQueryAmongTheDear) {
+  EXPECT_EQ(ExactAfterASpikeBeside(160), 6);
+}
+
+// Probably as a fair part comes after the light results.
+TEST_F(CrowdedNodes, KnownBugAQueryRecoversThoughLightResultsFillEveryNode) {
+  EXPECT_EQ(ExactAfterASpikeBeside(120), 6);
+}
+
 // Room is kept for placing parts, for surprises and for the next window's light results.
 TEST_F(ScheduledNode, KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle) {
   constexpr int kWindows = 8;

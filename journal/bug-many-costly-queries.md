@@ -23,6 +23,9 @@ Each new costly query also ran its first long step on the node's own thread.
 
 The last row's late ones came to the client behind results of 100,000 rows, so the limit became 5.1 s.
 
+The tester's one join, with a switch down and its owner killed three times, ran side by side on an overloaded machine. Before, one result of 17 was late and 5 had no rows.
+After, none was late and 7 had no rows.
+
 **Wrong guesses.** That a run should ignore all its waiting when it judges whether to go on: a single join that needs over a window then began every result and ended none. It now counts waits for its own earlier windows.
 That the result could cheaply be made faster: the profile is flat.
 

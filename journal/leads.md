@@ -42,7 +42,7 @@ Later testers left these.
 | `why` refuses an empty key | No bug: `column=` asks for the empty text |
 | `query run -e 'query x {…}'` does not turn alerts off | True by reading, and left: a whole query has the labels that it was given |
 | A join within the work limit takes 2 to 5 s and up to 1 GB while a switch is down | True. It is [no longer late](bug-many-costly-queries.md), and takes as much time and memory |
-| With 1,200 queries on three starved nodes, a backlog was still there 70 s after an outage | True with 2,000; [mostly fixed](bug-backlog-stalls.md) |
+| With 1,200 queries on three starved nodes, a backlog was still there 70 s after an outage | True; mostly fixed, [for long outages](bug-backlog-stalls.md) and [for busy nodes](bug-backlog-collapse.md) |
 | With no query left, results outlive the retention; an upgrade may drop a query that is about to end | Both true; fixed ([retention](bug-idle-retention.md), [upgrade](bug-upgrade-drops-ending-query.md)) |
 | `IsSwollen` counts a learner; `--trust-disk` writes its epoch late | Both true; fixed ([learner](bug-stalled-backup.md), [epoch](bug-late-epoch.md)) |
 | An edit of a threshold may cost a first plan's query its room for a surge | Seen once, and perhaps noise. Only a change of labels carries that room over. Not looked into |

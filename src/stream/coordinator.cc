@@ -238,6 +238,7 @@ void Coordinator::Place(Part& part) {
       part.piece.slices, part.piece.tuples, offer.node);
   const Nanos awake = context_.clock.Awake();
   part.holder = {offer.node, context_.environment.Random(), grant, since_close, awake, awake};
+  tools_.directory[part.holder->id] = this;
   if (IsRemote(part)) context_.budget.Grant(grant + kPartMessagesPerSecond);
   context_.tell(offer.node, Terms(part, offer.max_load));
 }
@@ -333,6 +334,7 @@ void Coordinator::Dismiss(Part& part, bool may_still_answer) {
     const int64_t grant = part.holder->grant + kPartMessagesPerSecond;
     may_still_answer ? context_.budget.LetLapse(grant) : context_.budget.Release(grant);
   }
+  if (part.holder) tools_.directory.erase(part.holder->id);
   part.holder.reset();
 }
 

@@ -2,6 +2,8 @@
 // find.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 #include <vector>
 
@@ -20,12 +22,16 @@ inline constexpr int64_t kLeastPartGrant = kLeastFindings + kPartMessagesPerSeco
 // is placed again, and one that is still missing at the last moment is unknown in the result.
 class Coordinator {
  public:
+  // By the id under which a part is placed.
+  using Directory = absl::flat_hash_map<uint64_t, Coordinator*>;
+
   struct Tools {
     const RunFactory& make_run;
     Partitions& partitions;
     Placer& placer;
     Puller& puller;
     WorkQueue& queue;
+    Directory& directory;
   };
 
   // One that `stays` offers no part to a peer.

@@ -35,16 +35,17 @@ PartRunner::PartRunner(const Context& context, RunFactory make_run, PendingResul
       queue_(queue) {}
 
 void PartRunner::Receive(uint32_t owner, messages::Assign assign) {
-  const auto is_repeat = [&](const Part& part) { return part.terms.id == assign.id; };
-  if (std::ranges::any_of(parts_, is_repeat)) return;
-  parts_.push_back({owner, std::move(assign), context_.clock.Awake()});
+  const auto [entry, is_new] = by_id_.try_emplace(assign.id);
+  if (!is_new) return;
+  entry->second = &parts_.emplace_back(Part{owner, std::move(assign), context_.clock.Awake()});
   if (!IsOwn(parts_.back())) context_.budget.Grant(kPartMessagesPerSecond);
   context_.wake();
 }
 
 void PartRunner::Receive(uint32_t owner, const messages::Collect& collect) {
-  const auto part = std::ranges::find(parts_, collect.id, [](auto& one) { return one.terms.id; });
-  if (part == parts_.end() || part->owner != owner) {
+  const auto found = by_id_.find(collect.id);
+  Part* part = found != by_id_.end() ? found->second : nullptr;
+  if (part == nullptr || part->owner != owner) {
     return context_.tell(owner, messages::PartReport{.id = collect.id});
   }
   part->heard = context_.clock.Awake();
@@ -57,6 +58,7 @@ void PartRunner::Receive(uint32_t owner, const messages::Collect& collect) {
 }
 
 void PartRunner::Advance(Window closed, bool able) {
+  for (Part& part : parts_) Recount(part);
   // The node's own parts count in its load before it decides on its peers'.
   for (const bool own : {true, false}) {
     for (Part& part : parts_) {
@@ -66,7 +68,8 @@ void PartRunner::Advance(Window closed, bool able) {
   for (Part& part : parts_) {
     if (part.job) Tend(part);
   }
-  parts_.remove_if([](const Part& part) { return part.gone; });
+  parts_.remove_if(
+      [this](const Part& part) { return part.gone && by_id_.erase(part.terms.id) > 0; });
   std::erase_if(shared_, [&](const auto& reads) { return reads->ViewOf(0).window < closed - 1; });
   if (spent_.empty() || spent_.begin()->first + kMemoryWindows >= closed) return;
   spent_.erase(spent_.begin());
@@ -112,8 +115,11 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
   part.slices = std::popcount(terms.slices << (pipeline::kSlices - run->SliceCount()));
   part.job = std::make_unique<Job>(context_, puller_, *pending, terms,
                                    Worker::Setup{queue_, std::move(run), effort});
-  if (view && terms.slices != pipeline::kAllSlices && !pending->query->fallback)
+  if (view && terms.slices != pipeline::kAllSlices && !pending->query->fallback) {
     part.job->Share(ReadsFor(*view), *view);
+    for (Part& other : parts_) Recount(other);
+  }
+  Recount(part);
   part.asked = true;
 }
 
@@ -135,8 +141,10 @@ void PartRunner::Tend(Part& part) {
     EndWithNothing(part);
   } else if (!part.ending) {
     part.job->Advance();
+    Recount(part);
     part.job->CheckCutOff() ? LeaveToOthers(part) : EndIfOver(part);
   }
+  Recount(part);
   if (!part.gone) Answer(part);
 }
 
@@ -279,6 +287,7 @@ void PartRunner::Return(Part& part, bool able) {
 
 void PartRunner::Drop(Part& part) {
   if (std::exchange(part.gone, true)) return;
+  Recount(part);
   if (!IsOwn(part)) context_.budget.Release(kPartMessagesPerSecond);
   if (!part.job) return;
   // A costly run that never ends must still be known as such in the next window.
@@ -312,12 +321,23 @@ int64_t PartRunner::LoadOf(const Part& part) const {
                   kMostLoadSeconds * context_.budget.share());
 }
 
+// Every report tells the load, so it is kept as a sum.
+void PartRunner::Recount(Part& part) {
+  const messages::Load before = std::exchange(part.load, {});
+  if (part.job && !part.gone)
+    part.load.Add(LoadOf(part), IsLight(context_, part.terms.priority, part.job->Price()));
+  messages::Load& load = loads_[part.terms.window];
+  load.light += part.load.light - before.light;
+  load.all += part.load.all - before.all;
+  if (load.all == 0 && load.light == 0) loads_.erase(part.terms.window);
+}
+
 messages::Load PartRunner::LoadIn(Window window) const {
   const auto gone = spent_.find(window);
   messages::Load load = gone == spent_.end() ? messages::Load{} : gone->second.load;
-  for (const Part& part : parts_) {
-    if (!part.job || part.gone || part.terms.window != window) continue;
-    load.Add(LoadOf(part), IsLight(context_, part.terms.priority, part.job->Price()));
+  if (const auto running = loads_.find(window); running != loads_.end()) {
+    load.light += running->second.light;
+    load.all += running->second.all;
   }
   return load;
 }
@@ -350,6 +370,7 @@ void PartRunner::MakeUpForPause() { std::ranges::for_each(Jobs(), &Job::MakeUpFo
 void PartRunner::AbandonAll() {
   for (Part& part : parts_) Drop(part);
   parts_.clear();
+  by_id_.clear();
 }
 
 }  // namespace needlepoint::stream

@@ -1,6 +1,8 @@
 // Runs the parts that owners have placed on this node, its own among them.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 #include <map>
 #include <vector>
@@ -57,6 +59,7 @@ class PartRunner {
     bool ending = false;
     messages::PartReport ended;  // Once it has findings.
     bool gone = false;
+    messages::Load load;  // As it is counted in `loads_`.
   };
   struct Memory {
     Window window = 0;
@@ -74,6 +77,7 @@ class PartRunner {
   static MemoryKey MemoryKeyOf(const Pending& pending, const messages::Assign& terms);
   const Pending* Find(const messages::Assign& terms) const;
   int64_t LoadOf(const Part& part) const;
+  void Recount(Part& part);
   int64_t LoadBefore(const messages::Assign& terms) const;
   void Consider(Part& part, Window closed, bool able);
   std::shared_ptr<SharedReads> ReadsFor(const LeadingView& view);
@@ -99,6 +103,8 @@ class PartRunner {
   Committer& committer_;
   WorkQueue& queue_;
   std::list<Part> parts_;
+  absl::flat_hash_map<uint64_t, Part*> by_id_;
+  std::map<Window, messages::Load> loads_;  // Of the parts that have a job and are not gone.
   std::map<MemoryKey, Memory> memories_;
   std::vector<std::shared_ptr<SharedReads>> shared_;
   std::map<Window, Spending> spent_;  // By parts that are gone.

@@ -9,6 +9,8 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int kBacklogRunsPerQuery = 3;  // More would only starve each other.
+// Of all queries. The node looks at each run in every step, and would seem dead to its peers.
+constexpr int kMostLateRuns = 128;
 // Results of windows that no switch holds can be made at any time, so few are made ahead.
 constexpr int kBlanksAhead = 8;         // For each query.
 constexpr int kMostBlanksAtOnce = 500;  // The node has other work too.
@@ -46,6 +48,8 @@ void Runner::Begin(Window closed, bool able) {
   });
   looming_.clear();
   blanks_ = 0;
+  standby_.NoteOwnBacklog(closed);
+  late_runs_ = std::distance(slots_.begin(), slots_.lower_bound({closed - kWindowsUntilLate + 1}));
   for (const QueryState* state : results_.Watched()) BeginFor(*state, closed, able);
 }
 
@@ -82,12 +86,16 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
       ++backlog_runs;
       continue;
     }
+    const bool late = pending.window <= closed - kWindowsUntilLate;
+    // The query's later results would only wait for this one.
+    if (late && !dropped && late_runs_ >= kMostLateRuns) backlog_runs = kBacklogRunsPerQuery;
     const bool has_turn = dropped ? blanks_ < kMostBlanksAtOnce
                                   : pending.window == closed || backlog_runs < kBacklogRunsPerQuery;
     const bool has_room = !committer_.Full() || &pending == &state.open.front();
     if (!has_turn || !has_room) continue;
     if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(state, pending, able)) {
       backlog_runs += dropped ? 0 : 1;
+      late_runs_ += late && !dropped ? 1 : 0;
       dropped ? CommitBlank(pending, closed) : Open(pending);
     } else if (pending.window == closed && standby_.Looms(pending)) {
       const Partitions& partitions = pending.query->fallback ? fallback_partitions_ : partitions_;
@@ -101,13 +109,15 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
 
 // The next window of the query that this node is running, or holds a result of.
 Window Runner::FirstBegunAfter(const Pending& pending) const {
-  Window first = committer_.NextHeld(pending);
-  for (const auto& [key, slot] : slots_) {
-    if (key.window > pending.window && key.query == pending.query->name) {
-      first = std::min(first, key.window);
-    }
+  const Window held = committer_.NextHeld(pending);
+  const std::string& name = pending.query->name;
+  for (auto slot = slots_.lower_bound({pending.window + 1}); slot != slots_.end();
+       slot = slots_.lower_bound({slot->first.window + 1})) {
+    const Window window = slot->first.window;
+    if (slots_.contains({window, name, false}) || slots_.contains({window, name, true}))
+      return std::min(held, window);
   }
-  return first;
+  return held;
 }
 
 void Runner::CommitBlank(const Pending& pending, Window closed) {
@@ -133,7 +143,8 @@ void Runner::Open(const Pending& pending) {
     auto setup = SetUpRun(context_, results_.plans(), pending, fallback);
     if (!setup) return;
     const Coordinator::Tools tools{make_run_, fallback ? fallback_partitions_ : partitions_,
-                                   placer_, puller_, queue_};
+                                   placer_,   puller_,
+                                   queue_,    directory_};
     slots_[{pending.window, query.name, fallback}] = {std::make_unique<Coordinator>(
         context_, tools, pending, *std::move(setup),
         priorities_.Of(query, fallback, tools.partitions.Price(query)), stays)};
@@ -141,9 +152,8 @@ void Runner::Open(const Pending& pending) {
 }
 
 void Runner::Receive(uint32_t node, messages::PartReport report) {
-  for (auto& [key, slot] : slots_) {
-    if (slot.coordinator->Receive(node, report)) return context_.wake();
-  }
+  const auto found = directory_.find(report.id);
+  if (found != directory_.end() && found->second->Receive(node, report)) context_.wake();
 }
 
 void Runner::Advance(Window closed, bool can_help) {

@@ -20,6 +20,13 @@ bool Standby::MayBeHeld(const QueryState& state, const Pending& pending) const {
          context_.clock.Trace() - since < std::min(waited, kMaxOpenWindows * window);
 }
 
+void Standby::NoteOwnBacklog(Window closed) {
+  behind_ = std::ranges::any_of(results_.Watched(), [&](const QueryState* state) {
+    return !state->open.empty() && state->open.front().rank == 0 &&
+           state->open.front().window <= closed - kWindowsUntilLate;
+  });
+}
+
 Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pending) const {
   if (pending.rank == 0) return Standing::kDue;
   if (pending.rank == kNoRank) return Standing::kNotYet;
@@ -33,7 +40,8 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   const Nanos patience = timing.hard_deadline + timing.round_trip +
                          (pending.turn - 1) * reluctance * timing.next_in_line;
   // An owner that works off a backlog holds the later results too.
-  if (stuck_for >= patience && !MayBeHeld(state, state.open.front())) return Standing::kDue;
+  if (stuck_for >= patience && !behind_ && !MayBeHeld(state, state.open.front()))
+    return Standing::kDue;
 
   // Near successors do not wait for a store that is slow to say so, since they ping first.
   const bool overdue = pending.turn <= kNearRank
@@ -44,7 +52,7 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
 }
 
 bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending, bool able) {
-  const bool may_be_held = MayBeHeld(state, pending);
+  const bool needs_proof = behind_ || MayBeHeld(state, pending);
   const bool outrank_unable =
       able && context_.clock.Trace() - results_.LastStoreTrouble() > context_.timing.store_patience;
   bool yield = true;
@@ -53,7 +61,7 @@ bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending,
     const uint32_t node = pending.succession.NodeAt(rank);
     const Health health = peers_.Check(node);
     if (health == Health::kAble) return false;
-    yield &= may_be_held
+    yield &= needs_proof
                  ? peers_.Silence(node) >= context_.timing.silent_after
                  : health == Health::kSilent || (health != Health::kUnknown && outrank_unable);
   }

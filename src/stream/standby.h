@@ -13,6 +13,10 @@ class Standby {
   Standby(const Context& context, const PendingResults& results, Peers& peers)
       : context_(context), results_(results), peers_(peers) {}
 
+  // Before the other calls of a step. A node that is behind with its own results takes others'
+  // only after a long silence: they are probably behind too, and all would have twice the work.
+  void NoteOwnBacklog(Window closed);
+
   // Whether this node is to run the pending.
   enum class Standing : uint8_t { kNotYet, kIfOthersYield, kDue };
   Standing StandingOf(const QueryState& state, const Pending& pending) const;
@@ -39,6 +43,7 @@ class Standby {
   const Context& context_;
   const PendingResults& results_;
   Peers& peers_;
+  bool behind_ = false;
 };
 
 }  // namespace needlepoint::stream

@@ -6,7 +6,8 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr int kRelayPeriods = 3;  // Without a word, after which switches have planners again.
+constexpr int kRelayPeriods = 3;    // Without a word, after which switches have planners again.
+constexpr Nanos kRestFraction = 4;  // Of a step's time.
 
 // Until a plan names them.
 Roster FirstRoster(const net::Cluster& cluster) {
@@ -154,7 +155,7 @@ void StreamNode::FollowMembers(Window closing) {
 
 void StreamNode::Step() {
   // Between ticks, a pause or a step of the clock has not been allowed for yet.
-  if (clock_.Leaping()) return;
+  if (resting_ || clock_.Leaping()) return;
   const Window closing = Closing();
   results_.Advance(clock_.Trusted() ? closing : std::min(closing, results_.settled()));
   const Nanos began = context_.environment.Now();
@@ -173,6 +174,18 @@ void StreamNode::Step() {
   committer_.Flush();
   committer_.Announce(runner_.Windows());
   if (clock_.Trusted()) ReportUsageIfDue(closing);
+  RestAfter(context_.environment.Now() - began);
+}
+
+// A call to the store takes dozens of turns of the event loop. With a long step between each two, a
+// backlog would be committed more slowly than it grows.
+void StreamNode::RestAfter(Nanos work) {
+  if (work < timing_.tick / 2) return;
+  resting_ = true;
+  context_.environment.After(std::min(work / kRestFraction, 2 * timing_.tick), [this] {
+    resting_ = false;
+    Step();
+  });
 }
 
 // A node that commits nothing has still taken in tuples.

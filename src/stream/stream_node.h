@@ -25,6 +25,7 @@ class StreamNode : public net::Node {
   void Tick();
   void Wake();
   void Step();
+  void RestAfter(Nanos work);
   bool IsAble() const;
   Window Closing() const;
   void FollowMembers(Window closing);
@@ -51,6 +52,7 @@ class StreamNode : public net::Node {
   std::map<uint32_t, messages::Ping> pings_;  // They wait while the clock is in doubt.
   Nanos relays_until_ = 0;
   bool waking_ = false;
+  bool resting_ = false;
   int64_t held_for_earlier_process_ = 0;  // Tuples.
   std::optional<Window> last_closed_;     // Of the timeline.
 };

@@ -60,8 +60,12 @@ class RunTest(ClusterTestCase):
         self.succeed("backup", self.folder / "saved")
         self.succeed("node", "rm", "switch", "b")
         self.succeed("node", "add", "switch", "new", "--capture", self.folder / "traces/b.pcap")
+        self.succeed("backup", self.folder / "later")
         self.assertIn("new came after the backup", self.succeed("restore", self.folder / "saved"))
         self.assertEqual([process["id"] for process in self.processes("switch")], ["a", "b"])
+        self.succeed("restore", self.folder / "later")
+        states = {process["id"]: process["state"] for process in self.processes("switch")}
+        self.assertEqual(states["new"], "up")
 
     def assert_agrees_with_reference(self, inputs, *options):
         out = self.folder / "results.jsonl"

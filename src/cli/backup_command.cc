@@ -134,21 +134,22 @@ absl::Status RestoreSwitches(const fs::path& path, launch::ClusterFile cluster,
   using launch::SwitchEntry;
   const auto saved = launch::ParseClusterFile(header.cluster_file, path);
   if (!saved.ok()) return absl::OkStatus();  // An earlier release's may need the edits.
-  std::vector<SwitchEntry> kept;
+  std::vector<SwitchEntry> switches = saved->switches;
   for (const SwitchEntry& entry : cluster.switches) {
-    const auto took_the_source_of = [&](const SwitchEntry& other) {
-      return other.name != entry.name && !(entry.capture + entry.interface).empty() &&
-             other.capture == entry.capture && other.interface == entry.interface;
+    const auto took_the_place_of = [&](const SwitchEntry& other) {
+      const bool same_source = !(entry.capture + entry.interface).empty() &&
+                               other.capture == entry.capture && other.interface == entry.interface;
+      return other.name != entry.name && (same_source || other.address == entry.address);
     };
-    const auto earlier = std::ranges::find(saved->switches, entry.name, &SwitchEntry::name);
-    if (earlier == saved->switches.end()) {
+    const auto earlier = std::ranges::find(switches, entry.name, &SwitchEntry::name);
+    if (earlier == switches.end()) {
       fmt::print("Switch {} came after the backup: `node add` brings it back.\n", entry.name);
-    } else {
-      kept.push_back(std::ranges::any_of(saved->switches, took_the_source_of) ? *earlier : entry);
+    } else if (std::ranges::none_of(saved->switches, took_the_place_of)) {
+      *earlier = entry;
     }
   }
-  if (kept == cluster.switches) return absl::OkStatus();
-  cluster.switches = kept.empty() ? saved->switches : kept;
+  if (std::ranges::is_permutation(switches, cluster.switches)) return absl::OkStatus();
+  cluster.switches = std::move(switches);
   return launch::WriteClusterFile(std::move(cluster), path);
 }
 

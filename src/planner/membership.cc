@@ -191,11 +191,15 @@ class Editor {
   }
 
   // With no site it keeps that of its old self, unless that came from its file and it asks itself.
+  // A site that a request gave it also holds against any that it had before.
   void Append(const NodeChange& change, std::optional<uint32_t> old) {
     Topology& topology = members_.topology;
     Member member{change.address, {{from_}}, !change.only_if_new && !change.site.empty()};
     std::string site = change.site.empty() ? change.id : change.site;
-    if (change.site.empty() && old &&
+    const bool says_nothing_new =
+        change.site.empty() ||
+        (change.only_if_new && planning::HasBeenIn(topology, change.id, change.site));
+    if (says_nothing_new && old &&
         (members_.switches[*old].site_by_request || !change.only_if_new)) {
       site = members_.SiteOf(*old);
       member.site_by_request = true;

@@ -257,6 +257,14 @@ TEST_F(MembershipTest, ASiteFromARequestHoldsUntilTheFileHasNamedIt) {
   EXPECT_EQ(SiteFor(""), "lon-1");
 }
 
+TEST_F(MembershipTest, ASiteFromARequestOutlastsAMove) {
+  Enroll({Role::kSwitch, "lon-1", "h:2", "lon"});
+  Apply({Role::kSwitch, "lon-1", "h:2", "par"});
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_EQ(SiteFor("lon"), "par");
+  EXPECT_EQ(SiteFor("rome"), "no seat");
+}
+
 TEST_F(MembershipTest, AFileUndoesNoRequest) {
   Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
   Apply({Role::kSwitch, "lon-1", "h:1", "par"});

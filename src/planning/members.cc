@@ -54,10 +54,16 @@ std::optional<uint32_t> Members::FindSeat(std::string_view name, std::string_vie
   const std::optional<uint32_t> last = FindSwitchAt(name, address, "");
   if (!last || !switches[*last].ServesFrom(from)) return last;
   if (switches[*last].IsRemoved() || switches[*last].site_by_request) {
-    return FindSwitchAt(name, address, site) ? last : std::nullopt;
+    return site.empty() || HasBeenIn(topology, name, site) ? last : std::nullopt;
   }
   const bool stays = SiteOf(*last) == (site.empty() ? name : site);
   return stays ? last : std::nullopt;
+}
+
+bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site) {
+  return std::ranges::any_of(topology.switches, [&](const Topology::Switch& entry) {
+    return entry.name == name && topology.sites[entry.site] == site;
+  });
 }
 
 Config ConfigFor(Config config, const Members& members) {

@@ -58,6 +58,9 @@ struct Members {
 // The last of that name: a switch that moves to another address or site gets a new id.
 std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name);
 
+// Whether a switch of that name has had that site, under any id.
+bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site);
+
 // Each stream node keeps its share of the configured budget, so the budget follows the nodes.
 Config ConfigFor(Config config, const Members& members);
 

@@ -25,9 +25,16 @@ A packet whose inside is encrypted or cut off has nothing to compare. But a queu
 Two groups' addresses counted as one shared host. A flood from many addresses may repeat its TCP numbers, so a translated copy is left to the older rules for the first second.
 
 **Cost.** With [the search for lengths](bug-sealed-tunnels.md), indexing a capture of several senders takes 5 to 65% more CPU and 30 to 40 MB more memory (eight captures of 300,000 packets, one run each).
+Memory grows with the capture: a tester's 2,000,000 packets from two senders took 22.9 s and 617 MB, for 15.9 s and 295 MB before.
 Without directions, a retransmission that comes by another uplink with a TTL one lower is in doubt for a minute, and not for a second.
 
 **Open.** Of the 204 captures, 32 were wrong and `exact`, and 35 more were degraded with a count that is too high. Two are still `exact` and wrong, as [nothing in them shows a tunnel](bug-sealed-tunnels.md).
 Two still have too high a degraded count. They have no directions, and show VXLAN in VXLAN with the middle packet in fragments, or an encrypted tunnel of one length behind a long queue.
+
+The fix also caused two bugs, which the next `r-inputs` tester found. Both leave real packets out of degraded windows. They stay, as undoing the rules would bring back wrong `exact` results.
+
+- A flow in UDP or ESP that was doubted once stays in doubt while it does not pause, with no limit. A host's own call was lost for 19 windows (`KnownBugOneArrivalKeepsASteadyFlowInDoubt`).
+- Without directions, equal answers from two sources with one identification and TTLs one apart are taken for a translated copy for a minute.
+  A reflection flood of 200 packets a second by two routers degraded 39 of 40 windows, and 12 before (`KnownBugEqualAnswersFromTwoSourcesAreInDoubt`).
 
 **Tests.** `CaptureIndexTest.APacketMayBeTranslatedAndWrappedAtOnce`, `AChangedCopyMayWaitInAQueueForSeconds`, `ACopyInFragmentsMayWaitInAQueueForSeconds` and `AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause`.

@@ -25,10 +25,22 @@ would have cost half the link (`ATunnelThatShowsInLengthsCostsNoOtherPackets`). 
 
 Eight busy made-up captures of one link or two uplinks (small, uniform, steady and alternating lengths, and ESP in transit), and the 22 public ones, are as before.
 
-**Cost.** One more pass if a tunnel is found, and a second pass for a capture of one sender that has ESP. If such a capture has no directions and shows the tunnel's interface too, old and new rules may
+**Cost.** One more pass if a tunnel is found, and all rules run on a capture of one sender if half of its ESP frames are next to one that is 20 to 160 bytes shorter.
+At a million packets a second those rules take over 40 times the CPU, and 1.5 GB. If such a capture has no directions and shows the tunnel's interface too, old and new rules may
 doubt opposite sides, and the degraded count was then 65 to 90% of the truth.
 
-**No fix is possible for the rest.** In each row the two files can be equal byte for byte, and the right one is ordinary.
+**Three bugs in this fix** were found by the next `r-inputs` tester. No tester has seen their mends.
+
+| it showed | cause | mend | test |
+|---|---|---|---|
+| a tunnel that ends behind a core port: 200, `exact`, for 100 | the outer side was left out, where it never counted | all that the inner side's sender sends there is in doubt | `WhatComesOutOfATunnelAtACorePortIsInDoubt` |
+| one stream in IPv4 and IPv6: 100, degraded, for 200 | IPv6's header is longer by the least overhead | a tunnel in IPv6 adds at least 40 bytes | `OneStreamInIpv4AndIpv6IsNoTunnel` |
+| one ESP packet in 3,000,000 from one sender: 52 s and 1.5 GB, for 1.1 s and 26 MB | any ESP packet started all rules | the test of neighbours under Cost | `OneSendersEspInTransitIsNotSearchedForCopies` |
+
+**Open.** The rule looks at 16 records and a sender's two nearest packets. So a tunnel in bursts of eight, or beside 5,000 to 20,000 other packets a second, still counts twice and is `exact`
+(`KnownBugATunnelInBurstsCountsTwice`). There was no time to try a wider search. The third mend also misses an IPsec end in a capture of one sender without directions, if most of its ESP is in transit.
+
+**No fix is possible for these.** In each row the two files can be equal byte for byte, and the right one is ordinary.
 
 | a tunnel's end | no tunnel's end | test |
 |---|---|---|

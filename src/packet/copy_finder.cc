@@ -167,8 +167,24 @@ void CopyFinder::NotePlace(const CaptureReader::Record& record) {
   if (records_ == 1) first_place_ = place;
   const Unwrapped inner = Unwrap(record.frame);
   const bool repeats = repeats_.Add(HashStartOfPacket(inner), record.time);
-  has_several_places_ = place != first_place_ || IsEsp(inner) ||
-                        (repeats && Sight(record, kMaxFrameBytes).is_numbered);
+  has_several_places_ =
+      place != first_place_ || (repeats && Sight(record, kMaxFrameBytes).is_numbered);
+  NoteLength(record.frame.wire_length, IsEsp(inner));
+}
+
+void CopyFinder::NoteLength(int64_t length, bool is_esp) {
+  esp_frames_ += is_esp;
+  if (records_ > 1 && is_esp != last_is_esp_) {
+    const int64_t overhead = is_esp ? length - last_length_ : last_length_ - length;
+    esp_pairs_ += MayBeOverhead(overhead, /*in_ipv6=*/false);
+  }
+  last_length_ = length;
+  last_is_esp_ = is_esp;
+}
+
+bool CopyFinder::MayShowIpsecEnd() const {
+  constexpr uint64_t kLeastPairs = 8;  // SealedFlows can learn nothing from fewer.
+  return esp_pairs_ >= kLeastPairs && 2 * esp_pairs_ >= esp_frames_;
 }
 
 template <typename Visit>
@@ -188,7 +204,7 @@ absl::StatusOr<Copies> CopyFinder::Finish(const std::vector<std::filesystem::pat
                                           Nanos window_length,
                                           const std::vector<uint32_t>& core_ports) const {
   Copies copies;
-  if (!has_several_places_ && !repeats_.MayShowBridge()) return copies;
+  if (!has_several_places_ && !repeats_.MayShowBridge() && !MayShowIpsecEnd()) return copies;
   size_t depth = kMaxFrameBytes;
   const auto limit_depth = [&](const CaptureReader::Record& record, uint64_t /*number*/) {
     const Unwrapped frame = Unwrap(record.frame);

@@ -12,7 +12,7 @@ using Group = std::span<Sighting* const>;
 
 constexpr Nanos kLongestCiphering = 5 * kMillisecond;
 constexpr size_t kMostRecordsBetween = 16;
-constexpr int64_t kLeastOverhead = 20, kMostOverhead = 160, kMostPadding = 15;
+constexpr int64_t kMostPadding = 15;
 constexpr double kEnoughBits = 40;  // Chance gives as many once in 2^40 tries.
 constexpr size_t kMostRemembered = 100'000;
 
@@ -64,7 +64,7 @@ std::optional<SealedFlows::Guess> SealedFlows::GuessFor(Group sightings, size_t 
   for (const bool later : {true, false}) {
     VisitNear(sightings, outer, later, [&](const Sighting& inner) {
       const int64_t overhead = Overhead(seen, inner);
-      if (overhead < kLeastOverhead || overhead > kMostOverhead) return false;
+      if (!MayBeOverhead(overhead, seen.is_ipv6)) return false;
       if (const Nanos apart = std::abs(inner.time - seen.time); apart < nearest) {
         nearest = apart;
         guess = {LaneOf(inner.place), later, overhead};
@@ -121,7 +121,9 @@ void SealedFlows::Examine(Group sightings, size_t outer) {
   const auto& [exact, padded] = found->second.evidence;
   if (std::max(exact.bits, padded.bits) < kEnoughBits) return;
   const Guess& guess = found->second.guess;
-  const bool has_exit = guess.inner_is_later && IsExit(guess.inner);
+  // What comes by a core port never counts, so leaving that side out would change nothing.
+  const bool has_exit =
+      guess.inner_is_later && (IsExit(guess.inner) || sightings[outer]->place.is_core);
   tunnels_[flow] = has_exit;
   if (has_exit) exits_.insert(guess.inner);
 }

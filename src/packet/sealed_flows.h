@@ -14,6 +14,12 @@
 
 namespace needlepoint {
 
+// Whether a tunnel may add so many bytes. It adds at least an IP header.
+inline bool MayBeOverhead(int64_t bytes, bool in_ipv6) {
+  constexpr int64_t kMostOverhead = 160;
+  return bytes >= (in_ipv6 ? 40 : 20) && bytes <= kMostOverhead;
+}
+
 class SealedFlows {
  public:
   // Takes a capture's decided sightings in the order of time, a part after another.
@@ -22,7 +28,7 @@ class SealedFlows {
 
   // Whether it is on the side that is left out. Lengths cannot pair each packet with the one
   // inside, which may lie among others. So that is the outer side, unless the inner has its own
-  // interface.
+  // interface or came out of a tunnel at a core port.
   bool Has(const Sighting& seen) const;
 
  private:

@@ -86,6 +86,7 @@ void ReadIp(std::string_view ip, size_t wire_length, bool v4, Sighting& seen) {
   const size_t width = v4 ? 4 : 16;
   const std::string_view addresses = ip.substr(v4 ? 12 : 8, 2 * width);
   seen.addresses = HashBytes(addresses);
+  seen.is_ipv6 = !v4;
   seen.content = HashBytes(data, identification);
   seen.Key(Likeness::kPacket) =
       HashBytes(Part(transport, 0, tcp || udp ? 4 : 0), Mix(content, seen.addresses));

@@ -105,6 +105,7 @@ struct Sighting {
   uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
   uint32_t length = 0;
   Segment segment;
+  bool is_ipv6 = false;
   bool is_fragment = false;
   bool may_differ = false;     // From one with the same `frame`, in the bytes that were cut off.
   bool is_numbered = false;    // It has an IPv4 identification, or TCP data with a sequence number.

@@ -329,6 +329,62 @@ TEST_F(CaptureIndexTest, ATunnelThatShowsInLengthsCostsNoOtherPackets) {
             Times("k-") + " degraded");
 }
 
+TEST_F(CaptureIndexTest, WhatComesOutOfATunnelAtACorePortIsInDoubt) {
+  core_ports_ = {0};
+  EXPECT_EQ(Fate(Pairs([](int n, int t) { return At(t, 0, Sealed(n)) + At(t + 50, 1, Plain(n)); })),
+            Times("k-") + " degraded");
+}
+
+TEST_F(CaptureIndexTest, OneStreamInIpv4AndIpv6IsNoTunnel) {
+  EXPECT_EQ(Fate(Pairs([](int n, int t) {
+              const std::string in_ipv6 =
+                  fmt::format("86dd 60000000 {0:04x} 1140 {1:032x} {2:032x} c350 01bb {0:04x} 0000",
+                              8 + Length(n), 1, 2) +
+                  std::string(2 * Length(n), 'a');
+              return At(t, 0, Plain(n)) + RecordAt(1'000'050 + t, kOtherMacs + in_ipv6, "", 1);
+            })),
+            Times("kk"));
+}
+
+TEST_F(CaptureIndexTest, OneSendersEspInTransitIsNotSearchedForCopies) {
+  const auto index = Index(Pairs([](int n, int t) {
+    const std::string esp = Ipv4("32", fmt::format("{:0{}x}", n, 2 * Length(n, 2)), kOtherEnds);
+    return At(t, 0, esp) + At(t + 9, 0, Plain(n));
+  }));
+  EXPECT_TRUE(index->copies.records.empty());
+}
+
+TEST_F(CaptureIndexTest, KnownBugATunnelInBurstsCountsTwice) {
+  EXPECT_NE(Fate(Pairs([](int burst, int t) {
+              std::string inner, outer;
+              for (int i = 0; i < 16; ++i) {
+                inner += At(t + i, 0, Plain(16 * burst + i));
+                outer += At(t + 200 + i, 1, Sealed(16 * burst + i));
+              }
+              return inner + outer;
+            })),
+            Times(std::string(32, 'k')));
+}
+
+TEST_F(CaptureIndexTest, KnownBugOneArrivalKeepsASteadyFlowInDoubt) {
+  std::string blocks = Interface(1) + At(0, 0, kSyn, kInbound);
+  for (int n = 0; n < 200; ++n) {
+    blocks += At(1 + 500'000 * n, 1, Ipv4("32", fmt::format("{:0152}", n), kOtherEnds), kOutbound);
+  }
+  EXPECT_THAT(Fate(blocks), testing::EndsWith("k degraded"));
+}
+
+// Two answers of a reflection flood, whose identifications are equal by chance.
+TEST_F(CaptureIndexTest, KnownBugEqualAnswersFromTwoSourcesAreInDoubt) {
+  const auto answer = [](const std::string& source, const std::string& ttl) {
+    const std::string udp = "076c 0050 0030 0000" + std::string(80, '6');
+    return "0800" + Numbered(Ipv4("11", udp, source + "c6336407", ttl));
+  };
+  EXPECT_EQ(Fate(Record(1, kMacs + answer("0b000001", "35")) +
+                 Record(30, kOtherMacs + answer("0b000002", "34"))),
+            "kk");
+}
+
 TEST_F(CaptureIndexTest, TwoUplinksOrAServerAreNoTunnel) {
   const auto beside_plain = [&](auto other) {
     return Fate(Pairs([&](int n, int t) { return At(t, 0, Plain(n)) + At(t + 50, 1, other(n)); }));

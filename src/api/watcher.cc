@@ -16,6 +16,7 @@ constexpr size_t kMostDoublings = 3;
 constexpr Nanos kOutageNotice = 5 * kSecond;
 constexpr Nanos kPauseBetweenSpares = kSecond;
 constexpr Nanos kPauseAfterCrowding = 30 * kSecond;
+constexpr Nanos kStallMemory = 5 * kSecond;
 constexpr Nanos kPauseBetweenChecks = kSecond;
 constexpr Nanos kLongestSharedBusy = 3 * kSecond;
 
@@ -45,6 +46,7 @@ absl::Status Watcher::Run(size_t planner) {
       if (std::optional<absl::Status> outcome = Read(stream)) return *std::move(outcome);
     }
     RelieveLink();
+    ForgetStalls();
   }
 }
 
@@ -80,6 +82,21 @@ void Watcher::RelieveLink() {
   if (heard_ - quiet_ < kLongestSharedBusy || !std::ranges::all_of(streams_, &Stream::live)) return;
   Drop(*std::ranges::min_element(streams_, {}, &Stream::busy_bytes));
   next_spare_ = heard_ + kPauseAfterCrowding;
+}
+
+// A stream keeps the patience that it was opened with, so it is opened again between two lines.
+void Watcher::ForgetStalls() {
+  const auto is_busy = [](const Stream& stream) {
+    return stream.cancel && (!stream.live || stream.parser.IsInMidLine());
+  };
+  if (stalls_ == 0 || heard_ - stalled_ < kStallMemory || std::ranges::any_of(streams_, is_busy))
+    return;
+  stalls_ = 0;
+  for (Stream& stream : streams_) {
+    if (!stream.cancel) continue;
+    Drop(stream);
+    Open(stream, stream.planner);
+  }
 }
 
 std::optional<absl::Status> Watcher::Read(Stream& stream) {
@@ -130,7 +147,10 @@ std::optional<absl::Status> Watcher::TakeHeartbeat(const Stream& stream, bool is
 }
 
 std::optional<absl::Status> Watcher::Close(Stream& stream, const absl::Status& why) {
-  if (absl::IsDeadlineExceeded(why) && stream.parser.IsInMidLine()) ++stalls_;
+  if (absl::IsDeadlineExceeded(why) && stream.parser.IsInMidLine()) {
+    ++stalls_;
+    stalled_ = net::SteadyNow();
+  }
   Drop(stream);
   if (OtherThan(stream).live) return std::nullopt;
   if (!why.ok() && !WorthRetrying(why)) return why;

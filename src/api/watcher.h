@@ -56,6 +56,7 @@ class Watcher {
   void OpenSpareOf(const Stream& stream);
   static void Drop(Stream& stream);
   void RelieveLink();
+  void ForgetStalls();
   // Each gives the watch's outcome, if it ends.
   std::optional<absl::Status> Read(Stream& stream);
   std::optional<absl::Status> Take(Stream& stream, const ServerEvent& event);
@@ -75,6 +76,7 @@ class Watcher {
   Nanos checked_ = 0;    // When the last check ended.
   size_t timeouts_ = 0;  // Since anything was heard.
   size_t stalls_ = 0;    // Timeouts in the middle of a line.
+  Nanos stalled_ = 0;    // The last of them.
   bool noticed_ = false;
 };
 

@@ -150,7 +150,7 @@ TEST_F(WatcherTest, OnALinkThatIsNeverQuietTheSlowerStreamIsGivenUp) {
   EXPECT_TRUE(outcome_.get().ok());
 }
 
-TEST_F(WatcherTest, AfterAStallInMidResultItWaitsLonger) {
+TEST_F(WatcherTest, AfterAStallInMidResultItWaitsLongerForAWhile) {
   first_.Write("id: ");
   second_.Write("id: ");
   ASSERT_TRUE(first_.IsLeftWithin(10s) && second_.IsLeftWithin(10s));
@@ -164,6 +164,15 @@ TEST_F(WatcherTest, AfterAStallInMidResultItWaitsLonger) {
     planner = planner == &first_ ? &second_ : &first_;
     planner->Accept();
   }
+  // Once lines come whole again, it calls anew, with its usual patience.
+  bool left = false;
+  for (int i = 0; i < 200 && !left; ++i) {
+    net::ErrorCode gone;
+    asio::write(planner->socket, asio::buffer(std::string(":\n")), gone);
+    left = gone || planner->IsLeftWithin(50ms);
+  }
+  EXPECT_TRUE(left);
+  if (left) planner->Accept();
   planner->Give({"z9"});
   EXPECT_TRUE(outcome_.get().ok());
 }

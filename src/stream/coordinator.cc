@@ -115,7 +115,6 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
   } else if (holder.node != context_.index) {
     NoteFailure(holder.node);
   }
-  part.spent = report.spent;
   if (report.state == State::kDone) return TakeFindings(part, std::move(report));
   if (report.state == State::kReturned) return TakeBack(part, report);
   part.piece.node = holder.node;
@@ -440,25 +439,9 @@ Record Coordinator::Judge() const {
   return tuples <= worth && !last_place_ ? Record::kNaming : Record::kFruitless;
 }
 
-// A price that rests on guesses could keep a light result waiting among the dear ones, and so never
-// be put right. One that has had too little to tell is taken for the dearest of the light.
-std::vector<Piece> Coordinator::PiecesToRemember() const {
-  const int64_t fair = kFairRuns * PartSize(context_);
-  std::vector<Piece> pieces;
-  int64_t spent = 0;
-  for (const Part& part : parts_) {
-    pieces.push_back(part.piece);
-    spent += part.spent;
-  }
-  const int64_t price = Price();
-  if (spent >= fair / 2 || price <= fair || priority_.handicap > 0 || pieces[0].fixed)
-    return pieces;
-  for (Piece& piece : pieces) piece.tuples = piece.tuples * fair / price;
-  return pieces;
-}
-
 void Coordinator::Remember() {
-  std::vector<Piece> pieces = PiecesToRemember();
+  std::vector<Piece> pieces;
+  for (const Part& part : parts_) pieces.push_back(part.piece);
   const size_t slices = pieces.size() > 1 ? shape().slices : 1;
   tools_.partitions.Remember(pending_, std::move(pieces), slices, Judge(), last_place_);
 }

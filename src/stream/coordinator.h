@@ -80,8 +80,7 @@ class Coordinator {
     std::vector<messages::PartReport> reports;
     std::optional<dataflow::Findings> findings;
     std::vector<uint32_t> unheard;  // By the peer that made them, and not yet checked.
-    int64_t spent = 0;
-    int64_t unmet = 0;  // As it last said.
+    int64_t unmet = 0;              // As it last said.
     bool looked_in = false;
     bool done = false;
   };
@@ -110,7 +109,6 @@ class Coordinator {
   void Dismiss(Part& part, bool may_still_answer);
   bool LookLowerForTop();
   Record Judge() const;
-  std::vector<Piece> PiecesToRemember() const;
 
   const Context& context_;
   const Tools tools_;

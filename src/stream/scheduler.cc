@@ -17,6 +17,13 @@ constexpr int64_t kEarlyRuns = 16;
 
 bool FitsReservation(const Claim& claim) { return claim.need <= claim.reserved; }
 
+// A need is partly a guess, so a run that seems to need up to twice its reservation keeps its place
+// until it has spent that.
+bool MayFitReservation(const Claim& claim) {
+  return claim.handicap == 0 && claim.reserved > 0 &&
+         claim.had + claim.need <= 2 * (claim.had + claim.reserved);
+}
+
 bool IsLight(const Claim& claim, const Supply& supply) {
   return stream::IsLight(claim.price, claim.handicap, supply.most_held);
 }
@@ -41,11 +48,14 @@ bool IsOwed(const Claim& claim) {
 std::pair<int, int64_t> TurnOf(const Claim& claim, const Ration& ration, const Supply& supply) {
   if (ration.finishes) {
     if (FitsReservation(claim) || (claim.all_or_nothing && claim.begun)) return {0, claim.price};
-    if (IsLight(claim, supply)) return {1, claim.price};
+    if (MayFitReservation(claim)) return {1, 0};
+    const bool early = ration.assured && claim.price <= kEarlyRuns * supply.most_held;
+    if (early || IsLight(claim, supply)) return {1, claim.price};
   }
+  if (!ration.finishes && IsOwed(claim) && !claim.begun)
+    return {1, kLightRuns * supply.most_held + 1};
   if (IsOwed(claim)) return {2, ration.finishes ? 0 : claim.had + 1};
-  if (ration.assured && claim.price <= kEarlyRuns * supply.most_held) return {3, RankOf(claim)};
-  return {claim.handicap > 0 ? 5 : 4, ration.finishes ? RankOf(claim) : NamingRank(claim, supply)};
+  return {claim.handicap > 0 ? 4 : 3, ration.finishes ? RankOf(claim) : NamingRank(claim, supply)};
 }
 
 // Shares out what the node can take in, in one pass after another.
@@ -59,6 +69,7 @@ class Allotment {
   // Returns what is firmly each claim's.
   std::vector<int64_t> Run(std::span<const size_t> cheapest_first) && {
     Assure(cheapest_first, FitsReservation);
+    Assure(cheapest_first, MayFitReservation);
     const auto unhindered = static_cast<size_t>(std::ranges::count(claims_, 0, &Claim::handicap));
     const std::span<const size_t> first = cheapest_first.first(unhindered);
     Assure(first, [this](const Claim& claim) { return IsLight(claim, supply_); });
@@ -159,8 +170,8 @@ class Allotment {
 
 // What no run that can finish has a use for goes to the others, whatever their allowances. Those
 // that had too few rows take turns.
-void GrantTheRest(std::span<const Claim> claims, const Supply& supply, int64_t available,
-                  std::vector<size_t> order, std::vector<Ration>& rations) {
+void GrantTheRest(std::span<const Claim> claims, int64_t available, std::vector<size_t> order,
+                  std::vector<Ration>& rations) {
   std::ranges::stable_sort(order, {}, [&](size_t i) {
     return std::pair(claims[i].handicap > 0, claims[i].fruitless ? claims[i].had : 0);
   });
@@ -168,13 +179,9 @@ void GrantTheRest(std::span<const Claim> claims, const Supply& supply, int64_t a
     Ration& ration = rations[i];
     if (ration.finishes || claims[i].all_or_nothing) continue;
     const int64_t grant = std::min(claims[i].round, ration.grant + available);
-    if (grant < claims[i].least) {
-      // Or smaller rounds could pass it for ever.
-      available -= std::min(claims[i].least, supply.most_held);
-    } else if (grant > ration.grant) {
-      available -= grant - std::exchange(ration.grant, grant);
-      ration.allowance = std::max(ration.allowance, grant);
-    }
+    if (grant < claims[i].least || grant <= ration.grant) continue;
+    available -= grant - std::exchange(ration.grant, grant);
+    ration.allowance = std::max(ration.allowance, grant);
   }
 }
 
@@ -215,12 +222,12 @@ std::vector<Ration> Divide(std::span<const Claim> claims, const Supply& supply) 
       const int64_t grant = std::max(
           std::min({claim.round, firm[i], room / std::max<int64_t>(naming--, 1)}), claim.least);
       const bool owed = firm[i] > 0 || IsOwed(claim);
-      if (owed && grant <= (IsOwed(claim) ? available : room)) ration.grant = grant;
-      if (owed) available -= std::max(ration.grant, std::min(grant, supply.most_held));
+      if (owed && grant <= room) ration.grant = grant;
+      available -= ration.grant;
     }
   }
 
-  GrantTheRest(claims, supply, available - supply.kept - unheld_needs, std::move(order), rations);
+  GrantTheRest(claims, available - supply.kept - unheld_needs, std::move(order), rations);
   return rations;
 }
 

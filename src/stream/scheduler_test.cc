@@ -142,12 +142,23 @@ TEST(Schedule, AFairPartGoesAfterLightResultsAndBeforeTheRestOfAHeavyOne) {
   EXPECT_THAT(Each(&Ration::grant, {heavy, owed, Ready(700)}), ElementsAre(100, 200, 700));
 }
 
-TEST(Schedule, FruitlessRunsTakeTurnsAndSmallRoundsDoNotPassALargeOne) {
+TEST(Schedule, FruitlessRunsTakeTurns) {
   Claim cheaper = Sampling(900);
   cheaper.price /= 2;
   cheaper.least = 10;
   EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50)}), ElementsAre(0, 900));
-  EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50), Ready(750)}), ElementsAre(0, 0, 750));
+}
+
+TEST(Schedule, ARunThatSeemsToPassItsReservationGoesBeforeFairParts) {
+  Claim bystander = Ready(1'500, 900);
+  bystander.begun = true;
+  bystander.round = 300;
+  Claim flooded = Sampling(0);
+  flooded.fair_part = 1'000;
+  std::vector claims(8, flooded);
+  claims.push_back(bystander);
+  EXPECT_TRUE(Each(&Ration::assured, claims).back());
+  EXPECT_EQ(Each(&Ration::grant, claims).back(), 300);
 }
 
 using ScheduledNode = Rig;

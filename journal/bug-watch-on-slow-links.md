@@ -11,3 +11,5 @@
 **A first try** opened the second stream again at the next heartbeat. That kept `watch` 4 to 5 s behind, where one stream is 2 s behind.
 
 **Cost.** While it has one stream, a planner's failure can cost `watch` 1.75 s, and more after a stall in mid-line.
+
+**The third fix first kept its longer patience for good,** as its reviewer showed (`stall_patience_stays`). Five seconds after the last stall, the streams are now opened again between two lines.

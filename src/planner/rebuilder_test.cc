@@ -161,6 +161,16 @@ TEST_F(EndingQueryTest, StillOwesItsLastWindows) {
   EXPECT_TRUE(Catalogs() == before_);
 }
 
+TEST_F(EndingQueryTest, KnownBugThoseThatTookItsPlaceStillFitAfterAnUpgrade) {
+  ending_.window.reset();
+  ASSERT_TRUE(Submit(ending_).ok());
+  time_.RunFor(3 * kLength);
+  ASSERT_GT(FillUp("old"), 0);
+  time_.RunFor(3 * kLength);
+  Upgrade();
+  EXPECT_EQ(Latest()->catalog.failed.size(), 0);
+}
+
 TEST_F(EndingQueryTest, RunsUntilItsNextVersionBegins) {
   const SharedSnapshot latest = Latest();
   for (planning::Change& change : ending_.changes) {

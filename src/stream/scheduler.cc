@@ -170,8 +170,8 @@ class Allotment {
 
 // What no run that can finish has a use for goes to the others, whatever their allowances. Those
 // that had too few rows take turns.
-void GrantTheRest(std::span<const Claim> claims, int64_t available, std::vector<size_t> order,
-                  std::vector<Ration>& rations) {
+void GrantTheRest(std::span<const Claim> claims, const Supply& supply, int64_t available,
+                  std::vector<size_t> order, std::vector<Ration>& rations) {
   std::ranges::stable_sort(order, {}, [&](size_t i) {
     return std::pair(claims[i].handicap > 0, claims[i].fruitless ? claims[i].had : 0);
   });
@@ -179,6 +179,8 @@ void GrantTheRest(std::span<const Claim> claims, int64_t available, std::vector<
     Ration& ration = rations[i];
     if (ration.finishes || claims[i].all_or_nothing) continue;
     const int64_t grant = std::min(claims[i].round, ration.grant + available);
+    // Or smaller rounds could pass it for ever.
+    if (grant < claims[i].least) available -= std::min(claims[i].least, supply.most_held);
     if (grant < claims[i].least || grant <= ration.grant) continue;
     available -= grant - std::exchange(ration.grant, grant);
     ration.allowance = std::max(ration.allowance, grant);
@@ -222,12 +224,14 @@ std::vector<Ration> Divide(std::span<const Claim> claims, const Supply& supply) 
       const int64_t grant = std::max(
           std::min({claim.round, firm[i], room / std::max<int64_t>(naming--, 1)}), claim.least);
       const bool owed = firm[i] > 0 || IsOwed(claim);
+      // A fair part holds room for a round that does not fit yet.
+      const bool fair = claim.begun && IsOwed(claim);
       if (owed && grant <= room) ration.grant = grant;
-      available -= ration.grant;
+      available -= fair && ration.grant == 0 ? std::min(grant, supply.most_held) : ration.grant;
     }
   }
 
-  GrantTheRest(claims, available - supply.kept - unheld_needs, std::move(order), rations);
+  GrantTheRest(claims, supply, available - supply.kept - unheld_needs, std::move(order), rations);
   return rations;
 }
 

@@ -142,11 +142,12 @@ TEST(Schedule, AFairPartGoesAfterLightResultsAndBeforeTheRestOfAHeavyOne) {
   EXPECT_THAT(Each(&Ration::grant, {heavy, owed, Ready(700)}), ElementsAre(100, 200, 700));
 }
 
-TEST(Schedule, FruitlessRunsTakeTurns) {
+TEST(Schedule, FruitlessRunsTakeTurnsAndSmallRoundsDoNotPassALargeOne) {
   Claim cheaper = Sampling(900);
   cheaper.price /= 2;
   cheaper.least = 10;
   EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50)}), ElementsAre(0, 900));
+  EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50), Ready(750)}), ElementsAre(0, 0, 750));
 }
 
 TEST(Schedule, ARunThatSeemsToPassItsReservationGoesBeforeFairParts) {

@@ -1,6 +1,9 @@
 // A node whose thread for heavy work has more than it can do.
 #include "stream/work_queue.h"
 
+#include <latch>
+
+#include "net/event_loop.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -99,6 +102,32 @@ TEST_F(WorkQueueTest, AResultThatAPauseHasMadeLateIsStillExact) {
   time_.After(4 * kWindow, [this] { hosts_[0].process->environment->Resume(); });
   Run(700 * kMillisecond);
   ExpectExact(queries_[0].name, kWindows, 5 * kWindow);
+}
+
+TEST(WorkQueue, KnownBugOrdinaryStepsDoNotWaitForCostlyOnes) {
+  std::latch costly_may_end(1);
+  net::EventLoop loop(1);  // As a stream node has.
+  const net::Cluster cluster;
+  const Timing timing(cluster.config.window_length);
+  NodeClock clock(loop, timing);
+  TupleBudget budget(clock, timing, 0);
+  const Roster roster;
+  const Context context{cluster, 0, loop, timing, clock, budget, roster};
+  const planning::PlannedQuery query;
+  const Pending pending{.query = &query,
+                        .succession = {query, std::make_shared<std::vector<uint32_t>>(1)}};
+
+  WorkQueue queue(context);
+  std::vector<std::shared_ptr<WorkQueue::Step>> steps;
+  int ended = 0;
+  const auto add = [&](Effort effort, std::function<void()> work) {
+    steps.push_back(queue.Add(pending, effort, std::move(work), [&] { ++ended; }));
+  };
+  for (int i = 0; i < 3; ++i) add(Effort::kCostly, [&] { costly_may_end.wait(); });
+  for (int i = 0; i < 3; ++i) add(Effort::kOrdinary, [] {});
+  EXPECT_TRUE(loop.RunUntil([&] { return ended == 3; }, kSecond).ok());
+  costly_may_end.count_down();
+  EXPECT_TRUE(loop.RunUntil([&] { return ended == 6; }, 10 * kSecond).ok());
 }
 
 TEST(Worker, NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt) {

@@ -180,7 +180,7 @@ Eight cores, with the machine's load at 30 to 95 on 32. The reference checked 1%
 | the least round and the reserve | Passed, with all queries checked. | 127, 132 |
 | and the rule on prices | Passed twice. | 143, 165; 150, 90 |
 | [less that rule](bug-fair-parts.md), and no round holds room | **Failed** twice, on `_55`. A third run was stopped. | 23, 8; 21, 9 |
-| rounds hold room again, but not what is kept: **as landed** | Passed twice. | |
+| rounds hold room again, but not what is kept: **as landed** | Passed three times. | |
 
 With the rule on prices, `simulate --seeds 1500` passed. `run short` and `run crowded --seed 1`, with a tenth of its queries checked, passed on the build before that,
 which priced a locked-out result at half as much.

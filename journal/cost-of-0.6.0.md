@@ -37,3 +37,14 @@ With the margin of registers, the stretches and the changes to slow runs, on see
 | `small-surge`: exact of 1,994 | 1,921; 1,916; 1,915 | 1,920; 1,922; 1,914 |
 | `small-surge`: delivery at p99 | 2.64; 2.68; 2.68 s | 2.64; 2.60; 2.64 s |
 | CPU for both runs and their checks | 191; 212; 194 s | 210; 201; 195 s |
+
+With fair parts, the rate of mirrors and the limit on mirrors' memory, on seed 905. All results were checked:
+
+| at 03d0355 | 0.5.0 | with the fixes |
+|---|---|---|
+| wrong, missing, doubled, late or refused | 0 | 0 |
+| `small-storm`: exact results | all | all, with 2 to 4% more tuples |
+| `small-surge`: exact of 1,994 | 1,909; 1,913; 1,910 | 1,906; 1,914; 1,910 |
+| `small-surge`: attack rows named | 65.1; 62.9; 64.4% | 63.9; 64.1; 63.8% |
+| `small-surge`: delivery at p99 | 2.92; 2.92; 2.76 s | 2.92; 2.92; 2.92 s |
+| CPU for both runs and their checks | 199; 191; 190 s | 197; 193; 196 s |

@@ -24,7 +24,8 @@ constexpr int64_t kSlicesToAwaitPlan = 10;
 // not wait for them.
 constexpr int64_t kPreparingFraction = 10;
 constexpr int64_t kPausingFraction = 20;
-constexpr Window kWindowsAheadToRewind = 3;
+// Going back reopens the source, which is not worth it to save one window.
+constexpr Window kWindowsAheadToRewind = 1;
 constexpr size_t kMaxFocusMessages = 4'096;
 
 }  // namespace
@@ -110,7 +111,7 @@ void SwitchNode::NoteClock(Nanos now) {
   MarkGap(WindowAt(before));
 }
 
-// The clock was far ahead and has been put right. Windows that nobody has read may be forgotten.
+// The clock was ahead and has been put right. Windows that nobody has read may be forgotten.
 bool SwitchNode::ShouldRewind(Nanos now) const {
   const Window due = cluster_.timeline.AtOrAfter(WindowAt(now));
   return pump_.CanReopen() && WindowAt(now) + kWindowsAheadToRewind < gap_through_ &&

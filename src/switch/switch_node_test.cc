@@ -368,7 +368,7 @@ TEST_F(LiveSwitchTest, ForgetsWhatItCountedBeforeASlowClockWasPutRight) {
 }
 
 TEST_F(LiveSwitchTest, ForgetsWhatItCountedBeforeAFastClockWasPutRight) {
-  EXPECT_EQ(StatesWith(2 * kLength, [](Nanos) { return 0; }), "UUUUUCC");
+  EXPECT_EQ(StatesWith(2 * kLength, [](Nanos) { return 0; }), "UUUCCCC");
 }
 
 TEST_F(LiveSwitchTest, NoticesAFastSlew) {
@@ -379,6 +379,19 @@ TEST_F(LiveSwitchTest, NoticesAFastSlew) {
 TEST_F(LiveSwitchTest, DriftAndASmallStepCostNothing) {
   const auto drift = [](Nanos time) { return 90 * kMillisecond + time / 1'000; };
   EXPECT_EQ(StatesWith(0, drift), "CCCCCCC");
+}
+
+TEST_F(RunningSwitchTest, CountsAgainSoonAfterAClockSecondsAheadIsPutRight) {
+  Window window = 0;
+  for (const Nanos error : {4 * kSecond, 7 * kSecond, 10 * kSecond}) {
+    RunTo(window + 0.1);
+    environment_.SetClockError(error);
+    RunTo(window + 1.7);
+    environment_.SetClockError(0);
+    RunTo(window + 6.05);
+    EXPECT_EQ(States(window + 2, window + 5), "CCCC") << error;
+    window += 6;
+  }
 }
 
 TEST_F(RunningSwitchTest, RecoversFromAClockHoursAhead) {

@@ -10,6 +10,7 @@ import socket
 import tomllib
 from pathlib import Path
 
+from link import Link
 from local_cluster import DEMO, ClusterTestCase, eventually, fetch, needlepoint
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -238,6 +239,19 @@ class LiveViewTest(PageTestCase):
             self.browser.get(address)
         self.add_query("total")
         self.see("#detail .badge", "exact")
+
+    def test_events_go_on_after_their_connection_falls_silent(self):
+        self.start_quiet()
+        link = Link(self.processes("planner")[0]["api"])
+        self.addCleanup(link.close)
+        self.browser.get(f"http://{link.address}/")
+        self.add_query("first")
+        self.see("#events", "first")
+        link.silence_event_streams()
+        self.add_query("second")
+        self.see("#alerts", "second")
+        self.see("#events", "second")
+        self.assertEqual(self.texts("#events a"), ["second", "first"])
 
     def test_a_removed_query_leaves_no_figures(self):
         self.start_quiet()

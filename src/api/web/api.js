@@ -1,6 +1,7 @@
 // Calls the planner that served the page.
 
 const TIMEOUT_MS = 20_000;
+const SILENCE_MS = 8_000; // Even a quiet stream gets an id four times a second.
 const CHANGE_TRIES = 3;
 const RETRY_MS = 1_000;
 const IN_DOUBT = [0, 503]; // No answer, or none from the store.
@@ -62,10 +63,19 @@ export async function change(request) {
 }
 
 // Yields server-sent events as {id, event, data}. EventSource cannot send a token.
+// Throws if the connection falls silent, as nothing else may ever close it.
 export async function* stream(path, signal) {
-  const reader = (await send(path, { signal })).body.pipeThrough(new TextDecoderStream()).getReader();
+  const silence = new AbortController();
+  const inTime = (promise) => {
+    const timer = setTimeout(() => silence.abort(), SILENCE_MS);
+    return promise.finally(() => clearTimeout(timer));
+  };
+  const response = await inTime(send(path, { signal: AbortSignal.any([signal, silence.signal]) }));
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
-  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+  for (;;) {
+    const piece = await inTime(reader.read());
+    if (piece.done) return;
     const blocks = (rest + piece.value).split("\n\n");
     rest = blocks.pop();
     for (const block of blocks) {

@@ -54,5 +54,5 @@ Later testers left these.
 | A kill 5 s after the close makes an overloaded node's joins late | Seen in 2 of 5 runs. Not looked into |
 | Reservations that shrink when a stream node leaves may not grow back; a relabel that races a replan is admitted as a newcomer | Only read. Not looked into |
 | A first start stalls if each switch's file lists only itself; a switch that was renamed and moved since a backup leaves its old name missing | Seen twice, and once. Not looked into |
-| The page may never load below 1 Mbit/s, and its stream has no timeout; `query_value` ranks by the first value, not by `top`'s | Only read. Not looked into |
+| The page may never load below 1 Mbit/s, and its stream has no timeout; `query_value` ranks by the first value, not by `top`'s | The last two are true; fixed ([stream](bug-page-silent-stream.md), [`query_value`](bug-metrics-first-value.md)). The first was not looked into |
 | A crowded store may refuse a `--prune` that only removes | Only read. Not looked into |

@@ -18,7 +18,7 @@ inline constexpr int kMaxPlansAtOnce = 4;           // Dry runs, which a read to
 inline constexpr int64_t kRequestsPerSecond = 500;  // From one address.
 inline constexpr int64_t kRequestBurst = 1'000;
 inline constexpr int64_t kMaxExpiringWindows = 1'200;
-inline constexpr size_t kMaxMetricRowsPerQuery = 10;
+inline constexpr size_t kMaxMetricRowsPerColumn = 10;
 
 inline constexpr size_t kMaxBatchEvents = 500;  // In one post to a webhook that takes batches.
 inline constexpr size_t kMaxBatchBytes = 1 << 20;

@@ -130,17 +130,14 @@ void AddResult(Families& out, const std::string& name, const ResultBoard::Query&
   out.Add("query_rows", "Rows in a query's latest result.", latest.rows, labels);
   out.Add("query_delay_seconds", "From the close to the commit of a query's latest result.",
           ToSeconds(latest.delay), labels);
-  std::set<std::string> keys;  // Rows are a bag, but a series may come only once.
-  for (const ResultBoard::Row& row : query.latest.largest) {
-    const std::string key = KeyLabel(row.key);
-    if (!keys.insert(key).second) continue;
-    const Json values = row.values.empty() ? Json{{"", 1}} : row.values;
-    for (const auto& [column, value] : values.items()) {
-      if (!value.is_number()) continue;
-      out.Add("query_value",
-              "The largest rows of a query's latest result; lower bounds if degraded.",
-              value.get<double>(), {{"query", name}, {"key", key}, {"column", column}});
-    }
+  // Rows are a bag, but a series may come only once.
+  std::set<std::pair<std::string, std::string>> series;
+  for (const ResultBoard::Value& value : query.latest.largest) {
+    const std::string key = KeyLabel(value.key);
+    if (!series.emplace(key, value.column).second) continue;
+    out.Add("query_value",
+            "The largest values of a query's latest result; lower bounds if degraded.",
+            value.number, {{"query", name}, {"key", key}, {"column", value.column}});
   }
 }
 

@@ -9,20 +9,32 @@
 namespace needlepoint::api {
 namespace {
 
-// Ranks the rows in place, as there may be 100,000.
-std::vector<ResultBoard::Row> LargestRows(const planner::ResultView& result) {
-  if (result.rows().empty()) return {};
-  const Json values = result.ValuesOf(result.rows().front());
-  std::vector<const Json*> rows;
-  for (const Json& row : result.rows()) rows.push_back(&row);
-  const size_t kept = std::min<size_t>(rows.size(), kMaxMetricRowsPerQuery);
-  std::ranges::partial_sort(rows, rows.begin() + kept, [&](const Json* a, const Json* b) {
-    if (values.empty()) return *a < *b;
-    return a->value(values.begin().key(), Json()) > b->value(values.begin().key(), Json());
+// Ranks the rows in place, as there may be 100,000. Ties go to the smaller row.
+std::vector<ResultBoard::Value> LargestIn(const planner::ResultView& result,
+                                          const std::string& column) {
+  std::vector<std::pair<double, const Json*>> rows;
+  for (const Json& row : result.rows()) {
+    const Json value = column.empty() ? Json(1) : row.value(column, Json());
+    if (value.is_number()) rows.emplace_back(value.get<double>(), &row);
+  }
+  const size_t kept = std::min(rows.size(), kMaxMetricRowsPerColumn);
+  std::ranges::partial_sort(rows, rows.begin() + kept, [](const auto& a, const auto& b) {
+    return a.first != b.first ? a.first > b.first : *a.second < *b.second;
   });
   rows.resize(kept);
-  std::vector<ResultBoard::Row> largest;
-  for (const Json* row : rows) largest.push_back({result.KeyOf(*row), result.ValuesOf(*row)});
+  std::vector<ResultBoard::Value> largest;
+  for (const auto& [number, row] : rows) largest.push_back({result.KeyOf(*row), column, number});
+  return largest;
+}
+
+// A result does not say which of its columns matters, so each is ranked by itself.
+std::vector<ResultBoard::Value> LargestValues(const planner::ResultView& result) {
+  if (result.rows().empty()) return {};
+  const Json values = result.ValuesOf(result.rows().front());
+  if (values.empty()) return LargestIn(result, "");
+  std::vector<ResultBoard::Value> largest;
+  for (const auto& value : values.items())
+    std::ranges::move(LargestIn(result, value.key()), std::back_inserter(largest));
   return largest;
 }
 
@@ -34,7 +46,7 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const planner::SharedRecord
   Digest digest{.record = record,
                 .rows = result->rows().size(),
                 .affected = result->json()["affected"].size(),
-                .largest = LargestRows(*result)};
+                .largest = LargestValues(*result)};
   for (const Json& entry : result->json()["affected"]) {
     digest.reasons.insert(entry.value("reason", ""));
     for (const std::string name : entry.value("switches", Json::array()))

@@ -17,9 +17,10 @@ struct ResultBoard {
     size_t rows = 0;
     Nanos delay = 0;  // From the window's close to the commit.
   };
-  struct Row {
+  struct Value {
     Json key;
-    Json values;
+    std::string column;  // Empty for a row without values, which counts as 1.
+    double number = 1;
   };
   // All that the board needs of one result.
   struct Digest {
@@ -28,7 +29,7 @@ struct ResultBoard {
     size_t affected = 0;
     std::set<std::string> reasons;
     std::set<std::string> missing;  // Switches.
-    std::vector<Row> largest;       // By their first value.
+    std::vector<Value> largest;     // Of each column, the largest first.
   };
   struct Query {
     std::deque<Summary> recent;  // Never empty.

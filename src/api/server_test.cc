@@ -261,6 +261,19 @@ TEST_F(ServerTest, MetricsShowOnlyTheLargestRows) {
   EXPECT_THAT(metrics, testing::Not(HasSubstr("0.0.0.90")));
 }
 
+TEST_F(ServerTest, MetricsShowTheLargestOfEachValue) {
+  Start();
+  ASSERT_TRUE(Connect()->Change(Adding("q")).ok());
+  query::Result result = TestResult("q", first_ + 2);
+  result.columns.push_back({"bytes", Type::kNumber, true});
+  for (uint32_t i = 1; i <= 100; ++i) result.rows.push_back({Prefix::V4(i), i, 1'000 - i});
+  Commit({result});
+  const std::string metrics = Http("GET /metrics");
+  EXPECT_THAT(metrics, HasSubstr(R"(key="0.0.0.100",column="n"} 100)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(key="0.0.0.1",column="bytes"} 999)"));
+  EXPECT_THAT(metrics, testing::Not(HasSubstr("0.0.0.11")));
+}
+
 TEST_F(ServerTest, AQueryKeepsItsMetricsUntilItsScheduledRemoval) {
   Start();
   ASSERT_TRUE(Connect()->Change(Adding("q")).ok());

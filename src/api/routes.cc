@@ -305,20 +305,21 @@ void Routes::Events(const Call& call, const Respond& respond) {
   OpenEventStream(node_, node_.events(), "alert", call, respond);
 }
 
-void Routes::Alerts(const Call& /*call*/, const Respond& respond) {
-  const auto answer = [this, respond](const planner::OpenAlerts& open) {
+void Routes::Alerts(const Call& /*call*/, const Respond& respond) { alerts_.Get(respond); }
+
+void Routes::ListAlerts(const Respond& respond) {
+  const auto answer = [this, respond](planner::OpenAlerts open) {
     std::map<std::string, planner::SharedRecord> latest;
     for (const auto& [query, alerts] : open) {
       const auto seen = results_.queries.find(query);
       if (seen != results_.queries.end()) latest[query] = seen->second.latest.record;
     }
     node_.context().Compute(
-        [config = node_.context().cluster.config, open, latest = std::move(latest)] {
-          return Reply::Of(FiringJson(config, open, latest));
-        },
+        [config = node_.context().cluster.config, open = std::move(open),
+         latest = std::move(latest)] { return Reply::Of(FiringJson(config, open, latest)); },
         respond);
   };
-  planner::ReadOpenAlerts(node_.context().store, OrFail<planner::OpenAlerts>(respond, answer));
+  planner::ReadOpenAlerts(node_.context(), OrFail<planner::OpenAlerts>(respond, answer));
 }
 
 void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
@@ -329,7 +330,7 @@ void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
                                    alerts.ok() ? &*alerts : nullptr)});
   };
   if (!node_.leadership().StoreReachable()) return answer(absl::UnavailableError(""));
-  planner::ReadOpenAlerts(node_.context().store, answer);
+  planner::ReadOpenAlerts(node_.context(), answer);
 }
 
 void Routes::File(const Call& call, const Respond& respond) {

@@ -7,6 +7,7 @@
 #include "api/board_feeder.h"
 #include "api/health.h"
 #include "api/result_board.h"
+#include "api/shared_reply.h"
 #include "planner/planner_node.h"
 
 namespace needlepoint::api {
@@ -46,6 +47,7 @@ class Routes {
   void File(const Call& call, const Respond& respond);
 
   Health JudgeCluster(const planner::Snapshot* snapshot) const;
+  void ListAlerts(const Respond& respond);
   void WithHistory(std::function<void()> then);
   void RecallPage();
   void EndRecall();
@@ -60,6 +62,7 @@ class Routes {
   const Window started_;  // This planner has seen every result from this window on.
   ResultBoard results_;
   BoardFeeder feeder_{node_.context(), results_};
+  SharedReply alerts_{std::bind_front(&Routes::ListAlerts, this)};
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;

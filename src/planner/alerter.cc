@@ -14,6 +14,7 @@ const std::string kStatePrefix = "alerts/state/";
 constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 1;
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
+constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
 
 absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
   OpenAlerts open;
@@ -61,11 +62,15 @@ void ReadCatalogOf(store::Store& store, Window window, const Callback<store::Cat
 
 }  // namespace
 
-void ReadOpenAlerts(store::Store& store, Callback<OpenAlerts> done) {
-  store.Run({.then = {store::Get(store::PrefixRange(kStatePrefix))}},
-            [done](absl::StatusOr<store::TxnResult> read) {
-              done(read.ok() ? DecodeStates(read->entries[0]) : read.status());
-            });
+void ReadOpenAlerts(const Context& context, Callback<OpenAlerts> done) {
+  const auto decode = [&context, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
+    if (!read.ok()) return done(read.status());
+    size_t bytes = 0;
+    for (const store::Entry& state : read->entries[0]) bytes += state.value.size();
+    if (bytes <= kMaxPackedBytesOnLoop) return done(DecodeStates(read->entries[0]));
+    context.Compute([states = std::move(read->entries[0])] { return DecodeStates(states); }, done);
+  };
+  context.store.Run({.then = {store::Get(store::PrefixRange(kStatePrefix))}}, decode);
 }
 
 void Alerter::SetActive(bool active) {

@@ -23,7 +23,7 @@ inline constexpr const char* kAlertCursorKey = "alerts/cursor";
 
 using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
 
-void ReadOpenAlerts(store::Store& store, Callback<OpenAlerts> done);
+void ReadOpenAlerts(const Context& context, Callback<OpenAlerts> done);
 
 class Alerter {
  public:

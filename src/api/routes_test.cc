@@ -1,0 +1,110 @@
+#include "api/routes.h"
+
+#include <ctime>
+
+#include "base/hash.h"
+#include "planner/test_planners.h"
+
+namespace needlepoint::api {
+namespace {
+
+using testing::HasSubstr;
+
+class RoutesTest : public planner::PlannersTest {
+ protected:
+  RoutesTest() {
+    Start();
+    routes_.emplace(Node(), AccessControl(false, std::nullopt), nullptr);
+    Change(planner::TestChange(planner::TestSource("q")));
+  }
+
+  void Commit(Window window, const std::map<std::string, int64_t>& rows) {
+    time_.RunUntil((window + 1) * kLength);
+    planner::PutResults(database_, {planner::TestResult("q", window, rows)}, window);
+    time_.RunFor(2 * planner::kBeat);
+  }
+
+  // Empty until the reply has come.
+  const std::string& Get(const std::string& path) {
+    std::string& body = bodies_.emplace_back();
+    routes_->Answer({.method = "GET", .path = path}, [&body](Reply reply) { body = reply.body; });
+    return body;
+  }
+
+  planner::SlowEnvironment& environment() { return planners_[0]->environment; }
+
+  std::optional<Routes> routes_;
+  std::deque<std::string> bodies_;
+};
+
+TEST_F(RoutesTest, ManyAlertsAreUnpackedOffTheEventLoop) {
+  std::map<std::string, int64_t> rows;
+  for (uint32_t i = 0; i < planner::kMaxAlertsPerQuery; ++i)
+    rows[FormatPrefix(Prefix::V4(static_cast<uint32_t>(Mix(i, 1))))] = i;
+  Commit(kFirst + 1, rows);
+  environment().SetOffloadTime(100 * kMillisecond);
+  const std::string& metrics = Get("/metrics");
+  time_.RunFor(90 * kMillisecond);
+  EXPECT_TRUE(metrics.empty());
+  time_.RunFor(kSecond);
+  EXPECT_THAT(metrics, HasSubstr("needlepoint_alerts_firing 1000\n"));
+}
+
+TEST_F(RoutesTest, ManyReadersOfAlertsShareTheWork) {
+  Commit(kFirst + 1, {{"192.0.2.7", 1'000}});
+  environment().SetOffloadTime(100 * kMillisecond);
+  for (int i = 0; i < 50; ++i) Get("/v1/alerts");
+  time_.RunFor(kSecond);
+  EXPECT_THAT(bodies_, testing::Each(HasSubstr("192.0.2.7")));
+}
+
+TEST_F(RoutesTest, AReaderOfAlertsGetsNoListFromBeforeItsRequest) {
+  Commit(kFirst + 1, {{"192.0.2.7", 1'000}});
+  environment().next_work_takes = 3 * kLength;
+  const std::string& first = Get("/v1/alerts");
+  Commit(kFirst + 2, {{"192.0.2.7", 1'000}, {"192.0.2.8", 1'000}});
+  ASSERT_TRUE(first.empty());
+  const std::string& second = Get("/v1/alerts");
+  time_.RunFor(3 * kLength);
+  EXPECT_THAT(first, HasSubstr("192.0.2.7"));
+  EXPECT_THAT(second, HasSubstr("192.0.2.8"));
+}
+
+TEST_F(RoutesTest, AlertsAreListedAgainOnceTheStoreIsBack) {
+  Commit(kFirst + 1, {{"192.0.2.7", 1'000}});
+  planners_[0]->store.cut_off = true;
+  for (int i = 0; i < 3; ++i) Get("/v1/alerts");
+  time_.RunFor(3 * kSecond);
+  EXPECT_THAT(bodies_, testing::Each(HasSubstr("error")));
+  planners_[0]->store.cut_off = false;
+  const std::string& list = Get("/v1/alerts");
+  time_.RunFor(kSecond);
+  EXPECT_THAT(list, HasSubstr("192.0.2.7"));
+}
+
+// Work is in processor time, and is compared only with other work.
+TEST_F(RoutesTest, KnownBugListingAnAlertDoesNotReadAllThatIsInDoubtAgain) {
+  query::Result result = planner::TestResult("q", kFirst + 1, {{"192.0.2.7", 1'000}});
+  for (uint32_t i = 0; i < 10'000; ++i)
+    result.affected.push_back({.keys = {{"ip.dst", Value(Prefix::V4(i))}}});
+  const auto work_of = [](const std::function<void()>& task) {
+    const std::clock_t before = std::clock();
+    task();
+    return std::clock() - before;
+  };
+  const std::string line = query::FormatResult(result);
+  const auto one_reading = work_of([&] { ASSERT_TRUE(planner::ResultView::Parse(line).ok()); });
+  time_.RunUntil((kFirst + 2) * kLength);
+  planner::PutResults(database_, {result}, kFirst + 1);
+  time_.RunFor(2 * planner::kBeat);
+
+  const auto listing = work_of([&] {
+    Get("/v1/alerts");
+    time_.RunFor(10 * kMillisecond);
+  });
+  ASSERT_THAT(bodies_.back(), HasSubstr(R"("answer":"present")"));
+  EXPECT_LT(listing, one_reading / 4);
+}
+
+}  // namespace
+}  // namespace needlepoint::api

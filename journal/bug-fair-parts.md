@@ -22,6 +22,15 @@ Two versions of a simulator test for the third cause passed with and without it,
 | `surge_throttles_missed` | shows | does not, in two runs |
 | `fair_parts_name_nothing`, rows | 13 and 20 | 62 |
 
-**Open,** with no test. 62 rows are still under half of what they named before fair parts. In the tightest replays the bystander is still throttled: 8 results over nine replays, against 20 before fair parts.
+**Open.** 62 rows are still under half of what they named before fair parts. In the tightest replays the bystander is still throttled: 8 results over nine replays, against 20 before fair parts.
+
+The simulator shows both, with four switches and one node of 600 tuples a second. No fix was tried.
+
+| expected failure | shows | with the trigger left out |
+|---|---|---|
+| `TinyBudget.KnownBugMostOfSixteen...` | Sixteen counts name no victim in four windows, on three seeds. | Four name 40 rows. With ten times the budget, all sixteen name some. |
+| `TinyBudget.KnownBugSixteenFloodedCountsLeave...` | A query that takes 804 tuples in every window is `throttled` in all four. | Beside one flooded count, or sixteen calm ones, it is exact. |
+
+That bystander is over its reservation, and relies on the promise about usual needs. One of 684 tuples stayed exact, and so did every one within its reservation that we tried.
 
 **Test.** `Schedule.ARunThatSeemsToPassItsReservationGoesBeforeFairParts`.

@@ -192,7 +192,9 @@ which priced a locked-out result at half as much.
   cost light results their promptness, and we did not try. `ScheduledNode.KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle` is expected to fail.
 - A fair part is due on each part's node. Where light results fill that node, the part gets little. If they fill all, a query that was dear and has turned light
   can stay throttled: `CrowdedNodes.KnownBugAQueryRecovers...`. We did not trace it.
-- A sample that is larger than a part's usual size, as `many_source_ddos_39`'s, is still cut off. That query names next to nothing, as before.
+- A sample that is larger than a part's usual size, as `many_source_ddos_39`'s, is still cut off. That query names next to nothing, as before: `Starvation.KnownBugASampleOfOverAQuarter...`.
+  Without the cap on `Claim::least` in `Job::MakeClaim`, that test's two queries name a victim in every window on five seeds of five, and with it on none. The cap stays:
+  without it, three or four such queries named more in all but left one with nothing, and sixteen named fewer.
 - `carpet_bombing_24` needs 6,500 tuples instead of 800 in about one window of 30, and is then degraded in that one and often the next.
 - A result that is keyed by source covers all keys in a flood's first window: `Starvation.KnownBugAResultKeyedBySource...`.
 - Queries that were added later still lose lent room to newer ones. We made no attempt on that.

@@ -18,6 +18,8 @@ One window at a hundredth of the rate and of 14 GB, with 40 victims of the full 
 At a fortieth of the rate, a surge window of seed 503 with all 500 queries took 255 CPU seconds and 6 GB before the fix. The full size was not run again.
 
 **Left.** A threshold among the victims' own counts, as in the last row, needs their exact sets: 20 bytes a pair, over several readings. No bound can decide that.
+`SieveTest.KnownBugHostsAtAThresholdTakeFewReadings` shows it: sixteen hosts of 60,000 sources take 16 readings at a threshold of 59,999, and at most four at 50,000. The answers are right.
+Writing the pairs to disk would save the readings, and was not tried.
 
 **Cost.** The filter may take twice the memory, within `--memory`.
 

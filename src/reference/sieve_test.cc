@@ -126,6 +126,13 @@ TEST_F(SieveTest, HostsJustOverAThresholdAreSettledToo) {
   EXPECT_EQ(readings_, 2);
 }
 
+// No bound can settle these, so each is counted exactly. A sieve itself takes up to three readings.
+TEST_F(SieveTest, KnownBugHostsAtAThresholdTakeFewReadings) {
+  for (uint32_t host = 1; host <= 16; ++host) Flood(host, 60'000);
+  EXPECT_EQ(Hosts(kSources + " | filter n > 59999 | map ip.dst", kLittleMemory).size(), 16);
+  EXPECT_LE(readings_, 4);
+}
+
 TEST_F(SieveTest, AKeyNearAnyTestIsCountedExactly) {
   Flood(1, 40'000, 2);
   Flood(2, 40'001);

@@ -18,7 +18,6 @@ using testing::SizeIs;
 
 constexpr Window kFloodStart = kFirstWindow + 2;
 constexpr int kFloodWindows = 4;
-constexpr int kSourcesPerVictim = 4'000;
 
 class Starvation : public testing::Test {
  protected:
@@ -36,11 +35,11 @@ class Starvation : public testing::Test {
     const auto network = static_cast<uint32_t>(workload_.first_queries.size());
     workload_.first_queries.push_back(query::CompileBody(
         fmt::format("packets | filter ip.dst in 10.{}.0.0/16 | distinct ip.dst, ip.src"
-                    " | reduce n = count() by ip.dst | filter n > 600 | map ip.dst",
-                    network),
+                    " | reduce n = count() by ip.dst | filter n > {} | map ip.dst",
+                    network, threshold_),
         name));
     for (Window window = kFloodStart; window < kFloodStart + kFloodWindows; ++window) {
-      for (uint32_t i = 0; i < victims * kSourcesPerVictim; ++i) {
+      for (uint32_t i = 0; i < victims * sources_per_victim_; ++i) {
         const Flow flow{Prefix::V4(static_cast<uint32_t>(dice_.Next())),
                         Prefix::V4(10 << 24 | network << 16 | i % victims), 40'000, 80};
         workload_.packets.push_back({static_cast<uint32_t>(dice_.Below(4)),
@@ -67,6 +66,8 @@ class Starvation : public testing::Test {
   }
 
   std::map<std::string, std::vector<nlohmann::json>> results_;  // Of the flood's windows, by query.
+  int threshold_ = 600;
+  uint32_t sources_per_victim_ = 4'000;
   Dice dice_{1};
   Workload workload_;
 };
@@ -92,6 +93,65 @@ TEST_F(Starvation, KnownBugAResultKeyedBySourceListsItsAffectedKeysInAFloodsFirs
   RunFlood();
   for (const nlohmann::json& entry : results_.at("sources").at(0)["affected"])
     EXPECT_NE(entry["keys"].value("ip.src", "0.0.0.0/0"), "0.0.0.0/0");
+}
+
+// The sample that proves a count over 600 is about 205 tuples.
+TEST_F(Starvation, KnownBugASampleOfOverAQuarterOfAShareNamesItsVictim) {
+  workload_.cluster.config.budget = 300;
+  AddFloodedQuery("a", 8);
+  AddFloodedQuery("b", 8);
+  RunFlood();
+  EXPECT_THAT(RowsOf("a"), AllOf(SizeIs(kFloodWindows), Each(Ge(1))));
+  EXPECT_THAT(RowsOf("b"), AllOf(SizeIs(kFloodWindows), Each(Ge(1))));
+}
+
+class TinyBudget : public Starvation {
+ protected:
+  static constexpr uint32_t kSteadyHosts = 200;
+
+  TinyBudget() { workload_.cluster.config.budget = 600; }
+
+  void AddFloodedQueries(int count, uint32_t victims) {
+    for (int i = 0; i < count; ++i) AddFloodedQuery(fmt::format("q{}", i), victims);
+  }
+
+  // How many name a victim in any window. Each proof takes under a quarter of the share.
+  ptrdiff_t NamingAmong(int queries) {
+    threshold_ = 100;
+    sources_per_victim_ = 1'000;
+    AddFloodedQueries(queries, 8);
+    RunFlood();
+    return std::ranges::count_if(
+        results_, [&](const auto& query) { return std::ranges::max(RowsOf(query.first)) > 0; });
+  }
+
+  // Of a query that takes about 800 tuples in every window, before the flood too.
+  std::vector<size_t> SteadyRowsBeside(int flooded_queries) {
+    AddFloodedQueries(flooded_queries, 4);
+    workload_.first_queries.push_back(query::CompileBody(
+        "packets | filter ip.dst in 192.168.0.0/16 | reduce n = count() by ip.dst", "steady"));
+    for (Window window = kFirstWindow; window < kFloodStart + kFloodWindows; ++window) {
+      for (uint32_t i = 0; i < 4 * kSteadyHosts; ++i) {
+        const Flow flow{Prefix::V4(1), Prefix::V4(192U << 24 | 168 << 16 | i / 4), 40'000, 80};
+        workload_.packets.push_back(
+            {i % 4, dice_.Between(StartOf(window), CloseOf(window) - 1), MakeTcp(flow, 0x02)});
+      }
+    }
+    RunFlood();
+    return RowsOf("steady");
+  }
+};
+
+TEST_F(TinyBudget, FourFloodedCountsAllNameVictims) { EXPECT_EQ(NamingAmong(4), 4); }
+
+TEST_F(TinyBudget, KnownBugMostOfSixteenFloodedCountsNameAVictim) { EXPECT_GT(NamingAmong(16), 8); }
+
+TEST_F(TinyBudget, OneFloodedCountLeavesASteadyQueryItsUsualTuples) {
+  EXPECT_THAT(SteadyRowsBeside(1), AllOf(SizeIs(kFloodWindows), Each(kSteadyHosts)));
+}
+
+TEST_F(TinyBudget, KnownBugSixteenFloodedCountsLeaveASteadyQueryItsUsualTuples) {
+  EXPECT_THAT(SteadyRowsBeside(16), AllOf(SizeIs(kFloodWindows), Each(kSteadyHosts)));
 }
 
 }  // namespace

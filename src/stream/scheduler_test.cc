@@ -193,6 +193,26 @@ TEST_F(CrowdedNodes, KnownBugAQueryRecoversThoughLightResultsFillEveryNode) {
   EXPECT_EQ(ExactAfterASpikeBeside(120), 6);
 }
 
+class FloodedNewcomers : public Rig {
+ protected:
+  // Of a running query that takes a fifth of the budget. The newcomers come after six windows.
+  void ExpectExactBeside(uint32_t newcomers) {
+    cluster_.config.budget = 8'000;
+    std::vector<planning::PlannedQuery> queries = {Divisible("running", 0)};
+    Publish(kFirst, queries);
+    for (uint32_t i = 0; i < newcomers; ++i)
+      queries.emplace_back(Divisible(fmt::format("new_{}", i), i)).split.leaves[0].view = 12'800;
+    Publish(kFirst + 6, queries);
+    Launch(8, 4);
+    ExpectExact("running", 10, 2 * kWindow);
+  }
+};
+
+TEST_F(FloodedNewcomers, ADearResultIsExactWithoutThem) { ExpectExactBeside(0); }
+
+// Their first rounds and fair parts go before it, and their load turns its parts away.
+TEST_F(FloodedNewcomers, KnownBugADearResultStaysExactBesideFour) { ExpectExactBeside(4); }
+
 // Room is kept for placing parts, for surprises and for the next window's light results.
 TEST_F(ScheduledNode, KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle) {
   constexpr int kWindows = 8;

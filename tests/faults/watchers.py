@@ -62,12 +62,7 @@ class StreamWatcher(Watcher):
         path = f"/v1/results?from={self._first_window}"
         headers = {"Last-Event-ID": self._last_id} if self._last_id else {}
         with contextlib.closing(self._deployment.send(planner, path, None, headers)) as connection:
-            response = connection.getresponse()
-            if response.status != 200:
-                raise ConnectionError(f"HTTP {response.status}: {response.read()!r}")
-            for event in _events(response):
-                if event.get("event") == "failure":
-                    raise ConnectionError(event["data"])
+            for event in _stream(connection):
                 self._last_id = event.get("id", self._last_id)
                 if event.get("event") == "result":
                     self._deliver(event["data"])
@@ -81,7 +76,7 @@ def stored_alerts(deployment, until_window):
     alerts = []
     with contextlib.closing(deployment.send(0, "/v1/events?from=oldest")) as connection:
         latest = time.monotonic()
-        for event in _events(connection.getresponse()):
+        for event in _stream(connection):
             if event.get("event") == "alert":
                 alerts.append(json.loads(event["data"]))
                 latest = time.monotonic()
@@ -90,6 +85,17 @@ def stored_alerts(deployment, until_window):
             elif time.monotonic() - latest > QUIET_SECONDS:
                 return alerts
     raise ConnectionError("the stream of alert events ended")
+
+
+def _stream(connection):
+    """The events of an answer. A refusal or a failure is raised, with the planner's reason."""
+    response = connection.getresponse()
+    if response.status != 200:
+        raise ConnectionError(f"HTTP {response.status}: {response.read()!r}")
+    for event in _events(response):
+        if event.get("event") == "failure":
+            raise ConnectionError(event["data"])
+        yield event
 
 
 def _events(response):

@@ -391,10 +391,14 @@ bool Puller::Overdue(const Link& link, Nanos awake) const {
 
 // When most switches were silent and one comes back, the fault was probably this node's.
 void Puller::ForgiveSilence() {
-  for (Link& link : links_) {
-    if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
-    link.silent = false;
-  }
+  for (uint32_t index = 0; index < links_.size(); ++index) ForgiveSilence(index);
+}
+
+void Puller::ForgiveSilence(uint32_t switch_index) {
+  if (switch_index >= links_.size()) return;
+  Link& link = links_[switch_index];
+  if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
+  link.silent = false;
 }
 
 std::optional<bool> Puller::Answers(uint32_t switch_index) {

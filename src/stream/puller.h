@@ -72,6 +72,9 @@ class Puller {
     return switch_index < links_.size() && Overdue(links_[switch_index], context_.clock.Awake());
   }
 
+  // If it owes an answer, the wait for that begins anew.
+  void ForgiveSilence(uint32_t switch_index);
+
   // Whether the switch answers this node just now. If that is not known yet, it is probed.
   std::optional<bool> Answers(uint32_t switch_index);
 

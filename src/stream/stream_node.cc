@@ -141,8 +141,13 @@ void StreamNode::FollowMembers(Window closing) {
   const auto plan = results_.plans().LatestLoaded(closing);
   const std::pair<Window, const planning::Plan*> source(closing, plan.get());
   if (plan && std::exchange(roster_of_, source) != source) {
-    roster_ = {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
-               planning::WitnessesIn(plan->members, plan->drains, closing)};
+    const Roster before =
+        std::exchange(roster_, {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
+                                planning::WitnessesIn(plan->members, plan->drains, closing)});
+    // While a switch was out it may have been off, and no peer was asked whether it hears it.
+    for (const uint32_t index : roster_.witnesses) {
+      if (!before.IsWitness(index)) puller_.ForgiveSilence(index);
+    }
     clock_.KeepOnlyVotesOf(roster_.witnesses);
   }
   const int64_t nodes = context_.nodes();

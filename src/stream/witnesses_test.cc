@@ -38,6 +38,28 @@ TEST_F(WitnessesTest, NodesStillRunPartsWhenDrainedSwitchesAreOff) {
   ExpectExact("wide", 6, kWindow);
 }
 
+TEST_F(WitnessesTest, ASwitchThatComesBackIsNotNamedWhileAPeerReachesIt) {
+  for (const char* name : {"a", "b", "c", "d"}) cluster_.topology.switches.push_back({name});
+  unpublished_.push_back(
+      {.from = kFirst, .queries = {Query("q", 0)}, .drains = {{"c", kFirst + 2, kFirst + 4}}});
+  Launch(3, 4);
+  time_.RunFor(kWindow + kSecond);
+  hosts_[0].lost_switches = {2};
+  ExpectExact("q", 8, kWindow);
+}
+
+TEST_F(WitnessesTest, ASwitchThatWasOffWhileItWasOutGetsTimeToAnswer) {
+  Publish(kFirst, {Query("q", 0)});
+  Launch(1, 4);
+  members_.switches[2].terms = {{0, kFirst + 2}, {kFirst + 6, kNever}};
+  Publish(kFirst + 2, {Query("q", 0)});
+  time_.RunUntil(Close(kFirst + 1) + kSecond);
+  switches_[2].deaf_until = Close(kFirst + 6) + kSecond / 10;  // As a new connection takes time.
+  time_.RunUntil(Close(kFirst + 7));
+  EXPECT_EQ(Results("q").at(2).missing, 1);
+  EXPECT_TRUE(Results("q").at(6).exact);
+}
+
 TEST_F(WitnessesTest, PreviousNamesRemovedSwitchesThatAreOffWithoutDelay) {
   planning::PlannedQuery query = Query("q", 0);
   query.split.leaves[0].lag = 1;

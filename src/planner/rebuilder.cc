@@ -7,6 +7,7 @@
 #include "base/wire.h"
 #include "planner/request.h"
 #include "query/compile.h"
+#include "store/former_plan.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
@@ -144,6 +145,51 @@ Plan Select(const Plan& all, const Catalog& catalog) {
   return plan;
 }
 
+// What takes a stored plan's place.
+struct Successor {
+  Plan plan;
+  Catalog catalog;
+};
+using Successors = std::vector<Successor>;
+
+Successors PlanAllAfresh(planning::Planner& planner, const std::vector<store::PlanHead>& heads,
+                         const std::vector<Catalog>& catalogs, Window settled, uint64_t secret) {
+  // The latest plan goes first, so that no query that has ended takes a running one's room.
+  Rebuilt rebuilt = PlanStanding(planner, catalogs.back(), secret);
+  Successors successors(heads.size());
+  for (size_t i = heads.size(); i-- > 0;) {
+    const Window last = i + 1 < heads.size() ? heads[i + 1].from - 1 : kNever;
+    PlanOwed(planner, catalogs[i], heads[i].from, {settled, last}, rebuilt);
+    Catalog catalog = SetAside(catalogs[i], rebuilt.failures);
+    successors[i] = {planner.Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan,
+                     std::move(catalog)};
+  }
+  return successors;
+}
+
+// All or none, as a version of a query must have one form in every plan.
+absl::StatusOr<Successors> ResumeAll(planning::Planner& planner,
+                                     const std::vector<store::PlanHead>& heads,
+                                     const std::vector<Catalog>& catalogs,
+                                     const std::vector<std::string>& parts, uint64_t secret) {
+  Successors successors;
+  for (size_t i = 0; i < heads.size(); ++i) {
+    NP_ASSIGN_OR_RETURN(Plan plan, store::DecodeFormerPlan(heads[i].layout, parts[i]));
+    Rebuilt checked;
+    CompileMissing(catalogs[i].queries, checked);
+    std::erase_if(plan.queries,
+                  [&](const PlannedQuery& query) { return checked.failures.contains(query.text); });
+    if (!catalogs[i].members) return BadInput("a catalog names no members");
+    plan.from = heads[i].from;
+    plan.program.secret = secret;
+    plan.members = *catalogs[i].members;
+    plan.drains = catalogs[i].drains;
+    NP_ASSIGN_OR_RETURN(plan, planner.Resume(std::move(plan)));
+    successors.push_back({std::move(plan), SetAside(catalogs[i], checked.failures)});
+  }
+  return successors;
+}
+
 }  // namespace
 
 void Rebuilder::Run() {
@@ -165,7 +211,7 @@ void Rebuilder::Run() {
 }
 
 void Rebuilder::ReadCatalogs() {
-  if (catalogs_.size() == heads_.size()) return Compile();
+  if (catalogs_.size() == heads_.size()) return ReadQueries();
   store::LoadCatalog(context_.store, heads_[catalogs_.size()],
                      [this](absl::StatusOr<Catalog> catalog) {
                        if (!catalog.ok()) return Stop(catalog.status(), kBeat);
@@ -175,23 +221,34 @@ void Rebuilder::ReadCatalogs() {
                      });
 }
 
+void Rebuilder::ReadQueries() {
+  if (parts_.size() == heads_.size()) return Compile();
+  store::LoadQueriesPart(context_.store, heads_[parts_.size()],
+                         [this](absl::StatusOr<std::string> part) {
+    // A part that is lost or damaged only leaves the queries to be planned afresh.
+    const bool lost = absl::IsNotFound(part.status()) || absl::IsDataLoss(part.status());
+    if (!part.ok() && !lost) return Stop(part.status(), kBeat);
+    parts_.push_back(std::move(part).value_or(""));
+    ReadQueries();
+  });
+}
+
 void Rebuilder::Compile() {
   const auto work = [planner = context_.planner, heads = heads_, catalogs = catalogs_,
-                     settled = settled_, secret = context_.environment.Random(),
+                     parts = parts_, settled = settled_, secret = context_.environment.Random(),
                      id = context_.environment.Random()] {
-    // The latest plan goes first, so that no query that has ended takes a running one's room.
-    Rebuilt rebuilt = PlanStanding(*planner, catalogs.back(), secret);
-    std::vector<store::Publication> publications(heads.size());
-    for (size_t i = heads.size(); i-- > 0;) {
-      const Window last = i + 1 < heads.size() ? heads[i + 1].from - 1 : kNever;
-      PlanOwed(*planner, catalogs[i], heads[i].from, {settled, last}, rebuilt);
-      const Catalog catalog = SetAside(catalogs[i], rebuilt.failures);
-      const Plan plan = planner->Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan;
-      publications[i] = store::PrepareRewrite(plan, catalog, heads[i], id);
-      if (i + 1 < heads.size()) continue;
-      for (const auto& [name, failed] : catalog.failed) {
-        spdlog::error("the query {} has failed: {}", name, failed.why);
-      }
+    absl::StatusOr<Successors> successors = ResumeAll(*planner, heads, catalogs, parts, secret);
+    if (!successors.ok()) {
+      spdlog::warn("the queries are planned afresh, as they cannot keep their room: {}",
+                   std::string(successors.status().message()));
+      successors = PlanAllAfresh(*planner, heads, catalogs, settled, secret);
+    }
+    for (const auto& [name, failed] : successors->back().catalog.failed) {
+      spdlog::error("the query {} has failed: {}", name, failed.why);
+    }
+    std::vector<store::Publication> publications;
+    for (const auto& [plan, catalog] : *successors) {
+      publications.push_back(store::PrepareRewrite(plan, catalog, heads[publications.size()], id));
     }
     return publications;
   };
@@ -218,6 +275,7 @@ void Rebuilder::Stop(const absl::Status& why, Nanos pause) {
   if (!why.ok()) spdlog::error("cannot rebuild the plans: {}", std::string(why.message()));
   heads_.clear();
   catalogs_.clear();
+  parts_.clear();
   publications_.clear();
   context_.environment.After(pause, [this] { busy_ = false; });
 }

@@ -10,8 +10,9 @@ namespace needlepoint::planner {
 
 // Every stored plan is replaced, as results may still be owed under the older ones. Each keeps its
 // first window, and its queries their names, versions and windows. The latest goes last, so a
-// rebuild that is cut short is done again. A query that no longer compiles or fits stays in the
-// catalog as failed, with its text, and the others run.
+// rebuild that is cut short is done again. Queries keep their forms and their room if the plans can
+// be read and still fit, and are otherwise planned afresh. A query that no longer compiles or fits
+// stays in the catalog as failed, with its text, and the others run.
 class Rebuilder {
  public:
   explicit Rebuilder(const Context& context) : context_(context) {}
@@ -21,6 +22,7 @@ class Rebuilder {
 
  private:
   void ReadCatalogs();
+  void ReadQueries();
   void Compile();
   void Publish(size_t index);
   void Stop(const absl::Status& why, Nanos pause);
@@ -31,6 +33,7 @@ class Rebuilder {
   Window settled_ = 0;
   std::vector<store::PlanHead> heads_;
   std::vector<store::Catalog> catalogs_;
+  std::vector<std::string> parts_;  // Each plan's encoded queries.
   std::vector<store::Publication> publications_;
 };
 

@@ -30,6 +30,9 @@ class EagerPlanner : public planning::Planner {
                                                Window from) override {
     return real_->ChangeMembers(std::move(plan), std::move(members), from);
   }
+  absl::StatusOr<planning::Plan> Resume(planning::Plan former) override {
+    return real_->Resume(std::move(former));
+  }
   planning::Decision Admit(const planning::Plan& plan, const std::vector<planning::Change>& changes,
                            Window from) override {
     for (const auto& change : changes)

@@ -271,6 +271,11 @@ PlannedQuery Propose(PlannedQuery planned, const query::Query& query, Method met
   return planned;
 }
 
+bool SameButForMatch(Source one, const Source& other) {
+  one.shape.match = other.shape.match;
+  return wire::Encode(one) == wire::Encode(other);
+}
+
 }  // namespace
 
 PlannedQuery BestCandidate(const query::Query& query, const Training& training,
@@ -299,6 +304,28 @@ std::vector<PlannedQuery> AllCandidates(const query::Query& query, const Planned
     std::move(coarser.begin() + 1, coarser.end(), std::back_inserter(candidates));
   }
   return candidates;
+}
+
+void CountAs(PlannedQuery form, bool alone, PlannedQuery& running) {
+  std::map<uint64_t, uint64_t> ids;
+  for (size_t i = 0; i < running.taps.size(); ++i) {
+    Tap& tap = running.taps[i];
+    Tap& fresh = form.taps[i];
+    if (tap.role != fresh.role || SharingClass(tap) != SharingClass(fresh) ||
+        !SameButForMatch(tap.source, fresh.source)) {
+      fresh.late = tap.late;
+      fresh.first = tap.first;
+      tap = fresh;
+    } else {
+      const bool same = tap.source.shape.match == fresh.source.shape.match;
+      if (!same && !(alone && TestsOrigin(tap.source))) tap.id = fresh.id;
+      tap.source = fresh.source;
+      tap.origins = fresh.origins;
+    }
+    ids[fresh.id] = tap.id;
+  }
+  running.split = std::move(form.split);
+  for (dataflow::Leaf& leaf : running.split.leaves) leaf.tap = ids.at(leaf.tap);
 }
 
 void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,

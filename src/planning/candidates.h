@@ -17,6 +17,11 @@ PlannedQuery BestCandidate(const query::Query& query, const Training& training,
 std::vector<PlannedQuery> AllCandidates(const query::Query& query, const PlannedQuery& best,
                                         const Training& training, const Network& network);
 
+// Gives a running query the split and the sources of a form that has as many taps.
+// The query keeps its room and its measured loads. Its taps keep their ids, which own the pins,
+// unless another version of it has them too, or could be given them.
+void CountAs(PlannedQuery form, bool alone, PlannedQuery& running);
+
 // Gives a view its first pins or zooms.
 void Seed(pipeline::View& view, const PlannedQuery& query, const Tap& tap, size_t max_pins,
           const Training& training, const Network& network);

@@ -14,6 +14,7 @@
 #include "planning/layout.h"
 #include "planning/replanner.h"
 #include "planning/reservations.h"
+#include "planning/resume.h"
 
 namespace needlepoint::planning {
 namespace {
@@ -72,6 +73,13 @@ class NetworkPlanner : public TrainedPlanner {
     }
     Finish(decision.plan, Margin::Use::kSpareRoom);
     return decision;
+  }
+
+  absl::StatusOr<Plan> Resume(Plan former) override {
+    NP_ASSIGN_OR_RETURN(Plan plan, ResumePlan(std::move(former), training_, network_));
+    AssignOwners(plan.queries, network_.config);
+    SeedViews({}, plan);
+    return plan;
   }
 
   Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) override {

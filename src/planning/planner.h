@@ -60,6 +60,10 @@ class Planner {
   // The plan's queries, laid out for these members from `from`. Fails if one cannot go on.
   virtual absl::StatusOr<Plan> ChangeMembers(Plan plan, Members members, Window from) = 0;
 
+  // A plan of this release with the queries of an earlier one's, each in the form and with the room
+  // that it had. It needs no program. Fails if one cannot go on like that.
+  virtual absl::StatusOr<Plan> Resume(Plan former) = 0;
+
   // Applies changes in order, quickly if they have drafts, to take effect at `from`, which is not
   // before current.from. Takes nothing from a running query, and drops those that have ended.
   virtual Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) = 0;

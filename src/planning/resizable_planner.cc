@@ -67,35 +67,6 @@ bool RunsAlike(const PlannedQuery& one, const PlannedQuery& other) {
          std::ranges::equal(one.taps, other.taps, {}, levels, levels);
 }
 
-bool SameButForMatch(Source one, const Source& other) {
-  one.shape.match = other.shape.match;
-  return wire::Encode(one) == wire::Encode(other);
-}
-
-// The query keeps its room and its measured loads. Its taps keep their ids, which own the pins,
-// unless another version of it has them too, or could be given them.
-void CountAs(PlannedQuery form, bool alone, PlannedQuery& running) {
-  std::map<uint64_t, uint64_t> ids;
-  for (size_t i = 0; i < running.taps.size(); ++i) {
-    Tap& tap = running.taps[i];
-    Tap& fresh = form.taps[i];
-    if (tap.role != fresh.role || SharingClass(tap) != SharingClass(fresh) ||
-        !SameButForMatch(tap.source, fresh.source)) {
-      fresh.late = tap.late;
-      fresh.first = tap.first;
-      tap = fresh;
-    } else {
-      const bool same = tap.source.shape.match == fresh.source.shape.match;
-      if (!same && !(alone && TestsOrigin(tap.source))) tap.id = fresh.id;
-      tap.source = fresh.source;
-      tap.origins = fresh.origins;
-    }
-    ids[fresh.id] = tap.id;
-  }
-  running.split = std::move(form.split);
-  for (dataflow::Leaf& leaf : running.split.leaves) leaf.tap = ids.at(leaf.tap);
-}
-
 class ResizablePlanner : public Planner {
  public:
   ResizablePlanner(const Config& config, const Topology& topology, TrafficSample sample)
@@ -135,6 +106,14 @@ class ResizablePlanner : public Planner {
     if (nodes > before.StreamsIn(kNever).size()) ReleaseSurplus(plan.queries, nodes);
     if (nodes < before.StreamsIn(kNever).size()) FitReservations(plan.queries, network.config);
     return Admit(plan, {}, from).plan;
+  }
+
+  absl::StatusOr<Plan> Resume(Plan former) override {
+    OwnersToRanks(former);
+    const std::shared_ptr<TrainedPlanner> planner = For(former.members, former.from);
+    NP_ASSIGN_OR_RETURN(Plan plan, planner->Resume(std::move(former)));
+    OwnersToIds(plan);
+    return plan;
   }
 
   void Observe(const std::string& name, int64_t version, Window window,

@@ -18,6 +18,7 @@ class TrainedPlanner {
 
   virtual Decision Start(const std::vector<query::Query>& queries, Window from,
                          uint64_t secret) = 0;
+  virtual absl::StatusOr<Plan> Resume(Plan former) = 0;
   virtual Decision Admit(const Plan& current, const std::vector<Change>& changes, Window from) = 0;
   virtual std::optional<Plan> Replan(const Plan& current) = 0;
 };

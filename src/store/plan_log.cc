@@ -187,6 +187,14 @@ void LoadCatalog(Store& store, const PlanHead& head,
             });
 }
 
+void LoadQueriesPart(Store& store, const PlanHead& head,
+                     std::function<void(absl::StatusOr<std::string>)> done) {
+  store.Run({.then = {Get(PrefixRange(head.body + kQueriesPart))}},
+            [head, done = std::move(done)](absl::StatusOr<TxnResult> result) {
+              done(result.ok() ? JoinPart(result->entries[0], head.queries_bytes) : result.status());
+            });
+}
+
 void LoadLatestCatalog(Store& store, std::function<void(absl::StatusOr<Catalog>)> done) {
   store.Run({.then = {GetLast(PlanHeads())}}, [&store, done](absl::StatusOr<TxnResult> result) {
     if (!result.ok()) return done(result.status());

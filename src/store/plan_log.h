@@ -85,6 +85,10 @@ void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store
 void LoadCatalog(Store& store, const PlanHead& head,
                  std::function<void(absl::StatusOr<Catalog>)> done);
 
+// PlanBytes::queries, of a plan of any layout.
+void LoadQueriesPart(Store& store, const PlanHead& head,
+                     std::function<void(absl::StatusOr<std::string>)> done);
+
 // Empty if there is no plan yet.
 void LoadLatestCatalog(Store& store, std::function<void(absl::StatusOr<Catalog>)> done);
 

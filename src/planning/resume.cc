@@ -1,0 +1,85 @@
+#include "planning/resume.h"
+
+#include <algorithm>
+
+#include "planning/candidates.h"
+#include "planning/coarse_forms.h"
+#include "planning/for_each.h"
+#include "planning/layout.h"
+#include "query/compile.h"
+
+namespace needlepoint::planning {
+namespace {
+
+bool CountsAlike(const PlannedQuery& one, const PlannedQuery& other) {
+  const auto method = [](const Tap& tap) {
+    return std::tie(tap.role, tap.measure, tap.source.shape.kind, tap.source.shape.zoom_levels);
+  };
+  return one.split.leaves.size() == other.split.leaves.size() &&
+         std::ranges::equal(one.taps, other.taps, {}, method, method);
+}
+
+// The whole candidate that counts as the query did.
+absl::StatusOr<PlannedQuery> FormOf(const PlannedQuery& former, const query::Query& query, const Training& training,
+                    const Network& network) {
+  PlannedQuery best = BestCandidate(query, training, network);
+  if (CountsAlike(former, best)) return best;
+  for (PlannedQuery& form : AllCandidates(query, best, training, network)) {
+    if (CountsAlike(former, form)) return std::move(form);
+  }
+  return BadInput("the query {} is now split differently", former.name);
+}
+
+absl::Status Resume(PlannedQuery& running, const Training& training, const Network& network) {
+  NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
+  if (compiled.size() != 1) return BadInput("the text of {} is not one query", running.name);
+  NP_ASSIGN_OR_RETURN(PlannedQuery form, FormOf(running, compiled.front(), training, network));
+  running.labels = form.labels;
+  running.meaning = form.meaning;
+  running.trained_tuples = form.trained_tuples;
+  for (size_t i = 0; i < running.taps.size(); ++i) {
+    running.taps[i].id = form.taps[i].id;
+    running.taps[i].first = true;
+  }
+  CountAs(std::move(form), /*alone=*/false, running);
+  if (running.coarse) SetQuietBound(running, network);
+  return absl::OkStatus();
+}
+
+// From the cut that it had on. Placement is a heuristic, so a shallower one may do if none does.
+absl::Status LayOutAsBefore(Plan& plan, const Training& training, const Network& network) {
+  const Margin margin(Margin::Use::kSpareRoom, plan, network);
+  if (LayOut(plan, training, network, margin).ok()) return absl::OkStatus();
+  Plan uncut = plan;
+  uncut.spare_cut = 0;
+  NP_RETURN_IF_ERROR(LayOut(uncut, training, network));
+  plan = std::move(uncut);
+  return absl::OkStatus();
+}
+
+// Their needs could take all of the agent's memory, and may now take half. Pools give them the rest
+// as far as counts leave it.
+void HalveMirrors(std::vector<PlannedQuery>& queries) {
+  for (PlannedQuery& query : queries) {
+    for (Tap& tap : query.taps) {
+      if (tap.source.shape.kind != pipeline::TableKind::kMirror) continue;
+      tap.need.spills /= 2;
+      tap.need.burst /= 2;
+    }
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<Plan> ResumePlan(Plan former, const Training& training, const Network& network) {
+  std::vector<absl::Status> resumed(former.queries.size());
+  ForEach(resumed.size(),
+          [&](size_t i) { resumed[i] = Resume(former.queries[i], training, network); });
+  for (const absl::Status& status : resumed) NP_RETURN_IF_ERROR(status);
+  if (LayOutAsBefore(former, training, network).ok()) return former;
+  HalveMirrors(former.queries);
+  NP_RETURN_IF_ERROR(LayOutAsBefore(former, training, network));
+  return former;
+}
+
+}  // namespace needlepoint::planning

@@ -1,0 +1,14 @@
+// Carries on from a plan that an earlier release made.
+#pragma once
+
+#include "planning/sizing.h"
+#include "planning/training.h"
+
+namespace needlepoint::planning {
+
+// Splits each query anew, in the form that it had, and lays the plan out. A query keeps its room,
+// its measured loads and its reservation, and counts as one of the first plan. Fails if one
+// cannot have that form, or they do not fit. Views have no first pins yet.
+absl::StatusOr<Plan> ResumePlan(Plan former, const Training& training, const Network& network);
+
+}  // namespace needlepoint::planning

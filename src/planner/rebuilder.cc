@@ -172,6 +172,7 @@ absl::StatusOr<Successors> ResumeAll(planning::Planner& planner,
                                      const std::vector<store::PlanHead>& heads,
                                      const std::vector<Catalog>& catalogs,
                                      const std::vector<std::string>& parts, uint64_t secret) {
+  const planning::Members listed = planner.Start({}, 0, secret).plan.members;
   Successors successors;
   for (size_t i = 0; i < heads.size(); ++i) {
     NP_ASSIGN_OR_RETURN(Plan plan, store::DecodeFormerPlan(heads[i].layout, parts[i]));
@@ -179,10 +180,9 @@ absl::StatusOr<Successors> ResumeAll(planning::Planner& planner,
     CompileMissing(catalogs[i].queries, checked);
     std::erase_if(plan.queries,
                   [&](const PlannedQuery& query) { return checked.failures.contains(query.text); });
-    if (!catalogs[i].members) return BadInput("a catalog names no members");
     plan.from = heads[i].from;
     plan.program.secret = secret;
-    plan.members = *catalogs[i].members;
+    plan.members = catalogs[i].members.value_or(listed);
     plan.drains = catalogs[i].drains;
     NP_ASSIGN_OR_RETURN(plan, planner.Resume(std::move(plan)));
     successors.push_back({std::move(plan), SetAside(catalogs[i], checked.failures)});

@@ -1,4 +1,8 @@
+#include "base/compress.h"
+#include "base/wire.h"
 #include "planner/test_planners.h"
+#include "store/former_plan.h"
+#include "store/keys.h"
 #include "store/plan_follower.h"
 
 namespace needlepoint::planner {
@@ -7,6 +11,36 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Key;
+
+std::string EncodeAsFormer(const planning::Plan& plan) {
+  store::FormerPlan former{.from = plan.from, .spare_cut = plan.spare_cut};
+  for (const planning::PlannedQuery& query : plan.queries) {
+    former.queries.push_back({query.name, query.version, query.text, query.labels, query.first_window,
+                              query.last_window, query.split, query.owner, query.reservation,
+                              query.expected_tuples, query.coarse, query.fallback, query.meaning,
+                              query.expires, query.coarseness, {}, query.live_tuples, query.revised_for});
+    for (const planning::Tap& tap : query.taps) {
+      former.queries.back().taps.push_back(
+          {tap.id, tap.source, tap.role, tap.measure, tap.threshold, tap.exact_counts, tap.origins,
+           tap.load, tap.need, tap.kept, tap.kept_spare, tap.want, tap.isolated, tap.sample_shift,
+           tap.thinning, tap.parts, tap.crowded});
+    }
+  }
+  return wire::Encode(former);
+}
+
+// How each version counts, and with what room.
+std::vector<std::string> FormsIn(const planning::Plan& plan) {
+  std::vector<std::string> forms;
+  for (const planning::PlannedQuery& query : plan.queries) {
+    const planning::Tap& tap = query.taps.at(0);
+    forms.push_back(fmt::format("{} {}: kind {}, {} cells, coarseness {}, {} tuples, fallback {}",
+                                query.name, query.version, static_cast<int>(tap.source.shape.kind),
+                                tap.need.cells, query.coarseness, query.reservation,
+                                query.fallback.has_value()));
+  }
+  return forms;
+}
 
 class RebuilderTest : public PlannersTest {
  protected:
@@ -34,6 +68,21 @@ class RebuilderTest : public PlannersTest {
     }
     for (const store::Entry& entry : Stored(store::PlanBodies())) {
       if (entry.key.find("/catalog/") == std::string::npos) Write(store::Put(entry.key, "other"));
+    }
+  }
+  // As 0.5.0 leaves it, apart from the programs, which nothing reads.
+  void MakeFormer() {
+    for (const store::Entry& entry : Stored(store::PlanHeads())) {
+      const store::PlanHead old = store::ParsePlanHead(entry).value();
+      const auto stored = Await<store::StoredPlan>([&](auto done) {
+        store::LoadPlan(store_, environment_, old, store::PlanParts::kWhole, done);
+      });
+      const std::string part = EncodeAsFormer(*stored.value().plan);
+      nlohmann::json head = nlohmann::json::parse(entry.value);
+      head["layout"] = store::kFormerPlanLayout;
+      head["queries_bytes"] = part.size();
+      Write(store::Put(entry.key, head.dump()));
+      Write(store::Put(old.body + "queries/" + store::Padded(0), Compress(part)));
     }
   }
   void Write(store::Operation put) { ASSERT_TRUE(database_.Apply({.then = {put}}).ok()); }
@@ -87,6 +136,29 @@ TEST_F(RebuilderTest, StartsOverAfterALostReply) {
   EXPECT_EQ(Catalogs(), before_);
 }
 
+TEST_F(RebuilderTest, ResumesEveryPlanOfTheFormerReleaseAlsoAfterALostReply) {
+  MakeFormer();
+  ASSERT_TRUE(Catalogs().empty());
+  cluster_.config.budget = 1;  // Planned afresh, no query would fit.
+  Restart(0);
+  planners_[0]->store.lose_reply_to = store::PlanHeads().first;
+  time_.RunFor(10 * kBeat);
+  EXPECT_TRUE(planners_[0]->store.lose_reply_to.empty());
+  EXPECT_EQ(Catalogs(), before_);
+  EXPECT_TRUE(FindQuery(*Latest()->plan, "brief")->expires);
+  EXPECT_EQ(Change(TestChange(TestSource("kept"))).kind, planning::Verdict::Kind::kUnchanged);
+}
+
+TEST_F(RebuilderTest, PlansAfreshIfTheFormerPlansAreDamaged) {
+  MakeFormer();
+  for (const store::Entry& entry : Stored(store::PlanBodies())) {
+    if (entry.key.find("/queries/") != std::string::npos) Write(store::Put(entry.key, "other"));
+  }
+  Restart(0);
+  time_.RunFor(10 * kBeat);
+  EXPECT_EQ(Catalogs(), before_);
+}
+
 TEST_F(RebuilderTest, KeepsTheTextOfAQueryThatNoLongerFits) {
   MakeForeign();
   cluster_.config.budget = 1;
@@ -134,12 +206,20 @@ class EndingQueryTest : public RebuilderTest {
     }
   }
 
-  void Upgrade() {
+  void Upgrade(bool from_former = false) {
     before_ = Catalogs();
     for (auto& planner : planners_) planner.reset();
-    MakeForeign();
+    from_former ? MakeFormer() : MakeForeign();
     Restart(0);
     time_.RunFor(10 * kBeat);
+  }
+
+  void Swap() {
+    ending_.window.reset();
+    ASSERT_TRUE(Submit(ending_).ok());
+    time_.RunFor(3 * kLength);
+    ASSERT_GT(FillUp("old"), 0);
+    time_.RunFor(3 * kLength);
   }
 
   Request ending_{.window = kFirst + 90};
@@ -161,12 +241,17 @@ TEST_F(EndingQueryTest, StillOwesItsLastWindows) {
   EXPECT_TRUE(Catalogs() == before_);
 }
 
-TEST_F(EndingQueryTest, KnownBugThoseThatTookItsPlaceStillFitAfterAnUpgrade) {
-  ending_.window.reset();
-  ASSERT_TRUE(Submit(ending_).ok());
-  time_.RunFor(3 * kLength);
-  ASSERT_GT(FillUp("old"), 0);
-  time_.RunFor(3 * kLength);
+TEST_F(EndingQueryTest, ThoseThatTookItsPlaceStillFitAfterAnUpgrade) {
+  Swap();
+  const std::vector<std::string> forms = FormsIn(*Latest()->plan);
+  Upgrade(/*from_former=*/true);
+  EXPECT_EQ(Latest()->catalog.failed.size(), 0);
+  EXPECT_EQ(FormsIn(*Latest()->plan), forms);
+  EXPECT_TRUE(Catalogs() == before_);
+}
+
+TEST_F(EndingQueryTest, KnownBugThoseThatTookItsPlaceStillFitAfterAnUpgradeFromAnOlderRelease) {
+  Swap();
   Upgrade();
   EXPECT_EQ(Latest()->catalog.failed.size(), 0);
 }
@@ -183,7 +268,21 @@ TEST_F(EndingQueryTest, RunsUntilItsNextVersionBegins) {
   EXPECT_TRUE(Catalogs() == before_);
 }
 
-class FailedQueryTest : public RebuilderTest {
+TEST_F(EndingQueryTest, KeepsItsFormUntilItsEditBegins) {
+  const SharedSnapshot latest = Latest();
+  for (planning::Change& change : ending_.changes) {
+    std::string text = FindQuery(*latest->plan, change.name)->text;
+    change = TestChange(text.replace(text.find("> 1"), 3, "> 2"));
+  }
+  ASSERT_TRUE(Submit(ending_).ok());
+  const std::vector<std::string> forms = FormsIn(*Latest()->plan);
+  ASSERT_GT(forms.size(), latest->plan->queries.size());
+  Upgrade(/*from_former=*/true);
+  EXPECT_EQ(FormsIn(*Latest()->plan), forms);
+}
+
+// The parameter says whether the former release wrote the plans.
+class FailedQueryTest : public RebuilderTest, public testing::WithParamInterface<bool> {
  protected:
   static constexpr const char* kText = "query outdated { packets | frobnicate }";
 
@@ -194,13 +293,13 @@ class FailedQueryTest : public RebuilderTest {
     outdated.query->text = kText;
     Change(outdated);
     planners_[0].reset();
-    MakeForeign();
+    GetParam() ? MakeFormer() : MakeForeign();
     Restart(0);
     time_.RunFor(10 * kBeat);
   }
 };
 
-TEST_F(FailedQueryTest, KeepsItsTextAndStopsNoOther) {
+TEST_P(FailedQueryTest, KeepsItsTextAndStopsNoOther) {
   EXPECT_EQ(Change(TestChange(TestSource("kept"))).kind, planning::Verdict::Kind::kUnchanged);
   EXPECT_EQ(Change(TestChange(TestSource("added"))).kind, planning::Verdict::Kind::kAdmitted);
   const SharedSnapshot latest = Latest();
@@ -210,7 +309,7 @@ TEST_F(FailedQueryTest, KeepsItsTextAndStopsNoOther) {
   EXPECT_THAT(latest->catalog.failed.at("outdated").why, HasSubstr("frobnicate"));
 }
 
-TEST_F(FailedQueryTest, IsReplacedByItsNextVersionButNotByOneThatExpires) {
+TEST_P(FailedQueryTest, IsReplacedByItsNextVersionButNotByOneThatExpires) {
   planning::Change mended = TestChange(TestSource("outdated"));
   mended.windows = 5;
   EXPECT_EQ(Change(mended).kind, planning::Verdict::Kind::kRefused);
@@ -220,15 +319,17 @@ TEST_F(FailedQueryTest, IsReplacedByItsNextVersionButNotByOneThatExpires) {
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
-TEST_F(FailedQueryTest, CanBeRemoved) {
+TEST_P(FailedQueryTest, CanBeRemoved) {
   EXPECT_EQ(Change({"outdated"}).kind, planning::Verdict::Kind::kRemoved);
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
-TEST_F(FailedQueryTest, CanBePruned) {
+TEST_P(FailedQueryTest, CanBePruned) {
   ASSERT_TRUE(Submit({.changes = {TestChange(TestSource("kept"))}, .prune = true}).ok());
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
+
+INSTANTIATE_TEST_SUITE_P(Releases, FailedQueryTest, testing::Bool());
 
 }  // namespace
 }  // namespace needlepoint::planner

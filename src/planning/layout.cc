@@ -147,6 +147,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
                     const Network& network) {
   const bool reduces = shared.taps.front()->source.shape.kind == pipeline::TableKind::kReduce;
   SpillClaim claim{.all_or_nothing = reduces, .worth = kRoundingError, .late = shared.late};
+  claim.inherited = true;
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
   for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
@@ -163,6 +164,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
     claim.usual = std::max<int64_t>(claim.usual, part(spills, leak * reader.share * away));
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
+    claim.inherited &= tap.need.spills <= tap.inherited_spills;
     claim.measured |= tap.load.struggled;
     claim.guessed |= tap.load.small;
     // A query with rows reads spills in most windows, and a surge can empty its table's pool.

@@ -38,8 +38,10 @@ absl::Status Resume(PlannedQuery& running, const Training& training, const Netwo
   running.meaning = form.meaning;
   running.trained_tuples = form.trained_tuples;
   for (size_t i = 0; i < running.taps.size(); ++i) {
-    running.taps[i].id = form.taps[i].id;
-    running.taps[i].first = true;
+    Tap& tap = running.taps[i];
+    tap.id = form.taps[i].id;
+    tap.first = true;
+    tap.inherited_spills = tap.need.spills;
   }
   CountAs(std::move(form), /*alone=*/false, running);
   if (running.coarse) SetQuietBound(running, network);
@@ -57,18 +59,6 @@ absl::Status LayOutAsBefore(Plan& plan, const Training& training, const Network&
   return absl::OkStatus();
 }
 
-// Their needs could take all of the agent's memory, and may now take half. Pools give them the rest
-// as far as counts leave it.
-void HalveMirrors(std::vector<PlannedQuery>& queries) {
-  for (PlannedQuery& query : queries) {
-    for (Tap& tap : query.taps) {
-      if (tap.source.shape.kind != pipeline::TableKind::kMirror) continue;
-      tap.need.spills /= 2;
-      tap.need.burst /= 2;
-    }
-  }
-}
-
 }  // namespace
 
 absl::StatusOr<Plan> ResumePlan(Plan former, const Training& training, const Network& network) {
@@ -76,8 +66,6 @@ absl::StatusOr<Plan> ResumePlan(Plan former, const Training& training, const Net
   ForEach(resumed.size(),
           [&](size_t i) { resumed[i] = Resume(former.queries[i], training, network); });
   for (const absl::Status& status : resumed) NP_RETURN_IF_ERROR(status);
-  if (LayOutAsBefore(former, training, network).ok()) return former;
-  HalveMirrors(former.queries);
   NP_RETURN_IF_ERROR(LayOutAsBefore(former, training, network));
   return former;
 }

@@ -222,16 +222,18 @@ absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t 
   int64_t counted = 0;
   int64_t needed = 0;
   int64_t wished = 0;
+  bool inherited = true;
   for (size_t t = 0; t < claims.size(); ++t) {
     const int64_t bytes = pipeline::SpillBytes(program.tables[t]);
     Pool pool;
     for (const SpillClaim& claim : claims[t]) {
       (mirrors(t) ? needed : counted) += claim.need * bytes;
+      if (mirrors(t) && claim.need > 0) inherited &= claim.inherited;
       if (mirrors(t) || !claim.late) pool.Add(0, claim);
     }
     (mirrors(t) ? wished : counted) += (pool.usual + pool.headroom) * bytes;
   }
-  if (needed > std::max<int64_t>(0, memory / 2)) return OverLimit("agent_memory_bytes is used up");
+  if (!inherited && needed > std::max<int64_t>(0, memory / 2)) return OverLimit("agent_memory_bytes is used up");
   const int64_t spare =
       std::max<int64_t>(0, memory - std::min(kCountsMargin * counted, memory / 2) - needed);
   const double share = static_cast<double>(spare) / static_cast<double>(wished + 1);

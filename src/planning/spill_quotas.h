@@ -32,11 +32,13 @@ struct SpillClaim {
   int64_t steady = 0;           // Wanted in every window, though admission does not count it.
   bool guessed = false;         // Nothing tells what it usually takes.
   bool late = false;            // Of a late query's table. Only its need comes before the others'.
+  bool inherited = false;  // No reader needs more than its Tap::inherited_spills.
   double most_enlargement = kMostEnlargement;
 };
 
 // Mirrors take far more of the agent's `memory` than counts do, so they get only what leaves
-// the counts a margin, or else half. Cuts their claims to that, and fails if their needs pass half.
+// the counts a margin, or else half. Cuts their claims to that, and fails if their needs pass half,
+// unless all are inherited.
 absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
                           const pipeline::Program& program);
 

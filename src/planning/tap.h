@@ -72,6 +72,8 @@ struct Tap {
   Room kept;              // What it has had while running. Later queries leave it that too.
   double kept_spare = 0;  // Likewise, its share of the room for a surge; see layout.cc.
   Room want;              // Given as far as there is room to spare.
+  // What it needed in an earlier release's plan, where mirrors could take all the agent's memory.
+  std::optional<int64_t> inherited_spills;
 
   bool isolated = false;  // It wants several cells for each key.
   uint8_t sample_shift = 0;

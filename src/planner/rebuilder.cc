@@ -223,14 +223,14 @@ void Rebuilder::ReadCatalogs() {
 
 void Rebuilder::ReadQueries() {
   if (parts_.size() == heads_.size()) return Compile();
-  store::LoadQueriesPart(context_.store, heads_[parts_.size()],
-                         [this](absl::StatusOr<std::string> part) {
-    // A part that is lost or damaged only leaves the queries to be planned afresh.
-    const bool lost = absl::IsNotFound(part.status()) || absl::IsDataLoss(part.status());
-    if (!part.ok() && !lost) return Stop(part.status(), kBeat);
-    parts_.push_back(std::move(part).value_or(""));
-    ReadQueries();
-  });
+  store::LoadQueriesPart(
+      context_.store, heads_[parts_.size()], [this](absl::StatusOr<std::string> part) {
+        // A part that is lost or damaged only leaves the queries to be planned afresh.
+        const bool lost = absl::IsNotFound(part.status()) || absl::IsDataLoss(part.status());
+        if (!part.ok() && !lost) return Stop(part.status(), kBeat);
+        parts_.push_back(std::move(part).value_or(""));
+        ReadQueries();
+      });
 }
 
 void Rebuilder::Compile() {

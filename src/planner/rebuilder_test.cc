@@ -15,10 +15,24 @@ using testing::Key;
 std::string EncodeAsFormer(const planning::Plan& plan) {
   store::FormerPlan former{.from = plan.from, .spare_cut = plan.spare_cut};
   for (const planning::PlannedQuery& query : plan.queries) {
-    former.queries.push_back({query.name, query.version, query.text, query.labels, query.first_window,
-                              query.last_window, query.split, query.owner, query.reservation,
-                              query.expected_tuples, query.coarse, query.fallback, query.meaning,
-                              query.expires, query.coarseness, {}, query.live_tuples, query.revised_for});
+    former.queries.push_back({query.name,
+                              query.version,
+                              query.text,
+                              query.labels,
+                              query.first_window,
+                              query.last_window,
+                              query.split,
+                              query.owner,
+                              query.reservation,
+                              query.expected_tuples,
+                              query.coarse,
+                              query.fallback,
+                              query.meaning,
+                              query.expires,
+                              query.coarseness,
+                              {},
+                              query.live_tuples,
+                              query.revised_for});
     for (const planning::Tap& tap : query.taps) {
       former.queries.back().taps.push_back(
           {tap.id, tap.source, tap.role, tap.measure, tap.threshold, tap.exact_counts, tap.origins,

@@ -20,8 +20,8 @@ bool CountsAlike(const PlannedQuery& one, const PlannedQuery& other) {
 }
 
 // The whole candidate that counts as the query did.
-absl::StatusOr<PlannedQuery> FormOf(const PlannedQuery& former, const query::Query& query, const Training& training,
-                    const Network& network) {
+absl::StatusOr<PlannedQuery> FormOf(const PlannedQuery& former, const query::Query& query,
+                                    const Training& training, const Network& network) {
   PlannedQuery best = BestCandidate(query, training, network);
   if (CountsAlike(former, best)) return best;
   for (PlannedQuery& form : AllCandidates(query, best, training, network)) {

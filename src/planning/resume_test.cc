@@ -70,7 +70,8 @@ TEST_F(ResumeTest, MirrorsThatFillTheAgentsMemoryStayWhole) {
 
 TEST_F(ResumeTest, FailsOnSwitchesThatAreTooSmall) {
   Config config = scenario_->config();
-  const Plan former = First(config, 20, "packets | filter ip.ttl > {} | reduce n = count() by ip.src");
+  const Plan former =
+      First(config, 20, "packets | filter ip.ttl > {} | reduce n = count() by ip.src");
   config.limits.stages = 2;
   EXPECT_TRUE(absl::IsResourceExhausted(PlannerFor(config)->Resume(former).status()));
 }

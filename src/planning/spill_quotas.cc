@@ -233,7 +233,8 @@ absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t 
     }
     (mirrors(t) ? wished : counted) += (pool.usual + pool.headroom) * bytes;
   }
-  if (!inherited && needed > std::max<int64_t>(0, memory / 2)) return OverLimit("agent_memory_bytes is used up");
+  if (!inherited && needed > std::max<int64_t>(0, memory / 2))
+    return OverLimit("agent_memory_bytes is used up");
   const int64_t spare =
       std::max<int64_t>(0, memory - std::min(kCountsMargin * counted, memory / 2) - needed);
   const double share = static_cast<double>(spare) / static_cast<double>(wished + 1);

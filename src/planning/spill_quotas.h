@@ -32,7 +32,7 @@ struct SpillClaim {
   int64_t steady = 0;           // Wanted in every window, though admission does not count it.
   bool guessed = false;         // Nothing tells what it usually takes.
   bool late = false;            // Of a late query's table. Only its need comes before the others'.
-  bool inherited = false;  // No reader needs more than its Tap::inherited_spills.
+  bool inherited = false;       // All its readers' needs are; see Tap::inherited_spills.
   double most_enlargement = kMostEnlargement;
 };
 

@@ -189,10 +189,11 @@ void LoadCatalog(Store& store, const PlanHead& head,
 
 void LoadQueriesPart(Store& store, const PlanHead& head,
                      std::function<void(absl::StatusOr<std::string>)> done) {
-  store.Run({.then = {Get(PrefixRange(head.body + kQueriesPart))}},
-            [head, done = std::move(done)](absl::StatusOr<TxnResult> result) {
-              done(result.ok() ? JoinPart(result->entries[0], head.queries_bytes) : result.status());
-            });
+  store.Run(
+      {.then = {Get(PrefixRange(head.body + kQueriesPart))}},
+      [head, done = std::move(done)](absl::StatusOr<TxnResult> result) {
+        done(result.ok() ? JoinPart(result->entries[0], head.queries_bytes) : result.status());
+      });
 }
 
 void LoadLatestCatalog(Store& store, std::function<void(absl::StatusOr<Catalog>)> done) {

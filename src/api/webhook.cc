@@ -45,7 +45,8 @@ absl::StatusOr<std::unique_ptr<Webhook>> Webhook::Create(net::asio::io_context& 
   if (!to) return BadInput("each webhook must be an http:// or https:// URL");
   net::HttpRequest request{
       .target = to->target,
-      .headers = {{"Content-Type", "application/json"}, {"Host", to->host_header}}};
+      .headers = {{"Content-Type", "application/json"}, {"Host", to->host_header}},
+      .needs_only_status = true};
   if (to->login)
     request.headers.emplace_back("Authorization", "Basic " + absl::Base64Escape(*to->login));
   return std::make_unique<Webhook>(

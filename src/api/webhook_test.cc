@@ -1,3 +1,6 @@
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
 #include "api/limits.h"
 #include "api/test_server.h"
 
@@ -141,6 +144,57 @@ TEST_F(ServerTest, ABatchThatGetsNoAnswerInTimeIsSentAgainInSmallerOnes) {
   TearDown();
   EXPECT_EQ(sizes[0], 2);
   EXPECT_EQ(sizes[1], 1);
+}
+
+// Its answers have a whole header, and a body that does not end cleanly.
+class SloppyReceiverTest : public ServerTest {
+ protected:
+  std::vector<std::string> FirstTwoPosts(const std::string& answer, bool hangs_up) {
+    namespace http = boost::beast::http;
+    std::vector<std::string> posted;
+    std::promise<void> ended;
+    const auto serve = [&](const std::shared_ptr<net::Socket>& caller) {
+      Caller& in = callers_.emplace_back(caller);
+      http::async_read(*caller, in.buffer, in.request, [&](net::ErrorCode error, size_t) {
+        if (error || posted.size() == 2) return;
+        posted.push_back(Json::parse(in.request.body())["key"]["ip.dst"]);
+        if (posted.size() == 2) return ended.set_value();
+        net::asio::async_write(*in.socket, net::asio::buffer(answer), [&](auto...) {
+          if (hangs_up) in.socket->Close();
+        });
+      });
+    };
+    const auto receiver = net::Listener::Open(loop_.io(), {"127.0.0.1", 0}, nullptr, serve).value();
+    cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+    Start();
+    Commit({TestResult("q", first_, {{"192.0.2.1", 500}, {"192.0.2.2", 500}})});
+    ended.get_future().wait();
+    TearDown();
+    return posted;
+  }
+
+ private:
+  struct Caller {
+    std::shared_ptr<net::Socket> socket;
+    boost::beast::flat_buffer buffer;
+    boost::beast::http::request<boost::beast::http::string_body> request;
+  };
+  std::deque<Caller> callers_;
+};
+
+TEST_F(SloppyReceiverTest, ASuccessWhoseBodyNeverEndsIsTaken) {
+  EXPECT_THAT(FirstTwoPosts("HTTP/1.1 200 OK\r\n\r\n", /*hangs_up=*/false),
+              ElementsAre("192.0.2.1", "192.0.2.2"));
+}
+
+TEST_F(SloppyReceiverTest, ASuccessWhoseBodyIsCutShortIsTaken) {
+  EXPECT_THAT(FirstTwoPosts("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nok", /*hangs_up=*/true),
+              ElementsAre("192.0.2.1", "192.0.2.2"));
+}
+
+TEST_F(SloppyReceiverTest, AHeaderThatIsCutShortIsNoSuccess) {
+  EXPECT_THAT(FirstTwoPosts("HTTP/1.1 200 OK\r\nContent-", /*hangs_up=*/true),
+              ElementsAre("192.0.2.1", "192.0.2.1"));
 }
 
 }  // namespace

@@ -65,6 +65,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       : pool_(std::move(pool)),
         patience_(patience),
         patience_if_slow_(request.patience_if_slow),
+        needs_only_status_(request.needs_only_status),
         timer_(pool_->io()),
         done_(std::move(done)),
         on_body_(std::move(on_body)) {
@@ -111,6 +112,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   static constexpr size_t kReadBytes = 32 * 1'024;
   static constexpr uint32_t kMaxHeaderBytes = 1 << 20;
   static constexpr Nanos kPatienceIfAbandoned = 30 * kSecond;
+  static constexpr Nanos kPatienceForUnneededBody = kSecond;
 
   void ExpectResponse() {
     parser_.emplace().body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes);
@@ -138,11 +140,11 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void NoteProgress() {
     silent_since_ = SteadyNow();
-    RestartTimer();
+    RestartTimer(patience_);
   }
 
-  void RestartTimer() {
-    timer_.expires_after(std::chrono::nanoseconds(patience_));
+  void RestartTimer(Nanos time) {
+    timer_.expires_after(std::chrono::nanoseconds(time));
     timer_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
       if (!cancelled && self->timer_.expiry() <= std::chrono::steady_clock::now()) self->TimeOut();
     });
@@ -150,6 +152,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void TimeOut() {
     if (over_) return;
+    if (answered_) return Finish();
     if (!socket_) return Fail(Error(absl::StatusCode::kUnavailable, "no connection in time"));
     // If it was this process that stood still, the answer is already here.
     if (reading_ && !socket_->IsQuiet()) return NoteProgress();
@@ -161,7 +164,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     }
     if (out_of_patience && !done_) return Fail(late);
     ProbeClosely();
-    RestartTimer();
+    RestartTimer(patience_);
     if (out_of_patience) Abandon()(late);
   }
 
@@ -173,7 +176,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (error == asio::error::timed_out) pool_->CloseIdle();
     if (!error && parser_->is_header_done() && parser_->get().result_int() < 300)
       error = write_error_;
-    if (error) return Fail(Error(absl::StatusCode::kAborted, error.message()));
+    if (error)
+      return answered_ ? Finish() : Fail(Error(absl::StatusCode::kAborted, error.message()));
     if (done_ && on_body_ && parser_->is_header_done() && parser_->get().result_int() == 200) {
       on_body_(std::exchange(parser_->get().body(), {}));
     }
@@ -182,14 +186,18 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (parser_->is_done() && parser_->get().result_int() / 100 == 1) ExpectResponse();
     if (parser_->is_done()) return Finish();
     reading_ = true;
-    NoteProgress();
+    if (!needs_only_status_ || !parser_->is_header_done()) {
+      NoteProgress();
+    } else if (!std::exchange(answered_, true)) {
+      RestartTimer(kPatienceForUnneededBody);
+    }
     http::async_read_some(
         *socket_, buffer_, *parser_,
         [self = shared_from_this()](ErrorCode failure, size_t) { self->Continue(failure); });
   }
 
   void Finish() {
-    const Done done = End(parser_->keep_alive() && !write_error_);
+    const Done done = End(parser_->is_done() && parser_->keep_alive() && !write_error_);
     if (!done) return;
     done(HttpResponse{static_cast<int>(parser_->get().result_int()),
                       std::move(parser_->get().body())});
@@ -202,6 +210,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   const std::shared_ptr<Pool> pool_;
   const Nanos patience_;
   Nanos patience_if_slow_;
+  const bool needs_only_status_;
+  bool answered_ = false;  // It needs only the status, and has that.
   Nanos silent_since_ = 0;
   asio::steady_timer timer_;
   Done done_;  // Null once nobody waits for the answer.

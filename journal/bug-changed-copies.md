@@ -19,7 +19,7 @@ The kernel has no GRE, IP in IP, Geneve, WireGuard or ESP of its own, so Linux's
 
 **Fix.** `changed_copies.cc` is one last check of what would count: no such packet may have the same innermost packet as an earlier one, if a router, a bridge or a tunnel's end can lie between them.
 It compares what translation and offload leave alone, and one address. It only ever adds doubt, so it cannot make an `exact` result wrong.
-A packet whose inside is encrypted or cut off has nothing to compare. But a queue that drains does not pause, so once such a packet has left in doubt, its flow stays in doubt until it pauses for a second.
+A packet whose inside is encrypted or cut off has nothing to compare. But a queue that drains does not pause, so once such a packet has left in doubt, its flow stays in doubt until it pauses for a second, or nothing has entered its tunnel for a minute.
 
 **What failed.** The doubt first stopped at the end of each second, as the next second's packets were marked before they were decided.
 Two groups' addresses counted as one shared host. A flood from many addresses may repeat its TCP numbers, so a translated copy is left to the older rules for the first second.
@@ -29,12 +29,23 @@ Memory grows with the capture: a tester's 2,000,000 packets from two senders too
 Without directions, a retransmission that comes by another uplink with a TTL one lower is in doubt for a minute, and not for a second.
 
 **Open.** Of the 204 captures, 32 were wrong and `exact`, and 35 more were degraded with a count that is too high. Two are still `exact` and wrong, as [nothing in them shows a tunnel](bug-sealed-tunnels.md).
-Two still have too high a degraded count. They have no directions, and show VXLAN in VXLAN with the middle packet in fragments, or an encrypted tunnel of one length behind a long queue.
+Two still have too high a count, and no fix was tried for them. Both have no directions.
 
-The fix also caused two bugs, which the next `r-inputs` tester found. Both leave real packets out of degraded windows. They stay, as undoing the rules would bring back wrong `exact` results.
+- In VXLAN in VXLAN, the middle packet's later fragments count again, in a degraded window (`KnownBugAFragmentBetweenTwoTunnelsCountsAgain`).
+- What an encrypted tunnel's queue still holds a second after the last inner packet counts again, and those windows can be `exact` (`KnownBugAQueuedTunnelOfOneLengthCountsTwiceWithoutDirections`).
+  Following such a flow, as with directions, would also leave out both sides of what comes in through the tunnel.
 
-- A flow in UDP or ESP that was doubted once stays in doubt while it does not pause, with no limit. A host's own call was lost for 19 windows (`KnownBugOneArrivalKeepsASteadyFlowInDoubt`).
-- Without directions, equal answers from two sources with one identification and TTLs one apart are taken for a translated copy for a minute.
-  A reflection flood of 200 packets a second by two routers degraded 39 of 40 windows, and 12 before (`KnownBugEqualAnswersFromTwoSourcesAreInDoubt`).
+**Two bugs in this fix** were found by the next `r-inputs` tester. Both left real packets out of degraded windows.
+
+| it showed | cause | mend | test |
+|---|---|---|---|
+| a host's own call was lost until it paused | a flow that was doubted once stayed in doubt, with no limit | the doubt ends a minute after the last packet that may have entered the tunnel | `OneArrivalKeepsASteadyFlowInDoubtForAMinute`, `AQueuedFlowStaysInDoubtWhileItsTunnelIsFed` |
+| a reflection flood by two routers degraded 39 of 40 windows, and 12 before | equal answers whose identifications were equal by chance looked like a queued, translated copy | where a sender has passed on one payload for many addresses, it takes four such packets in a row | `EqualAnswersFromManySourcesAreCopiesOnlyOneAfterAnother` |
+
+A made-up flood of 8,000 answers lost 37 packets in 11 of 14 windows, and now loses 2 in 2 windows, to the older rule for the first second.
+
+The first mend still costs such a call a minute. Counting arrivals cannot shorten that: any of the flow's packets in that minute may be the one that holds the arrival.
+A plain limit of a minute would have been wrong for an overloaded tunnel, which gives no new sign while its queue is full.
+The second bug's old test had only two answers, and wanted both to count. Byte for byte they are also a datagram that a router translated and held, so they stay in doubt, and the new test has a flood.
 
 **Tests.** `CaptureIndexTest.APacketMayBeTranslatedAndWrappedAtOnce`, `AChangedCopyMayWaitInAQueueForSeconds`, `ACopyInFragmentsMayWaitInAQueueForSeconds` and `AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause`.

@@ -25,20 +25,41 @@ would have cost half the link (`ATunnelThatShowsInLengthsCostsNoOtherPackets`). 
 
 Eight busy made-up captures of one link or two uplinks (small, uniform, steady and alternating lengths, and ESP in transit), and the 22 public ones, are as before.
 
-**Cost.** One more pass if a tunnel is found, and all rules run on a capture of one sender if half of its ESP frames are next to one that is 20 to 160 bytes shorter.
+**Cost.** One more pass if a tunnel is found, and all rules run on a capture of one sender if it shows an IPsec end.
 At a million packets a second those rules take over 40 times the CPU, and 1.5 GB. If such a capture has no directions and shows the tunnel's interface too, old and new rules may
 doubt opposite sides, and the degraded count was then 65 to 90% of the truth.
 
-**Three bugs in this fix** were found by the next `r-inputs` tester. No tester has seen their mends.
+**Three bugs in this fix** were found by the next `r-inputs` tester.
 
 | it showed | cause | mend | test |
 |---|---|---|---|
 | a tunnel that ends behind a core port: 200, `exact`, for 100 | the outer side was left out, where it never counted | all that the inner side's sender sends there is in doubt | `WhatComesOutOfATunnelAtACorePortIsInDoubt` |
 | one stream in IPv4 and IPv6: 100, degraded, for 200 | IPv6's header is longer by the least overhead | a tunnel in IPv6 adds at least 40 bytes | `OneStreamInIpv4AndIpv6IsNoTunnel` |
-| one ESP packet in 3,000,000 from one sender: 52 s and 1.5 GB, for 1.1 s and 26 MB | any ESP packet started all rules | the test of neighbours under Cost | `OneSendersEspInTransitIsNotSearchedForCopies` |
+| one ESP packet in 3,000,000 from one sender: 52 s and 1.5 GB, for 1.1 s and 26 MB | any ESP packet started all rules | a search for lengths alone comes first | `OneSendersEspInTransitIsNotSearchedForCopies` |
 
-**Open.** The rule looks at 16 records and a sender's two nearest packets. So a tunnel in bursts of eight, or beside 5,000 to 20,000 other packets a second, still counts twice and is `exact`
-(`KnownBugATunnelInBurstsCountsTwice`). There was no time to try a wider search. The third mend also misses an IPsec end in a capture of one sender without directions, if most of its ESP is in transit.
+**Bursts and busy links** were the same tester's next find. The rule looked at 16 records and a sender's two nearest packets, and held one guess for each flow. So a tunnel in bursts of eight, or beside
+thousands of other packets a second, still counted twice and was `exact`. So did an IPsec end in a capture of one sender whose ESP was mostly in transit, as the rules ran only if half of all ESP had a fitting neighbour.
+
+`length_evidence.cc` now tests every guess that has fitted twice in a row, within 5 ms and 256 records. Each looks at the nearest 2, 8, 32 and all packets, and at those that follow its last fit, as a tunnel keeps the order.
+One sender's capture with ESP of varied lengths gets this search alone, and all rules only if it finds a tunnel.
+
+| made-up captures, on the real program | wrong and `exact` before | now |
+|---|---|---|
+| bursts of 1, 8, 16 and 64, padded or not | 6 of 8 | 0 |
+| beside 20,000 packets a second, 0.05 to 3 ms apart or in bursts | 12 of 16 | 3, all padded and 1 or 3 ms apart |
+| IPsec beside ESP in transit | 4 of 4 | 0 |
+
+Fourteen busy captures with no tunnel stay `exact`, and the 22 public ones are as before.
+
+A wider search meets more chance. The first version took two uplinks whose lengths change together for a tunnel, and lost half of their packets (`TwoUplinksWhoseLengthsChangeTogetherAreNoTunnel`).
+So a fit must be rare in three ways: on the lane, among the packets around it, and for the flow's other lengths. Counting those other lengths without their rarity hid a tunnel in a usual mix of sizes.
+
+It costs most where all traffic is UDP in many flows of random lengths: `run` took 3.7 s of CPU for 1.8 s on 200,000 packets at 20,000 a second, and 6.3 s for 2.0 s at 200,000 a second.
+With a usual mix of sizes it took 3.2 s for 2.0 s, and with few flows about as long as before. One sender's 404,000 packets with 1% ESP took 1.3 s for 0.7 s (one run each, on a loaded machine).
+The first version cost five times. Now a flow without a sign gets the wide search for 64 of every 1,024 packets.
+
+**Open.** A tunnel that pads to 16 bytes shows too little if tens of its inner sender's packets, of all lengths, lie between the two sides (`KnownBugAPaddedTunnelBehindManyOtherPacketsCountsTwice`):
+about half of all packets then have a fit. Its inner addresses or its usual delay might narrow the search, which was not tried.
 
 **No fix is possible for these.** In each row the two files can be equal byte for byte, and the right one is ordinary.
 
@@ -55,4 +76,4 @@ The first two rows were built on a real kernel, both ways, and `dumpcap` wrote t
 an outer packet. The kernel has no ESP for the third and the sixth, and the fifth was not built. The same was done for [a bridge](bug-bridge-in-one-interface.md) against a sender that repeats itself,
 and for [the host's probe](bug-own-packets-at-core.md) against one forwarded from an interface that is not captured.
 
-**Tests.** `CaptureIndexTest.ATunnelShowsInLengthsThatFollowOthers` and `TwoUplinksOrAServerAreNoTunnel`.
+**Tests.** `CaptureIndexTest.ATunnelShowsInLengthsThatFollowOthers`, `ATunnelShowsInBursts`, `ATunnelShowsBesideOtherPackets`, `AnIpsecEndShowsBesideEspInTransit` and `TwoUplinksOrAServerAreNoTunnel`.

@@ -31,6 +31,12 @@ bool IsEsp(const Unwrapped& inner) {
          Load8(inner.rest.bytes, v4 ? 9 : 6) == kProtoEsp;
 }
 
+void SortByTime(std::vector<Sighting*>& sightings) {
+  if (std::ranges::is_sorted(sightings, {}, &Sighting::time)) return;
+  std::ranges::sort(sightings, {},
+                    [](const Sighting* seen) { return std::pair(seen->time, seen->record); });
+}
+
 // Holds each period's sightings until it and its neighbours are decided. That is three periods,
 // unless the capture is out of order.
 class Periods {
@@ -70,10 +76,7 @@ class Periods {
     for (auto at = held_.begin(); at != held_.end() && at->first <= period + 1; ++at) {
       for (Sighting& seen : at->second) around.push_back(&seen);
     }
-    if (!std::ranges::is_sorted(around, {}, &Sighting::time)) {
-      std::ranges::sort(around, {},
-                        [](const Sighting* seen) { return std::pair(seen->time, seen->record); });
-    }
+    SortByTime(around);
     DecideFates(around, period * kLongestForwarding, (period + 1) * kLongestForwarding);
     const auto doubt = [this](const Sighting& seen) { LeaveOut(seen, Fate::kInDoubt); };
     for (const Sighting& seen : held_[period]) {
@@ -85,7 +88,7 @@ class Periods {
     });
     sealed_.Learn(around);
     for (const Sighting* seen : around) {
-      if (!copies_.Has(seen->record) && changed_.Add(*seen)) doubt(*seen);
+      if (!copies_.Has(seen->record)) changed_.Add(*seen, doubt);
     }
     FindOwnPackets(around);
   }
@@ -169,22 +172,10 @@ void CopyFinder::NotePlace(const CaptureReader::Record& record) {
   const bool repeats = repeats_.Add(HashStartOfPacket(inner), record.time);
   has_several_places_ =
       place != first_place_ || (repeats && Sight(record, kMaxFrameBytes).is_numbered);
-  NoteLength(record.frame.wire_length, IsEsp(inner));
-}
-
-void CopyFinder::NoteLength(int64_t length, bool is_esp) {
-  esp_frames_ += is_esp;
-  if (records_ > 1 && is_esp != last_is_esp_) {
-    const int64_t overhead = is_esp ? length - last_length_ : last_length_ - length;
-    esp_pairs_ += MayBeOverhead(overhead, /*in_ipv6=*/false);
+  if (IsEsp(inner)) {
+    const uint32_t length = record.frame.wire_length;
+    esp_lengths_ += std::exchange(last_esp_length_, length) != length;
   }
-  last_length_ = length;
-  last_is_esp_ = is_esp;
-}
-
-bool CopyFinder::MayShowIpsecEnd() const {
-  constexpr uint64_t kLeastPairs = 8;  // SealedFlows can learn nothing from fewer.
-  return esp_pairs_ >= kLeastPairs && 2 * esp_pairs_ >= esp_frames_;
 }
 
 template <typename Visit>
@@ -200,11 +191,37 @@ absl::Status CopyFinder::ReadAgain(const std::vector<std::filesystem::path>& pie
   return absl::OkStatus();
 }
 
+// For one sender's frames. It takes a small part of the time and memory that all the rules need.
+absl::StatusOr<bool> CopyFinder::ShowsIpsecEnd(
+    const std::vector<std::filesystem::path>& pieces) const {
+  constexpr uint64_t kLeastLengths = 8;  // SealedFlows can learn nothing from fewer.
+  constexpr size_t kRecordsAtOnce = 16'384;
+  if (esp_lengths_ < kLeastLengths) return false;
+  SealedFlows sealed;
+  std::vector<Sighting> part;
+  NP_RETURN_IF_ERROR(ReadAgain(pieces, [&](const CaptureReader::Record& record, uint64_t number) {
+    if (!sealed.empty()) return;
+    Sighting& seen = part.emplace_back(Sight(record, kMaxFrameBytes));
+    seen.record = number;
+    seen.may_be_sealed &= seen.carried.is_esp;
+    if (part.size() < kRecordsAtOnce && number + 1 < records_) return;
+    std::vector<Sighting*> in_order;
+    for (Sighting& one : part) in_order.push_back(&one);
+    SortByTime(in_order);
+    sealed.Learn(in_order);
+    part.clear();
+  }));
+  return !sealed.empty();
+}
+
 absl::StatusOr<Copies> CopyFinder::Finish(const std::vector<std::filesystem::path>& pieces,
                                           Nanos window_length,
                                           const std::vector<uint32_t>& core_ports) const {
   Copies copies;
-  if (!has_several_places_ && !repeats_.MayShowBridge() && !MayShowIpsecEnd()) return copies;
+  if (!has_several_places_ && !repeats_.MayShowBridge()) {
+    NP_ASSIGN_OR_RETURN(const bool shows_ipsec_end, ShowsIpsecEnd(pieces));
+    if (!shows_ipsec_end) return copies;
+  }
   size_t depth = kMaxFrameBytes;
   const auto limit_depth = [&](const CaptureReader::Record& record, uint64_t /*number*/) {
     const Unwrapped frame = Unwrap(record.frame);

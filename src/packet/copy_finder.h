@@ -46,15 +46,14 @@ class CopyFinder {
     if (!has_several_places_) NotePlace(record);
   }
 
-  // Reads the capture again, unless all its frames are from one sender on one link, any ESP is in
+  // Searches the capture, unless all its frames are from one sender on one link, any ESP is in
   // transit, and only a few repeat, which have no numbers.
   absl::StatusOr<Copies> Finish(const std::vector<std::filesystem::path>& pieces,
                                 Nanos window_length, const std::vector<uint32_t>& core_ports) const;
 
  private:
   void NotePlace(const CaptureReader::Record& record);
-  void NoteLength(int64_t length, bool is_esp);
-  bool MayShowIpsecEnd() const;
+  absl::StatusOr<bool> ShowsIpsecEnd(const std::vector<std::filesystem::path>& pieces) const;
   // Calls visit(record, number) for those that Add took, though the capture may have grown since.
   template <typename Visit>
   absl::Status ReadAgain(const std::vector<std::filesystem::path>& pieces, Visit visit) const;
@@ -67,10 +66,8 @@ class CopyFinder {
   bool has_several_places_ = false;
   std::pair<uint32_t, uint64_t> first_place_;  // Its interface and sender.
   RepeatSampler repeats_;
-  uint64_t esp_frames_ = 0;
-  uint64_t esp_pairs_ = 0;  // Of an ESP frame and one next to it that it may hold.
-  int64_t last_length_ = 0;
-  bool last_is_esp_ = false;
+  uint32_t last_esp_length_ = 0;
+  uint64_t esp_lengths_ = 0;  // How often that has changed.
 };
 
 }  // namespace needlepoint

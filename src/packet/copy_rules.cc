@@ -239,19 +239,26 @@ void FindDoubtful(Group group, Likeness likeness, SetFate set_fate) {
 }
 
 // An outer packet is captured behind the queue, where it may wait for long. But while the queue
-// holds some of a flow, the flow does not pause.
+// holds some of a flow, the flow does not pause, and the queue was fed not too long ago.
 template <typename Doubt>
 void FollowQueues(Group sightings, Doubt doubt) {
-  absl::flat_hash_map<Flow, Nanos> last_queued;
+  absl::flat_hash_map<Flow, const Sighting*> last_queued;
+  absl::flat_hash_map<uint64_t, Nanos> last_fed;  // By feeder.
   for (Sighting* seen : sightings) {
-    if (!last_queued.empty() && seen->carried.key != 0) {
+    if (!last_queued.empty() && seen->carried.key != 0 && !seen->queue) {
       const auto last = last_queued.find(FlowOf(*seen));
-      seen->may_be_queued |=
-          last != last_queued.end() && seen->time - last->second <= kLongestForwarding;
+      if (last != last_queued.end() && seen->time - last->second->time <= kLongestForwarding) {
+        Queue queue = *last->second->queue;
+        queue.last_fed = std::max(queue.last_fed, last_fed[queue.feeder]);
+        if (seen->time - queue.last_fed <= kLongestQueueing) seen->queue = queue;
+      }
     }
-    if (!seen->may_be_queued) continue;
-    last_queued[FlowOf(*seen)] = seen->time;
-    doubt(*seen);
+    if (seen->queue) {
+      last_queued[FlowOf(*seen)] = seen;
+      doubt(*seen);
+    } else if (!last_queued.empty() && !seen->place.went_out) {
+      last_fed[HashOfLink(seen->place)] = seen->time;
+    }
   }
 }
 
@@ -271,7 +278,9 @@ void DecideFates(Group sightings, Nanos from, Nanos until) {
                  [&](Group group) { FindStacked(group, set_fate); });
   }
   // The call for the period before did not see all that bears on these.
-  for (Sighting* seen : sightings) seen->may_be_queued &= seen->time < from;
+  for (Sighting* seen : sightings) {
+    if (seen->time >= from) seen->queue.reset();
+  }
   FindTunnelEnds(sightings, set_fate);
   const auto doubt = [&](Sighting& seen) { set_fate(seen, Fate::kInDoubt); };
   FindIpsecEnds(sightings, doubt);

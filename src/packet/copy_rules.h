@@ -12,6 +12,7 @@
 namespace needlepoint {
 
 inline constexpr Nanos kLongestForwarding = kSecond;
+inline constexpr Nanos kLongestQueueing = 60 * kSecond;
 
 // Sets the fate of the sightings from `from` to before `until`. Needs all those within
 // kLongestForwarding of them, in the order of time and record, and the earlier ones decided.

@@ -57,7 +57,7 @@ void FindEncrypted(Group sightings, const Doubt& doubt) {
       if (place.direction == Direction::kIn && !place.went_out && place.ttl != 0) stayed = seen;
     } else if (place.direction == Direction::kOut && stayed != nullptr &&
                seen->time - stayed->time <= kLongestForwarding) {
-      seen->may_be_queued = true;
+      seen->queue = Queue{.last_fed = stayed->time};
       doubt(*seen);
     }
   }

@@ -1,9 +1,7 @@
 #include "packet/sealed_flows.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
 namespace needlepoint {
 namespace {
@@ -11,10 +9,17 @@ namespace {
 using Group = std::span<Sighting* const>;
 
 constexpr Nanos kLongestCiphering = 5 * kMillisecond;
-constexpr size_t kMostRecordsBetween = 16;
-constexpr int64_t kMostPadding = 15;
-constexpr double kEnoughBits = 40;  // Chance gives as many once in 2^40 tries.
-constexpr size_t kMostRemembered = 100'000;
+constexpr size_t kMostRecordsBetween = 256;
+constexpr size_t kNearestRecords = 16;
+constexpr size_t kMostLanes = 16'384;
+constexpr size_t kGuessesPerFlow = 4;  // Take as much memory.
+constexpr size_t kMostRemembered = 25'000 * kGuessesPerFlow;
+
+// A tunnel adds at least an IP header.
+LengthRange InnerLengths(const Sighting& outer) {
+  constexpr int64_t kMostOverhead = 160;
+  return {outer.length - kMostOverhead, int64_t{outer.length} - (outer.is_ipv6 ? 40 : 20)};
+}
 
 // A tunnel's own interface shows nothing else there.
 bool IsExit(const Lane& lane) {
@@ -34,113 +39,99 @@ bool MayHold(const Sighting& outer, const Sighting& inner) {
     return inner.Key(end) == outer.Key(Likeness::kSource) ||
            inner.Key(end) == outer.Key(Likeness::kDestination);
   };
-  return !is_outer_end(Likeness::kSource) && !is_outer_end(Likeness::kDestination) &&
-         LaneOf(inner.place) != LaneOf(outer.place);
-}
-
-int64_t Overhead(const Sighting& outer, const Sighting& inner) {
-  return int64_t{outer.length} - inner.length;
-}
-
-// Calls visit(inner) for the packets on one side of `outer`, nearest first, until it gives true.
-template <typename Visit>
-void VisitNear(Group sightings, size_t outer, bool later, Visit visit) {
-  const Sighting& seen = *sightings[outer];
-  if (seen.place.direction == (later ? Direction::kOut : Direction::kIn)) return;
-  const size_t count = std::min(kMostRecordsBetween, later ? sightings.size() - 1 - outer : outer);
-  for (size_t step = 1; step <= count; ++step) {
-    const Sighting& inner = *sightings[later ? outer + step : outer - step];
-    if (std::abs(inner.time - seen.time) > kLongestCiphering) return;
-    if (MayHold(seen, inner) && visit(inner)) return;
-  }
+  return !is_outer_end(Likeness::kSource) && !is_outer_end(Likeness::kDestination);
 }
 
 }  // namespace
 
-std::optional<SealedFlows::Guess> SealedFlows::GuessFor(Group sightings, size_t outer) {
-  const Sighting& seen = *sightings[outer];
-  std::optional<Guess> guess;
-  Nanos nearest = kNever;
-  for (const bool later : {true, false}) {
-    VisitNear(sightings, outer, later, [&](const Sighting& inner) {
-      const int64_t overhead = Overhead(seen, inner);
-      if (!MayBeOverhead(overhead, seen.is_ipv6)) return false;
-      if (const Nanos apart = std::abs(inner.time - seen.time); apart < nearest) {
-        nearest = apart;
-        guess = {LaneOf(inner.place), later, overhead};
-      }
-      return true;
-    });
+void SealedFlows::Enter(Group sightings) {
+  for (const Entry& entry : entries_) lanes_[entry.lane].Forget();
+  entries_.clear();
+  if (lanes_.size() > kMostLanes) {
+    lanes_.clear();
+    lane_numbers_.clear();
+    suspects_ = {};
   }
-  return guess;
+  for (const Sighting* seen : sightings) {
+    if (seen->place.ttl == 0) continue;
+    const auto [number, is_new] = lane_numbers_.try_emplace(LaneOf(seen->place), lanes_.size());
+    if (is_new) lanes_.emplace_back();
+    const uint32_t lane = number->second;
+    entries_.push_back({seen->time, seen, lanes_[lane].Append(seen->length), lane, seen->length});
+  }
+  near_.resize(lanes_.size());
 }
 
-// A sequential test of likelihood. A tunnel's packet has a neighbour of the guessed length at least
-// half of the time, and any other packet as often as that length is common on the lane.
-bool SealedFlows::Weigh(Group sightings, size_t outer, Suspect& suspect) {
-  constexpr size_t kNeighbors = 2;
-  const Guess& guess = suspect.guess;
-  const int64_t length = sightings[outer]->length - guess.overhead;
-  absl::InlinedVector<uint32_t, kNeighbors> neighbors;
-  VisitNear(sightings, outer, guess.inner_is_later, [&](const Sighting& inner) {
-    if (LaneOf(inner.place) == guess.inner) neighbors.push_back(inner.length);
-    return neighbors.size() == kNeighbors;
-  });
-  const Lengths& lane = lengths_[guess.inner];
-  const auto usual = std::span(lane.last).first(std::min(lane.count, lane.last.size()));
-  bool holds = false;
-  for (const bool padded : {false, true}) {
-    Evidence& evidence = suspect.evidence[padded];
-    const int64_t slack = padded ? kMostPadding : 0;
-    const auto within = [&](int64_t bytes) {
-      return [=](int64_t other) { return std::abs(other - length) <= bytes; };
-    };
-    const bool fits = std::ranges::any_of(neighbors, within(slack));
-    // Two flows of steady lengths may keep in step by chance.
-    if (std::ranges::none_of(evidence.last_lengths, within(2 * slack))) {
-      std::shift_right(evidence.last_lengths.begin(), evidence.last_lengths.end(), 1);
-      evidence.last_lengths[0] = length;
-      const double chance = static_cast<double>(neighbors.size() *
-                                                (1 + std::ranges::count_if(usual, within(slack)))) /
-                            static_cast<double>(1 + usual.size());
-      evidence.bits = std::max(0.0, evidence.bits - 1 - (fits ? std::log2(chance) : 0));
+LengthEvidence& SealedFlows::EvidenceOn(const Flow& flow) {
+  if (remembered_ >= kMostRemembered) {
+    suspects_[1] = std::exchange(suspects_[0], {});
+    remembered_ = 0;
+  }
+  const auto [found, is_new] = suspects_[0].try_emplace(flow);
+  if (is_new) {
+    if (auto older = suspects_[1].extract(flow)) found->second = std::move(older.mapped());
+    remembered_ += kGuessesPerFlow + found->second.guesses();
+  }
+  return found->second;
+}
+
+const Sighting* SealedFlows::FindInner(size_t outer, bool later, LengthEvidence& evidence) {
+  const Sighting& seen = *entries_[outer].seen;
+  if (seen.place.direction == (later ? Direction::kOut : Direction::kIn)) return nullptr;
+  const auto at = [&](size_t step) { return &entries_[later ? outer + step : outer - step]; };
+  const size_t most = std::min(evidence.NeedsWideSearch() ? kMostRecordsBetween : kNearestRecords,
+                               later ? entries_.size() - 1 - outer : outer);
+  const LengthRange lengths = InnerLengths(seen);
+  candidates_.clear();
+  size_t steps = 0;
+  while (steps < most && std::abs(at(steps + 1)->time - seen.time) <= kLongestCiphering) {
+    const Entry* inner = at(++steps);
+    // Only IPsec shows both sides on one lane.
+    if (inner->lane == entries_[outer].lane && !seen.carried.is_esp) continue;
+    Neighbors& near = near_[inner->lane];
+    if (near.lane == nullptr) {
+      near = {&lanes_[inner->lane], inner->lane, later, inner->position, inner->position + 1};
     }
-    holds |= fits || evidence.bits > 0;
+    (later ? near.end : near.first) = inner->position + later;
+    if (lengths.Has(inner->length)) candidates_.push_back(inner);
   }
-  return holds;
+  const auto found = std::ranges::find_if(candidates_, [&](const Entry* inner) {
+    return MayHold(seen, *inner->seen) &&
+           evidence.Weigh(near_[inner->lane], inner->position, inner->length);
+  });
+  for (; steps > 0; --steps) near_[at(steps)->lane].lane = nullptr;
+  return found == candidates_.end() ? nullptr : (*found)->seen;
 }
 
-void SealedFlows::Examine(Group sightings, size_t outer) {
-  const Flow flow = FlowOf(*sightings[outer]);
+void SealedFlows::Examine(size_t outer) {
+  const Sighting& seen = *entries_[outer].seen;
+  const Flow flow = FlowOf(seen);
   if (tunnels_.contains(flow)) return;
-  const auto found = suspects_.find(flow);
-  if (found == suspects_.end() || !Weigh(sightings, outer, found->second)) {
-    if (const std::optional<Guess> guess = GuessFor(sightings, outer)) suspects_[flow] = {*guess};
+  LengthEvidence& evidence = EvidenceOn(flow);
+  const size_t guesses = evidence.guesses();
+  if (!evidence.Start(seen.length)) return;
+  for (const bool later : {true, false}) {
+    const Sighting* inner = FindInner(outer, later, evidence);
+    if (inner == nullptr) continue;
+    // What comes by a core port never counts, so leaving that side out would change nothing.
+    const bool has_exit = later && (IsExit(LaneOf(inner->place)) || seen.place.is_core);
+    tunnels_[flow] = has_exit;
+    if (has_exit) exits_.insert(LaneOf(inner->place));
     return;
   }
-  const auto& [exact, padded] = found->second.evidence;
-  if (std::max(exact.bits, padded.bits) < kEnoughBits) return;
-  const Guess& guess = found->second.guess;
-  // What comes by a core port never counts, so leaving that side out would change nothing.
-  const bool has_exit =
-      guess.inner_is_later && (IsExit(guess.inner) || sightings[outer]->place.is_core);
-  tunnels_[flow] = has_exit;
-  if (has_exit) exits_.insert(guess.inner);
+  remembered_ = remembered_ + evidence.guesses() - guesses;
 }
 
 void SealedFlows::Learn(Group sightings) {
   const bool has_tunnel_device =
       std::ranges::any_of(sightings, [](const Sighting* seen) { return seen->place.is_tunnel; });
-  for (size_t i = 0; i < sightings.size(); ++i) {
-    const Sighting& seen = *sightings[i];
-    if (seen.place.ttl == 0) continue;
-    if (suspects_.size() >= kMostRemembered) suspects_.clear();
-    if (lengths_.size() >= kMostRemembered) lengths_.clear();
+  Enter(sightings);
+  for (size_t i = 0; i < entries_.size(); ++i) {
+    const Sighting& seen = *entries_[i].seen;
     const bool may_be_outer =
         seen.may_be_sealed || (has_tunnel_device && seen.Key(Likeness::kStream) != 0);
-    if (may_be_outer && !seen.place.went_out && !seen.IsLikeItsOriginal()) Examine(sightings, i);
-    Lengths& lane = lengths_[LaneOf(seen.place)];
-    lane.last[lane.count++ % lane.last.size()] = seen.length;
+    if (may_be_outer && !seen.place.went_out && !seen.IsLikeItsOriginal()) Examine(i);
+    lanes_[entries_[i].lane].Count(seen.length);
   }
 }
 

@@ -7,18 +7,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
-#include <optional>
 #include <span>
+#include <vector>
 
+#include "packet/length_evidence.h"
 #include "packet/sealed_links.h"
 
 namespace needlepoint {
-
-// Whether a tunnel may add so many bytes. It adds at least an IP header.
-inline bool MayBeOverhead(int64_t bytes, bool in_ipv6) {
-  constexpr int64_t kMostOverhead = 160;
-  return bytes >= (in_ipv6 ? 40 : 20) && bytes <= kMostOverhead;
-}
 
 class SealedFlows {
  public:
@@ -32,33 +27,28 @@ class SealedFlows {
   bool Has(const Sighting& seen) const;
 
  private:
-  // A flow's guess at the packets that it holds.
-  struct Guess {
-    Lane inner;
-    bool inner_is_later = false;
-    int64_t overhead = 0;
-  };
-  // For the guess, with lengths that agree to the byte, or but for padding.
-  struct Evidence {
-    double bits = 0;
-    std::array<int64_t, 4> last_lengths = {};
-  };
-  struct Suspect {
-    Guess guess;
-    std::array<Evidence, 2> evidence;
-  };
-  struct Lengths {
-    std::array<uint32_t, 64> last = {};
-    size_t count = 0;
+  // An IP packet of the part that is being learnt.
+  struct Entry {
+    Nanos time = 0;
+    const Sighting* seen = nullptr;
+    int64_t position = 0;  // In its lane.
+    uint32_t lane = 0;
+    uint32_t length = 0;
   };
 
-  static std::optional<Guess> GuessFor(std::span<Sighting* const> sightings, size_t outer);
-  // False if nothing speaks for the guess any more.
-  bool Weigh(std::span<Sighting* const> sightings, size_t outer, Suspect& suspect);
-  void Examine(std::span<Sighting* const> sightings, size_t outer);
+  void Enter(std::span<Sighting* const> sightings);
+  LengthEvidence& EvidenceOn(const Flow& flow);
+  void Examine(size_t outer);
+  // The packet on that side which completes the evidence, or null.
+  const Sighting* FindInner(size_t outer, bool later, LengthEvidence& evidence);
 
-  absl::flat_hash_map<Lane, Lengths> lengths_;
-  absl::flat_hash_map<Flow, Suspect> suspects_;
+  absl::flat_hash_map<Lane, uint32_t> lane_numbers_;
+  std::vector<LaneLengths> lanes_;
+  std::vector<Entry> entries_;
+  std::vector<Neighbors> near_;  // By lane, during a search.
+  std::vector<const Entry*> candidates_;
+  std::array<absl::flat_hash_map<Flow, LengthEvidence>, 2> suspects_;  // The newer first.
+  size_t remembered_ = 0;                                              // By the newer.
   absl::flat_hash_map<Flow, bool> tunnels_;  // Whether it ends in one of these:
   absl::flat_hash_set<Lane> exits_;
 };

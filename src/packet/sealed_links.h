@@ -6,6 +6,7 @@
 #include <span>
 #include <tuple>
 
+#include "base/hash.h"
 #include "packet/sighting.h"
 
 namespace needlepoint {
@@ -15,6 +16,10 @@ using LinkId = std::tuple<uint64_t, bool, Direction>;
 
 inline LinkId LinkIdOf(const Place& place) {
   return {place.interface, place.is_tunnel, place.direction};
+}
+
+inline uint64_t HashOfLink(const Place& place) {
+  return Mix(place.interface, 2 * static_cast<uint64_t>(place.direction) + place.is_tunnel);
 }
 
 // What one sender sends on a link.

@@ -88,6 +88,7 @@ void ReadIp(std::string_view ip, size_t wire_length, bool v4, Sighting& seen) {
   seen.addresses = HashBytes(addresses);
   seen.is_ipv6 = !v4;
   seen.content = HashBytes(data, identification);
+  seen.payload = static_cast<uint32_t>(HashBytes(data));
   seen.Key(Likeness::kPacket) =
       HashBytes(Part(transport, 0, tcp || udp ? 4 : 0), Mix(content, seen.addresses));
   if (!IsZero(data)) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "packet/capture_reader.h"
 
@@ -84,6 +85,12 @@ struct Innermost {
   bool is_numbered = false;
 };
 
+// Where a tunnel's packets may have waited before they left.
+struct Queue {
+  Nanos last_fed = 0;
+  uint64_t feeder = 0;  // A hash of the link that shows what goes in, or 0 if any may.
+};
+
 // Its hashes are equal in every process, so that all find the same copies.
 struct Sighting {
   uint64_t& Key(Likeness likeness) { return keys[static_cast<size_t>(likeness)]; }
@@ -102,7 +109,8 @@ struct Sighting {
   uint64_t content = 0;  // Of its identification, and its TCP numbers or the start of its payload.
   Carried carried;
   Innermost innermost;
-  uint64_t start = 0;  // What a packet shares with its first piece; 0 in a later fragment.
+  uint64_t start = 0;    // What a packet shares with its first piece; 0 in a later fragment.
+  uint32_t payload = 0;  // Of what `content` has but the identification.
   uint32_t length = 0;
   Segment segment;
   bool is_ipv6 = false;
@@ -110,8 +118,8 @@ struct Sighting {
   bool may_differ = false;     // From one with the same `frame`, in the bytes that were cut off.
   bool is_numbered = false;    // It has an IPv4 identification, or TCP data with a sequence number.
   bool may_be_sealed = false;  // It may hold a packet of which it shows no more than the length.
-  bool may_be_queued = false;  // It left, and is in doubt for the packet that it may hold.
   Fate fate = Fate::kCounts;
+  std::optional<Queue> queue;  // If it left, and is in doubt for the packet that it may hold.
 };
 
 // Reads `depth` bytes behind the link's headers, as many as the snap length left of every frame.

@@ -121,7 +121,9 @@ class Pairing {
       const Sighting* inner = originals.Find(segment, seen.time);
       if (inner == nullptr) return;
       const Fate fate = FateOfCopy(seen, *inner, clue_);
-      seen.may_be_queued |= direction == Direction::kOut && fate == Fate::kInDoubt;
+      if (direction == Direction::kOut && fate == Fate::kInDoubt) {
+        seen.queue = Queue{.last_fed = inner->time, .feeder = HashOfLink(inner->place)};
+      }
       set_fate_(seen, fate);
     };
     if (direction != Direction::kIn) copy_of(latest.inner);

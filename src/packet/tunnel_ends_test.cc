@@ -354,35 +354,134 @@ TEST_F(CaptureIndexTest, OneSendersEspInTransitIsNotSearchedForCopies) {
   EXPECT_TRUE(index->copies.records.empty());
 }
 
-TEST_F(CaptureIndexTest, KnownBugATunnelInBurstsCountsTwice) {
-  EXPECT_NE(Fate(Pairs([](int burst, int t) {
-              std::string inner, outer;
-              for (int i = 0; i < 16; ++i) {
-                inner += At(t + i, 0, Plain(16 * burst + i));
-                outer += At(t + 200 + i, 1, Sealed(16 * burst + i));
-              }
-              return inner + outer;
-            })),
-            Times(std::string(32, 'k')));
+TEST_F(CaptureIndexTest, ATunnelShowsInBursts) {
+  for (const int size : {8, 16, 40}) {
+    for (const size_t block : {1, 16}) {
+      EXPECT_EQ(Fate(Pairs([&](int burst, int t) {
+                  std::string inner, outer;
+                  for (int i = 0, n = size * burst; i < size; ++i, ++n) {
+                    inner += At(t + i, 0, Plain(n));
+                    outer += At(t + 200 + i, 1, Sealed(n, 60 + -Length(n) % block));
+                  }
+                  return inner + outer;
+                })),
+                Times(std::string(size, 'k') + std::string(size, '-')) + " degraded")
+          << size << " in blocks of " << block;
+    }
+  }
 }
 
-TEST_F(CaptureIndexTest, KnownBugOneArrivalKeepsASteadyFlowInDoubt) {
+// Its sender sends 20,000 others a second: so many before the inner packet, and between the two.
+std::string BesideOthers(int others, size_t block) {
+  return Pairs([&](int n, int t) {
+    std::string blocks;
+    for (int i = 0, m = 1'000 * n; i <= 2 * others; ++i, ++m) {
+      blocks += At(t + 50 * i, 0,
+                   i == others ? Plain(n) : Datagram(m, Length(m, 2), "c0000209 c6336409"));
+    }
+    return blocks + At(t + 100 * others, 1, Sealed(n, 60 + -Length(n) % block));
+  });
+}
+
+TEST_F(CaptureIndexTest, ATunnelShowsBesideOtherPackets) {
+  EXPECT_EQ(Fate(BesideOthers(30, 1)), Times(std::string(61, 'k') + "-") + " degraded");
+  EXPECT_EQ(Fate(BesideOthers(6, 16)), Times(std::string(13, 'k') + "-") + " degraded");
+}
+
+// Among so many, most packets have one of about the right length.
+TEST_F(CaptureIndexTest, KnownBugAPaddedTunnelBehindManyOtherPacketsCountsTwice) {
+  EXPECT_NE(Fate(BesideOthers(30, 16)), Times(std::string(62, 'k')));
+}
+
+TEST_F(CaptureIndexTest, AnIpsecEndShowsBesideEspInTransit) {
+  const auto esp = [](int n, size_t bytes, const std::string& ends) {
+    return Ipv4("32", fmt::format("{:0{}x}", n, 2 * bytes), ends);
+  };
+  EXPECT_EQ(Fate(Pairs([&](int n, int t) {
+              std::string blocks = At(t, 0, esp(n, Length(n) + 60, kOtherEnds));
+              blocks += At(t + 9, 0, Plain(n));
+              for (int i = 0, m = 3 * n; i < 3; ++i, ++m) {
+                blocks += At(t + 100 + i, 0, esp(m, Length(m, 2), "0a000003 0a000004"));
+              }
+              return blocks;
+            })),
+            Times("-kkkk") + " degraded");
+}
+
+TEST_F(CaptureIndexTest, TwoUplinksWhoseLengthsChangeTogetherAreNoTunnel) {
+  std::string blocks = Interface(1);
+  for (int n = 0; n < 15'000; ++n) {
+    const int phase = n / 500;
+    const size_t bytes = Length(phase) / 2 + Mix(3, n) % (phase % 2 == 0 ? 150 : 30);
+    blocks += At(500 * n, n % 2, Datagram(n, bytes, n % 2 == 0 ? kEnds : kOtherEnds));
+  }
+  EXPECT_EQ(Index(blocks)->copies.doubtful, 0);
+}
+
+TEST_F(CaptureIndexTest, OneArrivalKeepsASteadyFlowInDoubtForAMinute) {
   std::string blocks = Interface(1) + At(0, 0, kSyn, kInbound);
   for (int n = 0; n < 200; ++n) {
     blocks += At(1 + 500'000 * n, 1, Ipv4("32", fmt::format("{:0152}", n), kOtherEnds), kOutbound);
   }
-  EXPECT_THAT(Fate(blocks), testing::EndsWith("k degraded"));
+  EXPECT_EQ(Fate(blocks), "k" + std::string(120, '-') + std::string(80, 'k') + " degraded");
 }
 
-// Two answers of a reflection flood, whose identifications are equal by chance.
-TEST_F(CaptureIndexTest, KnownBugEqualAnswersFromTwoSourcesAreInDoubt) {
-  const auto answer = [](const std::string& source, const std::string& ttl) {
-    const std::string udp = "076c 0050 0030 0000" + std::string(80, '6');
-    return "0800" + Numbered(Ipv4("11", udp, source + "c6336407", ttl));
+// The queue is so long that no later outer packet is near an inner one of about its length.
+TEST_F(CaptureIndexTest, AQueuedFlowStaysInDoubtWhileItsTunnelIsFed) {
+  const auto out = [](int64_t micros, const std::string& device, const std::string& ip) {
+    return RecordAt(1'000'000 + micros, "0800 0000" + device + "04 00 0000000000000000" + ip);
   };
-  EXPECT_EQ(Fate(Record(1, kMacs + answer("0b000001", "35")) +
-                 Record(30, kOtherMacs + answer("0b000002", "34"))),
-            "kk");
+  std::string blocks, marks;
+  for (int n = 0; n < 200; ++n) {
+    blocks += out(500'000 * n, "00000005 fffe", Datagram(n, n < 4 ? 100 : 900, kEnds));
+    blocks += out(500'000 * n + 50, "00000002 0001", Datagram(n, 160, kOtherEnds));
+    marks += "k-";
+  }
+  EXPECT_EQ(Fate(blocks, kCooked2), marks + " degraded");
+}
+
+// A reflection flood's answer, by the first router or the second.
+std::string Answer(int64_t millis, bool second, int source, int number) {
+  const std::string udp = "076c 0050 0030 0000" + std::string(80, '6');
+  std::string ip = Ipv4("11", udp, fmt::format("0b{:06x} c6336407", source), second ? "34" : "35");
+  return RecordAt(1'000 * millis, (second ? kOtherMacs : kMacs) + "0800" +
+                                      ip.replace(10, 4, fmt::format("{:04x}", 2 + number)));
+}
+
+TEST_F(CaptureIndexTest, EqualAnswersFromManySourcesAreCopiesOnlyOneAfterAnother) {
+  std::string flood;
+  for (int n = 0; n < 20; ++n) flood += Answer(1'000 + n, n % 2 == 1, n, n);
+  const auto alike = [](int n) { return Answer(30'000 + n, true, 100 + n, 2 * n); };
+  const std::string other = Answer(30'002, true, 99, 99), kept(20, 'k');
+  EXPECT_EQ(Fate(flood + alike(0)), kept + "k");
+  EXPECT_EQ(Fate(flood + alike(0) + alike(1) + other + alike(2) + alike(3)), kept + "kkkkk");
+  EXPECT_EQ(Fate(flood + alike(0) + alike(1) + alike(2) + alike(3) + alike(4)),
+            kept + "----- degraded");
+  // Byte for byte, this is also a datagram that a router translated and held.
+  EXPECT_EQ(Fate(Answer(1'000, false, 0, 0) + alike(0)), "k- degraded");
+}
+
+// The queue still drains when no inner packet has come for a second.
+TEST_F(CaptureIndexTest, KnownBugAQueuedTunnelOfOneLengthCountsTwiceWithoutDirections) {
+  std::string blocks = Interface(101);
+  for (int n = 0; n < 10; ++n) blocks += RecordAt(1'000'000 + n, Datagram(n, 100, kEnds), "", 1);
+  for (int n = 0; n < 10; ++n) blocks += At(50 + 300'000 * n, 0, Datagram(n, 160, kOtherEnds));
+  EXPECT_EQ(Fate(blocks), std::string(10, 'k') + std::string(10, '-') + " degraded");
+}
+
+// The middle packet's second fragment shows nothing of the inner packet.
+TEST_F(CaptureIndexTest, KnownBugAFragmentBetweenTwoTunnelsCountsAgain) {
+  const auto in_vxlan = [](const std::string& ip) {
+    return InUdp("12b5", "08000000 00000100 000000000008 000000000009 0800" + ip);
+  };
+  const std::string inner = Datagram(0, 200, kEnds), middle = Hex(in_vxlan(inner)).substr(20);
+  const auto piece = [&](const std::string& offset, size_t from, size_t bytes) {
+    const std::string data = absl::BytesToHexString(middle.substr(from, bytes));
+    return in_vxlan(Numbered(Ipv4("11", data, "0a000003 0a000004")).replace(15, 4, offset));
+  };
+  EXPECT_EQ(Fate(Interface(1) + At(0, 0, inner) + At(20, 1, piece("2000", 0, 160)) +
+                 At(21, 1, piece("0014", 160, 160))),
+            "k-- degraded");
 }
 
 TEST_F(CaptureIndexTest, TwoUplinksOrAServerAreNoTunnel) {

@@ -49,10 +49,11 @@ One sender's capture with ESP of varied lengths gets this search alone, and all 
 | beside 20,000 packets a second, 0.05 to 3 ms apart or in bursts | 12 of 16 | 3, all padded and 1 or 3 ms apart |
 | IPsec beside ESP in transit | 4 of 4 | 0 |
 
-Fourteen busy captures with no tunnel stay `exact`, and the 22 public ones are as before.
+Twenty-four captures with no tunnel stay `exact`, and the 22 public ones are as before.
 
 A wider search meets more chance. The first version took two uplinks whose lengths change together for a tunnel, and lost half of their packets (`TwoUplinksWhoseLengthsChangeTogetherAreNoTunnel`).
 So a fit must be rare in three ways: on the lane, among the packets around it, and for the flow's other lengths. Counting those other lengths without their rarity hid a tunnel in a usual mix of sizes.
+Following the order then took two uplinks with the same cycle or dialogue of lengths for a tunnel (`TwoUplinksWhoseLengthsGoRoundAreNoTunnel`). So there a step between two lengths counts only if it is new.
 
 It costs most where all traffic is UDP in many flows of random lengths: `run` took 3.7 s of CPU for 1.8 s on 200,000 packets at 20,000 a second, and 6.3 s for 2.0 s at 200,000 a second.
 With a usual mix of sizes it took 3.2 s for 2.0 s, and with few flows about as long as before. One sender's 404,000 packets with 1% ESP took 1.3 s for 0.7 s (one run each, on a loaded machine).

@@ -49,6 +49,16 @@ bool LengthEvidence::Test::Take(uint32_t length, int64_t least_change) {
   return is_on = true;
 }
 
+bool LengthEvidence::Test::RepeatsAStep() const {
+  const auto step_to = [this](int64_t i) {
+    return last_lengths[i % last_lengths.size()] - last_lengths[(i - 1) % last_lengths.size()];
+  };
+  for (int64_t i = std::max<int64_t>(0, count - std::ssize(last_lengths)) + 1; i < count - 1; ++i) {
+    if (step_to(i) == step_to(count - 1)) return true;
+  }
+  return false;
+}
+
 void LengthEvidence::Test::Prune() {
   constexpr size_t kMostGuesses = 56;
   if (guesses.size() < kMostGuesses) return;
@@ -144,7 +154,8 @@ bool LengthEvidence::Weigh(Test& test, LengthRange overhead, const Neighbors& ne
     const auto next = lane.Between(first, end);
     const auto fit = std::ranges::find_if(next, [&](uint32_t other) { return fitting.Has(other); });
     if (fit != next.end()) guess.position = first + (fit - next.begin());
-    weigh(kNearest.size(), first, end);
+    // Two flows that go through the same steps follow each other's order wherever they meet.
+    weigh(kNearest.size(), first, fit != next.end() && test.RepeatsAStep() ? first : end);
   }
 
   const float best = guess.Best(test.count);

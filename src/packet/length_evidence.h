@@ -54,6 +54,8 @@ class LengthEvidence {
   // Of lengths that agree to the byte, or but for padding.
   struct Test {
     bool Take(uint32_t length, int64_t least_change);
+    // Whether the step to the last length was made before, as in a cycle or a sweep.
+    bool RepeatsAStep() const;
     void Prune();
 
     std::array<uint16_t, 32> last_lengths = {};

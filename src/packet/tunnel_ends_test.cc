@@ -418,6 +418,15 @@ TEST_F(CaptureIndexTest, TwoUplinksWhoseLengthsChangeTogetherAreNoTunnel) {
   EXPECT_EQ(Index(blocks)->copies.doubtful, 0);
 }
 
+TEST_F(CaptureIndexTest, TwoUplinksWhoseLengthsGoRoundAreNoTunnel) {
+  std::string blocks = Interface(1);
+  for (int n = 0; n < 1'000; ++n) {
+    blocks += At(100 * n, 0, Datagram(n, 100 + n % 7 * 100, kEnds));
+    blocks += At(100 * n + 30, 1, Datagram(n, 100 + n % 9 * 100, kOtherEnds));
+  }
+  EXPECT_EQ(Index(blocks)->copies.doubtful, 0);
+}
+
 TEST_F(CaptureIndexTest, OneArrivalKeepsASteadyFlowInDoubtForAMinute) {
   std::string blocks = Interface(1) + At(0, 0, kSyn, kInbound);
   for (int n = 0; n < 200; ++n) {

@@ -8,7 +8,7 @@
 
 #include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
-#include "packet/link_state.h"
+#include "packet/link_losses.h"
 #include "packet/receive_ring.h"
 
 namespace needlepoint {
@@ -57,13 +57,12 @@ absl::Status CheckNoMerging(const std::string& interface, const LinkWatcher& wat
 class LiveSource : public PacketSource {
  public:
   LiveSource(LiveInterface interface, LinkWatcher watcher, LinkState state,
-             std::unique_ptr<ReceiveRing> ring)
+             const std::vector<LinkState>& below, std::unique_ptr<ReceiveRing> ring)
       : interface_(std::move(interface)),
         watcher_(std::move(watcher)),
-        state_(state),
-        ring_(std::move(ring)) {
-    if (!state_.has_carrier) LogCarrier();
-  }
+        link_(std::move(state)),
+        below_(below),
+        ring_(std::move(ring)) {}
 
   void SkipTo(Nanos time) override {
     if (time < opened_) ++lost_;
@@ -102,7 +101,7 @@ class LiveSource : public PacketSource {
   // A merged frame is left out, as its lengths and flags are those of no real packet. The loopback
   // interface never splits its frames.
   void Add(const ReceiveRing::Received& received, PacketBatch& batch) {
-    if (received.merged && state_.hardware_type != ARPHRD_LOOPBACK) {
+    if (received.merged && link_.state().hardware_type != ARPHRD_LOOPBACK) {
       ++lost_;
       ++merged_;
       return;
@@ -116,34 +115,14 @@ class LiveSource : public PacketSource {
   absl::Status CheckLink() {
     const absl::StatusOr<LinkState> now = watcher_.State();
     if (!now.ok()) return Failure(interface_.name, now.status());
-    if (now->index != state_.index || !ring_->IsBound())
+    if (now->index != link_.state().index || !ring_->IsBound())
       return Failure(interface_.name, "it was replaced");
-    const LinkState before = std::exchange(state_, *now);
-    const bool dropped = DroppedUnseen(now->dropped - before.dropped);
-    if (ring_->TakeOutage() || dropped || !before.has_carrier || !now->has_carrier ||
-        now->carrier_changes != before.carrier_changes || now->missed != before.missed) {
-      ++lost_;
-    }
-    if (now->has_carrier != before.has_carrier) LogCarrier();
+    const absl::StatusOr<std::vector<LinkState>> below = watcher_.Below(*now);
+    if (!below.ok()) return Failure(interface_.name, below.status());
+    const bool here = link_.Update(*now, ring_->TakeUnhandled());
+    const bool lower = below_.Update(*below);
+    if (ring_->TakeOutage() || here || lower) ++lost_;
     return absl::OkStatus();
-  }
-
-  // Whether the kernel has dropped frames while its backlog was full, or more than those that it
-  // showed the ring first. It may count one of those only by the next look.
-  bool DroppedUnseen(uint64_t dropped) {
-    const uint64_t arrived = ring_->TakeUnhandled();
-    const uint64_t seen = uncounted_ + arrived;
-    uncounted_ = std::min(arrived, seen - std::min(seen, dropped));
-    if (dropped == 0) return false;
-    const uint64_t before = std::exchange(backlog_drops_, BacklogDrops());
-    const bool unseen = dropped > seen || backlog_drops_ != before;
-    dropped_ += unseen ? dropped : 0;
-    return unseen;
-  }
-
-  void LogCarrier() const {
-    spdlog::warn("{} {}", interface_.name,
-                 state_.has_carrier ? "is up again" : "is down or has no carrier");
   }
 
   void LogWarnings(Nanos now) {
@@ -156,10 +135,10 @@ class LiveSource : public PacketSource {
           "and lro here, and on a virtual link tso, gso and tx-udp-segmentation at the sender",
           std::exchange(merged_, 0)));
     }
-    if (dropped_ > 0) {
+    if (const uint64_t dropped = link_.TakeDropped() + below_.TakeDropped(); dropped > 0) {
       warnings.push_back(fmt::format(
           "the kernel dropped up to {} frames before the capture saw them, so results are degraded",
-          std::exchange(dropped_, 0)));
+          dropped));
     }
     for (const std::string& warning : warnings) spdlog::warn("{}: {}", interface_.name, warning);
     warn_at_ = now + (warnings.empty() ? kFirstWarningsAfter : kWarningPeriod);
@@ -167,19 +146,17 @@ class LiveSource : public PacketSource {
 
   const LiveInterface interface_;
   const LinkWatcher watcher_;
-  LinkState state_;
+  LinkLosses link_;
+  LowerLosses below_;
   const std::unique_ptr<ReceiveRing> ring_;
   const Nanos opened_ = interface_.clock();
   Nanos skip_until_ = 0;
   Nanos read_until_ = 0;
   uint64_t lost_ = 0;
-  uint64_t uncounted_ = 0;
-  uint64_t backlog_drops_ = BacklogDrops();
 
   // Since the last look for warnings.
   FrameSurvey survey_;
   uint64_t merged_ = 0;
-  uint64_t dropped_ = 0;
   Nanos warn_at_ = kNever;
 };
 
@@ -196,6 +173,8 @@ absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface&
   LinkWatcher watcher(interface.name);
   const absl::StatusOr<LinkState> state = watcher.State();
   if (!state.ok()) return Failure(interface.name, state.status());
+  const absl::StatusOr<std::vector<LinkState>> below = watcher.Below(*state);
+  if (!below.ok()) return Failure(interface.name, below.status());
   const Link link = LinkOf(state->hardware_type);
   if (link == Link::kUnknown) return Failure(interface.name, "its link type is not supported");
   // The loopback interface always claims receive offload, and never uses it.
@@ -204,7 +183,8 @@ absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface&
   }
   absl::StatusOr<std::unique_ptr<ReceiveRing>> ring = ReceiveRing::Open(state->index, link);
   if (!ring.ok()) return Failure(interface.name, ring.status());
-  return std::make_unique<LiveSource>(interface, std::move(watcher), *state, *std::move(ring));
+  return std::make_unique<LiveSource>(interface, std::move(watcher), *state, *below,
+                                      *std::move(ring));
 }
 
 }  // namespace needlepoint

@@ -53,11 +53,11 @@ std::vector<std::string> UdpPayloads(PacketSource& source, Nanos until) {
   return payloads;
 }
 
-void TurnOnReceiveOffload(std::string_view interface) {
-  ethtool_value on = {ETHTOOL_SGRO, 1};
+void SetReceiveOffload(std::string_view interface, bool on) {
+  ethtool_value value = {ETHTOOL_SGRO, on};
   ifreq request = {};
   interface.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_data = reinterpret_cast<char*>(&on);
+  request.ifr_data = reinterpret_cast<char*>(&value);
   ASSERT_EQ(ioctl(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), SIOCETHTOOL, &request), 0);
 }
 
@@ -120,7 +120,7 @@ TEST(LiveSource, AFrameFromBeforeTheClockWasSetBackHoldsUpNoOther) {
 TEST(LiveSource, RefusesWhatItWouldMiscount) {
   OnAPairOfItsOwn([](PacketSource&) {
     EXPECT_THAT(OpenInterface({"absent"}).status().ToString(), testing::HasSubstr("on absent"));
-    TurnOnReceiveOffload("near");
+    SetReceiveOffload("near", true);
     EXPECT_THAT(OpenInterface({"near"}).status().ToString(), testing::HasSubstr("gro off"));
     EXPECT_THAT(OpenInterface({"any"}).status().ToString(), testing::HasSubstr("romiscuous"));
   });
@@ -189,17 +189,82 @@ TEST(LiveSource, HasLostWhatCameBeforeItWasOpen) {
 }
 
 // Like a frame that finds the kernel's backlog full, one that is too long counts only as dropped.
+void SendTooLongAFrame() {
+  Ip("link set near mtu 500");
+  const std::string payload(1'000, 'x');
+  const std::string frame = WriteFrame(MakeUdp(kFlow, payload), payload);
+  const Descriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
+  const sockaddr_ll to = {AF_PACKET, 0, static_cast<int>(if_nametoindex("far"))};
+  sendto(sender.number(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+         sizeof(to));
+}
+
 TEST(LiveSource, AFrameThatTheKernelDropsBeforeTheCaptureIsALoss) {
   OnAPairOfItsOwn([](PacketSource& source) {
-    Ip("link set near mtu 500");
-    const std::string payload(1'000, 'x');
-    const std::string frame = WriteFrame(MakeUdp(kFlow, payload), payload);
-    const Descriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
-    const sockaddr_ll to = {AF_PACKET, 0, static_cast<int>(if_nametoindex("far"))};
-    sendto(sender.number(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to),
-           sizeof(to));
+    SendTooLongAFrame();
     EXPECT_TRUE(LosesPackets(source));
     EXPECT_FALSE(LosesPackets(source));
+  });
+}
+
+// Gives `test` a source on "upper", which the commands make beside "near".
+void OnAnUpperInterface(const std::vector<std::string>& commands,
+                        const std::function<void(PacketSource&)>& test) {
+  OnAPairOfItsOwn([&](PacketSource&) {
+    // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+    if (std::system("ip link add x type bridge && ip link add y type vxlan id 1 dstport 1") != 0) {
+      GTEST_SKIP() << "needs bridges and VXLAN";
+    }
+    for (const std::string& command : commands) Ip("link " + command);
+    SetReceiveOffload("upper", false);
+    const auto source = OpenInterface({.name = "upper", .in_port = 7});
+    ASSERT_TRUE(source.ok()) << source.status();
+    LosesPackets(**source);  // A new interface may just have got its carrier.
+    test(**source);
+  });
+}
+
+TEST(LiveSource, HasTheLossesOfTheLinksBelowIt) {
+  const std::string tunnel = " up type vxlan id 5 dstport 4789 dev ";
+  const std::vector<std::vector<std::string>> stacks = {
+      {"add name upper" + tunnel + "near"},
+      {"add name upper up type bridge", "add name leg up type vxlan id 5 dstport 4789",
+       "set dev leg master upper", "set near master upper"},
+      {"add name middle up type bridge", "set near master middle",
+       "add name upper" + tunnel + "middle"}};
+  for (const std::vector<std::string>& commands : stacks) {
+    SCOPED_TRACE(commands.back());
+    OnAnUpperInterface(commands, [](PacketSource& source) {
+      SendTooLongAFrame();
+      EXPECT_TRUE(LosesPackets(source));
+      Ip("link set far down");
+      EXPECT_TRUE(LosesPackets(source));
+      EXPECT_TRUE(LosesPackets(source));
+    });
+  }
+}
+
+TEST(LiveSource, WhatALowerLinkDoesNotUnderstandIsNoLoss) {
+  OnAnUpperInterface({"add name upper up type vxlan id 5 dstport 4789 dev near"},
+                     [](PacketSource& source) {
+                       const std::string tags("\x88\xa8\0\x07\x81\0\0\x08\x08\0", 10);
+                       for (const std::string& type : {std::string("\x88\xb5"), tags}) {
+                         for (int i = 0; i < 8; ++i)
+                           Inject("far", std::string(12, '\x02') + type + std::string(50, 'x'));
+                       }
+                       EXPECT_FALSE(LosesPackets(source));
+                       Ip("link set far down");
+                       Ip("link set far up");
+                       EXPECT_TRUE(LosesPackets(source));
+                       EXPECT_FALSE(LosesPackets(source));
+                     });
+}
+
+// Its frames may come by any link.
+TEST(LiveSource, KnownBugATunnelThatNamesNoLinkHasNoLossesBelowIt) {
+  OnAnUpperInterface({"add name upper up type vxlan id 5 dstport 4789"}, [](PacketSource& source) {
+    Ip("link set far down");
+    EXPECT_TRUE(LosesPackets(source));
   });
 }
 

@@ -1,6 +1,7 @@
 #include "packet/receive_ring.h"
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <sys/mman.h>
@@ -11,6 +12,7 @@
 #include <atomic>
 #include <cstring>
 #include <utility>
+#include <vector>
 
 #include "packet/protocols.h"
 
@@ -28,8 +30,20 @@ constexpr size_t kOffloadHeaderBytes = 10;
 constexpr std::array kHandledProtocols = {ETH_P_IP, ETH_P_IPV6, ETH_P_ARP};
 
 template <typename T>
-bool SetOption(const Descriptor& socket, int option, const T& value) {
-  return setsockopt(socket.number(), SOL_PACKET, option, &value, sizeof(value)) == 0;
+bool SetOption(const Descriptor& socket, int option, const T& value, int level = SOL_PACKET) {
+  return setsockopt(socket.number(), level, option, &value, sizeof(value)) == 0;
+}
+
+bool Bind(const Descriptor& socket, int interface_index) {
+  const sockaddr_ll address = {AF_PACKET, htons(ETH_P_ALL), interface_index};
+  return bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+std::optional<tpacket_stats> TakeCounts(const Descriptor& socket) {
+  tpacket_stats counts = {};
+  socklen_t size = sizeof(counts);
+  if (getsockopt(socket.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) != 0) return {};
+  return counts;
 }
 
 tpacket2_hdr& SlotAt(char* slots, uint64_t frame) {
@@ -65,10 +79,7 @@ absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(int interface_ind
       !SetOption(socket, PACKET_ADD_MEMBERSHIP, promiscuous)) {
     return SystemError("setting up a packet socket");
   }
-  const sockaddr_ll address = {AF_PACKET, htons(ETH_P_ALL), interface_index};
-  if (bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
-    return SystemError("binding a packet socket");
-  }
+  if (!Bind(socket, interface_index)) return SystemError("binding a packet socket");
   void* slots = mmap(nullptr, kRingBytes, PROT_READ | PROT_WRITE, MAP_SHARED, socket.number(), 0);
   if (slots == MAP_FAILED) return SystemError("mapping a packet ring");
   return std::unique_ptr<ReceiveRing>(
@@ -117,11 +128,8 @@ void ReceiveRing::Advance() {
 }
 
 uint64_t ReceiveRing::TakeDrops() {
-  tpacket_stats counts = {};
-  socklen_t size = sizeof(counts);
-  const bool known =
-      getsockopt(socket_.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) == 0;
-  return known ? counts.tp_drops : 1;
+  const std::optional<tpacket_stats> counts = TakeCounts(socket_);
+  return counts ? counts->tp_drops : 1;
 }
 
 bool ReceiveRing::IsBound() const {
@@ -135,6 +143,28 @@ bool ReceiveRing::TakeOutage() {
   int error = 0;
   socklen_t size = sizeof(error);
   return getsockopt(socket_.number(), SOL_SOCKET, SO_ERROR, &error, &size) != 0 || error != 0;
+}
+
+// The socket is never read. The kernel counts what the filter takes, also when the buffer is full.
+UnhandledCounter::UnhandledCounter(int interface_index)
+    : socket_(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)) {
+  std::vector<sock_filter> code = {
+      {BPF_LD | BPF_H | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL)}};
+  for (const uint32_t protocol : kHandledProtocols) {
+    code.push_back({BPF_JMP | BPF_JEQ | BPF_K, 0, 1, protocol});
+    code.push_back({BPF_RET | BPF_K, 0, 0, 0});
+  }
+  code.push_back({BPF_RET | BPF_K, 0, 0, 1});
+  const sock_fprog filter = {static_cast<uint16_t>(code.size()), code.data()};
+  if (SetOption(socket_, SO_ATTACH_FILTER, filter, SOL_SOCKET) &&
+      SetOption(socket_, SO_RCVBUF, 0, SOL_SOCKET) &&
+      SetOption(socket_, PACKET_IGNORE_OUTGOING, 1)) {
+    Bind(socket_, interface_index);
+  }
+}
+
+uint64_t UnhandledCounter::Take() {
+  return TakeCounts(socket_).value_or(tpacket_stats{}).tp_packets;
 }
 
 }  // namespace needlepoint

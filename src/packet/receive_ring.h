@@ -54,4 +54,16 @@ class ReceiveRing {
   std::optional<Received> shown_;
 };
 
+// Counts as ReceiveRing::TakeUnhandled does, on an interface whose frames are not read.
+class UnhandledCounter {
+ public:
+  explicit UnhandledCounter(int interface_index);
+
+  // Since the last call. If they cannot be counted this is 0, and so no drop is excused.
+  uint64_t Take();
+
+ private:
+  Descriptor socket_;
+};
+
 }  // namespace needlepoint

@@ -14,7 +14,7 @@ constexpr int64_t kLeastRepeats = 32;
 
 bool BlankResults::IsDropped(const planning::Plan& plan, Window window) const {
   const std::vector<uint32_t> drained = plan.DrainedIn(window);
-  int64_t margin = 0;  // Most must have said so, or this node may just be cut off.
+  int64_t margin = 0;
   for (uint32_t index = 0; index < plan.members.switches.size(); ++index) {
     if (puller_.HasDropped(index, window)) {
       ++margin;
@@ -24,7 +24,8 @@ bool BlankResults::IsDropped(const planning::Plan& plan, Window window) const {
       --margin;
     }
   }
-  return margin > 0;
+  // The silent ones may have left since, unless this node is just cut off from today's switches.
+  return margin > 0 || puller_.ReachesSwitches();
 }
 
 std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) {

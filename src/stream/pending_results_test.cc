@@ -139,15 +139,39 @@ TEST_F(PendingResultsTest, WindowsThatNoSwitchHoldsCostNoQuestions) {
   EXPECT_LT(switches_[0].pulls, 100);
 }
 
-TEST_F(PendingResultsTest, HoursThatNoSwitchHoldsTakeFewTransactions) {
-  constexpr int kMissed = 5'000;
-  Publish(kFirst, {Query("a", 0)});
-  time_.RunFor(kMissed * kWindow);
-  Launch(1, 4);
-  for (FakeSwitch& fake : switches_) fake.windows_held = 5;
+class LongStopTest : public PendingResultsTest {
+ protected:
+  static constexpr int kMissed = 5'000;
+
+  void Restart(int switches_down) {
+    Publish(kFirst, {Query("a", 0)});
+    time_.RunFor(kMissed * kWindow);
+    Launch(1, 4);
+    for (FakeSwitch& fake : switches_) fake.windows_held = 5;
+    for (int i = 0; i < switches_down; ++i) switches_[i].deaf_until = kNever;
+  }
+
+  void ExpectToCatchUp(int switches_down) {
+    Restart(switches_down);
+    time_.RunFor(4 * kWindow);
+    const std::vector<Delivery> results = Results("a");
+    ASSERT_GT(results.size(), kMissed);
+    EXPECT_EQ(results.back().missing, switches_down);
+    EXPECT_LT(hosts_[0].process->store->transactions(), kMissed / 20);
+  }
+};
+
+TEST_F(LongStopTest, HoursThatNoSwitchHoldsTakeFewTransactions) {
+  Restart(0);
   time_.RunFor(2 * kWindow);
   EXPECT_LT(hosts_[0].process->store->transactions(), kMissed / store::kMaxTxnOperations);
 }
+
+TEST_F(LongStopTest, ResultsCatchUpThoughOneSwitchIsGone) { ExpectToCatchUp(1); }
+
+TEST_F(LongStopTest, ResultsCatchUpThoughHalfOfTheSwitchesAreGone) { ExpectToCatchUp(2); }
+
+TEST_F(LongStopTest, KnownBugResultsCatchUpThoughMostSwitchesAreDown) { ExpectToCatchUp(3); }
 
 TEST_F(PendingResultsTest, NoResultIsRepeatedAcrossAChange) {
   planning::PlannedQuery expiring = Query("expiring", 0);

@@ -27,6 +27,7 @@ FIELDS = """
 """.split()
 RENAMED = {
     "frame.interface_id": "in_port",
+    "sll.ifindex": "in_port",
     "ieee8021ad.id": "vlan.id",
     "ieee8021ad.svid": "vlan.id",
     "tcp.payload": "payload",

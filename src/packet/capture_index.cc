@@ -3,6 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "packet/frame_survey.h"
+#include "packet/merged_frames.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {
@@ -39,6 +40,14 @@ void NotePort(const CaptureReader& reader, const CaptureReader::Record& record,
   }
 }
 
+void NoteMerged(const std::set<Window>& windows, CaptureIndex& index) {
+  if (windows.empty()) return;
+  for (const Window window : windows) index.lacking.add(window);
+  index.warnings.emplace_back(
+      "offload merged several packets into one frame, so results are degraded; before capturing, "
+      "run `ethtool -K NAME gro off lro off tso off gso off`");
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
@@ -59,6 +68,7 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
 
   CopyFinder finder;
   FrameSurvey survey;
+  MergedFrames merged;
   CaptureIndex::Span* span = nullptr;
   Window window = 0;  // Of `span`.
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
@@ -79,6 +89,7 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
     NotePort(reader, record, *index);
     losses.Add(record, window);
     survey.Add(record.frame);
+    merged.Add(record, window);
     finder.Add(reader, record);
   }
   NP_RETURN_IF_ERROR(reader.status());
@@ -91,6 +102,7 @@ absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
   losses.Compare(before, index->extent);
   index->lacking = losses.Finish();
   index->warnings = survey.Warnings();
+  NoteMerged(merged.WindowsInDoubt(), *index);
   NP_ASSIGN_OR_RETURN(index->copies, finder.Finish(index->pieces, window_length, core_ports));
   for (const Window doubtful : index->copies.windows_in_doubt) index->lacking.add(doubtful);
   std::ranges::copy(index->copies.Warnings(), std::back_inserter(index->warnings));

@@ -64,6 +64,12 @@ struct FrameRest {
     bytes = bytes.substr(0, count);
   }
 
+  // The same, by a length that also holds if the frame was cut before it came to the capture.
+  void SetLength(size_t count) {
+    Limit(count);
+    length = count;
+  }
+
   std::string_view bytes;
   size_t length;  // On the wire; at least bytes.size().
 };

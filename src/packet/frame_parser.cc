@@ -138,7 +138,7 @@ class Parser {
     packet_.SetBits(Field::kNetLen, length);
     packet_.SetBits(Field::kNetProto, Load8(rest_.bytes, 9));
     packet_.SetBits(Field::kNetFragment, (more | offset) != 0 ? 1 : 0);
-    rest_.Limit(length);
+    rest_.SetLength(length);
     if (rest_.CutBefore(header_bytes)) Add(kCutIpv4Options);
     const bool authenticated = Load8(header, 9) == kProtoAuthentication;
     rest_.Skip(header_bytes);
@@ -160,7 +160,7 @@ class Parser {
     packet_.SetBits(Field::kIpv6Nxt, next);
     packet_.SetBits(Field::kIpv6Hlim, Load8(rest_.bytes, 7));
     packet_.SetBits(Field::kNetLen, length);
-    rest_.Limit(length);
+    rest_.SetLength(length);
     rest_.Skip(kIpv6HeaderBytes);
     return ExtensionHeaders(next);
   }

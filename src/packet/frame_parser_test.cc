@@ -142,6 +142,16 @@ TEST(ParseFrame, OnlyWhatTheWireHadCanBeCut) {
   EXPECT_FALSE(IsCut(Field::kTcpFlagsSyn, runt.packet, {}));
 }
 
+TEST(ParseFrame, AFrameThatIsShorterThanItsIpLengthWasCutBeforeTheCapture) {
+  for (const std::string& ip : {kIpv4Syn, kIpv6Syn}) {
+    EXPECT_FALSE(IsCut(Field::kPayload, Parsed(ip).packet, {}));
+    const Parsed sliced(ip.substr(0, ip.size() - 2));
+    EXPECT_TRUE(IsCut(Field::kPayload, sliced.packet, sliced.payload));
+    EXPECT_EQ(sliced["tcp.len"], Value(2));
+    EXPECT_FALSE(IsCut(Field::kTcpFlagsSyn, sliced.packet, sliced.payload));
+  }
+}
+
 TEST(ParseFrame, AFrameThatCannotBeReadMayHoldAnyPacket) {
   for (const std::string& rest :
        {"1234" + kIpv4Syn, "88e5 2c00 00000001" + kIpv4Syn, std::string("0800 45")}) {

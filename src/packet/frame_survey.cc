@@ -22,8 +22,8 @@ void FrameSurvey::Sample(const Frame& frame) {
   Packet packet;
   const std::string_view payload = ParseFrame(frame, packet);
   // Many captures keep only headers, so a payload that is cut is no news.
-  const bool is_short = frame.bytes.size() < frame.wire_length;
-  for (size_t i = 0; i < static_cast<size_t>(Field::kPayload) && is_short && !cut_; ++i) {
+  const bool may_be_cut = frame.bytes.size() < frame.wire_length || packet.Has(Field::kNetSrc);
+  for (size_t i = 0; i < static_cast<size_t>(Field::kPayload) && may_be_cut && !cut_; ++i) {
     cut_ = IsCut(static_cast<Field>(i), packet, payload);
   }
   const Tunnel tunnel = FindTunnel(frame).value_or(Tunnel{});
@@ -60,7 +60,8 @@ std::vector<std::string> FrameSurvey::Warnings() const {
   }
   if (cut_) {
     warnings.emplace_back(
-        "the snap length cuts off headers or DNS records, so queries that read them are degraded");
+        "the snap length or a mirror cuts off headers or DNS records, so queries that read them "
+        "are degraded");
   }
   return warnings;
 }

@@ -213,6 +213,11 @@ Sighting Sight(const CaptureReader::Record& record, size_t depth) {
   return seen;
 }
 
+bool IsOnLoopback(const CaptureReader::Record& record) {
+  Place place;
+  return ReadLinkHeader(record, place);
+}
+
 uint64_t KeyAsInner(const Sighting& seen, Clue clue) {
   if (clue == Clue::kAddresses) return seen.addresses;
   if (clue == Clue::kLength) return seen.length;

@@ -125,6 +125,9 @@ struct Sighting {
 // Reads `depth` bytes behind the link's headers, as many as the snap length left of every frame.
 Sighting Sight(const CaptureReader::Record& record, size_t depth);
 
+// Whether its link's header says that a host sent it to itself.
+bool IsOnLoopback(const CaptureReader::Record& record);
+
 // 0 if no such clue can fit it.
 uint64_t KeyAsInner(const Sighting& seen, Clue clue);
 

@@ -255,8 +255,9 @@ void AddLayers(const Taps& taps, std::vector<SharedTable>& tables) {
 
 std::string SharingKey(const Tap& tap, const Network& network) {
   const Source& source = tap.source;
-  // A baseline's tuples are the same whether or not its mirrors are shared.
-  const bool shares = network.config.levers.share &&
+  // A baseline's tuples are the same whether or not its mirrors are shared. Its zoomed taps may
+  // outlast it, and cannot be.
+  const bool shares = network.config.levers.share && source.shape.zoom_levels.empty() &&
                       (!network.IsBaseline() || source.shape.kind == TableKind::kMirror);
   return wire::Encode(source.shape, source.scope_field, SpansRegions(source), SharingClass(tap),
                       shares ? 0 : tap.id);

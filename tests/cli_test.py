@@ -278,6 +278,17 @@ class StandingClusterTest(ClusterTestCase):
         self.assertEqual(results[0], first)
         self.assertEqual([result["window"] - first["window"] for result in results], [0, 1, 2])
 
+    def test_watch_appends_after_a_torn_line(self):
+        self.succeed("up", "--scenario", DEMO)
+        out = self.folder / "results.jsonl"
+        out.write_text('{"query":"syn')
+        for _ in range(2):
+            self.succeed("watch", "--count", 1, "--out", out)
+        torn, *whole = out.read_text().splitlines()
+        self.assertEqual(torn, '{"query":"syn')
+        self.assertEqual(len(parse_lines("\n".join(whole))), 2)
+        self.assertEqual(len(whole), 2)
+
     def test_a_typed_cluster_beats_one_in_the_environment(self):
         self.succeed("up", "--scenario", DEMO)
         api = self.processes("planner")[0]["api"]

@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <fstream>
 
 #include "base/file.h"
 #include "cli/remote.h"
@@ -25,6 +26,14 @@ void WarnOfUnknownNames(const Options& options) {
   }
 }
 
+// As a full disk or a crash may leave it.
+bool EndsInsideALine(const std::string& path) {
+  if (!std::filesystem::is_regular_file(path)) return false;
+  char last = '\n';
+  std::ifstream(path).seekg(-1, std::ios::end).get(last);
+  return last != '\n';
+}
+
 absl::Status Watch(const Options& options) {
   api::QueryString query;
   for (const std::string& name : options.names) query.emplace_back("query", name);
@@ -34,6 +43,7 @@ absl::Status Watch(const Options& options) {
   if (!options.out.empty() && std::freopen(options.out.c_str(), "a", stdout) == nullptr) {
     return absl::InvalidArgumentError(SystemError("cannot write " + options.out).message());
   }
+  if (EndsInsideALine(options.out)) std::putchar('\n');
   int64_t printed = 0;
   return PrintLog(options.remote, options.events ? "events" : "results", query,
                   [&](const std::string&) { return ++printed == options.count; });

@@ -29,11 +29,13 @@ Memory grows with the capture: a tester's 2,000,000 packets from two senders too
 Without directions, a retransmission that comes by another uplink with a TTL one lower is in doubt for a minute, and not for a second.
 
 **Open.** Of the 204 captures, 32 were wrong and `exact`, and 35 more were degraded with a count that is too high. Two are still `exact` and wrong, as [nothing in them shows a tunnel](bug-sealed-tunnels.md).
-Two still have too high a count, and no fix was tried for them. Both have no directions.
 
-- In VXLAN in VXLAN, the middle packet's later fragments count again, in a degraded window (`KnownBugAFragmentBetweenTwoTunnelsCountsAgain`).
-- What an encrypted tunnel's queue still holds a second after the last inner packet counts again, and those windows can be `exact` (`KnownBugAQueuedTunnelOfOneLengthCountsTwiceWithoutDirections`).
-  Following such a flow, as with directions, would also leave out both sides of what comes in through the tunnel.
+**Two more had too high a count,** both without directions. Those captures are lost, so the mends are tested with made-up frames.
+
+- In VXLAN in VXLAN, the middle packet's later fragments counted again, as only a frame's own fragments followed their first. Now a fragment at any depth does (`AllFragmentsBetweenTwoTunnelsAreCopies`).
+- What an encrypted tunnel's queue still held a second after the last inner packet counted again, even in `exact` windows. Its flow is now followed, as with directions (`AnUnreadablePacketMayWaitInAQueueWithoutDirections`).
+  At first that left out both sides wherever the inner packets were in doubt, so there the outer ones count (`OneSideOfWhatComesOutOfATunnelCountsWithoutDirections`, `OneSideOfATunnelCountsWhenItsQueueHasDrained`).
+  It costs another steady UDP flow beside such a tunnel what it costs with directions.
 
 **Two bugs in this fix** were found by the next `r-inputs` tester. Both left real packets out of degraded windows.
 

@@ -59,10 +59,10 @@ void ChangedCopies::Add(const Sighting& seen, const Doubt& doubt) {
   const Original* original = FindOriginal(seen);
   bool is_copy = !IsAlikeByChance(seen, original, doubt) && original != nullptr;
   if (!is_copy) Keep(seen);
-  if (seen.is_fragment) {
+  if (seen.piece.datagram != 0) {
     // Only a packet's first fragment shows what it carries.
-    const std::pair datagram(FlowOf(seen), seen.Key(Likeness::kDatagram));
-    if (seen.start == 0) {
+    const std::pair datagram(FlowOf(seen), seen.piece.datagram);
+    if (!seen.piece.is_first) {
       is_copy |= fragmented_copies_.contains(datagram);
     } else {
       if (fragmented_copies_.size() == kRemembered) fragmented_copies_.clear();

@@ -13,6 +13,7 @@
 #include "packet/doubled_links.h"
 #include "packet/ipsec_ends.h"
 #include "packet/sealed_links.h"
+#include "packet/timeline.h"
 #include "packet/tunnel_ends.h"
 
 namespace needlepoint {
@@ -238,26 +239,48 @@ void FindDoubtful(Group group, Likeness likeness, SetFate set_fate) {
   }
 }
 
+// Without directions, the inner side may be in doubt in an outer packet's place: the one that came
+// just before it, or that follows at once, as when it came in.
+bool CountsForInner(Group sightings, size_t outer, const Sighting* last_inner) {
+  constexpr Nanos kLongestDeciphering = 5 * kMillisecond;
+  constexpr size_t kMostRecordsBetween = 256;
+  const Sighting& seen = *sightings[outer];
+  if (seen.place.direction != Direction::kUnknown) return false;
+  if (last_inner != nullptr && last_inner->fate == Fate::kInDoubt &&
+      WindowOf(last_inner->time, kLongestForwarding) == WindowOf(seen.time, kLongestForwarding)) {
+    return true;
+  }
+  const Group later = sightings.subspan(outer + 1);
+  for (const Sighting* inner : later.first(std::min(later.size(), kMostRecordsBetween))) {
+    if (inner->time - seen.time > kLongestDeciphering) break;
+    if (HashOfLink(inner->place) == seen.queue->feeder) return true;
+  }
+  return false;
+}
+
 // An outer packet is captured behind the queue, where it may wait for long. But while the queue
 // holds some of a flow, the flow does not pause, and the queue was fed not too long ago.
 template <typename Doubt>
 void FollowQueues(Group sightings, Doubt doubt) {
   absl::flat_hash_map<Flow, const Sighting*> last_queued;
-  absl::flat_hash_map<uint64_t, Nanos> last_fed;  // By feeder.
-  for (Sighting* seen : sightings) {
+  absl::flat_hash_map<uint64_t, const Sighting*> last_fed;  // By feeder.
+  for (size_t i = 0; i < sightings.size(); ++i) {
+    Sighting* const seen = sightings[i];
     if (!last_queued.empty() && seen->carried.key != 0 && !seen->queue) {
       const auto last = last_queued.find(FlowOf(*seen));
       if (last != last_queued.end() && seen->time - last->second->time <= kLongestForwarding) {
         Queue queue = *last->second->queue;
-        queue.last_fed = std::max(queue.last_fed, last_fed[queue.feeder]);
+        if (const Sighting* fed = last_fed[queue.feeder]) {
+          queue.last_fed = std::max(queue.last_fed, fed->time);
+        }
         if (seen->time - queue.last_fed <= kLongestQueueing) seen->queue = queue;
       }
     }
     if (seen->queue) {
       last_queued[FlowOf(*seen)] = seen;
-      doubt(*seen);
+      if (!CountsForInner(sightings, i, last_fed[seen->queue->feeder])) doubt(*seen);
     } else if (!last_queued.empty() && !seen->place.went_out) {
-      last_fed[HashOfLink(seen->place)] = seen->time;
+      last_fed[HashOfLink(seen->place)] = seen;
     }
   }
 }

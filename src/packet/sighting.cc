@@ -157,7 +157,11 @@ uint64_t KeyAsInnermost(const Sighting& inner) {
   return bare_content != 0 ? bare_content : inner.Key(Likeness::kPacket);
 }
 
-void NoteInnermost(const Sighting& inner, Innermost& innermost) {
+void NoteInnermost(const Sighting& inner, Sighting& whole) {
+  if (inner.is_fragment && whole.piece.datagram == 0) {
+    whole.piece = {Mix(inner.addresses, inner.Key(Likeness::kDatagram)), inner.start != 0};
+  }
+  Innermost& innermost = whole.innermost;
   innermost = {.key = KeyAsInnermost(inner),
                .source = inner.Key(Likeness::kSource),
                .destination = inner.Key(Likeness::kDestination),
@@ -167,7 +171,7 @@ void NoteInnermost(const Sighting& inner, Innermost& innermost) {
                .is_numbered = inner.is_numbered};
 }
 
-Carried ReadInnerFrame(const Frame& inner, size_t depth, Innermost& innermost) {
+Carried ReadInnerFrame(const Frame& inner, size_t depth, Sighting& whole) {
   constexpr uint8_t kMostLayers = 4;
   const Unwrapped frame = Unwrap(inner);
   const Sighting seen = SightOuterHeaders({.frame = inner}, frame, depth);
@@ -178,11 +182,11 @@ Carried ReadInnerFrame(const Frame& inner, size_t depth, Innermost& innermost) {
   const size_t keyed = (v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes) +
                        (tcp ? kTcpHeaderBytes : kUdpHeaderBytes + kPayloadBytes);
   if (!frame.cut && !frame.rest.CutBefore(std::min(keyed, frame.rest.length))) {
-    ++innermost.layers;
-    NoteInnermost(seen, innermost);
+    ++whole.innermost.layers;
+    NoteInnermost(seen, whole);
     if (const std::optional<Tunnel> next = FindTunnel(inner);
-        next && next->inner && innermost.layers < kMostLayers) {
-      ReadInnerFrame(*next->inner, depth, innermost);
+        next && next->inner && whole.innermost.layers < kMostLayers) {
+      ReadInnerFrame(*next->inner, depth, whole);
     }
     return {.key = KeyAsInner(seen, Clue::kPacket),
             .sender = seen.place.sender,
@@ -200,11 +204,11 @@ Carried ReadInnerFrame(const Frame& inner, size_t depth, Innermost& innermost) {
 Sighting Sight(const CaptureReader::Record& record, size_t depth) {
   Sighting seen = SightOuterHeaders(record, Unwrap(record.frame), depth);
   if (seen.Key(Likeness::kDestination) == 0 && seen.Key(Likeness::kSource) == 0) return seen;
-  NoteInnermost(seen, seen.innermost);
+  NoteInnermost(seen, seen);
   const std::optional<Tunnel> tunnel = FindTunnel(record.frame);
   if (!tunnel) return seen;
   if (tunnel->inner) {
-    seen.carried = ReadInnerFrame(*tunnel->inner, depth, seen.innermost);
+    seen.carried = ReadInnerFrame(*tunnel->inner, depth, seen);
   } else if (!seen.place.is_tunnel) {
     seen.carried = {
         .key = kAnyPacket, .is_esp = tunnel->is_esp, .is_open_vpn = tunnel->is_open_vpn};

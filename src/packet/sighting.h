@@ -85,6 +85,12 @@ struct Innermost {
   bool is_numbered = false;
 };
 
+// The outermost fragment in a packet, which may lie between two tunnels.
+struct Piece {
+  uint64_t datagram = 0;  // What it shares with the other fragments, or 0 if there is none.
+  bool is_first = false;
+};
+
 // Where a tunnel's packets may have waited before they left.
 struct Queue {
   Nanos last_fed = 0;
@@ -109,6 +115,7 @@ struct Sighting {
   uint64_t content = 0;  // Of its identification, and its TCP numbers or the start of its payload.
   Carried carried;
   Innermost innermost;
+  Piece piece;
   uint64_t start = 0;    // What a packet shares with its first piece; 0 in a later fragment.
   uint32_t payload = 0;  // Of what `content` has but the identification.
   uint32_t length = 0;
@@ -119,7 +126,8 @@ struct Sighting {
   bool is_numbered = false;    // It has an IPv4 identification, or TCP data with a sequence number.
   bool may_be_sealed = false;  // It may hold a packet of which it shows no more than the length.
   Fate fate = Fate::kCounts;
-  std::optional<Queue> queue;  // If it left, and is in doubt for the packet that it may hold.
+  std::optional<Queue>
+      queue;  // If it may have left, and is in doubt for the packet that it may hold.
 };
 
 // Reads `depth` bytes behind the link's headers, as many as the snap length left of every frame.

@@ -121,7 +121,7 @@ class Pairing {
       const Sighting* inner = originals.Find(segment, seen.time);
       if (inner == nullptr) return;
       const Fate fate = FateOfCopy(seen, *inner, clue_);
-      if (direction == Direction::kOut && fate == Fate::kInDoubt) {
+      if ((direction == Direction::kOut || clue_ == Clue::kNone) && fate == Fate::kInDoubt) {
         seen.queue = Queue{.last_fed = inner->time, .feeder = HashOfLink(inner->place)};
       }
       set_fate_(seen, fate);

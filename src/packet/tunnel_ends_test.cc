@@ -471,15 +471,42 @@ TEST_F(CaptureIndexTest, EqualAnswersFromManySourcesAreCopiesOnlyOneAfterAnother
 }
 
 // The queue still drains when no inner packet has come for a second.
-TEST_F(CaptureIndexTest, KnownBugAQueuedTunnelOfOneLengthCountsTwiceWithoutDirections) {
+TEST_F(CaptureIndexTest, AnUnreadablePacketMayWaitInAQueueWithoutDirections) {
   std::string blocks = Interface(101);
   for (int n = 0; n < 10; ++n) blocks += RecordAt(1'000'000 + n, Datagram(n, 100, kEnds), "", 1);
   for (int n = 0; n < 10; ++n) blocks += At(50 + 300'000 * n, 0, Datagram(n, 160, kOtherEnds));
   EXPECT_EQ(Fate(blocks), std::string(10, 'k') + std::string(10, '-') + " degraded");
 }
 
+TEST_F(CaptureIndexTest, OneSideOfWhatComesOutOfATunnelCountsWithoutDirections) {
+  const auto inner = [](int n, int64_t micros) {
+    return RecordAt(1'000'000 + micros, Datagram(n, 100, kEnds), "", 1);
+  };
+  std::string blocks = Interface(101) + inner(0, 0);
+  for (int n = 1; n <= 10; ++n) {
+    blocks += At(600'000 * n, 0, Datagram(n, 160, kOtherEnds)) + inner(n, 600'000 * n + 50);
+  }
+  EXPECT_EQ(Index(blocks)->copies.doubtful, 10);
+}
+
+TEST_F(CaptureIndexTest, OneSideOfATunnelCountsWhenItsQueueHasDrained) {
+  const auto inner = [](int n, int64_t micros) {
+    return RecordAt(1'000'000 + micros, Datagram(n, 100, kEnds), "", 1);
+  };
+  const auto outer = [](int n, int64_t micros, const std::string& ends = kOtherEnds) {
+    return At(micros, 0, Datagram(n, 160, ends));
+  };
+  std::string blocks =
+      Interface(101) + inner(0, 0) + inner(1, 1) + outer(0, 50) + outer(1, 900'000);
+  for (int n = 2, t = 1'500'000; n < 12; ++n, t += 500'000) {
+    blocks += outer(n, t, "0a000002 0a000001") + inner(n, t + 50);
+    blocks += inner(100 + n, t + 20'000) + outer(100 + n, t + 20'050);
+  }
+  EXPECT_EQ(Index(blocks)->copies.doubtful, 22);
+}
+
 // The middle packet's second fragment shows nothing of the inner packet.
-TEST_F(CaptureIndexTest, KnownBugAFragmentBetweenTwoTunnelsCountsAgain) {
+TEST_F(CaptureIndexTest, AllFragmentsBetweenTwoTunnelsAreCopies) {
   const auto in_vxlan = [](const std::string& ip) {
     return InUdp("12b5", "08000000 00000100 000000000008 000000000009 0800" + ip);
   };

@@ -38,6 +38,9 @@ class Environment {
 
   // Runs `work` on another thread, then `done` on the role's.
   virtual void Offload(std::function<void()> work, std::function<void()> done) = 0;
+  // Likewise, on a thread that runs only the work of `lane`, so that no other work waits for it.
+  virtual void OffloadApart(size_t lane, std::function<void()> work,
+                            std::function<void()> done) = 0;
 
   virtual uint64_t Random() = 0;
 };

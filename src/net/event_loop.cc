@@ -31,7 +31,16 @@ void EventLoop::Send(messages::NodeId to, messages::Message message) {
 
 void EventLoop::Offload(std::function<void()> work, std::function<void()> done) {
   if (!pool_) pool_.emplace(pool_threads_);
-  asio::post(*pool_, [this, work = std::move(work), done = std::move(done)]() mutable {
+  Post(*pool_, std::move(work), std::move(done));
+}
+
+void EventLoop::OffloadApart(size_t lane, std::function<void()> work, std::function<void()> done) {
+  Post(lanes_.try_emplace(lane, 1).first->second, std::move(work), std::move(done));
+}
+
+void EventLoop::Post(asio::thread_pool& pool, std::function<void()> work,
+                     std::function<void()> done) {
+  asio::post(pool, [this, work = std::move(work), done = std::move(done)]() mutable {
     work();
     // `work` goes back too, so that what it holds is released on the role's thread.
     asio::post(io_, [work = std::move(work), done = std::move(done)] { done(); });
@@ -40,7 +49,9 @@ void EventLoop::Offload(std::function<void()> work, std::function<void()> done) 
 
 void EventLoop::Drain() {
   if (pool_) pool_->stop();
+  for (auto& [lane, thread] : lanes_) thread.stop();
   pool_.reset();
+  lanes_.clear();
 }
 
 void EventLoop::Stop(absl::Status status) {

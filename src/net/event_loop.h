@@ -5,6 +5,7 @@
 //
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <map>
 #include <optional>
 #include <random>
 
@@ -28,6 +29,7 @@ class EventLoop : public Environment {
   void After(Nanos delay, std::function<void()> callback) override;
   void Send(messages::NodeId to, messages::Message message) override;
   void Offload(std::function<void()> work, std::function<void()> done) override;
+  void OffloadApart(size_t lane, std::function<void()> work, std::function<void()> done) override;
   uint64_t Random() override { return random_(); }
 
   asio::io_context& io() { return io_; }
@@ -63,6 +65,8 @@ class EventLoop : public Environment {
   void Drain();
 
  private:
+  void Post(asio::thread_pool& pool, std::function<void()> work, std::function<void()> done);
+
   asio::io_context io_;
   std::optional<asio::signal_set> signals_;
   TraceClock clock_;
@@ -71,6 +75,7 @@ class EventLoop : public Environment {
   std::mt19937_64 random_{std::random_device{}() ^ static_cast<uint64_t>(WallNow())};
   const size_t pool_threads_;
   std::optional<asio::thread_pool> pool_;
+  std::map<size_t, asio::thread_pool> lanes_;
 };
 
 }  // namespace needlepoint::net

@@ -30,8 +30,18 @@ void VirtualEnvironment::Send(messages::NodeId to, messages::Message message) {
 }
 
 void VirtualEnvironment::Offload(std::function<void()> work, std::function<void()> done) {
-  thread_free_ = std::max(thread_free_, time_.Now()) + offload_time_;
-  After(thread_free_ - time_.Now(), [work = std::move(work), done = std::move(done)] {
+  Post(thread_, std::move(work), std::move(done));
+}
+
+void VirtualEnvironment::OffloadApart(size_t lane, std::function<void()> work,
+                                      std::function<void()> done) {
+  Post(lanes_[lane], std::move(work), std::move(done));
+}
+
+void VirtualEnvironment::Post(Thread& thread, std::function<void()> work,
+                              std::function<void()> done) {
+  thread.free_at = std::max(thread.free_at, time_.Now()) + thread.work_time.value_or(offload_time_);
+  After(thread.free_at - time_.Now(), [work = std::move(work), done = std::move(done)] {
     work();
     done();
   });

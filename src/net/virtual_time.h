@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "net/environment.h"
@@ -39,17 +40,26 @@ class VirtualEnvironment : public Environment {
   void After(Nanos delay, std::function<void()> callback) override;
   void Send(messages::NodeId to, messages::Message message) override;
   void Offload(std::function<void()> work, std::function<void()> done) override;
+  void OffloadApart(size_t lane, std::function<void()> work, std::function<void()> done) override;
   uint64_t Random() override;
 
   void SetClockError(Nanos error) { clock_error_ = error; }
-  // Offloaded work then takes so long each, one at a time.
+  // Offloaded work then takes so long each, one at a time: in each lane, and outside them.
   void SetOffloadTime(Nanos time) { offload_time_ = time; }
+  // Overrides that for one lane.
+  void SetLaneTime(size_t lane, Nanos time) { lanes_[lane].work_time = time; }
 
   // Callbacks that fall due while the node is paused run, in order, when it resumes.
   void Pause() { paused_ = true; }
   void Resume();
 
  private:
+  struct Thread {
+    std::optional<Nanos> work_time;
+    Nanos free_at = 0;
+  };
+
+  void Post(Thread& thread, std::function<void()> work, std::function<void()> done);
   void Deliver(std::function<void()> callback);
 
   VirtualTime& time_;
@@ -58,7 +68,8 @@ class VirtualEnvironment : public Environment {
   uint64_t draws_ = 0;
   Nanos clock_error_ = 0;
   Nanos offload_time_ = 0;
-  Nanos thread_free_ = 0;
+  Thread thread_;
+  std::map<size_t, Thread> lanes_;
   bool paused_ = false;
   std::vector<std::function<void()>> held_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();

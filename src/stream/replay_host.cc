@@ -53,6 +53,11 @@ void ReplayHost::Offload(std::function<void()> work, std::function<void()> done)
                                   done = std::move(done)] { Allow(event, done); });
 }
 
+// Time stands still for each piece of work, so none can delay another.
+void ReplayHost::OffloadApart(size_t, std::function<void()> work, std::function<void()> done) {
+  Offload(std::move(work), std::move(done));
+}
+
 void ReplayHost::Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) {
   Transact(std::move(txn), false, Schedule(kStoreDelay, "the store"), std::move(done));
 }

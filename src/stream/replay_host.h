@@ -41,6 +41,7 @@ class ReplayHost : public net::Node, private net::Environment, private store::St
   void After(Nanos delay, std::function<void()> callback) override;
   void Send(messages::NodeId to, messages::Message message) override;
   void Offload(std::function<void()> work, std::function<void()> done) override;
+  void OffloadApart(size_t lane, std::function<void()> work, std::function<void()> done) override;
   uint64_t Random() override { return real_.Random(); }
 
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override;

@@ -33,3 +33,5 @@ That the result could cheaply be made faster: the profile is flat.
 Admission still does not price work, so the newest costly queries on a full node are answered only with `deadline`.
 
 **Tests.** `WorkQueueTest` and `Worker.NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt`. They replace `CostlyQueriesTest`, whose twelve queries had 10 s of work in each 3 s window, and so could not all be exact.
+
+[A later fix](bug-joins-starve-plain-queries.md) gave costly steps a thread of their own, and orders them by age alone.

@@ -32,7 +32,7 @@ struct Timing {
   Nanos extended_deadline = OfWindow(4'000);
   // For a run that began later still. The store has time after it for an election.
   Nanos last_moment = OfWindow(5'000);
-  // A result that still waits for the thread for heavy work is then made without that.
+  // A result that still waits for a thread for heavy work is then made without that.
   Nanos last_step = OfWindow(5'100);
   Nanos least_run = OfWindow(1'000);   // The time that a run gets if it begins late,
   Nanos shortest_run = OfWindow(400);  // and if that would take it past the last moment.

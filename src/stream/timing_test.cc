@@ -34,7 +34,7 @@ TEST_F(TimingTest, ARunThatBeginsAtTheLastMomentIsDegradedRatherThanLate) {
   EXPECT_LT(results[1].delay, 2 * kWindow);
 }
 
-// The runs of two windows then share the node's one thread for heavy steps.
+// The runs of two windows then share the node's thread for ordinary heavy steps.
 TEST_F(TimingTest, RunsWithSlowStepsEndSoonEnoughToBeOnTime) {
   Publish(kFirst, {Query("a", 0, 30'000), Query("b", 0, 30'000), Query("light", 0)});
   Launch(1, 3);

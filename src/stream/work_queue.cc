@@ -18,39 +18,46 @@ std::shared_ptr<WorkQueue::Step> WorkQueue::Add(const Pending& pending, Effort e
   const Nanos now = context_.clock.Awake();
   auto step =
       std::make_shared<Step>(Step{std::move(work), std::move(done), pending.window, now, now});
-  if (effort == Effort::kOrdinary) {
-    Offload(step, [] {});
+  if (effort == Effort::kOrdinary || (effort == Effort::kUnknown && !Stalls())) {
+    Offload(effort, step, [] {});
   } else {
-    held_.emplace(Place{effort, pending.rank > 0, pending.query->first_window, pending.query->name},
-                  step);
-    Advance();
+    Lane& lane = effort == Effort::kCostly ? costly_ : unknown_;
+    lane.held.emplace(Place{pending.query->first_window, pending.query->name}, step);
+    Advance(lane);
   }
   return step;
 }
 
 void WorkQueue::Advance() {
-  std::erase_if(held_, [](const auto& entry) { return entry.second.expired(); });
-  if (!ended_ || held_.empty()) return;
-  // A step cannot be interrupted, so a long one must not slip in between another query's rounds.
+  Advance(unknown_);
+  Advance(costly_);
+}
+
+void WorkQueue::Advance(Lane& lane) {
+  std::erase_if(lane.held, [](const auto& entry) { return entry.second.expired(); });
+  if (!lane.ended || lane.held.empty()) return;
+  // A long step must not slip in between an older query's rounds.
   const Nanos now = context_.clock.Awake();
-  const Nanos wait = std::min(long_step_ / kWaitFraction, context_.timing.round_trip);
-  const bool may_go_on = last_place_.effort == Effort::kCostly && now - *ended_ < wait;
-  if (may_go_on && held_.begin()->first > last_place_) return;
-  auto next = held_.extract(held_.begin());
-  if (std::exchange(last_place_, next.key()) != next.key()) place_since_ = now;
+  const Nanos wait = std::min(lane.long_step / kWaitFraction, context_.timing.round_trip);
+  const bool may_go_on = lane.effort == Effort::kCostly && now - *lane.ended < wait;
+  if (may_go_on && lane.held.begin()->first > lane.last_place) return;
+  auto next = lane.held.extract(lane.held.begin());
+  if (std::exchange(lane.last_place, next.key()) != next.key()) lane.place_since = now;
   const std::shared_ptr<Step> step = next.mapped().lock();
   // A query that waits for its own earlier window must cut its runs short, or none would end.
-  step->joined = std::max(step->added, place_since_);
-  ended_.reset();
-  Offload(step, [this, now] {
-    ended_ = context_.clock.Awake();
-    long_step_ = std::max(long_step_ - long_step_ / kFadingSteps, *ended_ - now);
-    Advance();
+  step->joined = std::max(step->added, lane.place_since);
+  lane.ended.reset();
+  Offload(lane.effort, step, [this, &lane, now] {
+    lane.ended = context_.clock.Awake();
+    lane.long_step = std::max(lane.long_step - lane.long_step / kFadingSteps, *lane.ended - now);
+    Advance(lane);
   });
 }
 
-void WorkQueue::Offload(const std::shared_ptr<Step>& step, std::function<void()> then) {
-  context_.environment.Offload(
+void WorkQueue::Offload(Effort effort, const std::shared_ptr<Step>& step,
+                        std::function<void()> then) {
+  context_.environment.OffloadApart(
+      static_cast<size_t>(effort),
       [weak = std::weak_ptr(step), work = std::move(step->work)] {
         if (!weak.expired()) work();
       },

@@ -1,4 +1,4 @@
-// The steps that wait for the node's one thread for heavy work, which may have more than it can do.
+// The steps that wait for the node's threads for heavy work, which may have more than they can do.
 #pragma once
 
 #include <deque>
@@ -15,13 +15,15 @@ namespace needlepoint::stream {
 
 enum class Effort : uint8_t { kOrdinary, kUnknown, kCostly };
 
-// Ordinary steps run in the order in which they come. The others are held, and join them one at a
-// time in a fixed order of queries: taking turns, all would miss their deadlines.
+// A step cannot be interrupted, so each effort has a thread of its own. Steps run in the order in
+// which they come, unless they are costly, or unknown while the node stalls. Those are held, and
+// the oldest query's go first, whichever node owns it: taking turns, all would miss their
+// deadlines.
 class WorkQueue {
  public:
   // Destroying it drops `done`, and `work` too unless that has begun.
   struct Step {
-    std::function<void()> work;  // Must own all that it uses.
+    std::function<void()> work;  // Runs beside others, so it must own all that it changes.
     std::function<void()> done;
     Window window = 0;
     Nanos added = 0;   // In awake time, like the next.
@@ -33,7 +35,7 @@ class WorkQueue {
   [[nodiscard]] std::shared_ptr<Step> Add(const Pending& pending, Effort effort,
                                           std::function<void()> work, std::function<void()> done);
 
-  // Lets the next held step go, if it is time.
+  // Lets the next held steps go, if it is time.
   void Advance();
 
   // Its result has to be made without it.
@@ -46,22 +48,27 @@ class WorkQueue {
 
  private:
   struct Place {
-    Effort effort = Effort::kCostly;
-    bool anothers = false;  // Its owner may only be slow, and is then running it too.
     Window first_window = 0;
     std::string query;
     auto operator<=>(const Place&) const = default;
   };
 
-  void Offload(const std::shared_ptr<Step>& step, std::function<void()> then);
+  struct Lane {
+    Effort effort;
+    std::multimap<Place, std::weak_ptr<Step>> held;
+    Place last_place;                // Of the last step that was let go.
+    Nanos place_since = 0;           // When steps of other places last were, in awake time.
+    std::optional<Nanos> ended = 0;  // When it ended, likewise.
+    Nanos long_step = 0;             // The longest of late.
+  };
+
+  void Advance(Lane& lane);
+  void Offload(Effort effort, const std::shared_ptr<Step>& step, std::function<void()> then);
 
   const Context& context_;
-  std::multimap<Place, std::weak_ptr<Step>> held_;
-  Place last_place_;                // Of the last step that was let go.
-  Nanos place_since_ = 0;           // When steps of other places last were, in awake time.
-  std::optional<Nanos> ended_ = 0;  // When it ended, likewise.
-  Nanos long_step_ = 0;             // The longest of late.
-  std::deque<Nanos> stalls_;        // The last few, in awake time.
+  Lane unknown_{Effort::kUnknown};
+  Lane costly_{Effort::kCostly};
+  std::deque<Nanos> stalls_;  // The last few, in awake time.
 };
 
 }  // namespace needlepoint::stream

@@ -1,4 +1,4 @@
-// A node whose thread for heavy work has more than it can do.
+// A node whose threads for heavy work have more than they can do.
 #include "stream/work_queue.h"
 
 #include <latch>
@@ -9,43 +9,64 @@
 namespace needlepoint::stream {
 namespace {
 
+constexpr uint64_t kLight = 3;      // Records from each switch.
+constexpr uint64_t kHeavy = 6'000;  // All steps but the first are then heavy.
+constexpr uint32_t kManyRows = 14'800;
+
 class WorkQueueTest : public Rig {
  protected:
   // Their tuples fit, and admission does not price their work. Each is newer than the one before,
-  // and comes before it by name.
-  void Add(int count, uint64_t appetite, uint64_t tap = 0) {
+  // and comes before it by name, unless they are newcomers. Returns the last.
+  planning::PlannedQuery& Add(int count, uint64_t appetite, uint64_t tap = 0, uint32_t owner = 0) {
     for (int i = 0; i < count; ++i) {
-      planning::PlannedQuery query = Query(fmt::format("q{}", 99 - queries_.size()), 0, appetite);
+      planning::PlannedQuery query =
+          Query(fmt::format("q{}", 99 - queries_.size()), owner, appetite);
       query.split.leaves[0].tap = tap;
-      query.first_window = std::ssize(queries_);
+      query.first_window = std::max<Window>(newcomers_from_, std::ssize(queries_));
       queries_.push_back(std::move(query));
     }
+    return queries_.back();
   }
 
-  void Run(Nanos step, uint32_t nodes = 1) {
+  // How long a step takes with each effort.
+  struct Steps {
+    Nanos ordinary = 0;
+    Nanos costly = ordinary;
+    Nanos unknown = ordinary;
+  };
+
+  void Run(Steps steps, uint32_t nodes = 1) {
     Publish(kFirst, queries_);
     Launch(nodes, 3);
-    for (Host& host : hosts_) host.process->environment->SetOffloadTime(step);
+    for (Host& host : hosts_) {
+      net::VirtualEnvironment& environment = *host.process->environment;
+      environment.SetLaneTime(static_cast<size_t>(Effort::kOrdinary), steps.ordinary);
+      environment.SetLaneTime(static_cast<size_t>(Effort::kCostly), steps.costly);
+      environment.SetLaneTime(static_cast<size_t>(Effort::kUnknown), steps.unknown);
+    }
     time_.RunUntil(Close(kFirst + kWindows + 1));
   }
 
+  // One result for each window, in order, and no switch is blamed.
   void ExpectAllOnTime() {
     for (const planning::PlannedQuery& query : queries_) {
       const std::vector<Delivery> results = Results(query.name);
-      ASSERT_GE(results.size(), kWindows) << query.name;
+      ASSERT_FALSE(results.empty()) << query.name;
+      EXPECT_GE(results.back().window, kFirst + kWindows - 1) << query.name;
+      Window next = std::max(kFirst, query.first_window);
       for (const Delivery& result : results) {
+        EXPECT_EQ(result.window, next++) << query.name;
         EXPECT_LT(result.delay, 5'600 * kMillisecond) << query.name << " " << result.window;
         EXPECT_EQ(result.missing, 0);
       }
     }
   }
 
-  // In the first two windows, the node is still learning which queries are costly.
-  void ExpectExactOnceKnown(size_t query, Nanos within) {
-    const std::vector<Delivery> results = Results(queries_[query].name);
-    for (const Delivery& result : std::span(results).subspan(2)) {
-      EXPECT_TRUE(result.exact) << result.window;
-      EXPECT_LE(result.delay, within) << result.window;
+  // In the first window, the node is still learning which queries are costly.
+  void ExpectAlwaysExact(size_t query, Nanos within) {
+    ExpectExact(queries_[query].name, kWindows, kWindow);
+    for (const Delivery& result : Results(queries_[query].name)) {
+      EXPECT_LE(result.delay, result.window == kFirst ? kWindow : within) << result.window;
     }
   }
 
@@ -54,57 +75,100 @@ class WorkQueueTest : public Rig {
   }
 
   static constexpr int kWindows = 24;
+  static constexpr Steps kBesideLongJoins = {30 * kMillisecond, 1'500 * kMillisecond,
+                                             200 * kMillisecond};
   std::vector<planning::PlannedQuery> queries_;
+  Window newcomers_from_ = 0;  // If set, the first window of the queries that are added next.
 };
 
 TEST_F(WorkQueueTest, CostlyQueriesThatFitAreAllExact) {
-  Add(5, 3, kCostly);
-  Run(60 * kMillisecond);
-  for (const planning::PlannedQuery& query : queries_) ExpectExact(query.name, kWindows, kWindow);
+  Add(5, kLight, kCostly);
+  Run({60 * kMillisecond});
+  ExpectAllOnTime();
+  for (size_t i = 0; i < queries_.size(); ++i) ExpectAlwaysExact(i, kWindow);
 }
 
 TEST_F(WorkQueueTest, TooManyCostlyQueriesAreOnTimeAndTheOldestAreExact) {
-  Add(12, 3, kCostly);
-  Add(1, 3);
-  Run(150 * kMillisecond);
+  Add(12, kLight, kCostly);
+  Add(1, kLight);
+  Run({150 * kMillisecond});
   ExpectAllOnTime();
-  ExpectExactOnceKnown(0, kWindow);
-  EXPECT_EQ(ExactOf(11), 0);
-  ExpectExactOnceKnown(12, kSecond);
+  ExpectAlwaysExact(0, kWindow);
+  for (size_t i = 1; i < 12; ++i) EXPECT_GE(ExactOf(i - 1), ExactOf(i)) << i;
+  ExpectAlwaysExact(12, kSecond);
 }
 
 TEST_F(WorkQueueTest, NewerCostlyQueriesLeaveAHeavyOneExact) {
   Add(1, 3'000);
-  Add(40, 3, kCostly);
-  Run(100 * kMillisecond, 2);
+  Add(40, kLight, kCostly);
+  Run({100 * kMillisecond}, 2);
   ExpectAllOnTime();
-  ExpectExactOnceKnown(0, kWindow);
+  ExpectAlwaysExact(0, kWindow);
+}
+
+TEST_F(WorkQueueTest, LongStepsOfNewerQueriesDoNotDelayAHeavyOne) {
+  Add(1, kHeavy);
+  newcomers_from_ = kFirst + 4;
+  Add(6, kLight, kCostly);
+  Run(kBesideLongJoins);
+  ExpectAllOnTime();
+  ExpectAlwaysExact(0, kSecond);
+}
+
+// Nobody knows yet that they are costly, and their first steps are too heavy for the node's thread.
+TEST_F(WorkQueueTest, FirstStepsOfNewerHeavyQueriesDoNotDelayAHeavyOne) {
+  Add(1, kHeavy);
+  newcomers_from_ = kFirst + 4;
+  Add(12, kHeavy, kCostly);
+  Run(kBesideLongJoins);
+  ExpectAllOnTime();
+  ExpectAlwaysExact(0, 600 * kMillisecond);
+}
+
+TEST_F(WorkQueueTest, FirstStepsOfNewerQueriesDoNotDelayACostlyOne) {
+  Add(1, kLight, kCostly);
+  newcomers_from_ = kFirst + 4;
+  Add(24, kLight, kCostly);
+  Run({200 * kMillisecond});
+  ExpectAllOnTime();
+  ExpectAlwaysExact(0, kWindow);
+}
+
+TEST_F(WorkQueueTest, AnOlderQueryThatIsTakenOverGoesBeforeTheNodesOwn) {
+  Add(1, kLight, 0, 1).split.leaves[0].key_count = kManyRows;
+  Add(1, kHeavy, 0, 1);
+  Add(6, kLight, kCostly);
+  time_.After(6 * kWindow - kSecond, [this] { hosts_[1].process.reset(); });
+  Run({30 * kMillisecond, 600 * kMillisecond, 100 * kMillisecond}, 2);
+  ExpectAllOnTime();
+  ExpectAlwaysExact(0, kWindow);
+  ExpectAlwaysExact(1, kWindow);
 }
 
 TEST_F(WorkQueueTest, TooManyHeavyQueriesAreOnTime) {
   Add(30, 10'000);
-  Run(150 * kMillisecond);
+  Run({150 * kMillisecond});
   ExpectAllOnTime();
 }
 
 TEST_F(WorkQueueTest, AResultThatTakesTooLongToWriteIsDegraded) {
-  Add(1, 3);
+  Add(1, kLight);
   queries_[0].split.leaves[0].key_count = 1'000;
-  Run(7 * kSecond);
+  Run({7 * kSecond});
   ExpectAllOnTime();
   EXPECT_EQ(ExactOf(0), 0);
 }
 
 TEST_F(WorkQueueTest, AResultThatAPauseHasMadeLateIsStillExact) {
-  Add(1, 3);
+  Add(1, kLight);
   queries_[0].split.leaves[0].key_count = 1'000;
   time_.After(kWindow + 900 * kMillisecond, [this] { hosts_[0].process->environment->Pause(); });
   time_.After(4 * kWindow, [this] { hosts_[0].process->environment->Resume(); });
-  Run(700 * kMillisecond);
+  Run({700 * kMillisecond});
   ExpectExact(queries_[0].name, kWindows, 5 * kWindow);
 }
 
-TEST(WorkQueue, KnownBugOrdinaryStepsDoNotWaitForCostlyOnes) {
+TEST(WorkQueue, OrdinaryStepsDoNotWaitForCostlyOnes) {
   std::latch costly_may_end(1);
   net::EventLoop loop(1);  // As a stream node has.
   const net::Cluster cluster;
@@ -124,10 +188,11 @@ TEST(WorkQueue, KnownBugOrdinaryStepsDoNotWaitForCostlyOnes) {
     steps.push_back(queue.Add(pending, effort, std::move(work), [&] { ++ended; }));
   };
   for (int i = 0; i < 3; ++i) add(Effort::kCostly, [&] { costly_may_end.wait(); });
+  for (int i = 0; i < 3; ++i) add(Effort::kUnknown, [&] { costly_may_end.wait(); });
   for (int i = 0; i < 3; ++i) add(Effort::kOrdinary, [] {});
-  EXPECT_TRUE(loop.RunUntil([&] { return ended == 3; }, kSecond).ok());
+  EXPECT_TRUE(loop.RunUntil([&] { return ended == 3; }, 10 * kSecond).ok());
   costly_may_end.count_down();
-  EXPECT_TRUE(loop.RunUntil([&] { return ended == 6; }, 10 * kSecond).ok());
+  EXPECT_TRUE(loop.RunUntil([&] { return ended == 9; }, 10 * kSecond).ok());
 }
 
 TEST(Worker, NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt) {

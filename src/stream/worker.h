@@ -32,16 +32,16 @@ class Worker {
   bool Overdue() const { return busy() && queue_.IsOverdue(*step_); }
   bool proved_costly() const { return proved_costly_; }
 
-  // The longest that a step has taken on the other thread, with its wait from Step::joined.
+  // The longest that a step has taken on another thread, with its wait from Step::joined.
   Nanos slowest_step() const { return slowest_step_; }
 
   // Gives the value of `work(run)` to `done`: at once, unless it is `heavy` or may be costly.
   // `work` must own all else that it uses, and `done` is dropped with the worker. Needs !busy().
   template <typename Work, typename Done>
   void Compute(bool heavy, Work work, Done done) {
-    Effort effort = proved_costly_ ? Effort::kCostly : expected_;
-    if (effort == Effort::kUnknown && !queue_.Stalls()) effort = Effort::kOrdinary;
-    if (!heavy && effort == Effort::kOrdinary) {
+    const Effort effort = proved_costly_ ? Effort::kCostly : expected_;
+    const bool may_try = effort == Effort::kUnknown && !queue_.Stalls();
+    if (!heavy && (effort == Effort::kOrdinary || may_try)) {
       auto value = work(*run_);
       proved_costly_ = run_->IsCostly();
       if (proved_costly_) queue_.NoteStall();

@@ -46,3 +46,7 @@ A fix probably needs a rank for queries by their age, in the scheduler and in pl
 | commit | verdict |
 |---|---|
 | de465aa | Passed, of 28,389 results compared. The clock's step fell at a harmless moment, and bursts lost 1 of 89. |
+| with both fixes of named switches (e4bdcb2's changes) | **Failed** as `exactness_lost`: 6 in a change of members, where 1.8 are usual. Bursts lost 0 of 88. Nothing else failed, of 28,930 results compared. |
+
+Those six are `incomplete_flows_13` and `new_tcp_connections_14`, throttled together three times: twice as a switch came back, and once just after a stream node left.
+So a change of members can also tip these results, which have no slack. That was not looked into further, and has no test of its own.

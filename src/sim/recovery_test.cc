@@ -86,6 +86,52 @@ TEST(Recovery, ANewNodeThatHearsNoSwitchBelievesItsPeersClocks) {
   }
 }
 
+// No node hears a switch for most of the run. Meanwhile the first `restarted` nodes start anew, the
+// first `wrong` of them with a wrong clock.
+void ExpectResultsInTheirTimeWithoutSwitches(int nodes, int restarted, int wrong, Nanos error) {
+  SCOPED_TRACE(fmt::format("{} nodes, {} restarted, {} off by {} s", nodes, restarted, wrong,
+                           error / kSecond));
+  const Workload workload = CalmWorkload(4, nodes);
+  World world(workload, Dice(0), nullptr);
+  const std::vector<NodeId> streams = world.Nodes(Role::kStream);
+  world.time().RunUntil(CloseOf(kFirstWindow + 1) + kSecond);
+  for (const NodeId stream : streams) {
+    for (const NodeId far : world.Nodes(Role::kSwitch))
+      world.conditions().cuts.emplace(stream, far);
+  }
+  world.time().RunFor(4 * kSecond);
+  for (int i = 0; i < restarted; ++i) {
+    world.Kill(streams[i]);
+    world.SetClockError(streams[i], i < wrong ? error : 0);
+    world.Boot(streams[i]);
+  }
+  const auto& commits = world.history().commits;
+  world.time().RunUntil(CloseOf(kLastWindow - 1) - kSecond);
+  EXPECT_GE(commits.back().result.window, kLastWindow - 3);
+  world.conditions().cuts.clear();
+  world.time().RunUntil(CloseOf(kLastWindow) + 2 * kSecond);
+  EXPECT_TRUE(std::ranges::all_of(
+      commits, [](const auto& one) { return one.time >= CloseOf(one.result.window); }));
+  EXPECT_EQ(commits.back().result.window, kLastWindow);
+  EXPECT_EQ(nlohmann::json::parse(commits.back().result.line)["status"], "exact");
+}
+
+TEST(Recovery, ANewNodeDoesNotRunAheadOfItsPeersWhileNoneHearsASwitch) {
+  spdlog::set_level(spdlog::level::off);
+  for (const auto& [nodes, wrong] : {std::pair(2, 1), {3, 1}, {4, 1}, {4, 2}, {9, 2}}) {
+    for (const int restarted : {wrong, nodes}) {
+      ExpectResultsInTheirTimeWithoutSwitches(nodes, restarted, wrong, kFarAhead);
+    }
+  }
+}
+
+TEST(Recovery, OneSlowClockStopsNoResultsWhileNoNodeHearsASwitch) {
+  spdlog::set_level(spdlog::level::off);
+  for (const auto& [nodes, restarted] : {std::pair(2, 1), {3, 1}, {3, 2}, {3, 3}, {9, 9}}) {
+    ExpectResultsInTheirTimeWithoutSwitches(nodes, restarted, 1, -kFarAhead);
+  }
+}
+
 TEST(Recovery, StreamNodesWhoseClocksAreAllWrongWaitAndBlameNoSwitch) {
   spdlog::set_level(spdlog::level::off);
   for (const auto& [switches, nodes] : {std::pair(4, 1), {4, 2}, {2, 5}, {1, 1}, {1, 3}}) {

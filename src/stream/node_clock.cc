@@ -49,6 +49,7 @@ bool NodeClock::Tick() {
   const Nanos vote_life = kVoteLifeWindows * std::max(timing_.window, kSecond);
   switches_.Forget([&](uint32_t, Nanos cast) { return lost || cast < awake_ - vote_life; });
   peers_.Forget([&](uint32_t, Nanos cast) { return leapt || cast < awake_ - vote_life; });
+  peers_not_ahead_.Forget([&](uint32_t, Nanos cast) { return cast < awake_ - vote_life; });
   return leapt;
 }
 
@@ -73,12 +74,14 @@ bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading,
   const bool is_switch = witness.role == messages::Role::kSwitch;
   if (is_switch || reaches_switches)
     (is_switch ? switches_ : peers_).Cast(witness.index, vote, Awake());
+  if (!is_switch && (agrees || reading < sent)) peers_not_ahead_.Cast(witness.index, vote, Awake());
   if (IsOutvoted()) {
     if (std::exchange(standing_, Standing::kSuspect) != Standing::kSuspect) {
       spdlog::warn("this node's clock disagrees with the others', so it leaves results to them");
     }
   } else if (agrees && switches_.Margin() >= 0 && (is_switch || switches_.empty())) {
     standing_ = Standing::kConfirmed;
+    confirmed_by_switch_ |= is_switch;
     unconfirmed_leap_ = 0;
     // The first to answer may be a switch on this host, which has leapt too.
     if (is_switch && sent >= leapt_at_ + timing_.grant_life && !Leaping()) leap_from_switches_ = 0;
@@ -118,10 +121,15 @@ void NodeClock::KeepOnlyVotesOf(std::span<const uint32_t> switches) {
       [&](uint32_t witness, Nanos) { return !std::ranges::binary_search(switches, witness); });
 }
 
+bool NodeClock::ReliesOnPeers() const {
+  if (confirmed_by_switch_ || Awake() <= timing_.grant_life) return false;
+  return !InDoubt() || (standing_ == Standing::kUnchecked && switches_.Margin() >= 0);
+}
+
 bool NodeClock::Trusted() const {
-  if (!InDoubt()) return true;
+  if (confirmed_by_switch_) return !InDoubt();
   // With nobody to ask, a new node believes its clock, or else dead switches would stop results.
-  return standing_ == Standing::kUnchecked && switches_.Margin() >= 0 &&
+  return ReliesOnPeers() && peers_not_ahead_.Margin() >= 0 &&
          Awake() > timing_.grant_life + timing_.straggler_wait;
 }
 

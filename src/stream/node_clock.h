@@ -35,7 +35,7 @@ class NodeClock {
   // With another node's reading of the time, in answer to a message that left at `sent`.
   bool Agrees(Nanos sent, Nanos reading) const;
 
-  // The same, and notes it as a vote. A stream node has a vote if it `reaches_switches`.
+  // The same, and notes it as a vote. A stream node has a full vote if it `reaches_switches`.
   bool Compare(messages::NodeId witness, Nanos sent, Nanos reading, bool reaches_switches = false);
 
   // Takes back the votes of all other switches. The ids are in order.
@@ -46,6 +46,11 @@ class NodeClock {
 
   // Whether witnesses should be asked.
   bool InDoubt() const { return standing_ != Standing::kConfirmed; }
+
+  // No switch has spoken for this clock since the node started, and nothing has decided against it.
+  // The node then compares clocks with its peers, and is not trusted while it is ahead of most. A
+  // slow clock only delays results, but a fast one spends windows that have yet to come.
+  bool ReliesOnPeers() const;
 
   // An agreeing witness has seen this time go by.
   bool Witnessed(Nanos time) const { return witnessed_ >= time; }
@@ -80,12 +85,14 @@ class NodeClock {
   mutable Nanos awake_ = 0;
 
   Standing standing_ = Standing::kUnchecked;
+  bool confirmed_by_switch_ = false;  // Ever.
   Nanos unconfirmed_leap_ = 0;    // What the clock has gained on Awake since a witness last agreed.
   Nanos leap_from_switches_ = 0;  // And since a switch did.
   Nanos leapt_at_ = 0;            // The clock just after its last leap.
   Nanos worked_ = 0;              // Since the last tick.
   Votes switches_;
-  Votes peers_;
+  Votes peers_;            // That reach the switches.
+  Votes peers_not_ahead_;  // Whether they do or not.
   Nanos witnessed_ = 0;
 };
 

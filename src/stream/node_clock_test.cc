@@ -40,5 +40,29 @@ TEST(NodeClock, TheOnlySwitchAndOnePeerOutvoteAClockThatHasDrifted) {
   EXPECT_FALSE(clock.Trusted());
 }
 
+TEST(NodeClock, OneSlowPeerHoldsANewNodeBackOnlyUntilItIsGoneOrASwitchAgrees) {
+  net::VirtualTime time(100 * kSecond);
+  net::VirtualEnvironment environment(time);
+  const Timing timing(3 * kSecond);
+  NodeClock clock(environment, timing);
+  const auto run = [&](Nanos span) {
+    for (; span > 0; span -= timing.tick) {
+      time.RunFor(timing.tick);
+      clock.Tick();
+    }
+  };
+  const auto hear = [&](messages::Role role, Nanos error) {
+    clock.Compare({role, 0}, time.Now(), time.Now() + error);
+  };
+  run(2 * kSecond);
+  hear(messages::Role::kStream, -5 * kSecond);
+  EXPECT_FALSE(clock.Trusted());
+  run(7 * kSecond);
+  EXPECT_TRUE(clock.Trusted());
+  hear(messages::Role::kStream, -5 * kSecond);
+  hear(messages::Role::kSwitch, 0);
+  EXPECT_TRUE(clock.Trusted());
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

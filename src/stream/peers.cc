@@ -27,7 +27,8 @@ Peers::Health Peers::Check(uint32_t node) {
   if (peer.checked && awake - *peer.checked > 2 * timing.window) peer.unanswered_since.reset();
   peer.checked = awake;
   // Pings pile up at a paused node, and count against its budget when it wakes, so they thin out.
-  const Nanos silence = peer.unanswered_since ? *peer.pinged - *peer.unanswered_since : 0;
+  const Nanos silence =
+      peer.unanswered_since ? *peer.pinged - std::max(*peer.unanswered_since, peer.disagreed) : 0;
   const Nanos interval =
       std::max(timing.ping_interval, std::min(silence, kLongestPingGapWindows * timing.window));
   if (!peer.pinged || awake - *peer.pinged >= interval) {
@@ -78,10 +79,11 @@ std::vector<uint32_t> Peers::FailedPredecessors(bool able) {
   return failed;
 }
 
-void Peers::AskAboutUnheardSwitches() {
+void Peers::AskAround() {
   const Nanos awake = context_.clock.Awake();
-  if (puller_.Unheard().empty() || puller_.PeersHearMore()) asked_since_ = awake;
-  if (puller_.Unheard().empty()) return;
+  const bool has_question = !puller_.Unheard().empty() || context_.clock.ReliesOnPeers();
+  if (!has_question || puller_.PeersHearMore()) asked_since_ = awake;
+  if (!has_question) return;
   // A peer has to probe the switch, and says what it found in its next pong.
   if (awake - asked_since_ >= context_.timing.ping_interval + context_.timing.pong_wait) {
     asked_since_ = awake;
@@ -97,11 +99,13 @@ void Peers::AskAboutUnheardSwitches() {
 }
 
 void Peers::Receive(uint32_t node, const messages::Pong& pong) {
+  Peer& peer = peers_[node];
   // A node with another idea of the time cannot be relied on to close windows.
   if (!context_.clock.Compare({messages::Role::kStream, node}, pong.sent, pong.clock,
-                              pong.reaches_switches))
+                              pong.reaches_switches)) {
+    peer.disagreed = context_.clock.Awake();
     return;
-  Peer& peer = peers_[node];
+  }
   for (const uint32_t index : pong.heard) puller_.NoteHeardByPeer(index);
   peer.unanswered_since.reset();
   peer.ponged = context_.clock.Awake();

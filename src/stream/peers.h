@@ -30,8 +30,9 @@ class Peers {
   std::vector<uint32_t> FailedPredecessors(bool able);
 
   // If any switch does not answer this node, pings a few others to learn if it answers them. They
-  // change until one says so: a node's neighbours often share its faults.
-  void AskAboutUnheardSwitches();
+  // change until one says so: a node's neighbours often share its faults. Likewise if this
+  // node's clock relies on theirs.
+  void AskAround();
 
   void Receive(uint32_t node, const messages::Pong& pong);
 
@@ -44,6 +45,7 @@ class Peers {
     std::optional<Nanos> pinged;
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> ponged;
+    Nanos disagreed = 0;               // With this node's clock, which does not count as an answer.
     Health health = Health::kUnknown;  // As it said.
   };
 

@@ -68,10 +68,8 @@ void StreamNode::Tick() {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   puller_.Tick();
-  if (clock_.Trusted()) {
-    peers_.AskAboutUnheardSwitches();
-    results_.PassOver(peers_.FailedPredecessors(IsAble()));
-  }
+  if (clock_.Trusted() || clock_.ReliesOnPeers()) peers_.AskAround();
+  if (clock_.Trusted()) results_.PassOver(peers_.FailedPredecessors(IsAble()));
   AnswerPings();
   Step();
 }
@@ -121,11 +119,11 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, messages::PeerMessage message) {
 }
 
 void StreamNode::AnswerPings() {
-  if (pings_.empty() || !clock_.Trusted()) return;
-  const bool reaches = puller_.ReachesSwitches();
+  if (pings_.empty() || !(clock_.Trusted() || clock_.ReliesOnPeers())) return;
+  const bool reaches = clock_.Trusted() && puller_.ReachesSwitches();
   for (auto& [peer, ping] : std::exchange(pings_, {})) {
     std::erase_if(ping.unheard, [this](uint32_t index) { return puller_.Answers(index) != true; });
-    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), reaches, IsAble(),
+    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), reaches, reaches && IsAble(),
                               std::move(ping.unheard)});
   }
 }

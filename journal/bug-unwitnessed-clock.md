@@ -1,11 +1,18 @@
-# A planner that heard no other node could publish a plan hours ahead
+# A planner that heard no switch could publish a plan hours ahead
 
-**Found by.** A model that read the code.
+**Found by** a model that read the code, and later on real processes by the `t-record` tester, an independent model (`cold_planner_ahead`).
 
-**How it showed.** Reproduced in a unit test only: with its clock two hours ahead, such a planner made a change.
+**How it showed.** In a cold start, with no switch or stream node up, a planner whose clock was an hour ahead took a change. No later change, at any planner, could start before that hour was over.
 
-**Cause.** It checked its clock only by the switches' answers and the stream nodes' reports.
+**Cause.** It checked its clock only by the switches' answers and the stream nodes' reports. A first fix added the results that reach the store, but in a cold start there are none.
 
-**Fix.** It also checks it by the results that reach the store. While no switch answers and no result is committed either, there is still nothing to check by.
+**Fix.** While no results flow, it also pings the other planners. Unless the switches confirm its clock, it answers 503 if more planners are behind it than agree.
+The rule is one-sided, so the slowest planner always takes changes, and so does one that is alone.
 
-**Test.** `RevisionTest.APlannerThatHearsOnlyTheStoreChecksItsClockByTheResults`.
+**Cost.** A ping to each other planner for such a change. Of two planners, a right one refuses while the other is behind and nothing else is up.
+
+**Open.** A fast planner that hears no other node, or mostly planners that share its error, has nothing to check by. To refuse then would leave a lone planner without queries until a switch is up.
+The cure is to let a later plan supersede one that lies far ahead. That was not tried: the plan log and all its followers rely on plans' first windows never falling.
+
+**Tests.** `ColdStartTest`, and `RevisionTest.APlannerThatHearsOnlyTheStoreChecksItsClockByTheResults`.
+`ColdStartTest.KnownBugAFastPlannerThatWasAlonePutsOffNoLaterChange` shows what is open.

@@ -68,7 +68,8 @@ struct Committed {
   Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
 };
 
-// Between stream nodes; each counts as one tuple. A node that doubts its clock does not answer.
+// Between stream nodes; each counts as one tuple. A node whose clock is suspect does not answer.
+// Planners ask each other the time with them too.
 struct Ping {
   Nanos sent = 0;
   std::vector<uint32_t> unheard;  // Some of the switches that do not answer the sender.

@@ -27,6 +27,7 @@ class Calendar {
 
   // A stream node has just committed the window.
   void NoteReport(Window window);
+  bool reports_flowing() const { return reports_flowing_; }
 
   // Fails while results are flowing but lie far from this node's clock: a plan scheduled by a clock
   // that is hours ahead would hold up every later change.

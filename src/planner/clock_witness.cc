@@ -25,16 +25,43 @@ void ClockWitness::Ask(std::vector<uint32_t> switches, std::function<void(Findin
     environment.Send({messages::Role::kSwitch, index},
                      messages::Pull{.id = id_, .sent = sent_, .expires = kNever});
   }
+  AskPlanners();
   environment.After(kLongestWait, [this, id = id_] {
     if (done_ && id == id_) Conclude();
   });
 }
 
+void ClockWitness::AskPlanners() {
+  planners_agreeing_.clear();
+  planners_behind_.clear();
+  if (calendar_.reports_flowing()) return;  // They are the better check.
+  for (uint32_t index = 0; index < context_.cluster.config.planner_nodes; ++index) {
+    if (index == context_.index) continue;
+    context_.environment.Send({messages::Role::kPlanner, index}, messages::Ping{sent_});
+  }
+}
+
+bool ClockWitness::Agrees(Nanos reading) const {
+  return sent_ - kTolerance <= reading && reading <= context_.environment.Now() + kTolerance;
+}
+
+void ClockWitness::Receive(uint32_t planner, const messages::PeerMessage& message) {
+  if (const auto* ping = std::get_if<messages::Ping>(&message)) {
+    return context_.environment.Send({messages::Role::kPlanner, planner},
+                                     messages::Pong{ping->sent, context_.environment.Now()});
+  }
+  const auto* pong = std::get_if<messages::Pong>(&message);
+  if (pong == nullptr || !done_ || pong->sent != sent_) return;
+  if (Agrees(pong->clock)) {
+    planners_agreeing_.insert(planner);
+  } else if (pong->clock < sent_) {
+    planners_behind_.insert(planner);
+  }
+}
+
 void ClockWitness::Receive(uint32_t switch_index, const messages::Report& report) {
   if (!done_ || report.id != id_) return;
-  const Nanos now = context_.environment.Now();
-  const bool agrees = sent_ - kTolerance <= report.clock && report.clock <= now + kTolerance;
-  (agrees ? agreeing_ : dissenting_).insert(switch_index);
+  (Agrees(report.clock) ? agreeing_ : dissenting_).insert(switch_index);
   if (2 * std::max(agreeing_.size(), dissenting_.size()) > asked_) Conclude();
 }
 
@@ -42,11 +69,16 @@ void ClockWitness::Conclude() {
   // After a pause or a step in mid-question, the answers say nothing about the present.
   const Nanos took = context_.environment.Now() - sent_;
   if (took < 0 || took > 2 * kLongestWait) return Ask(switches_, std::exchange(done_, nullptr));
+  std::exchange(done_, nullptr)(Judge());
+}
+
+ClockWitness::Finding ClockWitness::Judge() const {
+  if (dissenting_.size() > agreeing_.size()) return Finding::kWrong;
   // Those that agree may be on this host, and share its error.
-  const Finding finding = dissenting_.size() > agreeing_.size() ? Finding::kWrong
-                          : 2 * agreeing_.size() > asked_       ? Finding::kRight
-                                                                : Finding::kUndecided;
-  std::exchange(done_, nullptr)(finding);
+  if (2 * agreeing_.size() > asked_) return Finding::kRight;
+  // Only a fast clock does lasting harm, and so the slowest planner always takes changes.
+  return planners_behind_.size() > planners_agreeing_.size() ? Finding::kAheadOfPlanners
+                                                             : Finding::kUndecided;
 }
 
 }  // namespace needlepoint::planner

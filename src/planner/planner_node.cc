@@ -40,6 +40,8 @@ void PlannerNode::Receive(messages::NodeId from, messages::Message message, size
     enrollment_.Receive(*enroll);
   } else if (const auto* reading = std::get_if<messages::Report>(&message)) {
     witness_.Receive(from.index, *reading);
+  } else if (const auto* peer = std::get_if<messages::PeerMessage>(&message)) {
+    if (from.role == messages::Role::kPlanner) witness_.Receive(from.index, *peer);
   } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
     OnProceed(from, proceed->window);
   }

@@ -53,7 +53,7 @@ class PlannerNode : public net::Node {
   Leadership leadership_{context_};
   LatestPlan latest_{context_};
   Rebuilder rebuilder_{context_};
-  ClockWitness witness_{context_};
+  ClockWitness witness_{context_, calendar_};
   Scheduler scheduler_{context_, latest_, calendar_, witness_};
   Enrollment enrollment_{context_, scheduler_};
   ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};

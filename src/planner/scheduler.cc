@@ -162,6 +162,10 @@ void Scheduler::CheckClock(const SharedSnapshot& base) {
       return FailBatch(absl::UnavailableError(
           fmt::format("planner {}'s clock disagrees with the switches'", context_.index)));
     }
+    if (finding == ClockWitness::Finding::kAheadOfPlanners) {
+      return FailBatch(absl::UnavailableError(
+          fmt::format("planner {}'s clock is ahead of the other planners'", context_.index)));
+    }
     const absl::Status plausible =
         finding == ClockWitness::Finding::kRight ? absl::OkStatus() : calendar_.CheckClock();
     plausible.ok() ? Prepare(base) : FailBatch(plausible);

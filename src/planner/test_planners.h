@@ -54,9 +54,8 @@ class PlannersTest : public testing::Test {
 
   struct Process {
     Process(PlannersTest& test, uint32_t index)
-        : environment(
-              test.time_, [&test](auto, messages::Message sent) { test.sent_.push_back(sent); },
-              ++test.seeds_),
+        : environment(test.time_, std::bind_front(&PlannersTest::Send, &test, index),
+                      ++test.seeds_),
           store(environment, test.database_),
           node(test.cluster_, index, environment, store, test.make_planner_(test.cluster_),
                test.max_bytes_) {
@@ -66,6 +65,17 @@ class PlannersTest : public testing::Test {
     FaultyStore store;
     PlannerNode node;
   };
+
+  // Only other planners are there to receive.
+  void Send(uint32_t from, messages::NodeId to, const messages::Message& message) {
+    if (to.role != messages::Role::kPlanner) return sent_.push_back(message);
+    time_.After(kMillisecond, [=, this] {
+      if (!planners_.at(to.index)) return;
+      planners_[to.index]->environment.After(0, [=, this] {
+        planners_[to.index]->node.Receive({messages::Role::kPlanner, from}, message, 0);
+      });
+    });
+  }
 
   void Start() {
     PutFirstPlan(database_, cluster_);

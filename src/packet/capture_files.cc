@@ -23,6 +23,7 @@ constexpr std::array kCompressions = {".gz", ".bz2", ".lz4", ".xz", ".zst", ".zi
 struct Name {
   std::string whole;  // The switch's name if the file stands alone.
   std::string stem;   // And if it is one of several.
+  std::string start;  // What the names of all its pieces begin with.
   std::string piece;
   std::optional<int64_t> number;
   bool has_extension = false;
@@ -31,24 +32,39 @@ struct Name {
   std::optional<absl::CivilSecond> time;
 };
 
+// What comes before and after a date, perhaps with a time of day, or a Unix time.
+std::optional<std::pair<std::string, std::string>> AroundTime(const std::string& name) {
+  static const std::string kDate =
+      R"(20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?:[-_.T:]?[0-5]\d){0,3}(?:Z|[-+][01]\d:?[034][05])?)";
+  // Other runs of digits may be a device's number, unless they stand apart.
+  static const std::string kTime = "(?:(?:^|[-_.])(?:" + kDate +
+                                   R"(|1\d{9}|[1-9]\d[01]\d[0-3]\d[-_.T][0-2]\d[0-5]\d[0-5]\d)|)" +
+                                   kDate + ')';
+  static const std::array kForms = {std::regex("(.*?)" + kTime + R"((\.cap|\.dmp)?)"),
+                                    std::regex("(.*?)" + kTime + "([-_.].+)")};
+  std::smatch parts;
+  for (const std::regex& form : kForms) {
+    if (std::regex_match(name, parts, form)) return std::pair(parts.str(1), parts.str(2));
+  }
+  return std::nullopt;
+}
+
 Name SplitName(const fs::path& path) {
   // edge.pcap, edge.pcap1, edge.pcap.1 and edge.pcap-20231114. Other extensions stay in the
   // switch's name.
   static const std::regex kExtension(
       R"((.+?)(?:(\.pcap|\.pcapng)|(\.cap|\.dmp))(?:\.?(\d*)|[-_.](\d{4}[-_.:T\d]{4,})))");
   // edge_00001_20231114221321, which is also written the other way round.
-  static const std::regex kCounted(R"((.+)_(?:(\d{5,6})_(\d{14})|\d{14}_(\d{5,6})))");
-  // A date, perhaps with a time of day, or a Unix time.
-  static const std::regex kTimed(
-      R"((.*?[^-_.])[-_.](?:20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?:[-_.T:]?[0-5]\d){0,3}Z?|1\d{9}))");
+  static const std::regex kCounted(R"((.+)_(?:(\d{5,6})_(\d{14})|\d{14}_(\d{5,6}))(\.cap|\.dmp)?)");
   constexpr size_t kMostCountingDigits = 6;
 
   const bool compressed = std::ranges::count(kCompressions, path.extension()) > 0;
   const std::string file = compressed ? path.stem() : path.filename();
-  Name name = {file, file};
+  Name name = {file, file, file};
   std::smatch parts;
   if (std::regex_match(file, parts, kExtension)) {
-    name = {parts.str(1) + parts.str(3), parts.str(1) + parts.str(3), parts.str(4) + parts.str(5)};
+    const std::string whole = parts.str(1) + parts.str(3);
+    name = {whole, whole, parts.str(1), parts.str(4) + parts.str(5)};
     name.has_extension = parts[2].matched;
     name.counts_up = parts.length(4) > 0 && file[parts.position(4) - 1] != '.';
     if (name.piece.size() <= kMostCountingDigits) name.number = std::stoll("0" + name.piece);
@@ -59,12 +75,16 @@ Name SplitName(const fs::path& path) {
       name.time = absl::ToCivilSecond(time, absl::UTCTimeZone());
     }
     name.first_number = 1;
-  } else if (std::regex_match(name.whole, parts, kTimed)) {
+    name.start = parts.str(1);
+    name.stem = name.start + parts.str(5);
+  } else if (const auto around = AroundTime(name.whole)) {
     name.number.reset();
+    const auto& [before, after] = *around;
+    name.start = before;
+    name.stem = !before.empty() ? before + after : after.empty() ? "capture" : after.substr(1);
   } else {
     return name;
   }
-  name.stem = parts.str(1);
   name.piece = name.whole + '.' + name.piece;
   return name;
 }
@@ -172,11 +192,12 @@ absl::StatusOr<std::vector<CapturePiece>> ListPieces(const fs::path& capture) {
 }
 
 std::map<fs::path, uintmax_t> SizesOfPieces(const fs::path& piece) {
-  const std::string stem = SplitName(piece).stem;
+  const Name name = SplitName(piece);
   std::map<fs::path, uintmax_t> sizes;
   std::error_code gone;
   for (const fs::path& path : fs::directory_iterator(fs::absolute(piece).parent_path(), gone)) {
-    if (!path.filename().string().starts_with(stem) || SplitName(path).stem != stem) continue;
+    if (!path.filename().string().starts_with(name.start) || SplitName(path).stem != name.stem)
+      continue;
     if (const uintmax_t size = fs::file_size(path, gone); !gone) sizes[path] = size;
   }
   return sizes;

@@ -208,6 +208,31 @@ TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
   EXPECT_THAT(names_, ElementsAre("a", "b", "c", "d", "e", "f", "g"));
 }
 
+TEST_F(CapturesTest, ADateMayStandAnywhereInAPiecesName) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"a-20231114-22132{}.cap", "a.cap"},
+      {"b2023111422132{}.pcap", "b"},
+      {"2023111422132{}.pcap", "capture"},
+      {"2023-11-14_22-13-2{}-d.pcap", "d"},
+      {"e-2023-11-14T22:13:2{}+0100.pcap", "e"},
+      {"f-231114-22132{}.pcap", "f"},
+      {"g-20231114-170000000{}.pcap", "g-20231114"},
+      {"h_0000{0}_2023111422132{0}.dmp", "h.dmp"},
+      {"i_2023111{}_in.pcap", "i_in"}};
+  std::vector<std::string> expected;
+  for (const auto& [form, name] : cases) {
+    for (const int i : {1, 2}) Write(fmt::format(fmt::runtime(form), i), {i});
+    expected.push_back(name);
+  }
+  for (const char* name : {"j-20231114-ams", "j-20231114-fra", "sn1700000001", "sn1700000002"}) {
+    Write(name + std::string(".pcap"), {1});
+    expected.emplace_back(name);
+  }
+  ASSERT_TRUE(Open().ok());
+  EXPECT_EQ(names_, expected);
+  EXPECT_THAT(ReadUntil(*Replay(folder_ / "d*")[0], kNever), ElementsAre(1, 2));
+}
+
 TEST_F(CapturesTest, AnUnusualPauseShowsAMissingPieceWhereNamesCannot) {
   const std::vector<std::vector<std::string>> cases = {
       {"a.pcap.1", "", "a.pcap.0"},

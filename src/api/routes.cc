@@ -155,8 +155,14 @@ Health Routes::JudgeCluster(const planner::Snapshot* snapshot) const {
 // Only once someone looks, as it reads a hundred windows of every query. While the store is away,
 // or if the reading takes long, `then` gets what there is.
 void Routes::WithHistory(std::function<void()> then) {
-  const Window first = std::max(results_.window, started_ - 1) - planner::kUsageHistoryWindows + 1;
-  if (recalled_ || first >= started_ || !node_.leadership().StoreReachable()) return then();
+  if (!recalling_ && gaps_ != node_.results().gaps()) {
+    gaps_ = node_.results().gaps();
+    seen_from_ = node_.calendar().Current();
+    recalled_ = false;
+  }
+  const Window first =
+      std::max(results_.window, seen_from_ - 1) - planner::kUsageHistoryWindows + 1;
+  if (recalled_ || first >= seen_from_ || !node_.leadership().StoreReachable()) return then();
   awaiting_history_.push_back(std::move(then));
   if (awaiting_history_.size() == 1) {
     node_.context().environment.After(kLongestHistoryWait, [this] { AnswerWithHistorySoFar(); });

@@ -59,7 +59,9 @@ class Routes {
   planner::PlannerNode& node_;
   AccessControl access_control_;
   const NodeSource nodes_;
-  const Window started_;  // This planner has seen every result from this window on.
+  const Window started_;
+  Window seen_from_ = started_;  // This planner has seen every result from this window on.
+  int gaps_ = 0;                 // In its feed, which that allows for.
   ResultBoard results_;
   BoardFeeder feeder_{node_.context(), results_};
   SharedReply alerts_{std::bind_front(&Routes::ListAlerts, this)};

@@ -382,6 +382,26 @@ TEST_F(ServerTest, APlannerThatStartsLateShowsTheEarlierResults) {
   EXPECT_LT(net::SteadyNow() - began, 10 * kSecond);
 }
 
+TEST_F(ServerTest, APlannerThatWasCutOffShowsTheResultsThatItMissed) {
+  Start();
+  ASSERT_TRUE(Connect()->Change(Adding("q")).ok());
+  const auto shows = [&](const std::string& marks) {
+    for (const Nanos end = net::SteadyNow() + 20 * kSecond; net::SteadyNow() < end;) {
+      if (Http("GET /v1/timeline").find(marks) != std::string::npos) return true;
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    }
+    return false;
+  };
+  Commit({TestResult("q", first_ - 6)});
+  ASSERT_TRUE(shows("e\""));
+  OnLoop([&] {  // The planners hear nothing until the store's history is gone.
+    for (Window window = first_ - 5; window < first_; ++window)
+      planner::PutResults(database_, {TestResult("q", window)});
+    ASSERT_TRUE(database_.Compact(database_.revision()).ok());
+  });
+  EXPECT_TRUE(shows("eeeeee"));
+}
+
 TEST(OpenApiTest, DescribesExactlyTheRoutes) {
   using Operations = std::map<std::string, std::pair<std::set<std::string>, std::string>>;
   Operations served;

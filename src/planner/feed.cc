@@ -43,6 +43,7 @@ void Feed::ReadMark() {
       TakeMarks(*read);
       if (through_ == 0) {
         start_ = through_ = read->revision;
+        ++tails_;
         Tail();
       }
     }

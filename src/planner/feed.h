@@ -30,6 +30,9 @@ class Feed {
     observers_.push_back(std::move(observer));
   }
 
+  // How often observers have begun to see records again after missing some.
+  int gaps() const { return std::max(tails_ - 1, 0); }
+
   // A window before which every record was committed by that revision.
   Window SettledAt(store::Revision revision) const;
 
@@ -66,6 +69,7 @@ class Feed {
   std::vector<std::function<void()>> sleepers_;  // Woken by new records, and every beat.
   std::deque<std::pair<store::Txn, Callback<store::TxnResult>>> waiting_reads_;
   int reads_ = 0;
+  int tails_ = 0;  // That were begun.
 };
 
 }  // namespace needlepoint::planner

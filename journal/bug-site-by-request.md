@@ -12,3 +12,15 @@ as "a file undoes no request".
 **Tests.** `test_a_switch_follows_a_request_for_another_site_than_its_files`, which was `degraded` before. `MembershipTest.AFileUndoesNoRequest` now expects the request's site where it expected no seat.
 
 **The first fix looked only at the switch's present address.** Its reviewer showed that a switch which also moved went back to its file's site, in `exact` results (`move_undoes_site`). `MembershipTest.ASiteFromARequestOutlastsAMove`.
+
+## A scheduled change cost three windows, and still costs one
+
+**Cause.** A process has one id. It took its new one three windows early, so that it could not be late, and its old self was missing from then on.
+
+**Fix.** A running switch keeps its id until 2 s before the change. On real processes with 3 s windows, one window lacked it, where three had.
+`test_a_switch_counts_until_its_new_site_is_nearly_due` failed before.
+
+**Cost.** A switch that takes over about 1.5 s to start again misses its new self's first window too.
+
+**Still open.** The last window at the old site is `switch_missing`: `test_a_scheduled_change_of_site_costs_no_window`. The process would have to answer for that window under one id while it counts the next
+under another, and connections, pins and snapshots all belong to one id. That was not tried.

@@ -26,9 +26,12 @@ def needlepoint(*arguments: object) -> subprocess.CompletedProcess[str]:
     )
 
 
-def fetch(address: str, path: str) -> str:
+def fetch(address: str, path: str, post: object = None) -> str:
+    body = None if post is None else json.dumps(post).encode()
+    headers = {"Content-Type": "application/json"} if body else {}
+    request = urllib.request.Request(f"http://{address}{path}", body, headers)
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(f"http://{address}{path}", timeout=PATIENCE_SECONDS) as response:
+    with direct.open(request, timeout=PATIENCE_SECONDS) as response:
         return str(response.read().decode())
 
 

@@ -202,6 +202,25 @@ class ClusterFileTest(MembershipTestCase):
         self.assertEqual(result["status"], "exact", result)
         self.assertIn("elsewhere", [row["site"] for row in result["rows"]])
 
+    def missing_around_a_scheduled_change_of_site(self) -> list[int]:
+        """The windows that lack the switch, counted from the first one at its new site."""
+        self.succeed("up", "--scenario", self.scenario, "--threads", 1)
+        added = self.ask("query", "add", self.write("canaries.npq", CANARIES))
+        switch = self.processes("switch")[0]
+        node = {"role": "switch", "id": switch["id"], "address": switch["address"], "site": "new"}
+        due = added["from"] + 6
+        change = {"add_nodes": [node], "window": due}
+        fetch(self.processes("planner")[0]["api"], "/v1/changes", change)
+        results = self.results("canary_switches", "--from", due - 4, "--count", 7)
+        return [result["window"] - due for result in results if result["status"] != "exact"]
+
+    def test_a_switch_counts_until_its_new_site_is_nearly_due(self) -> None:
+        self.assertLessEqual(set(self.missing_around_a_scheduled_change_of_site()), {-2, -1, 0})
+
+    @unittest.expectedFailure
+    def test_a_scheduled_change_of_site_costs_no_window(self) -> None:
+        self.assertEqual(self.missing_around_a_scheduled_change_of_site(), [])
+
     def test_a_switch_that_joined_after_a_backup_joins_again_after_the_restore(self) -> None:
         def counts_it() -> bool:
             result = self.results("canary_switches", "--count", 1)[0]

@@ -16,6 +16,8 @@ constexpr Nanos kNoticeGap = 15 * kSecond;
 constexpr Nanos kCheckPeriod = 500 * kMillisecond;
 constexpr Nanos kDialTimeout = 2 * kSecond;
 constexpr Window kWindowsToReseat = 3;  // A change that is not scheduled starts within so many.
+constexpr Nanos kTimeToReseat =
+    2 * kSecond;  // To notice that it is due, start again and load a plan.
 constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
 constexpr char kReseated[] = "the plans have given this node a new id";
 
@@ -51,6 +53,18 @@ std::optional<uint32_t> FindSeat(Participant& self, const SwitchEntry& entry,
   if (!id || file.speed == 0) return id;
   const Window now = WindowOf(self.loop().Now(), file.config.window_length);
   return SeatIn(plan->members, *id, now + kWindowsToReseat);
+}
+
+// A process has one id, and its old self is missing from when it gives that up. So it waits until
+// the new one is nearly due.
+bool IsDueToReseat(Participant& self, const SwitchEntry& entry, uint32_t id,
+                   const switches::PlanSubscriber& plans) {
+  const std::optional<uint32_t> next = FindSeat(self, entry, plans);
+  const ClusterFile& file = self.cluster();
+  if (!next || *next == id || file.speed == 0) return next != id;
+  const auto lead = static_cast<Nanos>(kTimeToReseat * file.speed);
+  const Window soon = WindowOf(self.loop().Now() + lead, file.config.window_length);
+  return SeatIn(plans.At(kNever)->members, *next, soon) != id;
 }
 
 // Only a call that was meant for the old name shows that this process is at its address: one that
@@ -280,7 +294,8 @@ void WatchSeat(Participant& self, const SwitchEntry& entry, uint32_t id,
     const std::optional<uint32_t> last = LastSeat(self, entry, *plan);
     const std::string epoch = plans.origin().value_or(messages::Origin{}).epoch;
     if (last && homecoming->Asks(self, entry, *plan, *last, epoch)) return;
-    if (FindSeat(self, entry, plans) != id) return self.loop().Stop(absl::AbortedError(kReseated));
+    if (IsDueToReseat(self, entry, id, plans))
+      return self.loop().Stop(absl::AbortedError(kReseated));
     retirement->Check(self.loop(), plan->members.switches[id], plans.FirstFrom());
   });
 }

@@ -87,6 +87,7 @@ absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
   const Nanos for_work =
       std::min(kFirstPatience + kPatiencePerMegabyte / 1'000'000 * std::ssize(request.body),
                std::max(kFirstPatience, endpoint_.timeout / 2));
+  refusal_ = absl::OkStatus();
   for (size_t timeouts = 0;; current_ = NextPlanner(current_, planners_.size())) {
     const Nanos left = std::max(end - net::SteadyNow(), kMillisecond);
     const size_t rounds = timeouts / planners_.size();
@@ -98,7 +99,8 @@ absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
       return json;
     }
     if (!WorthRetrying(body.status())) return body.status();
-    if (net::SteadyNow() >= end) return NoPlanner(body.status());
+    // The last attempt has little time, and so tells less than what a planner said before.
+    if (net::SteadyNow() >= end) return NoPlanner(refusal_.ok() ? body.status() : refusal_);
     if (absl::IsDeadlineExceeded(body.status())) ++timeouts;
   }
 }
@@ -146,7 +148,10 @@ absl::StatusOr<std::string> Client::Attempt(const net::HttpRequest& request, Nan
   cancel();
   if (cancel_probe) cancel_probe();
   reached_ |= !absl::IsUnavailable(response->status());
-  return BodyOf(*std::move(response));
+  const bool answered = response->ok();
+  absl::StatusOr<std::string> body = BodyOf(*std::move(response));
+  if (answered) refusal_ = body.status();
+  return body;
 }
 
 }  // namespace needlepoint::api

@@ -53,6 +53,7 @@ class Client {
   std::vector<net::HttpClient> planners_;
   size_t current_ = 0;
   bool reached_ = false;  // Whether any request may have got to a planner.
+  absl::Status refusal_;  // The last that a planner gave in this call.
 };
 
 }  // namespace needlepoint::api

@@ -64,6 +64,18 @@ TEST_F(ServerTest, ALargeChangeLeavesASilentPlannerAsSoonAsASmallOne) {
   EXPECT_LT(net::SteadyNow() - began, 3'500 * kMillisecond);
 }
 
+TEST_F(ServerTest, AClientThatGivesUpSaysWhyThePlannersRefused) {
+  Start();
+  OnLoop([&] { NP_CHECK(database_.Apply({.then = {store::Put(store::kCrowdedKey, "")}}).ok()); });
+  // Its last attempt is at a port that never answers.
+  const net::asio::ip::tcp::acceptor silent(client_io_, {net::asio::ip::address_v4::loopback(), 0});
+  Endpoint endpoint{{addresses_[0], {"127.0.0.1", silent.local_endpoint().port()}}};
+  endpoint.timeout = 2 * kSecond;
+  const auto answer =
+      Client::Open(endpoint).value()->Change({.sources = {{"q.npq", planner::TestSource("q")}}});
+  EXPECT_THAT(std::string(answer.status().message()), testing::HasSubstr("store_quota_bytes"));
+}
+
 TEST_F(ServerTest, TheClientWaitsItsWholeTimeoutForAPlannerToListen) {
   const net::asio::ip::tcp::socket dead(client_io_, {net::asio::ip::address_v4::loopback(), 0});
   const Endpoint endpoint{.addresses = {{"127.0.0.1", dead.local_endpoint().port()}},

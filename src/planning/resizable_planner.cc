@@ -10,6 +10,7 @@
 #include "planning/layout.h"
 #include "planning/split.h"
 #include "planning/trained_planner.h"
+#include "planning/tuple_prices.h"
 #include "query/compile.h"
 
 namespace needlepoint::planning {
@@ -50,6 +51,17 @@ void FitReservations(std::vector<PlannedQuery>& queries, const Config& config) {
   for (PlannedQuery& query : queries) {
     query.reservation =
         static_cast<int64_t>(static_cast<double>(query.reservation) * room / reserved);
+  }
+}
+
+// With more nodes, a reservation that falls short of its query's price may grow as the budget has.
+void RestoreReservations(std::vector<PlannedQuery>& queries, double growth,
+                         const Network& network) {
+  for (PlannedQuery& query : queries) {
+    PlannedQuery priced = query;
+    PriceTuples(priced, network);
+    const int64_t most = std::llround(static_cast<double>(query.reservation) * growth);
+    query.reservation = std::max(query.reservation, std::min(most, priced.reservation));
   }
 }
 
@@ -105,6 +117,8 @@ class ResizablePlanner : public Planner {
     const size_t nodes = network.config.stream_nodes;
     if (nodes > before.StreamsIn(kNever).size()) ReleaseSurplus(plan.queries, nodes);
     if (nodes < before.StreamsIn(kNever).size()) FitReservations(plan.queries, network.config);
+    if (const double growth = Served(plan.members, from) / Served(before, from); growth > 1)
+      RestoreReservations(plan.queries, growth, network);
     return Admit(plan, {}, from).plan;
   }
 
@@ -151,6 +165,14 @@ class ResizablePlanner : public Planner {
   Network NetworkOf(const Members& members) const {
     return {ConfigFor(config_, members), members.topology,
             members.switches.size() - members.SwitchesIn(kNever).size()};
+  }
+
+  // Of the nodes that serve both in that window and for good.
+  double Served(Members members, Window window) const {
+    std::erase_if(members.streams, [window](const Member& one) { return !one.Serves(window); });
+    if (members.StreamsIn(kNever).empty()) return 1;
+    return static_cast<double>(
+        std::max<int64_t>(1, CapacityOf(ConfigFor(config_, members)).served));
   }
 
   // Stream nodes that join after `from` own queries already, but add nothing to the budget yet.

@@ -1,8 +1,9 @@
-// What running queries keep when a switch joins that their filters match.
+// What running queries keep when a switch joins that their filters match, or a stream node joins.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "planning/planner.h"
+#include "planning/reservations.h"
 #include "planning/test_inputs.h"
 
 namespace needlepoint::planning {
@@ -78,6 +79,20 @@ TEST_F(JoinTest, TwoVersionsThatNoLongerCountTheSameGetATapEach) {
   change.not_before = 20;
   plan_ = planner_->Admit(plan_, {change}, 1).plan;
   ExpectATapForEach(Must(Join()));
+}
+
+TEST_F(JoinTest, ReservationsThatShrankWithTheStreamNodesGrowBackWithThem) {
+  Start(20, "[stream]\nnodes = 4\nbudget = 2_400");
+  const int64_t reserved = Reserved(plan_.queries);
+  Members members = plan_.members;
+  for (const int id : {2, 3}) members.streams[id].terms = {{0, 4}};
+  const Plan smaller = Must(planner_->ChangeMembers(plan_, members, 5));
+  ASSERT_LT(Reserved(smaller.queries), reserved * 3 / 4);
+
+  for (const int id : {2, 3}) members.streams[id].terms.push_back({50});
+  EXPECT_EQ(Reserved(Must(planner_->ChangeMembers(smaller, members, 10)).queries),
+            Reserved(smaller.queries));
+  EXPECT_EQ(Reserved(Must(planner_->ChangeMembers(smaller, members, 50)).queries), reserved);
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+# Reservations that shrank with the stream nodes did not grow back
+
+**Found by** an independent model tester, from reading. It was reproduced in a unit test, and not on separate processes.
+
+**How it showed.** Two of four stream nodes left and came back, and the queries kept under half of their reservations.
+
+**Cause.** A removal scales reservations down, and nothing scaled them up. A replan grows them only within a quarter of the budget, and a first plan's may have had 70%.
+
+**Fix.** When nodes join, a reservation that is below its query's price grows by the same factor as the budget, up to that price. So the reserved share of the budget never rises.
+
+**Cost.** Newcomers get less of the added nodes' budget, if running queries lacked some.
+
+**What is left.** A join that is scheduled gives nothing back, as its budget is not there yet, and fallbacks do not grow. Both still wait for a replan.
+
+**Test.** `JoinTest.ReservationsThatShrankWithTheStreamNodesGrowBackWithThem`.

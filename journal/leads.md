@@ -48,11 +48,11 @@ Later testers left these.
 | An edit of a threshold may cost a first plan's query its room for a surge | Seen once, and perhaps noise. Only a change of labels carries that room over. Not looked into |
 | Ten nodes that reach exactly half of the switches keep their queries from six that reach all | True on virtual time, for any switches that four neighbours lose; [fixed](bug-one-switch-out-of-reach.md) |
 | `/v1/status` misses stream nodes that the certificate does not name; a site given by request, against the file's, leaves a switch missing | Both true; fixed ([certificate](bug-unnamed-stream-host.md), [site](bug-site-by-request.md)) |
-| `undrain` of one good switch times out, and does not say why, if both in service are 5 s off | Seen twice. Undraining two at once works. Not looked into |
+| `undrain` of one good switch times out, and does not say why, if both in service are 5 s off | True. The refusal is right, and [now says why](bug-refusal-untold.md) |
 | A site that is edited away and back while a removal is scheduled, or after a restore, is ignored | Seen once each. Not looked into |
 | A stream node's death just as the store returns slows the catch-up, from 8.5 s to 22.8 s | One run each, under load. A node with late results takes over only from silent peers. Not looked into |
 | A kill 5 s after the close makes an overloaded node's joins late | Seen in 2 of 5 runs. Not looked into |
-| Reservations that shrink when a stream node leaves may not grow back; a relabel that races a replan is admitted as a newcomer | Only read. Not looked into |
+| Reservations that shrink when a stream node leaves may not grow back; a relabel that races a replan is admitted as a newcomer | Both true; fixed ([reservations](bug-reservations-stay-small.md), unless the return is scheduled; [relabel](bug-relabel-races-replan.md)) |
 | A first start stalls if each switch's file lists only itself; a switch that was renamed and moved since a backup leaves its old name missing | Seen twice, and once. Not looked into |
 | The page may never load below 1 Mbit/s, and its stream has no timeout; `query_value` ranks by the first value, not by `top`'s | The last two are true; fixed ([stream](bug-page-silent-stream.md), [`query_value`](bug-metrics-first-value.md)). The first was not looked into |
-| A crowded store may refuse a `--prune` that only removes | Only read. Not looked into |
+| A crowded store may refuse a `--prune` that only removes | True; [fixed](bug-crowded-prune.md) |

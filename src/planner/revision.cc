@@ -160,6 +160,16 @@ void CopyWindows(const Versions& versions, Window from, Plan& plan) {
   }
 }
 
+// The version that differs from this one only in its labels, as the layout has it, or null.
+const PlannedQuery* BeforeRelabel(const PlannedQuery& query, const Plan& layout) {
+  const auto found = std::ranges::find_if(layout.queries, [&](const PlannedQuery& old) {
+    return old.name == query.name && old.meaning == query.meaning && !old.IsCoarse() &&
+           !query.IsCoarse() && old.IsFirst() == query.IsFirst() &&
+           std::ranges::equal(old.taps, query.taps, {}, &planning::Tap::id, &planning::Tap::id);
+  });
+  return found == layout.queries.end() ? nullptr : &*found;
+}
+
 bool IsRunName(std::string_view name) {
   return name.starts_with(kRunNamePrefix) &&
          name.size() == kRunNamePrefix.size() + 2 * kRunNameBytes &&
@@ -271,8 +281,16 @@ Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, W
 
   const Versions laid_out = VersionsFrom(layout, from);
   std::vector<Change> added;
+  std::vector<PlannedQuery> relabelled;
   for (const auto& [id, query] : wanted) {
     if (laid_out.contains(id)) continue;
+    if (const PlannedQuery* before = BeforeRelabel(*query, layout)) {
+      PlannedQuery& next = relabelled.emplace_back(*before);
+      next.version = query->version;
+      next.text = query->text;
+      next.labels = query->labels;
+      continue;
+    }
     if (added.size() == max_added) return {};
     auto compiled = query::Compile({{query->name, query->text}});
     if (!compiled.ok() || compiled->size() != 1) return {};
@@ -280,6 +298,8 @@ Revision Rebase(planning::Planner& planner, const Snapshot& base, Plan layout, W
     const int64_t windows = query->last_window == kNever ? 0 : query->last_window - from + 1;
     added.push_back({query->name, std::move(compiled->front()), windows, query->version - 1});
   }
+  std::ranges::move(relabelled, std::back_inserter(layout.queries));
+  CopyWindows(wanted, from, layout);
   Plan plan = planner.Admit(layout, added, from).plan;
   CopyWindows(wanted, from, plan);
   plan.from = from;

@@ -46,6 +46,38 @@ TEST_F(RevisionTest, PruningMakesRoomForTheRequestsOwnQueries) {
   EXPECT_EQ(answer.verdicts.at(1).kind, Kind::kRemoved);
 }
 
+TEST_F(RevisionTest, ACrowdedStoreTakesAPruneThatOnlyRemoves) {
+  Start();
+  ASSERT_TRUE(Submit({.changes = {OnPort("kept", 1), OnPort("old", 2)}}).ok());
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kCrowdedKey, "")}}).ok());
+  EXPECT_TRUE(
+      absl::IsUnavailable(Submit({.changes = {OnPort("kept", 3)}, .prune = true}).status()));
+  ASSERT_TRUE(Submit({.changes = {OnPort("kept", 1)}, .prune = true}).ok());
+  EXPECT_EQ(FindQuery(*Latest()->plan, "old"), nullptr);
+}
+
+TEST_F(RevisionTest, ALayoutThatARelabelOvertookLeavesTheQueryItsRoom) {
+  Start();
+  const auto planner = TestPlanner(cluster_);
+  const planning::Plan first = planner->Start({*TestChange(TestSource("q")).query}, kFirst, 1).plan;
+  planning::Plan layout = first;
+  layout.queries.at(0).taps.at(0).need.cells = 777;
+  std::string text = TestSource("q");
+  const planning::Change relabel = TestChange(text.insert(text.find('{'), R"([team = "a"] )"));
+  const Snapshot base{.plan = std::make_shared<const planning::Plan>(
+                          planner->Admit(first, {relabel}, kFirst + 1).plan)};
+
+  const planning::Plan plan = Rebase(*planner, base, layout, kFirst + 2).plan.value();
+  ASSERT_EQ(plan.queries.size(), 1);
+  const planning::PlannedQuery& query = plan.queries[0];
+  EXPECT_EQ(query.version, 2);
+  EXPECT_EQ(query.text, relabel.query->text);
+  EXPECT_EQ(query.labels, relabel.query->labels);
+  EXPECT_EQ(query.first_window, kFirst + 1);
+  EXPECT_TRUE(query.IsFirst());
+  EXPECT_EQ(query.taps.at(0).need.cells, 777);
+}
+
 TEST_F(RevisionTest, PruningTakesThePlaceOfALaterRemoval) {
   Start();
   Change(OnPort("old", 1));

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "planning/admission.h"
 #include "planning/witnesses.h"
 #include "store/keys.h"
 #include "store/result_log.h"
@@ -129,7 +130,9 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
     std::vector<Job> jobs = std::exchange(batch_, {});
     const std::vector<store::Entry>& cutoff = result->entries.back();
     const bool crowded = !result->entries[jobs.size()].empty();
-    const auto adds = [](const planning::Change& change) { return change.query.has_value(); };
+    const auto adds = [&](const planning::Change& change) {
+      return AddsQuery(change, *base->plan);
+    };
     for (size_t i = 0; i < jobs.size(); ++i) {
       if (!result->entries[i].empty()) {
         jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));

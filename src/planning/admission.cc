@@ -228,15 +228,18 @@ class Fitter {
   bool cut_is_known_ = true;
 };
 
+bool HasSteps(const PlannedQuery* latest, const Change& change) {
+  return latest != nullptr && latest->meaning == MeaningOf(*change.query) &&
+         latest->last_window == kNever && change.windows == 0;
+}
+
 Addition Begin(const Change& change, const Plan& plan, const Training& training,
                const Network& network) {
   const query::Query& query = *change.query;
   const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
   Addition addition{.change = &change, .verdict = {change.name}, .replaces = latest != nullptr};
   const Window first_window = std::max(plan.from + query::Lookback(query), change.not_before);
-  const bool same_steps = latest != nullptr && latest->meaning == MeaningOf(query) &&
-                          latest->last_window == kNever && latest->first_window <= first_window &&
-                          change.windows == 0;
+  const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
   if (same_steps && latest->labels == query.labels) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
                         latest->first_window};
@@ -277,6 +280,12 @@ void Relabel(Addition& addition, Plan& plan) {
 }
 
 }  // namespace
+
+bool AddsQuery(const Change& change, const Plan& plan) {
+  if (!change.query) return false;
+  const PlannedQuery* latest = LatestVersion(change.name, plan.queries);
+  return !HasSteps(latest, change) || latest->labels != change.query->labels;
+}
 
 Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
   const PlannedQuery& best = candidates.front();

@@ -15,6 +15,9 @@ struct Draft {
   std::string why;   // What stopped the best one.
 };
 
+// False for a removal, and for a standing query that the plan already has.
+bool AddsQuery(const Change& change, const Plan& plan);
+
 Verdict VerdictOn(const Candidates& candidates, const Choice& choice);
 
 // Amends the verdict on a query that was given a fallback, and says why.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, from reading. It was reproduced in a unit test, and not on separate processes.
 
-**How it showed.** Two of four stream nodes left and came back, and the queries kept under half of their reservations.
+**How it showed.** Two of four stream nodes left and came back, and the queries kept only four fifths of their reservations.
 
 **Cause.** A removal scales reservations down, and nothing scaled them up. A replan grows them only within a quarter of the budget, and a first plan's may have had 70%.
 

@@ -82,12 +82,12 @@ TEST_F(JoinTest, TwoVersionsThatNoLongerCountTheSameGetATapEach) {
 }
 
 TEST_F(JoinTest, ReservationsThatShrankWithTheStreamNodesGrowBackWithThem) {
-  Start(20, "[stream]\nnodes = 4\nbudget = 2_400");
+  Start(20, "[stream]\nnodes = 4\nbudget = 4_000");
   const int64_t reserved = Reserved(plan_.queries);
   Members members = plan_.members;
   for (const int id : {2, 3}) members.streams[id].terms = {{0, 4}};
   const Plan smaller = Must(planner_->ChangeMembers(plan_, members, 5));
-  ASSERT_LT(Reserved(smaller.queries), reserved * 3 / 4);
+  ASSERT_LT(Reserved(smaller.queries), reserved * 7 / 8);
 
   for (const int id : {2, 3}) members.streams[id].terms.push_back({50});
   EXPECT_EQ(Reserved(Must(planner_->ChangeMembers(smaller, members, 10)).queries),

@@ -202,7 +202,8 @@ class Editor {
     if (says_nothing_new && old &&
         (members_.switches[*old].site_by_request || !change.only_if_new)) {
       site = members_.SiteOf(*old);
-      member.site_by_request = true;
+      // A switch that is its own site has been given none.
+      member.site_by_request = members_.switches[*old].site_by_request || site != change.id;
     }
     const auto site_id =
         static_cast<uint32_t>(std::ranges::find(topology.sites, site) - topology.sites.begin());

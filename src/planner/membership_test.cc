@@ -257,6 +257,13 @@ TEST_F(MembershipTest, ASiteFromARequestHoldsUntilTheFileHasNamedIt) {
   EXPECT_EQ(SiteFor(""), "lon-1");
 }
 
+TEST_F(MembershipTest, AMoveByRequestGivesASwitchThatIsItsOwnSiteNoOther) {
+  Enroll({Role::kSwitch, "old", "h:2"});
+  Apply({Role::kSwitch, "old", "h:1"});
+  Enroll({Role::kSwitch, "lon-1", "h:1", "", "old"});
+  EXPECT_EQ(SiteFor(""), "lon-1");
+}
+
 TEST_F(MembershipTest, ASiteFromARequestOutlastsAMove) {
   Enroll({Role::kSwitch, "lon-1", "h:2", "lon"});
   Apply({Role::kSwitch, "lon-1", "h:2", "par"});

@@ -6,7 +6,9 @@
 
 **Cause.** A removal scales reservations down, and nothing scaled them up. A replan grows them only within a quarter of the budget, and a first plan's may have had 70%.
 
-**Fix.** When nodes join, a reservation that is below its query's price grows by the same factor as the budget, up to that price. So the reserved share of the budget never rises.
+**Fix.** When nodes join, a reservation that is below its query's expected tuples grows by the same factor as the budget, up to those. So the reserved share of the budget never rises.
+
+**What failed.** Pricing each query anew gave 5% more than it had ever had.
 
 **Cost.** Newcomers get less of the added nodes' budget, if running queries lacked some.
 

@@ -1,5 +1,6 @@
 // Plans for the members that a plan names, which may differ from those of the cluster file.
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <mutex>
 
@@ -10,7 +11,6 @@
 #include "planning/layout.h"
 #include "planning/split.h"
 #include "planning/trained_planner.h"
-#include "planning/tuple_prices.h"
 #include "query/compile.h"
 
 namespace needlepoint::planning {
@@ -54,14 +54,12 @@ void FitReservations(std::vector<PlannedQuery>& queries, const Config& config) {
   }
 }
 
-// With more nodes, a reservation that falls short of its query's price may grow as the budget has.
-void RestoreReservations(std::vector<PlannedQuery>& queries, double growth,
-                         const Network& network) {
+// With more nodes, a reservation that lacks some expected tuples may grow as the budget has.
+void RestoreReservations(std::vector<PlannedQuery>& queries, double growth) {
   for (PlannedQuery& query : queries) {
-    PlannedQuery priced = query;
-    PriceTuples(priced, network);
+    if (query.fallback) continue;
     const int64_t most = std::llround(static_cast<double>(query.reservation) * growth);
-    query.reservation = std::max(query.reservation, std::min(most, priced.reservation));
+    query.reservation = std::max(query.reservation, std::min(most, query.expected_tuples));
   }
 }
 
@@ -118,7 +116,7 @@ class ResizablePlanner : public Planner {
     if (nodes > before.StreamsIn(kNever).size()) ReleaseSurplus(plan.queries, nodes);
     if (nodes < before.StreamsIn(kNever).size()) FitReservations(plan.queries, network.config);
     if (const double growth = Served(plan.members, from) / Served(before, from); growth > 1)
-      RestoreReservations(plan.queries, growth, network);
+      RestoreReservations(plan.queries, growth);
     return Admit(plan, {}, from).plan;
   }
 

@@ -82,7 +82,8 @@ TEST_F(JoinTest, TwoVersionsThatNoLongerCountTheSameGetATapEach) {
 }
 
 TEST_F(JoinTest, ReservationsThatShrankWithTheStreamNodesGrowBackWithThem) {
-  Start(20, "[stream]\nnodes = 4\nbudget = 4_000");
+  Start(4, "[stream]\nnodes = 4\nbudget = 4_000");
+  ASSERT_TRUE(std::ranges::none_of(plan_.queries, &PlannedQuery::IsCoarse));
   const int64_t reserved = Reserved(plan_.queries);
   Members members = plan_.members;
   for (const int id : {2, 3}) members.streams[id].terms = {{0, 4}};

@@ -12,6 +12,7 @@
 
 **Cost.** Newcomers get less of the added nodes' budget, if running queries lacked some.
 
-**What is left.** A join that is scheduled gives nothing back, as its budget is not there yet, and fallbacks do not grow. Both still wait for a replan.
+**What is left.** A join that is scheduled gives nothing back, as its budget is not there yet, and fallbacks do not grow. Both still wait for a replan, which grows reservations only within a quarter of the budget.
+`JoinTest.KnownBugReservationsGrowBackAfterAScheduledJoin` (2,100 of 3,668 tuples) and `JoinTest.KnownBugReservationsOfFallbacksGrowBackWithTheStreamNodes` (493 of 629) are expected to fail. We made no attempt on either.
 
 **Test.** `JoinTest.ReservationsThatShrankWithTheStreamNodesGrowBackWithThem`.

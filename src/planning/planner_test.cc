@@ -52,6 +52,11 @@ class PlannerTest : public testing::Test {
     NP_CHECK(query != plan_.queries.end());
     return *query;
   }
+  uint32_t Cells(const std::string& name) const {
+    const auto view =
+        std::ranges::find(plan_.program.views, Find(name).taps[0].id, &pipeline::View::tap);
+    return CellsOf(plan_.program.tables[view->table], *view);
+  }
   void Flood(const std::string& name, Window window) {
     planner_->Observe(name, 1, window,
                       {.throttled = true,
@@ -274,20 +279,37 @@ TEST_F(PlannerTest, ARunningQueryGrowsAsMuchBesideNewcomersThatFillTheSwitches) 
       const auto body = "packets | filter frame.len > {} | reduce n = count() by ip.src";
       last = Add(CompileBody(fmt::format(fmt::runtime(body), i), fmt::format("greedy_{}", i)), 12);
     }
-    const auto cells = [&] {
-      const auto view =
-          std::ranges::find(plan_.program.views, Find("q").taps[0].id, &pipeline::View::tap);
-      return CellsOf(plan_.program.tables[view->table], *view);
-    };
-    const uint32_t before = cells();
+    const uint32_t before = Cells("q");
     for (Window window = 12; window < 16; ++window) Flood("q", window);
     plan_ = planner_->Replan(plan_).value();
-    return std::pair(before, cells());
+    return std::pair(before, Cells("q"));
   };
   const auto alone = cells_after_a_flood(0);
   EXPECT_GT(alone.second, alone.first);
   EXPECT_EQ(cells_after_a_flood(200), alone);
   EXPECT_GE(plan_.spare_cut, kShallowestKeptCut);
+}
+
+TEST_F(PlannerTest, KnownBugARunningQueryGrowsFarBeyondTheMarginBesideLateQueries) {
+  config_.limits.mirrors_per_second = 100'000;
+  config_.limits.register_bits_per_stage = 1'000'000;
+  LimitBudgetTo(0.9, &Capacity::small);
+  const auto cells_after_a_flood = [&](int newcomers) {
+    Start({Syns("q", "0.0.0.0/0", 100)});
+    for (int i = 0; i < newcomers; ++i) {
+      const auto body = "packets | filter frame.len > {} | reduce n = count() by ip.src, ip.dst";
+      Add(CompileBody(fmt::format(fmt::runtime(body), i), fmt::format("late_{}", i)), 12);
+    }
+    EXPECT_EQ(std::ranges::count_if(plan_.queries, &PlannedQuery::IsLate),
+              plan_.queries.size() - 1);
+    const uint32_t before = Cells("q");
+    for (Window window = 12; window < 16; ++window) Flood("q", window);
+    plan_ = planner_->Replan(plan_).value_or(plan_);
+    EXPECT_GT(Cells("q"), before);
+    return Cells("q");
+  };
+  const uint32_t alone = cells_after_a_flood(0);
+  EXPECT_EQ(cells_after_a_flood(40), alone);
 }
 
 TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse) {

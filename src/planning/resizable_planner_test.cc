@@ -36,6 +36,22 @@ class JoinTest : public testing::Test {
     return planner_->ChangeMembers(plan_, members, 5);
   }
 
+  static constexpr char kFourStreamNodes[] = "[stream]\nnodes = 4\nbudget = 4_000";
+  static constexpr Window kReturn = 50;
+
+  Plan WithTwoStreamNodesGone() {
+    Members members = plan_.members;
+    for (const int id : {2, 3}) members.streams[id].terms = {{0, 4}};
+    return Must(planner_->ChangeMembers(plan_, members, 5));
+  }
+
+  // They serve from kReturn on.
+  Plan WithTwoStreamNodesBack(const Plan& smaller, Window from) {
+    Members members = smaller.members;
+    for (const int id : {2, 3}) members.streams[id].terms.push_back({kReturn});
+    return Must(planner_->ChangeMembers(smaller, members, from));
+  }
+
   // Of the first switches, by name, which compiles as the filter above does until one joins.
   static constexpr char kListed[] =
       R"(switch in {"switch-1", "switch-2", "switch-3", "switch-4"} and ip.ttl > 0)";
@@ -82,18 +98,32 @@ TEST_F(JoinTest, TwoVersionsThatNoLongerCountTheSameGetATapEach) {
 }
 
 TEST_F(JoinTest, ReservationsThatShrankWithTheStreamNodesGrowBackWithThem) {
-  Start(4, "[stream]\nnodes = 4\nbudget = 4_000");
+  Start(4, kFourStreamNodes);
   ASSERT_TRUE(std::ranges::none_of(plan_.queries, &PlannedQuery::IsCoarse));
   const int64_t reserved = Reserved(plan_.queries);
-  Members members = plan_.members;
-  for (const int id : {2, 3}) members.streams[id].terms = {{0, 4}};
-  const Plan smaller = Must(planner_->ChangeMembers(plan_, members, 5));
+  const Plan smaller = WithTwoStreamNodesGone();
   ASSERT_LT(Reserved(smaller.queries), reserved * 7 / 8);
 
-  for (const int id : {2, 3}) members.streams[id].terms.push_back({50});
-  EXPECT_EQ(Reserved(Must(planner_->ChangeMembers(smaller, members, 10)).queries),
-            Reserved(smaller.queries));
-  EXPECT_EQ(Reserved(Must(planner_->ChangeMembers(smaller, members, 50)).queries), reserved);
+  EXPECT_EQ(Reserved(WithTwoStreamNodesBack(smaller, 10).queries), Reserved(smaller.queries));
+  EXPECT_EQ(Reserved(WithTwoStreamNodesBack(smaller, kReturn).queries), reserved);
+}
+
+TEST_F(JoinTest, KnownBugReservationsGrowBackAfterAScheduledJoin) {
+  Start(4, kFourStreamNodes);
+  const Plan scheduled = WithTwoStreamNodesBack(WithTwoStreamNodesGone(), 10);
+  const Plan joined = planner_->Admit(scheduled, {}, kReturn).plan;
+  EXPECT_EQ(Reserved(planner_->Replan(joined).value_or(joined).queries), Reserved(plan_.queries));
+}
+
+TEST_F(JoinTest, KnownBugReservationsOfFallbacksGrowBackWithTheStreamNodes) {
+  Start(20, kFourStreamNodes);
+  const auto for_fallbacks = [](Plan plan) {
+    std::erase_if(plan.queries, [](const PlannedQuery& query) { return !query.fallback; });
+    return Reserved(plan.queries);
+  };
+  ASSERT_GT(for_fallbacks(plan_), 0);
+  EXPECT_EQ(for_fallbacks(WithTwoStreamNodesBack(WithTwoStreamNodesGone(), kReturn)),
+            for_fallbacks(plan_));
 }
 
 }  // namespace

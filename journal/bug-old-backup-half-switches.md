@@ -8,6 +8,9 @@
 
 **Fix.** It is also enough that every switch of the window has dropped it or is silent, and the node reaches today's switches. Both forms of the script now have live results at once.
 
+**A bug in this fix** was found by the tester `r-upgrade`, an independent model (`drained_backlog_blanked`). A late window in which every switch was drained counted as dropped, though none was silent,
+and its `previous` lost its rows. The new rule now needs a silent switch (`PendingResultsTest.ALateWindowWithEverySwitchDrainedIsRun`).
+
 **Open.** While most of today's switches are down, a node cannot tell that from being cut off, and works through the backlog window by window (`LongStopTest.KnownBugResultsCatchUpThoughMostSwitchesAreDown`).
 We thought of a limit on age, as a switch holds 1,024 snapshots at most. But those need not be the latest windows, so it could drop a result that a switch still holds.
 

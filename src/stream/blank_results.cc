@@ -14,18 +14,19 @@ constexpr int64_t kLeastRepeats = 32;
 
 bool BlankResults::IsDropped(const planning::Plan& plan, Window window) const {
   const std::vector<uint32_t> drained = plan.DrainedIn(window);
-  int64_t margin = 0;
+  int64_t dropped = 0;
+  int64_t silent = 0;
   for (uint32_t index = 0; index < plan.members.switches.size(); ++index) {
     if (puller_.HasDropped(index, window)) {
-      ++margin;
+      ++dropped;
     } else if (plan.members.switches[index].Serves(window) &&
                std::ranges::count(drained, index) == 0) {
       if (!puller_.Silent(index)) return false;
-      --margin;
+      ++silent;
     }
   }
   // The silent ones may have left since, unless this node is just cut off from today's switches.
-  return margin > 0 || puller_.ReachesSwitches();
+  return dropped > silent || (silent > 0 && puller_.ReachesSwitches());
 }
 
 std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) {

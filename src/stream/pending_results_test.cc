@@ -173,6 +173,19 @@ TEST_F(LongStopTest, ResultsCatchUpThoughHalfOfTheSwitchesAreGone) { ExpectToCat
 
 TEST_F(LongStopTest, KnownBugResultsCatchUpThoughMostSwitchesAreDown) { ExpectToCatchUp(3); }
 
+// Its `previous` may read windows that the switch still holds.
+TEST_F(PendingResultsTest, ALateWindowWithEverySwitchDrainedIsRun) {
+  planning::PlannedQuery query = Query("a", 0);
+  query.split.leaves[0].lag = 1;
+  Publish(kFirst, {query});
+  unpublished_.back().drains = {{"drained", kFirst + 2, kFirst + 2}};
+  time_.RunUntil(Close(kFirst + 5));
+  cluster_.topology.switches = {{.name = "drained"}};
+  Launch(1, 1);
+  time_.RunFor(2 * kWindow);
+  EXPECT_TRUE(Results("a").at(2).exact);
+}
+
 TEST_F(PendingResultsTest, NoResultIsRepeatedAcrossAChange) {
   planning::PlannedQuery expiring = Query("expiring", 0);
   expiring.last_window = kFirst + 199;

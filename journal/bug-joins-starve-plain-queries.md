@@ -48,7 +48,7 @@ and the first of each pair, were of the attempt below.
 but live owner now does so ahead of its own newer queries; with 24 joins on two nodes, no fewer results had rows.
 
 **Left.** A step cannot be interrupted, so an older costly query, or a result of 10,000 rows, can wait for one step of a newer one each time that it needs the thread.
-Up to three first steps of new costly queries in a window still run on the node's own thread. Neither cost the old query a result in these runs.
+Up to three first steps of new costly queries in a window still run on the node's own thread. Neither cost the old query a result in these runs. `WorkQueueTest.KnownBugNewerQueriesDoNotDelayALargeResult` shows the wait.
 
 **Tests.** `WorkQueue.OrdinaryStepsDoNotWaitForCostlyOnes`, and in `WorkQueueTest`: `LongStepsOfNewerQueries...`, two `FirstStepsOfNewer...` and `AnOlderQueryThatIsTakenOver...`.
 Each of the last four failed when we imitated the old rule that it is about. Two model reviewers had judged `WorkQueueTest` too loose. It now has steps of 1.5 s and a failover, checks for one result

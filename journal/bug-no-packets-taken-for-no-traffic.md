@@ -25,5 +25,5 @@ Known before, and mended with them:
 the fix lost pieces in both ways, so now it takes both. The growth of any file with a like name also degraded a finished file that was replayed alone.
 
 **What cannot be known.** A file does not say when its capture began or ended, so a lost last piece looks like a quiet link. Names do not give a
-ring's length or a schedule of dates. There, only a pause that is out of the ordinary shows a missing piece, and an idle link may be doubted too
-(`KnownBugAQuietLinkIsDoubtedBetweenPiecesWhoseDatesLeaveNoGap`).
+ring's length or a schedule of dates. There, only a pause that is out of the ordinary shows a missing piece, and an idle link may be doubted too,
+apart from [between consecutive days](bug-quiet-between-days.md).

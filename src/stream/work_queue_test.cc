@@ -145,6 +145,14 @@ TEST_F(WorkQueueTest, AnOlderQueryThatIsTakenOverGoesBeforeTheNodesOwn) {
   ExpectAlwaysExact(1, kWindow);
 }
 
+TEST_F(WorkQueueTest, KnownBugNewerQueriesDoNotDelayALargeResult) {
+  Add(1, kLight).split.leaves[0].key_count = kManyRows;
+  newcomers_from_ = kFirst + 4;
+  Add(6, kLight, kCostly);
+  Run({30 * kMillisecond, 700 * kMillisecond, 100 * kMillisecond});
+  ExpectAlwaysExact(0, Results(queries_[0].name).at(2).delay + 100 * kMillisecond);
+}
+
 TEST_F(WorkQueueTest, TooManyHeavyQueriesAreOnTime) {
   Add(30, 10'000);
   Run({150 * kMillisecond});

@@ -9,6 +9,9 @@
 **Fix.** A time may stand anywhere, and the rest of the name is the switch's. One at the end is tried first, or `run-20231114-1700000000.pcap` would have been split at the wrong place.
 A Unix time must stand apart, as `sn1700000001` may be a serial number.
 
+**A bug in this fix** was found by the tester `r-captures`, an independent model (`dated_switches_merge`). Two switches such as `20231114_10.10.0.1` and `20231114_10.20.0.1`, or two serial numbers, became one, with wrong rows.
+A time that is not a name's last part must now go down to the second, with no dots in it. The test has those names too.
+
 **Open.** A name cannot always tell. `edge-14-11-2023.pcap` and `edge-1.pcap` are still switches of their own, as the manual says.
 
 **Test.** `CapturesTest.ADateMayStandAnywhereInAPiecesName`, which failed first. The script exits 0.

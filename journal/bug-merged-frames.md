@@ -10,6 +10,9 @@
 The frames still count, once each. Leaving them out, as a live switch does, would take nearly all bytes out of a host's capture.
 The tester proposed 9,216 bytes, but some links have an MTU of 9,600 to 10,000, and their users would have had no remedy.
 
+**A bug in this fix** was found by the tester `r-captures`, an independent model (`one_length_degrades_jumbo`). One short frame that claimed an IP length of 65,535 degraded a whole capture of jumbo frames.
+The frame must now be as long as it claims (`AnIpLengthThatTheFrameDoesNotHaveShowsNoOffload`).
+
 **Cost.** A host's own capture with offload on is now degraded wherever it has bulk TCP. None of the 22 public captures has such a frame.
 
 **No fix is possible for the rest.** Two merged packets of 1,500 bytes are the same frame as one jumbo packet, and two small ones the same as one ordinary packet (`KnownBugTwoMergedPacketsCountAsOne`).

@@ -11,4 +11,6 @@
 **The script as it is still exits 1.** The count is now refused because `register_bits_per_stage` is used up. `sonata` spends nearly all registers on its first queries, and the default strategy
 admits no newcomer into the margin that it keeps for running ones. That is the rule for any full cluster, and the message is true.
 
+The tester `r-upgrade`, which did not write the fix, judged that refusal right. The count was admitted in 4 of its 7 runs, as Sonata's plan varies, and removing one query made room both times that it tried.
+
 **Test.** `Sharing.QueriesAreAdmittedBesideThoseThatABaselineHasZoomed`, which failed first.

@@ -21,9 +21,9 @@ constexpr std::array kCompressions = {".gz", ".bz2", ".lz4", ".xz", ".zst", ".zi
 
 // A file's name, in the parts that rotation keeps and changes.
 struct Name {
-  std::string whole;  // The switch's name if the file stands alone.
-  std::string stem;   // And if it is one of several.
-  std::string start;  // What the names of all its pieces begin with.
+  std::string whole;   // The switch's name if the file stands alone.
+  std::string stem;    // And if it is one of several.
+  std::string common;  // A text that the names of all its pieces hold.
   std::string piece;
   std::optional<int64_t> number;
   bool has_extension = false;
@@ -32,16 +32,18 @@ struct Name {
   std::optional<absl::CivilSecond> time;
 };
 
-// What comes before and after a date, perhaps with a time of day, or a Unix time.
+// What comes before and after a time. Other digits may be a device's number or address, so only a
+// name's last part may be less exact than a second.
 std::optional<std::pair<std::string, std::string>> AroundTime(const std::string& name) {
-  static const std::string kDate =
-      R"(20\d\d[-_.]?[01]\d[-_.]?[0-3]\d(?:[-_.T:]?[0-5]\d){0,3}(?:Z|[-+][01]\d:?[034][05])?)";
-  // Other runs of digits may be a device's number, unless they stand apart.
-  static const std::string kTime = "(?:(?:^|[-_.])(?:" + kDate +
-                                   R"(|1\d{9}|[1-9]\d[01]\d[0-3]\d[-_.T][0-2]\d[0-5]\d[0-5]\d)|)" +
-                                   kDate + ')';
-  static const std::array kForms = {std::regex("(.*?)" + kTime + R"((\.cap|\.dmp)?)"),
-                                    std::regex("(.*?)" + kTime + "([-_.].+)")};
+  static const std::string kDay = R"(20\d\d[-_.]?(?:0\d|1[0-2])[-_.]?[0-3]\d)";
+  static const std::string kZone = R"((?:Z|[-+][01]\d:?[034][05])?)";
+  static const std::string kClock = R"([0-2]\d[-_:]?[0-5]\d[-_:]?[0-5]\d)";
+  static const std::string kSecond = kDay + "[-_.T]?" + kClock + kZone;
+  static const std::string kApart = R"(1\d{9}|[1-9]\d[01]\d[0-3]\d[-_T][0-2]\d[0-5]\d[0-5]\d)";
+  static const std::array kForms = {
+      std::regex("(.*?[^-_.])[-_.](?:" + kDay + R"((?:[-_.T:]?[0-5]\d){0,3})" + kZone + '|' +
+                 kApart + R"()(\.cap|\.dmp)?)"),
+      std::regex("(.*?)(?:[-_.]?" + kSecond + "|(?:^|[-_.])(?:" + kApart + "))([-_.].+)?")};
   std::smatch parts;
   for (const std::regex& form : kForms) {
     if (std::regex_match(name, parts, form)) return std::pair(parts.str(1), parts.str(2));
@@ -75,12 +77,12 @@ Name SplitName(const fs::path& path) {
       name.time = absl::ToCivilSecond(time, absl::UTCTimeZone());
     }
     name.first_number = 1;
-    name.start = parts.str(1);
-    name.stem = name.start + parts.str(5);
+    name.common = parts.str(1);
+    name.stem = name.common + parts.str(5);
   } else if (const auto around = AroundTime(name.whole)) {
     name.number.reset();
     const auto& [before, after] = *around;
-    name.start = before;
+    name.common = before.empty() ? after : before;
     name.stem = !before.empty() ? before + after : after.empty() ? "capture" : after.substr(1);
   } else {
     return name;
@@ -196,7 +198,8 @@ std::map<fs::path, uintmax_t> SizesOfPieces(const fs::path& piece) {
   std::map<fs::path, uintmax_t> sizes;
   std::error_code gone;
   for (const fs::path& path : fs::directory_iterator(fs::absolute(piece).parent_path(), gone)) {
-    if (!path.filename().string().starts_with(name.start) || SplitName(path).stem != name.stem)
+    if (path.filename().string().find(name.common) == std::string::npos ||
+        SplitName(path).stem != name.stem)
       continue;
     if (const uintmax_t size = fs::file_size(path, gone); !gone) sizes[path] = size;
   }

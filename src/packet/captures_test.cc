@@ -210,26 +210,25 @@ TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
 
 TEST_F(CapturesTest, ADateMayStandAnywhereInAPiecesName) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"a-20231114-22132{}.cap", "a.cap"},
-      {"b2023111422132{}.pcap", "b"},
-      {"2023111422132{}.pcap", "capture"},
-      {"2023-11-14_22-13-2{}-d.pcap", "d"},
-      {"e-2023-11-14T22:13:2{}+0100.pcap", "e"},
-      {"f-231114-22132{}.pcap", "f"},
-      {"g-20231114-170000000{}.pcap", "g-20231114"},
-      {"h_0000{0}_2023111422132{0}.dmp", "h.dmp"},
-      {"i_2023111{}_in.pcap", "i_in"}};
+      {"a-20231114-22132{}.cap", "a.cap"},           {"b2023111422132{}.pcap", "b"},
+      {"2023111422132{}.pcap", "capture"},           {"2023-11-14_22-13-2{}-d.pcap", "d"},
+      {"e-2023-11-14T22:13:2{}+0100.pcap", "e"},     {"f-231114-22132{}.pcap", "f"},
+      {"g-20231114-170000000{}.pcap", "g-20231114"}, {"h_0000{0}_2023111422132{0}.dmp", "h.dmp"},
+      {"i_20231114_22132{}_in.pcap", "i_in"},        {"i2001-170000000{}.pcap", "i2001"}};
   std::vector<std::string> expected;
   for (const auto& [form, name] : cases) {
     for (const int i : {1, 2}) Write(fmt::format(fmt::runtime(form), i), {i});
     expected.push_back(name);
   }
-  for (const char* name : {"j-20231114-ams", "j-20231114-fra", "sn1700000001", "sn1700000002"}) {
+  for (const char* name :
+       {"j-20231114-ams", "j-20231114-fra", "sn1700000001", "sn1700000002", "20231114_10.10.0.1",
+        "20231114_10.20.0.1", "20231114_10.10.10.1", "20231114_10.10.20.1", "20231114-01-leaf",
+        "20231114-02-leaf", "FDO20110123", "FDO20110124"}) {
     Write(name + std::string(".pcap"), {1});
     expected.emplace_back(name);
   }
   ASSERT_TRUE(Open().ok());
-  EXPECT_EQ(names_, expected);
+  EXPECT_THAT(names_, testing::UnorderedElementsAreArray(expected));
   EXPECT_THAT(ReadUntil(*Replay(folder_ / "d*")[0], kNever), ElementsAre(1, 2));
 }
 

@@ -22,7 +22,7 @@ void MergedFrames::AddLong(const CaptureReader::Record& record, Window window) {
   Packet packet;
   ParseIpHeaders(record.frame, packet);
   const uint64_t length = packet.Bits(Field::kNetLen);
-  if (length <= kUsualMtu || CarriesAnyLength(record)) return;
+  if (length <= kUsualMtu || length > record.frame.wire_length || CarriesAnyLength(record)) return;
   windows_.insert(window);
   merges_ |= length > kLargestMtu;
 }

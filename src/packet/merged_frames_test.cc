@@ -20,6 +20,11 @@ TEST_F(CaptureIndexTest, AFrameThatNoLinkCarriesPutsAllLongFramesInDoubt) {
               testing::Contains(testing::HasSubstr("ethtool")));
 }
 
+TEST_F(CaptureIndexTest, AnIpLengthThatTheFrameDoesNotHaveShowsNoOffload) {
+  const std::string forged = Long(1'500).replace(5, 4, "ffff");
+  EXPECT_EQ(Lacking(On(kMacs, 1, forged) + On(kMacs, 3, Long(9'000))), "........");
+}
+
 TEST_F(CaptureIndexTest, TheLoopbackCarriesLongFramesWhole) {
   EXPECT_EQ(Lacking(On(std::string(24, '0'), 1, Long(14'532))), "........");
   const std::string cooked = "0800 0000 00000001 0304 00 06 0000000000000000";

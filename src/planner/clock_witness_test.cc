@@ -45,6 +45,12 @@ TEST_F(ColdStartTest, APlannerThatIsAloneTakesChanges) {
   EXPECT_LE(Add("a", 0).value().from, kFirst + 2);
 }
 
+TEST_F(ColdStartTest, KnownBugARightPlannerTakesChangesBesideOneSlowOne) {
+  SetClockError(0, -kHour / 2);
+  planners_[2].reset();
+  EXPECT_TRUE(Add("a", 1).ok());
+}
+
 TEST_F(ColdStartTest, KnownBugAFastPlannerThatWasAlonePutsOffNoLaterChange) {
   planners_[1].reset();
   planners_[2].reset();

@@ -132,6 +132,11 @@ TEST(Recovery, OneSlowClockStopsNoResultsWhileNoNodeHearsASwitch) {
   }
 }
 
+TEST(Recovery, KnownBugOneSlowClockOfTwoStopsNoResultsInAColdStart) {
+  spdlog::set_level(spdlog::level::off);
+  ExpectResultsInTheirTimeWithoutSwitches(2, 2, 1, -kFarAhead);
+}
+
 TEST(Recovery, StreamNodesWhoseClocksAreAllWrongWaitAndBlameNoSwitch) {
   spdlog::set_level(spdlog::level::off);
   for (const auto& [switches, nodes] : {std::pair(4, 1), {4, 2}, {2, 5}, {1, 1}, {1, 3}}) {

@@ -44,6 +44,10 @@ and the first of each pair, were of the attempt below.
 **What failed.** We first held every heavy step of a run with no history, oldest first. A surge's new parts are such runs, so that changed the order of their rounds, and
 `CrowdedNodes.GuessesAtItsParts...` failed. They are now held only while the node stalls, as before.
 
+**A bug in this fix** was found by the tester `r-core`, an independent model (`wide_joins_starve`). Twelve newer joins of 9,900 rows and 40 columns left an older plain query no rows in 7 of 8 windows.
+The thread that writes a result was chosen by its rows alone, so those writes filled the ordinary one. It is now chosen by cells (`WorkQueueTest.WideResultsOfNewerQueries...`).
+That tester also judged the rewritten tests: stricter overall, but one no longer proved that its node was overloaded. It does again.
+
 **Cost.** A stream node can keep four cores busy, not two. With six joins its peak memory was 0.8 to 1.0 GB, where it was 0.6 to 1.0. A successor that repeats the work of a slow
 but live owner now does so ahead of its own newer queries; with 24 joins on two nodes, no fewer results had rows.
 

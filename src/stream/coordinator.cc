@@ -18,8 +18,10 @@ constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
 // A price that falls stays within this factor of the last cost.
 constexpr int64_t kMostPriceLag = 2;
 constexpr int kMostRestarts = 2;
-constexpr size_t kRowsWorthAThread = 500;
-constexpr size_t kCostlyRows = 10'000;
+// Of a result to write. A narrow row costs as much as one of kLeastColumns.
+constexpr size_t kLeastColumns = 3;
+constexpr size_t kCellsWorthAThread = 1'500;
+constexpr size_t kCostlyCells = 30'000;
 
 }  // namespace
 
@@ -457,10 +459,10 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   finishing_ = true;
   Remember();
   auto all = std::make_shared<std::vector<dataflow::Findings>>();
-  size_t rows = 0;
+  size_t cells = 0;
   for (Part& part : parts_) {
     if (!part.findings) continue;
-    rows += part.findings->seen.size();
+    for (const auto& row : part.findings->seen) cells += std::max(row.cells.size(), kLeastColumns);
     all->push_back(*std::move(part.findings));
   }
   auto finished = std::make_shared<std::optional<Finished>>();
@@ -472,8 +474,8 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
     last_step_.reset();
     done(std::move(**finished));
   };
-  if (rows >= kRowsWorthAThread) {
-    const Effort effort = rows >= kCostlyRows ? Effort::kCostly : Effort::kOrdinary;
+  if (cells >= kCellsWorthAThread) {
+    const Effort effort = cells >= kCostlyCells ? Effort::kCostly : Effort::kOrdinary;
     last_step_ = tools_.queue.Add(pending_, effort, work, hand_over);
     return;
   }

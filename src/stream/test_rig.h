@@ -27,6 +27,7 @@ class ScriptedRun : public dataflow::QueryRun {
   ScriptedRun(const dataflow::RunSetup& setup, std::function<void()> on_round)
       : on_round_(std::move(on_round)),
         leaf_(setup.layouts[0].query->leaves[0]),
+        columns_(setup.layouts[0].query->steps.back().columns),
         window_(setup.window),
         drained_(setup.drained),
         slices_(setup.slices),
@@ -88,9 +89,10 @@ class ScriptedRun : public dataflow::QueryRun {
   dataflow::Conclusion Finish(std::optional<query::Reason> stopped) override {
     const bool exact = std::ranges::max(needed_) <= 0 && !leaf_.threshold;
     dataflow::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};
-    findings.seen.assign(leaf_.key_count, {.cells = {dataflow::Bound::Between(1, 1)}});
+    findings.seen.assign(leaf_.key_count, {.cells = dataflow::Cells(
+                                               columns_.size(), dataflow::Bound::Between(1, 1))});
     if (!exact) {
-      findings.seen = {dataflow::AnyRow({{"n"}})};
+      findings.seen = {dataflow::AnyRow(columns_)};
       findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
     }
     for (uint32_t i = 0; i < asked_.size(); ++i) {
@@ -109,6 +111,7 @@ class ScriptedRun : public dataflow::QueryRun {
 
   std::function<void()> on_round_;
   dataflow::Leaf leaf_;
+  std::vector<query::Column> columns_;
   Window window_;
   std::vector<bool> drained_;
   pipeline::Slices slices_;

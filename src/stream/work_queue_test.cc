@@ -95,6 +95,7 @@ TEST_F(WorkQueueTest, TooManyCostlyQueriesAreOnTimeAndTheOldestAreExact) {
   ExpectAllOnTime();
   ExpectAlwaysExact(0, kWindow);
   for (size_t i = 1; i < 12; ++i) EXPECT_GE(ExactOf(i - 1), ExactOf(i)) << i;
+  EXPECT_LT(ExactOf(11), ExactOf(0));  // Or the node was not overloaded.
   ExpectAlwaysExact(12, kSecond);
 }
 
@@ -113,6 +114,20 @@ TEST_F(WorkQueueTest, LongStepsOfNewerQueriesDoNotDelayAHeavyOne) {
   Run(kBesideLongJoins);
   ExpectAllOnTime();
   ExpectAlwaysExact(0, kSecond);
+}
+
+TEST_F(WorkQueueTest, WideResultsOfNewerQueriesDoNotDelayAHeavyOne) {
+  Add(1, kHeavy);
+  newcomers_from_ = kFirst + 4;
+  for (int i = 0; i < 12; ++i) {
+    dataflow::SplitQuery& split = Add(1, kLight).split;
+    split.leaves[0].key_count = 1'000;
+    for (int column = 1; column < 40; ++column)
+      split.steps[0].columns.push_back({fmt::format("c{}", column)});
+  }
+  Run({200 * kMillisecond});
+  ExpectAllOnTime();
+  ExpectAlwaysExact(0, Results(queries_[0].name).at(2).delay + 100 * kMillisecond);
 }
 
 // Nobody knows yet that they are costly, and their first steps are too heavy for the node's thread.
@@ -212,7 +227,8 @@ TEST(Worker, NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt) {
   TupleBudget budget(clock, timing, 0);
   const Roster roster;
   const Context context{cluster, 0, environment, timing, clock, budget, roster};
-  const planning::PlannedQuery query{.split = {.leaves = {{.view = 3, .tap = kCostly}}}};
+  const planning::PlannedQuery query{
+      .split = {.steps = {{}}, .leaves = {{.view = 3, .tap = kCostly}}}};
   const Pending pending{.query = &query,
                         .succession = {query, std::make_shared<std::vector<uint32_t>>(1)}};
   const dataflow::RunSetup setup{

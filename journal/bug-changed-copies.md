@@ -42,12 +42,22 @@ Without directions, a retransmission that comes by another uplink with a TTL one
 | it showed | cause | mend | test |
 |---|---|---|---|
 | a host's own call was lost until it paused | a flow that was doubted once stayed in doubt, with no limit | the doubt ends a minute after the last packet that may have entered the tunnel | `OneArrivalKeepsASteadyFlowInDoubtForAMinute`, `AQueuedFlowStaysInDoubtWhileItsTunnelIsFed` |
-| a reflection flood by two routers degraded 39 of 40 windows, and 12 before | equal answers whose identifications were equal by chance looked like a queued, translated copy | where a sender has passed on one payload for many addresses, it takes four such packets in a row | `EqualAnswersFromManySourcesAreCopiesOnlyOneAfterAnother` |
-
-A made-up flood of 8,000 answers lost 37 packets in 11 of 14 windows, and now loses 2 in 2 windows, to the older rule for the first second.
+| a reflection flood by two routers degraded 39 of 40 windows, and 12 before | equal answers whose identifications were equal by chance looked like a queued, translated copy | none: it is open, as told below | `KnownBugAReflectionFloodByTwoRoutersIsTakenForCopies` |
 
 The first mend still costs such a call a minute. Counting arrivals cannot shorten that: any of the flow's packets in that minute may be the one that holds the arrival.
 A plain limit of a minute would have been wrong for an overloaded tunnel, which gives no new sign while its queue is full.
 The second bug's old test had only two answers, and wanted both to count. Byte for byte they are also a datagram that a router translated and held, so they stay in doubt, and the new test has a flood.
+
+**Two bugs in those mends** were found by `r-captures`, an independent model.
+
+- For the flood, it took four late translated copies in a row to show any. A NAT with a queue of 1.5 s, whose every fourth packet was its own, then gave `exact` 700 for 400 (`late_nat_exact_double.py`).
+  The rule also gained little: a flood of 500 packets a second still degraded 11 to 20 of 20 windows, and one of 100 a second 5 for 18. It is undone
+  (`LateTranslatedCopiesAreInDoubtAmongEqualPacketsThatAreNone`), so the flood is open again. Weighing a lane's share of such packets against chance was not tried.
+- Without directions, one chance match between a call and an unrelated raw-IP link started a queue, and any packet of that link kept it fed. Three captures were degraded to their end,
+  and 11 to 37% of their packets counted (`chance_queue_forever.py`). Now no more comes out of such a queue than went in, with twice the room for fragments and merged packets.
+  They have 52 to 56 of 60 windows `exact`, and 97 to 99% count (`AQueueThatShowsByChanceHoldsNoMoreThanWentIn`, `AQueueWithoutDirectionsHoldsAllThatWentIn`).
+  The first version counted only from the sign on. An overloaded tunnel shows late, and its last 13 windows were `exact` and wrong again (`AQueueWithoutDirectionsHoldsWhatWentInBeforeItShowed`).
+  Asking for several matches would not do, as one sign marks every packet within a second. The cost: if most of a queue was filled unseen, before the capture or from an interface that is not captured,
+  its flow is let go early, and what it still holds counts twice, as it did before queues were followed without directions. A flow that is slower than twice the other link still stays in doubt.
 
 **Tests.** `CaptureIndexTest.APacketMayBeTranslatedAndWrappedAtOnce`, `AChangedCopyMayWaitInAQueueForSeconds`, `ACopyInFragmentsMayWaitInAQueueForSeconds` and `AnUnreadablePacketMayWaitInAQueueWhileItsFlowDoesNotPause`.

@@ -58,6 +58,8 @@ Following the order then took two uplinks with the same cycle or dialogue of len
 It costs most where all traffic is UDP in many flows of random lengths: `run` took 3.7 s of CPU for 1.8 s on 200,000 packets at 20,000 a second, and 6.3 s for 2.0 s at 200,000 a second.
 With a usual mix of sizes it took 3.2 s for 2.0 s, and with few flows about as long as before. One sender's 404,000 packets with 1% ESP took 1.3 s for 0.7 s (one run each, on a loaded machine).
 The first version cost five times. Now a flow without a sign gets the wide search for 64 of every 1,024 packets.
+Those are its first 64, so short flows always get it. `r-captures`, an independent model, measured 14.7 s for 5.1 s on 500,000 packets in 25,000 flows (`short_flows_slow.py`),
+8.0 s for 4.4 s on 2,000 calls, and 7.5 s for 5.1 s on flows like QUIC's. The results were still `exact`, and the cost stays.
 
 **Open.** A tunnel that pads to 16 bytes shows too little if tens of its inner sender's packets, of all lengths, lie between the two sides (`KnownBugAPaddedTunnelBehindManyOtherPacketsCountsTwice`):
 about half of all packets then have a fit. Its inner addresses or its usual delay might narrow the search, which was not tried.

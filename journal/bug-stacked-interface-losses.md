@@ -12,6 +12,7 @@ A link also counts frames as dropped that the kernel does not understand, such a
 
 **Cost.** One or two more questions to the kernel for each such link, and that socket. A spare port without a carrier degrades every window, as nothing tells it from a tap's broken leg.
 So do drops of the lower link's other traffic. This kernel has no VLAN or bond driver, so those are not tested.
+`r-captures`, an independent model, reported 32% of a core for a bridge of 200 ports, and found that [other protocols hide drops](bug-other-protocols-hide-drops.md), below a bridge too.
 
 **Open.** A tunnel without `dev` may get its frames by any link, and a link in another network namespace is not asked for (`KnownBugATunnelThatNamesNoLinkHasNoLossesBelowIt`).
 Watching all the host's links would degrade it for any unused one. Following the route to the tunnel's other end was not tried.

@@ -6,18 +6,13 @@
 #include "packet/copy_rules.h"
 
 namespace needlepoint {
-namespace {
-
-bool IsTranslated(const Innermost& original, const Innermost& copy) {
-  return copy.source != original.source || copy.destination != original.destination;
-}
-
-}  // namespace
 
 bool ChangedCopies::Original::MayBecome(const Sighting& copy) const {
   const Innermost& other = copy.innermost;
   const Place& to = copy.place;
   const Nanos delay = copy.time - time;
+  const bool is_translated =
+      other.source != packet.source || other.destination != packet.destination;
   const bool shares_host = (other.source != 0 && other.source == packet.source) ||
                            (other.destination != 0 && other.destination == packet.destination);
   if (delay > kLongestQueueing || other.ttl > packet.ttl || !shares_host ||
@@ -32,7 +27,7 @@ bool ChangedCopies::Original::MayBecome(const Sighting& copy) const {
            (other.layers < packet.layers && delay <= kLongestForwarding);
   }
   // DecideFates has seen both, and a flood from many addresses may repeat its TCP numbers.
-  if (IsTranslated(packet, other) && delay <= kLongestForwarding) return false;
+  if (is_translated && delay <= kLongestForwarding) return false;
   if (to.direction != Direction::kUnknown && place.direction != Direction::kUnknown) {
     return place.direction == Direction::kIn && to.direction == Direction::kOut;
   }
@@ -55,68 +50,25 @@ void ChangedCopies::Original::Extend(Segment segment) {
   data.push_back(segment);
 }
 
-void ChangedCopies::Add(const Sighting& seen, const Doubt& doubt) {
-  const Original* original = FindOriginal(seen);
-  bool is_copy = !IsAlikeByChance(seen, original, doubt) && original != nullptr;
-  if (!is_copy) Keep(seen);
-  if (seen.piece.datagram != 0) {
-    // Only a packet's first fragment shows what it carries.
-    const std::pair datagram(FlowOf(seen), seen.piece.datagram);
-    if (!seen.piece.is_first) {
-      is_copy |= fragmented_copies_.contains(datagram);
-    } else {
-      if (fragmented_copies_.size() == kRemembered) fragmented_copies_.clear();
-      fragmented_copies_.erase(datagram);
-      if (is_copy) fragmented_copies_.insert(datagram);
-    }
-  }
-  if (is_copy) doubt(seen);
+bool ChangedCopies::Add(const Sighting& seen) {
+  const bool is_copy = FindOrKeep(seen);
+  if (seen.piece.datagram == 0) return is_copy;
+  // Only a packet's first fragment shows what it carries.
+  const std::pair datagram(FlowOf(seen), seen.piece.datagram);
+  if (!seen.piece.is_first) return is_copy || fragmented_copies_.contains(datagram);
+  if (fragmented_copies_.size() == kRemembered) fragmented_copies_.clear();
+  fragmented_copies_.erase(datagram);
+  if (is_copy) fragmented_copies_.insert(datagram);
+  return is_copy;
 }
 
-// In a flood of one payload, only 16 bits of identification tell packets apart, so now and then
-// one looks like another's translated copy. But what a router passes on is one copy after another.
-bool ChangedCopies::IsAlikeByChance(const Sighting& seen, const Original* original,
-                                    const Doubt& doubt) {
-  constexpr int64_t kLeastChanges = 8;
-  constexpr size_t kCopiesInARow = 4, kMostCrowds = 50'000;
-  if (seen.place.direction != Direction::kUnknown || !seen.is_numbered ||
-      seen.innermost.layers > 0 || seen.Key(Likeness::kStream) != 0) {
-    return false;
-  }
-  const uint64_t key = Mix(Mix(seen.place.interface, seen.place.sender), seen.payload);
-  if (original == nullptr) {
-    if (crowds_.size() == kMostCrowds) crowds_.clear();
-    Crowd& crowd = crowds_[key];
-    if (std::exchange(crowd.last_addresses, seen.addresses) != seen.addresses) ++crowd.changes;
-    crowd.alike.clear();
-    return false;
-  }
-  const auto found = crowds_.find(key);
-  if (found == crowds_.end() || found->second.changes < kLeastChanges ||
-      original->packet.layers > 0 || !IsTranslated(original->packet, seen.innermost)) {
-    return false;
-  }
-  std::vector<Sighting>& alike = found->second.alike;
-  if (alike.size() + 1 < kCopiesInARow) {
-    alike.push_back(seen);
-    return true;
-  }
-  std::ranges::for_each(alike, doubt);
-  crowds_.erase(found);
-  return false;
-}
-
-const ChangedCopies::Original* ChangedCopies::FindOriginal(const Sighting& seen) const {
-  for (const auto& generation : generations_) {
-    const auto found = generation.find(seen.innermost.key);
-    if (found != generation.end() && found->second.MayBecome(seen)) return &found->second;
-  }
-  return nullptr;
-}
-
-void ChangedCopies::Keep(const Sighting& seen) {
+bool ChangedCopies::FindOrKeep(const Sighting& seen) {
   const Innermost& packet = seen.innermost;
-  if (packet.key == 0) return;
+  if (packet.key == 0) return false;
+  for (const auto& generation : generations_) {
+    const auto found = generation.find(packet.key);
+    if (found != generation.end() && found->second.MayBecome(seen)) return true;
+  }
   if (generations_[0].size() == kRemembered) generations_[1] = std::exchange(generations_[0], {});
   Original& original = generations_[0][packet.key];
   if (original.packet.source != packet.source || original.place != seen.place ||
@@ -127,6 +79,7 @@ void ChangedCopies::Keep(const Sighting& seen) {
   original.place = seen.place;
   original.packet = packet;
   original.Extend(packet.segment);
+  return false;
 }
 
 }  // namespace needlepoint

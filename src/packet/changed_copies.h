@@ -8,8 +8,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
-#include <functional>
-#include <vector>
 
 #include "packet/sealed_links.h"
 
@@ -19,11 +17,9 @@ class ChangedCopies {
  public:
   static constexpr size_t kRemembered = 500'000;  // Packets or streams, at the least.
 
-  using Doubt = std::function<void(const Sighting&)>;
-
-  // Takes each sighting that counts so far, in the order of time. Calls `doubt` for those that may
-  // be copies of earlier ones.
-  void Add(const Sighting& seen, const Doubt& doubt);
+  // Takes each sighting that counts so far, in the order of time. Gives whether it may be a copy of
+  // an earlier one.
+  bool Add(const Sighting& seen);
 
  private:
   struct Original {
@@ -36,19 +32,8 @@ class ChangedCopies {
     absl::InlinedVector<Segment, 1> data;  // The last stretches of a stream.
   };
 
-  // A lane's packets with one payload, from or to many addresses, that have been no copies.
-  struct Crowd {
-    uint64_t last_addresses = 0;
-    int64_t changes = 0;          // Of the addresses.
-    std::vector<Sighting> alike;  // The latest in a row that look like copies.
-  };
+  bool FindOrKeep(const Sighting& seen);
 
-  // Null if there is none.
-  const Original* FindOriginal(const Sighting& seen) const;
-  void Keep(const Sighting& seen);
-  bool IsAlikeByChance(const Sighting& seen, const Original* original, const Doubt& doubt);
-
-  absl::flat_hash_map<uint64_t, Crowd> crowds_;
   absl::flat_hash_set<std::pair<Flow, uint64_t>> fragmented_copies_;    // With their numbers.
   std::array<absl::flat_hash_map<uint64_t, Original>, 2> generations_;  // The newer first.
 };

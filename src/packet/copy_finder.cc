@@ -88,7 +88,7 @@ class Periods {
     });
     sealed_.Learn(around);
     for (const Sighting* seen : around) {
-      if (!copies_.Has(seen->record)) changed_.Add(*seen, doubt);
+      if (!copies_.Has(seen->record) && changed_.Add(*seen)) doubt(*seen);
     }
     FindOwnPackets(around);
   }

@@ -258,6 +258,35 @@ bool CountsForInner(Group sightings, size_t outer, const Sighting* last_inner) {
   return false;
 }
 
+// No more of a flow comes out of a queue than went in at the tunnels' interfaces. That leaves room
+// for fragments, and for packets that offload has merged.
+void BoundQueues(Group sightings) {
+  constexpr int64_t kOuterPerInner = 2, kLeastFullBytes = 1'000;
+  struct Balance {
+    int64_t queued = 0;
+    int64_t credited = 0;  // Of `entered`.
+  };
+  absl::flat_hash_map<Flow, Balance> balances;
+  int64_t entered = 0;
+  for (Sighting* seen : sightings) {
+    if (seen->place.is_tunnel) {
+      entered += kOuterPerInner * (1 + seen->length / kLeastFullBytes);
+    } else if (seen->carried.key != 0 && seen->place.direction == Direction::kUnknown &&
+               (entered > 0 || seen->most_queued > 0 || !balances.empty())) {
+      Balance& balance = balances[FlowOf(*seen)];
+      // The call for the period before saw further back.
+      seen->most_queued = std::max(seen->most_queued, balance.queued + entered - balance.credited);
+      balance = {.queued = std::max<int64_t>(seen->most_queued - 1, 0), .credited = entered};
+    }
+  }
+}
+
+// Without directions or OpenVPN's port, the sign of a queue may be chance.
+bool QueueHasRunDry(const Sighting& seen) {
+  return seen.place.direction == Direction::kUnknown && !seen.carried.is_open_vpn &&
+         seen.most_queued == 0;
+}
+
 // An outer packet is captured behind the queue, where it may wait for long. But while the queue
 // holds some of a flow, the flow does not pause, and the queue was fed not too long ago.
 template <typename Doubt>
@@ -268,7 +297,10 @@ void FollowQueues(Group sightings, Doubt doubt) {
     Sighting* const seen = sightings[i];
     if (!last_queued.empty() && seen->carried.key != 0 && !seen->queue) {
       const auto last = last_queued.find(FlowOf(*seen));
-      if (last != last_queued.end() && seen->time - last->second->time <= kLongestForwarding) {
+      if (QueueHasRunDry(*seen)) {
+        last_queued.erase(FlowOf(*seen));
+      } else if (last != last_queued.end() &&
+                 seen->time - last->second->time <= kLongestForwarding) {
         Queue queue = *last->second->queue;
         if (const Sighting* fed = last_fed[queue.feeder]) {
           queue.last_fed = std::max(queue.last_fed, fed->time);
@@ -307,6 +339,7 @@ void DecideFates(Group sightings, Nanos from, Nanos until) {
   FindTunnelEnds(sightings, set_fate);
   const auto doubt = [&](Sighting& seen) { set_fate(seen, Fate::kInDoubt); };
   FindIpsecEnds(sightings, doubt);
+  BoundQueues(sightings);
   FollowQueues(sightings, doubt);
   FindDoubled(sightings, doubt);
   const bool fragments = std::ranges::any_of(sightings, &Sighting::is_fragment);

@@ -283,6 +283,15 @@ TEST(LiveSource, AFrameThatTheKernelDropsAfterTheCaptureIsNoLoss) {
   });
 }
 
+// The kernel counts such a frame as dropped only on some links, or if it has a tag.
+TEST(LiveSource, KnownBugAnMplsFrameHidesADrop) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    Inject("far", std::string(12, '\x02') + "\x88\x47" + std::string(50, 'x'));
+    SendTooLongAFrame();
+    EXPECT_TRUE(LosesPackets(source));
+  });
+}
+
 // Ten datagrams in one frame, which is smaller than the link's largest.
 TEST(LiveSource, AMergedFrameIsALossWhateverItsSize) {
   OnAPairOfItsOwn([](PacketSource& source) {

@@ -125,6 +125,7 @@ struct Sighting {
   bool may_differ = false;     // From one with the same `frame`, in the bytes that were cut off.
   bool is_numbered = false;    // It has an IPv4 identification, or TCP data with a sequence number.
   bool may_be_sealed = false;  // It may hold a packet of which it shows no more than the length.
+  int64_t most_queued = 0;  // Of its unreadable flow, itself included, by what has entered tunnels.
   Fate fate = Fate::kCounts;
   std::optional<Queue>
       queue;  // If it may have left, and is in doubt for the packet that it may hold.

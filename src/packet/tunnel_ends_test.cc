@@ -457,17 +457,60 @@ std::string Answer(int64_t millis, bool second, int source, int number) {
                                       ip.replace(10, 4, fmt::format("{:04x}", 2 + number)));
 }
 
-TEST_F(CaptureIndexTest, EqualAnswersFromManySourcesAreCopiesOnlyOneAfterAnother) {
+// Byte for byte, two such answers are also a datagram that a router translated and held.
+TEST_F(CaptureIndexTest, LateTranslatedCopiesAreInDoubtAmongEqualPacketsThatAreNone) {
+  std::string blocks, marks(30, 'k');
+  for (int n = 0; n < 30; ++n) blocks += Answer(1'000 + n, false, n, n);
+  for (int n = 0; n < 30; ++n) {
+    if (n % 3 == 0) blocks += Answer(3'000 + n, true, 200 + n, 200 + n);
+    blocks += Answer(3'000 + n, true, 100 + n, n);
+    marks += n % 3 == 0 ? "k-" : "-";
+  }
+  EXPECT_EQ(Fate(blocks), marks + " degraded");
+}
+
+// Only 16 bits of identification tell the answers apart, and some are equal by chance.
+TEST_F(CaptureIndexTest, KnownBugAReflectionFloodByTwoRoutersIsTakenForCopies) {
   std::string flood;
-  for (int n = 0; n < 20; ++n) flood += Answer(1'000 + n, n % 2 == 1, n, n);
-  const auto alike = [](int n) { return Answer(30'000 + n, true, 100 + n, 2 * n); };
-  const std::string other = Answer(30'002, true, 99, 99), kept(20, 'k');
-  EXPECT_EQ(Fate(flood + alike(0)), kept + "k");
-  EXPECT_EQ(Fate(flood + alike(0) + alike(1) + other + alike(2) + alike(3)), kept + "kkkkk");
-  EXPECT_EQ(Fate(flood + alike(0) + alike(1) + alike(2) + alike(3) + alike(4)),
-            kept + "----- degraded");
-  // Byte for byte, this is also a datagram that a router translated and held.
-  EXPECT_EQ(Fate(Answer(1'000, false, 0, 0) + alike(0)), "k- degraded");
+  for (int n = 0; n < 5'000; ++n) {
+    flood += Answer(1'000 + 2 * n, Mix(1, n) % 2 == 1, n, static_cast<int>(Mix(2, n) % 65'534));
+  }
+  EXPECT_EQ(Index(flood)->copies.doubtful, 0);
+}
+
+// The other link's first packet happens to be a little shorter than the call's.
+TEST_F(CaptureIndexTest, AQueueThatShowsByChanceHoldsNoMoreThanWentIn) {
+  std::string blocks = Interface(101);
+  for (int n = 0; n < 1'000; ++n) {
+    if (n % 50 == 0) {
+      blocks += RecordAt(1'000'000 + 20'000 * n, Datagram(n, n == 0 ? 100 : 900, kEnds), "", 1);
+    }
+    blocks += At(50 + 20'000 * n, 0, Datagram(n, 160, kOtherEnds));
+  }
+  const std::string marks = Fate(blocks);
+  EXPECT_EQ(marks.substr(200), std::string(820, 'k') + " degraded");
+}
+
+// Six times as many go in as come out, so the tunnel shows only when the last have gone in.
+TEST_F(CaptureIndexTest, AQueueWithoutDirectionsHoldsWhatWentInBeforeItShowed) {
+  std::string blocks = Interface(101);
+  for (int n = 0; n < 6'000; ++n) {
+    if (n < 1'000) blocks += RecordAt(1'000'000 + 10'000 * n, Datagram(n, 100, kEnds), "", 1);
+    if (n % 6 == 0) blocks += At(50 + 10'000 * n, 0, Datagram(n, 160, kOtherEnds));
+  }
+  EXPECT_EQ(Fate(blocks).substr(1'200), std::string(800, '-') + " degraded");
+}
+
+// Each merged packet leaves in eight pieces, and the queue takes 35 s to drain.
+TEST_F(CaptureIndexTest, AQueueWithoutDirectionsHoldsAllThatWentIn) {
+  std::string blocks = Interface(101);
+  for (int n = 0; n < 10; ++n) {
+    blocks += RecordAt(1'000'000 + n, Datagram(n, 9'600, kEnds), "", 1);
+  }
+  for (int n = 0; n < 80; ++n) {
+    blocks += At(50 + 500'000 * std::max(n - 9, 0), 0, Datagram(n, 1'300, kOtherEnds));
+  }
+  EXPECT_EQ(Fate(blocks), std::string(10, 'k') + std::string(80, '-') + " degraded");
 }
 
 // The queue still drains when no inner packet has come for a second.

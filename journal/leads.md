@@ -56,3 +56,17 @@ Later testers left these.
 | A first start stalls if each switch's file lists only itself; a switch that was renamed and moved since a backup leaves its old name missing | Seen twice, and once. Not looked into |
 | The page may never load below 1 Mbit/s, and its stream has no timeout; `query_value` ranks by the first value, not by `top`'s | The last two are true; fixed ([stream](bug-page-silent-stream.md), [`query_value`](bug-metrics-first-value.md)). The first was not looked into |
 | A crowded store may refuse a `--prune` that only removes | True; [fixed](bug-crowded-prune.md) |
+
+The testers of the release's last changes left these. None was looked into.
+
+| lead | how sure |
+|---|---|
+| If `[switch]` limits are lowered until the queries no longer fit, every result is `switch_missing`, and only the logs say why | Seen once |
+| A store that was near its quota never logged that it had room again; a restore waits for all three members, and the manual has no recipe for a lost host | Seen once each |
+| A new switch host on an upgraded cluster stays `down` until `certs` is run, and no log says why | Seen once |
+| On a crowded store, `apply --prune` gave a scheduled query a new version | Seen once; `AddsQuery` ignores its first window |
+| With two of six stream nodes dead in a surge, a query that the surge misses was degraded for two windows | Seen once |
+| A webhook's 200 with an absurd `Content-Length` is retried; `why` cannot take an empty text as its only key | Seen once, and twice |
+| A capture that is kept beside its own `editcap` pieces counts a flood of equal packets twice | Seen once; it is [a bridge's case](bug-bridge-in-one-interface.md) |
+| A live switch ignores `rx_length_errors` and `rx_crc_errors`; a fast stream node may be confirmed by one switch on its own host | Only read |
+| A stream node with 24 to 80 costly joins peaks at 2.1 to 3.3 GB | Measured; 2.4 to 2.8 GB before it had more threads |

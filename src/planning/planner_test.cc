@@ -290,43 +290,26 @@ TEST_F(PlannerTest, ARunningQueryGrowsAsMuchBesideNewcomersThatFillTheSwitches) 
   EXPECT_GE(plan_.spare_cut, kShallowestKeptCut);
 }
 
-class LateQueriesTest : public PlannerTest {
- protected:
-  LateQueriesTest() { config_.limits.mirrors_per_second = 100'000; }
-
-  // Of the first plan's one query, beside as many of so many newcomers as fit.
-  uint32_t CellsAfterAFlood(int newcomers) {
-    LimitBudgetTo(0.9, &Capacity::small);
+TEST_F(PlannerTest, KnownBugARunningQueryGrowsFarBeyondTheMarginBesideLateQueries) {
+  config_.limits.mirrors_per_second = 100'000;
+  config_.limits.register_bits_per_stage = 1'000'000;
+  LimitBudgetTo(0.9, &Capacity::small);
+  const auto cells_after_a_flood = [&](int newcomers) {
     Start({Syns("q", "0.0.0.0/0", 100)});
     for (int i = 0; i < newcomers; ++i) {
       const auto body = "packets | filter frame.len > {} | reduce n = count() by ip.src, ip.dst";
       Add(CompileBody(fmt::format(fmt::runtime(body), i), fmt::format("late_{}", i)), 12);
     }
-    const Plan before = plan_;
-    const uint32_t cells = Cells("q");
+    EXPECT_EQ(std::ranges::count_if(plan_.queries, &PlannedQuery::IsLate),
+              plan_.queries.size() - 1);
+    const uint32_t before = Cells("q");
     for (Window window = 12; window < 16; ++window) Flood("q", window);
     plan_ = planner_->Replan(plan_).value_or(plan_);
-    EXPECT_GT(Cells("q"), cells);
-    for (size_t i = 1; i < before.queries.size(); ++i) {
-      const PlannedQuery& late = before.queries[i];
-      EXPECT_TRUE(late.IsLate());
-      EXPECT_GE(Cells(late.name), late.taps[0].need.cells);
-    }
+    EXPECT_GT(Cells("q"), before);
     return Cells("q");
-  }
-};
-
-TEST_F(LateQueriesTest, ARunningQueryGrowsIntoTheirSpareRoom) {
-  config_.limits.register_bits_per_stage = 1'000'000;
-  const uint32_t alone = CellsAfterAFlood(0);
-  EXPECT_EQ(CellsAfterAFlood(40), alone);
-}
-
-TEST_F(LateQueriesTest, KnownBugARunningQueryGrowsIntoWhatTheyNeed) {
-  config_.limits.register_bits_per_stage = 500'000;
-  config_.limits.mirrors_per_second = 10'000;
-  const uint32_t alone = CellsAfterAFlood(0);
-  EXPECT_EQ(CellsAfterAFlood(40), alone);
+  };
+  const uint32_t alone = cells_after_a_flood(0);
+  EXPECT_EQ(cells_after_a_flood(40), alone);
 }
 
 TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse) {

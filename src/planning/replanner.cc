@@ -27,11 +27,6 @@ constexpr int64_t kFewestSurgeQueries = 8;
 constexpr double kSurgeGrowth = 4;
 constexpr Window kLongestSurgeWindows = 16;
 
-// A late query's tables are halved at most so many times for one plan.
-constexpr size_t kMostHalvings = 8;
-
-uint8_t HarmlessCut(const Plan& plan) { return std::max(plan.spare_cut, kHarmlessCut); }
-
 Network WithHeadroom(Network network) {
   int64_t& bits = network.config.limits.register_bits_per_stage;
   bits = bits / 100 * kRegisterGrowthPercent;
@@ -130,17 +125,11 @@ std::optional<Plan> Replanner::Improve(const Plan& current, const std::vector<Hi
   std::vector<Revised> revisions = FindRevisions(current, histories);
   const bool new_roster = last_roster_.exchange(RosterOf(current)) != RosterOf(current);
   const bool surges = NoteSurge(current, revisions, LastWindowOf(histories));
-  const bool calm = IsCalm(current, histories);
-  if (const std::optional<Plan> roomier = TakeRoomFromLate(current, revisions))
-    return Grow(*roomier, std::move(revisions), surges, calm);
   LimitLate(current, revisions);
   if (revisions.empty() && !new_roster) return std::nullopt;
-  return Grow(current, std::move(revisions), surges, calm);
-}
 
-std::optional<Plan> Replanner::Grow(const Plan& current, std::vector<Revised> revisions,
-                                    bool surges, bool calm) const {
-  const uint8_t harmless = HarmlessCut(current);
+  const bool calm = IsCalm(current, histories);
+  const uint8_t harmless = std::max(current.spare_cut, kHarmlessCut);
   if (const std::vector<Revised> all = WithShares(revisions); Fit(current, all)) {
     std::optional<Plan> plan = WithRevisions(current, all, calm);
     if (!plan || plan->spare_cut <= harmless) return plan;
@@ -226,57 +215,13 @@ void Replanner::KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>
   revisions.resize(harmless);
 }
 
-// How many of the revisions fit at that cut once tempered, or one more if all do as they are.
-size_t Replanner::Relief(const Plan& plan, uint8_t cut, std::vector<Revised> revisions) const {
-  if (HasRoom(plan, Grown(plan, WithShares(revisions), revisions.size()), cut))
-    return revisions.size() + 1;
-  for (auto& [index, revision] : revisions) Temper(plan.queries[index], revision.query);
-  revisions = WithShares(std::move(revisions));
-  KeepHarmless(plan, cut, revisions);
-  return revisions.size();
-}
-
-// Shrinks the late queries' tables as far as that lets the others grow, and then drops their
-// revisions. None if it does not help.
-std::optional<Plan> Replanner::TakeRoomFromLate(const Plan& plan,
-                                                std::vector<Revised>& revisions) const {
-  std::vector<Revised> early = revisions;
-  std::erase_if(early, [&](const Revised& one) { return plan.queries[one.index].IsLate(); });
-  if (early.empty() || std::ranges::none_of(plan.queries, &PlannedQuery::IsLate))
-    return std::nullopt;
-  const auto halved = [&](size_t times) {
-    Plan smaller = plan;
-    for (PlannedQuery& query : smaller.queries) {
-      if (query.IsLate()) HalveRegisters(query, static_cast<int>(times));
-    }
-    return smaller;
-  };
-  // Even a harmless cut takes lent room from the earlier queries, so the late ones give way first.
-  const auto relief = [&](const Plan& tried) {
-    const size_t uncut = Relief(tried, plan.spare_cut, early);
-    const bool same = uncut > early.size() || HarmlessCut(plan) == plan.spare_cut;
-    return uncut + (same ? uncut : Relief(tried, HarmlessCut(plan), early));
-  };
-  const size_t now = relief(plan);
-  if (now == 2 * (early.size() + 1)) return std::nullopt;
-  const size_t best = relief(halved(kMostHalvings));
-  if (best <= now) return std::nullopt;
-  const size_t too_few =
-      MostThatFit(kMostHalvings - 1, [&](size_t times) { return relief(halved(times)) < best; });
-  revisions = std::move(early);
-  return halved(too_few + 1);
-}
-
-// Late queries grow only into room that a newcomer could have once the others have grown.
+// Late queries grow only into room that a newcomer could have.
 void Replanner::LimitLate(const Plan& plan, std::vector<Revised>& revisions) const {
   const auto rest = std::ranges::stable_partition(
       revisions, [&](const Revised& one) { return !plan.queries[one.index].IsLate(); });
   std::vector<Revised> late(rest.begin(), rest.end());
   revisions.erase(rest.begin(), rest.end());
-  if (late.empty()) return;
-  Plan grown = plan;
-  grown.queries = Grown(plan, WithShares(revisions), revisions.size());
-  KeepHarmless(grown, plan.spare_cut, late, Margin::Use::kNewcomers);
+  KeepHarmless(plan, plan.spare_cut, late, Margin::Use::kNewcomers);
   std::ranges::move(late, std::back_inserter(revisions));
 }
 

@@ -34,10 +34,6 @@ class Replanner {
   void MakeRoomForFirst(Plan& plan, std::vector<Revised>& revisions) const;
   void KeepHarmless(const Plan& plan, uint8_t cut, std::vector<Revised>& revisions,
                     Margin::Use use = Margin::Use::kGrowth) const;
-  size_t Relief(const Plan& plan, uint8_t cut, std::vector<Revised> revisions) const;
-  std::optional<Plan> TakeRoomFromLate(const Plan& plan, std::vector<Revised>& revisions) const;
-  std::optional<Plan> Grow(const Plan& current, std::vector<Revised> revisions, bool surges,
-                           bool calm) const;
   void LimitLate(const Plan& plan, std::vector<Revised>& revisions) const;
   std::optional<Plan> WithRevisions(const Plan& current, const std::vector<Revised>& revisions,
                                     bool calm) const;

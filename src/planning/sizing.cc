@@ -385,18 +385,6 @@ PlannedQuery WithLessRoom(PlannedQuery query, int64_t divisor, const Network& ne
   return query;
 }
 
-void HalveRegisters(PlannedQuery& query, int times) {
-  for (Tap& tap : query.taps) {
-    if (!tap.source.shape.zoom_levels.empty()) continue;  // Its cells and pins go together.
-    for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots}) {
-      // Only a tap that wants no pins has no pool of them for a surge.
-      const int64_t least = part == &Room::pins ? 0 : std::min(tap.need.*part, tap.want.*part);
-      tap.want.*part = std::max(tap.want.*part >> times, least);
-      tap.kept.*part = std::min(tap.kept.*part, tap.want.*part);
-    }
-  }
-}
-
 uint32_t PartsFor(const Tap& tap, const Network& network) {
   // One region pools its cells and spills, wherever the traffic falls.
   if (tap.load.small || network.IsBaseline() || !ScopedKey(tap.source)) return 1;

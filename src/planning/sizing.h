@@ -34,9 +34,6 @@ void Size(PlannedQuery& query, const Network& network);
 // may then be crowded, so it is priced for listing more of them and fetching spills.
 PlannedQuery WithLessRoom(PlannedQuery query, int64_t divisor, const Network& network);
 
-// Halves the cells, pins and cache that it wants so many times. It still gets what it needs.
-void HalveRegisters(PlannedQuery& query, int times);
-
 // The regions that a sized tap's scope should be cut into.
 uint32_t PartsFor(const Tap& tap, const Network& network);
 

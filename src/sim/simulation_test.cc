@@ -74,6 +74,18 @@ TEST_F(Simulation, AFloodLeavesATableThatItMissesItsSpills) {
   for (const Violation& violation : Simulate(4'864).violations) ADD_FAILURE() << violation.what;
 }
 
+TEST_F(Simulation, ANodeThatAsksLateAndIsCutOffBlamesNoSwitch) {
+  for (const Violation& violation : Simulate(2'437).violations) ADD_FAILURE() << violation.what;
+}
+
+TEST_F(Simulation, ARunWhosePullWaitedForTheBudgetDoesNotBlameTheDeadline) {
+  for (const Violation& violation : Simulate(3'924).violations) ADD_FAILURE() << violation.what;
+}
+
+TEST_F(Simulation, KnownBugALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts) {
+  for (const Violation& violation : Simulate(2'075).violations) ADD_FAILURE() << violation.what;
+}
+
 TEST_F(Simulation, ASeedReplays) {
   for (uint64_t seed = 0; seed < 5; ++seed) EXPECT_EQ(Simulate(seed).digest, Simulate(seed).digest);
   EXPECT_NE(Simulate(0).digest, Simulate(1).digest);

@@ -383,6 +383,7 @@ void Job::Ask(dataflow::Round round, double fill) {
 void Job::Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections) {
   for (const pipeline::Section& section : sections) spent_ += section.Tuples();
   heard_[switch_index] = true;
+  held_back_ |= questions_[switch_index].request->held_back;
   if (shared_) {
     // Its own answer may rest on those before it.
     Overhear();
@@ -449,8 +450,14 @@ bool Job::LacksMostSwitches() const {
   const auto lacks = [&](const Question& question) {
     return question.Open() && (question.given_up || IsStraggler(question, awake));
   };
-  return std::ranges::any_of(questions_, lacks) &&
-         (!puller_.ReachesSwitches() || HoldsForMost(lacks));
+  if (puller_.ReachesSwitches())
+    return std::ranges::any_of(questions_, lacks) && HoldsForMost(lacks);
+  // However lately this run has asked, it would blame a switch that owes another run an answer.
+  for (uint32_t index = 0; index < questions_.size(); ++index) {
+    const Question& question = questions_[index];
+    if (lacks(question) || (question.Open() && puller_.Overdue(index))) return true;
+  }
+  return false;
 }
 
 bool Job::LacksOnlyTime() const { return WantsNothing() ? ExpectsAnswers() : !throttled_; }
@@ -465,18 +472,25 @@ std::vector<uint32_t> Job::Unheard() const {
   return unheard;
 }
 
+bool Job::WaitedForBudget() const {
+  return throttled_ || held_back_ || std::ranges::any_of(questions_, [](const Question& question) {
+           return question.Open() && question.request->held_back;
+         });
+}
+
 std::optional<query::Reason> Job::WhyStopped() const {
   if (WantsNothing()) return std::nullopt;
-  const bool out_of_time = awaited_ > 0 && !throttled_;
+  const bool out_of_time = awaited_ > 0 && !WaitedForBudget();
   return out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
 }
 
 void Job::Finish(std::function<void(dataflow::Conclusion)> done) {
   std::optional<query::Reason> stopped = WhyStopped();
+  const bool waited = WaitedForBudget();
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     if (!IsExcused(index)) continue;
     worker_.Apply([index](dataflow::QueryRun& run) { run.Withdraw(index); });
-    const bool out_of_time = !throttled_ && questions_[index].request->first_sent;
+    const bool out_of_time = !waited && questions_[index].request->first_sent;
     if (stopped != query::Reason::kThrottled) {
       stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
     }

@@ -113,6 +113,7 @@ class Job {
   void Ask(dataflow::Round round, double fill);
   void Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections);
   void GiveUp(uint32_t switch_index);
+  bool WaitedForBudget() const;
   std::optional<query::Reason> WhyStopped() const;
 
   const Context& context_;
@@ -144,6 +145,7 @@ class Job {
   bool finishes_ = true;
   bool assured_ = false;
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
+  bool held_back_ = false;  // So had a request that is now answered, though its round was granted.
   int rounds_ = 0;
   int64_t spent_ = 0;
   int64_t spent_when_priced_ = 0;

@@ -108,9 +108,12 @@ void Puller::Flush() {
       room = false;
       first_in_turn_ = index;
     }
-    has_unsent_ = has_unsent_ || std::ranges::any_of(link.requests, [](const auto& request) {
-                    return request.lock()->pull == 0;
-                  });
+    for (const auto& weak : link.requests) {
+      const auto request = weak.lock();
+      if (request->pull != 0) continue;
+      has_unsent_ = true;
+      request->held_back |= !link.silent;
+    }
   }
   SendProbes();
 }

@@ -23,7 +23,8 @@ struct SwitchRequest {
   std::optional<Nanos> first_sent;  // In awake time, and not before the window's close.
   Nanos last_sent = 0;
   int losses = 0;
-  bool retried = false;  // A pull's grant ended before it.
+  bool retried = false;    // A pull's grant ended before it.
+  bool held_back = false;  // It has had to wait for room in the budget.
   bool answered = false;
 
   int64_t Cost() const;   // The most tuples that the sections can hold.

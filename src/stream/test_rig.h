@@ -184,6 +184,7 @@ class Rig : public testing::Test {
     bool exact = false;
     Nanos delay = 0;
     size_t missing = 0;  // Switches that it names.
+    bool blames_deadline = false;
   };
 
   Rig() { cluster_.timeline.stretches = {{kFirst, kNever}}; }
@@ -333,7 +334,8 @@ class Rig : public testing::Test {
       for (Window window = result.window - result.repeats.count; window <= result.window;
            ++window) {
         results.push_back({window, line["status"] == "exact", result.committed - Close(window),
-                           line["affected"][0]["switches"].size()});
+                           line["affected"][0]["switches"].size(),
+                           line["affected"][0]["reason"] == "deadline"});
       }
     }
     return results;

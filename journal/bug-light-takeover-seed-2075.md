@@ -1,0 +1,17 @@
+# A light result takes 3.1 s after its owner dies in a surge
+
+Open.
+
+**Found by** the lead, with `simulate --seeds 10000`. Seed 2075: `standing_0, window 3: took 3.116 s as stream 3 died 0.376 s before the close`. The limit is 3 s. The result is exact.
+
+**Cause,** from `SPDLOG_LEVEL=trace build/simulate --replay 2075`:
+
+- Without the failure the result takes 482 tuples, in four parts, and 0.54 s. It is light by 2 tuples: half a second's share is 484.
+- The owner dies 24 ms after it has placed the parts. The peers work on them, and that work is lost, but has used their budget.
+- The successor begins 1.2 s after the close. It knows only the reservation of 58 tuples, not the owner's price of 380, so it runs the query whole.
+- Its budget is busy with the surge. It takes six rounds and 448 tuples, and most rounds wait for room. The last leaves at 3.04 s.
+
+**No fix was tried.** The successor would need the owner's prices, or the orphaned parts' findings. Both change the protocol or the scheduler, and there was no time to check that.
+It was not checked whether the light results on the successor fit in one second of its share, which the promise assumes and the checker does not test.
+
+**Test.** `Simulation.KnownBugALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts` runs the seed. Any change may reshuffle a seed, so its passing would not prove a fix.

@@ -1,0 +1,61 @@
+// What a result blames when its run had to wait for the budget.
+#include "stream/test_rig.h"
+
+namespace needlepoint::stream {
+namespace {
+
+class BlameTest : public Rig {
+ protected:
+  static std::vector<planning::PlannedQuery> Queries(int count, uint64_t appetite) {
+    std::vector<planning::PlannedQuery> queries;
+    for (int i = 0; i < count; ++i) queries.push_back(Query(fmt::format("q{}", i), 0, appetite));
+    return queries;
+  }
+};
+
+class TightBudgetTest : public BlameTest, public testing::WithParamInterface<int> {};
+
+// All rounds are granted at once, but the answers are larger than was booked for them.
+TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
+  cluster_.config.budget = GetParam();
+  const std::vector<planning::PlannedQuery> queries = Queries(20, 1);
+  Publish(kFirst + 1, queries);
+  Publish(kFirst + 2, {});
+  Launch(1, 100);
+  for (FakeSwitch& fake : switches_) fake.slowness = 200 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 3));
+  for (const planning::PlannedQuery& query : queries) {
+    EXPECT_FALSE(Results(query.name).at(0).blames_deadline) << query.name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Budgets, TightBudgetTest, testing::Range(700, 1'000, 20));
+
+class CutOffTest : public BlameTest {
+ protected:
+  void ExpectNoSwitchNamed(int count, Nanos cut_after_close) {
+    cluster_.config.budget = 1'000;
+    const std::vector<planning::PlannedQuery> queries = Queries(count, 20);
+    Publish(kFirst + 1, queries);
+    Publish(kFirst + 2, {});
+    Launch(2, 4);
+    time_.RunUntil(Close(kFirst + 1) + cut_after_close);
+    hosts_[0].cut_from_switches = true;
+    time_.RunUntil(Close(kFirst + 3));
+    for (const planning::PlannedQuery& query : queries) {
+      EXPECT_EQ(Results(query.name).at(0).missing, 0) << query.name;
+    }
+  }
+};
+
+TEST_F(CutOffTest, ARunThatAsksJustBeforeItsEndNamesNoSwitch) {
+  ExpectNoSwitchNamed(24, 2'500 * kMillisecond);
+}
+
+// The others are probed only once that switch is overdue, and the runs end before that tells.
+TEST_F(CutOffTest, KnownBugANodeWithRoomToAskOnlyOneSwitchDoesNotNameIt) {
+  ExpectNoSwitchNamed(48, 3'100 * kMillisecond);
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

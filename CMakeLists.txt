@@ -36,8 +36,9 @@ enable_testing()
 include(cmake/Module.cmake)
 
 # A folder may depend only on folders before it in this list.
-foreach(folder base packet query config reference traffic pipeline dataflow planning messages net
-               store switch stream planner api sim launch cli)
+foreach(folder base packet capture live query config reference traffic program emulator bounds fetch
+               split plan allocate protocol net runtime store etcd switch stream control delivery
+               planner api sim deploy node replay cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tests)

@@ -1,7 +1,7 @@
 add_executable(tuples_bench EXCLUDE_FROM_ALL tuples_bench.cc)
-target_link_libraries(tuples_bench np_planning np_traffic)
+target_link_libraries(tuples_bench np_allocate np_traffic)
 add_dependencies(benchmarks tuples_bench)
 
 add_executable(rival_bench EXCLUDE_FROM_ALL rival_bench.cc rival_input.cc)
-target_link_libraries(rival_bench np_planning np_traffic)
+target_link_libraries(rival_bench np_allocate np_traffic)
 add_dependencies(benchmarks rival_bench)

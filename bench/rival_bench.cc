@@ -6,10 +6,10 @@
 #include <chrono>
 #include <ctime>
 
+#include "allocate/planner.h"
 #include "base/hash.h"
-#include "dataflow/local_run.h"
+#include "fetch/local_run.h"
 #include "packet/timeline.h"
-#include "planning/planner.h"
 #include "rival_input.h"
 #include "traffic/scenario.h"
 
@@ -29,7 +29,7 @@ class Bench {
       : config_(scenario.config()),
         traffic_(scenario.traffic()),
         first_(traffic_.timeline.stretches[0].first),
-        planner_(planning::Planner::Create(config_, traffic_.topology,
+        planner_(allocate::Planner::Create(config_, traffic_.topology,
                                            scenario.SampleTraining(kSamplePackets))) {}
 
   // Also writes the packets, as 0.csv and 1.csv.
@@ -49,7 +49,7 @@ class Bench {
 
   absl::StatusOr<json> Measure(const std::vector<query::Query>& queries, int repeats) {
     const auto plan =
-        std::make_shared<const planning::Plan>(planner_->Start(queries, first_, Mix(1)).plan);
+        std::make_shared<const plan::Plan>(planner_->Start(queries, first_, Mix(1)).plan);
     json group = {{"queries", json::object()}, {"runs", json::array()}};
     for (const query::Query& query : queries) group["queries"][query.name] = QueryAsJson(query);
     for (int i = 0; i < repeats; ++i) {
@@ -59,10 +59,10 @@ class Bench {
   }
 
  private:
-  absl::StatusOr<json> RunOnce(const std::shared_ptr<const planning::Plan>& plan) {
-    const std::shared_ptr<const pipeline::Program> program(plan, &plan->program);
+  absl::StatusOr<json> RunOnce(const std::shared_ptr<const plan::Plan>& plan) {
+    const std::shared_ptr<const program::Program> program(plan, &plan->program);
     const auto plane =
-        pipeline::DataPlane::Create(config_.limits, config_.window_length, traffic_.topology, 0);
+        emulator::DataPlane::Create(config_.limits, config_.window_length, traffic_.topology, 0);
     NP_RETURN_IF_ERROR(plane->Install(program));
     const auto count = [&](int i) {
       plane->Begin(first_ + i);
@@ -75,9 +75,9 @@ class Bench {
     const double counted = CpuSeconds();
 
     std::map<std::string, std::string> results;
-    for (const planning::PlannedQuery& query : plan->queries) {
-      const dataflow::Layout layout{program, {plan, &query.split}};
-      const dataflow::LocalOutcome run = dataflow::RunLocally(
+    for (const plan::PlannedQuery& query : plan->queries) {
+      const fetch::Layout layout{program, {plan, &query.split}};
+      const fetch::LocalOutcome run = fetch::RunLocally(
           {.topology = &traffic_.topology, .window = first_ + 1, .layouts = {layout, layout}},
           [&](uint32_t, Window window) { return window == first_ ? before.get() : now.get(); },
           config_.budget, config_.budget);
@@ -92,7 +92,7 @@ class Bench {
 
   // A source hands a switch each batch as it writes it, so that it is in the CPU's cache. This is
   // wall time, as reading the CPU clock takes about as long as a batch.
-  double SecondsFromCache(pipeline::DataPlane& plane) const {
+  double SecondsFromCache(emulator::DataPlane& plane) const {
     std::chrono::duration<double> spent{};
     const auto timed = [&](auto work) {
       const auto start = std::chrono::steady_clock::now();
@@ -112,7 +112,7 @@ class Bench {
   const Config config_;
   const Traffic traffic_;
   const Window first_;
-  const std::unique_ptr<planning::Planner> planner_;
+  const std::unique_ptr<allocate::Planner> planner_;
   std::array<Batches, 2> windows_;
 };
 

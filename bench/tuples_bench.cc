@@ -8,12 +8,12 @@
 #include <chrono>
 #include <map>
 
+#include "allocate/planner.h"
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/wire.h"
-#include "dataflow/local_run.h"
+#include "fetch/local_run.h"
 #include "packet/timeline.h"
-#include "planning/planner.h"
 #include "traffic/scenario.h"
 
 namespace needlepoint {
@@ -63,7 +63,7 @@ struct Costs {
 };
 
 // One run's access to the snapshots, which other runs read at the same time.
-class MeteredSnapshot : public pipeline::Snapshot {
+class MeteredSnapshot : public emulator::Snapshot {
  public:
   explicit MeteredSnapshot(Costs& costs) : costs_(costs) {}
 
@@ -73,20 +73,20 @@ class MeteredSnapshot : public pipeline::Snapshot {
     return this;
   }
 
-  std::optional<pipeline::Section> Answer(const pipeline::Ask& ask) override {
+  std::optional<program::Section> Answer(const program::Ask& ask) override {
     costs_.request_items += ask.Items();
     costs_.request_bytes += std::ssize(wire::Encode(ask));
     const auto lock = LockEagerly(*mutex_);
-    std::optional<pipeline::Section> section = snapshot_->Answer(ask);
+    std::optional<program::Section> section = snapshot_->Answer(ask);
     if (!section) return section;
     costs_.entries += std::ssize(section->entries);
     costs_.keys += std::ssize(section->keys);
     costs_.spills += std::ssize(section->spills) + section->mirrored.count;
     const uint64_t seed = Mix(ask.view, std::bit_cast<uint64_t>(snapshot_));
     const auto note = [&](uint64_t hash) { costs_.repeats += sent_.insert(hash).second ? 0 : 1; };
-    for (const pipeline::Reading& entry : section->entries) note(HashWords(entry.key, seed));
-    for (const pipeline::Reading& key : section->keys) note(HashWords(key.key, seed));
-    for (const pipeline::Spill& spill : section->spills) note(Mix(spill.serial, seed));
+    for (const program::Reading& entry : section->entries) note(HashWords(entry.key, seed));
+    for (const program::Reading& key : section->keys) note(HashWords(key.key, seed));
+    for (const program::Spill& spill : section->spills) note(Mix(spill.serial, seed));
     return section;
   }
   void MarkPartial() override { snapshot_->MarkPartial(); }
@@ -101,10 +101,10 @@ class MeteredSnapshot : public pipeline::Snapshot {
 
 class Bench {
  public:
-  Bench(const traffic::Scenario& scenario, planning::Plan plan, const Options& options)
+  Bench(const traffic::Scenario& scenario, plan::Plan plan, const Options& options)
       : config_(scenario.config()),
         traffic_(scenario.traffic()),
-        plan_(std::make_shared<planning::Plan>(std::move(plan))),
+        plan_(std::make_shared<plan::Plan>(std::move(plan))),
         program_(plan_, &plan_->program),
         options_(options),
         hints_(plan_->queries.size()),
@@ -114,7 +114,7 @@ class Bench {
   absl::Status Run() {
     for (uint32_t s = 0; s < traffic_.topology.switches.size(); ++s) {
       planes_.push_back(
-          pipeline::DataPlane::Create(config_.limits, config_.window_length, traffic_.topology, s));
+          emulator::DataPlane::Create(config_.limits, config_.window_length, traffic_.topology, s));
       NP_RETURN_IF_ERROR(planes_.back()->Install(program_));
     }
     const Timeline::Stretch windows = traffic_.timeline.stretches[0];
@@ -157,22 +157,22 @@ class Bench {
   }
 
   absl::Status Count(size_t s, Window window) {
-    pipeline::DataPlane& plane = *planes_[s];
+    emulator::DataPlane& plane = *planes_[s];
     if (const auto due = focus_.find(window); due != focus_.end()) {
-      for (const pipeline::Focus& focus : due->second) plane.Apply(focus);
+      for (const program::Focus& focus : due->second) plane.Apply(focus);
     }
     plane.Begin(window);
     NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic_.open(s));
     for (const auto& lane : lanes) lane->SkipTo(window * config_.window_length);
     const Nanos close = (window + 1) * config_.window_length;
-    NP_RETURN_IF_ERROR(Process(lanes, close - pipeline::PreviewLead(config_.window_length), plane));
+    NP_RETURN_IF_ERROR(Process(lanes, close - emulator::PreviewLead(config_.window_length), plane));
     previews_[s] = plane.Peek();
     NP_RETURN_IF_ERROR(Process(lanes, close, plane));
     snapshots_.at(window)[s] = plane.Seal();
     return absl::OkStatus();
   }
 
-  static absl::Status Process(const Lanes& lanes, Nanos until, pipeline::DataPlane& plane) {
+  static absl::Status Process(const Lanes& lanes, Nanos until, emulator::DataPlane& plane) {
     for (const auto& lane : lanes) {
       NP_RETURN_IF_ERROR(
           ReadUntil(*lane, until, [&](const PacketBatch& batch) { plane.Process(batch); }));
@@ -181,29 +181,29 @@ class Bench {
   }
 
   void LookAhead(Window window) {
-    std::vector<const dataflow::SplitQuery*> queries;
-    for (const planning::PlannedQuery& query : plan_->queries) queries.push_back(&query.split);
-    const dataflow::LocalLook look = dataflow::LookLocally(*program_, queries, window, previews_);
+    std::vector<const bounds::SplitQuery*> queries;
+    for (const plan::PlannedQuery& query : plan_->queries) queries.push_back(&query.split);
+    const fetch::LocalLook look = fetch::LookLocally(*program_, queries, window, previews_);
     size_t pins = 0;
-    for (const pipeline::Focus& focus : look.focus) pins += focus.pins.size();
+    for (const program::Focus& focus : look.focus) pins += focus.pins.size();
     fmt::print("window {}: the lookout took {} tuples for {} pins\n", window, look.tuples, pins);
     std::ranges::copy(look.focus, std::back_inserter(focus_[window + 1]));
   }
 
   struct Answered {
-    dataflow::Outcome outcome;
+    fetch::Outcome outcome;
     Costs costs;
   };
 
   Answered RunQuery(size_t i, Window window) {
     const auto start = std::chrono::steady_clock::now();
-    dataflow::RunSetup setup{.topology = &traffic_.topology,
-                             .strategy = config_.strategy,
-                             .levers = config_.levers,
-                             .window = window,
-                             .hints = hints_[i]};
+    fetch::RunSetup setup{.topology = &traffic_.topology,
+                          .strategy = config_.strategy,
+                          .levers = config_.levers,
+                          .window = window,
+                          .hints = hints_[i]};
     for (Window at = window; at >= window - lookback_; --at) {
-      dataflow::Layout& layout = setup.layouts.emplace_back();
+      fetch::Layout& layout = setup.layouts.emplace_back();
       if (snapshots_.contains(at)) layout = {program_, {plan_, &plan_->queries[i].split}};
     }
     const auto budget =
@@ -211,7 +211,7 @@ class Bench {
                              static_cast<double>(config_.window_length) / kSecond);
     Costs costs;
     MeteredSnapshot metered(costs);
-    dataflow::LocalOutcome local = dataflow::RunLocally(
+    fetch::LocalOutcome local = fetch::RunLocally(
         setup,
         [&](uint32_t s, Window at) { return metered.Open(*snapshots_.at(at)[s], mutexes_[s]); },
         budget, budget, std::numeric_limits<size_t>::max(), options_.helpers);
@@ -233,7 +233,7 @@ class Bench {
     }));
     Costs total;
     for (size_t i = 0; i < all.size(); ++i) {
-      const planning::PlannedQuery& query = plan_->queries[i];
+      const plan::PlannedQuery& query = plan_->queries[i];
       const auto& [outcome, costs] = all[i];
       hints_[i] = outcome.hints;
       std::ranges::copy(outcome.focus, std::back_inserter(focus_[window + 2]));
@@ -252,7 +252,7 @@ class Bench {
     return absl::OkStatus();
   }
 
-  static std::string KindOf(const planning::PlannedQuery& query) {
+  static std::string KindOf(const plan::PlannedQuery& query) {
     auto labels = query.labels;
     if (!labels.contains("kind")) return query.name;
     return fmt::format("{} {} {}", labels["kind"], labels["role"],
@@ -261,24 +261,24 @@ class Bench {
 
   int Lookback() const {
     int lookback = 0;
-    for (const planning::PlannedQuery& query : plan_->queries) {
-      for (const dataflow::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
+    for (const plan::PlannedQuery& query : plan_->queries) {
+      for (const bounds::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
     }
     return lookback;
   }
 
   const Config config_;
   const Traffic traffic_;
-  const std::shared_ptr<const planning::Plan> plan_;
-  const std::shared_ptr<const pipeline::Program> program_;
+  const std::shared_ptr<const plan::Plan> plan_;
+  const std::shared_ptr<const program::Program> program_;
   const Options options_;
   const int lookback_ = Lookback();
-  std::vector<std::shared_ptr<const dataflow::Hints>> hints_;
+  std::vector<std::shared_ptr<const fetch::Hints>> hints_;
   std::vector<std::mutex> mutexes_;  // By switch.
-  std::vector<std::unique_ptr<pipeline::Preview>> previews_;
-  std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
-  std::map<Window, std::vector<std::unique_ptr<pipeline::Snapshot>>> snapshots_;
-  std::map<Window, std::vector<pipeline::Focus>> focus_;
+  std::vector<std::unique_ptr<emulator::Preview>> previews_;
+  std::vector<std::unique_ptr<emulator::DataPlane>> planes_;
+  std::map<Window, std::vector<std::unique_ptr<emulator::Snapshot>>> snapshots_;
+  std::map<Window, std::vector<program::Focus>> focus_;
   std::map<std::string, Costs> by_kind_;
 };
 
@@ -286,12 +286,12 @@ absl::Status Measure(const Options& options) {
   NP_ASSIGN_OR_RETURN(const auto scenario, traffic::Scenario::Load(options.file, options.scenario));
   NP_ASSIGN_OR_RETURN(const auto queries, query::Compile({scenario->Queries()}));
   const Traffic traffic = scenario->traffic();
-  planning::Decision decision =
-      planning::Planner::Create(scenario->config(), traffic.topology,
+  allocate::Decision decision =
+      allocate::Planner::Create(scenario->config(), traffic.topology,
                                 scenario->SampleTraining(kMaxTrainingPackets))
           ->Start(queries, traffic.timeline.stretches[0].first,
                   Mix(options.scenario.seed.value_or(0), 0));
-  for (const planning::Verdict& verdict : decision.verdicts) {
+  for (const allocate::Verdict& verdict : decision.verdicts) {
     if (!verdict.why.empty()) fmt::print("{}: {}\n", verdict.name, verdict.why);
   }
   return Bench(*scenario, std::move(decision.plan), options).Run();

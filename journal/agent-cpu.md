@@ -33,7 +33,7 @@ times were too noisy to compare.
 | A slice finds its pins in a list sorted by cell, and a pin's spills are not compared with its key | Within the noise. An ask for a few slices no longer hashes every pin of the view. |
 | Only a tap's new wishes go into a hash map | From about 9% of the surge's profile to under 2%. |
 | Both lines of a cache set are prefetched | `DropRepeats` from 4.5% of the surge's profile to 3.0%. |
-| Tables with few keys are added up in vectors (`pipeline/tallies.h`) | Operator's queries: 188 to 137 ns a packet. Four such tables were 30% of the tables' time. |
+| Tables with few keys are added up in vectors (`emulator/tallies.h`) | Operator's queries: 188 to 137 ns a packet. Four such tables were 30% of the tables' time. |
 
 Together, a switch's window of storm went from 254 to 199 ms, and one of surge from 536 to 522 ms.
 With the operator's queries `switch_bench` went from 4.5 to 6.0 million packets a CPU-second.

@@ -12,7 +12,7 @@ No result was wrong, missing or doubled in any run.
 | `small-surge`: delivery at p99 | 2.64 to 2.72 s | 2.64 to 2.76 s |
 | `reference` on a two-way pcap of a million packets | 0.095; 0.144; 0.127 s | 0.762; 0.722; 0.736 s |
 
-The last is the price of [comparing packets soundly](bug-copies-taken-for-proof.md). It was not timed again after the search for late copies was added.
+The last is the price of [comparing packets soundly](bugs/copies-taken-for-proof.md). It was not timed again after the search for late copies was added.
 
 With the later fixes, among them the rule for a full cluster and the limit on a run's work, on seed 902:
 

@@ -53,7 +53,7 @@ committed, starts it alone on a port that no node knows, and adds the partner as
 What remains:
 
 - A second failure before the removal still needs the lost host or an operator. The last write may be on that host alone.
-  [Waiting is the only safe course](bug-two-store-failures.md).
+  [Waiting is the only safe course](bugs/two-store-failures.md).
 - A member that was silent for 15 s must copy the store again. One whose guard has ended had to anyway, and is removed at once.
 
 ## When to stop a member

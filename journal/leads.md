@@ -4,58 +4,58 @@ Models that read release 0.5.0 left 23 leads: things seen once, or only read. Th
 
 | | lead | verdict |
 |---|---|---|
-| 1 | `--start-alone` may leave two serving stores | True; it is now refused while another member serves. [Restore](bug-restore-undone.md) |
-| 2 | A node that was long cut off commits under an old plan | True in a unit test; [fixed](bug-stale-plan-guard.md) |
-| 3 | A lone stream node that is ahead commits early | True; [fixed](bug-stream-clock-behind.md), and [again](bug-host-clock-ahead.md) |
-| 4 | `--prune` over a dangling link or `.NPQ` | True; [fixed](bug-prune-dangling-link.md) |
-| 5 | `--prune` on full switches removes the old and refuses the new | True; [fixed](bug-prune-refuses-renamed.md), also [with `window`](bug-scheduled-query-changes.md) |
-| 6 | A gap in the captures deletes fresh results | True; [fixed](bug-gap-uses-up-retention.md) |
-| 7 | A webhook's event is skipped; no `update` from 0 | Both true; fixed ([one](bug-webhook-skips-after-outage.md), [other](bug-update-from-zero.md)) |
-| 8 | A scheduled removal drops metrics and frees the name | True; fixed ([metrics](bug-scheduled-removal-metrics.md), [name](bug-scheduled-query-changes.md)) |
+| 1 | `--start-alone` may leave two serving stores | True; it is now refused while another member serves. [Restore](bugs/restore-undone.md) |
+| 2 | A node that was long cut off commits under an old plan | True in a unit test; [fixed](bugs/stale-plan-guard.md) |
+| 3 | A lone stream node that is ahead commits early | True; [fixed](bugs/stream-clock-behind.md), and [again](bugs/host-clock-ahead.md) |
+| 4 | `--prune` over a dangling link or `.NPQ` | True; [fixed](bugs/prune-dangling-link.md) |
+| 5 | `--prune` on full switches removes the old and refuses the new | True; [fixed](bugs/prune-refuses-renamed.md), also [with `window`](bugs/scheduled-query-changes.md) |
+| 6 | A gap in the captures deletes fresh results | True; [fixed](bugs/gap-uses-up-retention.md) |
+| 7 | A webhook's event is skipped; no `update` from 0 | Both true; fixed ([one](bugs/webhook-skips-after-outage.md), [other](bugs/update-from-zero.md)) |
+| 8 | A scheduled removal drops metrics and frees the name | True; fixed ([metrics](bugs/scheduled-removal-metrics.md), [name](bugs/scheduled-query-changes.md)) |
 | 9 | Nanoseconds under the microsecond magic | True; such a file is refused |
 | 10 | `len(payload)` differs from tshark | No bug: tshark shows no payload for those packets |
-| 11 | Two hosts under one stream id | True; [fixed](bug-stream-ids.md) |
-| 12 | A planner that hears nobody skips its clock check | True in a unit test; [fixed](bug-unwitnessed-clock.md) |
-| 13 | Lagging alerts block deletion; bytes are undercounted after a restart | Both true, and [fixed](bug-cap-after-restart.md) |
-| 14 | A kill while pairing, or a full disk, blocks a start | Both true; fixed ([pairing](bug-pair-deadlock.md), [disk](bug-full-partner.md)) |
-| 15 | An owner names a switch that only it cannot reach | True; [fixed](bug-one-switch-out-of-reach.md) |
-| 16 | Reports over 64 MiB are dropped | True with more agent memory than the default; [fixed](bug-report-too-large.md) |
-| 17 | `prune` is quadratic | True; see [its file](bug-prune-is-quadratic.md) |
-| 18 | Stream id 16383 uses up all ids | True; [fixed](bug-last-stream-id.md) |
-| 19 | Hour-long windows replay slowly; grouping by a value takes gigabytes | The first is true: three throttled windows took 105 s, as the virtual clock moves 40 ms a step. Nothing was wrong or late, so only the manual changed. The second did not show with 20,000 keys a window: 33 MB in the launcher, and the stream nodes were not measured. [Runs now have a bound](bug-costly-join-stops-all.md) |
-| 20 | A frame from the future blocks the ring | True in a unit test; [fixed](bug-frame-from-the-future.md) |
-| 21 | `collect` past the retention; a large request at a silent planner | Both true; fixed ([`collect`](bug-collect-past-retention.md); the client probes the planner) |
-| 22 | A slow catch-up; "Address already in use" | The catch-up is [fixed](bug-old-backup-backlog.md). A tester traced the address to an overlap of ports, and it was not seen again in 152 faults of the store |
-| 23 | A config of only a mark; a link to a sibling folder; ids in bytes | All true; the first two are [fixed](bug-files-as-saved.md), and the API's description now says bytes |
+| 11 | Two hosts under one stream id | True; [fixed](bugs/stream-ids.md) |
+| 12 | A planner that hears nobody skips its clock check | True in a unit test; [fixed](bugs/unwitnessed-clock.md) |
+| 13 | Lagging alerts block deletion; bytes are undercounted after a restart | Both true, and [fixed](bugs/cap-after-restart.md) |
+| 14 | A kill while pairing, or a full disk, blocks a start | Both true; fixed ([pairing](bugs/pair-deadlock.md), [disk](bugs/full-partner.md)) |
+| 15 | An owner names a switch that only it cannot reach | True; [fixed](bugs/one-switch-out-of-reach.md) |
+| 16 | Reports over 64 MiB are dropped | True with more agent memory than the default; [fixed](bugs/report-too-large.md) |
+| 17 | `prune` is quadratic | True; see [its file](bugs/prune-is-quadratic.md) |
+| 18 | Stream id 16383 uses up all ids | True; [fixed](bugs/last-stream-id.md) |
+| 19 | Hour-long windows replay slowly; grouping by a value takes gigabytes | The first is true: three throttled windows took 105 s, as the virtual clock moves 40 ms a step. Nothing was wrong or late, so only the manual changed. The second did not show with 20,000 keys a window: 33 MB in the launcher, and the stream nodes were not measured. [Runs now have a bound](bugs/costly-join-stops-all.md) |
+| 20 | A frame from the future blocks the ring | True in a unit test; [fixed](bugs/frame-from-the-future.md) |
+| 21 | `collect` past the retention; a large request at a silent planner | Both true; fixed ([`collect`](bugs/collect-past-retention.md); the client probes the planner) |
+| 22 | A slow catch-up; "Address already in use" | The catch-up is [fixed](bugs/old-backup-backlog.md). A tester traced the address to an overlap of ports, and it was not seen again in 152 faults of the store |
+| 23 | A config of only a mark; a link to a sibling folder; ids in bytes | All true; the first two are [fixed](bugs/files-as-saved.md), and the API's description now says bytes |
 
 Later testers left these.
 
 | lead | verdict |
 |---|---|
-| Drained switches vote on clocks, and count towards "most switches" | Both true on virtual time; [fixed](bug-drained-witnesses.md) |
-| With one switch, a stream node's drifting clock is never doubted | True. One peer now decides it. If all stream nodes drift together, [nothing can](bug-drained-witnesses.md) |
-| `previous` is late or throttled after most switches are removed | True on virtual time: 5.3 s, and `throttled`; [fixed](bug-drained-witnesses.md) |
+| Drained switches vote on clocks, and count towards "most switches" | Both true on virtual time; [fixed](bugs/drained-witnesses.md) |
+| With one switch, a stream node's drifting clock is never doubted | True. One peer now decides it. If all stream nodes drift together, [nothing can](bugs/drained-witnesses.md) |
+| `previous` is late or throttled after most switches are removed | True on virtual time: 5.3 s, and `throttled`; [fixed](bugs/drained-witnesses.md) |
 | `watch` removes duplicates by count, not by position | No bug, by reading: each record is written once and deleted only with its whole window, so two streams from one position give a query the same lines. A tester's 24 faults of planners gave no gap or repeat |
-| Two processes can run under one stream id | True after an entry is deleted from the file; [fixed](bug-tidied-stream-list.md). Results stayed exact meanwhile |
-| A scheduled join without `site` is made at once; HTTP/1.0 gets chunks; `query run` gives up under faults | All true; fixed ([join](bug-scheduled-join-at-once.md), [chunks](bug-http-10-chunks.md), [`query run`](bug-query-run-gives-up.md)) |
+| Two processes can run under one stream id | True after an entry is deleted from the file; [fixed](bugs/tidied-stream-list.md). Results stayed exact meanwhile |
+| A scheduled join without `site` is made at once; HTTP/1.0 gets chunks; `query run` gives up under faults | All true; fixed ([join](bugs/scheduled-join-at-once.md), [chunks](bugs/http-10-chunks.md), [`query run`](bugs/query-run-gives-up.md)) |
 | A drain outlasts a scheduled removal and return | True by reading, and left: results name the switch and `status` shows the drain. Ending it would undrain a switch whose removal is then called off |
 | `why` refuses an empty key | No bug: `column=` asks for the empty text |
 | `query run -e 'query x {…}'` does not turn alerts off | True by reading, and left: a whole query has the labels that it was given |
-| A join within the work limit takes 2 to 5 s and up to 1 GB while a switch is down | True. It is [no longer late](bug-many-costly-queries.md), and takes as much time and memory |
-| With 1,200 queries on three starved nodes, a backlog was still there 70 s after an outage | True; mostly fixed, [for long outages](bug-backlog-stalls.md) and [for busy nodes](bug-backlog-collapse.md) |
-| With no query left, results outlive the retention; an upgrade may drop a query that is about to end | Both true; fixed ([retention](bug-idle-retention.md), [upgrade](bug-upgrade-drops-ending-query.md)) |
-| `IsSwollen` counts a learner; `--trust-disk` writes its epoch late | Both true; fixed ([learner](bug-stalled-backup.md), [epoch](bug-late-epoch.md)) |
+| A join within the work limit takes 2 to 5 s and up to 1 GB while a switch is down | True. It is [no longer late](bugs/many-costly-queries.md), and takes as much time and memory |
+| With 1,200 queries on three starved nodes, a backlog was still there 70 s after an outage | True; mostly fixed, [for long outages](bugs/backlog-stalls.md) and [for busy nodes](bugs/backlog-collapse.md) |
+| With no query left, results outlive the retention; an upgrade may drop a query that is about to end | Both true; fixed ([retention](bugs/idle-retention.md), [upgrade](bugs/upgrade-drops-ending-query.md)) |
+| `IsSwollen` counts a learner; `--trust-disk` writes its epoch late | Both true; fixed ([learner](bugs/stalled-backup.md), [epoch](bugs/late-epoch.md)) |
 | An edit of a threshold may cost a first plan's query its room for a surge | Seen once, and perhaps noise. Only a change of labels carries that room over. Not looked into |
-| Ten nodes that reach exactly half of the switches keep their queries from six that reach all | True on virtual time, for any switches that four neighbours lose; [fixed](bug-one-switch-out-of-reach.md) |
-| `/v1/status` misses stream nodes that the certificate does not name; a site given by request, against the file's, leaves a switch missing | Both true; fixed ([certificate](bug-unnamed-stream-host.md), [site](bug-site-by-request.md)) |
-| `undrain` of one good switch times out, and does not say why, if both in service are 5 s off | True. The refusal is right, and [now says why](bug-refusal-untold.md) |
+| Ten nodes that reach exactly half of the switches keep their queries from six that reach all | True on virtual time, for any switches that four neighbours lose; [fixed](bugs/one-switch-out-of-reach.md) |
+| `/v1/status` misses stream nodes that the certificate does not name; a site given by request, against the file's, leaves a switch missing | Both true; fixed ([certificate](bugs/unnamed-stream-host.md), [site](bugs/site-by-request.md)) |
+| `undrain` of one good switch times out, and does not say why, if both in service are 5 s off | True. The refusal is right, and [now says why](bugs/refusal-untold.md) |
 | A site that is edited away and back while a removal is scheduled, or after a restore, is ignored | Seen once each. Not looked into |
 | A stream node's death just as the store returns slows the catch-up, from 8.5 s to 22.8 s | One run each, under load. A node with late results takes over only from silent peers. Not looked into |
 | A kill 5 s after the close makes an overloaded node's joins late | Seen in 2 of 5 runs. Not looked into |
-| Reservations that shrink when a stream node leaves may not grow back; a relabel that races a replan is admitted as a newcomer | Both true; fixed ([reservations](bug-reservations-stay-small.md), unless the return is scheduled; [relabel](bug-relabel-races-replan.md)) |
+| Reservations that shrink when a stream node leaves may not grow back; a relabel that races a replan is admitted as a newcomer | Both true; fixed ([reservations](bugs/reservations-stay-small.md), unless the return is scheduled; [relabel](bugs/relabel-races-replan.md)) |
 | A first start stalls if each switch's file lists only itself; a switch that was renamed and moved since a backup leaves its old name missing | Seen twice, and once. Not looked into |
-| The page may never load below 1 Mbit/s, and its stream has no timeout; `query_value` ranks by the first value, not by `top`'s | The last two are true; fixed ([stream](bug-page-silent-stream.md), [`query_value`](bug-metrics-first-value.md)). The first was not looked into |
-| A crowded store may refuse a `--prune` that only removes | True; [fixed](bug-crowded-prune.md) |
+| The page may never load below 1 Mbit/s, and its stream has no timeout; `query_value` ranks by the first value, not by `top`'s | The last two are true; fixed ([stream](bugs/page-silent-stream.md), [`query_value`](bugs/metrics-first-value.md)). The first was not looked into |
+| A crowded store may refuse a `--prune` that only removes | True; [fixed](bugs/crowded-prune.md) |
 
 The testers of the release's last changes left these. None was looked into.
 
@@ -67,6 +67,6 @@ The testers of the release's last changes left these. None was looked into.
 | On a crowded store, `apply --prune` gave a scheduled query a new version | Seen once; `AddsQuery` ignores its first window |
 | With two of six stream nodes dead in a surge, a query that the surge misses was degraded for two windows | Seen once |
 | A webhook's 200 with an absurd `Content-Length` is retried; `why` cannot take an empty text as its only key | Seen once, and twice |
-| A capture that is kept beside its own `editcap` pieces counts a flood of equal packets twice | Seen once; it is [a bridge's case](bug-bridge-in-one-interface.md) |
+| A capture that is kept beside its own `editcap` pieces counts a flood of equal packets twice | Seen once; it is [a bridge's case](bugs/bridge-in-one-interface.md) |
 | A live switch ignores `rx_length_errors` and `rx_crc_errors`; a fast stream node may be confirmed by one switch on its own host | Only read |
 | A stream node with 24 to 80 costly joins peaks at 2.1 to 3.3 GB | Measured; 2.4 to 2.8 GB before it had more threads |

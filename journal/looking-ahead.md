@@ -39,7 +39,7 @@ In `hostile`, every second window went from about 60 degraded results with rows 
 - **A victim behind a heavier one** is never its cell's incumbent. The latest spills name it, so the preview keeps 32,768 of them for each table.
 - **We took the remaining `overflow` results for a full pool of pins.** The pins were there. A pinned key with no packets has no entry, so a follower did not know that
   it was pinned, read its cell in place of the key, and took the cell's rest as the bound. It struck only pairs of victims in one cell.
-- **A host that another query had already pinned** is not reported, so its followers are pinned a window late. One victim in 4,000 did that. It was [fixed later](bug-pinned-victim.md).
+- **A host that another query had already pinned** is not reported, so its followers are pinned a window late. One victim in 4,000 did that. It was [fixed later](bugs/pinned-victim.md).
 
 ## The first window
 

@@ -41,6 +41,6 @@ turn, and the default seeds caught each:
 
 The generator can join a bag of packets with its own past more than once. The true answer then grows
 with the cube of the packets: on ample seed 7163 the reference evaluator did not finish in a minute.
-Such a seed is now left out, and counted: see bug-reference-does-not-finish.md.
+Such a seed is now left out, and counted: see bugs/reference-does-not-finish.md.
 
-Crowded seed 32380 failed the check of its price, and rightly: see bug-cell-read-two-at-a-time.md.
+Crowded seed 32380 failed the check of its price, and rightly: see bugs/cell-read-two-at-a-time.md.

@@ -8,15 +8,15 @@ This is where each stands. **Inherent** means that no program could keep the str
 
 | | 0.5.0 said | now |
 |---|---|---|
-| W1, W17 | Results are committed, not delivered, within two windows; a second fault can make them late at a client. | **Restored** for `watch`, and for any client that reads two planners: [the fix](bug-late-at-the-client.md). That a store needs a quorum, and that nodes need CPU and near clocks, is **inherent**: no result may be shown before its commit. Distance and clogged links are below. |
-| L6 | With 1,000 switches and 320 stream nodes, results were late and named healthy switches. | **Open:** [clogged links](bug-clogged-links.md), `CongestionTest.KnownBugResultsAreExactWhileARoundTakesHalfAWindow`. |
-| L7, L3's second half | A healthy switch can be named. | **Restored** where [a peer reaches it](bug-one-switch-out-of-reach.md), or a run began late. **Inherent** where it answers nobody: by the deadline, slow cannot be told from dead. The 0.6 s is a choice, and part of L6. |
-| L15 | Only switches may be far away. | **Open:** [far nodes](bug-far-nodes.md), `TimingTest.KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds`. |
+| W1, W17 | Results are committed, not delivered, within two windows; a second fault can make them late at a client. | **Restored** for `watch`, and for any client that reads two planners: [the fix](bugs/late-at-the-client.md). That a store needs a quorum, and that nodes need CPU and near clocks, is **inherent**: no result may be shown before its commit. Distance and clogged links are below. |
+| L6 | With 1,000 switches and 320 stream nodes, results were late and named healthy switches. | **Open:** [clogged links](bugs/clogged-links.md), `CongestionTest.KnownBugResultsAreExactWhileARoundTakesHalfAWindow`. |
+| L7, L3's second half | A healthy switch can be named. | **Restored** where [a peer reaches it](bugs/one-switch-out-of-reach.md), or a run began late. **Inherent** where it answers nobody: by the deadline, slow cannot be told from dead. The 0.6 s is a choice, and part of L6. |
+| L15 | Only switches may be far away. | **Open:** [far nodes](bugs/far-nodes.md), `TimingTest.KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds`. |
 | L15 | A result can be late at a client; pins and changes can start later. | The first is W1, and the last W26. A key that turns heavy at a window's end cannot be pinned before the next begins, which is **inherent**. |
-| L8 | A planner's clock jump puts changes off by 5 minutes (also W9). | **Restored:** [the fix](bug-clock-jump-puts-off-changes.md). |
-| L8, L10 | Catching up after an outage takes minutes; etcd needs 8 cores a member. | **Restored** for [windows that no switch holds](bug-old-backup-backlog.md). **Open** for [held results](bug-backlog-stalls.md), each of which is a key that etcd must write: `PendingResultsTest.KnownBugTheBacklog...`. The large runs were not repeated. |
-| L9 | Joining can take over a minute. | **Restored:** [the fix](bug-stream-nodes-join-slowly.md). |
-| L11 | After a long outage, results name every switch. | **Restored** on virtual time: [the fix](bug-held-results-replaced.md). The large run was not repeated. |
+| L8 | A planner's clock jump puts changes off by 5 minutes (also W9). | **Restored:** [the fix](bugs/clock-jump-puts-off-changes.md). |
+| L8, L10 | Catching up after an outage takes minutes; etcd needs 8 cores a member. | **Restored** for [windows that no switch holds](bugs/old-backup-backlog.md). **Open** for [held results](bugs/backlog-stalls.md), each of which is a key that etcd must write: `PendingResultsTest.KnownBugTheBacklog...`. The large runs were not repeated. |
+| L9 | Joining can take over a minute. | **Restored:** [the fix](bugs/stream-nodes-join-slowly.md). |
+| L11 | After a long outage, results name every switch. | **Restored** on virtual time: [the fix](bugs/held-results-replaced.md). The large run was not repeated. |
 | W2 | Some windows get no result, or a new one. | **Inherent.** A query that no longer compiles has no answer, nor has `previous` before there is a past. A restore has lost what came after its backup. A replay that filled a gap of years would never end. |
 | W26 | A change "usually" starts at the next boundary. | **Inherent:** it cannot start before it is planned, and planning a large request has no bound. The fault test bounds it by the time that the answer took. |
 | W20 | A webhook may get up to 1,000 events again. | That some come again is **inherent**, as a post and its record cannot be one step. The number is the price of [not saving after each post](webhook-rate.md), and was left. |
@@ -25,11 +25,11 @@ This is where each stands. **Inherent** means that no program could keep the str
 
 | | 0.5.0 said | now |
 |---|---|---|
-| L1, W14 | A light result survives a failover only if its new node has room, it was not heavy before, and the failure was early; one seed in 1,000 may fail. | **Restored:** the allowance and the clause about the window before are gone ([the fix](bug-failover-in-a-surge.md)). The other two are **inherent**. A node cannot take in more than its share, and a failure 2.5 s after the close cannot be noticed and made good by 3 s. |
+| L1, W14 | A light result survives a failover only if its new node has room, it was not heavy before, and the failure was early; one seed in 1,000 may fail. | **Restored:** the allowance and the clause about the window before are gone ([the fix](bugs/failover-in-a-surge.md)). The other two are **inherent**. A node cannot take in more than its share, and a failure 2.5 s after the close cannot be noticed and made good by 3 s. |
 | L2, W15 | Reservations hold only if they fit in their node's share. | **Inherent** while each node keeps to its share, which is the brief's "never drown". 0.3.0 had it too, as "if the node's usual needs exceed its share". |
-| L3, L4, L5, W5 | Newcomers take room from running queries, and `twins` fails. | **Restored** for the room of a trained first plan's queries. **Open** for [queries that came later](bug-newcomers-starve.md), `Newcomers.KnownBugTheyTakeNoCellsFromQueriesThatWereAddedBeforeThem`. That file lists every run of `twins`. |
-| W13 | A surge can take from a query that it misses. | **Restored** for its tuples, cells, pins and own spills. **Open** for [those that it borrows](bug-surge-takes-spills.md): `SpillPool.KnownBugAFloodInOneTableCostsAnotherNoSpills`. |
-| L12 | The fault test does not ask that `coarse` queries stay exact in a surge. | Not a weaker promise: the brief lets a newcomer be coarse. That one names the keys over its bound was [broken, and is mended](bug-coarse-drops-victim.md). |
+| L3, L4, L5, W5 | Newcomers take room from running queries, and `twins` fails. | **Restored** for the room of a trained first plan's queries. **Open** for [queries that came later](bugs/newcomers-starve.md), `Newcomers.KnownBugTheyTakeNoCellsFromQueriesThatWereAddedBeforeThem`. That file lists every run of `twins`. |
+| W13 | A surge can take from a query that it misses. | **Restored** for its tuples, cells, pins and own spills. **Open** for [those that it borrows](bugs/surge-takes-spills.md): `SpillPool.KnownBugAFloodInOneTableCostsAnotherNoSpills`. |
+| L12 | The fault test does not ask that `coarse` queries stay exact in a surge. | Not a weaker promise: the brief lets a newcomer be coarse. That one names the keys over its bound was [broken, and is mended](bugs/coarse-drops-victim.md). |
 | W16, W22 | Less of the budget may be reserved, and some queries are coarse or refused. | Not a weaker promise: the brief allows both, and the room is what running queries use in a surge. |
 | W6 | The share holds only if reports are prompt and not copied. | **Inherent:** a node cannot stop a network from delivering a second's reports at once. 0.3.0 assumed the same. |
 
@@ -41,9 +41,9 @@ This is where each stands. **Inherent** means that no program could keep the str
 | W4 | A small clock error moves packets to the next window; drained switches are left out; samples can fail; copies in two files count twice. | **Inherent.** Switches have no common clock, a drain is the operator's order and is listed in the result, a sample is a sample, and two files are two switches. |
 | L13 | In some captures, forwarded packets count twice. | **Restored** for late copies, tunnels and most bridges. **Open,** where a file cannot show them: the `KnownBug` tests of `CaptureIndexTest`. |
 | L14, W18 | Exactness assumes under 68 billion packets a second. | **Inherent** in some form: counters are finite, and a sample's chance of failing grows with the packets. It is 17 times Kestrel's rate, and 0.3.0 had the limit without saying so. |
-| W7 | A switch that misses a plan is named; an upgrade has a gap. | **Inherent:** a switch cannot count for a program that it lacks. Results say so, and [shared tables still answer](bug-missed-plan-shared-reads.md). |
+| W7 | A switch that misses a plan is named; an upgrade has a gap. | **Inherent:** a switch cannot count for a program that it lacks. Results say so, and [shared tables still answer](bugs/missed-plan-shared-reads.md). |
 | W19 | A drained switch's packets are not counted. | A changed meaning, kept: the answer no longer depends on whether that switch happened to report. |
-| W10 | The emulator is not strict about mirrors. | **Restored:** [the fix](bug-mirror-rate.md). |
+| W10 | The emulator is not strict about mirrors. | **Restored:** [the fix](bugs/mirror-rate.md). |
 | W11 | Refinement pins keys, and zooms only some tables. | Another design, and no weaker a promise. |
 | W27 | Four statements were dropped from the manual. | **Restored** in docs/alerts.md and docs/api.md. |
 

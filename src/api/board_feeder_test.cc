@@ -7,11 +7,11 @@ namespace {
 
 class BoardFeederTest : public planner::PlannersTest {
  protected:
-  static planner::SharedRecord RecordOf(const std::string& query, Window window, uint32_t rows) {
-    query::Result result = planner::TestResult(query, window);
+  static delivery::SharedRecord RecordOf(const std::string& query, Window window, uint32_t rows) {
+    query::Result result = control::TestResult(query, window);
     for (uint32_t i = 0; i < rows; ++i) result.rows.push_back({Prefix::V4(i), 1});
-    return std::make_shared<const planner::Record>(
-        planner::Record{.window = window, .query = query, .lines = {query::FormatResult(result)}});
+    return std::make_shared<const delivery::Record>(
+        delivery::Record{.window = window, .query = query, .lines = {query::FormatResult(result)}});
   }
 };
 

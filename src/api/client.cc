@@ -64,7 +64,7 @@ absl::StatusOr<Json> Client::Get(const std::vector<std::string>& path, const Que
   return Call({.method = "GET", .target = Target(path, query)});
 }
 
-absl::StatusOr<planner::Answer> Client::Change(ChangeRequest request) {
+absl::StatusOr<control::Answer> Client::Change(ChangeRequest request) {
   if (request.id.empty()) request.id = net::RandomHex(kRequestIdBytes);
   const auto json = Call({.target = "/v1/changes", .body = FormatChangeRequest(request)});
   if (absl::IsUnavailable(json.status()) && reached_) {
@@ -75,7 +75,7 @@ absl::StatusOr<planner::Answer> Client::Change(ChangeRequest request) {
   return json.ok() ? ParseAnswer(*json) : json.status();
 }
 
-absl::StatusOr<planner::Answer> Client::DryRun(const ChangeRequest& request) {
+absl::StatusOr<control::Answer> Client::DryRun(const ChangeRequest& request) {
   NP_ASSIGN_OR_RETURN(const Json json,
                       Call({.target = "/v1/plans", .body = FormatChangeRequest(request)}));
   return ParseAnswer(json);

@@ -30,8 +30,8 @@ class Client {
   absl::StatusOr<Json> Get(const std::vector<std::string>& path, const QueryString& query = {});
 
   // Every retry has the same id, so the change is made once.
-  absl::StatusOr<planner::Answer> Change(ChangeRequest request);
-  absl::StatusOr<planner::Answer> DryRun(const ChangeRequest& request);
+  absl::StatusOr<control::Answer> Change(ChangeRequest request);
+  absl::StatusOr<control::Answer> DryRun(const ChangeRequest& request);
 
   // Gives each line of "results" or "events" to `take`, until that returns false. Once connected,
   // it waits out any outage and resumes with no gap or repeat. `notify` hears of outages.

@@ -3,7 +3,7 @@
 #include "api/metrics.h"
 #include "api/routes.h"
 #include "api/views.h"
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace needlepoint::api {
 

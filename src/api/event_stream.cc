@@ -1,12 +1,12 @@
 #include "api/event_stream.h"
 
 #include "base/wire.h"
-#include "planner/subscription.h"
+#include "delivery/subscription.h"
 
 namespace needlepoint::api {
 namespace {
 
-using planner::Subscription;
+using delivery::Subscription;
 
 class EventStream : public Stream {
  public:
@@ -22,7 +22,7 @@ class EventStream : public Stream {
     subscription_->Next([this, done](absl::StatusOr<Subscription::Page> page) {
       if (!page.ok()) return done(Failure(page.status()));
       std::string text;
-      for (const planner::Delivery& delivery : *page) {
+      for (const delivery::Delivery& delivery : *page) {
         fmt::format_to(std::back_inserter(text), "id: {}{}\nevent: {}\ndata: {}\n\n",
                        delivery.after.ToString(), suffix_, name_, delivery.line());
       }
@@ -48,14 +48,14 @@ class EventStream : public Stream {
   const std::shared_ptr<Subscription> subscription_;
   const std::string name_;
   const std::string suffix_;  // Of each id.
-  planner::Position sent_;
+  delivery::Position sent_;
   bool begun_ = false;
 };
 
 // An event's id is a position, and then this. A position means nothing in another store, or in the
 // same one after a restore. The ids of 0.5.0 have no suffix.
 constexpr char kSuffixMark = '@';
-std::string SuffixOf(const planner::PlannerNode& node, const planner::Feed& feed) {
+std::string SuffixOf(const planner::PlannerNode& node, const delivery::Feed& feed) {
   const Window first = node.context().cluster.timeline.AtOrAfter(0);
   return fmt::format("{}{:08x}", kSuffixMark,
                      static_cast<uint32_t>(wire::Fingerprint(first, feed.epoch())));
@@ -70,7 +70,7 @@ absl::StatusOr<Subscription::Options> ReadOptions(const Call& call) {
   Subscription::Options options;
   if (const std::string id = LastId(call); !id.empty()) {
     NP_ASSIGN_OR_RETURN(options.position,
-                        planner::Position::Parse(id.substr(0, id.find(kSuffixMark))));
+                        delivery::Position::Parse(id.substr(0, id.find(kSuffixMark))));
   }
   if (call.Parameter("from") == "oldest") {
     options.from = 0;
@@ -86,7 +86,7 @@ absl::StatusOr<Subscription::Options> ReadOptions(const Call& call) {
 
 }  // namespace
 
-void OpenEventStream(planner::PlannerNode& node, planner::Feed& feed, const std::string& name,
+void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std::string& name,
                      const Call& call, const Respond& respond) {
   absl::StatusOr<Subscription::Options> options = ReadOptions(call);
   if (!options.ok()) return respond(Reply::Error(options.status()));
@@ -97,7 +97,7 @@ void OpenEventStream(planner::PlannerNode& node, planner::Feed& feed, const std:
         if (!subscription.ok()) return respond(Reply::Error(subscription.status()));
         const std::string suffix = SuffixOf(node, feed);
         if (id.find(kSuffixMark) != std::string::npos && !id.ends_with(suffix)) {
-          return respond(Reply::Error(planner::FromAnotherStore()));
+          return respond(Reply::Error(delivery::FromAnotherStore()));
         }
         if (!id.empty() && !node.leadership().StoreReachable() &&
             !(*subscription)->HasPageInMemory()) {

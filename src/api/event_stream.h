@@ -7,7 +7,7 @@
 namespace needlepoint::api {
 
 // `name` is the type of the events.
-void OpenEventStream(planner::PlannerNode& node, planner::Feed& feed, const std::string& name,
+void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std::string& name,
                      const Call& call, const Respond& respond);
 
 }  // namespace needlepoint::api

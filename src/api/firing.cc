@@ -5,11 +5,11 @@ namespace {
 
 class LatestResult {
  public:
-  explicit LatestResult(planner::ResultView result) : result_(std::move(result)) {
+  explicit LatestResult(delivery::ResultView result) : result_(std::move(result)) {
     for (const Json& row : result_.rows()) rows_.emplace(result_.KeyOf(row).dump(), &row);
   }
 
-  Json Of(const std::string& key, const planner::Alert& alert) const {
+  Json Of(const std::string& key, const delivery::Alert& alert) const {
     const Window window = result_.json().value("window", Window{0});
     const Json columns = Json::parse(key);
     if (columns.is_null() || window < alert.announced) return nullptr;
@@ -25,20 +25,20 @@ class LatestResult {
   }
 
  private:
-  const planner::ResultView result_;
-  const planner::CoveredKeys covered_{result_};
+  const delivery::ResultView result_;
+  const delivery::CoveredKeys covered_{result_};
   std::map<std::string, const Json*> rows_;  // By key.
 };
 
 }  // namespace
 
-Json FiringJson(const Config& config, const planner::OpenAlerts& open,
-                const std::map<std::string, planner::SharedRecord>& latest) {
+Json FiringJson(const Config& config, const delivery::OpenAlerts& open,
+                const std::map<std::string, delivery::SharedRecord>& latest) {
   Json list = Json::array();
   for (const auto& [query, alerts] : open) {
     std::optional<LatestResult> result;
     if (const auto record = latest.find(query); record != latest.end()) {
-      auto parsed = planner::ResultView::Parse(record->second->lines[0]);
+      auto parsed = delivery::ResultView::Parse(record->second->lines[0]);
       if (parsed.ok()) result.emplace(*std::move(parsed));
     }
     for (const auto& [key, alert] : alerts.by_key) {

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "api/protocol.h"
-#include "planner/alerter.h"
+#include "delivery/alerter.h"
 
 namespace needlepoint::api {
 
 // `latest` has the latest results by query, where they are known. Slow for many alerts.
-Json FiringJson(const Config& config, const planner::OpenAlerts& open,
-                const std::map<std::string, planner::SharedRecord>& latest);
+Json FiringJson(const Config& config, const delivery::OpenAlerts& open,
+                const std::map<std::string, delivery::SharedRecord>& latest);
 
 }  // namespace needlepoint::api

@@ -24,9 +24,8 @@ bool NoneUp(const std::vector<NodeHealth>& nodes, std::string_view role) {
 }
 
 // Nobody needs to repair a drained switch, nor an etcd member that only waits for the others.
-void AddNodeProblems(const std::vector<NodeHealth>& nodes,
-                     const std::vector<planning::Drain>& drains, Window window,
-                     std::vector<std::string>& problems) {
+void AddNodeProblems(const std::vector<NodeHealth>& nodes, const std::vector<plan::Drain>& drains,
+                     Window window, std::vector<std::string>& problems) {
   constexpr std::pair<std::string_view, std::string_view> kSentences[] = {
       {"down", "Down, to be repaired"},
       {"unresponsive", "Running but silent, to be repaired"},
@@ -37,7 +36,7 @@ void AddNodeProblems(const std::vector<NodeHealth>& nodes,
     std::vector<std::string> names;
     for (const NodeHealth& node : nodes) {
       if (node.state != state) continue;
-      if (node.role == "switch" && planning::IsDrained(drains, node.id, window)) continue;
+      if (node.role == "switch" && plan::IsDrained(drains, node.id, window)) continue;
       names.push_back(fmt::format("{} {} at {}", node.role, node.id, node.address));
     }
     if (!names.empty()) problems.push_back(fmt::format("{}: {}.", sentence, List(names)));
@@ -46,12 +45,12 @@ void AddNodeProblems(const std::vector<NodeHealth>& nodes,
 
 }  // namespace
 
-std::optional<Window> DueWindow(const net::Cluster& cluster, Window current) {
+std::optional<Window> DueWindow(const runtime::Cluster& cluster, Window current) {
   const Window due = current - 1 - kDeadlineWindows;
   return cluster.unpaced || !cluster.timeline.Contains(due) ? std::nullopt : std::optional(due);
 }
 
-Nanos AlertLag(const net::Cluster& cluster, Window results_settled, Window events_settled) {
+Nanos AlertLag(const runtime::Cluster& cluster, Window results_settled, Window events_settled) {
   const Nanos length = cluster.config.window_length;
   Nanos lag = 0;
   for (const auto [first, last] : cluster.timeline.stretches) {

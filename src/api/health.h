@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "net/environment.h"
+#include "runtime/environment.h"
 #include "store/catalog.h"
 
 namespace needlepoint::api {
@@ -32,10 +32,10 @@ struct Health {
 };
 
 // The latest window whose results are past their deadline, while `current` is being counted.
-std::optional<Window> DueWindow(const net::Cluster& cluster, Window current);
+std::optional<Window> DueWindow(const runtime::Cluster& cluster, Window current);
 
 // How far alerts are behind the results, given the settled marks of both logs.
-Nanos AlertLag(const net::Cluster& cluster, Window results_settled, Window events_settled);
+Nanos AlertLag(const runtime::Cluster& cluster, Window results_settled, Window events_settled);
 
 // Whether it is known that no member of the store answers this planner.
 bool LacksStore(const std::vector<NodeHealth>& nodes);

@@ -68,7 +68,7 @@ TEST_F(HealthTest, SaysWhenAlertsLagBehindTheResults) {
 }
 
 TEST(DueWindowTest, IsOnTheTimeline) {
-  const net::Cluster cluster{.timeline = {{{100, 200}}}};
+  const runtime::Cluster cluster{.timeline = {{{100, 200}}}};
   EXPECT_EQ(DueWindow(cluster, 102), std::nullopt);
   EXPECT_EQ(DueWindow(cluster, 103), 100);
   EXPECT_EQ(DueWindow(cluster, 204), std::nullopt);

@@ -7,7 +7,7 @@
 
 #include "api/views.h"
 #include "base/time_format.h"
-#include "pipeline/limits.h"
+#include "program/limits.h"
 
 namespace needlepoint::api {
 namespace {
@@ -88,20 +88,20 @@ void AddBudget(Families& out, const Config& config) {
   out.Add("stream_nodes", "Stream nodes in the cluster.", config.stream_nodes);
 }
 
-void AddSwitches(Families& out, const net::Cluster& cluster, const ResultBoard& results,
-                 const planner::Snapshot& snapshot, Window now) {
+void AddSwitches(Families& out, const runtime::Cluster& cluster, const ResultBoard& results,
+                 const control::Snapshot& snapshot, Window now) {
   const std::vector<std::string> missing = results.MissingSwitches();
-  const planning::Members& members = snapshot.plan->members;
+  const plan::Members& members = snapshot.plan->members;
   for (const uint32_t id : members.SwitchesIn(snapshot.Present(now))) {
     const Topology::Switch& entry = members.topology.switches[id];
     const Labels labels = {{"switch", query::EscapeText(entry.name)}};
     out.Add("switch_missing", "1 if the latest results lack the switch.",
             std::ranges::binary_search(missing, entry.name), labels);
     out.Add("switch_drained", "1 if the switch is drained.",
-            planning::IsDrained(snapshot.plan->drains, entry.name, now), labels);
+            plan::IsDrained(snapshot.plan->drains, entry.name, now), labels);
   }
   const SwitchLimits& limits = cluster.config.limits;
-  const auto stages = pipeline::UsageOf(snapshot.plan->program, limits).stages;
+  const auto stages = program::UsageOf(snapshot.plan->program, limits).stages;
   const auto share = [](int64_t used, int64_t limit) {
     return static_cast<double>(used) / static_cast<double>(std::max<int64_t>(limit, 1));
   };
@@ -142,7 +142,7 @@ void AddResult(Families& out, const std::string& name, const ResultBoard::Query&
 }
 
 void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoard& results,
-                const planning::Plan& plan) {
+                const plan::Plan& plan) {
   const auto live = LiveQueries(plan, node.calendar().Current());
   out.Add("queries", "Queries running.", live.size());
   for (const auto& [name, query] : live) {
@@ -174,13 +174,13 @@ std::string FormatEarlyMetrics(const Health& health) {
 }
 
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
-                          const Health& health, const planner::Snapshot* snapshot,
-                          const planner::OpenAlerts* alerts) {
+                          const Health& health, const control::Snapshot* snapshot,
+                          const delivery::OpenAlerts* alerts) {
   Families out;
   AddHealth(out, health);
   AddPlanner(out, node, results);
   if (snapshot != nullptr) {
-    AddBudget(out, planning::ConfigFor(node.context().cluster.config, snapshot->plan->members));
+    AddBudget(out, plan::ConfigFor(node.context().cluster.config, snapshot->plan->members));
     AddSwitches(out, node.context().cluster, results, *snapshot, node.calendar().Current());
     AddQueries(out, node, results, *snapshot->plan);
     out.Add("queries_failed", "Stored queries that no longer compile or fit.",

@@ -16,7 +16,7 @@ std::string FormatEarlyMetrics(const Health& health);
 
 // `snapshot` and `alerts` are null if the store could not give them.
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
-                          const Health& health, const planner::Snapshot* snapshot,
-                          const planner::OpenAlerts* alerts);
+                          const Health& health, const control::Snapshot* snapshot,
+                          const delivery::OpenAlerts* alerts);
 
 }  // namespace needlepoint::api

@@ -38,8 +38,8 @@ int64_t Whole(const nlohmann::json& number) {
   return number;
 }
 
-planner::NodeChange ReadNode(const nlohmann::json& json, bool remove) {
-  planner::NodeChange node{.remove = remove};
+control::NodeChange ReadNode(const nlohmann::json& json, bool remove) {
+  control::NodeChange node{.remove = remove};
   for (const auto& [name, value] : json.get_ref<const nlohmann::json::object_t&>()) {
     if (name == "id") {
       node.id = value.is_number() ? value.dump() : value.get<std::string>();
@@ -51,7 +51,7 @@ planner::NodeChange ReadNode(const nlohmann::json& json, bool remove) {
   }
   const std::string role = json.at("role");
   if (role != "switch" && role != "stream") throw std::domain_error("a role is switch or stream");
-  node.role = role == "switch" ? messages::Role::kSwitch : messages::Role::kStream;
+  node.role = role == "switch" ? protocol::Role::kSwitch : protocol::Role::kStream;
   return node;
 }
 
@@ -96,7 +96,7 @@ std::string FormatChangeRequest(const ChangeRequest& request) {
   for (const auto& [path, text] : request.sources) {
     json["sources"].push_back({{"path", path}, {"text", text}});
   }
-  for (const planner::NodeChange& node : request.nodes) {
+  for (const control::NodeChange& node : request.nodes) {
     json[node.remove ? "remove_nodes" : "add_nodes"].push_back({{"role", RoleName(node.role)},
                                                                 {"id", node.id},
                                                                 {"address", node.address},
@@ -124,8 +124,8 @@ absl::StatusOr<ChangeRequest> ParseChangeRequest(std::string_view body) {
   return request;
 }
 
-absl::StatusOr<planner::Request> CompileChangeRequest(const ChangeRequest& change) {
-  planner::Request request{.id = change.id,
+absl::StatusOr<control::Request> CompileChangeRequest(const ChangeRequest& change) {
+  control::Request request{.id = change.id,
                            .prune = change.prune,
                            .drain = change.drain,
                            .undrain = change.undrain,
@@ -151,7 +151,7 @@ absl::StatusOr<planner::Request> CompileChangeRequest(const ChangeRequest& chang
   return request;
 }
 
-Json AnswerJson(const planner::Answer& answer) {
+Json AnswerJson(const control::Answer& answer) {
   Json verdicts = Json::array();
   for (size_t i = 0; i < answer.verdicts.size(); ++i) {
     Json& verdict = verdicts.emplace_back(nlohmann::json(answer.verdicts[i]));
@@ -160,9 +160,9 @@ Json AnswerJson(const planner::Answer& answer) {
   return {{"from", answer.from}, {"verdicts", std::move(verdicts)}};
 }
 
-absl::StatusOr<planner::Answer> ParseAnswer(const Json& json) {
+absl::StatusOr<control::Answer> ParseAnswer(const Json& json) {
   try {
-    planner::Answer answer{json.at("from")};
+    control::Answer answer{json.at("from")};
     for (const Json& verdict : json.at("verdicts")) {
       answer.verdicts.push_back(nlohmann::json(verdict));
       if (verdict.contains("explanation")) answer.explanations.push_back(verdict["explanation"]);

@@ -6,14 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "planner/request.h"
+#include "control/request.h"
 #include "query/compile.h"
 
 namespace needlepoint::api {
 
 using Json = nlohmann::ordered_json;
 
-// A planner::Request before its sources are compiled.
+// A control::Request before its sources are compiled.
 struct ChangeRequest {
   std::string id;  // The client picks one if this is empty.
   std::vector<query::SourceFile> sources;
@@ -23,7 +23,7 @@ struct ChangeRequest {
   std::vector<std::string> drain;
   std::vector<std::string> undrain;
   std::optional<Window> window;
-  std::vector<planner::NodeChange> nodes;
+  std::vector<control::NodeChange> nodes;
 };
 
 // Bytes that are not UTF-8 become U+FFFD.
@@ -31,10 +31,10 @@ std::string Dump(const Json& json);
 
 std::string FormatChangeRequest(const ChangeRequest& request);
 absl::StatusOr<ChangeRequest> ParseChangeRequest(std::string_view body);
-absl::StatusOr<planner::Request> CompileChangeRequest(const ChangeRequest& change);
+absl::StatusOr<control::Request> CompileChangeRequest(const ChangeRequest& change);
 
-Json AnswerJson(const planner::Answer& answer);
-absl::StatusOr<planner::Answer> ParseAnswer(const Json& json);
+Json AnswerJson(const control::Answer& answer);
+absl::StatusOr<control::Answer> ParseAnswer(const Json& json);
 
 int HttpStatusOf(const absl::Status& status);
 std::string FormatError(const absl::Status& status);

@@ -2,9 +2,9 @@
 #include "api/protocol.h"
 #include "api/sse_parser.h"
 #include "base/time_format.h"
+#include "delivery/log.h"
+#include "delivery/result_view.h"
 #include "net/address.h"
-#include "planner/log.h"
-#include "planner/result_view.h"
 #include "store/catalog.h"
 
 namespace needlepoint::api {
@@ -26,12 +26,12 @@ void AsReply(const std::string& text) {
 }
 
 void AsRecord(const std::string& text) {
-  planner::ResultView::Parse(text).IgnoreError();
+  delivery::ResultView::Parse(text).IgnoreError();
   store::ParseCatalog(text).IgnoreError();
 }
 
 void AsParameter(const std::string& text) {
-  planner::Position::Parse(text).IgnoreError();
+  delivery::Position::Parse(text).IgnoreError();
   net::Address::Parse(text).IgnoreError();
   ParseDuration(text);
   ParseInstant(text);

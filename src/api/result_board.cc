@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "api/limits.h"
-#include "planner/result_view.h"
+#include "delivery/result_view.h"
 #include "planner/usage_board.h"
 
 namespace needlepoint::api {
 namespace {
 
 // Ranks the rows in place, as there may be 100,000. Ties go to the smaller row.
-std::vector<ResultBoard::Value> LargestIn(const planner::ResultView& result,
+std::vector<ResultBoard::Value> LargestIn(const delivery::ResultView& result,
                                           const std::string& column) {
   std::vector<std::pair<double, const Json*>> rows;
   for (const Json& row : result.rows()) {
@@ -28,7 +28,7 @@ std::vector<ResultBoard::Value> LargestIn(const planner::ResultView& result,
 }
 
 // A result does not say which of its columns matters, so each is ranked by itself.
-std::vector<ResultBoard::Value> LargestValues(const planner::ResultView& result) {
+std::vector<ResultBoard::Value> LargestValues(const delivery::ResultView& result) {
   if (result.rows().empty()) return {};
   const Json values = result.ValuesOf(result.rows().front());
   if (values.empty()) return LargestIn(result, "");
@@ -40,8 +40,8 @@ std::vector<ResultBoard::Value> LargestValues(const planner::ResultView& result)
 
 }  // namespace
 
-std::optional<ResultBoard::Digest> ResultBoard::Read(const planner::SharedRecord& record) {
-  const absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(record->lines[0]);
+std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecord& record) {
+  const absl::StatusOr<delivery::ResultView> result = delivery::ResultView::Parse(record->lines[0]);
   if (!result.ok()) return std::nullopt;
   Digest digest{.record = record,
                 .rows = result->rows().size(),
@@ -63,7 +63,7 @@ void ResultBoard::Note(Digest digest, Nanos window_length) {
 }
 
 ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length) {
-  const planner::Record& record = *digest.record;
+  const delivery::Record& record = *digest.record;
   if (record.window > window) {
     window = record.window;
     std::erase_if(queries, [&](const auto& query) {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "api/protocol.h"
-#include "planner/feed.h"
+#include "delivery/feed.h"
 
 namespace needlepoint::api {
 
@@ -24,7 +24,7 @@ struct ResultBoard {
   };
   // All that the board needs of one result.
   struct Digest {
-    planner::SharedRecord record;
+    delivery::SharedRecord record;
     size_t rows = 0;
     size_t affected = 0;
     std::set<std::string> reasons;
@@ -37,7 +37,7 @@ struct ResultBoard {
   };
 
   // Slow for a large result. None if the result is damaged.
-  static std::optional<Digest> Read(const planner::SharedRecord& record);
+  static std::optional<Digest> Read(const delivery::SharedRecord& record);
 
   void Note(Digest digest, Nanos window_length);
 

@@ -12,7 +12,7 @@
 #include "api/views.h"
 #include "api/web_files.h"
 #include "base/suggest.h"
-#include "planner/look_up.h"
+#include "delivery/look_up.h"
 
 namespace needlepoint::api {
 namespace {
@@ -20,7 +20,7 @@ namespace {
 // Well under the silence after which a client leaves a planner.
 constexpr Nanos kLongestHistoryWait = 500 * kMillisecond;
 
-using planner::SharedSnapshot;
+using control::SharedSnapshot;
 
 const std::map<std::string, std::string> kContentTypes = {{".html", "text/html; charset=utf-8"},
                                                           {".js", "text/javascript; charset=utf-8"},
@@ -57,17 +57,17 @@ Reply NotFound(const std::string& message) { return Reply::Error(absl::NotFoundE
 
 // A callback that answers with the error, if it gets one.
 template <typename T>
-planner::Callback<T> OrFail(const Respond& respond, std::function<void(T)> then) {
+control::Callback<T> OrFail(const Respond& respond, std::function<void(T)> then) {
   return [respond, then = std::move(then)](absl::StatusOr<T> value) {
     value.ok() ? then(*std::move(value)) : respond(Reply::Error(value.status()));
   };
 }
 
 Reply WhyReply(const std::string& line, const std::string& text,
-               const planner::Snapshot& snapshot) {
-  absl::StatusOr<planner::ResultView> result = planner::ResultView::Parse(line);
+               const control::Snapshot& snapshot) {
+  absl::StatusOr<delivery::ResultView> result = delivery::ResultView::Parse(line);
   if (!result.ok()) return Reply::Error(result.status());
-  for (const planning::PlannedQuery& query : snapshot.plan->queries) {
+  for (const plan::PlannedQuery& query : snapshot.plan->queries) {
     if (result->IsOf(query.name, query.version))
       result->SetColumns(query.split.steps.back().columns);
   }
@@ -102,7 +102,7 @@ Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSou
       access_control_(std::move(access_control)),
       nodes_(std::move(nodes)),
       started_(node.calendar().Current()) {
-  node.results().Observe([this](const planner::SharedRecord& record) { feeder_.Note(record); });
+  node.results().Observe([this](const delivery::SharedRecord& record) { feeder_.Note(record); });
 }
 
 std::optional<Reply> Routes::Screen(Call& call) {
@@ -134,11 +134,11 @@ void Routes::Answer(Call call, const Respond& respond) {
   (this->*FindRoute(call.path)->handler)(call, respond);
 }
 
-Health Routes::JudgeCluster(const planner::Snapshot* snapshot) const {
+Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
   std::vector<NodeHealth> nodes = nodes_ ? nodes_() : std::vector<NodeHealth>{};
   if (snapshot == nullptr) return JudgeHealth(nodes, {}, {}, std::nullopt);
-  const planning::Members& members = snapshot->plan->members;
-  const net::Cluster& cluster = node_.context().cluster;
+  const plan::Members& members = snapshot->plan->members;
+  const runtime::Cluster& cluster = node_.context().cluster;
   std::optional<Window> due = DueWindow(cluster, node_.calendar().Current());
   for (const std::string& name : results_.MissingSwitches()) {
     if (results_.window < due) break;
@@ -168,9 +168,9 @@ void Routes::WithHistory(std::function<void()> then) {
     node_.context().environment.After(kLongestHistoryWait, [this] { AnswerWithHistorySoFar(); });
   }
   if (std::exchange(recalling_, true)) return;
-  planner::Subscription::Open(
+  delivery::Subscription::Open(
       node_.results(), {.from = first, .from_oldest = true},
-      [this](absl::StatusOr<std::shared_ptr<planner::Subscription>> subscription) {
+      [this](absl::StatusOr<std::shared_ptr<delivery::Subscription>> subscription) {
         if (!subscription.ok()) return EndRecall();
         history_ = *std::move(subscription);
         RecallPage();
@@ -178,11 +178,11 @@ void Routes::WithHistory(std::function<void()> then) {
 }
 
 void Routes::RecallPage() {
-  history_->Next([this](absl::StatusOr<planner::Subscription::Page> page) {
+  history_->Next([this](absl::StatusOr<delivery::Subscription::Page> page) {
     if (!page.ok() || !node_.leadership().StoreReachable()) return EndRecall();
-    for (const planner::Delivery& delivery : *page) feeder_.NoteEarlier(delivery.record);
+    for (const delivery::Delivery& delivery : *page) feeder_.NoteEarlier(delivery.record);
     feeder_.WhenEntered([this] {
-      const planner::Position& at = history_->position();
+      const delivery::Position& at = history_->position();
       recalled_ = at.done > 0 && at.done == at.through;
       recalled_ ? EndRecall() : RecallPage();
     });
@@ -238,7 +238,7 @@ void Routes::Query(const Call& call, const Respond& respond) {
       return respond(
           NotFound(fmt::format("no query is named `{}`. {}", name, DidYouMean(name, names))));
     }
-    const planning::PlannedQuery* query = live.at(name);
+    const plan::PlannedQuery* query = live.at(name);
     node_.context().Compute(
         [planner = node_.context().planner, snapshot, query,
          json = Views(node_, results_, *snapshot).Query(*query)] {
@@ -256,8 +256,8 @@ void Routes::WithResult(const Call& call, const Respond& respond,
                         std::function<void(const std::string& line)> then) {
   const absl::StatusOr<std::optional<Window>> window = call.WindowParameter("window");
   if (!window.ok()) return respond(Reply::Error(window.status()));
-  planner::LookUpResult(node_.context().store, call.Parameter("name"), *window,
-                        OrFail<std::string>(respond, std::move(then)));
+  delivery::LookUpResult(node_.context().store, call.Parameter("name"), *window,
+                         OrFail<std::string>(respond, std::move(then)));
 }
 
 void Routes::Result(const Call& call, const Respond& respond) {
@@ -273,21 +273,21 @@ void Routes::Why(const Call& call, const Respond& respond) {
 }
 
 void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
-  const auto compile = [body = call.body]() -> absl::StatusOr<planner::Request> {
+  const auto compile = [body = call.body]() -> absl::StatusOr<control::Request> {
     NP_ASSIGN_OR_RETURN(const ChangeRequest change, ParseChangeRequest(body));
     return CompileChangeRequest(change);
   };
   const auto submit = [this, dry_run, respond,
-                       arrived = node_.latest().revision()](planner::Request request) {
+                       arrived = node_.latest().revision()](control::Request request) {
     request.arrived = arrived;
     request.dry_run = dry_run;
     if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());
     node_.Submit(std::move(request),
-                 OrFail<planner::Answer>(respond, [respond](const planner::Answer& answer) {
+                 OrFail<control::Answer>(respond, [respond](const control::Answer& answer) {
                    respond(Reply::Of(AnswerJson(answer)));
                  }));
   };
-  node_.context().Compute(compile, OrFail<planner::Request>(respond, submit));
+  node_.context().Compute(compile, OrFail<control::Request>(respond, submit));
 }
 
 void Routes::Changes(const Call& call, const Respond& respond) { Submit(call, false, respond); }
@@ -314,8 +314,8 @@ void Routes::Events(const Call& call, const Respond& respond) {
 void Routes::Alerts(const Call& /*call*/, const Respond& respond) { alerts_.Get(respond); }
 
 void Routes::ListAlerts(const Respond& respond) {
-  const auto answer = [this, respond](planner::OpenAlerts open) {
-    std::map<std::string, planner::SharedRecord> latest;
+  const auto answer = [this, respond](delivery::OpenAlerts open) {
+    std::map<std::string, delivery::SharedRecord> latest;
     for (const auto& [query, alerts] : open) {
       const auto seen = results_.queries.find(query);
       if (seen != results_.queries.end()) latest[query] = seen->second.latest.record;
@@ -325,18 +325,18 @@ void Routes::ListAlerts(const Respond& respond) {
          latest = std::move(latest)] { return Reply::Of(FiringJson(config, open, latest)); },
         respond);
   };
-  planner::ReadOpenAlerts(node_.context(), OrFail<planner::OpenAlerts>(respond, answer));
+  delivery::ReadOpenAlerts(node_.context(), OrFail<delivery::OpenAlerts>(respond, answer));
 }
 
 void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
-  const auto answer = [this, respond](const absl::StatusOr<planner::OpenAlerts>& alerts) {
-    const planner::Snapshot* snapshot = node_.latest().Cached().get();
+  const auto answer = [this, respond](const absl::StatusOr<delivery::OpenAlerts>& alerts) {
+    const control::Snapshot* snapshot = node_.latest().Cached().get();
     respond({.content_type = kMetricsType,
              .body = FormatMetrics(node_, results_, JudgeCluster(snapshot), snapshot,
                                    alerts.ok() ? &*alerts : nullptr)});
   };
   if (!node_.leadership().StoreReachable()) return answer(absl::UnavailableError(""));
-  planner::ReadOpenAlerts(node_.context(), answer);
+  delivery::ReadOpenAlerts(node_.context(), answer);
 }
 
 void Routes::File(const Call& call, const Respond& respond) {

@@ -46,7 +46,7 @@ class Routes {
   void Metrics(const Call& call, const Respond& respond);
   void File(const Call& call, const Respond& respond);
 
-  Health JudgeCluster(const planner::Snapshot* snapshot) const;
+  Health JudgeCluster(const control::Snapshot* snapshot) const;
   void ListAlerts(const Respond& respond);
   void WithHistory(std::function<void()> then);
   void RecallPage();
@@ -68,8 +68,8 @@ class Routes {
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;
-  std::shared_ptr<planner::Subscription> history_;  // While earlier results are being read.
-  int plans_ = 0;                                   // Dry runs under way.
+  std::shared_ptr<delivery::Subscription> history_;  // While earlier results are being read.
+  int plans_ = 0;                                    // Dry runs under way.
 };
 
 // None if the web page has no file at this path.

@@ -15,13 +15,13 @@ class RoutesTest : public planner::PlannersTest {
   RoutesTest() {
     Start();
     routes_.emplace(Node(), AccessControl(false, std::nullopt), nullptr);
-    Change(planner::TestChange(planner::TestSource("q")));
+    Change(control::TestChange(control::TestSource("q")));
   }
 
   void Commit(Window window, const std::map<std::string, int64_t>& rows) {
     time_.RunUntil((window + 1) * kLength);
-    planner::PutResults(database_, {planner::TestResult("q", window, rows)}, window);
-    time_.RunFor(2 * planner::kBeat);
+    control::PutResults(database_, {control::TestResult("q", window, rows)}, window);
+    time_.RunFor(2 * control::kBeat);
   }
 
   // Empty until the reply has come.
@@ -39,7 +39,7 @@ class RoutesTest : public planner::PlannersTest {
 
 TEST_F(RoutesTest, ManyAlertsAreUnpackedOffTheEventLoop) {
   std::map<std::string, int64_t> rows;
-  for (uint32_t i = 0; i < planner::kMaxAlertsPerQuery; ++i)
+  for (uint32_t i = 0; i < delivery::kMaxAlertsPerQuery; ++i)
     rows[FormatPrefix(Prefix::V4(static_cast<uint32_t>(Mix(i, 1))))] = i;
   Commit(kFirst + 1, rows);
   environment().SetOffloadTime(100 * kMillisecond);
@@ -84,7 +84,7 @@ TEST_F(RoutesTest, AlertsAreListedAgainOnceTheStoreIsBack) {
 
 // Work is in processor time, and is compared only with other work.
 TEST_F(RoutesTest, KnownBugListingAnAlertDoesNotReadAllThatIsInDoubtAgain) {
-  query::Result result = planner::TestResult("q", kFirst + 1, {{"192.0.2.7", 1'000}});
+  query::Result result = control::TestResult("q", kFirst + 1, {{"192.0.2.7", 1'000}});
   for (uint32_t i = 0; i < 10'000; ++i)
     result.affected.push_back({.keys = {{"ip.dst", Value(Prefix::V4(i))}}});
   const auto work_of = [](const std::function<void()>& task) {
@@ -93,10 +93,10 @@ TEST_F(RoutesTest, KnownBugListingAnAlertDoesNotReadAllThatIsInDoubtAgain) {
     return std::clock() - before;
   };
   const std::string line = query::FormatResult(result);
-  const auto one_reading = work_of([&] { ASSERT_TRUE(planner::ResultView::Parse(line).ok()); });
+  const auto one_reading = work_of([&] { ASSERT_TRUE(delivery::ResultView::Parse(line).ok()); });
   time_.RunUntil((kFirst + 2) * kLength);
-  planner::PutResults(database_, {result}, kFirst + 1);
-  time_.RunFor(2 * planner::kBeat);
+  control::PutResults(database_, {result}, kFirst + 1);
+  time_.RunFor(2 * control::kBeat);
 
   const auto listing = work_of([&] {
     Get("/v1/alerts");

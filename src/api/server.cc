@@ -45,7 +45,7 @@ absl::Status Server::ServeEarly(uint32_t planner) {
 }
 
 absl::Status Server::Serve(planner::PlannerNode& node) {
-  for (const std::string& url : planner::WebhookUrls(node.context().cluster.config)) {
+  for (const std::string& url : delivery::WebhookUrls(node.context().cluster.config)) {
     NP_ASSIGN_OR_RETURN(webhooks_.emplace_back(), Webhook::Create(io_, node, url));
   }
   NP_RETURN_IF_ERROR(Listen());

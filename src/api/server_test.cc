@@ -8,13 +8,13 @@
 #include "base/process.h"
 #include "net/credentials.h"
 #include "net/test_users.h"
-#include "store/etcd_store.h"
+#include "store/keys.h"
 
 namespace needlepoint::api {
 namespace {
 
-using planner::TestResult;
-using planner::TestSource;
+using control::TestResult;
+using control::TestSource;
 using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
@@ -72,7 +72,7 @@ TEST_F(ServerTest, AClientThatGivesUpSaysWhyThePlannersRefused) {
   Endpoint endpoint{{addresses_[0], {"127.0.0.1", silent.local_endpoint().port()}}};
   endpoint.timeout = 2 * kSecond;
   const auto answer =
-      Client::Open(endpoint).value()->Change({.sources = {{"q.npq", planner::TestSource("q")}}});
+      Client::Open(endpoint).value()->Change({.sources = {{"q.npq", control::TestSource("q")}}});
   EXPECT_THAT(std::string(answer.status().message()), testing::HasSubstr("store_quota_bytes"));
 }
 
@@ -408,7 +408,7 @@ TEST_F(ServerTest, APlannerThatWasCutOffShowsTheResultsThatItMissed) {
   ASSERT_TRUE(shows("e\""));
   OnLoop([&] {  // The planners hear nothing until the store's history is gone.
     for (Window window = first_ - 5; window < first_; ++window)
-      planner::PutResults(database_, {TestResult("q", window)});
+      control::PutResults(database_, {TestResult("q", window)});
     ASSERT_TRUE(database_.Compact(database_.revision()).ok());
   });
   EXPECT_TRUE(shows("eeeeee"));

@@ -11,8 +11,8 @@
 
 #include "api/client.h"
 #include "api/server.h"
-#include "net/event_loop.h"
 #include "planner/test_planners.h"
+#include "runtime/event_loop.h"
 
 namespace needlepoint::api {
 
@@ -22,7 +22,7 @@ class ServerTest : public testing::Test {
   struct Process {
     Process(ServerTest& test, uint32_t index)
         : store(test.loop_, test.database_),
-          node(test.cluster_, index, test.loop_, store, planner::TestPlanner(test.cluster_)) {
+          node(test.cluster_, index, test.loop_, store, control::TestPlanner(test.cluster_)) {
       node.Start();
       server =
           Server::Create(test.loop_.io(), {"127.0.0.1", 0}, test.credentials_, test.local_tokens_)
@@ -35,7 +35,7 @@ class ServerTest : public testing::Test {
   };
 
   void Start() {
-    planner::PutFirstPlan(database_, cluster_);
+    control::PutFirstPlan(database_, cluster_);
     for (uint32_t i = 0; i < 2; ++i) {
       planners_.push_back(std::make_unique<Process>(*this, i));
       addresses_.push_back({"127.0.0.1", planners_.back()->server->port()});
@@ -58,7 +58,7 @@ class ServerTest : public testing::Test {
   }
 
   void Commit(const std::vector<query::Result>& results) {
-    OnLoop([&] { planner::PutResults(database_, results); });
+    OnLoop([&] { control::PutResults(database_, results); });
   }
 
   std::unique_ptr<Client> Connect(std::string token = "") {
@@ -86,9 +86,9 @@ class ServerTest : public testing::Test {
     return response;
   }
 
-  net::EventLoop loop_{2};
+  runtime::EventLoop loop_{2};
   const Window first_ = loop_.Now() / Config().window_length;
-  net::Cluster cluster_ = planner::TestCluster(first_);
+  runtime::Cluster cluster_ = control::TestCluster(first_);
   std::filesystem::path credentials_;
   std::filesystem::path local_tokens_;
   store::MemoryDatabase database_;

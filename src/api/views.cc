@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "base/time_format.h"
-#include "pipeline/limits.h"
+#include "program/limits.h"
 
 namespace needlepoint::api {
 namespace {
 
-using planning::PlannedQuery;
+using plan::PlannedQuery;
 
 constexpr size_t kMaxPrefixesShown = 256;  // In one list.
 constexpr std::array kTableKinds = {"reduce", "distinct", "mirror"};
@@ -28,13 +28,13 @@ Json PrefixesJson(const std::vector<Prefix>& prefixes) {
   return list;
 }
 
-Json RegionsJson(const pipeline::Table& table, const pipeline::View& view) {
+Json RegionsJson(const program::Table& table, const program::View& view) {
   std::map<uint32_t, std::vector<Prefix>> routes;
-  for (const pipeline::Route& route : table.routes) routes[route.region].push_back(route.prefix);
+  for (const program::Route& route : table.routes) routes[route.region].push_back(route.prefix);
   Json list = Json::array();
   for (const uint32_t index : view.regions) {
     if (list.size() == kMaxPrefixesShown) break;
-    const pipeline::Region& region = table.regions[index];
+    const program::Region& region = table.regions[index];
     list.push_back({{"prefixes", PrefixesJson(routes[index])},
                     {"cells", region.cells},
                     {"pins", region.pins},
@@ -44,7 +44,7 @@ Json RegionsJson(const pipeline::Table& table, const pipeline::View& view) {
   return list;
 }
 
-Json StageJson(const pipeline::StageUsage& stage) {
+Json StageJson(const program::StageUsage& stage) {
   return {{"units", stage.units},
           {"register_bits", stage.register_bits},
           {"tables", stage.tables},
@@ -54,7 +54,7 @@ Json StageJson(const pipeline::StageUsage& stage) {
 
 }  // namespace
 
-std::map<std::string, const PlannedQuery*> LiveQueries(const planning::Plan& plan, Window now) {
+std::map<std::string, const PlannedQuery*> LiveQueries(const plan::Plan& plan, Window now) {
   std::map<std::string, const PlannedQuery*> live;
   for (const PlannedQuery& query : plan.queries) {
     const PlannedQuery*& latest = live[query.name];
@@ -127,7 +127,7 @@ Json Views::Status() const {
        {{"count", plan_.members.SwitchesIn(Present()).size()},
         {"missing", results_.MissingSwitches()},
         {"drained", drained}}},
-      {"budget_tuples_per_second", planning::ConfigFor(config(), plan_.members).budget},
+      {"budget_tuples_per_second", plan::ConfigFor(config(), plan_.members).budget},
       {"stream_nodes", StreamNodes()}};
 }
 
@@ -170,14 +170,14 @@ Json Views::Switches() const {
         {{"name", entry.name},
          {"site", topology.sites[entry.site]},
          {"missing", std::ranges::binary_search(missing, entry.name)},
-         {"drained", planning::IsDrained(plan_.drains, entry.name, node_.calendar().Current())}});
+         {"drained", plan::IsDrained(plan_.drains, entry.name, node_.calendar().Current())}});
   }
   const SwitchLimits& limits = config().limits;
-  const pipeline::ProgramUsage usage = pipeline::UsageOf(plan_.program, limits);
+  const program::ProgramUsage usage = program::UsageOf(plan_.program, limits);
   Json stages = Json::array();
   for (int64_t i = 0; i < limits.stages; ++i) {
     stages.push_back(
-        StageJson(i < std::ssize(usage.stages) ? usage.stages[i] : pipeline::StageUsage{}));
+        StageJson(i < std::ssize(usage.stages) ? usage.stages[i] : program::StageUsage{}));
   }
   return {{"switches", std::move(switches)},
           {"stages", std::move(stages)},
@@ -234,26 +234,26 @@ Json Views::Query(const PlannedQuery& query) const {
     for (const auto& summary : seen->second.recent) json["history"].push_back(SummaryJson(summary));
   }
   json["leaves"] = Json::array();
-  for (const dataflow::Leaf& leaf : query.split.leaves) json["leaves"].push_back(Leaf(query, leaf));
+  for (const bounds::Leaf& leaf : query.split.leaves) json["leaves"].push_back(Leaf(query, leaf));
   return json;
 }
 
-Json Views::Leaf(const PlannedQuery& query, const dataflow::Leaf& leaf) const {
+Json Views::Leaf(const PlannedQuery& query, const bounds::Leaf& leaf) const {
   Json json = {{"kind", kTableKinds.at(static_cast<size_t>(leaf.kind))},
                {"lag", leaf.lag},
                {"threshold", leaf.threshold ? Json(leaf.threshold->value) : Json()}};
-  const auto view = std::ranges::find(plan_.program.views, leaf.view, &pipeline::View::id);
+  const auto view = std::ranges::find(plan_.program.views, leaf.view, &program::View::id);
   if (view == plan_.program.views.end()) return json;
-  const pipeline::Table& table = plan_.program.tables[view->table];
+  const program::Table& table = plan_.program.tables[view->table];
   json["keys"] = Json::array();
-  for (const pipeline::Operand& key : table.keys) json["keys"].push_back(Info(key.field).name);
+  for (const program::Operand& key : table.keys) json["keys"].push_back(Info(key.field).name);
   if (!table.zoom_levels.empty()) {
     json["address_field"] = Info(table.keys[table.zoom_key].field).name;
   } else if (table.route_field) {
     json["address_field"] = Info(*table.route_field).name;
   }
   std::set<int> stages;
-  for (const pipeline::Seat& seat : table.seats) stages.insert(seat.stage);
+  for (const program::Seat& seat : table.seats) stages.insert(seat.stage);
   json["stages"] = stages;
   json["pin_quota"] = view->pin_quota;
   json["zoom_levels"] = table.zoom_levels;
@@ -262,7 +262,7 @@ Json Views::Leaf(const PlannedQuery& query, const dataflow::Leaf& leaf) const {
   json["regions"] = RegionsJson(table, *view);
   if (const auto* usage = UsageOf(query)) {
     const auto& leaves = usage->entry.usage.leaves;
-    const auto live = std::ranges::find(leaves, leaf.tap, &dataflow::LeafUsage::tap);
+    const auto live = std::ranges::find(leaves, leaf.tap, &fetch::LeafUsage::tap);
     if (live == leaves.end()) return json;
     json["live"] = {{"window", usage->window},
                     {"crowded_cells", live->crowded_cells},

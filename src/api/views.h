@@ -8,8 +8,7 @@
 namespace needlepoint::api {
 
 // The latest version of each query that still has results to come, by name.
-std::map<std::string, const planning::PlannedQuery*> LiveQueries(const planning::Plan& plan,
-                                                                 Window now);
+std::map<std::string, const plan::PlannedQuery*> LiveQueries(const plan::Plan& plan, Window now);
 
 Json FailedJson(const std::string& name, const store::Catalog::Failed& query);
 
@@ -21,7 +20,7 @@ Json TimelineJson(const ResultBoard& results);
 class Views {
  public:
   Views(const planner::PlannerNode& node, const ResultBoard& results,
-        const planner::Snapshot& snapshot)
+        const control::Snapshot& snapshot)
       : node_(node), results_(results), snapshot_(snapshot), plan_(*snapshot.plan) {}
 
   Json Status() const;
@@ -29,20 +28,20 @@ class Views {
   Json Queries() const;
 
   // All but the explanation, which is slow.
-  Json Query(const planning::PlannedQuery& query) const;
+  Json Query(const plan::PlannedQuery& query) const;
 
  private:
   Window Present() const { return snapshot_.Present(node_.calendar().Current()); }
-  Json Summary(const planning::PlannedQuery& query) const;
+  Json Summary(const plan::PlannedQuery& query) const;
   Json StreamNodes() const;
-  Json Leaf(const planning::PlannedQuery& query, const dataflow::Leaf& leaf) const;
-  const planner::UsageBoard::Query* UsageOf(const planning::PlannedQuery& query) const;
+  Json Leaf(const plan::PlannedQuery& query, const bounds::Leaf& leaf) const;
+  const planner::UsageBoard::Query* UsageOf(const plan::PlannedQuery& query) const;
   const Config& config() const { return node_.context().cluster.config; }
 
   const planner::PlannerNode& node_;
   const ResultBoard& results_;
-  const planner::Snapshot& snapshot_;
-  const planning::Plan& plan_;
+  const control::Snapshot& snapshot_;
+  const plan::Plan& plan_;
 };
 
 }  // namespace needlepoint::api

@@ -3,8 +3,8 @@
 #include "api/attempts.h"
 #include "api/limits.h"
 #include "api/protocol.h"
+#include "delivery/log.h"
 #include "net/trace_clock.h"
-#include "planner/log.h"
 
 namespace needlepoint::api {
 namespace {
@@ -124,7 +124,7 @@ std::optional<absl::Status> Watcher::Take(Stream& stream, const ServerEvent& eve
   Place& place = stream.place;
   place.last_id = event.id;
   if (event.type.empty()) return TakeHeartbeat(stream, is_first);
-  const absl::StatusOr<planner::Position> position = planner::Position::Parse(event.id);
+  const absl::StatusOr<delivery::Position> position = delivery::Position::Parse(event.id);
   if (!position.ok()) return absl::InternalError("the answer is not a planner's");
   if (const auto behind = place.behind.find(position->query); behind != place.behind.end()) {
     if (--behind->second == 0) place.behind.erase(behind);

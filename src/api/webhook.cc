@@ -10,8 +10,8 @@
 namespace needlepoint::api {
 namespace {
 
-using planner::Position;
-using planner::Subscription;
+using delivery::Position;
+using delivery::Subscription;
 
 constexpr Nanos kPatience = 10 * kSecond;
 constexpr Nanos kPatiencePerEvent = 40 * kMillisecond;
@@ -151,7 +151,7 @@ void Webhook::Posted(size_t events, Nanos took, const absl::StatusOr<net::HttpRe
 void Webhook::Restart() {
   subscription_.reset();
   pending_.clear();
-  node_.context().environment.After(planner::kRetryDelay, [this] { Start(); });
+  node_.context().environment.After(control::kRetryDelay, [this] { Start(); });
 }
 
 }  // namespace needlepoint::api

@@ -3,10 +3,10 @@
 
 #include <deque>
 
+#include "delivery/subscription.h"
+#include "delivery/webhook_cursor.h"
 #include "net/http_client.h"
 #include "planner/planner_node.h"
-#include "planner/subscription.h"
-#include "planner/webhook_cursor.h"
 
 namespace needlepoint::api {
 
@@ -24,7 +24,7 @@ class Webhook {
   void Start();
 
  private:
-  void Subscribe(std::optional<planner::Position> position);
+  void Subscribe(std::optional<delivery::Position> position);
   void Pump();
   void ReadPage();
   void Post();
@@ -33,12 +33,12 @@ class Webhook {
 
   planner::PlannerNode& node_;
   const bool batched_;  // Each body is an array of events.
-  planner::WebhookCursor cursor_;
+  delivery::WebhookCursor cursor_;
   net::HttpClient client_;
   net::HttpRequest request_;
-  std::shared_ptr<planner::Subscription> subscription_;
-  std::deque<planner::Delivery> pending_;
-  planner::Position saved_;  // The last that the cursor was given.
+  std::shared_ptr<delivery::Subscription> subscription_;
+  std::deque<delivery::Delivery> pending_;
+  delivery::Position saved_;  // The last that the cursor was given.
   bool awaits_cursor_ = false;
   // Halved while the receiver rejects batches, to find the event at fault, or is too slow for them.
   size_t batch_events_;

@@ -7,7 +7,7 @@
 namespace needlepoint::api {
 namespace {
 
-using planner::TestResult;
+using control::TestResult;
 using testing::ElementsAre;
 
 TEST_F(ServerTest, AWebhookGetsEachEventInOrderDespiteFailures) {

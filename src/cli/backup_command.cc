@@ -4,14 +4,14 @@
 #include "base/time_format.h"
 #include "cli/inputs.h"
 #include "cli/standing_cluster.h"
-#include "launch/layout.h"
-#include "launch/roles.h"
-#include "launch/supervisor.h"
+#include "deploy/layout.h"
+#include "deploy/supervisor.h"
+#include "etcd/etcd_admin.h"
+#include "etcd/etcd_backup.h"
+#include "etcd/etcd_folder.h"
+#include "etcd/etcd_guard.h"
 #include "net/credentials.h"
-#include "store/etcd_admin.h"
-#include "store/etcd_backup.h"
-#include "store/etcd_folder.h"
-#include "store/etcd_guard.h"
+#include "node/roles.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -24,21 +24,21 @@ struct Options {
   std::optional<size_t> member;
 };
 
-absl::StatusOr<net::Tls> StoreTls(const launch::ClusterFile& cluster) {
+absl::StatusOr<net::Tls> StoreTls(const deploy::ClusterFile& cluster) {
   return net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual);
 }
 
 absl::Status Backup(const Options& options) {
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+  NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   NP_ASSIGN_OR_RETURN(std::string text, ReadFile(options.cluster.Path(), kMaxConfigBytes));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
-  const bool local = options.cluster.file.empty() && launch::IsLocalCluster(cluster);
-  const store::BackupHeader header{cluster.id, std::move(text), local,
-                                   FormatInstant(net::WallNow() / kSecond * kSecond)};
-  net::EventLoop loop;
+  const bool local = options.cluster.file.empty() && deploy::IsLocalCluster(cluster);
+  const etcd::BackupHeader header{cluster.id, std::move(text), local,
+                                  FormatInstant(net::WallNow() / kSecond * kSecond)};
+  runtime::EventLoop loop;
   loop.StopOnSignals();
-  NP_ASSIGN_OR_RETURN(const uint64_t bytes, store::SaveBackup(loop, cluster.EtcdOptionsOf(0, {}),
-                                                              tls, header, options.file));
+  NP_ASSIGN_OR_RETURN(const uint64_t bytes, etcd::SaveBackup(loop, cluster.EtcdOptionsOf(0, {}),
+                                                             tls, header, options.file));
   fmt::print("Saved the store and the cluster file to {}: {:.1f} MB.\n", options.file,
              static_cast<double>(bytes) / 1e6);
   return absl::OkStatus();
@@ -47,7 +47,7 @@ absl::Status Backup(const Options& options) {
 // The earlier data stays. Each member needs room for a copy and its log, and then more to start.
 absl::Status CheckRoom(const Options& options, const fs::path& folder, size_t members) {
   const uint64_t needed =
-      members * (fs::file_size(options.file) + store::kMinFreeBytes) + store::kMinFreeBytes;
+      members * (fs::file_size(options.file) + etcd::kMinFreeBytes) + etcd::kMinFreeBytes;
   const fs::path disk = fs::exists(folder) ? folder : folder.parent_path();
   if (fs::space(disk).available >= needed) return absl::OkStatus();
   return absl::UnavailableError(
@@ -56,25 +56,25 @@ absl::Status CheckRoom(const Options& options, const fs::path& folder, size_t me
                   needed >> 20, options.cluster.dir));
 }
 
-absl::Status RestoreMember(const Options& options, const launch::ClusterFile& cluster,
+absl::Status RestoreMember(const Options& options, const deploy::ClusterFile& cluster,
                            size_t member) {
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
-  const store::EtcdOptions etcd =
-      cluster.EtcdOptionsOf(member, launch::EtcdFolder(options.cluster.dir, member));
-  net::EventLoop loop;
-  store::EtcdAdmin admin(loop, etcd, tls);
-  const std::vector<store::MemberHealth> health = admin.Health();
+  const etcd::EtcdOptions etcd =
+      cluster.EtcdOptionsOf(member, deploy::EtcdFolder(options.cluster.dir, member));
+  runtime::EventLoop loop;
+  etcd::EtcdAdmin admin(loop, etcd, tls);
+  const std::vector<etcd::MemberHealth> health = admin.Health();
   for (size_t other = 0; other < health.size(); ++other) {
-    if (health[other] == store::MemberHealth::kDown) continue;
+    if (health[other] == etcd::MemberHealth::kDown) continue;
     return absl::FailedPreconditionError(
         fmt::format("etcd {} is running: stop every member before a restore", other));
   }
-  return store::RestoreBackup(loop, etcd, tls, options.file);
+  return etcd::RestoreBackup(loop, etcd, tls, options.file);
 }
 
 // A restore where the member does not run would seem to work, and change nothing.
 absl::Status CheckPlace(const fs::path& dir, size_t member) {
-  const fs::path folder = launch::EtcdFolder(dir, member);
+  const fs::path folder = deploy::EtcdFolder(dir, member);
   if (fs::exists(folder)) return absl::OkStatus();
   return BadInput(
       "etcd {} has not run in {}, so nothing was changed: check the host, --id and --dir. If it is "
@@ -82,8 +82,8 @@ absl::Status CheckPlace(const fs::path& dir, size_t member) {
       member, dir.string(), folder.string());
 }
 
-absl::Status RestoreDeployment(const Options& options, const store::BackupHeader& header) {
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+absl::Status RestoreDeployment(const Options& options, const etcd::BackupHeader& header) {
+  NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   if (cluster.id != header.cluster_id) {
     return BadInput("{} is of another cluster; its first line holds that cluster's file",
                     options.file);
@@ -94,7 +94,7 @@ absl::Status RestoreDeployment(const Options& options, const store::BackupHeader
                     cluster.etcd.size() - 1);
   }
   NP_RETURN_IF_ERROR(CheckPlace(options.cluster.dir, member));
-  NP_RETURN_IF_ERROR(CheckRoom(options, launch::EtcdFolder(options.cluster.dir, member), 1));
+  NP_RETURN_IF_ERROR(CheckRoom(options, deploy::EtcdFolder(options.cluster.dir, member), 1));
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, member));
   fmt::print("Restored etcd {} to {}. Start it first, with --dir {}, and then the other members.\n",
              member, header.time, options.cluster.dir);
@@ -102,8 +102,8 @@ absl::Status RestoreDeployment(const Options& options, const store::BackupHeader
 }
 
 // The folder must be empty, or hold the backup's own cluster.
-absl::Status CheckFolder(const Options& options, const store::BackupHeader& header) {
-  const launch::StateFolder folder{options.cluster.dir};
+absl::Status CheckFolder(const Options& options, const etcd::BackupHeader& header) {
+  const deploy::StateFolder folder{options.cluster.dir};
   const bool has_file = fs::exists(options.cluster.Path());
   if (!has_file && !header.local) {
     return BadInput("{} is of a deployment: give its cluster file with --cluster", options.file);
@@ -113,7 +113,7 @@ absl::Status CheckFolder(const Options& options, const store::BackupHeader& head
                     options.cluster.dir);
   }
   if (!has_file) return folder.CheckStoresAreOf(header.cluster_id);
-  const absl::StatusOr<launch::ClusterFile> earlier = options.cluster.Read();
+  const absl::StatusOr<deploy::ClusterFile> earlier = options.cluster.Read();
   if (!earlier.ok()) {
     return BadInput("{}\nCorrect that file, or move it away to restore the backup's",
                     std::string(earlier.status().message()));
@@ -129,10 +129,10 @@ absl::Status CheckFolder(const Options& options, const store::BackupHeader& head
 
 // `up` starts every switch of the file, and one that is new joins. So a later switch could count
 // the packets of one that it replaced, which the backup brings back.
-absl::Status RestoreSwitches(const fs::path& path, launch::ClusterFile cluster,
-                             const store::BackupHeader& header) {
-  using launch::SwitchEntry;
-  const auto saved = launch::ParseClusterFile(header.cluster_file, path);
+absl::Status RestoreSwitches(const fs::path& path, deploy::ClusterFile cluster,
+                             const etcd::BackupHeader& header) {
+  using deploy::SwitchEntry;
+  const auto saved = deploy::ParseClusterFile(header.cluster_file, path);
   if (!saved.ok()) return absl::OkStatus();  // An earlier release's may need the edits.
   std::vector<SwitchEntry> switches = saved->switches;
   for (const SwitchEntry& entry : cluster.switches) {
@@ -150,25 +150,25 @@ absl::Status RestoreSwitches(const fs::path& path, launch::ClusterFile cluster,
   }
   if (std::ranges::is_permutation(switches, cluster.switches)) return absl::OkStatus();
   cluster.switches = std::move(switches);
-  return launch::WriteClusterFile(std::move(cluster), path);
+  return deploy::WriteClusterFile(std::move(cluster), path);
 }
 
-absl::Status RestoreLocal(const Options& options, const store::BackupHeader& header) {
-  const launch::StateFolder folder{options.cluster.dir};
+absl::Status RestoreLocal(const Options& options, const etcd::BackupHeader& header) {
+  const deploy::StateFolder folder{options.cluster.dir};
   if (header.local) NP_RETURN_IF_ERROR(MakeFolder(folder.path));
   if (!fs::exists(folder.path)) return CheckFolder(options, header);
   NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));
   NP_RETURN_IF_ERROR(folder.CheckIsOwn());
   NP_RETURN_IF_ERROR(CheckFolder(options, header));
-  const size_t members = options.cluster.Read().value_or(launch::ClusterFile{}).etcd.size();
+  const size_t members = options.cluster.Read().value_or(deploy::ClusterFile{}).etcd.size();
   NP_RETURN_IF_ERROR(
-      CheckRoom(options, launch::EtcdFolder(folder.path, 0), std::max<size_t>(members, 1)));
+      CheckRoom(options, deploy::EtcdFolder(folder.path, 0), std::max<size_t>(members, 1)));
   NP_RETURN_IF_ERROR(folder.StopAll().status());
   // The folder's own file may have been edited since.
   if (!fs::exists(options.cluster.Path())) {
     NP_RETURN_IF_ERROR(ReplaceFile(options.cluster.Path(), header.cluster_file, Readers::kOwner));
   }
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+  NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   if (!fs::exists(cluster.StoreCredentials())) {
     NP_RETURN_IF_ERROR(net::IssueCredentials(cluster.StoreCredentials(), {}));
   }
@@ -176,7 +176,7 @@ absl::Status RestoreLocal(const Options& options, const store::BackupHeader& hea
   NP_RETURN_IF_ERROR(RestoreSwitches(options.cluster.Path(), cluster, header));
   // Or two of them could serve the old store until they hear of member 0.
   for (size_t other = 1; other < cluster.etcd.size(); ++other) {
-    store::SetDataAside(cluster.EtcdOptionsOf(other, launch::EtcdFolder(folder.path, other)));
+    etcd::SetDataAside(cluster.EtcdOptionsOf(other, deploy::EtcdFolder(folder.path, other)));
   }
   fmt::print("Restored the store to {}.\n", header.time);
   std::fflush(stdout);
@@ -185,7 +185,7 @@ absl::Status RestoreLocal(const Options& options, const store::BackupHeader& hea
 }
 
 absl::Status Restore(const Options& options) {
-  NP_ASSIGN_OR_RETURN(const store::BackupHeader header, store::CheckBackup(options.file));
+  NP_ASSIGN_OR_RETURN(const etcd::BackupHeader header, etcd::CheckBackup(options.file));
   return options.cluster.file.empty() ? RestoreLocal(options, header)
                                       : RestoreDeployment(options, header);
 }

@@ -57,10 +57,10 @@ std::vector<Assignment> ScheduleAsRun(const Workload& workload, reference::Answe
 
 // A scenario's truth may be for the run's own start, or for the start that the scenario has by
 // itself. A line counts from the later of them that it does not precede.
-absl::StatusOr<std::function<Window(Window)>> MoveToRun(launch::InputOptions inputs) {
+absl::StatusOr<std::function<Window(Window)>> MoveToRun(deploy::InputOptions inputs) {
   const std::optional<Window> run = std::exchange(inputs.first_window, std::nullopt);
   if (!run || inputs.scenario.empty()) return std::function<Window(Window)>(std::identity());
-  NP_ASSIGN_OR_RETURN(const auto scenario, launch::LoadScenario(inputs));
+  NP_ASSIGN_OR_RETURN(const auto scenario, deploy::LoadScenario(inputs));
   const Window own = scenario->traffic().timeline.AtOrAfter(reference::kAllWindows.first);
   return std::function([own, run = *run](Window window) {
     const bool from_run = window < own || (own <= run && run <= window);

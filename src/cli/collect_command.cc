@@ -13,11 +13,11 @@ struct Options {
 
 absl::Status Collect(const Options& options) {
   const Nanos began = net::SteadyNow();
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
+  NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   NP_RETURN_IF_ERROR(CheckApart(options.recording.out, options.cluster.Path()));
   NP_RETURN_IF_ERROR(CheckApart(options.recording.stats, options.cluster.Path()));
   NP_ASSIGN_OR_RETURN(const auto self,
-                      launch::Participant::Join(cluster, {messages::Role::kConductor, 0}));
+                      node::Participant::Join(cluster, {protocol::Role::kConductor, 0}));
   self->loop().StopOnSignals();
   Recording recording(options.recording, cluster);
   NP_RETURN_IF_ERROR(recording.OpenFiles());

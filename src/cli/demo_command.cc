@@ -27,7 +27,7 @@ absl::Status Demo(Options options) {
   const TemporaryFolder folder;
   options.cluster.inputs.scenario = folder.path() / "demo.toml";
   NP_RETURN_IF_ERROR(ReplaceFile(options.cluster.inputs.scenario, kDemoScenario));
-  NP_ASSIGN_OR_RETURN(const auto scenario, launch::LoadScenario(options.cluster.inputs));
+  NP_ASSIGN_OR_RETURN(const auto scenario, deploy::LoadScenario(options.cluster.inputs));
   fmt::print(stderr,
              "Starting {} switches and {} stream nodes, with queries for SYN floods, slow\n"
              "connections and suddenly popular hosts. Results with rows follow. Ctrl-C stops.\n",

@@ -12,7 +12,7 @@ struct Options {
 
 absl::Status Drain(const Options& options) {
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
-  NP_ASSIGN_OR_RETURN(const planner::Answer answer, client->Change(options.request));
+  NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(options.request));
   const auto& [drain, undrain] = std::tie(options.request.drain, options.request.undrain);
   if (options.remote.json) {
     return Print(api::Dump({{"from", answer.from}, {"drained", drain}, {"undrained", undrain}}) +

@@ -1,29 +1,29 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/inputs.h"
-#include "launch/supervisor.h"
+#include "deploy/supervisor.h"
 #include "net/socket.h"
 
 namespace needlepoint::cli {
 namespace {
 
 absl::Status Host(const ClusterChoice& choice, const std::string& name) {
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, choice.Read());
-  std::vector<launch::NodeName> nodes = launch::ListNodes(cluster);
-  std::erase_if(nodes, [&](const launch::NodeName& node) { return node.address.host != name; });
+  NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, choice.Read());
+  std::vector<deploy::NodeName> nodes = deploy::ListNodes(cluster);
+  std::erase_if(nodes, [&](const deploy::NodeName& node) { return node.address.host != name; });
   if (nodes.empty()) return BadInput("{} puts no node on {}", choice.Path().string(), name);
   const bool only_switches = std::ranges::all_of(
-      nodes, [](const launch::NodeName& node) { return node.role == "switch"; });
+      nodes, [](const deploy::NodeName& node) { return node.role == "switch"; });
   NP_RETURN_IF_ERROR(
       net::LoadTls(cluster.credentials, only_switches ? net::TlsUse::kNodes : net::TlsUse::kMutual)
           .status());
-  net::EventLoop loop;
+  runtime::EventLoop loop;
   loop.StopOnSignals();
-  const launch::StateFolder folder{choice.dir};
-  launch::Supervisor supervisor(loop, {.cluster_file = choice.Path(),
+  const deploy::StateFolder folder{choice.dir};
+  deploy::Supervisor supervisor(loop, {.cluster_file = choice.Path(),
                                        .folder = folder,
                                        .may_restart = [](auto&, int) { return true; }});
-  for (const launch::NodeName& node : nodes) {
+  for (const deploy::NodeName& node : nodes) {
     NP_RETURN_IF_ERROR(supervisor.Start(node));
     spdlog::info("started {}; its log is {}", node.ToString(), folder.Log(node).string());
   }

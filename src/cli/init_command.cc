@@ -2,12 +2,12 @@
 #include <set>
 
 #include "base/time_format.h"
+#include "capture/captures.h"
 #include "cli/local_cluster.h"
-#include "launch/layout.h"
-#include "launch/node_name.h"
-#include "launch/packing.h"
+#include "deploy/layout.h"
+#include "deploy/node_name.h"
+#include "deploy/packing.h"
 #include "net/credentials.h"
-#include "packet/captures.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -19,7 +19,7 @@ constexpr char kCredentialsFolder[] = "credentials";
 struct Options {
   ClusterOptions cluster{.speed = 1, .threads = 1};
   std::string out;
-  launch::Hosts hosts;
+  deploy::Hosts hosts;
   std::vector<std::string> live;  // NAME=HOST/INTERFACE
   double packets_per_thread = 0;  // A second. Given only to pack switches by load.
   uint16_t base_port = 7'400;
@@ -28,12 +28,12 @@ struct Options {
 };
 
 // Fills in the switches' hosts too.
-absl::StatusOr<launch::ClusterFile> DescribeLiveCluster(Options& options) {
-  NP_RETURN_IF_ERROR(launch::LoadQueries(options.cluster.inputs, nullptr).status());
-  launch::Inputs inputs;
-  NP_ASSIGN_OR_RETURN(inputs.config, launch::LoadConfig(options.cluster.inputs, nullptr));
-  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
-                      launch::DescribeCluster(options.cluster.inputs, inputs, /*standing=*/true));
+absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(Options& options) {
+  NP_RETURN_IF_ERROR(deploy::LoadQueries(options.cluster.inputs, nullptr).status());
+  deploy::Inputs inputs;
+  NP_ASSIGN_OR_RETURN(inputs.config, deploy::LoadConfig(options.cluster.inputs, nullptr));
+  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster,
+                      deploy::DescribeCluster(options.cluster.inputs, inputs, /*standing=*/true));
   for (const std::string& text : options.live) {
     const size_t equals = text.find('=');
     const size_t slash = text.find('/', equals);
@@ -44,24 +44,24 @@ absl::StatusOr<launch::ClusterFile> DescribeLiveCluster(Options& options) {
     options.hosts.switches.push_back(text.substr(equals + 1, slash - equals - 1));
   }
   std::vector<std::string> names;
-  std::ranges::transform(cluster.switches, std::back_inserter(names), &launch::SwitchEntry::name);
-  NP_RETURN_IF_ERROR(launch::CheckNamesOfSwitches(cluster.config, names));
+  std::ranges::transform(cluster.switches, std::back_inserter(names), &deploy::SwitchEntry::name);
+  NP_RETURN_IF_ERROR(deploy::CheckNamesOfSwitches(cluster.config, names));
   for (const Topology::Switch& at : MakeTopology(cluster.config, names).switches)
     NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(at));
   return cluster;
 }
 
-absl::Status PackSwitches(Options& options, launch::ClusterFile& cluster) {
-  NP_ASSIGN_OR_RETURN(const auto scenario, launch::LoadScenario(options.cluster.inputs));
+absl::Status PackSwitches(Options& options, deploy::ClusterFile& cluster) {
+  NP_ASSIGN_OR_RETURN(const auto scenario, deploy::LoadScenario(options.cluster.inputs));
   if (!scenario) return BadInput("--pack needs a scenario, as only that tells the switches' loads");
-  std::vector<double> loads = launch::PeakLoads(*scenario);
+  std::vector<double> loads = deploy::PeakLoads(*scenario);
   for (size_t i = 0; i < loads.size(); ++i) {
     loads[i] *= cluster.speed;
     const double threads = std::ceil(loads[i] / options.packets_per_thread);
     cluster.switches[i].threads =
         static_cast<int64_t>(std::clamp<double>(threads, 1, kMaxDefaultThreads));
   }
-  launch::Packing packing = launch::PackByLoad(loads, options.hosts.switches);
+  deploy::Packing packing = deploy::PackByLoad(loads, options.hosts.switches);
   options.hosts.switches = std::move(packing.hosts);
   fmt::print("At their peaks, the switches give a host up to {:.3g} million packets a second.\n",
              packing.heaviest_share / 1e6);
@@ -69,7 +69,7 @@ absl::Status PackSwitches(Options& options, launch::ClusterFile& cluster) {
 }
 
 // Inputs under the cluster file's folder move with it.
-void MakePathsRelative(launch::ClusterFile& cluster, const fs::path& folder) {
+void MakePathsRelative(deploy::ClusterFile& cluster, const fs::path& folder) {
   const auto shorten = [&](std::string& path) {
     const fs::path relative = fs::path(path).lexically_relative(folder);
     if (!relative.empty() && *relative.begin() != "..") path = relative;
@@ -77,7 +77,7 @@ void MakePathsRelative(launch::ClusterFile& cluster, const fs::path& folder) {
   shorten(cluster.inputs.queries);
   shorten(cluster.inputs.train);
   shorten(cluster.inputs.scenario);
-  for (launch::SwitchEntry& node : cluster.switches) shorten(node.capture);
+  for (deploy::SwitchEntry& node : cluster.switches) shorten(node.capture);
 }
 
 absl::Status Init(Options options) {
@@ -85,7 +85,7 @@ absl::Status Init(Options options) {
   if (options.live.empty() == options.hosts.switches.empty()) {
     return BadInput("give either --switch-hosts, with a scenario or captures, or --switch");
   }
-  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
+  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster,
                       options.live.empty() ? PrepareCluster(options.cluster, /*standing=*/true)
                                            : DescribeLiveCluster(options));
   if (options.packets_per_thread > 0) NP_RETURN_IF_ERROR(PackSwitches(options, cluster));
@@ -96,7 +96,7 @@ absl::Status Init(Options options) {
   cluster.election_timeout = options.election_milliseconds * kMillisecond;
   cluster.credentials = kCredentialsFolder;
   NP_RETURN_IF_ERROR(
-      launch::PlaceNodes(cluster, options.hosts, launch::PortsFrom(options.base_port)));
+      deploy::PlaceNodes(cluster, options.hosts, deploy::PortsFrom(options.base_port)));
   NP_RETURN_IF_ERROR(cluster.Validate());
   std::set<std::string> hosts;
   for (const net::Address& address : cluster.AllAddresses()) hosts.insert(address.host);
@@ -104,13 +104,13 @@ absl::Status Init(Options options) {
   MakePathsRelative(cluster, folder);
   NP_RETURN_IF_ERROR(
       net::IssueCredentials(folder / kCredentialsFolder, {hosts.begin(), hosts.end()}));
-  NP_RETURN_IF_ERROR(launch::WriteClusterFile(cluster, options.out));
+  NP_RETURN_IF_ERROR(deploy::WriteClusterFile(cluster, options.out));
   fmt::print(
       "Wrote {0} for {1} nodes on {2} hosts. Copy it, its inputs and {3}/ (less {4}) to each "
       "host.\n"
       "A host that runs only switches gets {3}/{5}/ as its {3}/. Then run on each:\n"
       "  needlepoint host --cluster {0} --name HOST --dir STATE\n",
-      options.out, launch::ListNodes(cluster).size(), hosts.size(), kCredentialsFolder,
+      options.out, deploy::ListNodes(cluster).size(), hosts.size(), kCredentialsFolder,
       net::kAuthorityKeyFile, net::kSwitchFolder);
   return absl::OkStatus();
 }

@@ -4,7 +4,7 @@
 
 namespace needlepoint::cli {
 
-void AddInputOptions(CLI::App& command, launch::InputOptions& options) {
+void AddInputOptions(CLI::App& command, deploy::InputOptions& options) {
   const auto path = [&](const std::string& name, std::string& value, const std::string& type,
                         const std::string& description) {
     return command.add_option(name, value, description)->type_name(type)->group("Inputs");
@@ -27,16 +27,16 @@ void AddInputOptions(CLI::App& command, launch::InputOptions& options) {
 }
 
 std::filesystem::path ClusterChoice::Path() const {
-  return file.empty() ? std::filesystem::path(dir) / launch::kClusterFileName
+  return file.empty() ? std::filesystem::path(dir) / deploy::kClusterFileName
                       : std::filesystem::path(file);
 }
 
-absl::StatusOr<launch::ClusterFile> ClusterChoice::Read() const {
+absl::StatusOr<deploy::ClusterFile> ClusterChoice::Read() const {
   if (file.empty() && !std::filesystem::exists(Path())) {
     return absl::NotFoundError(
         fmt::format("there is no cluster in {}; `needlepoint up` starts one", dir));
   }
-  return launch::ReadClusterFile(Path());
+  return deploy::ReadClusterFile(Path());
 }
 
 std::string Variable(const char* name) {

@@ -1,4 +1,4 @@
-// Options that several commands share. launch/inputs.h and launch/cluster_file.h load what they
+// Options that several commands share. deploy/inputs.h and deploy/cluster_file.h load what they
 // name.
 #pragma once
 
@@ -6,14 +6,14 @@
 #include <string>
 
 #include "cli/command.h"
-#include "launch/cluster_file.h"
-#include "launch/inputs.h"
+#include "deploy/cluster_file.h"
+#include "deploy/inputs.h"
 
 namespace needlepoint::cli {
 
 // --queries, --traces, --train, --scenario, --windows, --seed, --first-window, --config and
 // --strategy. `options` must outlive the parsing.
-void AddInputOptions(CLI::App& command, launch::InputOptions& options);
+void AddInputOptions(CLI::App& command, deploy::InputOptions& options);
 
 inline constexpr char kDirVariable[] = "NEEDLEPOINT_DIR";
 inline constexpr char kClusterVariable[] = "NEEDLEPOINT_CLUSTER";
@@ -23,7 +23,7 @@ struct ClusterChoice {
   std::string dir = ".needlepoint";
   std::string file;  // Replaces the cluster file in `dir`.
 
-  absl::StatusOr<launch::ClusterFile> Read() const;
+  absl::StatusOr<deploy::ClusterFile> Read() const;
   std::filesystem::path Path() const;
 };
 

@@ -3,15 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "capture/captures.h"
 #include "cli/output_file.h"
 #include "cli/standing_cluster.h"
-#include "launch/await_webhooks.h"
-#include "launch/layout.h"
-#include "launch/supervisor.h"
-#include "packet/captures.h"
+#include "delivery/webhook_cursor.h"
+#include "deploy/layout.h"
+#include "deploy/supervisor.h"
+#include "etcd/etcd_guard.h"
 #include "packet/timeline.h"
-#include "planner/webhook_cursor.h"
-#include "store/etcd_guard.h"
+#include "replay/await_webhooks.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -20,35 +20,35 @@ constexpr double kMaxSpeed = 1e6;
 constexpr int kMaxRestarts = 3;  // Of each node.
 
 // `posted` says whether the webhooks got every event; the results are whole either way.
-absl::Status Conduct(launch::ClusterFile& cluster, const std::string& dir, Recording& recording,
+absl::Status Conduct(deploy::ClusterFile& cluster, const std::string& dir, Recording& recording,
                      absl::Status& posted) {
   const TemporaryFolder temporary;
-  const launch::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
+  const deploy::StateFolder folder{dir.empty() ? temporary.path() : std::filesystem::path(dir)};
   NP_RETURN_IF_ERROR(MakeFolder(folder.path));
   NP_ASSIGN_OR_RETURN(std::optional<Turn> turn, TakeTurn(folder));
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
-  NP_RETURN_IF_ERROR(launch::CreateLocalCluster(cluster, folder.path, ports));
+  NP_RETURN_IF_ERROR(deploy::CreateLocalCluster(cluster, folder.path, ports));
   NP_RETURN_IF_ERROR(recording.OpenFiles());
   NP_ASSIGN_OR_RETURN(const auto self,
-                      launch::Participant::Join(cluster, {messages::Role::kConductor, 0}));
+                      node::Participant::Join(cluster, {protocol::Role::kConductor, 0}));
   self->loop().StopOnSignals();
   // A replay without a clock is meant to be complete, and only a stream node loses nothing by
   // dying.
-  const auto may_restart = [&](const launch::NodeName& node, int restarts) {
+  const auto may_restart = [&](const deploy::NodeName& node, int restarts) {
     return self->start().wall != 0 && restarts < kMaxRestarts &&
-           (cluster.speed > 0 || node.role == RoleName(messages::Role::kStream));
+           (cluster.speed > 0 || node.role == RoleName(protocol::Role::kStream));
   };
-  launch::Supervisor supervisor(self->loop(),
-                                {.cluster_file = folder.path / launch::kClusterFileName,
+  deploy::Supervisor supervisor(self->loop(),
+                                {.cluster_file = folder.path / deploy::kClusterFileName,
                                  .folder = folder,
                                  .may_restart = may_restart});
-  for (const launch::NodeName& node : launch::ListNodes(cluster)) {
+  for (const deploy::NodeName& node : deploy::ListNodes(cluster)) {
     NP_RETURN_IF_ERROR(supervisor.Start(node));
   }
   turn.reset();
   NP_RETURN_IF_ERROR(recording.Follow(*self));
-  posted = launch::AwaitWebhooks(*self);
+  posted = replay::AwaitWebhooks(*self);
   return absl::OkStatus();
 }
 
@@ -68,16 +68,15 @@ void AddClusterInputs(CLI::App& command, ClusterOptions& options) {
       ->type_name("N");
 }
 
-absl::Status ClaimFolder(const launch::StateFolder& folder) {
+absl::Status ClaimFolder(const deploy::StateFolder& folder) {
   NP_RETURN_IF_ERROR(folder.Claim());
-  if (std::filesystem::space(folder.path).available >= store::kMinFreeBytes)
-    return absl::OkStatus();
+  if (std::filesystem::space(folder.path).available >= etcd::kMinFreeBytes) return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("the store needs {} MB free in {}: choose another --dir",
-                  store::kMinFreeBytes >> 20, folder.path.string()));
+                  etcd::kMinFreeBytes >> 20, folder.path.string()));
 }
 
-absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing) {
+absl::StatusOr<deploy::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing) {
   if (!(options.speed >= 0 && options.speed <= kMaxSpeed) || (standing && options.speed == 0)) {
     return BadInput("--speed must be above 0 and at most {}", kMaxSpeed);
   }
@@ -88,17 +87,17 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
   ProgressLine progress;
   progress.Show("Reading the inputs");
   // A scenario's own queries are sound, and slow to draw.
-  NP_RETURN_IF_ERROR(launch::LoadQueries(options.inputs, nullptr).status());
+  NP_RETURN_IF_ERROR(deploy::LoadQueries(options.inputs, nullptr).status());
   if (!options.inputs.train.empty())
     NP_RETURN_IF_ERROR(ListCaptures(options.inputs.train).status());
-  NP_ASSIGN_OR_RETURN(const launch::Inputs inputs, launch::LoadInputs(options.inputs));
-  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster,
-                      launch::DescribeCluster(options.inputs, inputs, standing));
+  NP_ASSIGN_OR_RETURN(const deploy::Inputs inputs, deploy::LoadInputs(options.inputs));
+  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster,
+                      deploy::DescribeCluster(options.inputs, inputs, standing));
   progress.Clear();
   LogSkippedWindows(cluster.timeline);
   cluster.speed = options.speed;
   const int64_t fair_share = CoreCount() / cluster.switches.size();
-  for (launch::SwitchEntry& node : cluster.switches) {
+  for (deploy::SwitchEntry& node : cluster.switches) {
     node.threads = options.threads != 0 ? options.threads
                                         : std::clamp<int64_t>(fair_share, 1, kMaxDefaultThreads);
   }
@@ -108,14 +107,14 @@ absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options
 absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& recording_options,
                       const std::string& dir) {
   const Nanos began = net::SteadyNow();
-  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster, PrepareCluster(options, /*standing=*/false));
+  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster, PrepareCluster(options, /*standing=*/false));
   if (options.inputs.queries.empty() && options.inputs.scenario.empty()) {
     return BadInput("there are no queries: give --queries PATH");
   }
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.out, options.inputs));
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.stats, options.inputs));
   cluster.scratch = true;
-  if (!planner::WebhookUrls(cluster.config).empty()) {
+  if (!delivery::WebhookUrls(cluster.config).empty()) {
     spdlog::warn("this replay's alerts go to the webhooks");
   }
   Recording recording(recording_options, cluster);

@@ -3,14 +3,14 @@
 
 #include "cli/inputs.h"
 #include "cli/recording.h"
-#include "launch/supervisor.h"
+#include "deploy/supervisor.h"
 
 namespace needlepoint::cli {
 
 inline constexpr int64_t kMaxDefaultThreads = 8;  // Of a switch; a scenario has no more lanes.
 
 struct ClusterOptions {
-  launch::InputOptions inputs;
+  deploy::InputOptions inputs;
   double speed = 0;
   int64_t threads = 0;  // For each switch; 0 shares out this machine's cores.
 };
@@ -21,7 +21,7 @@ void AddSpeedOption(CLI::App& command, ClusterOptions& options);
 void AddClusterInputs(CLI::App& command, ClusterOptions& options);
 
 // Checks the inputs, so that no process is started for bad ones. The nodes have no addresses yet.
-absl::StatusOr<launch::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing);
+absl::StatusOr<deploy::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing);
 
 // Starts a cluster in `dir`, or in a temporary folder if that is empty, records its windows, and
 // stops it.
@@ -30,6 +30,6 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
 
 // Readies the folder for a new cluster, whose store would wait for ever on a disk without room.
 // The caller has taken its turn.
-absl::Status ClaimFolder(const launch::StateFolder& folder);
+absl::Status ClaimFolder(const deploy::StateFolder& folder);
 
 }  // namespace needlepoint::cli

@@ -7,10 +7,10 @@
 namespace needlepoint::cli {
 namespace {
 
-using launch::ClusterFile;
-using launch::SwitchEntry;
-using messages::Role;
-using planning::Verdict;
+using allocate::Verdict;
+using deploy::ClusterFile;
+using deploy::SwitchEntry;
+using protocol::Role;
 
 // A node that is down or removed keeps its address, though its port is free.
 absl::StatusOr<net::Address> FreeAddress(const ClusterFile& cluster, net::PortReservations& ports) {
@@ -41,7 +41,7 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
 
 // The process comes first, so that it is ready for its first window. If it is new it joins by
 // itself, and the request then only learns the outcome.
-absl::StatusOr<planner::Answer> StartAndJoin(StandingCluster& standing, const SwitchEntry& entry,
+absl::StatusOr<control::Answer> StartAndJoin(StandingCluster& standing, const SwitchEntry& entry,
                                              const SubmitNodes& submit) {
   const absl::Status started = standing.Start(Role::kSwitch, {entry.name});
   if (!absl::IsDeadlineExceeded(started)) NP_RETURN_IF_ERROR(started);
@@ -51,18 +51,18 @@ absl::StatusOr<planner::Answer> StartAndJoin(StandingCluster& standing, const Sw
 
 }  // namespace
 
-absl::StatusOr<planner::Answer> AddLocalStreams(const std::string& dir, int64_t count,
+absl::StatusOr<control::Answer> AddLocalStreams(const std::string& dir, int64_t count,
                                                 const SubmitNodes& submit) {
   NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn({dir}));
   NP_ASSIGN_OR_RETURN(const auto standing, StandingCluster::Open({dir}));
   NP_RETURN_IF_ERROR(standing->FollowPlans());
   net::PortReservations ports;
-  std::vector<planner::NodeChange> nodes;
+  std::vector<control::NodeChange> nodes;
   while (std::ssize(nodes) < count) {
     NP_ASSIGN_OR_RETURN(const net::Address address, FreeAddress(standing->cluster(), ports));
     nodes.push_back({.role = Role::kStream, .address = address.ToString()});
   }
-  NP_ASSIGN_OR_RETURN(planner::Answer answer, submit(nodes));
+  NP_ASSIGN_OR_RETURN(control::Answer answer, submit(nodes));
   std::set<std::string> added;
   for (const Verdict& verdict : answer.verdicts) added.insert(verdict.name);
   NP_RETURN_IF_ERROR(standing->FollowPlans());
@@ -72,7 +72,7 @@ absl::StatusOr<planner::Answer> AddLocalStreams(const std::string& dir, int64_t 
   return answer;
 }
 
-absl::StatusOr<planner::Answer> AddLocalSwitch(const std::string& dir, SwitchEntry entry,
+absl::StatusOr<control::Answer> AddLocalSwitch(const std::string& dir, SwitchEntry entry,
                                                const SubmitNodes& submit) {
   NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn({dir}));
   NP_ASSIGN_OR_RETURN(const auto standing, StandingCluster::Open({dir}));
@@ -89,13 +89,13 @@ absl::StatusOr<planner::Answer> AddLocalSwitch(const std::string& dir, SwitchEnt
     return BadInput("switch {} is running with other settings: remove it, and let it stop",
                     entry.name);
   }
-  if (changed) NP_RETURN_IF_ERROR(launch::WriteClusterFile(file, choice.Path()));
+  if (changed) NP_RETURN_IF_ERROR(deploy::WriteClusterFile(file, choice.Path()));
   NP_ASSIGN_OR_RETURN(const auto grown, StandingCluster::Open({dir}));
-  absl::StatusOr<planner::Answer> answer = StartAndJoin(*grown, entry, submit);
+  absl::StatusOr<control::Answer> answer = StartAndJoin(*grown, entry, submit);
   // Without an answer from the planners, it may have joined.
   if (answer.ok() ? answer->verdicts.at(0).kind == Verdict::Kind::kRefused
                   : !absl::IsUnavailable(answer.status())) {
-    if (changed) NP_RETURN_IF_ERROR(launch::WriteClusterFile(before, choice.Path()));
+    if (changed) NP_RETURN_IF_ERROR(deploy::WriteClusterFile(before, choice.Path()));
     return answer;
   }
   grown->Keep();

@@ -4,8 +4,8 @@
 namespace needlepoint::cli {
 namespace {
 
-using messages::Role;
-using planning::Verdict;
+using allocate::Verdict;
+using protocol::Role;
 
 constexpr int64_t kMaxCount = 1'024;
 
@@ -13,7 +13,7 @@ struct Options {
   Remote remote;
   std::string role;
   std::vector<std::string> words;
-  launch::SwitchEntry entry;
+  deploy::SwitchEntry entry;
   int64_t count = 1;
 };
 
@@ -31,7 +31,7 @@ std::string Describe(const std::string& role, const Verdict& verdict) {
 }
 
 // Fails if a node was refused or not found; the others take effect.
-absl::Status Report(const Options& options, const planner::Answer& answer) {
+absl::Status Report(const Options& options, const control::Answer& answer) {
   absl::Status status;
   std::string text;
   for (const Verdict& verdict : answer.verdicts) {
@@ -47,11 +47,11 @@ absl::Status Report(const Options& options, const planner::Answer& answer) {
   return status;
 }
 
-absl::StatusOr<planner::Answer> AddHere(const Options& options, const SubmitNodes& submit) {
+absl::StatusOr<control::Answer> AddHere(const Options& options, const SubmitNodes& submit) {
   const std::optional<std::string> dir = options.remote.LocalDir();
   if (!dir) return BadInput("give the new node's address, as HOST:PORT");
   if (RoleOf(options) == Role::kStream) return AddLocalStreams(*dir, options.count, submit);
-  launch::SwitchEntry entry = options.entry;
+  deploy::SwitchEntry entry = options.entry;
   entry.name = options.words[0];
   return AddLocalSwitch(*dir, entry, submit);
 }
@@ -71,10 +71,10 @@ absl::Status Add(const Options& options) {
     return BadInput("--count is for stream nodes that start here, with no address");
   }
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
-  const SubmitNodes submit = [&client](std::vector<planner::NodeChange> nodes) {
+  const SubmitNodes submit = [&client](std::vector<control::NodeChange> nodes) {
     return client->Change({.nodes = std::move(nodes)});
   };
-  std::vector<planner::NodeChange> nodes;
+  std::vector<control::NodeChange> nodes;
   for (size_t i = is_switch ? 1 : 0; i < words.size(); ++i) {
     nodes.push_back({RoleOf(options), is_switch ? words[0] : "", words[i], options.entry.site});
   }
@@ -88,7 +88,7 @@ absl::Status Remove(const Options& options) {
     request.nodes.push_back({.role = RoleOf(options), .id = id, .remove = true});
   }
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
-  NP_ASSIGN_OR_RETURN(const planner::Answer answer, client->Change(request));
+  NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(request));
   return Report(options, answer);
 }
 

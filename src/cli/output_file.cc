@@ -1,13 +1,13 @@
 #include "cli/output_file.h"
 
 #include "base/file.h"
-#include "packet/captures.h"
+#include "capture/captures.h"
 #include "query/compile.h"
 
 namespace needlepoint::cli {
 namespace {
 
-absl::StatusOr<std::vector<std::string>> ListInputFiles(const launch::InputOptions& inputs) {
+absl::StatusOr<std::vector<std::string>> ListInputFiles(const deploy::InputOptions& inputs) {
   std::vector<std::string> files = {inputs.scenario, inputs.config};
   if (!inputs.queries.empty()) {
     NP_ASSIGN_OR_RETURN(const auto sources, query::ReadSources(inputs.queries));
@@ -25,7 +25,7 @@ absl::StatusOr<std::vector<std::string>> ListInputFiles(const launch::InputOptio
 
 }  // namespace
 
-absl::Status CheckNotAnInput(const std::string& path, const launch::InputOptions& inputs) {
+absl::Status CheckNotAnInput(const std::string& path, const deploy::InputOptions& inputs) {
   std::error_code absent;
   if (!std::filesystem::is_regular_file(path, absent)) return absl::OkStatus();
   NP_ASSIGN_OR_RETURN(const std::vector<std::string> files, ListInputFiles(inputs));

@@ -4,12 +4,12 @@
 #include <fstream>
 #include <string>
 
-#include "launch/inputs.h"
+#include "deploy/inputs.h"
 
 namespace needlepoint::cli {
 
 // Bad input if writing to `path` would destroy a file that the run reads.
-absl::Status CheckNotAnInput(const std::string& path, const launch::InputOptions& inputs);
+absl::Status CheckNotAnInput(const std::string& path, const deploy::InputOptions& inputs);
 
 // Bad input if both name one file, which need not exist yet.
 absl::Status CheckApart(const std::string& output, const std::string& other);

@@ -14,7 +14,7 @@
 namespace needlepoint::cli {
 namespace {
 
-using planning::Verdict;
+using allocate::Verdict;
 
 absl::StatusOr<std::vector<query::SourceFile>> ReadAll(const std::vector<std::string>& paths) {
   std::vector<query::SourceFile> sources;
@@ -60,7 +60,7 @@ std::string OutcomeText(const Verdict& verdict) {
   return "no such query";
 }
 
-std::string AnswerText(const planner::Answer& answer, const ChangeOptions& options) {
+std::string AnswerText(const control::Answer& answer, const ChangeOptions& options) {
   std::string text;
   size_t hidden = 0;
   for (size_t i = 0; i < answer.verdicts.size(); ++i) {
@@ -78,7 +78,7 @@ std::string AnswerText(const planner::Answer& answer, const ChangeOptions& optio
   return text;
 }
 
-absl::Status StatusOf(const planner::Answer& answer) {
+absl::Status StatusOf(const control::Answer& answer) {
   const auto count = [&](Verdict::Kind kind) {
     return std::ranges::count(answer.verdicts, kind, &Verdict::kind);
   };
@@ -142,7 +142,7 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
     request.sources = std::move(loaded.sources);
   }
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
-  NP_ASSIGN_OR_RETURN(const planner::Answer answer,
+  NP_ASSIGN_OR_RETURN(const control::Answer answer,
                       options.dry_run ? client->DryRun(request) : client->Change(request));
   NP_RETURN_IF_ERROR(Print(options.remote.json ? api::Dump(api::AnswerJson(answer)) + '\n'
                                                : AnswerText(answer, options)));
@@ -151,7 +151,7 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
 
 absl::Status RunQuery(const ChangeOptions& options) {
   const std::string name =
-      std::string(planner::kRunNamePrefix) + net::RandomHex(planner::kRunNameBytes);
+      std::string(control::kRunNamePrefix) + net::RandomHex(control::kRunNameBytes);
   NP_ASSIGN_OR_RETURN(std::vector<query::SourceFile> sources, ReadAll(options.paths));
   sources.push_back({"-e", WrapExpression(name, options.expression)});
   NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(sources));
@@ -162,7 +162,7 @@ absl::Status RunQuery(const ChangeOptions& options) {
   request.sources = {{"-e", query->text}};
   NP_RETURN_IF_ERROR(CheckEncoding({request.sources, {*query}}));
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
-  NP_ASSIGN_OR_RETURN(const planner::Answer answer, client->Change(request));
+  NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(request));
   fmt::print(stderr, "{}", AnswerText(answer, options));
   NP_RETURN_IF_ERROR(StatusOf(answer));
   int64_t printed = 0;

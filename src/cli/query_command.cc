@@ -2,7 +2,7 @@
 #include "cli/query_changes.h"
 #include "cli/result_text.h"
 #include "cli/text_table.h"
-#include "planning/warnings.h"
+#include "split/warnings.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -67,7 +67,7 @@ absl::Status Check(const ChangeOptions& options) {
   for (const query::Query& query : loaded.queries) {
     Json& entry = list.emplace_back(Json{{"name", query.name}, {"labels", query.labels}});
     entry["keys"] = entry["values"] = entry["warnings"] = Json::array();
-    for (const std::string& warning : planning::WarningsFor(query)) {
+    for (const std::string& warning : split::WarningsFor(query)) {
       entry["warnings"].push_back(warning);
       warnings += fmt::format("warning: {}: {}\n", query.name, warning);
     }

@@ -58,10 +58,10 @@ absl::Status Recording::OpenFiles() {
   return OpenOutput(options_.out, out_);
 }
 
-absl::Status Recording::Follow(launch::Participant& self, int64_t windows) {
+absl::Status Recording::Follow(node::Participant& self, int64_t windows) {
   progress_.Show("Starting the cluster and planning");
-  NP_ASSIGN_OR_RETURN(net::Cluster cluster, self.AwaitCluster());
-  cluster.timeline = launch::FirstWindows(cluster.timeline, windows);
+  NP_ASSIGN_OR_RETURN(runtime::Cluster cluster, self.AwaitCluster());
+  cluster.timeline = deploy::FirstWindows(cluster.timeline, windows);
   statistics_.NoteRefusals(self.start().refusals);
   coarse_ = self.start().coarse;
   const auto progress = [this](Window window, int64_t finished, int64_t total) {
@@ -74,7 +74,7 @@ absl::Status Recording::Follow(launch::Participant& self, int64_t windows) {
   };
   conductor_.emplace(
       self, std::move(cluster), statistics_,
-      launch::Conductor::Hooks{std::bind_front(&Recording::Deliver, this), progress});
+      replay::Conductor::Hooks{std::bind_front(&Recording::Deliver, this), progress});
   return conductor_->Run();
 }
 

@@ -6,7 +6,7 @@
 
 #include "cli/command.h"
 #include "cli/terminal.h"
-#include "launch/conductor.h"
+#include "replay/conductor.h"
 
 namespace needlepoint::cli {
 
@@ -28,13 +28,13 @@ absl::Status ReportAdmission(const std::vector<std::string>& refusals,
 class Recording {
  public:
   // `cluster` outlives this.
-  Recording(RecordingOptions options, const launch::ClusterFile& cluster)
+  Recording(RecordingOptions options, const deploy::ClusterFile& cluster)
       : options_(std::move(options)), statistics_(cluster) {}
 
   absl::Status OpenFiles();
 
   // Waits for the cluster to start, and follows at most `windows` of it.
-  absl::Status Follow(launch::Participant& self, int64_t windows = kNever);
+  absl::Status Follow(node::Participant& self, int64_t windows = kNever);
 
   // Writes the statistics and the summary. kResourceExhausted if a query was refused.
   absl::Status Finish(Nanos wall_duration);
@@ -43,12 +43,12 @@ class Recording {
   absl::Status Deliver(const std::vector<store::StoredResult>& page);
 
   const RecordingOptions options_;
-  launch::Statistics statistics_;
+  replay::Statistics statistics_;
   std::vector<std::string> coarse_;
   std::ofstream out_;
   std::ofstream stats_;
   ProgressLine progress_;
-  std::optional<launch::Conductor> conductor_;  // Its timers stay in the loop after it has run.
+  std::optional<replay::Conductor> conductor_;  // Its timers stay in the loop after it has run.
 };
 
 }  // namespace needlepoint::cli

@@ -38,7 +38,7 @@ absl::StatusOr<api::Endpoint> FindEndpoint(const Remote& remote) {
   if (remote.addresses.empty()) {
     ClusterChoice choice{.file = remote.file};
     if (!remote.dir.empty()) choice.dir = remote.dir;
-    NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, choice.Read());
+    NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, choice.Read());
     endpoint.addresses = cluster.ApiAddresses();
     const bool local = remote.file.empty();
     if (local || endpoint.credentials.empty()) endpoint.credentials = cluster.credentials;

@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "cli/inputs.h"
-#include "launch/node_name.h"
-#include "launch/roles.h"
-#include "launch/seat.h"
-#include "store/etcd_store.h"
+#include "deploy/node_name.h"
+#include "etcd/etcd_store.h"
+#include "node/roles.h"
+#include "node/seat.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -21,11 +21,11 @@ struct Options {
   bool start_alone = false;
 };
 
-using Runner = std::function<absl::Status(launch::ClusterFile, uint32_t index)>;
+using Runner = std::function<absl::Status(deploy::ClusterFile, uint32_t index)>;
 
 absl::Status RunOnce(const std::string& role, const Options& options, const Runner& run) {
-  NP_ASSIGN_OR_RETURN(launch::ClusterFile cluster, options.cluster.Read());
-  for (const launch::NodeName& node : launch::ListNodes(cluster)) {
+  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster, options.cluster.Read());
+  for (const deploy::NodeName& node : deploy::ListNodes(cluster)) {
     if (node.role == role && node.id == options.id) return run(std::move(cluster), node.index);
   }
   // One that was added later finds its address in the plans.
@@ -38,11 +38,11 @@ absl::Status RunOnce(const std::string& role, const Options& options, const Runn
 absl::Status RunRole(const std::string& role, const Options& options, const Runner& run) {
   while (true) {
     absl::Status ended = RunOnce(role, options, run);
-    if (launch::IsRetired(ended)) {
+    if (node::IsRetired(ended)) {
       spdlog::info("{}", std::string(ended.message()));
       return absl::OkStatus();
     }
-    if (!store::IsRestoredStore(ended) && !launch::IsReseated(ended)) return ended;
+    if (!etcd::IsRestoredStore(ended) && !node::IsReseated(ended)) return ended;
     spdlog::warn("{}: starting again", std::string(ended.message()));
   }
 }
@@ -56,15 +56,15 @@ void KeepFreedMemory() {
 
 // A switch builds its tables and snapshots on whichever thread is free. With an arena for each
 // thread, every arena grows to the size of a whole program, which costs a fifth more memory.
-absl::Status RunSwitch(launch::ClusterFile cluster, uint32_t index) {
+absl::Status RunSwitch(deploy::ClusterFile cluster, uint32_t index) {
   mallopt(M_ARENA_MAX, 1);
   KeepFreedMemory();
-  return launch::RunSwitch(std::move(cluster), index);
+  return node::RunSwitch(std::move(cluster), index);
 }
 
-absl::Status RunStream(const launch::ClusterFile& cluster, uint32_t index) {
+absl::Status RunStream(const deploy::ClusterFile& cluster, uint32_t index) {
   KeepFreedMemory();
-  return launch::RunStream(cluster, index);
+  return node::RunStream(cluster, index);
 }
 
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,
@@ -85,19 +85,18 @@ CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string&
 
 void AddRoleCommands(CLI::App& program) {
   const auto options = std::make_shared<Options>();
-  AddRole(program, "planner", "Run one planner in the foreground", "0", options,
-          launch::RunPlanner);
+  AddRole(program, "planner", "Run one planner in the foreground", "0", options, node::RunPlanner);
   AddRole(program, "stream", "Run one stream node in the foreground", "17", options, RunStream);
   AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options, RunSwitch);
-  CLI::App& etcd = AddRole(
-      program, "etcd", "Run one etcd member in the foreground, guarded against a stale disk",
-      "0 --dir /var/lib/needlepoint", options,
-      [options](const launch::ClusterFile& cluster, uint32_t index) {
-        return launch::RunEtcd(cluster, index, options->cluster.dir,
-                               options->start_alone  ? store::Override::kStartAlone
-                               : options->trust_disk ? store::Override::kTrustDisk
-                                                     : store::Override::kNone);
-      });
+  CLI::App& etcd = AddRole(program, "etcd",
+                           "Run one etcd member in the foreground, guarded against a stale disk",
+                           "0 --dir /var/lib/needlepoint", options,
+                           [options](const deploy::ClusterFile& cluster, uint32_t index) {
+                             return node::RunEtcd(cluster, index, options->cluster.dir,
+                                                  options->start_alone ? etcd::Override::kStartAlone
+                                                  : options->trust_disk ? etcd::Override::kTrustDisk
+                                                                        : etcd::Override::kNone);
+                           });
   auto* trust = etcd.add_flag("--trust-disk", options->trust_disk,
                               "Go on without the third disk. Can lose acknowledged changes");
   etcd.add_flag("--start-alone", options->start_alone,

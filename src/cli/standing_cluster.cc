@@ -5,8 +5,8 @@
 namespace needlepoint::cli {
 namespace {
 
-using launch::NodeName;
-using messages::Role;
+using deploy::NodeName;
+using protocol::Role;
 
 constexpr Nanos kReadyTimeout = 300 * kSecond;  // The first plan of a large cluster takes minutes.
 constexpr Nanos kJoinTimeout = 60 * kSecond;
@@ -16,19 +16,19 @@ constexpr Nanos kStoreTimeout = 15 * kSecond;
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<StandingCluster>> StandingCluster::Open(
-    const launch::StateFolder& folder) {
+    const deploy::StateFolder& folder) {
   NP_RETURN_IF_ERROR(folder.CheckIsNoDeployment());
   NP_RETURN_IF_ERROR(folder.CheckIsOwn());
-  NP_ASSIGN_OR_RETURN(auto file, launch::ReadClusterFile(folder.path / launch::kClusterFileName));
-  NP_ASSIGN_OR_RETURN(auto self, launch::Participant::Observe(std::move(file)));
+  NP_ASSIGN_OR_RETURN(auto file, deploy::ReadClusterFile(folder.path / deploy::kClusterFileName));
+  NP_ASSIGN_OR_RETURN(auto self, node::Participant::Observe(std::move(file)));
   return std::unique_ptr<StandingCluster>(new StandingCluster(folder, std::move(self)));
 }
 
-StandingCluster::StandingCluster(launch::StateFolder folder,
-                                 std::unique_ptr<launch::Participant> self)
+StandingCluster::StandingCluster(deploy::StateFolder folder,
+                                 std::unique_ptr<node::Participant> self)
     : folder_(std::move(folder)),
       self_(std::move(self)),
-      supervisor_(self_->loop(), {.cluster_file = folder_.path / launch::kClusterFileName,
+      supervisor_(self_->loop(), {.cluster_file = folder_.path / deploy::kClusterFileName,
                                   .folder = folder_,
                                   .detached = true,
                                   .may_restart = [](auto&, int) { return false; }}) {}
@@ -44,14 +44,14 @@ absl::Status StandingCluster::FollowPlansWithin(Nanos timeout) {
 bool StandingCluster::RunsSwitch(const std::string& name) const {
   const auto& all = cluster().switches;
   const auto index =
-      static_cast<uint32_t>(std::ranges::find(all, name, &launch::SwitchEntry::name) - all.begin());
+      static_cast<uint32_t>(std::ranges::find(all, name, &deploy::SwitchEntry::name) - all.begin());
   return LockHolder(folder_.Lock(NameOf(cluster(), {Role::kSwitch, index}))).has_value();
 }
 
 // Only the store knows which nodes were added and removed. Planners can report on it meanwhile.
 absl::Status StandingCluster::RaiseStore() {
   NP_RETURN_IF_ERROR(
-      StartChosen([](const NodeName& node) { return node.role == launch::kEtcdRole; }));
+      StartChosen([](const NodeName& node) { return node.role == deploy::kEtcdRole; }));
   if (absl::Status followed = FollowPlans(); !absl::IsUnavailable(followed)) return followed;
   NP_RETURN_IF_ERROR(
       StartChosen([](const NodeName& node) { return node.role == RoleName(Role::kPlanner); }));
@@ -80,7 +80,7 @@ absl::Status StandingCluster::Start(Role role, const std::set<std::string>& ids)
 }
 
 absl::Status StandingCluster::StartChosen(const Choice& chosen) {
-  for (const NodeName& node : launch::ListNodes(cluster())) {
+  for (const NodeName& node : deploy::ListNodes(cluster())) {
     if (!chosen(node) || LockHolder(folder_.Lock(node))) continue;
     NP_RETURN_IF_ERROR(supervisor_.Start(node));
     ++started_;
@@ -94,13 +94,13 @@ absl::Status StandingCluster::AwaitChosen(const Choice& chosen, Nanos timeout) {
   for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < timeout;) {
     NP_RETURN_IF_ERROR(StartChosen(chosen));
     NP_ASSIGN_OR_RETURN(auto behind,
-                        self_->AwaitStage(launch::Participant::Stage::kRunning, kRoundTimeout));
-    std::erase_if(behind, [&](messages::NodeId node) { return !chosen(NameOf(cluster(), node)); });
-    awaited = launch::Enumerate(cluster(), behind);
-    for (const NodeName& node : launch::ListNodes(cluster())) {
-      if (!awaited.empty() || node.role != launch::kEtcdRole || !chosen(node)) continue;
+                        self_->AwaitStage(node::Participant::Stage::kRunning, kRoundTimeout));
+    std::erase_if(behind, [&](protocol::NodeId node) { return !chosen(NameOf(cluster(), node)); });
+    awaited = deploy::Enumerate(cluster(), behind);
+    for (const NodeName& node : deploy::ListNodes(cluster())) {
+      if (!awaited.empty() || node.role != deploy::kEtcdRole || !chosen(node)) continue;
       // A founder's first etcd may have a quorum, though its guard is about to start it over.
-      const std::optional<store::GuardState> guard = self_->store_admin().AskGuards()[node.index];
+      const std::optional<etcd::GuardState> guard = self_->store_admin().AskGuards()[node.index];
       const bool serves = guard && guard->serving && self_->store_admin().HasQuorum(node.index);
       if (!serves) awaited = node.ToString();
     }

@@ -4,18 +4,18 @@
 #include <set>
 
 #include "cli/turn.h"
-#include "launch/participant.h"
-#include "launch/supervisor.h"
+#include "deploy/supervisor.h"
+#include "node/participant.h"
 
 namespace needlepoint::cli {
 
 class StandingCluster {
  public:
   // The caller has taken its turn.
-  static absl::StatusOr<std::unique_ptr<StandingCluster>> Open(const launch::StateFolder& folder);
+  static absl::StatusOr<std::unique_ptr<StandingCluster>> Open(const deploy::StateFolder& folder);
 
-  launch::Participant& self() { return *self_; }
-  const launch::ClusterFile& cluster() const { return self_->cluster(); }
+  node::Participant& self() { return *self_; }
+  const deploy::ClusterFile& cluster() const { return self_->cluster(); }
 
   // From now on its nodes are the latest plan's.
   absl::Status FollowPlans();
@@ -27,22 +27,22 @@ class StandingCluster {
   absl::StatusOr<size_t> Raise(bool is_new);
 
   // The same for these nodes alone. They end with this object, unless they are kept.
-  absl::Status Start(messages::Role role, const std::set<std::string>& ids);
+  absl::Status Start(protocol::Role role, const std::set<std::string>& ids);
   void Keep() { supervisor_.Release(); }
 
  private:
-  using Choice = std::function<bool(const launch::NodeName&)>;
+  using Choice = std::function<bool(const deploy::NodeName&)>;
 
-  StandingCluster(launch::StateFolder folder, std::unique_ptr<launch::Participant> self);
+  StandingCluster(deploy::StateFolder folder, std::unique_ptr<node::Participant> self);
 
   absl::Status FollowPlansWithin(Nanos timeout);
   absl::Status RaiseStore();
   absl::Status StartChosen(const Choice& chosen);
   absl::Status AwaitChosen(const Choice& chosen, Nanos timeout);
 
-  const launch::StateFolder folder_;
-  const std::unique_ptr<launch::Participant> self_;
-  launch::Supervisor supervisor_;
+  const deploy::StateFolder folder_;
+  const std::unique_ptr<node::Participant> self_;
+  deploy::Supervisor supervisor_;
   size_t started_ = 0;
 };
 

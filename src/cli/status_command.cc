@@ -6,11 +6,11 @@
 #include "cli/result_text.h"
 #include "cli/terminal.h"
 #include "cli/text_table.h"
-#include "launch/fixed_settings.h"
-#include "launch/participant.h"
-#include "launch/supervisor.h"
+#include "deploy/supervisor.h"
+#include "etcd/etcd_store.h"
+#include "node/fixed_settings.h"
+#include "node/participant.h"
 #include "packet/timeline.h"
-#include "store/etcd_store.h"
 #include "store/keys.h"
 #include "store/plan_log.h"
 #include "store/result_log.h"
@@ -19,7 +19,7 @@ namespace needlepoint::cli {
 namespace {
 
 using nlohmann::ordered_json;
-using Stage = launch::Participant::Stage;
+using Stage = node::Participant::Stage;
 
 constexpr Nanos kProbeTimeout = 600 * kMillisecond;
 constexpr Nanos kRemoteProbeTimeout = 2 * kSecond;
@@ -31,13 +31,13 @@ struct Options {
   bool json = false;
 };
 
-ordered_json DescribeProcess(launch::Participant& self, const launch::StateFolder& folder,
-                             const launch::NodeName& node,
-                             const std::vector<store::MemberHealth>& members) {
+ordered_json DescribeProcess(node::Participant& self, const deploy::StateFolder& folder,
+                             const deploy::NodeName& node,
+                             const std::vector<etcd::MemberHealth>& members) {
   std::optional<int64_t> pid = folder.Worker(node);
   std::string state = pid ? "unresponsive" : "down";
-  if (node.role == launch::kEtcdRole && members[node.index] != store::MemberHealth::kDown) {
-    state = store::HealthName(members[node.index]);
+  if (node.role == deploy::kEtcdRole && members[node.index] != etcd::MemberHealth::kDown) {
+    state = etcd::HealthName(members[node.index]);
   }
   for (const auto& [incarnation, answer] : self.answers()) {
     if (RoleName(answer.node.role) != node.role || answer.node.index != node.index) continue;
@@ -49,13 +49,13 @@ ordered_json DescribeProcess(launch::Participant& self, const launch::StateFolde
                           {"pid", pid ? ordered_json(*pid) : ordered_json()},
                           {"address", node.address.ToString()},
                           {"state", state}};
-  if (node.role == RoleName(messages::Role::kPlanner)) {
+  if (node.role == RoleName(protocol::Role::kPlanner)) {
     process["api"] = self.cluster().planners[node.index].api.ToString();
   }
   return process;
 }
 
-absl::StatusOr<store::TxnResult> Run(launch::Participant& self, const store::Txn& txn) {
+absl::StatusOr<store::TxnResult> Run(node::Participant& self, const store::Txn& txn) {
   return self.loop().Await<absl::StatusOr<store::TxnResult>>(
       [&](auto done) { self.store().Run(txn, done); });
 }
@@ -71,38 +71,38 @@ struct Progress {
 };
 
 // A switch that misses a window is named by nearly all of its results, so a few tell.
-absl::Status ReadLatestResults(launch::Participant& self, const net::Cluster& cluster,
+absl::Status ReadLatestResults(node::Participant& self, const runtime::Cluster& cluster,
                                const store::Cursors& cursors, Progress& progress) {
   Window latest = 0;
   for (const auto& [name, cursor] : cursors.by_query) latest = std::max(latest, cursor.last);
   const store::Txn txn{.then = {{.range = store::kResults.From(latest), .limit = kSampledResults},
-                                planner::kEventLog.settled.Read()}};
+                                delivery::kEventLog.settled.Read()}};
   NP_ASSIGN_OR_RETURN(const store::TxnResult read, Run(self, txn));
   api::ResultBoard board;
   for (const store::Entry& entry : read.entries[0]) {
-    NP_ASSIGN_OR_RETURN(planner::Record record, planner::kResultLog.Decode(entry));
+    NP_ASSIGN_OR_RETURN(delivery::Record record, delivery::kResultLog.Decode(entry));
     auto digest =
-        api::ResultBoard::Read(std::make_shared<const planner::Record>(std::move(record)));
+        api::ResultBoard::Read(std::make_shared<const delivery::Record>(std::move(record)));
     if (digest) board.NoteEarlier(*std::move(digest), cluster.config.window_length);
   }
   if (latest >= progress.due) progress.missing_switches = board.MissingSwitches();
   progress.alert_lag =
-      api::AlertLag(cluster, cursors.settled, planner::DecodeSettled(read.entries[1]));
+      api::AlertLag(cluster, cursors.settled, delivery::DecodeSettled(read.entries[1]));
   return absl::OkStatus();
 }
 
-absl::StatusOr<store::Catalog> ReadCatalog(launch::Participant& self, const store::Entry& entry) {
+absl::StatusOr<store::Catalog> ReadCatalog(node::Participant& self, const store::Entry& entry) {
   NP_ASSIGN_OR_RETURN(const store::PlanHead head, store::ParsePlanHead(entry));
   return self.loop().Await<absl::StatusOr<store::Catalog>>(
       [&](auto done) { store::LoadCatalog(self.store(), head, done); });
 }
 
-absl::Status ReadProgress(launch::Participant& self, Progress& progress) {
-  const launch::ClusterFile& cluster = self.cluster();
-  net::EventLoop& loop = self.loop();
+absl::Status ReadProgress(node::Participant& self, Progress& progress) {
+  const deploy::ClusterFile& cluster = self.cluster();
+  runtime::EventLoop& loop = self.loop();
   loop.AfterWall(kStoreTimeout, [&loop] { loop.Stop(absl::DeadlineExceededError("no answer")); });
-  NP_ASSIGN_OR_RETURN(const auto start, launch::ReadStart(loop, self.store()));
-  if (start) NP_RETURN_IF_ERROR(launch::CheckFixedSettings(loop, self.store(), cluster, *start));
+  NP_ASSIGN_OR_RETURN(const auto start, node::ReadStart(loop, self.store()));
+  if (start) NP_RETURN_IF_ERROR(node::CheckFixedSettings(loop, self.store(), cluster, *start));
   if (!start || cluster.speed == 0) return absl::OkStatus();
   progress.window = start->CurrentWindow(cluster);
   store::Txn txn{.then = store::CursorReads()};
@@ -119,7 +119,7 @@ absl::Status ReadProgress(launch::Participant& self, Progress& progress) {
     if (!absl::IsNotFound(read)) NP_RETURN_IF_ERROR(read);
     if (read.ok()) progress.catalog = *std::move(catalog);
   }
-  const net::Cluster running{.config = cluster.config, .timeline = start->TimelineOf(cluster)};
+  const runtime::Cluster running{.config = cluster.config, .timeline = start->TimelineOf(cluster)};
   progress.due = api::DueWindow(running, *progress.window);
   return ReadLatestResults(self, running, cursors, progress);
 }
@@ -145,18 +145,18 @@ std::string Describe(const ordered_json& status) {
 }
 
 absl::Status Status(const Options& options) {
-  NP_ASSIGN_OR_RETURN(const launch::ClusterFile cluster, options.cluster.Read());
-  NP_ASSIGN_OR_RETURN(const auto self, launch::Participant::Observe(cluster));
+  NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
+  NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
   const Nanos timeout = cluster.credentials.empty() ? kProbeTimeout : kRemoteProbeTimeout;
   // Without the store, the file's nodes are shown.
-  self->FollowPlans(timeout, launch::ClusterFile::Moves::kPast).IgnoreError();
+  self->FollowPlans(timeout, deploy::ClusterFile::Moves::kPast).IgnoreError();
   NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
-  const std::vector<store::MemberHealth> members = self->store_admin().Health();
+  const std::vector<etcd::MemberHealth> members = self->store_admin().Health();
   ordered_json processes = ordered_json::array();
   bool store_serves = false;
-  for (const launch::NodeName& node : launch::ListNodes(self->cluster())) {
+  for (const deploy::NodeName& node : deploy::ListNodes(self->cluster())) {
     processes.push_back(DescribeProcess(*self, {options.cluster.dir}, node, members));
-    store_serves |= node.role == launch::kEtcdRole && processes.back()["state"] == "up";
+    store_serves |= node.role == deploy::kEtcdRole && processes.back()["state"] == "up";
   }
   Progress progress;
   const absl::Status read = store_serves ? ReadProgress(*self, progress) : absl::OkStatus();
@@ -178,7 +178,7 @@ absl::Status Status(const Options& options) {
 absl::Status StatusOfOneStore(const Options& options) {
   while (true) {
     absl::Status shown = Status(options);
-    if (!store::IsRestoredStore(shown)) return shown;
+    if (!etcd::IsRestoredStore(shown)) return shown;
   }
 }
 

@@ -122,11 +122,11 @@ reference::EvaluationOptions ChooseEvaluation(const TruthOptions& options,
   return evaluation;
 }
 
-absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
+absl::StatusOr<Workload> LoadWorkload(const deploy::InputOptions& options) {
   if (options.queries.empty() && options.scenario.empty()) {
     return BadInput("there are no queries: give --queries PATH or --scenario FILE");
   }
-  NP_ASSIGN_OR_RETURN(const launch::Inputs inputs, launch::LoadInputs(options));
+  NP_ASSIGN_OR_RETURN(const deploy::Inputs inputs, deploy::LoadInputs(options));
   const traffic::Scenario* scenario = inputs.scenario.get();
   const Timeline& timeline = inputs.traffic.timeline;
   if (CountWindows(timeline) > kMaxWindows) {
@@ -137,14 +137,14 @@ absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options) {
 
   Workload workload = {inputs.traffic, scenario != nullptr ? scenario->PacketsPerWindow() : 0};
   const Window first = timeline.AtOrAfter(reference::kAllWindows.first);
-  NP_ASSIGN_OR_RETURN(const auto queries, launch::LoadQueries(options, scenario));
+  NP_ASSIGN_OR_RETURN(const auto queries, deploy::LoadQueries(options, scenario));
   for (const query::Query& query : queries)
     workload.submissions.push_back({first, query.name, query});
 
   for (Window window = first; window != kNever; window = timeline.AtOrAfter(window + 1)) {
     workload.windows.push_back(window);
     if (scenario == nullptr) continue;
-    for (const traffic::QueryChange& change : launch::ChangesAt(options, scenario, window)) {
+    for (const traffic::QueryChange& change : deploy::ChangesAt(options, scenario, window)) {
       NP_RETURN_IF_ERROR(AddChange(change, workload));
     }
     for (const traffic::Attack& attack : scenario->AttacksIn(window)) {

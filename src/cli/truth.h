@@ -10,7 +10,7 @@
 namespace needlepoint::cli {
 
 struct TruthOptions {
-  launch::InputOptions inputs;
+  deploy::InputOptions inputs;
   double sample_percent = 100;
   std::vector<std::string> only;  // Patterns for query names.
   std::vector<std::string> skip;
@@ -31,7 +31,7 @@ struct Workload {
   std::vector<reference::Injection> attacks;
 };
 
-absl::StatusOr<Workload> LoadWorkload(const launch::InputOptions& options);
+absl::StatusOr<Workload> LoadWorkload(const deploy::InputOptions& options);
 
 reference::EvaluationOptions ChooseEvaluation(const TruthOptions& options,
                                               const Workload& workload);

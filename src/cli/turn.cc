@@ -41,7 +41,7 @@ Turn::~Turn() {
   if (lock_.is_open() && !file_.empty()) unlink(file_.c_str());
 }
 
-absl::StatusOr<Turn> TakeTurn(const launch::StateFolder& folder) {
+absl::StatusOr<Turn> TakeTurn(const deploy::StateFolder& folder) {
   const fs::path file = folder.path / kFileName;
   while (true) {
     Descriptor lock(open(file.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/file.h"
-#include "launch/state_folder.h"
+#include "deploy/state_folder.h"
 
 namespace needlepoint::cli {
 
@@ -21,6 +21,6 @@ class Turn {
 };
 
 // Waits until no other command has its turn in the folder, which must exist.
-absl::StatusOr<Turn> TakeTurn(const launch::StateFolder& folder);
+absl::StatusOr<Turn> TakeTurn(const deploy::StateFolder& folder);
 
 }  // namespace needlepoint::cli

@@ -1,6 +1,6 @@
 #include "cli/local_cluster.h"
 #include "cli/standing_cluster.h"
-#include "launch/layout.h"
+#include "deploy/layout.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -14,15 +14,15 @@ struct Options {
 };
 
 // What cannot change during a cluster's life.
-std::vector<std::string> FixedInputs(const launch::ClusterFile& cluster) {
+std::vector<std::string> FixedInputs(const deploy::ClusterFile& cluster) {
   std::vector<std::string> inputs = {FormatConfig(cluster.config), cluster.inputs.scenario,
                                      std::to_string(cluster.inputs.seed.value_or(0))};
-  for (const launch::SwitchEntry& node : cluster.switches) inputs.push_back(node.capture);
+  for (const deploy::SwitchEntry& node : cluster.switches) inputs.push_back(node.capture);
   return inputs;
 }
 
-absl::Status CheckSameInputs(const Options& options, const launch::ClusterFile& existing) {
-  const launch::InputOptions& inputs = options.wanted.inputs;
+absl::Status CheckSameInputs(const Options& options, const deploy::ClusterFile& existing) {
+  const deploy::InputOptions& inputs = options.wanted.inputs;
   if (!inputs.queries.empty()) {
     fmt::print(stderr, "The cluster keeps the queries that it has; `query add` changes them.\n");
   }
@@ -45,12 +45,12 @@ absl::Status CheckSameInputs(const Options& options, const launch::ClusterFile& 
       options.cluster.dir);
 }
 
-absl::Status Start(const launch::StateFolder& folder, bool is_new) {
+absl::Status Start(const deploy::StateFolder& folder, bool is_new) {
   NP_ASSIGN_OR_RETURN(const auto standing, StandingCluster::Open(folder));
   NP_ASSIGN_OR_RETURN(const size_t started, standing->Raise(is_new));
-  launch::Participant& self = standing->self();
+  node::Participant& self = standing->self();
   NP_RETURN_IF_ERROR(self.AwaitCluster().status());
-  const launch::ClusterFile& cluster = self.cluster();
+  const deploy::ClusterFile& cluster = self.cluster();
   const bool secure = !cluster.credentials.empty();
   fmt::print("The cluster in {} is ready; nodes started: {}. Its web page is {}://{}/\n",
              folder.path.string(), started, secure ? "https" : "http",
@@ -60,8 +60,8 @@ absl::Status Start(const launch::StateFolder& folder, bool is_new) {
 }
 
 absl::Status Up(const Options& options) {
-  const launch::StateFolder folder{options.cluster.dir};
-  std::optional<launch::ClusterFile> fresh;
+  const deploy::StateFolder folder{options.cluster.dir};
+  std::optional<deploy::ClusterFile> fresh;
   const auto prepare = [&]() -> absl::Status {
     NP_ASSIGN_OR_RETURN(fresh, PrepareCluster(options.wanted, /*standing=*/true));
     return absl::OkStatus();
@@ -71,7 +71,7 @@ absl::Status Up(const Options& options) {
   NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));
 
   if (fs::exists(options.cluster.Path())) {
-    NP_ASSIGN_OR_RETURN(const launch::ClusterFile existing, options.cluster.Read());
+    NP_ASSIGN_OR_RETURN(const deploy::ClusterFile existing, options.cluster.Read());
     if (!existing.scratch) {
       NP_RETURN_IF_ERROR(CheckSameInputs(options, existing));
       return Start(folder, /*is_new=*/false);
@@ -80,7 +80,7 @@ absl::Status Up(const Options& options) {
   if (!fresh) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
   net::PortReservations ports;
-  NP_RETURN_IF_ERROR(launch::CreateLocalCluster(*fresh, folder.path, ports));
+  NP_RETURN_IF_ERROR(deploy::CreateLocalCluster(*fresh, folder.path, ports));
   absl::Status started = Start(folder, /*is_new=*/true);
   // A cluster that never ran must not stand in the way of corrected inputs.
   if (!started.ok()) folder.Clear().IgnoreError();
@@ -88,7 +88,7 @@ absl::Status Up(const Options& options) {
 }
 
 absl::Status Down(const ClusterChoice& cluster, bool purge) {
-  const launch::StateFolder folder{cluster.dir};
+  const deploy::StateFolder folder{cluster.dir};
   size_t stopped = 0;
   if (fs::exists(folder.path)) {
     NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));

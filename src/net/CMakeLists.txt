@@ -1,2 +1,3 @@
 find_package(OpenSSL REQUIRED)
-needlepoint_module(net WALL_CLOCK USES messages LIBRARIES OpenSSL::SSL)
+needlepoint_module(net WALL_CLOCK USES base LIBRARIES OpenSSL::SSL)
+target_link_libraries(net_test np_runtime)

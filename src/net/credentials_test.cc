@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 #include "base/must.h"
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace needlepoint::net {
 namespace {

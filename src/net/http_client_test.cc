@@ -10,7 +10,7 @@
 #include "base/must.h"
 #include "net/backoff.h"
 #include "net/credentials.h"
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace needlepoint::net {
 namespace {
@@ -70,8 +70,8 @@ class HttpClientTest : public testing::Test {
 
   std::string answer_ = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
   TemporaryFolder folder_;
-  EventLoop server_;
-  EventLoop loop_;
+  runtime::EventLoop server_;
+  runtime::EventLoop loop_;
   std::shared_ptr<Listener> listener_;
   std::optional<HttpClient> client_;
   size_t connections_ = 0;

@@ -1,3 +1,1 @@
-pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
-pkg_check_modules(ARCHIVE REQUIRED IMPORTED_TARGET GLOBAL libarchive)
-needlepoint_module(packet USES base LIBRARIES PkgConfig::PCAP PkgConfig::ARCHIVE absl::int128)
+needlepoint_module(packet USES base LIBRARIES absl::int128)

@@ -1,1 +1,1 @@
-needlepoint_module(planner USES store)
+needlepoint_module(planner USES delivery)

@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kLeaderKey = "planners/leader";
 // Shorter than other work's, as it is also how a planner learns that it has lost the store.
-constexpr Nanos kLeaderBeat = kBeat / 2;
+constexpr Nanos kLeaderBeat = control::kBeat / 2;
 constexpr int kStillBeatsBeforeTakeover = 6;
 // The store's client may wait far longer, while this planner's watchers miss their deadline.
 constexpr Nanos kSilenceBeforeUnreachable = kSecond;
@@ -28,8 +28,8 @@ void Leadership::Beat() {
   });
   context_.store.Run(std::move(txn), [this, name](absl::StatusOr<store::TxnResult> result) {
     // Watchers are better off staying through one failed call.
-    context_.environment.After(!result.ok() && store_reachable_ ? kRetryDelay : kLeaderBeat,
-                               [this] { Beat(); });
+    context_.environment.After(
+        !result.ok() && store_reachable_ ? control::kRetryDelay : kLeaderBeat, [this] { Beat(); });
     if (!result.ok()) return;
     ++beats_answered_;
     store_reachable_ = true;

@@ -3,13 +3,13 @@
 // leader does must be safe when done twice.
 #pragma once
 
-#include "planner/context.h"
+#include "control/context.h"
 
 namespace needlepoint::planner {
 
 class Leadership {
  public:
-  explicit Leadership(const Context& context) : context_(context) {}
+  explicit Leadership(const control::Context& context) : context_(context) {}
 
   void Start() { Beat(); }
 
@@ -19,7 +19,7 @@ class Leadership {
  private:
   void Beat();
 
-  const Context& context_;
+  const control::Context& context_;
   bool leading_ = false;
   bool store_reachable_ = false;
   store::Revision seen_ = 0;  // Of the key.

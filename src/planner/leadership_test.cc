@@ -8,16 +8,16 @@ using LeadershipTest = PlannersTest;
 TEST_F(LeadershipTest, ASilentStoreIsUnreachableBeforeItsCallFails) {
   Start();
   FaultyStore& store = planners_[0]->store;
-  time_.RunFor(5 * kBeat);
+  time_.RunFor(5 * control::kBeat);
   EXPECT_TRUE(Node().leadership().StoreReachable());
 
   store.patience = 6 * kSecond;
   store.cut_off = true;
-  time_.RunFor(kBeat + 1'100 * kMillisecond);
+  time_.RunFor(control::kBeat + 1'100 * kMillisecond);
   EXPECT_FALSE(Node().leadership().StoreReachable());
 
   store.cut_off = false;
-  time_.RunFor(store.patience + kBeat);
+  time_.RunFor(store.patience + control::kBeat);
   EXPECT_TRUE(Node().leadership().StoreReachable());
 }
 

@@ -2,19 +2,20 @@
 
 namespace needlepoint::planner {
 
-PlannerNode::PlannerNode(net::Cluster cluster, uint32_t index, net::Environment& environment,
-                         store::Store& store, std::shared_ptr<planning::Planner> planner,
-                         size_t max_retained_bytes)
+PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
+                         runtime::Environment& environment, store::Store& store,
+                         std::shared_ptr<allocate::Planner> planner, size_t max_retained_bytes)
     : context_{std::move(cluster), index, environment, store, std::move(planner)},
       janitor_(context_, latest_, max_retained_bytes) {}
 
 void PlannerNode::Start() {
-  results_.Observe([this](const SharedRecord& record) {
+  results_.Observe([this](const delivery::SharedRecord& record) {
     janitor_.scales().WeighResult(*record);
     // Shows a clock that is ahead even if no node can be heard. The store stops one that is behind.
     if (record->window <= calendar_.Current()) calendar_.NoteReport(record->window);
   });
-  events_.Observe([this](const SharedRecord& record) { janitor_.scales().WeighEvents(*record); });
+  events_.Observe(
+      [this](const delivery::SharedRecord& record) { janitor_.scales().WeighEvents(*record); });
   results_.Start();
   events_.Start();
   leadership_.Start();
@@ -23,34 +24,35 @@ void PlannerNode::Start() {
 
 void PlannerNode::Beat() {
   // Keeps the copy warm, so that a change does not wait for it to load.
-  latest_.Read([this](const absl::StatusOr<SharedSnapshot>& latest) {
+  latest_.Read([this](const absl::StatusOr<control::SharedSnapshot>& latest) {
     if (absl::IsFailedPrecondition(latest.status()) && leadership_.Leading()) rebuilder_.Run();
     scheduler_.WarmUp();
     alerter_.SetActive(leadership_.Leading());
-    if (++beats_ % (kSweepInterval / kBeat) == 0 && leadership_.Leading()) janitor_.Sweep();
+    if (++beats_ % (delivery::kSweepInterval / control::kBeat) == 0 && leadership_.Leading())
+      janitor_.Sweep();
     usage_.Trim(reported_);
-    context_.environment.After(kBeat, [this] { Beat(); });
+    context_.environment.After(control::kBeat, [this] { Beat(); });
   });
 }
 
-void PlannerNode::Receive(messages::NodeId from, messages::Message message, size_t /*bytes*/) {
-  if (const auto* report = std::get_if<messages::UsageReport>(&message)) {
+void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size_t /*bytes*/) {
+  if (const auto* report = std::get_if<protocol::UsageReport>(&message)) {
     OnUsage(from.index, *report);
-  } else if (const auto* enroll = std::get_if<messages::Enroll>(&message)) {
+  } else if (const auto* enroll = std::get_if<protocol::Enroll>(&message)) {
     enrollment_.Receive(*enroll);
-  } else if (const auto* reading = std::get_if<messages::Report>(&message)) {
+  } else if (const auto* reading = std::get_if<protocol::Report>(&message)) {
     witness_.Receive(from.index, *reading);
-  } else if (const auto* peer = std::get_if<messages::PeerMessage>(&message)) {
-    if (from.role == messages::Role::kPlanner) witness_.Receive(from.index, *peer);
-  } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
+  } else if (const auto* peer = std::get_if<protocol::PeerMessage>(&message)) {
+    if (from.role == protocol::Role::kPlanner) witness_.Receive(from.index, *peer);
+  } else if (const auto* proceed = std::get_if<protocol::Proceed>(&message)) {
     OnProceed(from, proceed->window);
   }
 }
 
-void PlannerNode::OnUsage(uint32_t node, const messages::UsageReport& report) {
+void PlannerNode::OnUsage(uint32_t node, const protocol::UsageReport& report) {
   usage_.Note(node, report);
   calendar_.NoteReport(report.window);
-  for (const messages::UsageReport::Entry& entry : report.entries) {
+  for (const protocol::UsageReport::Entry& entry : report.entries) {
     context_.planner->Observe(entry.query, entry.version, report.window, entry.usage);
   }
   if (report.window <= reported_) return;
@@ -62,7 +64,7 @@ void PlannerNode::OnUsage(uint32_t node, const messages::UsageReport& report) {
   });
 }
 
-void PlannerNode::OnProceed(messages::NodeId conductor, Window window) {
+void PlannerNode::OnProceed(protocol::NodeId conductor, Window window) {
   if (calendar_.Released(window)) return SendDone(conductor, window);
   if (std::exchange(proceeding_, true)) return;
   calendar_.Release(window - 1);  // The conductor need not mention every window.
@@ -71,7 +73,7 @@ void PlannerNode::OnProceed(messages::NodeId conductor, Window window) {
   replan_trigger_.Run([this, conductor, window] { Release(conductor, window); });
 }
 
-void PlannerNode::Release(messages::NodeId conductor, Window window) {
+void PlannerNode::Release(protocol::NodeId conductor, Window window) {
   if (!scheduler_.Idle()) {
     return context_.environment.After(kMillisecond,
                                       [this, conductor, window] { Release(conductor, window); });
@@ -81,10 +83,10 @@ void PlannerNode::Release(messages::NodeId conductor, Window window) {
   SendDone(conductor, window);
 }
 
-void PlannerNode::SendDone(messages::NodeId conductor, Window window) {
-  const SharedSnapshot& latest = latest_.Cached();
+void PlannerNode::SendDone(protocol::NodeId conductor, Window window) {
+  const control::SharedSnapshot& latest = latest_.Cached();
   context_.environment.Send(
-      conductor, messages::Done{.window = window, .plans = latest ? latest->head.published : 0});
+      conductor, protocol::Done{.window = window, .plans = latest ? latest->head.published : 0});
 }
 
 }  // namespace needlepoint::planner

@@ -3,64 +3,64 @@
 // planner that restarts loses only measurements.
 #pragma once
 
-#include "planner/alerter.h"
-#include "planner/feed.h"
-#include "planner/janitor.h"
+#include "control/membership.h"
+#include "control/rebuilder.h"
+#include "control/replan_trigger.h"
+#include "delivery/alerter.h"
+#include "delivery/feed.h"
+#include "delivery/janitor.h"
 #include "planner/leadership.h"
-#include "planner/membership.h"
-#include "planner/rebuilder.h"
-#include "planner/replan_trigger.h"
 #include "planner/usage_board.h"
 
 namespace needlepoint::planner {
 
 // Needs a first plan in the store. Used only on the environment's thread.
-class PlannerNode : public net::Node {
+class PlannerNode : public runtime::Node {
  public:
-  PlannerNode(net::Cluster cluster, uint32_t index, net::Environment& environment,
-              store::Store& store, std::shared_ptr<planning::Planner> planner,
-              size_t max_retained_bytes = kMaxRetainedBytes);
+  PlannerNode(runtime::Cluster cluster, uint32_t index, runtime::Environment& environment,
+              store::Store& store, std::shared_ptr<allocate::Planner> planner,
+              size_t max_retained_bytes = delivery::kMaxRetainedBytes);
 
   void Start() override;
 
   // Takes UsageReport, Enroll, and in a replay Proceed{W}: W is finished. The answer, Done{W},
   // comes once every plan that starts by window W + kReplayLead is published.
-  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
+  void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
   // See Scheduler::Submit.
-  void Submit(Request request, Callback<Answer> done) {
+  void Submit(control::Request request, control::Callback<control::Answer> done) {
     scheduler_.Submit(std::move(request), std::move(done));
   }
 
-  const Context& context() const { return context_; }
-  const Calendar& calendar() const { return calendar_; }
+  const control::Context& context() const { return context_; }
+  const control::Calendar& calendar() const { return calendar_; }
   const Leadership& leadership() const { return leadership_; }
   const UsageBoard& usage() const { return usage_; }
   int64_t replans() const { return replan_trigger_.published(); }
-  LatestPlan& latest() { return latest_; }
-  Feed& results() { return results_; }
-  Feed& events() { return events_; }
+  control::LatestPlan& latest() { return latest_; }
+  delivery::Feed& results() { return results_; }
+  delivery::Feed& events() { return events_; }
 
  private:
   void Beat();
-  void OnUsage(uint32_t node, const messages::UsageReport& report);
-  void OnProceed(messages::NodeId conductor, Window window);
-  void Release(messages::NodeId conductor, Window window);
-  void SendDone(messages::NodeId conductor, Window window);
+  void OnUsage(uint32_t node, const protocol::UsageReport& report);
+  void OnProceed(protocol::NodeId conductor, Window window);
+  void Release(protocol::NodeId conductor, Window window);
+  void SendDone(protocol::NodeId conductor, Window window);
 
-  const Context context_;
-  Calendar calendar_{context_};
+  const control::Context context_;
+  control::Calendar calendar_{context_};
   Leadership leadership_{context_};
-  LatestPlan latest_{context_};
-  Rebuilder rebuilder_{context_};
-  ClockWitness witness_{context_, calendar_};
-  Scheduler scheduler_{context_, latest_, calendar_, witness_};
-  Enrollment enrollment_{context_, scheduler_};
-  ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
-  Feed results_{context_.environment, context_.store, kResultLog};
-  Feed events_{context_.environment, context_.store, kEventLog};
-  Alerter alerter_{context_, calendar_, latest_, results_};
-  Janitor janitor_;
+  control::LatestPlan latest_{context_};
+  control::Rebuilder rebuilder_{context_};
+  control::ClockWitness witness_{context_, calendar_};
+  control::Scheduler scheduler_{context_, latest_, calendar_, witness_};
+  control::Enrollment enrollment_{context_, scheduler_};
+  control::ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
+  delivery::Feed results_{context_.environment, context_.store, delivery::kResultLog};
+  delivery::Feed events_{context_.environment, context_.store, delivery::kEventLog};
+  delivery::Alerter alerter_{context_, calendar_, latest_, results_};
+  delivery::Janitor janitor_;
   UsageBoard usage_;
 
   int64_t beats_ = 0;

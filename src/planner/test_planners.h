@@ -3,19 +3,19 @@
 
 #include <gmock/gmock.h>
 
-#include "net/virtual_time.h"
+#include "control/test_support.h"
 #include "planner/planner_node.h"
-#include "planner/test_support.h"
+#include "runtime/virtual_time.h"
 #include "store/keys.h"
 
 namespace needlepoint::planner {
 
 class FaultyStore : public store::MemoryStore {
  public:
-  FaultyStore(net::Environment& environment, store::MemoryDatabase& database)
+  FaultyStore(runtime::Environment& environment, store::MemoryDatabase& database)
       : MemoryStore(environment, database), environment_(environment) {}
 
-  void Run(store::Txn txn, Callback<store::TxnResult> done) override {
+  void Run(store::Txn txn, control::Callback<store::TxnResult> done) override {
     const auto fail = [done] { done(absl::DeadlineExceededError("no answer")); };
     if (cut_off) return environment_.After(patience, fail);
     const bool lose = !lose_reply_to.empty() && std::ranges::any_of(txn.then, [&](const auto& op) {
@@ -31,10 +31,10 @@ class FaultyStore : public store::MemoryStore {
   std::string lose_reply_to;  // The next write under this prefix is applied, but reports failure.
 
  private:
-  net::Environment& environment_;
+  runtime::Environment& environment_;
 };
 
-class SlowEnvironment : public net::VirtualEnvironment {
+class SlowEnvironment : public runtime::VirtualEnvironment {
  public:
   using VirtualEnvironment::VirtualEnvironment;
 
@@ -67,18 +67,18 @@ class PlannersTest : public testing::Test {
   };
 
   // Only other planners are there to receive.
-  void Send(uint32_t from, messages::NodeId to, const messages::Message& message) {
-    if (to.role != messages::Role::kPlanner) return sent_.push_back(message);
+  void Send(uint32_t from, protocol::NodeId to, const protocol::Message& message) {
+    if (to.role != protocol::Role::kPlanner) return sent_.push_back(message);
     time_.After(kMillisecond, [=, this] {
       if (!planners_.at(to.index)) return;
       planners_[to.index]->environment.After(0, [=, this] {
-        planners_[to.index]->node.Receive({messages::Role::kPlanner, from}, message, 0);
+        planners_[to.index]->node.Receive({protocol::Role::kPlanner, from}, message, 0);
       });
     });
   }
 
   void Start() {
-    PutFirstPlan(database_, cluster_);
+    control::PutFirstPlan(database_, cluster_);
     for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
     time_.RunFor(kMillisecond);
   }
@@ -86,23 +86,23 @@ class PlannersTest : public testing::Test {
   PlannerNode& Node(int i = 0) { return planners_[i]->node; }
 
   template <typename T>
-  absl::StatusOr<T> Await(const std::function<void(Callback<T>)>& start) {
+  absl::StatusOr<T> Await(const std::function<void(control::Callback<T>)>& start) {
     const auto value = std::make_shared<std::optional<absl::StatusOr<T>>>();
     start([value](absl::StatusOr<T> got) { *value = std::move(got); });
     for (int i = 0; i < 1'000 && !*value; ++i) time_.RunFor(10 * kMillisecond);
     return value->value_or(absl::InternalError("no answer came"));
   }
 
-  absl::StatusOr<Answer> Submit(Request request, int planner = 0) {
+  absl::StatusOr<control::Answer> Submit(control::Request request, int planner = 0) {
     if (request.id.empty()) request.id = std::to_string(++seeds_);
-    return Await<Answer>([&](auto done) { Node(planner).Submit(request, done); });
+    return Await<control::Answer>([&](auto done) { Node(planner).Submit(request, done); });
   }
-  planning::Verdict Change(const planning::Change& change, int planner = 0) {
+  allocate::Verdict Change(const allocate::Change& change, int planner = 0) {
     return Submit({.changes = {change}}, planner).value().verdicts.at(0);
   }
   // One of many queries that share no table.
-  static planning::Change Filler(const std::string& prefix, int i) {
-    return TestChange(fmt::format(
+  static allocate::Change Filler(const std::string& prefix, int i) {
+    return control::TestChange(fmt::format(
         "query {}{} {{ packets | filter ip.ttl == {} | reduce n = count() by net = prefix(ip.{}, "
         "{}), "
         "{} | filter n > 1000000 }}",
@@ -112,27 +112,28 @@ class PlannersTest : public testing::Test {
   static constexpr int kFillers = 120;
   // Returns how many fitted.
   ptrdiff_t FillUp(const std::string& prefix) {
-    Request request;
+    control::Request request;
     for (int i = 0; i < kFillers; ++i) request.changes.push_back(Filler(prefix, i));
     return kFillers - std::ranges::count(Submit(request).value().verdicts,
-                                         planning::Verdict::Kind::kRefused,
-                                         &planning::Verdict::kind);
+                                         allocate::Verdict::Kind::kRefused,
+                                         &allocate::Verdict::kind);
   }
-  SharedSnapshot Latest(int planner = 0) {
-    return Await<SharedSnapshot>([&](auto done) { Node(planner).latest().Read(done); }).value();
+  control::SharedSnapshot Latest(int planner = 0) {
+    return Await<control::SharedSnapshot>([&](auto done) { Node(planner).latest().Read(done); })
+        .value();
   }
   std::vector<store::Entry> Stored(const store::KeyRange& range) {
     return database_.Apply({.then = {store::Get(range)}}).value().entries[0];
   }
 
-  net::Cluster cluster_ = TestCluster(kFirst);
-  std::function<std::shared_ptr<planning::Planner>(const net::Cluster&)> make_planner_ =
-      TestPlanner;
-  size_t max_bytes_ = kMaxRetainedBytes;
+  runtime::Cluster cluster_ = control::TestCluster(kFirst);
+  std::function<std::shared_ptr<allocate::Planner>(const runtime::Cluster&)> make_planner_ =
+      control::TestPlanner;
+  size_t max_bytes_ = delivery::kMaxRetainedBytes;
   uint64_t seeds_ = 0;
-  net::VirtualTime time_{kFirst * kLength};
+  runtime::VirtualTime time_{kFirst * kLength};
   store::MemoryDatabase database_;
-  std::vector<messages::Message> sent_;
+  std::vector<protocol::Message> sent_;
   std::array<std::unique_ptr<Process>, 3> planners_;
 };
 

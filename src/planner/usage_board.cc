@@ -2,7 +2,7 @@
 
 namespace needlepoint::planner {
 
-void UsageBoard::Note(uint32_t index, const messages::UsageReport& report) {
+void UsageBoard::Note(uint32_t index, const protocol::UsageReport& report) {
   Node& node = nodes[index];
   node.window = std::max(node.window, report.window);
   node.peak_tuples_per_second = report.peak_tuples_per_second;
@@ -10,7 +10,7 @@ void UsageBoard::Note(uint32_t index, const messages::UsageReport& report) {
   node.tuples[report.window] += report.tuples;
   node.tuples.erase(node.tuples.begin(),
                     node.tuples.upper_bound(node.window - kUsageHistoryWindows));
-  for (const messages::UsageReport::Entry& entry : report.entries) {
+  for (const protocol::UsageReport::Entry& entry : report.entries) {
     Query& query = queries[entry.query];
     if (report.window >= query.window) query = {report.window, entry};
   }

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "messages/messages.h"
+#include "protocol/messages.h"
 
 namespace needlepoint::planner {
 
@@ -20,10 +20,10 @@ struct UsageBoard {
   };
   struct Query {
     Window window = 0;
-    messages::UsageReport::Entry entry;
+    protocol::UsageReport::Entry entry;
   };
 
-  void Note(uint32_t index, const messages::UsageReport& report);
+  void Note(uint32_t index, const protocol::UsageReport& report);
 
   // Forgets the queries that have not been reported on for a long time.
   void Trim(Window current);

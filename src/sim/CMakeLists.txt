@@ -1,6 +1,6 @@
 needlepoint_module(sim USES reference switch stream planner EXCLUDE simulate_main.cc)
 
-target_link_libraries(sim_test np_launch)
+target_link_libraries(sim_test np_node)
 
 add_executable(simulate EXCLUDE_FROM_ALL simulate_main.cc)
 target_link_libraries(simulate np_sim)

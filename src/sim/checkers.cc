@@ -9,7 +9,7 @@
 namespace needlepoint::sim {
 namespace {
 
-using planning::Verdict;
+using allocate::Verdict;
 using Slot = std::pair<std::string, Window>;
 
 constexpr Window kMaxStartDelayWindows = 10;  // From an acknowledgement to the change.

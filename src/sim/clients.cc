@@ -29,7 +29,7 @@ void Operator::Compose() {
   request_ = {.id = fmt::format("{}-{}", name_, ++requests_)};
   const uint32_t first = dice_.Below(kNamesPerOperator);
   for (uint32_t i = 0, count = dice_.Percent(20) ? kNamesPerOperator : 1; i < count; ++i) {
-    planning::Change& change = request_->changes.emplace_back();
+    allocate::Change& change = request_->changes.emplace_back();
     change.name = fmt::format("{}_{}", name_, (first + i) % kNamesPerOperator);
     if (dice_.Percent(75)) change.query = RandomQuery(change.name, dice_);
   }
@@ -41,7 +41,7 @@ void Operator::Attempt() {
   const bool answer_is_lost =
       dice_.Percent(kLostAnswerPercent) && world_.time().Now() < StartOf(kHealWindow);
   CallAnyPlanner(world_, dice_, [=, this, request = *request_](World::Process& process) {
-    process.AsPlanner().Submit(request, [=, this](const absl::StatusOr<planner::Answer>& answer) {
+    process.AsPlanner().Submit(request, [=, this](const absl::StatusOr<control::Answer>& answer) {
       if (answer.ok() && !answer_is_lost) Acknowledge(request.id, *answer);
     });
   });
@@ -52,7 +52,7 @@ void Operator::Attempt() {
   });
 }
 
-void Operator::Acknowledge(const std::string& id, const planner::Answer& answer) {
+void Operator::Acknowledge(const std::string& id, const control::Answer& answer) {
   if (!request_ || request_->id != id) return;
   History& history = world_.history();
   for (size_t i = 0; i < request_->changes.size(); ++i) {
@@ -75,12 +75,12 @@ void Watcher::ReconnectIfSilent() {
 void Watcher::Connect() {
   last_heard_ = world_.time().Now();
   if (position_) ++world_.history().counters["watches resumed"];
-  planner::Subscription::Options options{.position = position_};
+  delivery::Subscription::Options options{.position = position_};
   if (!position_) options.from = kFirstWindow;
   CallAnyPlanner(world_, dice_, [=, this, connection = ++connection_](World::Process& process) {
-    planner::Subscription::Open(
+    delivery::Subscription::Open(
         process.AsPlanner().results(), options,
-        [=, this, &process](absl::StatusOr<std::shared_ptr<planner::Subscription>> opened) {
+        [=, this, &process](absl::StatusOr<std::shared_ptr<delivery::Subscription>> opened) {
           if (!opened.ok()) return;
           process.connections.push_back(*opened);
           Read(*opened, connection);
@@ -88,12 +88,12 @@ void Watcher::Connect() {
   });
 }
 
-void Watcher::Read(const std::weak_ptr<planner::Subscription>& subscription, int connection) {
-  subscription.lock()->Next([=, this](absl::StatusOr<planner::Subscription::Page> page) {
+void Watcher::Read(const std::weak_ptr<delivery::Subscription>& subscription, int connection) {
+  subscription.lock()->Next([=, this](absl::StatusOr<delivery::Subscription::Page> page) {
     if (connection != connection_ || !page.ok()) return;
     const bool cut = world_.time().Now() < StartOf(kHealWindow) && dice_.Percent(kCutPagePercent);
     if (cut) page->resize(dice_.Below(page->size() + 1));
-    for (const planner::Delivery& delivery : *page) {
+    for (const delivery::Delivery& delivery : *page) {
       world_.history().watched.push_back({.query = delivery.record->query,
                                           .window = delivery.record->window,
                                           .line = delivery.line()});

@@ -1,7 +1,7 @@
 // Clients as people run them: they pick any planner, time out, and try another.
 #pragma once
 
-#include "planner/subscription.h"
+#include "delivery/subscription.h"
 #include "sim/world.h"
 
 namespace needlepoint::sim {
@@ -14,12 +14,12 @@ class Operator {
  private:
   void Compose();
   void Attempt();
-  void Acknowledge(const std::string& id, const planner::Answer& answer);
+  void Acknowledge(const std::string& id, const control::Answer& answer);
 
   World& world_;
   const std::string name_;
   Dice dice_;
-  std::optional<planner::Request> request_;
+  std::optional<control::Request> request_;
   int requests_ = 0;
   int attempts_ = 0;
 };
@@ -31,12 +31,12 @@ class Watcher {
 
  private:
   void Connect();
-  void Read(const std::weak_ptr<planner::Subscription>& subscription, int connection);
+  void Read(const std::weak_ptr<delivery::Subscription>& subscription, int connection);
   void ReconnectIfSilent();
 
   World& world_;
   Dice dice_;
-  std::optional<planner::Position> position_;
+  std::optional<delivery::Position> position_;
   int connection_ = 0;
   Nanos last_heard_ = 0;
 };

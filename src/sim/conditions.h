@@ -3,12 +3,12 @@
 
 #include <set>
 
-#include "messages/messages.h"
+#include "protocol/messages.h"
 
 namespace needlepoint::sim {
 
-using messages::NodeId;
-using messages::Role;
+using protocol::NodeId;
+using protocol::Role;
 
 // Each fault adds to a count while it lasts, so that faults can overlap.
 struct Conditions {

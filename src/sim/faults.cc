@@ -83,7 +83,7 @@ class Scheduler {
   }
 
   void Between(Span span, const Action& begin, const Action& end) {
-    net::VirtualTime& time = world_.time();
+    runtime::VirtualTime& time = world_.time();
     time.After(span.start - time.Now(), [&world = world_, begin] { begin(world); });
     time.After(span.end - time.Now(), [&world = world_, end] { end(world); });
   }

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "planning/planner.h"
+#include "allocate/planner.h"
 #include "store/result_log.h"
 
 namespace needlepoint::sim {
@@ -18,7 +18,7 @@ using Counters = std::map<std::string, int64_t>;
 struct History {
   struct Acknowledged {
     std::optional<query::Query> query;
-    planning::Verdict verdict;
+    allocate::Verdict verdict;
     Nanos time = 0;
   };
   struct Commit {

@@ -16,7 +16,7 @@ constexpr Nanos kRequestTimeout = 1'500 * kMillisecond;
 
 // Adds hosts that the first plan and the cluster file lack. Some of the traffic enters there.
 Workload WithSpares(Workload workload, Dice dice) {
-  net::Cluster& cluster = workload.cluster;
+  runtime::Cluster& cluster = workload.cluster;
   workload.founders = cluster;
   cluster.config.budget += cluster.config.budget / cluster.config.stream_nodes * kSpares;
   cluster.config.stream_nodes += kSpares;
@@ -32,7 +32,8 @@ Workload WithSpares(Workload workload, Dice dice) {
 // Changes one node at a time, and retries at any planner until it has the answer.
 class NodeOperator {
  public:
-  NodeOperator(World& world, const net::Cluster& founders, Dice dice) : world_(world), dice_(dice) {
+  NodeOperator(World& world, const runtime::Cluster& founders, Dice dice)
+      : world_(world), dice_(dice) {
     serving_[Role::kSwitch].assign(founders.topology.switches.size(), {{kFirstWindow, true}});
     serving_[Role::kStream].assign(founders.config.stream_nodes, {{kFirstWindow, true}});
     world_.time().After(dice_.Between(kSecond, 3 * kSecond), [this] { Compose(); });
@@ -75,9 +76,9 @@ class NodeOperator {
     world_.time().After(kRequestTimeout, [this, id] { Attempt(id); });
   }
 
-  void Acknowledge(const planning::Verdict& verdict) {
-    const bool adds = verdict.kind == planning::Verdict::Kind::kAdmitted;
-    EXPECT_TRUE(adds || verdict.kind == planning::Verdict::Kind::kRemoved) << verdict.why;
+  void Acknowledge(const allocate::Verdict& verdict) {
+    const bool adds = verdict.kind == allocate::Verdict::Kind::kAdmitted;
+    EXPECT_TRUE(adds || verdict.kind == allocate::Verdict::Kind::kRemoved) << verdict.why;
     auto& all = serving_[node_.role];
     if (node_.index == all.size()) all.push_back({{kFirstWindow, false}});
     all[node_.index][verdict.first_window] = adds;
@@ -92,7 +93,7 @@ class NodeOperator {
   Dice dice_;
   std::map<Role, std::vector<std::map<Window, bool>>> serving_;  // By id, from each window on.
   NodeId node_;
-  std::optional<planner::Request> request_;
+  std::optional<control::Request> request_;
   int requests_ = 0;
 };
 

@@ -13,7 +13,7 @@ namespace {
 // Only the canary, with ample budget.
 Workload CalmWorkload(size_t switches, int64_t stream_nodes) {
   Workload workload = MakeWorkload(Dice(0));
-  net::Cluster& cluster = workload.cluster;
+  runtime::Cluster& cluster = workload.cluster;
   cluster.config.stream_nodes = stream_nodes;
   cluster.config.budget = Config{}.budget;
   std::vector<std::string> names(switches);
@@ -165,7 +165,7 @@ TEST(Drains, PreviousIsTheEarlierWindowsOwnResult) {
   workload.first_queries = {query::CompileBody(counts, "now"),
                             query::CompileBody("let x = " + counts + "; previous(x)", "before")};
   World world(workload, Dice(0), nullptr);
-  const std::vector<planner::Request> requests = {
+  const std::vector<control::Request> requests = {
       {.id = "a", .drain = {"s2"}},
       {.id = "b", .undrain = {"s2"}},
       {.id = "c", .drain = {"s2"}},

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/dice.h"
-#include "net/virtual_time.h"
+#include "runtime/virtual_time.h"
 #include "sim/conditions.h"
 #include "sim/history.h"
 #include "store/memory_store.h"
@@ -13,14 +13,14 @@ class RemoteStore : public store::Store {
  public:
   // What outlives every node.
   struct Site {
-    net::VirtualTime& time;
+    runtime::VirtualTime& time;
     store::MemoryDatabase& database;
     const Conditions& conditions;
     History& history;
     NodeId& writer;  // Of the transaction that is being applied.
   };
 
-  RemoteStore(Site site, NodeId node, net::Environment& environment, Dice dice)
+  RemoteStore(Site site, NodeId node, runtime::Environment& environment, Dice dice)
       : site_(site),
         node_(node),
         environment_(environment),
@@ -41,7 +41,7 @@ class RemoteStore : public store::Store {
 
   const Site site_;
   const NodeId node_;
-  net::Environment& environment_;
+  runtime::Environment& environment_;
   Dice dice_;
   store::MemoryStore local_;
 };

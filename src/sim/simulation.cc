@@ -4,7 +4,7 @@
 
 #include "base/parallel.h"
 #include "base/wire.h"
-#include "planner/request.h"
+#include "control/request.h"
 #include "sim/clients.h"
 #include "sim/peak.h"
 

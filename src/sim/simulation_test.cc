@@ -92,11 +92,11 @@ TEST_F(Simulation, ASeedReplays) {
 }
 
 TEST_F(Simulation, CatchesSpillsThatFloodAStreamNode) {
-  const Tamper switches_send_every_spill = [](const History&, Nanos, messages::Message& message) {
-    auto* pull = std::get_if<messages::Pull>(&message);
+  const Tamper switches_send_every_spill = [](const History&, Nanos, protocol::Message& message) {
+    auto* pull = std::get_if<protocol::Pull>(&message);
     if (pull == nullptr) return;
-    pull->max_tuples = messages::Pull{}.max_tuples;
-    for (pipeline::Ask& ask : pull->asks) {
+    pull->max_tuples = protocol::Pull{}.max_tuples;
+    for (program::Ask& ask : pull->asks) {
       ask.limit = 1'000'000;
       ask.fetches.push_back({.limit = ask.limit});
     }
@@ -105,25 +105,25 @@ TEST_F(Simulation, CatchesSpillsThatFloodAStreamNode) {
 }
 
 TEST_F(Simulation, CatchesCountsDoubledByAChangeOfProgram) {
-  const Tamper both_programs_count = [](const History&, Nanos, messages::Message& message) {
-    auto* report = std::get_if<messages::Report>(&message);
+  const Tamper both_programs_count = [](const History&, Nanos, protocol::Message& message) {
+    auto* report = std::get_if<protocol::Report>(&message);
     if (!report || report->window != report->plan_from || report->window == kFirstWindow) return;
-    for (pipeline::Section& section : report->sections) {
-      for (pipeline::Reading& entry : section.entries) entry.counted[0] *= 2;
+    for (program::Section& section : report->sections) {
+      for (program::Reading& entry : section.entries) entry.counted[0] *= 2;
     }
   };
   EXPECT_TRUE(Breaks(both_programs_count, Promise::kChangesAtBoundaries, "counted twice"));
 }
 
-dataflow::Findings* FindingsIn(messages::Message& message) {
-  auto* peer = std::get_if<messages::PeerMessage>(&message);
-  auto* report = peer != nullptr ? std::get_if<messages::PartReport>(peer) : nullptr;
+fetch::Findings* FindingsIn(protocol::Message& message) {
+  auto* peer = std::get_if<protocol::PeerMessage>(&message);
+  auto* report = peer != nullptr ? std::get_if<protocol::PartReport>(peer) : nullptr;
   return report != nullptr && report->findings ? &*report->findings : nullptr;
 }
 
 TEST_F(Simulation, CatchesAMissingPartThatIsReadAsEmpty) {
-  const Tamper lost_parts_are_empty = [](const History&, Nanos, messages::Message& message) {
-    if (dataflow::Findings* part = FindingsIn(message)) {
+  const Tamper lost_parts_are_empty = [](const History&, Nanos, protocol::Message& message) {
+    if (fetch::Findings* part = FindingsIn(message)) {
       part->seen.clear();
       part->bounded.clear();
     }
@@ -132,9 +132,9 @@ TEST_F(Simulation, CatchesAMissingPartThatIsReadAsEmpty) {
 }
 
 TEST_F(Simulation, CatchesAPartThatIsAddedTwice) {
-  const Tamper parts_count_twice = [](const History&, Nanos, messages::Message& message) {
-    dataflow::Findings* part = FindingsIn(message);
-    if (part == nullptr || part->slices == pipeline::kAllSlices) return;
+  const Tamper parts_count_twice = [](const History&, Nanos, protocol::Message& message) {
+    fetch::Findings* part = FindingsIn(message);
+    if (part == nullptr || part->slices == program::kAllSlices) return;
     std::ranges::copy(std::vector(part->seen), std::back_inserter(part->seen));
   };
   EXPECT_TRUE(Breaks(parts_count_twice, Promise::kExactOrMarked, kMerged));
@@ -142,12 +142,12 @@ TEST_F(Simulation, CatchesAPartThatIsAddedTwice) {
 
 TEST_F(Simulation, CatchesFlaggedKeysLostInACrash) {
   const Tamper keys_die_with_the_node = [](const History& so_far, Nanos now,
-                                           messages::Message& message) {
-    auto* report = std::get_if<messages::Report>(&message);
+                                           protocol::Message& message) {
+    auto* report = std::get_if<protocol::Report>(&message);
     if (!report || so_far.stream_crashes.empty() ||
         now > so_far.stream_crashes.back() + kWindowLength)
       return;
-    for (pipeline::Section& section : report->sections) section.entries.clear();
+    for (program::Section& section : report->sections) section.entries.clear();
   };
   EXPECT_TRUE(Breaks(keys_die_with_the_node, Promise::kExactOrMarked, "is left out"));
 }

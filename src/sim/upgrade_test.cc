@@ -6,7 +6,7 @@
 
 #include <fstream>
 
-#include "launch/fixed_settings.h"
+#include "node/fixed_settings.h"
 #include "packet/make_packet.h"
 #include "query/compile.h"
 #include "sim/world.h"
@@ -32,7 +32,7 @@ class Upgrade : public testing::TestWithParam<std::string> {
  protected:
   Upgrade() {
     spdlog::set_level(spdlog::level::off);
-    net::Cluster& cluster = workload_.cluster;
+    runtime::Cluster& cluster = workload_.cluster;
     cluster.config = {.window_length = kWindowLength, .stream_nodes = 2};
     cluster.topology = MakeTopology(cluster.config, recording_["switches"]);
     cluster.timeline.stretches = {{first_, kNever}};
@@ -53,7 +53,7 @@ class Upgrade : public testing::TestWithParam<std::string> {
   planner::PlannerNode& Planner() { return world_->Find({Role::kPlanner, 0})->AsPlanner(); }
 
   template <typename T>
-  T Await(const std::function<void(planner::Callback<T>)>& start) {
+  T Await(const std::function<void(control::Callback<T>)>& start) {
     std::optional<absl::StatusOr<T>> value;
     start([&value](absl::StatusOr<T> got) { value = std::move(got); });
     while (!value) world_->time().RunFor(kMillisecond);
@@ -61,22 +61,22 @@ class Upgrade : public testing::TestWithParam<std::string> {
   }
 
   // Every line of the log up to kEnd.
-  std::vector<std::string> Lines(planner::Feed& feed) {
-    const auto subscription = Await<std::shared_ptr<planner::Subscription>>(
-        [&](auto done) { planner::Subscription::Open(feed, {.from = first_}, done); });
+  std::vector<std::string> Lines(delivery::Feed& feed) {
+    const auto subscription = Await<std::shared_ptr<delivery::Subscription>>(
+        [&](auto done) { delivery::Subscription::Open(feed, {.from = first_}, done); });
     std::vector<std::string> lines;
     for (const Nanos until = world_->time().Now() + kWindowLength; world_->time().Now() < until;) {
-      for (const planner::Delivery& delivery :
-           Await<planner::Subscription::Page>([&](auto done) { subscription->Next(done); })) {
+      for (const delivery::Delivery& delivery :
+           Await<delivery::Subscription::Page>([&](auto done) { subscription->Next(done); })) {
         if (delivery.record->window <= kEnd) lines.push_back(delivery.line());
       }
     }
     return lines;
   }
 
-  planning::Verdict Add(const std::string& request, const std::string& text) {
+  allocate::Verdict Add(const std::string& request, const std::string& text) {
     const query::Query query = query::Compile({{"-", text}}).value().at(0);
-    return Await<planner::Answer>([&](auto done) {
+    return Await<control::Answer>([&](auto done) {
              Planner().Submit({.id = request, .changes = {{query.name, query}}}, done);
            })
         .verdicts.at(0);
@@ -134,27 +134,27 @@ TEST_P(Upgrade, OldEventsStayAndOpenAlertsEndUnderTheirIds) {
 
 TEST_P(Upgrade, ReceiptsAndVersionsAreRemembered) {
   const std::string total = "query total { packets | reduce n = count() }";
-  const planning::Verdict retried = Add("add-total", total);
-  EXPECT_EQ(retried.kind, planning::Verdict::Kind::kAdmitted);
+  const allocate::Verdict retried = Add("add-total", total);
+  EXPECT_EQ(retried.kind, allocate::Verdict::Kind::kAdmitted);
   EXPECT_LT(retried.first_window, kFirstWindow);
-  EXPECT_EQ(Add("again", total).kind, planning::Verdict::Kind::kUnchanged);
+  EXPECT_EQ(Add("again", total).kind, allocate::Verdict::Kind::kUnchanged);
   EXPECT_EQ(Add("return", "query gone { packets | reduce n = count() }").version, 2);
 }
 
 TEST_P(Upgrade, TheClusterKeepsItsFirstWindow) {
-  net::EventLoop loop;
+  runtime::EventLoop loop;
   store::MemoryStore store(loop, world_->database());
-  EXPECT_EQ(launch::ReadStart(loop, store).value().value().first_window, first_);
+  EXPECT_EQ(node::ReadStart(loop, store).value().value().first_window, first_);
 }
 
 TEST_P(Upgrade, OnlyAFileWithTheClustersOwnWindowIsTaken) {
-  net::EventLoop loop(1);
+  runtime::EventLoop loop(1);
   store::MemoryStore store(loop, world_->database());
-  launch::ClusterFile file{.timeline = workload_.cluster.timeline};
-  const launch::StartRecord start = launch::ReadStart(loop, store).value().value();
-  EXPECT_EQ(launch::CheckFixedSettings(loop, store, file, start), absl::OkStatus());
+  deploy::ClusterFile file{.timeline = workload_.cluster.timeline};
+  const node::StartRecord start = node::ReadStart(loop, store).value().value();
+  EXPECT_EQ(node::CheckFixedSettings(loop, store, file, start), absl::OkStatus());
   file.config.window_length = kSecond;
-  EXPECT_TRUE(absl::IsInvalidArgument(launch::CheckFixedSettings(loop, store, file, start)));
+  EXPECT_TRUE(absl::IsInvalidArgument(node::CheckFixedSettings(loop, store, file, start)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8", "0.4.0", "0.5.0"));

@@ -133,7 +133,7 @@ query::Query RandomQuery(const std::string& name, Dice& dice) {
 
 Workload MakeWorkload(Dice dice) {
   Workload workload{.tight = dice.Percent(50)};
-  net::Cluster& cluster = workload.cluster;
+  runtime::Cluster& cluster = workload.cluster;
   cluster.config = MakeConfig(workload.tight, dice);
   std::vector<std::string> names(dice.Between(3, 5));
   for (size_t i = 0; i < names.size(); ++i) names[i] = fmt::format("s{}", i);

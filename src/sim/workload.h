@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/dice.h"
-#include "net/environment.h"
 #include "packet/memory_source.h"
 #include "query/query.h"
+#include "runtime/environment.h"
 #include "store/store.h"
 
 namespace needlepoint::sim {
@@ -43,8 +43,9 @@ inline constexpr const char* kMerged = "merged";
 inline constexpr int kSurgeWindows = 2;
 
 struct Workload {
-  net::Cluster cluster;
-  std::optional<net::Cluster> founders;  // If only the first of its nodes are members at the start.
+  runtime::Cluster cluster;
+  std::optional<runtime::Cluster>
+      founders;        // If only the first of its nodes are members at the start.
   bool tight = false;  // Registers and budget are so small that the surge overruns them.
   Window surge = 0;    // Its first.
   std::vector<MemoryPacket> packets;

@@ -14,14 +14,14 @@ constexpr Nanos kLossyJitter = 100 * kMillisecond;
 constexpr Nanos kSlowestTransit = 1'500 * kMillisecond;
 
 template <typename T>
-const T* PeerSays(const messages::Message& message) {
-  const auto* peer = std::get_if<messages::PeerMessage>(&message);
+const T* PeerSays(const protocol::Message& message) {
+  const auto* peer = std::get_if<protocol::PeerMessage>(&message);
   return peer != nullptr ? std::get_if<T>(peer) : nullptr;
 }
 
-planning::Members FoundersOf(const Workload& workload) {
-  const net::Cluster cluster = workload.founders.value_or(workload.cluster);
-  planning::Members members = planning::FirstMembers(cluster.topology, cluster.config.stream_nodes);
+plan::Members FoundersOf(const Workload& workload) {
+  const runtime::Cluster cluster = workload.founders.value_or(workload.cluster);
+  plan::Members members = plan::FirstMembers(cluster.topology, cluster.config.stream_nodes);
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
     members.switches[id].address = AddressOf({Role::kSwitch, id});
   }
@@ -58,7 +58,7 @@ World::World(const Workload& workload, Dice dice, Tamper tamper)
 }
 
 std::vector<NodeId> World::Nodes(Role role) const {
-  const net::Cluster& cluster = workload_.cluster;
+  const runtime::Cluster& cluster = workload_.cluster;
   std::vector<NodeId> nodes(role == Role::kSwitch   ? std::ssize(cluster.topology.switches)
                             : role == Role::kStream ? cluster.config.stream_nodes
                                                     : cluster.config.planner_nodes);
@@ -66,15 +66,15 @@ std::vector<NodeId> World::Nodes(Role role) const {
   return nodes;
 }
 
-std::shared_ptr<planning::Planner> World::MakePlanner() const {
-  const net::Cluster& cluster = workload_.cluster;
-  return planning::Planner::Create(
+std::shared_ptr<allocate::Planner> World::MakePlanner() const {
+  const runtime::Cluster& cluster = workload_.cluster;
+  return allocate::Planner::Create(
       cluster.config, cluster.topology,
       MemorySample(cluster.topology, kWindowLength, workload_.training));
 }
 
 void World::PublishFirstPlan() {
-  const planning::Decision decision = MakePlanner()->StartWith(
+  const allocate::Decision decision = MakePlanner()->StartWith(
       FoundersOf(workload_), workload_.first_queries, kFirstWindow, dice_.Next());
   const store::Publication publication =
       store::PreparePlan(decision.plan, store::MakeCatalog(decision.plan), nullptr, 0);
@@ -120,7 +120,7 @@ void World::Boot(NodeId node) {
   if (host.process) return;
   host.process = std::make_unique<Process>();
   Process& process = *host.process;
-  process.environment = std::make_unique<net::VirtualEnvironment>(
+  process.environment = std::make_unique<runtime::VirtualEnvironment>(
       time_, std::bind_front(&World::Send, this, node), dice_.Next());
   process.environment->SetClockError(host.clock_error);
   process.store = std::make_unique<RemoteStore>(
@@ -130,9 +130,9 @@ void World::Boot(NodeId node) {
   process.node->Start();
 }
 
-std::unique_ptr<net::Node> World::MakeNode(NodeId id, Process& process) const {
-  const net::Cluster& cluster = workload_.cluster;
-  net::Environment& environment = *process.environment;
+std::unique_ptr<runtime::Node> World::MakeNode(NodeId id, Process& process) const {
+  const runtime::Cluster& cluster = workload_.cluster;
+  runtime::Environment& environment = *process.environment;
   if (id.role == Role::kSwitch) {
     process.plans =
         std::make_unique<switches::PlanSubscriber>(environment, cluster.config, id.index);
@@ -155,7 +155,7 @@ void World::SetClockError(NodeId node, Nanos error) {
   if (Process* process = Find(node)) process->environment->SetClockError(error);
 }
 
-void World::Send(NodeId from, NodeId to, messages::Message message) {
+void World::Send(NodeId from, NodeId to, protocol::Message message) {
   if (!hosts_.contains(to) || conditions_.cuts.contains({from, to})) return;
   Count(from, message);
   if (tamper_) tamper_(history_, time_.Now(), message);
@@ -175,10 +175,10 @@ void World::Send(NodeId from, NodeId to, messages::Message message) {
   Carry(from, to, transit, std::move(message), true);
 }
 
-void World::Carry(NodeId from, NodeId to, Nanos transit, messages::Message message, bool original) {
+void World::Carry(NodeId from, NodeId to, Nanos transit, protocol::Message message, bool original) {
   // No receiver can budget for what the network copies, or holds back for longer than is assumed.
   bool budgeted = original && transit <= stream::Timing(kWindowLength).transit;
-  if (const auto* report = std::get_if<messages::Report>(&message); report && original) {
+  if (const auto* report = std::get_if<protocol::Report>(&message); report && original) {
     budgeted &= reports_seen_.emplace(to, report->id).second;
   }
   time_.After(transit, [=, this, message = std::move(message)]() mutable {
@@ -192,28 +192,28 @@ void World::Carry(NodeId from, NodeId to, Nanos transit, messages::Message messa
   });
 }
 
-void World::NoteIntake(NodeId to, const messages::Message& message) {
+void World::NoteIntake(NodeId to, const protocol::Message& message) {
   int64_t tuples = 1;
-  if (const auto* report = std::get_if<messages::Report>(&message)) {
-    for (const pipeline::Section& section : report->sections) tuples += section.Tuples();
+  if (const auto* report = std::get_if<protocol::Report>(&message)) {
+    for (const program::Section& section : report->sections) tuples += section.Tuples();
   }
-  if (const auto* part = PeerSays<messages::PartReport>(message)) tuples = part->Tuples();
+  if (const auto* part = PeerSays<protocol::PartReport>(message)) tuples = part->Tuples();
   history_.intake[to.index].push_back({time_.Now(), tuples});
 }
 
-void World::Count(NodeId from, const messages::Message& message) {
+void World::Count(NodeId from, const protocol::Message& message) {
   Counters& counters = history_.counters;
-  if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
+  if (const auto* usage = std::get_if<protocol::UsageReport>(&message)) {
     for (const auto& entry : usage->entries) {
       history_.tuples[{entry.query, usage->window}] = entry.usage.tuples;
     }
   }
-  if (const auto* assign = PeerSays<messages::Assign>(message)) {
+  if (const auto* assign = PeerSays<protocol::Assign>(message)) {
     ++counters[time_.Now() < CloseOf(assign->window) ? "parts: offered before the close"
                                                      : "parts: offered after the close"];
-    if (assign->slices == pipeline::kAllSlices) ++counters["parts: whole queries moved"];
+    if (assign->slices == program::kAllSlices) ++counters["parts: whole queries moved"];
     // Any other part that is offered before the close may be divided.
-    if (assign->slices != pipeline::kAllSlices && !assign->may_divide &&
+    if (assign->slices != program::kAllSlices && !assign->may_divide &&
         time_.Now() < CloseOf(assign->window)) {
       const auto first =
           fixed_parts_.try_emplace({assign->window, assign->slices}, assign->query).first;
@@ -221,16 +221,16 @@ void World::Count(NodeId from, const messages::Message& message) {
     }
     if (assign->last_place > 0) ++counters["parts: of a top list"];
   }
-  if (const auto* part = PeerSays<messages::PartReport>(message)) {
-    using State = messages::PartReport::State;
+  if (const auto* part = PeerSays<protocol::PartReport>(message)) {
+    using State = protocol::PartReport::State;
     if (part->state == State::kDone) ++counters["parts: answered"];
     if (part->state == State::kReady) ++counters["parts: waited for a grant"];
     if (part->state == State::kReturned) {
       ++counters[part->spent > 0 ? "parts: handed back" : "parts: declined"];
     }
   }
-  if (const auto* report = std::get_if<messages::Report>(&message)) {
-    for (const pipeline::Section& section : report->sections) {
+  if (const auto* report = std::get_if<protocol::Report>(&message)) {
+    for (const program::Section& section : report->sections) {
       counters["spills fetched"] += std::ssize(section.spills) + section.mirrored.count;
       counters["keys sighted before the close"] += std::ssize(section.sightings);
     }

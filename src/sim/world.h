@@ -13,18 +13,18 @@
 namespace needlepoint::sim {
 
 // Changes a message on its way, to plant a bug.
-using Tamper = std::function<void(const History& so_far, Nanos now, messages::Message& message)>;
+using Tamper = std::function<void(const History& so_far, Nanos now, protocol::Message& message)>;
 
 std::string AddressOf(NodeId node);
 
 class World {
  public:
   struct Process {
-    std::unique_ptr<net::VirtualEnvironment> environment;
+    std::unique_ptr<runtime::VirtualEnvironment> environment;
     std::unique_ptr<RemoteStore> store;
     std::unique_ptr<store::PlanRelay> relay;          // Of a stream node or a planner.
     std::unique_ptr<switches::PlanSubscriber> plans;  // Of a switch.
-    std::unique_ptr<net::Node> node;
+    std::unique_ptr<runtime::Node> node;
     std::vector<std::shared_ptr<void>> connections;  // Of clients. They die before the node.
 
     planner::PlannerNode& AsPlanner() const { return static_cast<planner::PlannerNode&>(*node); }
@@ -33,7 +33,7 @@ class World {
   // Publishes the first plan and starts every node.
   World(const Workload& workload, Dice dice, Tamper tamper);
 
-  net::VirtualTime& time() { return time_; }
+  runtime::VirtualTime& time() { return time_; }
   Conditions& conditions() { return conditions_; }
   History& history() { return history_; }
   store::MemoryDatabase& database() { return database_; }
@@ -51,21 +51,21 @@ class World {
     Nanos clock_error = 0;
   };
 
-  std::shared_ptr<planning::Planner> MakePlanner() const;
-  std::unique_ptr<net::Node> MakeNode(NodeId id, Process& process) const;
+  std::shared_ptr<allocate::Planner> MakePlanner() const;
+  std::unique_ptr<runtime::Node> MakeNode(NodeId id, Process& process) const;
   void PublishFirstPlan();
   void RestoreStore();
   void NotePut(const store::Entry& put);
-  void Send(NodeId from, NodeId to, messages::Message message);
-  void Carry(NodeId from, NodeId to, Nanos transit, messages::Message message, bool original);
-  void NoteIntake(NodeId to, const messages::Message& message);
-  void Count(NodeId from, const messages::Message& message);
+  void Send(NodeId from, NodeId to, protocol::Message message);
+  void Carry(NodeId from, NodeId to, Nanos transit, protocol::Message message, bool original);
+  void NoteIntake(NodeId to, const protocol::Message& message);
+  void Count(NodeId from, const protocol::Message& message);
 
   const Workload& workload_;
   const Traffic traffic_;
   const Tamper tamper_;
   Dice dice_;
-  net::VirtualTime time_{StartOf(kFirstWindow) - kSecond};
+  runtime::VirtualTime time_{StartOf(kFirstWindow) - kSecond};
   Conditions conditions_;
   History history_;
   store::MemoryDatabase database_;
@@ -74,8 +74,8 @@ class World {
   std::shared_ptr<store::MemoryDatabase::Listener> listener_;
   std::map<std::pair<NodeId, NodeId>, Nanos> last_arrival_;
   std::set<std::pair<NodeId, uint64_t>> reports_seen_;
-  std::map<NodeId, Window> plan_from_;                                      // By switch.
-  std::map<std::pair<Window, pipeline::Slices>, std::string> fixed_parts_;  // The first's query.
+  std::map<NodeId, Window> plan_from_;                                     // By switch.
+  std::map<std::pair<Window, program::Slices>, std::string> fixed_parts_;  // The first's query.
   std::map<NodeId, Host> hosts_;
 };
 

@@ -1,1 +1,1 @@
-needlepoint_module(store WALL_CLOCK USES net)
+needlepoint_module(store USES runtime)

@@ -9,7 +9,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topology, switches, sites)
 
 }  // namespace needlepoint
 
-namespace needlepoint::planning {
+namespace needlepoint::plan {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member::Term, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Drain, name, first, last)
@@ -29,7 +29,7 @@ void from_json(const nlohmann::json& json, Member& member) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Members, topology, switches, streams)
 
-}  // namespace needlepoint::planning
+}  // namespace needlepoint::plan
 
 namespace needlepoint::store {
 
@@ -40,8 +40,8 @@ void to_json(nlohmann::json& json, const Catalog& catalog) {
   json = {{"queries", catalog.queries},
           {"last_versions", catalog.last_versions},
           {"drained", nlohmann::json::array()}};
-  for (const planning::Drain& drain : catalog.drains) {
-    if (drain == planning::Drain{drain.name}) {
+  for (const plan::Drain& drain : catalog.drains) {
+    if (drain == plan::Drain{drain.name}) {
       json["drained"].push_back(drain.name);
     } else {
       json["scheduled_drains"].push_back(drain);
@@ -63,10 +63,10 @@ void from_json(const nlohmann::json& json, Catalog& catalog) {
   if (json.contains("members")) json.at("members").get_to(catalog.members.emplace());
 }
 
-Catalog MakeCatalog(const planning::Plan& plan, std::map<std::string, int64_t> last_versions) {
+Catalog MakeCatalog(const plan::Plan& plan, std::map<std::string, int64_t> last_versions) {
   Catalog catalog{
       .last_versions = std::move(last_versions), .drains = plan.drains, .members = plan.members};
-  for (const planning::PlannedQuery& query : plan.queries) {
+  for (const plan::PlannedQuery& query : plan.queries) {
     catalog.queries.push_back(
         {query.name, query.version, query.text, query.first_window, query.last_window});
     int64_t& last = catalog.last_versions[query.name];

@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "packet/packet.h"
-#include "planning/plan.h"
+#include "plan/plan.h"
 
 namespace needlepoint::store {
 
@@ -32,13 +32,13 @@ struct Catalog {
   };
   std::vector<Query> queries;
   std::map<std::string, int64_t> last_versions;  // The highest ever, also of removed queries.
-  std::vector<planning::Drain> drains;
-  std::optional<planning::Members> members;  // None if an old release wrote it.
-  std::map<std::string, Failed> failed;      // By name.
+  std::vector<plan::Drain> drains;
+  std::optional<plan::Members> members;  // None if an old release wrote it.
+  std::map<std::string, Failed> failed;  // By name.
 };
 
 // The plan's queries, with the versions that `last_versions` remembers from earlier plans.
-Catalog MakeCatalog(const planning::Plan& plan, std::map<std::string, int64_t> last_versions = {});
+Catalog MakeCatalog(const plan::Plan& plan, std::map<std::string, int64_t> last_versions = {});
 
 std::string FormatCatalog(const Catalog& catalog);
 absl::StatusOr<Catalog> ParseCatalog(std::string_view text);

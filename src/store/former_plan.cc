@@ -8,7 +8,7 @@
 namespace needlepoint::store {
 namespace {
 
-planning::Tap ToTap(const FormerTap& former) {
+plan::Tap ToTap(const FormerTap& former) {
   return {.id = former.id,
           .source = former.source,
           .role = former.role,
@@ -28,33 +28,33 @@ planning::Tap ToTap(const FormerTap& former) {
           .crowded = former.crowded};
 }
 
-planning::PlannedQuery ToQuery(const FormerQuery& former) {
-  planning::PlannedQuery query{.name = former.name,
-                               .version = former.version,
-                               .text = former.text,
-                               .first_window = former.first_window,
-                               .last_window = former.last_window,
-                               .split = former.split,
-                               .owner = former.owner,
-                               .reservation = former.reservation,
-                               .expected_tuples = former.expected_tuples,
-                               .coarse = former.coarse,
-                               .fallback = former.fallback,
-                               .expires = former.expires,
-                               .coarseness = former.coarseness,
-                               .live_tuples = former.live_tuples,
-                               .revised_for = former.revised_for};
+plan::PlannedQuery ToQuery(const FormerQuery& former) {
+  plan::PlannedQuery query{.name = former.name,
+                           .version = former.version,
+                           .text = former.text,
+                           .first_window = former.first_window,
+                           .last_window = former.last_window,
+                           .split = former.split,
+                           .owner = former.owner,
+                           .reservation = former.reservation,
+                           .expected_tuples = former.expected_tuples,
+                           .coarse = former.coarse,
+                           .fallback = former.fallback,
+                           .expires = former.expires,
+                           .coarseness = former.coarseness,
+                           .live_tuples = former.live_tuples,
+                           .revised_for = former.revised_for};
   std::ranges::transform(former.taps, std::back_inserter(query.taps), ToTap);
   return query;
 }
 
 }  // namespace
 
-absl::StatusOr<planning::Plan> DecodeFormerPlan(uint32_t layout, std::string_view queries_part) {
-  if (layout == PlanLayout()) return wire::Decode<planning::Plan>(queries_part);
+absl::StatusOr<plan::Plan> DecodeFormerPlan(uint32_t layout, std::string_view queries_part) {
+  if (layout == PlanLayout()) return wire::Decode<plan::Plan>(queries_part);
   if (layout != kFormerPlanLayout) return BadInput("this release cannot read its layout");
   NP_ASSIGN_OR_RETURN(const FormerPlan former, wire::Decode<FormerPlan>(queries_part));
-  planning::Plan plan{.spare_cut = former.spare_cut};
+  plan::Plan plan{.spare_cut = former.spare_cut};
   std::ranges::transform(former.queries, std::back_inserter(plan.queries), ToQuery);
   return plan;
 }

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "planning/plan.h"
+#include "plan/plan.h"
 
 namespace needlepoint::store {
 
@@ -16,17 +16,17 @@ inline constexpr uint32_t kFormerPlanLayout = 3'671'887'050;  // In its heads.
 // These name today's types where those have not changed since. A test reads a recorded plan.
 struct FormerTap {
   uint64_t id = 0;
-  planning::Source source;
-  planning::Role role = planning::Role::kWhole;
+  split::Source source;
+  plan::Role role = plan::Role::kWhole;
   uint8_t measure = 0;
   int64_t threshold = 0;
   bool exact_counts = false;
   double origins = 1;
-  planning::Load load;
-  planning::Room need;
-  planning::Room kept;
+  plan::Load load;
+  plan::Room need;
+  plan::Room kept;
   double kept_spare = 0;
-  planning::Room want;
+  plan::Room want;
   bool isolated = false;
   uint8_t sample_shift = 0;
   uint32_t thinning = 1;
@@ -41,30 +41,30 @@ struct FormerQuery {
   std::map<std::string, std::string> labels;
   Window first_window = 0;
   Window last_window = kNever;
-  dataflow::SplitQuery split;
+  bounds::SplitQuery split;
   uint32_t owner = 0;
   int64_t reservation = 0;
   int64_t expected_tuples = 0;
   bool coarse = false;
-  std::optional<planning::LeafThresholds> fallback;
+  std::optional<plan::LeafThresholds> fallback;
   uint64_t meaning = 0;
   bool expires = false;
   uint8_t coarseness = 0;
   std::vector<FormerTap> taps;
   std::optional<int64_t> live_tuples;
-  Window revised_for = planning::kNeverRevised;
+  Window revised_for = plan::kNeverRevised;
 };
 
 struct FormerPlan {
   Window from = 0;
-  pipeline::Program program;  // Empty, like `members`: they are in another part.
+  program::Program program;  // Empty, like `members`: they are in another part.
   std::vector<FormerQuery> queries;
   std::vector<uint32_t> drained;
   uint8_t spare_cut = 0;
-  planning::Members members;
+  plan::Members members;
 };
 
-// The queries and the cut of a plan of that layout or of today's, for planning::Planner::Resume.
-absl::StatusOr<planning::Plan> DecodeFormerPlan(uint32_t layout, std::string_view queries_part);
+// The queries and the cut of a plan of that layout or of today's, for allocate::Planner::Resume.
+absl::StatusOr<plan::Plan> DecodeFormerPlan(uint32_t layout, std::string_view queries_part);
 
 }  // namespace needlepoint::store

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "net/virtual_time.h"
+#include "runtime/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
 #include "store/plan_log.h"
@@ -30,17 +30,17 @@ TEST(FormerPlan, IsReadFromWhatThatReleaseStored) {
   }
   const PlanHead head =
       ParsePlanHead(database.Apply({.then = {GetLast(PlanHeads())}})->entries[0].at(0)).value();
-  net::VirtualTime time(0);
-  net::VirtualEnvironment environment(time);
+  runtime::VirtualTime time(0);
+  runtime::VirtualEnvironment environment(time);
   MemoryStore store(environment, database);
   absl::StatusOr<std::string> part;
   LoadQueriesPart(store, head, [&](absl::StatusOr<std::string> read) { part = std::move(read); });
   time.RunFor(kSecond);
 
-  const planning::Plan plan = DecodeFormerPlan(head.layout, part.value()).value();
-  const auto flood = std::ranges::find(plan.queries, "syn_flood", &planning::PlannedQuery::name);
+  const plan::Plan plan = DecodeFormerPlan(head.layout, part.value()).value();
+  const auto flood = std::ranges::find(plan.queries, "syn_flood", &plan::PlannedQuery::name);
   ASSERT_NE(flood, plan.queries.end());
-  const auto leader = std::ranges::find(flood->taps, planning::Role::kLeader, &planning::Tap::role);
+  const auto leader = std::ranges::find(flood->taps, plan::Role::kLeader, &plan::Tap::role);
   ASSERT_NE(leader, flood->taps.end());
   EXPECT_EQ(leader->threshold, 3'000);
   EXPECT_GT(leader->need.cells, 0);

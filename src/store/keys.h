@@ -8,6 +8,10 @@
 
 namespace needlepoint::store {
 
+// A restore puts new random text here. Revisions and cursors may have gone back then, so nothing
+// that a node knew from before can be trusted.
+inline constexpr char kEpochKey[] = "epoch";
+
 // Sorts as the number does. Negative numbers count as 0.
 inline std::string Padded(int64_t number) { return fmt::format("{:020}", number < 0 ? 0 : number); }
 

@@ -140,7 +140,7 @@ void MemoryDatabase::Put(Entry entry) {
   puts_.push_back(std::move(entry));
 }
 
-MemoryStore::MemoryStore(net::Environment& environment, MemoryDatabase& database)
+MemoryStore::MemoryStore(runtime::Environment& environment, MemoryDatabase& database)
     : environment_(environment), database_(database) {
   listener_ = std::make_shared<MemoryDatabase::Listener>([this](const Entry& put) {
     for (const auto& [id, waiter] : waiters_) {

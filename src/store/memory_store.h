@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 
-#include "net/environment.h"
+#include "runtime/environment.h"
 #include "store/store.h"
 
 namespace needlepoint::store {
@@ -48,7 +48,7 @@ class MemoryStore : public Store {
  public:
   static constexpr Nanos kWaitTimeout = 2 * kSecond;
 
-  MemoryStore(net::Environment& environment, MemoryDatabase& database);
+  MemoryStore(runtime::Environment& environment, MemoryDatabase& database);
 
   void Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) override;
   void Wait(KeyRange range, Revision after,
@@ -64,7 +64,7 @@ class MemoryStore : public Store {
 
   void WakeAfter(Nanos delay, uint64_t waiter);
 
-  net::Environment& environment_;
+  runtime::Environment& environment_;
   MemoryDatabase& database_;
   std::shared_ptr<MemoryDatabase::Listener> listener_;
   std::map<uint64_t, Waiter> waiters_;

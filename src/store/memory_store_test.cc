@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "net/virtual_time.h"
+#include "runtime/virtual_time.h"
 #include "store/keys.h"
 
 namespace needlepoint::store {
@@ -45,8 +45,8 @@ TEST(MemoryDatabase, RefusesWhatEtcdRefuses) {
 }
 
 TEST(MemoryStore, WaitEndsWithAPutATimeoutOrACompaction) {
-  net::VirtualTime time;
-  net::VirtualEnvironment environment(time);
+  runtime::VirtualTime time;
+  runtime::VirtualEnvironment environment(time);
   MemoryDatabase database;
   MemoryStore store(environment, database);
   std::vector<absl::StatusOr<Changes>> seen;

@@ -22,7 +22,7 @@ auto Find(auto& slots, Window window) {
 
 }  // namespace
 
-PlanFollower::PlanFollower(Store& store, net::Environment& environment, PlanParts parts,
+PlanFollower::PlanFollower(Store& store, runtime::Environment& environment, PlanParts parts,
                            std::function<void()> on_change)
     : store_(store), environment_(environment), parts_(parts), on_change_(std::move(on_change)) {}
 
@@ -35,7 +35,7 @@ void PlanFollower::Refresh() {
   List([this] { refreshing_ = false; });
 }
 
-std::shared_ptr<const planning::Plan> PlanFollower::At(Window window) {
+std::shared_ptr<const plan::Plan> PlanFollower::At(Window window) {
   const auto slot = Find(slots_, window);
   if (slot == slots_.end()) return nullptr;
   if (slot->second.current) return slot->second.plan;
@@ -44,7 +44,7 @@ std::shared_ptr<const planning::Plan> PlanFollower::At(Window window) {
   return nullptr;
 }
 
-std::shared_ptr<const planning::Plan> PlanFollower::LatestLoaded(Window window) {
+std::shared_ptr<const plan::Plan> PlanFollower::LatestLoaded(Window window) {
   if (auto plan = At(window)) return plan;
   for (auto slot = slots_.upper_bound(window); slot != slots_.begin();) {
     if (const auto& plan = (--slot)->second.plan) return plan;

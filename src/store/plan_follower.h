@@ -15,17 +15,17 @@ namespace needlepoint::store {
 class PlanFollower {
  public:
   // `on_change` runs when a plan is published, replaced or loaded.
-  PlanFollower(Store& store, net::Environment& environment, PlanParts parts,
+  PlanFollower(Store& store, runtime::Environment& environment, PlanParts parts,
                std::function<void()> on_change);
 
   void Start();
 
   // The plan in force in `window`. Null if there is none or it is not loaded yet; then it is
   // fetched. Until a result for its first window is committed, a plan can still be replaced.
-  std::shared_ptr<const planning::Plan> At(Window window);
+  std::shared_ptr<const plan::Plan> At(Window window);
 
   // Like At, but while that plan is being fetched, gives the latest earlier one that is loaded.
-  std::shared_ptr<const planning::Plan> LatestLoaded(Window window);
+  std::shared_ptr<const plan::Plan> LatestLoaded(Window window);
 
   // Holds until a plan that starts at or before `window` is published, other than those seen so
   // far. Take it together with At, and commit the result under it.
@@ -61,8 +61,8 @@ class PlanFollower {
  private:
   struct Slot {
     PlanHead head;
-    std::shared_ptr<const planning::Plan> plan;  // Of a replaced head, unless `current`.
-    std::shared_ptr<const PlanBytes> bytes;      // Only with PlanParts::kProgram.
+    std::shared_ptr<const plan::Plan> plan;  // Of a replaced head, unless `current`.
+    std::shared_ptr<const PlanBytes> bytes;  // Only with PlanParts::kProgram.
     bool current = false;
     bool wanted = false;
   };
@@ -74,7 +74,7 @@ class PlanFollower {
   void Loaded(const PlanHead& head, absl::StatusOr<StoredPlan> stored);
 
   Store& store_;
-  net::Environment& environment_;
+  runtime::Environment& environment_;
   const PlanParts parts_;
   const std::function<void()> on_change_;
   std::map<Window, Slot> slots_;  // By `from`.

@@ -55,13 +55,13 @@ absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
         "this release leads and has rebuilt it",
         head.from));
   }
-  planning::Plan plan;
+  plan::Plan plan;
   PlanBytes bytes;
   StoredPlan stored;
   if (parts >= PlanParts::kWhole) {
     NP_ASSIGN_OR_RETURN(bytes.queries,
                         JoinPart(chunks[1], head.queries_bytes, base ? &base->queries : nullptr));
-    NP_ASSIGN_OR_RETURN(plan, wire::Decode<planning::Plan>(bytes.queries));
+    NP_ASSIGN_OR_RETURN(plan, wire::Decode<plan::Plan>(bytes.queries));
   }
   if (parts == PlanParts::kWithCatalog) {
     NP_ASSIGN_OR_RETURN(stored.catalog, DecodeCatalog(head, chunks[2]));
@@ -70,14 +70,14 @@ absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
                       JoinPart(chunks[0], head.program_bytes, base ? &base->program : nullptr));
   NP_RETURN_IF_ERROR(DecodeProgramPart(bytes.program, plan));
   plan.from = head.from;
-  stored.plan = std::make_shared<const planning::Plan>(std::move(plan));
+  stored.plan = std::make_shared<const plan::Plan>(std::move(plan));
   stored.bytes = std::make_shared<const PlanBytes>(std::move(bytes));
   return stored;
 }
 
 // `read` gets the parts in order, as patches if there is a `base`.
 void ReadPlan(Txn read, std::shared_ptr<const PlanBytes> base, Store& store,
-              net::Environment& environment, const PlanHead& head, PlanParts parts,
+              runtime::Environment& environment, const PlanHead& head, PlanParts parts,
               std::function<void(absl::StatusOr<StoredPlan>)> done) {
   store.Run(std::move(read), [&environment, base = std::move(base), head, parts,
                               done = std::move(done)](absl::StatusOr<TxnResult> result) {
@@ -91,14 +91,14 @@ void ReadPlan(Txn read, std::shared_ptr<const PlanBytes> base, Store& store,
   });
 }
 
-PlanBytes EncodePlan(planning::Plan plan) {
+PlanBytes EncodePlan(plan::Plan plan) {
   std::string program =
       wire::Encode(std::exchange(plan.program, {}), std::exchange(plan.members, {}));
   return {std::move(program), wire::Encode(plan)};
 }
 
-Publication PrepareWrites(const planning::Plan& plan, const Catalog& catalog, int64_t sequence,
-                          uint64_t id, const planning::Plan* base = nullptr) {
+Publication PrepareWrites(const plan::Plan& plan, const Catalog& catalog, int64_t sequence,
+                          uint64_t id, const plan::Plan* base = nullptr) {
   const auto [program, queries] = EncodePlan(plan);
   const std::string catalog_text = FormatCatalog(catalog);
 
@@ -125,12 +125,12 @@ Publication PrepareWrites(const planning::Plan& plan, const Catalog& catalog, in
 }  // namespace
 
 uint32_t PlanLayout() {
-  static const uint32_t kLayout = wire::LayoutOf<planning::Plan>(kPlanRevision);
+  static const uint32_t kLayout = wire::LayoutOf<plan::Plan>(kPlanRevision);
   return kLayout;
 }
 
-absl::Status DecodeProgramPart(std::string_view bytes, planning::Plan& plan) {
-  using Part = std::pair<pipeline::Program, planning::Members>;
+absl::Status DecodeProgramPart(std::string_view bytes, plan::Plan& plan) {
+  using Part = std::pair<program::Program, plan::Members>;
   NP_ASSIGN_OR_RETURN(Part part, wire::Decode<Part>(bytes));
   std::tie(plan.program, plan.members) = std::move(part);
   return absl::OkStatus();
@@ -149,8 +149,8 @@ absl::StatusOr<PlanHead> ParsePlanHead(const Entry& entry) {
   return head;
 }
 
-void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head, PlanParts parts,
-              std::function<void(absl::StatusOr<StoredPlan>)> done) {
+void LoadPlan(Store& store, runtime::Environment& environment, const PlanHead& head,
+              PlanParts parts, std::function<void(absl::StatusOr<StoredPlan>)> done) {
   Txn read{.then = {Get(PrefixRange(head.body + kProgramPart))}};
   if (parts >= PlanParts::kWhole) read.then.push_back(Get(PrefixRange(head.body + kQueriesPart)));
   if (parts == PlanParts::kWithCatalog) {
@@ -160,7 +160,7 @@ void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head,
 }
 
 void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store,
-                   net::Environment& environment, const PlanHead& head, PlanParts parts,
+                   runtime::Environment& environment, const PlanHead& head, PlanParts parts,
                    std::function<void(absl::StatusOr<StoredPlan>)> done) {
   if (earlier == nullptr || parts == PlanParts::kWithCatalog) {
     return LoadPlan(store, environment, head, parts, std::move(done));
@@ -209,8 +209,8 @@ Condition StillLatest(const PlanHead* base) {
   return base ? UnchangedSince(PlanHeads(), base->published) : NoKeyIn(PlanHeads());
 }
 
-Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, const PlanHead* base,
-                        uint64_t id, const planning::Plan* base_plan) {
+Publication PreparePlan(const plan::Plan& plan, const Catalog& catalog, const PlanHead* base,
+                        uint64_t id, const plan::Plan* base_plan) {
   NP_CHECK(base == nullptr || plan.from >= base->from);
   Publication publication =
       PrepareWrites(plan, catalog, base ? base->sequence + 1 : 1, id, base_plan);
@@ -221,7 +221,7 @@ Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, cons
   return publication;
 }
 
-Publication PrepareRewrite(const planning::Plan& plan, const Catalog& catalog, const PlanHead& old,
+Publication PrepareRewrite(const plan::Plan& plan, const Catalog& catalog, const PlanHead& old,
                            uint64_t id) {
   NP_CHECK(plan.from == old.from);
   Publication publication = PrepareWrites(plan, catalog, old.sequence, id);

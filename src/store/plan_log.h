@@ -15,14 +15,14 @@
 #include <string>
 #include <vector>
 
-#include "net/environment.h"
-#include "planning/plan.h"
+#include "plan/plan.h"
+#include "runtime/environment.h"
 #include "store/catalog.h"
 #include "store/store.h"
 
 namespace needlepoint::store {
 
-// Of the binary parts. It follows the types inside planning::Plan by itself; raise the revision
+// Of the binary parts. It follows the types inside plan::Plan by itself; raise the revision
 // when only their meaning changes. A planner rebuilds plans of another layout from their catalogs.
 inline constexpr int kPlanRevision = 3;
 uint32_t PlanLayout();
@@ -55,7 +55,7 @@ struct PlanBytes {
 };
 
 struct StoredPlan {
-  std::shared_ptr<const planning::Plan> plan;
+  std::shared_ptr<const plan::Plan> plan;
   Catalog catalog;
   std::shared_ptr<const PlanBytes> bytes;
 };
@@ -69,16 +69,16 @@ absl::StatusOr<PlanHead> ParsePlanHead(const Entry& entry);
 KeyRange PlanBodiesBefore(int64_t sequence);
 
 // Sets the plan's program and members from PlanBytes::program.
-absl::Status DecodeProgramPart(std::string_view bytes, planning::Plan& plan);
+absl::Status DecodeProgramPart(std::string_view bytes, plan::Plan& plan);
 
 // Decodes off the role's thread. kNotFound: the body is gone, as its head was replaced or deleted.
-void LoadPlan(Store& store, net::Environment& environment, const PlanHead& head, PlanParts parts,
-              std::function<void(absl::StatusOr<StoredPlan>)> done);
+void LoadPlan(Store& store, runtime::Environment& environment, const PlanHead& head,
+              PlanParts parts, std::function<void(absl::StatusOr<StoredPlan>)> done);
 
 // The same without the catalog, for a node that loaded `earlier` with the same parts. It reads only
 // patches, if the plan has them for that.
 void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store,
-                   net::Environment& environment, const PlanHead& head, PlanParts parts,
+                   runtime::Environment& environment, const PlanHead& head, PlanParts parts,
                    std::function<void(absl::StatusOr<StoredPlan>)> done);
 
 // Works for a plan of any layout.
@@ -102,12 +102,12 @@ struct Publication {
 
 // `base` is the plan that this one builds on, or null for the first. `id` must differ between
 // attempts. Patches are made against `base_plan`, if it is given. Slow for a large plan.
-Publication PreparePlan(const planning::Plan& plan, const Catalog& catalog, const PlanHead* base,
-                        uint64_t id, const planning::Plan* base_plan = nullptr);
+Publication PreparePlan(const plan::Plan& plan, const Catalog& catalog, const PlanHead* base,
+                        uint64_t id, const plan::Plan* base_plan = nullptr);
 
 // Puts another layout of the same queries in the place of `old`, whatever results are committed.
 // The caller adds the commit's conditions.
-Publication PrepareRewrite(const planning::Plan& plan, const Catalog& catalog, const PlanHead& old,
+Publication PrepareRewrite(const plan::Plan& plan, const Catalog& catalog, const PlanHead& old,
                            uint64_t id);
 
 // Holds while `base` is the latest plan; for null, while there is none.

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/wire.h"
-#include "net/virtual_time.h"
+#include "runtime/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
 #include "store/plan_follower.h"
@@ -16,12 +16,12 @@ using testing::HasSubstr;
 
 class PlanLogTest : public testing::Test {
  protected:
-  static planning::Plan PlanOf(Window from, std::string text = "text") {
+  static plan::Plan PlanOf(Window from, std::string text = "text") {
     return {from, {.secret = 7}, {{.name = "q", .text = std::move(text)}}};
   }
 
-  std::optional<PlanHead> Put(const planning::Plan& plan, const std::optional<PlanHead>& base,
-                              const planning::Plan* base_plan = nullptr) {
+  std::optional<PlanHead> Put(const plan::Plan& plan, const std::optional<PlanHead>& base,
+                              const plan::Plan* base_plan = nullptr) {
     Publication publication = PreparePlan(plan, MakeCatalog(plan), base ? &*base : nullptr,
                                           environment_.Random(), base_plan);
     PlanHead head = publication.head;
@@ -41,8 +41,8 @@ class PlanLogTest : public testing::Test {
 
   bool Holds(const Condition& guard) { return database_.Apply({{guard}})->succeeded; }
 
-  net::VirtualTime time_;
-  net::VirtualEnvironment environment_{time_};
+  runtime::VirtualTime time_;
+  runtime::VirtualEnvironment environment_{time_};
   MemoryDatabase database_;
   MemoryStore store_{environment_, database_};
   PlanFollower follower_{store_, environment_, PlanParts::kWhole, [] {}};
@@ -51,7 +51,7 @@ class PlanLogTest : public testing::Test {
 TEST_F(PlanLogTest, KeepsAPlanLargerThanATransaction) {
   std::string text;
   while (text.size() < 3 * kMaxTxnBytes) text += fmt::format("{:x}", environment_.Random());
-  const planning::Plan plan = PlanOf(10, text);
+  const plan::Plan plan = PlanOf(10, text);
   const auto stored = Load(Put(plan, {}).value(), PlanParts::kWithCatalog);
   EXPECT_TRUE(wire::Encode(*stored.value().plan) == wire::Encode(plan));
   EXPECT_EQ(FormatCatalog(stored->catalog), FormatCatalog(MakeCatalog(plan)));
@@ -60,8 +60,8 @@ TEST_F(PlanLogTest, KeepsAPlanLargerThanATransaction) {
 TEST_F(PlanLogTest, ANodeWithThePlanBeforeReadsOnlyASmallPatch) {
   std::string text;
   while (text.size() < kPlanChunkBytes) text += fmt::format("{:x}", environment_.Random());
-  const planning::Plan first = PlanOf(10, text);
-  const planning::Plan second = PlanOf(20, text.insert(text.size() / 2, "changed"));
+  const plan::Plan first = PlanOf(10, text);
+  const plan::Plan second = PlanOf(20, text.insert(text.size() / 2, "changed"));
   const PlanHead first_head = Put(first, {}).value();
   const PlanHead head = Put(second, first_head, &first).value();
   const auto load_after = [&](const std::shared_ptr<const PlanBytes>& earlier) {
@@ -143,7 +143,7 @@ TEST_F(PlanLogTest, AFollowerLoadsOldPlansOnDemandAndOutlivesCompaction) {
   time_.RunFor(kSecond);
   EXPECT_EQ(follower_.At(11)->from, 11);
 
-  net::VirtualEnvironment other(time_);
+  runtime::VirtualEnvironment other(time_);
   MemoryStore other_store(other, database_);
   environment_.Pause();
   Publish(other_store, PreparePlan(PlanOf(30), {}, &*head, 1), [](auto) {});

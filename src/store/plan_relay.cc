@@ -18,8 +18,8 @@ constexpr Nanos kBurstGap = 20 * kMillisecond;
 
 }  // namespace
 
-PlanRelay::PlanRelay(Store& store, net::Environment& environment,
-                     std::function<void(const planning::Members&)> on_members)
+PlanRelay::PlanRelay(Store& store, runtime::Environment& environment,
+                     std::function<void(const plan::Members&)> on_members)
     : environment_(environment),
       on_members_(std::move(on_members)),
       plans_(store, environment, PlanParts::kProgram, [this] { Changed(); }) {}
@@ -29,16 +29,16 @@ void PlanRelay::Start() {
   Tidy();
 }
 
-void PlanRelay::SetOrigin(messages::Origin origin) {
+void PlanRelay::SetOrigin(protocol::Origin origin) {
   origin_ = std::move(origin);
   Announce();
 }
 
-bool PlanRelay::Receive(messages::NodeId from, const messages::Message& message) {
-  if (const auto* watch = std::get_if<messages::WatchPlans>(&message)) {
+bool PlanRelay::Receive(protocol::NodeId from, const protocol::Message& message) {
+  if (const auto* watch = std::get_if<protocol::WatchPlans>(&message)) {
     subscribers_[from].silent_periods = 0;
     environment_.Send(from, List(watch->revision != revision_));
-  } else if (const auto* fetch = std::get_if<messages::FetchPlan>(&message)) {
+  } else if (const auto* fetch = std::get_if<protocol::FetchPlan>(&message)) {
     Serve(from, subscribers_[from] = {.fetch = *fetch});
   } else {
     return false;
@@ -51,7 +51,7 @@ void PlanRelay::Tidy() {
                 [](auto& entry) { return entry.second.silent_periods >= kPeriodsToExpire; });
   for (auto& [id, subscriber] : subscribers_) ++subscriber.silent_periods;
   if (++periods_ % kPeriodsBetweenListings == 0 && plans_.Heads().size() > 1) plans_.Refresh();
-  environment_.After(messages::kWatchPeriod, [this] { Tidy(); });
+  environment_.After(protocol::kWatchPeriod, [this] { Tidy(); });
 }
 
 void PlanRelay::Changed() {
@@ -68,12 +68,12 @@ void PlanRelay::Changed() {
 }
 
 void PlanRelay::Announce() {
-  const messages::PlanList list = List(true);
+  const protocol::PlanList list = List(true);
   for (const auto& [id, subscriber] : subscribers_) environment_.Send(id, list);
 }
 
-messages::PlanList PlanRelay::List(bool with_plans) const {
-  messages::PlanList list{
+protocol::PlanList PlanRelay::List(bool with_plans) const {
+  protocol::PlanList list{
       .fresh = plans_.InTouch(), .origin = origin_, .revision = revision_, .oldest = FirstFrom()};
   if (!with_plans) return list;
   for (const PlanHead& head : plans_.Heads()) list.plans.push_back({head.from, head.body});
@@ -100,7 +100,7 @@ void PlanRelay::ServeAll() {
   for (auto& [id, subscriber] : subscribers_) Serve(id, subscriber);
 }
 
-void PlanRelay::Serve(messages::NodeId to, Subscriber& subscriber) {
+void PlanRelay::Serve(protocol::NodeId to, Subscriber& subscriber) {
   if (!subscriber.fetch) return;
   const std::shared_ptr<Program> program = Find(subscriber.fetch->body);
   if (!program) return;
@@ -115,7 +115,7 @@ void PlanRelay::Serve(messages::NodeId to, Subscriber& subscriber) {
     burst_bytes_ += packed->second.size();
     subscriber.fetch.reset();
     return environment_.Send(
-        to, messages::PlanProgram{program->body, base_hash, program->bytes->program.size(),
+        to, protocol::PlanProgram{program->body, base_hash, program->bytes->program.size(),
                                   packed->second});
   }
   if (!is_new) return;

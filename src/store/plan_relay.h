@@ -12,23 +12,23 @@ namespace needlepoint::store {
 class PlanRelay {
  public:
   // `on_members` gets the members of the latest plan, whenever that has been loaded.
-  PlanRelay(Store& store, net::Environment& environment,
-            std::function<void(const planning::Members&)> on_members = nullptr);
+  PlanRelay(Store& store, runtime::Environment& environment,
+            std::function<void(const plan::Members&)> on_members = nullptr);
 
   void Start();
-  void SetOrigin(messages::Origin origin);
+  void SetOrigin(protocol::Origin origin);
 
   // With only its program and members. Null until one is loaded.
-  const std::shared_ptr<const planning::Plan>& latest() const { return latest_; }
+  const std::shared_ptr<const plan::Plan>& latest() const { return latest_; }
   Window FirstFrom() const { return plans_.FirstFrom(); }
 
   // False if the message is for someone else.
-  bool Receive(messages::NodeId from, const messages::Message& message);
+  bool Receive(protocol::NodeId from, const protocol::Message& message);
 
  private:
   struct Subscriber {
     int silent_periods = 0;
-    std::optional<messages::FetchPlan> fetch;  // Still to be answered.
+    std::optional<protocol::FetchPlan> fetch;  // Still to be answered.
   };
   struct Program {
     std::string body;
@@ -41,21 +41,21 @@ class PlanRelay {
   void Changed();
   void Tidy();
   void Announce();
-  messages::PlanList List(bool with_plans) const;
+  protocol::PlanList List(bool with_plans) const;
   void EndBurst();
   void ServeAll();
-  void Serve(messages::NodeId to, Subscriber& subscriber);
+  void Serve(protocol::NodeId to, Subscriber& subscriber);
   std::shared_ptr<Program> Find(const std::string& body);
 
-  net::Environment& environment_;
-  const std::function<void(const planning::Members&)> on_members_;
+  runtime::Environment& environment_;
+  const std::function<void(const plan::Members&)> on_members_;
   PlanFollower plans_;
-  std::optional<messages::Origin> origin_;
+  std::optional<protocol::Origin> origin_;
   Revision revision_ = 0;  // Of the plan that was published last.
-  std::shared_ptr<const planning::Plan> latest_;
+  std::shared_ptr<const plan::Plan> latest_;
   int64_t periods_ = 0;
   size_t burst_bytes_ = 0;
-  std::map<messages::NodeId, Subscriber> subscribers_;
+  std::map<protocol::NodeId, Subscriber> subscribers_;
   std::deque<std::shared_ptr<Program>> programs_;  // Recent ones, also of replaced plans.
 };
 

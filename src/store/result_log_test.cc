@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "base/hash.h"
-#include "net/virtual_time.h"
+#include "runtime/virtual_time.h"
 #include "store/memory_store.h"
 
 namespace needlepoint::store {
@@ -45,8 +45,8 @@ class ResultLog : public testing::Test {
         database_.Apply({.then = {{.range = {key}}}})->entries[0].at(0).value);
   }
 
-  net::VirtualTime time_;
-  net::VirtualEnvironment environment_{time_};
+  runtime::VirtualTime time_;
+  runtime::VirtualEnvironment environment_{time_};
   MemoryDatabase database_;
   MemoryStore store_{environment_, database_};
 };

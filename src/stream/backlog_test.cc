@@ -11,7 +11,7 @@ class BacklogTest : public Rig {
 
   // Both nodes miss some windows, and each run then takes over a second.
   BacklogTest() {
-    std::vector<planning::PlannedQuery> queries;
+    std::vector<plan::PlannedQuery> queries;
     queries.reserve(size_t{2} * kQueriesEach);
     for (int i = 0; i < 2 * kQueriesEach; ++i)
       queries.push_back(Query(fmt::format("q{:03}", i), i % 2));

@@ -6,8 +6,8 @@ namespace {
 
 class BlameTest : public Rig {
  protected:
-  static std::vector<planning::PlannedQuery> Queries(int count, uint64_t appetite) {
-    std::vector<planning::PlannedQuery> queries;
+  static std::vector<plan::PlannedQuery> Queries(int count, uint64_t appetite) {
+    std::vector<plan::PlannedQuery> queries;
     for (int i = 0; i < count; ++i) queries.push_back(Query(fmt::format("q{}", i), 0, appetite));
     return queries;
   }
@@ -18,13 +18,13 @@ class TightBudgetTest : public BlameTest, public testing::WithParamInterface<int
 // All rounds are granted at once, but the answers are larger than was booked for them.
 TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
   cluster_.config.budget = GetParam();
-  const std::vector<planning::PlannedQuery> queries = Queries(20, 1);
+  const std::vector<plan::PlannedQuery> queries = Queries(20, 1);
   Publish(kFirst + 1, queries);
   Publish(kFirst + 2, {});
   Launch(1, 100);
   for (FakeSwitch& fake : switches_) fake.slowness = 200 * kMillisecond;
   time_.RunUntil(Close(kFirst + 3));
-  for (const planning::PlannedQuery& query : queries) {
+  for (const plan::PlannedQuery& query : queries) {
     EXPECT_FALSE(Results(query.name).at(0).blames_deadline) << query.name;
   }
 }
@@ -35,14 +35,14 @@ class CutOffTest : public BlameTest {
  protected:
   void ExpectNoSwitchNamed(int count, Nanos cut_after_close) {
     cluster_.config.budget = 1'000;
-    const std::vector<planning::PlannedQuery> queries = Queries(count, 20);
+    const std::vector<plan::PlannedQuery> queries = Queries(count, 20);
     Publish(kFirst + 1, queries);
     Publish(kFirst + 2, {});
     Launch(2, 4);
     time_.RunUntil(Close(kFirst + 1) + cut_after_close);
     hosts_[0].cut_from_switches = true;
     time_.RunUntil(Close(kFirst + 3));
-    for (const planning::PlannedQuery& query : queries) {
+    for (const plan::PlannedQuery& query : queries) {
       EXPECT_EQ(Results(query.name).at(0).missing, 0) << query.name;
     }
   }

@@ -12,7 +12,7 @@ constexpr int64_t kLeastRepeats = 32;
 
 }  // namespace
 
-bool BlankResults::IsDropped(const planning::Plan& plan, Window window) const {
+bool BlankResults::IsDropped(const plan::Plan& plan, Window window) const {
   const std::vector<uint32_t> drained = plan.DrainedIn(window);
   int64_t dropped = 0;
   int64_t silent = 0;
@@ -52,7 +52,7 @@ std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) 
 std::optional<Finished> BlankResults::MakeOne(const Pending& pending) {
   const auto setup = SetUpRun(context_, plans_, pending, false);
   if (!setup) return std::nullopt;
-  const std::unique_ptr<dataflow::QueryRun> run = make_run_(*setup);
+  const std::unique_ptr<fetch::QueryRun> run = make_run_(*setup);
   for (uint32_t index = 0; index < pending.plan->members.switches.size(); ++index) {
     run->GiveUp(index);
   }

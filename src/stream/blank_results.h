@@ -16,7 +16,7 @@ class BlankResults {
       : context_(context), make_run_(make_run), plans_(plans), puller_(puller) {}
 
   // Whether no switch could say anything about the window.
-  bool IsDropped(const planning::Plan& plan, Window window) const;
+  bool IsDropped(const plan::Plan& plan, Window window) const;
 
   // For a window that is dropped. If many that follow would get the same result, it is repeated in
   // them, up to `last` at most. None while a plan is being loaded.

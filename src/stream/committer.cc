@@ -206,7 +206,7 @@ Committer::News& Committer::NewsOf(Window window) {
   return news_.try_emplace(window, News{context_.clock.Awake()}).first->second;
 }
 
-void Committer::AddFocus(Window window, std::vector<pipeline::Focus> focus) {
+void Committer::AddFocus(Window window, std::vector<program::Focus> focus) {
   if (!focus.empty()) std::ranges::move(focus, std::back_inserter(NewsOf(window).focus));
 }
 
@@ -242,26 +242,26 @@ void Committer::Announce(const std::set<Window>& busy) {
   if (results_.TakeRelease()) TellSwitches(results_.settled(), {});
 }
 
-void Committer::TellSwitches(Window from, std::vector<pipeline::Focus> focus) {
-  const messages::Committed committed{from, std::move(focus), results_.OldestNeeded()};
+void Committer::TellSwitches(Window from, std::vector<program::Focus> focus) {
+  const protocol::Committed committed{from, std::move(focus), results_.OldestNeeded()};
   int64_t items = 1;
-  for (const pipeline::Focus& one : committed.focus) items += one.Items();
+  for (const program::Focus& one : committed.focus) items += one.Items();
   const size_t bytes = wire::Encode(committed).size();
   for (const uint32_t index : context_.roster.switches) {
     context_.budget.NoteRequest(items, bytes);
-    context_.environment.Send({messages::Role::kSwitch, index}, committed);
+    context_.environment.Send({protocol::Role::kSwitch, index}, committed);
   }
 }
 
-void Committer::ReportUsage(Window window, std::vector<messages::UsageReport::Entry> entries) {
+void Committer::ReportUsage(Window window, std::vector<protocol::UsageReport::Entry> entries) {
   last_report_ = context_.clock.Awake();
-  messages::UsageReport report = context_.budget.TakeUsage();
+  protocol::UsageReport report = context_.budget.TakeUsage();
   report.window = window;
   report.entries = std::move(entries);
   for (uint32_t index = 0; index < context_.cluster.config.planner_nodes; ++index) {
-    context_.environment.Send({messages::Role::kPlanner, index}, report);
+    context_.environment.Send({protocol::Role::kPlanner, index}, report);
   }
-  context_.environment.Send({messages::Role::kConductor, 0}, std::move(report));
+  context_.environment.Send({protocol::Role::kConductor, 0}, std::move(report));
 }
 
 }  // namespace needlepoint::stream

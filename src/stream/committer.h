@@ -26,16 +26,16 @@ class Committer {
   void Flush();
 
   // What a part of that window wants pinned. Pins never change an answer, so they need no commit.
-  void AddFocus(Window window, std::vector<pipeline::Focus> focus);
+  void AddFocus(Window window, std::vector<program::Focus> focus);
 
   // Sends focus and usage for the windows that are not in `busy`, or that have waited long.
   void Announce(const std::set<Window>& busy);
 
   // The focus takes effect in that window, if it arrives in time.
-  void TellSwitches(Window from, std::vector<pipeline::Focus> focus);
+  void TellSwitches(Window from, std::vector<program::Focus> focus);
 
   // Reports the tuples taken in, whether or not the node has committed anything.
-  void ReportUsage(Window window, std::vector<messages::UsageReport::Entry> entries = {});
+  void ReportUsage(Window window, std::vector<protocol::UsageReport::Entry> entries = {});
   Nanos last_report() const { return last_report_; }  // In awake time.
 
   bool Idle() const { return held_.empty() && news_.empty(); }
@@ -58,8 +58,8 @@ class Committer {
   };
   struct News {
     Nanos since = 0;  // In awake time.
-    std::vector<pipeline::Focus> focus;
-    std::vector<messages::UsageReport::Entry> entries;
+    std::vector<program::Focus> focus;
+    std::vector<protocol::UsageReport::Entry> entries;
   };
 
   std::vector<Queues::value_type*> InTurn();

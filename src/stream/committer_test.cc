@@ -11,7 +11,7 @@ using CommitterTest = Rig;
 
 TEST_F(CommitterTest, ABacklogOfLargeResultsIsStoredInWindowOrder) {
   std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
-  std::vector<planning::PlannedQuery> queries;
+  std::vector<plan::PlannedQuery> queries;
   for (int i = 0; i < 12; ++i) {
     std::string& label = queries.emplace_back(Query(fmt::format("q{}", i), 0)).labels["bulk"];
     while (label.size() < 40'000) label += fmt::format("{:x}", random());

@@ -9,7 +9,7 @@ class CongestionTest : public Rig {
   static constexpr uint32_t kNodes = 16;
 
   void ExpectExactWhenARoundTakes(Nanos round) {
-    std::vector<planning::PlannedQuery> queries;
+    std::vector<plan::PlannedQuery> queries;
     for (uint32_t owner = 0; owner < kNodes; ++owner) {
       queries.push_back(Query(fmt::format("q{:02}", owner), owner, 1));
     }
@@ -17,7 +17,7 @@ class CongestionTest : public Rig {
     Launch(kNodes, 50);
     time_.RunUntil(Close(kFirst + 1) - kSecond);
     for (FakeSwitch& fake : switches_) fake.time_per_pull = round / kNodes;
-    for (const planning::PlannedQuery& query : queries) ExpectExact(query.name, 5, 2 * kWindow);
+    for (const plan::PlannedQuery& query : queries) ExpectExact(query.name, 5, 2 * kWindow);
   }
 };
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "net/environment.h"
+#include "runtime/environment.h"
 #include "stream/node_clock.h"
 #include "stream/timing.h"
 #include "stream/tuple_budget.h"
@@ -15,7 +15,7 @@ namespace needlepoint::stream {
 struct Roster {
   std::vector<uint32_t> switches;
   std::vector<uint32_t> nodes;
-  std::vector<uint32_t> witnesses = switches;  // See planning::WitnessesIn.
+  std::vector<uint32_t> witnesses = switches;  // See plan::WitnessesIn.
 
   bool IsWitness(uint32_t index) const { return std::ranges::binary_search(witnesses, index); }
   // Whether `test` holds for the ids of most witnesses.
@@ -25,16 +25,16 @@ struct Roster {
 };
 
 struct Context {
-  const net::Cluster& cluster;
+  const runtime::Cluster& cluster;
   uint32_t index = 0;
-  net::Environment& environment;
+  runtime::Environment& environment;
   const Timing& timing;
   NodeClock& clock;
   TupleBudget& budget;
   const Roster& roster;
   std::function<void()> wake;  // Has the node look for work soon, before its next tick.
   // To a stream node. A message to this one arrives a moment later, and is no tuple.
-  std::function<void(uint32_t node, messages::PeerMessage)> tell;
+  std::function<void(uint32_t node, protocol::PeerMessage)> tell;
 
   int64_t switches() const { return std::ssize(roster.switches); }
   int64_t nodes() const { return std::ssize(roster.nodes); }

@@ -8,7 +8,7 @@
 namespace needlepoint::stream {
 namespace {
 
-using State = messages::PartReport::State;
+using State = protocol::PartReport::State;
 
 constexpr int64_t kMostFindings = 100'000;  // They must fit in a message.
 // Of the share: so much may be granted to one result's parts before they have asked for it.
@@ -26,7 +26,7 @@ constexpr size_t kCostlyCells = 30'000;
 }  // namespace
 
 Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
-                         dataflow::RunSetup setup, messages::Priority priority, bool stays)
+                         fetch::RunSetup setup, protocol::Priority priority, bool stays)
     : context_(context),
       tools_(tools),
       pending_(std::move(pending)),
@@ -64,17 +64,17 @@ bool Coordinator::HasTimeForPeers() const {
 
 const Shape& Coordinator::shape() {
   if (!shape_) {
-    const std::unique_ptr<dataflow::QueryRun> run = tools_.make_run(setup_);
+    const std::unique_ptr<fetch::QueryRun> run = tools_.make_run(setup_);
     shape_ = {run->SliceCount()};
     const std::optional<LeadingView> led = LeadingView::Of(setup_);
-    const auto same = [&](const pipeline::View& view) { return HaveSameCells(*led->view, view); };
+    const auto same = [&](const program::View& view) { return HaveSameCells(*led->view, view); };
     if (led && std::ranges::count_if(led->program->views, same) > 1)
       shape_->shared_table = led->view->table;
   }
   return *shape_;
 }
 
-bool Coordinator::Receive(uint32_t node, messages::PartReport& report) {
+bool Coordinator::Receive(uint32_t node, protocol::PartReport& report) {
   for (Part& part : parts_) {
     if (!part.holder || part.holder->id != report.id || part.holder->node != node) continue;
     part.reports.push_back(std::move(report));
@@ -85,7 +85,7 @@ bool Coordinator::Receive(uint32_t node, messages::PartReport& report) {
 
 void Coordinator::Advance() {
   for (Part& part : parts_) {
-    for (messages::PartReport& report : std::exchange(part.reports, {})) {
+    for (protocol::PartReport& report : std::exchange(part.reports, {})) {
       if (part.holder) Take(part, std::move(report));
     }
     if (part.holder && !part.holder->stopped) StopIfInVain(part);
@@ -103,7 +103,7 @@ void Coordinator::Advance() {
   }
 }
 
-void Coordinator::Take(Part& part, messages::PartReport report) {
+void Coordinator::Take(Part& part, protocol::PartReport report) {
   Holder& holder = *part.holder;
   holder.unanswered_since.reset();
   if (report.state != State::kRunning) {
@@ -139,13 +139,13 @@ void Coordinator::Take(Part& part, messages::PartReport report) {
   if (is_news && !AwaitsGrant(part)) Ask(holder);
 }
 
-void Coordinator::TakeFindings(Part& part, messages::PartReport report) {
+void Coordinator::TakeFindings(Part& part, protocol::PartReport report) {
   const bool remote = IsRemote(part);
   const uint32_t node = part.holder->node;
   Dismiss(part, false);
-  dataflow::RunSetup setup = setup_;
+  fetch::RunSetup setup = setup_;
   setup.slices = part.piece.slices;
-  const bool fits = report.findings && dataflow::Fits(*report.findings, setup);
+  const bool fits = report.findings && fetch::Fits(*report.findings, setup);
   NP_CHECK(fits || remote);
   if (remote) other_tuples_ += report.Tuples();
   if (!fits) return NoteFailure(node);
@@ -189,7 +189,7 @@ void Coordinator::CheckUnheard(Part& part) {
   part.done = !peers_fault || ++part.restarts > kMostRestarts;
 }
 
-void Coordinator::TakeBack(Part& part, const messages::PartReport& report) {
+void Coordinator::TakeBack(Part& part, const protocol::PartReport& report) {
   // A node that has sent the findings no longer knows the part, and that answer may overtake them.
   Dismiss(part, !report.load);
   other_tuples_ += report.spent;
@@ -255,17 +255,17 @@ int64_t Coordinator::Rank() const {
   return Price() + (record_ == Record::kSteady || priority_.handicap > 0 ? 0 : PartSize(context_));
 }
 
-messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
+protocol::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
   const double share = static_cast<double>(part.piece.tuples + 1) /
                        static_cast<double>(Price() + std::ssize(parts_));
-  messages::Priority priority = priority_;
+  protocol::Priority priority = priority_;
   priority.reserved = static_cast<int64_t>(share * static_cast<double>(priority.reserved));
   return {.id = part.holder->id,
           .query = pending_.query->name,
           .window = pending_.window,
           .plans = pending_.guard,
           .slices = part.piece.slices,
-          .last_place = part.piece.slices != pipeline::kAllSlices ? setup_.last_place : 0,
+          .last_place = part.piece.slices != program::kAllSlices ? setup_.last_place : 0,
           .priority = priority,
           .expected = part.piece.tuples,
           .price = Rank(),
@@ -273,7 +273,7 @@ messages::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
           .steady = part.restarts == 0 && record_ == Record::kSteady,
           .names = record_ != Record::kFruitless,
           .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
-                        parts_.size() < pipeline::kSlices && pending_.succession.size() > 1,
+                        parts_.size() < program::kSlices && pending_.succession.size() > 1,
           .may_move =
               !part.piece.fixed && part.restarts == 0 && !pending_.query->IsLate() &&
               tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Rank())),
@@ -325,7 +325,7 @@ void Coordinator::Ask(Holder& holder) {
   holder.asked = context_.clock.Awake();
   if (!holder.unanswered_since) holder.unanswered_since = holder.asked;
   context_.tell(holder.node,
-                messages::Collect{holder.id, holder.grant,
+                protocol::Collect{holder.id, holder.grant,
                                   context_.environment.Now() + context_.timing.pull_life,
                                   holder.stopped, holder.abridged});
 }
@@ -400,12 +400,12 @@ bool Coordinator::InvolvesPeers() const {
 // Runs the parts of a `top` again if their floor was too high.
 bool Coordinator::LookLowerForTop() {
   if (parts_.size() == 1) return false;
-  std::vector<dataflow::Findings> all;
+  std::vector<fetch::Findings> all;
   for (const Part& part : parts_) {
     if (!part.findings || !part.findings->top_floor) return false;
     all.push_back(*part.findings);
   }
-  const std::optional<dataflow::LastPlace> last = dataflow::FindLastPlace(setup_, all);
+  const std::optional<fetch::LastPlace> last = fetch::FindLastPlace(setup_, all);
   if (!last) return false;
   // After two misses, there may well be fewer keys than rows.
   last_place_ = last->missed && last_place_ ? 0 : last->rank;
@@ -433,7 +433,7 @@ Record Coordinator::Judge() const {
     throttled |= part.findings->usage.throttled;
     tuples += part.findings->usage.tuples;
     rows += std::ranges::count_if(part.findings->seen,
-                                  [](const dataflow::Row& row) { return row.fewest > 0; });
+                                  [](const bounds::Row& row) { return row.fewest > 0; });
   }
   if (!throttled) return std::ranges::all_of(parts_, &Part::done) ? Record::kSteady : record_;
   // One that was given next to nothing has not been tried.
@@ -451,14 +451,14 @@ void Coordinator::Remember() {
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   if (last_step_ && tools_.queue.IsOverdue(*last_step_)) {
     last_step_.reset();
-    const std::array nothing = {dataflow::NothingFound(setup_)};
+    const std::array nothing = {fetch::NothingFound(setup_)};
     return done(FinishResult(setup_, nothing, pending_, context_.timing.window));
   }
   if (finishing_ || !std::ranges::all_of(parts_, &Part::done)) return;
   if (LookLowerForTop()) return context_.wake();
   finishing_ = true;
   Remember();
-  auto all = std::make_shared<std::vector<dataflow::Findings>>();
+  auto all = std::make_shared<std::vector<fetch::Findings>>();
   size_t cells = 0;
   for (Part& part : parts_) {
     if (!part.findings) continue;

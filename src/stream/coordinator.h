@@ -15,7 +15,7 @@
 
 namespace needlepoint::stream {
 
-inline constexpr int64_t kLeastFindings = 3;  // See dataflow::Abridge.
+inline constexpr int64_t kLeastFindings = 3;  // See fetch::Abridge.
 inline constexpr int64_t kLeastPartGrant = kLeastFindings + kPartMessagesPerSecond;
 
 // A light query is one part, on the owner's own node. A part that is declined, handed back or lost
@@ -35,15 +35,15 @@ class Coordinator {
   };
 
   // One that `stays` offers no part to a peer.
-  Coordinator(const Context& context, Tools tools, Pending pending, dataflow::RunSetup setup,
-              messages::Priority priority, bool stays);
+  Coordinator(const Context& context, Tools tools, Pending pending, fetch::RunSetup setup,
+              protocol::Priority priority, bool stays);
   Coordinator(const Coordinator&) = delete;
   ~Coordinator();
 
   const Pending& pending() const { return pending_; }
 
   // Whether the report is about one of its parts. If so it is taken.
-  bool Receive(uint32_t node, messages::PartReport& report);
+  bool Receive(uint32_t node, protocol::PartReport& report);
 
   void Advance();
 
@@ -77,8 +77,8 @@ class Coordinator {
     int restarts = 0;
     std::vector<uint32_t> tried;
     std::optional<Holder> holder;
-    std::vector<messages::PartReport> reports;
-    std::optional<dataflow::Findings> findings;
+    std::vector<protocol::PartReport> reports;
+    std::optional<fetch::Findings> findings;
     std::vector<uint32_t> unheard;  // By the peer that made them, and not yet checked.
     int64_t unmet = 0;              // As it last said.
     bool looked_in = false;
@@ -95,14 +95,14 @@ class Coordinator {
   void NoteFailure(uint32_t node);
   bool HasTimeForPeers() const;
   bool AwaitsGrant(const Part& part) const;
-  void Take(Part& part, messages::PartReport report);
-  void TakeFindings(Part& part, messages::PartReport report);
+  void Take(Part& part, protocol::PartReport report);
+  void TakeFindings(Part& part, protocol::PartReport report);
   void CheckUnheard(Part& part);
-  void TakeBack(Part& part, const messages::PartReport& report);
+  void TakeBack(Part& part, const protocol::PartReport& report);
   void Place(Part& part);
   int64_t Price() const;
   int64_t Rank() const;
-  messages::Assign Terms(const Part& part, int64_t max_load) const;
+  protocol::Assign Terms(const Part& part, int64_t max_load) const;
   void Watch(Part& part);
   void StopIfInVain(Part& part);
   void Ask(Holder& holder);
@@ -113,8 +113,8 @@ class Coordinator {
   const Context& context_;
   const Tools tools_;
   const Pending pending_;
-  dataflow::RunSetup setup_;
-  const messages::Priority priority_;
+  fetch::RunSetup setup_;
+  const protocol::Priority priority_;
   const bool stays_;
   const Record record_;  // When it began.
   std::optional<Shape> shape_;

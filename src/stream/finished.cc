@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <set>
 
-#include "dataflow/render.h"
+#include "bounds/render.h"
 
 namespace needlepoint::stream {
 namespace {
 
 constexpr size_t kRowCutFactor = 4;
-static_assert(dataflow::kMaxRenderedTextBytes >= store::kMaxResultLineBytes);
+static_assert(bounds::kMaxRenderedTextBytes >= store::kMaxResultLineBytes);
 
 size_t NextCut(size_t max_rows) { return std::max<size_t>(max_rows / kRowCutFactor, 1); }
 
@@ -73,13 +73,13 @@ store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> ma
   }
 }
 
-Finished FinishResult(const dataflow::RunSetup& setup, std::span<const dataflow::Findings> parts,
+Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findings> parts,
                       const Pending& pending, Nanos window_length) {
-  dataflow::Outcome outcome;
+  fetch::Outcome outcome;
   query::Result& result = outcome.result;
   const auto make = [&](size_t max_rows) -> query::Result& {
     result = {};  // So that two are never held at once.
-    outcome = dataflow::Assemble(setup, parts, max_rows);
+    outcome = fetch::Assemble(setup, parts, max_rows);
     result.query = pending.query->name;
     result.version = pending.query->version;
     result.window = pending.window;

@@ -3,7 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "dataflow/assemble.h"
+#include "fetch/assemble.h"
 #include "stream/pending_results.h"
 
 namespace needlepoint::stream {
@@ -15,7 +15,7 @@ struct Finished {
 
   Pending pending;
   store::PackedLine line;
-  dataflow::Usage usage;
+  fetch::Usage usage;
   size_t rows = 0;
   // Kept only for a query with a fallback, until its two runs are merged.
   std::shared_ptr<const query::Result> result;
@@ -30,7 +30,7 @@ store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> ma
                            FormatFunction format);
 
 // Cuts the result down, if need be, until it fits in the store.
-Finished FinishResult(const dataflow::RunSetup& setup, std::span<const dataflow::Findings> parts,
+Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findings> parts,
                       const Pending& pending, Nanos window_length);
 
 // Of two results for one window, the one with more rows, and with it the rows whose keys only the

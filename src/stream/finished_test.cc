@@ -12,7 +12,7 @@ Finished Degraded(std::vector<query::Row> rows, query::Reason reason) {
       query::Result{.columns = {{"port", Type::kNumber}, {"n", Type::kNumber, true}},
                     .rows = std::move(rows),
                     .affected = {{.reason = reason}}});
-  static const planning::PlannedQuery kQuery;
+  static const plan::PlannedQuery kQuery;
   const Succession succession(kQuery, std::make_shared<std::vector<uint32_t>>(1));
   return {.pending = {.succession = succession},
           .line = store::PackLine(query::FormatResult(*result)).value(),

@@ -56,7 +56,7 @@ bool IsTooLate(const Context& context, Window window) {
 
 }  // namespace
 
-Job::Job(const Context& context, Puller& puller, Pending pending, const messages::Assign& terms,
+Job::Job(const Context& context, Puller& puller, Pending pending, const protocol::Assign& terms,
          Worker::Setup worker)
     : context_(context),
       puller_(puller),
@@ -88,8 +88,8 @@ void Job::Overhear() {
   for (; overheard_ < shared_->answers().size(); ++overheard_) {
     const SharedReads::Answer& answer = shared_->answers()[overheard_];
     if (answer.member == member_) continue;
-    for (const pipeline::Section& section : answer.sections) spent_ += section.Tuples();
-    worker_.Apply([this, &answer](dataflow::QueryRun& run) {
+    for (const program::Section& section : answer.sections) spent_ += section.Tuples();
+    worker_.Apply([this, &answer](fetch::QueryRun& run) {
       std::vector asks = {answer.ask};
       asks[0].view = shared_->ViewOf(member_).view->id;
       run.Absorb(answer.switch_index, asks, answer.sections);
@@ -154,7 +154,7 @@ int64_t Job::Need() const {
 }
 
 // Before any answer, only the query's history tells anything.
-int64_t Job::Estimate(const dataflow::Demand& demand) const {
+int64_t Job::Estimate(const fetch::Demand& demand) const {
   if (rounds_ == 0) return 0;
   // A scan's limits say less than the switches' own counts.
   if (demand.withheld > 0) return std::max(demand.withheld, demand.held);
@@ -171,8 +171,8 @@ void Job::Advance() {
   if (awaited_ > 0) DropStragglers();
   if (awaited_ > 0 || priced_ || AwaitsTurn()) return;
   worker_.Compute(
-      IsHeavy(), [](dataflow::QueryRun& run) { return run.Outlook(); },
-      [this](dataflow::Demand demand) {
+      IsHeavy(), [](fetch::QueryRun& run) { return run.Outlook(); },
+      [this](fetch::Demand demand) {
         demand_ = demand;
         shown_ = Estimate(demand);
         spent_when_priced_ = spent_;
@@ -207,7 +207,7 @@ void Job::DropStragglers() {
 void Job::GiveUp(uint32_t switch_index) {
   questions_[switch_index].given_up = true;
   --awaited_;
-  worker_.Apply([switch_index](dataflow::QueryRun& run) { run.GiveUp(switch_index); });
+  worker_.Apply([switch_index](fetch::QueryRun& run) { run.GiveUp(switch_index); });
   priced_ = false;
 }
 
@@ -241,7 +241,7 @@ int64_t Job::Rank() const {
 
 bool Job::CountsDistinct() const {
   const LeadingView& led = shared_->ViewOf(member_);
-  return led.program->tables[led.view->table].kind == pipeline::TableKind::kDistinct;
+  return led.program->tables[led.view->table].kind == program::TableKind::kDistinct;
 }
 
 // Its result's parts divide that by what each was expected to take.
@@ -331,7 +331,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   const int64_t limit = LimitFor(ration.grant);
   // A run that cannot finish plans for what it has.
   const int64_t budget =
-      finishes_ ? dataflow::kAmpleBudget : std::max(ration.allowance * Sharers(), ration.grant);
+      finishes_ ? fetch::kAmpleBudget : std::max(ration.allowance * Sharers(), ration.grant);
   being_built_ = ration.grant;
   spdlog::trace(
       "{} in window {} on node {}, after {} ms: spent {}, needs {}, {}, is granted {}; price {}, "
@@ -340,13 +340,13 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
       context_.SinceClose(pending_.window) / kMillisecond, spent_, Need(),
       finishes_ ? "can finish" : "cannot finish", ration.grant, Price(), priority_.reserved,
       context_.budget.Available());
-  const auto build = [=](dataflow::QueryRun& run) {
+  const auto build = [=](fetch::QueryRun& run) {
     const int64_t wanted = run.Wanted(budget);
     return wanted > 0 ? std::optional(run.Next(std::min(wanted, limit))) : std::nullopt;
   };
   worker_.Compute(IsHeavy(), build,
                   [=, this, turn = shared_ ? shared_->BeginTurn(member_) : nullptr](
-                      std::optional<dataflow::Round> round) {
+                      std::optional<fetch::Round> round) {
                     being_built_ = 0;
                     const bool built = round.has_value();
                     if (built) {
@@ -363,7 +363,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
                   });
 }
 
-void Job::Ask(dataflow::Round round, double fill) {
+void Job::Ask(fetch::Round round, double fill) {
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
     if (round.asks[index].empty()) continue;
     ++awaited_;
@@ -380,8 +380,8 @@ void Job::Ask(dataflow::Round round, double fill) {
   if (awaited_ > 0) ++rounds_;
 }
 
-void Job::Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections) {
-  for (const pipeline::Section& section : sections) spent_ += section.Tuples();
+void Job::Absorb(uint32_t switch_index, std::vector<program::Section> sections) {
+  for (const program::Section& section : sections) spent_ += section.Tuples();
   heard_[switch_index] = true;
   held_back_ |= questions_[switch_index].request->held_back;
   if (shared_) {
@@ -391,7 +391,7 @@ void Job::Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections)
   }
   if (!questions_[switch_index].given_up) --awaited_;
   worker_.Apply([this, switch_index, request = questions_[switch_index].request,
-                 sections = std::move(sections)](dataflow::QueryRun& run) {
+                 sections = std::move(sections)](fetch::QueryRun& run) {
     run.Absorb(switch_index, request->asks, sections);
     priced_ = false;
   });
@@ -484,12 +484,12 @@ std::optional<query::Reason> Job::WhyStopped() const {
   return out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
 }
 
-void Job::Finish(std::function<void(dataflow::Conclusion)> done) {
+void Job::Finish(std::function<void(fetch::Conclusion)> done) {
   std::optional<query::Reason> stopped = WhyStopped();
   const bool waited = WaitedForBudget();
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     if (!IsExcused(index)) continue;
-    worker_.Apply([index](dataflow::QueryRun& run) { run.Withdraw(index); });
+    worker_.Apply([index](fetch::QueryRun& run) { run.Withdraw(index); });
     const bool out_of_time = !waited && questions_[index].request->first_sent;
     if (stopped != query::Reason::kThrottled) {
       stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
@@ -498,8 +498,7 @@ void Job::Finish(std::function<void(dataflow::Conclusion)> done) {
   // A run that is finished takes no more answers.
   for (Question& question : questions_) question.request.reset();
   worker_.Compute(
-      IsHeavy(), [stopped](dataflow::QueryRun& run) { return run.Finish(stopped); },
-      std::move(done));
+      IsHeavy(), [stopped](fetch::QueryRun& run) { return run.Finish(stopped); }, std::move(done));
 }
 
 void Job::Abandon() {

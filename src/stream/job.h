@@ -16,7 +16,7 @@ namespace needlepoint::stream {
 
 class Job {
  public:
-  Job(const Context& context, Puller& puller, Pending pending, const messages::Assign& terms,
+  Job(const Context& context, Puller& puller, Pending pending, const protocol::Assign& terms,
       Worker::Setup worker);
 
   // From now on it takes turns with the others there, and takes in their answers too.
@@ -79,7 +79,7 @@ class Job {
   void ExcuseSwitches() { excused_ = true; }
 
   // Needs !Computing(). `done` may run at once, and must not destroy the job.
-  void Finish(std::function<void(dataflow::Conclusion)> done);
+  void Finish(std::function<void(fetch::Conclusion)> done);
   // Ends it at once, with nothing to show. A Finish that is under way never ends.
   void Abandon();
 
@@ -98,7 +98,7 @@ class Job {
   bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
   bool LacksMostSwitches() const;
   int64_t InFlight() const;
-  int64_t Estimate(const dataflow::Demand& demand) const;
+  int64_t Estimate(const fetch::Demand& demand) const;
   int64_t Expected() const;
   // Another's reads may be all that it lacks for its rows.
   bool Names() const { return names_ || (shared_ && shared_->bears_fruit()); }
@@ -110,8 +110,8 @@ class Job {
   bool AwaitsTurn() const;
   void Overhear();
   void DropStragglers();
-  void Ask(dataflow::Round round, double fill);
-  void Absorb(uint32_t switch_index, std::vector<pipeline::Section> sections);
+  void Ask(fetch::Round round, double fill);
+  void Absorb(uint32_t switch_index, std::vector<program::Section> sections);
   void GiveUp(uint32_t switch_index);
   bool WaitedForBudget() const;
   std::optional<query::Reason> WhyStopped() const;
@@ -120,7 +120,7 @@ class Job {
   Puller& puller_;
   const Pending pending_;
   const int64_t expected_;
-  const messages::Priority priority_;
+  const protocol::Priority priority_;
   const int64_t price_;
   const bool steady_;
   const bool names_;
@@ -139,7 +139,7 @@ class Job {
   bool cut_off_ = false;
   bool excused_ = false;
 
-  dataflow::Demand demand_;
+  fetch::Demand demand_;
   int64_t shown_ = 0;
   bool priced_ = false;  // No answer has come since `demand_` was found.
   bool finishes_ = true;

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "allocate/sizing.h"
 #include "packet/timeline.h"
-#include "pipeline/limits.h"
-#include "planning/sizing.h"
+#include "program/limits.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -19,10 +19,10 @@ constexpr int64_t kLeastRoundFraction = 16;
 constexpr int64_t kMostRoundFraction = 4;
 
 // A `top` has no threshold, so it is watched at the one that the plan expects it to find.
-dataflow::SplitQuery AsWatched(const planning::PlannedQuery& query) {
-  dataflow::SplitQuery split = query.split;
-  if (const planning::Tap* leader = planning::LeaderOf(query)) {
-    split.leaves[planning::MainLeafOf(*leader, query)].threshold = {leader->measure,
+bounds::SplitQuery AsWatched(const plan::PlannedQuery& query) {
+  bounds::SplitQuery split = query.split;
+  if (const plan::Tap* leader = allocate::LeaderOf(query)) {
+    split.leaves[allocate::MainLeafOf(*leader, query)].threshold = {leader->measure,
                                                                     leader->threshold};
   }
   return split;
@@ -49,7 +49,7 @@ void LookAhead::Advance() {
 
 void LookAhead::Conclude() {
   if (!lookout_) return;
-  std::vector<pipeline::Focus> focus = lookout_->Focus();
+  std::vector<program::Focus> focus = lookout_->Focus();
   if (!focus.empty()) committer_.TellSwitches(*window_ + 1, std::move(focus));
   requests_.clear();
   lookout_.reset();
@@ -70,20 +70,20 @@ void LookAhead::Begin(Window window) {
   const auto plan = post < posts ? results_.plans().LatestLoaded(window) : nullptr;
   if (!plan) return;
   if (std::exchange(plan_, plan) != plan)
-    read_time_ = pipeline::ReadTime(plan->program, config.limits);
+    read_time_ = program::ReadTime(plan->program, config.limits);
   if (-context_.SinceClose(window) > context_.timing.look_lead - read_time_) return;
   window_ = window;
-  std::deque<dataflow::SplitQuery> tops;
-  std::vector<const dataflow::SplitQuery*> queries;
-  for (const planning::PlannedQuery& query : plan_->queries) {
-    queries.push_back(dataflow::LeafWithThreshold(query.split) != nullptr
+  std::deque<bounds::SplitQuery> tops;
+  std::vector<const bounds::SplitQuery*> queries;
+  for (const plan::PlannedQuery& query : plan_->queries) {
+    queries.push_back(bounds::LeafWithThreshold(query.split) != nullptr
                           ? &query.split
                           : &tops.emplace_back(AsWatched(query)));
   }
   std::vector<uint32_t> switches = context_.roster.switches;
   std::erase_if(switches, [&](uint32_t s) { return puller_.Silent(s); });
   lookout_.emplace(plan_->program, queries, window, std::move(switches),
-                   dataflow::Post{static_cast<uint32_t>(post), static_cast<uint32_t>(posts)});
+                   fetch::Post{static_cast<uint32_t>(post), static_cast<uint32_t>(posts)});
 }
 
 void LookAhead::Ask() {
@@ -92,8 +92,8 @@ void LookAhead::Ask() {
                                   share / kLeastRoundFraction, share / kMostRoundFraction);
   requests_.clear();
   for (auto& [s, ask] : lookout_->Next(room)) {
-    const auto absorb = [this, s = s](const std::vector<pipeline::Section>& sections) {
-      for (const pipeline::Section& section : sections) lookout_->Absorb(s, section);
+    const auto absorb = [this, s = s](const std::vector<program::Section>& sections) {
+      for (const program::Section& section : sections) lookout_->Absorb(s, section);
       context_.wake();
     };
     // The pull must not wait for the open window's seal.

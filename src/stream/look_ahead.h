@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "dataflow/lookout.h"
+#include "fetch/lookout.h"
 #include "stream/committer.h"
 #include "stream/puller.h"
 
@@ -29,9 +29,9 @@ class LookAhead {
   Puller& puller_;
   Committer& committer_;
   std::optional<Window> window_;  // The last that it looked at.
-  std::shared_ptr<const planning::Plan> plan_;
+  std::shared_ptr<const plan::Plan> plan_;
   Nanos read_time_ = 0;  // Of its program.
-  std::optional<dataflow::Lookout> lookout_;
+  std::optional<fetch::Lookout> lookout_;
   std::vector<std::shared_ptr<SwitchRequest>> requests_;
   Nanos round_due_ = 0;  // In awake time.
 };

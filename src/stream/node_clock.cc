@@ -10,7 +10,7 @@ constexpr Nanos kLongestWork = 60 * kSecond;
 
 }  // namespace
 
-NodeClock::NodeClock(net::Environment& environment, const Timing& timing)
+NodeClock::NodeClock(runtime::Environment& environment, const Timing& timing)
     : environment_(environment), timing_(timing), now_at_tick_(environment.Now()) {}
 
 Nanos NodeClock::Awake() const {
@@ -59,7 +59,7 @@ bool NodeClock::Agrees(Nanos sent, Nanos reading) const {
          reading <= environment_.Now() + timing_.clock_tolerance;
 }
 
-bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading,
+bool NodeClock::Compare(protocol::NodeId witness, Nanos sent, Nanos reading,
                         bool reaches_switches) {
   const Nanos now = environment_.Now();
   const bool agrees = Agrees(sent, reading);
@@ -71,7 +71,7 @@ bool NodeClock::Compare(messages::NodeId witness, Nanos sent, Nanos reading,
   const Vote vote = agrees                                        ? Vote::kAgrees
                     : Agrees(sent, reading + leap_from_switches_) ? Vote::kExplained
                                                                   : Vote::kDissents;
-  const bool is_switch = witness.role == messages::Role::kSwitch;
+  const bool is_switch = witness.role == protocol::Role::kSwitch;
   if (is_switch || reaches_switches)
     (is_switch ? switches_ : peers_).Cast(witness.index, vote, Awake());
   if (!is_switch && (agrees || reading < sent)) peers_not_ahead_.Cast(witness.index, vote, Awake());

@@ -7,14 +7,14 @@
 #include <map>
 #include <span>
 
-#include "net/environment.h"
+#include "runtime/environment.h"
 #include "stream/timing.h"
 
 namespace needlepoint::stream {
 
 class NodeClock {
  public:
-  NodeClock(net::Environment& environment, const Timing& timing);
+  NodeClock(runtime::Environment& environment, const Timing& timing);
 
   // Call at least `timing.tick` apart. True if the node was paused or its clock stepped meanwhile.
   bool Tick();
@@ -36,7 +36,7 @@ class NodeClock {
   bool Agrees(Nanos sent, Nanos reading) const;
 
   // The same, and notes it as a vote. A stream node has a full vote if it `reaches_switches`.
-  bool Compare(messages::NodeId witness, Nanos sent, Nanos reading, bool reaches_switches = false);
+  bool Compare(protocol::NodeId witness, Nanos sent, Nanos reading, bool reaches_switches = false);
 
   // Takes back the votes of all other switches. The ids are in order.
   void KeepOnlyVotesOf(std::span<const uint32_t> switches);
@@ -77,7 +77,7 @@ class NodeClock {
 
   bool IsOutvoted() const;
 
-  net::Environment& environment_;
+  runtime::Environment& environment_;
   const Timing& timing_;
 
   Nanos now_at_tick_;

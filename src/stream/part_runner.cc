@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <bit>
 
-#include "dataflow/assemble.h"
+#include "fetch/assemble.h"
 
 namespace needlepoint::stream {
 namespace {
 
-using State = messages::PartReport::State;
+using State = protocol::PartReport::State;
 
 constexpr Window kMemoryWindows = 10;
 
@@ -34,7 +34,7 @@ PartRunner::PartRunner(const Context& context, RunFactory make_run, PendingResul
       committer_(committer),
       queue_(queue) {}
 
-void PartRunner::Receive(uint32_t owner, messages::Assign assign) {
+void PartRunner::Receive(uint32_t owner, protocol::Assign assign) {
   const auto [entry, is_new] = by_id_.try_emplace(assign.id);
   if (!is_new) return;
   entry->second = &parts_.emplace_back(Part{owner, std::move(assign), context_.clock.Awake()});
@@ -42,11 +42,11 @@ void PartRunner::Receive(uint32_t owner, messages::Assign assign) {
   context_.wake();
 }
 
-void PartRunner::Receive(uint32_t owner, const messages::Collect& collect) {
+void PartRunner::Receive(uint32_t owner, const protocol::Collect& collect) {
   const auto found = by_id_.find(collect.id);
   Part* part = found != by_id_.end() ? found->second : nullptr;
   if (part == nullptr || part->owner != owner) {
-    return context_.tell(owner, messages::PartReport{.id = collect.id});
+    return context_.tell(owner, protocol::PartReport{.id = collect.id});
   }
   part->heard = context_.clock.Awake();
   part->terms.max_tuples = collect.max_tuples;
@@ -78,11 +78,11 @@ void PartRunner::Advance(Window closed, bool able) {
 }
 
 PartRunner::MemoryKey PartRunner::MemoryKeyOf(const Pending& pending,
-                                              const messages::Assign& terms) {
+                                              const protocol::Assign& terms) {
   return {terms.query, pending.query->version, terms.slices, terms.priority.fallback};
 }
 
-const Pending* PartRunner::Find(const messages::Assign& terms) const {
+const Pending* PartRunner::Find(const protocol::Assign& terms) const {
   const auto state = results_.queries().find(terms.query);
   if (state == results_.queries().end()) return nullptr;
   const auto found = std::ranges::find(state->second.open, terms.window, &Pending::window);
@@ -90,10 +90,10 @@ const Pending* PartRunner::Find(const messages::Assign& terms) const {
 }
 
 void PartRunner::Consider(Part& part, Window closed, bool able) {
-  const messages::Assign& terms = part.terms;
+  const protocol::Assign& terms = part.terms;
   if (!able && !IsOwn(part)) return Return(part, false);
   const Pending* pending = terms.window <= closed ? Find(terms) : nullptr;
-  std::optional<dataflow::RunSetup> setup;
+  std::optional<fetch::RunSetup> setup;
   if (pending != nullptr)
     setup = SetUpRun(context_, results_.plans(), *pending, terms.priority.fallback);
   if (!setup) {
@@ -111,11 +111,11 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
     effort = memory->second.costly ? Effort::kCostly : Effort::kOrdinary;
   }
   const std::optional<LeadingView> view = LeadingView::Of(*setup);
-  std::unique_ptr<dataflow::QueryRun> run = make_run_(*std::move(setup));
-  part.slices = std::popcount(terms.slices << (pipeline::kSlices - run->SliceCount()));
+  std::unique_ptr<fetch::QueryRun> run = make_run_(*std::move(setup));
+  part.slices = std::popcount(terms.slices << (program::kSlices - run->SliceCount()));
   part.job = std::make_unique<Job>(context_, puller_, *pending, terms,
                                    Worker::Setup{queue_, std::move(run), effort});
-  if (view && terms.slices != pipeline::kAllSlices && !pending->query->fallback) {
+  if (view && terms.slices != program::kAllSlices && !pending->query->fallback) {
     part.job->Share(ReadsFor(*view), *view);
     for (Part& other : parts_) Recount(other);
   }
@@ -216,9 +216,9 @@ bool PartRunner::IsOver(const Job& job) const {
 
 void PartRunner::End(Part& part) {
   part.ending = true;
-  messages::PartReport report = Describe(part, State::kDone);
+  protocol::PartReport report = Describe(part, State::kDone);
   report.unheard = part.job->Unheard();
-  part.job->Finish([this, &part, report](dataflow::Conclusion conclusion) {
+  part.job->Finish([this, &part, report](fetch::Conclusion conclusion) {
     const Pending& pending = part.job->pending();
     Memory& memory = memories_[MemoryKeyOf(pending, part.terms)];
     if (pending.window >= memory.window && conclusion.findings.usage.rounds > 0) {
@@ -236,12 +236,11 @@ void PartRunner::EndWithNothing(Part& part) {
   setup->slices = part.terms.slices;
   setup->last_place = part.terms.last_place;
   part.ending = true;
-  KeepFindings(part, Describe(part, State::kDone), dataflow::NothingFound(*std::move(setup)));
+  KeepFindings(part, Describe(part, State::kDone), fetch::NothingFound(*std::move(setup)));
   part.job->Abandon();
 }
 
-void PartRunner::KeepFindings(Part& part, messages::PartReport report,
-                              dataflow::Findings findings) {
+void PartRunner::KeepFindings(Part& part, protocol::PartReport report, fetch::Findings findings) {
   if (findings.usage.exact) report.unmet = 0;
   findings.usage.tuples = report.spent;
   report.size = findings.Tuples();
@@ -252,21 +251,21 @@ void PartRunner::KeepFindings(Part& part, messages::PartReport report,
 
 void PartRunner::Answer(Part& part) {
   if (!std::exchange(part.asked, false)) return;
-  messages::PartReport& ended = part.ended;
+  protocol::PartReport& ended = part.ended;
   const bool granted = context_.environment.Now() <= part.terms.expires &&
                        (part.abridge || ended.size <= part.terms.max_tuples);
   if (!ended.findings || !(granted || IsOwn(part))) {
-    messages::PartReport report = Describe(part, ended.findings ? State::kReady : State::kRunning);
+    protocol::PartReport report = Describe(part, ended.findings ? State::kReady : State::kRunning);
     report.size = ended.size;
     return context_.tell(part.owner, std::move(report));
   }
-  if (!IsOwn(part)) dataflow::Abridge(*ended.findings, part.terms.max_tuples);
+  if (!IsOwn(part)) fetch::Abridge(*ended.findings, part.terms.max_tuples);
   Drop(part);
   context_.tell(part.owner, std::move(ended));
 }
 
-messages::PartReport PartRunner::Describe(const Part& part, State state) const {
-  messages::PartReport report{part.terms.id, state, LoadIn(part.terms.window)};
+protocol::PartReport PartRunner::Describe(const Part& part, State state) const {
+  protocol::PartReport report{part.terms.id, state, LoadIn(part.terms.window)};
   if (part.job) {
     const Job& job = *part.job;
     report.spent = job.spent();
@@ -278,7 +277,7 @@ messages::PartReport PartRunner::Describe(const Part& part, State state) const {
 }
 
 void PartRunner::Return(Part& part, bool able) {
-  messages::PartReport report = Describe(part, State::kReturned);
+  protocol::PartReport report = Describe(part, State::kReturned);
   if (part.job) report.unmet = part.job->Unmet();
   if (!able) report.load.reset();
   Drop(part);
@@ -323,18 +322,18 @@ int64_t PartRunner::LoadOf(const Part& part) const {
 
 // Every report tells the load, so it is kept as a sum.
 void PartRunner::Recount(Part& part) {
-  const messages::Load before = std::exchange(part.load, {});
+  const protocol::Load before = std::exchange(part.load, {});
   if (part.job && !part.gone)
     part.load.Add(LoadOf(part), IsLight(context_, part.terms.priority, part.job->Price()));
-  messages::Load& load = loads_[part.terms.window];
+  protocol::Load& load = loads_[part.terms.window];
   load.light += part.load.light - before.light;
   load.all += part.load.all - before.all;
   if (load.all == 0 && load.light == 0) loads_.erase(part.terms.window);
 }
 
-messages::Load PartRunner::LoadIn(Window window) const {
+protocol::Load PartRunner::LoadIn(Window window) const {
   const auto gone = spent_.find(window);
-  messages::Load load = gone == spent_.end() ? messages::Load{} : gone->second.load;
+  protocol::Load load = gone == spent_.end() ? protocol::Load{} : gone->second.load;
   if (const auto running = loads_.find(window); running != loads_.end()) {
     load.light += running->second.light;
     load.all += running->second.all;
@@ -343,10 +342,10 @@ messages::Load PartRunner::LoadIn(Window window) const {
 }
 
 // That of the parts which this one would have to wait for.
-int64_t PartRunner::LoadBefore(const messages::Assign& terms) const {
+int64_t PartRunner::LoadBefore(const protocol::Assign& terms) const {
   if (terms.priority.handicap == 0)
     return LoadIn(terms.window).For(IsLight(context_, terms.priority, terms.price));
-  const auto rank = [](const messages::Assign& one) { return one.price * one.priority.handicap; };
+  const auto rank = [](const protocol::Assign& one) { return one.price * one.priority.handicap; };
   int64_t load = LoadIn(terms.window).all;
   for (const Part& part : parts_) {
     if (part.job && !part.gone && part.terms.window == terms.window && part.job->spent() == 0 &&

@@ -23,8 +23,8 @@ class PartRunner {
   PartRunner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
              Standby& standby, Committer& committer, WorkQueue& queue);
 
-  void Receive(uint32_t owner, messages::Assign assign);
-  void Receive(uint32_t owner, const messages::Collect& collect);
+  void Receive(uint32_t owner, protocol::Assign assign);
+  void Receive(uint32_t owner, const protocol::Collect& collect);
 
   // Takes on or declines new parts, ends those that are over, and answers for them. Unless the node
   // is `able`, it takes only its own.
@@ -33,7 +33,7 @@ class PartRunner {
   // Those that may want more rounds.
   std::vector<Job*> Jobs() const;
 
-  messages::Load LoadIn(Window window) const;
+  protocol::Load LoadIn(Window window) const;
 
   // What the small runs of a window took. The next window's will want as much at once.
   int64_t SmallTuples(Window window) const;
@@ -49,7 +49,7 @@ class PartRunner {
  private:
   struct Part {
     uint32_t owner = 0;
-    messages::Assign terms;
+    protocol::Assign terms;
     Nanos heard = 0;  // From the owner, in awake time.
     std::unique_ptr<Job> job;
     size_t slices = 1;  // That hold any keys.
@@ -57,28 +57,28 @@ class PartRunner {
     bool stop = false;
     bool abridge = false;
     bool ending = false;
-    messages::PartReport ended;  // Once it has findings.
+    protocol::PartReport ended;  // Once it has findings.
     bool gone = false;
-    messages::Load load;  // As it is counted in `loads_`.
+    protocol::Load load;  // As it is counted in `loads_`.
   };
   struct Memory {
     Window window = 0;
-    std::shared_ptr<const dataflow::Hints> hints;
+    std::shared_ptr<const fetch::Hints> hints;
     bool costly = false;
   };
   struct Spending {
-    messages::Load load;
+    protocol::Load load;
     int64_t small = 0;
   };
   // With the version, and whether it is of the fallback.
-  using MemoryKey = std::tuple<std::string, int64_t, pipeline::Slices, bool>;
+  using MemoryKey = std::tuple<std::string, int64_t, program::Slices, bool>;
 
   bool IsOwn(const Part& part) const { return part.owner == context_.index; }
-  static MemoryKey MemoryKeyOf(const Pending& pending, const messages::Assign& terms);
-  const Pending* Find(const messages::Assign& terms) const;
+  static MemoryKey MemoryKeyOf(const Pending& pending, const protocol::Assign& terms);
+  const Pending* Find(const protocol::Assign& terms) const;
   int64_t LoadOf(const Part& part) const;
   void Recount(Part& part);
-  int64_t LoadBefore(const messages::Assign& terms) const;
+  int64_t LoadBefore(const protocol::Assign& terms) const;
   void Consider(Part& part, Window closed, bool able);
   std::shared_ptr<SharedReads> ReadsFor(const LeadingView& view);
   void Tend(Part& part);
@@ -89,9 +89,9 @@ class PartRunner {
   bool IsOver(const Job& job) const;
   void End(Part& part);
   void EndWithNothing(Part& part);
-  static void KeepFindings(Part& part, messages::PartReport report, dataflow::Findings findings);
+  static void KeepFindings(Part& part, protocol::PartReport report, fetch::Findings findings);
   void Answer(Part& part);
-  messages::PartReport Describe(const Part& part, messages::PartReport::State state) const;
+  protocol::PartReport Describe(const Part& part, protocol::PartReport::State state) const;
   void Return(Part& part, bool able);
   void Drop(Part& part);
 
@@ -104,7 +104,7 @@ class PartRunner {
   WorkQueue& queue_;
   std::list<Part> parts_;
   absl::flat_hash_map<uint64_t, Part*> by_id_;
-  std::map<Window, messages::Load> loads_;  // Of the parts that have a job and are not gone.
+  std::map<Window, protocol::Load> loads_;  // Of the parts that have a job and are not gone.
   std::map<MemoryKey, Memory> memories_;
   std::vector<std::shared_ptr<SharedReads>> shared_;
   std::map<Window, Spending> spent_;  // By parts that are gone.

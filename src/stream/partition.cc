@@ -4,8 +4,8 @@
 #include <bit>
 #include <numeric>
 
-#include "dataflow/parts.h"
-#include "planning/sizing.h"
+#include "allocate/sizing.h"
+#include "fetch/parts.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -26,8 +26,8 @@ int64_t Sum(const std::vector<Piece>& pieces, int64_t Piece::*field) {
 }
 
 // Those of its slices that hold any keys.
-int Used(pipeline::Slices slices, size_t count) {
-  return std::popcount(slices << (pipeline::kSlices - count));
+int Used(program::Slices slices, size_t count) {
+  return std::popcount(slices << (program::kSlices - count));
 }
 
 // What dividing can do something about.
@@ -36,15 +36,15 @@ int64_t DivisibleTuples(const Piece& piece, int64_t part_size) {
 }
 
 std::vector<Piece> Cut(const Piece& whole, std::span<const double> weights, size_t count) {
-  const auto weigh = [&](pipeline::Slices slices) {
+  const auto weigh = [&](program::Slices slices) {
     double sum = 0;
     for (size_t i = 0; i < weights.size(); ++i) {
-      if ((slices & pipeline::SliceOf(i)) != 0) sum += weights[i];
+      if ((slices & program::SliceOf(i)) != 0) sum += weights[i];
     }
     return sum;
   };
   std::vector<Piece> pieces;
-  for (const pipeline::Slices slices : dataflow::DivideSlices(whole.slices, weights, count)) {
+  for (const program::Slices slices : fetch::DivideSlices(whole.slices, weights, count)) {
     const double share = weigh(slices) / weigh(whole.slices);
     const auto part_of = [share](int64_t all) {
       return static_cast<int64_t>(share * static_cast<double>(all));
@@ -60,10 +60,10 @@ std::vector<Piece> FixedPieces(const Pending& pending, const Piece& whole, size_
                                const Shape& shape) {
   if (!shape.shared_table || count < 2) return {};
   const std::vector<uint32_t>& nodes = pending.succession.nodes();
-  std::vector<pipeline::Slices> sets(std::min(nodes.size(), shape.slices));
-  for (size_t i = 0; i < pipeline::kSlices; ++i) sets[i % sets.size()] |= pipeline::SliceOf(i);
+  std::vector<program::Slices> sets(std::min(nodes.size(), shape.slices));
+  for (size_t i = 0; i < program::kSlices; ++i) sets[i % sets.size()] |= program::SliceOf(i);
   std::vector<Piece> pieces;
-  pipeline::Slices left = whole.slices;
+  program::Slices left = whole.slices;
   for (size_t i = 0; i < sets.size(); ++i) {
     const int used = Used(sets[i] & left, shape.slices);
     if (used == 0) continue;
@@ -82,13 +82,13 @@ std::vector<Piece> FixedPieces(const Pending& pending, const Piece& whole, size_
 
 }  // namespace
 
-const Partitions::Memory* Partitions::Recall(const planning::PlannedQuery& query) const {
+const Partitions::Memory* Partitions::Recall(const plan::PlannedQuery& query) const {
   const auto found = memories_.find(query.name);
   return found != memories_.end() && found->second.version == query.version ? &found->second
                                                                             : nullptr;
 }
 
-int64_t Partitions::Price(const planning::PlannedQuery& query) const {
+int64_t Partitions::Price(const plan::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
   if (memory != nullptr) return Sum(memory->pieces, &Piece::tuples);
   if (of_fallbacks_) return query.reservation;
@@ -98,24 +98,23 @@ int64_t Partitions::Price(const planning::PlannedQuery& query) const {
          (query.fallback && !query.live_tuples ? query.expected_tuples / 4 : 0);
 }
 
-Record Partitions::RecordOf(const planning::PlannedQuery& query) const {
+Record Partitions::RecordOf(const plan::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
   return memory != nullptr ? memory->record : Record::kNone;
 }
 
 // The planner follows the bound that whole runs end with.
-int64_t Partitions::LastPlace(const planning::PlannedQuery& query) const {
+int64_t Partitions::LastPlace(const plan::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
   if (memory != nullptr && memory->last_place) return *memory->last_place;
-  const planning::Tap* leader = planning::LeaderOf(query);
-  return leader == nullptr || dataflow::LeafWithThreshold(query.split) != nullptr
-             ? 0
-             : leader->threshold;
+  const plan::Tap* leader = allocate::LeaderOf(query);
+  return leader == nullptr || bounds::LeafWithThreshold(query.split) != nullptr ? 0
+                                                                                : leader->threshold;
 }
 
 // One part without room would waste the others' tuples, so a query that has no reservation for them
 // is divided less.
-int64_t Partitions::SizeFor(const planning::PlannedQuery& query) const {
+int64_t Partitions::SizeFor(const plan::PlannedQuery& query) const {
   return query.fallback && !of_fallbacks_ ? std::max(context_.budget.share(), PartSize(context_))
                                           : PartSize(context_);
 }
@@ -186,7 +185,7 @@ void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, siz
   SliceTuples by_slice = memory.by_slice;
   if (memory.slices != slices || memory.version != pending.query->version) by_slice.fill(0);
   for (const Piece& piece : pieces) {
-    const auto in_piece = [&](size_t i) { return (piece.slices & pipeline::SliceOf(i)) != 0; };
+    const auto in_piece = [&](size_t i) { return (piece.slices & program::SliceOf(i)) != 0; };
     double before = 0;
     for (size_t i = 0; i < slices; ++i) before += in_piece(i) ? by_slice[i] + 1 : 0;
     for (size_t i = 0; i < slices; ++i) {

@@ -12,7 +12,7 @@
 namespace needlepoint::stream {
 
 struct Piece {
-  pipeline::Slices slices = pipeline::kAllSlices;
+  program::Slices slices = program::kAllSlices;
   int64_t tuples = 0;            // That an exact run of it takes.
   int64_t findings = 0;          // Their size, in tuples.
   bool divisible = true;         // Smaller pieces of it would each take less.
@@ -42,12 +42,12 @@ class Partitions {
       : context_(context), of_fallbacks_(of_fallbacks) {}
 
   // The tuples that the query's result is expected to take.
-  int64_t Price(const planning::PlannedQuery& query) const;
+  int64_t Price(const plan::PlannedQuery& query) const;
 
-  Record RecordOf(const planning::PlannedQuery& query) const;
+  Record RecordOf(const plan::PlannedQuery& query) const;
 
   // The rank that the last row of the query's `top` is expected to have; 0 if that is unknown.
-  int64_t LastPlace(const planning::PlannedQuery& query) const;
+  int64_t LastPlace(const plan::PlannedQuery& query) const;
 
   // `shape` is asked only about a query that may need dividing.
   std::vector<Piece> Divide(const Pending& pending, const std::function<Shape()>& shape) const;
@@ -61,7 +61,7 @@ class Partitions {
                 std::optional<int64_t> last_place);
 
  private:
-  using SliceTuples = std::array<double, pipeline::kSlices>;
+  using SliceTuples = std::array<double, program::kSlices>;
   struct Memory {
     int64_t version = 0;
     Window window = 0;
@@ -72,8 +72,8 @@ class Partitions {
     std::optional<int64_t> last_place;
   };
 
-  int64_t SizeFor(const planning::PlannedQuery& query) const;
-  const Memory* Recall(const planning::PlannedQuery& query) const;
+  int64_t SizeFor(const plan::PlannedQuery& query) const;
+  const Memory* Recall(const plan::PlannedQuery& query) const;
   size_t CountFor(int64_t tuples, int64_t size, size_t most) const;
   bool StillSuits(const Memory& memory, int64_t size, size_t count) const;
 

@@ -34,7 +34,7 @@ Peers::Health Peers::Check(uint32_t node) {
   if (!peer.pinged || awake - *peer.pinged >= interval) {
     if (!peer.unanswered_since) peer.unanswered_since = awake;
     peer.pinged = awake;
-    context_.tell(node, messages::Ping{context_.environment.Now(), puller_.Unheard()});
+    context_.tell(node, protocol::Ping{context_.environment.Now(), puller_.Unheard()});
   }
   if (peer.unanswered_since && awake - *peer.unanswered_since >= timing.pong_wait) {
     return Health::kSilent;
@@ -98,10 +98,10 @@ void Peers::AskAround() {
   }
 }
 
-void Peers::Receive(uint32_t node, const messages::Pong& pong) {
+void Peers::Receive(uint32_t node, const protocol::Pong& pong) {
   Peer& peer = peers_[node];
   // A node with another idea of the time cannot be relied on to close windows.
-  if (!context_.clock.Compare({messages::Role::kStream, node}, pong.sent, pong.clock,
+  if (!context_.clock.Compare({protocol::Role::kStream, node}, pong.sent, pong.clock,
                               pong.reaches_switches)) {
     peer.disagreed = context_.clock.Awake();
     return;

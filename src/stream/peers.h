@@ -34,7 +34,7 @@ class Peers {
   // node's clock relies on theirs.
   void AskAround();
 
-  void Receive(uint32_t node, const messages::Pong& pong);
+  void Receive(uint32_t node, const protocol::Pong& pong);
 
   // Forgets what a pause or a step of the clock has made stale.
   void Reset();

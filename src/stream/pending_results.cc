@@ -22,9 +22,9 @@ constexpr size_t kOtherReads = kMarks + 1;  // And the look for a newer plan.
 
 }  // namespace
 
-int Lookback(const planning::PlannedQuery& query) {
+int Lookback(const plan::PlannedQuery& query) {
   int lookback = 0;
-  for (const dataflow::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
+  for (const bounds::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
   for (const query::Step& step : query.split.steps) {
     if (step.kind == query::StepKind::kRows)
       lookback = std::max(lookback, static_cast<int>(step.limit));
@@ -97,7 +97,7 @@ Window PendingResults::ListUnderOnePlan(Window first, Window last, Timeline::Str
   const store::Revision guard = plans_.Guard(first).revision;
   std::map<Window, Succession::Nodes> members;
   Window unlisted = kNever;
-  for (const planning::PlannedQuery& query : plan->queries) {
+  for (const plan::PlannedQuery& query : plan->queries) {
     longest_lookback_ = std::max(longest_lookback_, Lookback(query));
     const Window end = std::min(last, query.last_window);
     Window window = timeline.AtOrAfter(std::max({first, query.first_window, NextOf(query.name)}));

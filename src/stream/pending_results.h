@@ -24,9 +24,9 @@ inline constexpr Window kWindowsUntilLate = 2;
 // One result that is not known to be committed.
 struct Pending {
   Window window = 0;
-  std::shared_ptr<const planning::Plan> plan;
-  const planning::PlannedQuery* query = nullptr;  // In `plan`.
-  store::Revision guard = 0;                      // Identifies the plans up to `window`.
+  std::shared_ptr<const plan::Plan> plan;
+  const plan::PlannedQuery* query = nullptr;  // In `plan`.
+  store::Revision guard = 0;                  // Identifies the plans up to `window`.
   Succession succession;
   uint32_t rank = 0;  // This node's, like the next.
   uint32_t turn = 0;
@@ -152,6 +152,6 @@ class PendingResults {
   Nanos cursors_read_ = 0;  // The last near reading that named any.
 };
 
-int Lookback(const planning::PlannedQuery& query);
+int Lookback(const plan::PlannedQuery& query);
 
 }  // namespace needlepoint::stream

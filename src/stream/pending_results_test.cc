@@ -13,7 +13,7 @@ TEST_F(PendingResultsTest, NewNodesGiveTheResultsThatLostOnesOwed) {
   time_.RunUntil(Close(kFirst + 2) + kSecond);
   for (Host& host : hosts_) host.process.reset();
   time_.RunUntil(Close(kFirst + 6) + kSecond);
-  for (planning::Member& lost : members_.streams) lost.terms = {{0, kFirst + 7}};
+  for (plan::Member& lost : members_.streams) lost.terms = {{0, kFirst + 7}};
   members_.streams.resize(4, {.terms = {{kFirst + 8}}});
   Publish(kFirst + 8, {Query("a", 2), Query("b", 3)});
   hosts_.resize(4);
@@ -27,7 +27,7 @@ TEST_F(PendingResultsTest, AQueryThatIsFarBehindHoldsUpNoOther) {
   Publish(kFirst, {Query("behind", 0, 100'000)});
   time_.RunFor(3 * kMaxOpenWindows * kWindow);
   const Window first = kFirst + 3 * kMaxOpenWindows + 2;
-  planning::PlannedQuery added = Query("added", 1);
+  plan::PlannedQuery added = Query("added", 1);
   added.first_window = first;
   Publish(first, {Query("behind", 0, 100'000), added});
   Launch(2, 4);
@@ -38,7 +38,7 @@ TEST_F(PendingResultsTest, AQueryThatIsFarBehindHoldsUpNoOther) {
 }
 
 TEST_F(PendingResultsTest, ABacklogThatBeginsAfterAnHourWithoutQueriesClears) {
-  planning::PlannedQuery added = Query("added", 0);
+  plan::PlannedQuery added = Query("added", 0);
   added.first_window = kFirst + 1'200;
   Publish(kFirst, {});
   Publish(added.first_window, {added});
@@ -99,7 +99,8 @@ TEST_F(PendingResultsTest, CursorsAreReadSeldomForAsLongAsABacklogMayTake) {
   ExpectExact("a", 95, 95 * kWindow);
 }
 
-// On a small host, etcd was seen to take 3,000 results a second. See journal/bug-backlog-stalls.md.
+// On a small host, etcd was seen to take 3,000 results a second. See
+// journal/bugs/backlog-stalls.md.
 TEST_F(PendingResultsTest, KnownBugTheBacklogOfTwoThousandQueriesIsStoredInFiveWindows) {
   constexpr size_t kKeysPerQuery = 3'000 * (5 * kWindow / kSecond) / 2'000;
   Publish(kFirst, {Query("a", 0)});
@@ -175,7 +176,7 @@ TEST_F(LongStopTest, KnownBugResultsCatchUpThoughMostSwitchesAreDown) { ExpectTo
 
 // Its `previous` may read windows that the switch still holds.
 TEST_F(PendingResultsTest, ALateWindowWithEverySwitchDrainedIsRun) {
-  planning::PlannedQuery query = Query("a", 0);
+  plan::PlannedQuery query = Query("a", 0);
   query.split.leaves[0].lag = 1;
   Publish(kFirst, {query});
   unpublished_.back().drains = {{"drained", kFirst + 2, kFirst + 2}};
@@ -187,7 +188,7 @@ TEST_F(PendingResultsTest, ALateWindowWithEverySwitchDrainedIsRun) {
 }
 
 TEST_F(PendingResultsTest, NoResultIsRepeatedAcrossAChange) {
-  planning::PlannedQuery expiring = Query("expiring", 0);
+  plan::PlannedQuery expiring = Query("expiring", 0);
   expiring.last_window = kFirst + 199;
   Publish(kFirst, {Query("a", 0), expiring});
   Publish(kFirst + 300, {Query("a", 0)});

@@ -80,7 +80,7 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool li
   const std::vector<uint32_t>& nodes = pending.succession.nodes();
   const uint32_t self = context_.index;
   const int64_t size = PartSize(context_);
-  const bool whole = piece.slices == pipeline::kAllSlices;
+  const bool whole = piece.slices == program::kAllSlices;
   const bool small = whole && piece.tuples <= size;
   if (nodes.size() == 1 || (tried.empty() && small && piece.node.value_or(self) == self)) {
     return Make(self, piece, kAnyLoad);
@@ -123,8 +123,8 @@ Placer::Offer Placer::Make(uint32_t node, const Piece& piece, int64_t max_load) 
   return {node, max_load};
 }
 
-void Placer::NoteLoad(uint32_t index, Window window, messages::Load load) {
-  std::map<Window, messages::Load>& loads = nodes_[index].loads;
+void Placer::NoteLoad(uint32_t index, Window window, protocol::Load load) {
+  std::map<Window, protocol::Load>& loads = nodes_[index].loads;
   nodes_[index].offered = 0;
   loads[window] = load;
   std::erase_if(loads, [&](const auto& entry) { return std::abs(entry.first - window) > 1; });

@@ -30,13 +30,13 @@ class Placer {
   // Whether a part that finds no room on one node is likely to on another.
   bool ClusterHasRoom(Window window, bool light) const;
 
-  void NoteLoad(uint32_t index, Window window, messages::Load load);
+  void NoteLoad(uint32_t index, Window window, protocol::Load load);
   // It did not answer, or can run no part.
   void NoteFailure(uint32_t node);
 
  private:
   struct Node {
-    std::map<Window, messages::Load> loads;  // In the last two windows, as it said.
+    std::map<Window, protocol::Load> loads;  // In the last two windows, as it said.
     int64_t offered = 0;                     // Since it last did.
     std::deque<Nanos> offers;                // In the last second, in awake time like the next.
     std::optional<Nanos> failed;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "planning/chooser.h"
-#include "planning/coarse_forms.h"
+#include "allocate/chooser.h"
+#include "allocate/coarse_forms.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -17,21 +17,21 @@ constexpr int64_t kOutgrowth = 2;
 
 }  // namespace
 
-bool FallsBack(const planning::PlannedQuery& query) {
-  return query.fallback && *query.fallback != planning::ThresholdsOf(query);
+bool FallsBack(const plan::PlannedQuery& query) {
+  return query.fallback && *query.fallback != allocate::ThresholdsOf(query);
 }
 
-int64_t Priorities::HandicapOf(const planning::PlannedQuery& query) const {
+int64_t Priorities::HandicapOf(const plan::PlannedQuery& query) const {
   const auto latest = latest_.find(query.name);
-  const double worth = latest == latest_.end()   ? planning::WorthOf(query)
-                       : latest->second.has_rows ? planning::kWorthWithRows
+  const double worth = latest == latest_.end()   ? allocate::WorthOf(query)
+                       : latest->second.has_rows ? allocate::kWorthWithRows
                                                  : 1;
-  return std::min<int64_t>(std::llround(planning::kWorthWithRows / worth),
-                           planning::kWorthWithRows) *
-         (query.coarse ? planning::kWorthWithRows : 1);
+  return std::min<int64_t>(std::llround(allocate::kWorthWithRows / worth),
+                           allocate::kWorthWithRows) *
+         (query.coarse ? allocate::kWorthWithRows : 1);
 }
 
-messages::Priority Priorities::Of(const planning::PlannedQuery& query, bool fallback,
+protocol::Priority Priorities::Of(const plan::PlannedQuery& query, bool fallback,
                                   int64_t price) const {
   if (FallsBack(query) && !fallback) return {.handicap = HandicapOf(query), .all_or_nothing = true};
   const bool outgrown = query.fallback && (!fallback || price > kOutgrowth * query.reservation);
@@ -54,7 +54,7 @@ bool Priorities::IsWorthTrying(const Pending& pending, int64_t price) const {
 
 void Priorities::Note(const Finished& finished, int64_t price, bool fallback) {
   const Window window = finished.pending.window;
-  const planning::PlannedQuery* query = finished.pending.query;
+  const plan::PlannedQuery* query = finished.pending.query;
   const int64_t handicap = Of(*query, false, price).handicap;
   if (handicap == 0) return;
   const bool served = !fallback && !finished.usage.throttled;

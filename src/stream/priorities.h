@@ -9,12 +9,12 @@
 namespace needlepoint::stream {
 
 // Whether the query has a coarser run, for the windows in which its own gets too few tuples.
-bool FallsBack(const planning::PlannedQuery& query);
+bool FallsBack(const plan::PlannedQuery& query);
 
 class Priorities {
  public:
   // Of the query's own run or of its fallback, which is expected to take `price`.
-  messages::Priority Of(const planning::PlannedQuery& query, bool fallback, int64_t price) const;
+  protocol::Priority Of(const plan::PlannedQuery& query, bool fallback, int64_t price) const;
 
   // Whether a run of that price is worth placing beside its fallback. One that is far dearer than
   // any that was lately served is not, unless all were.
@@ -32,7 +32,7 @@ class Priorities {
     bool all_served = true;
   };
 
-  int64_t HandicapOf(const planning::PlannedQuery& query) const;
+  int64_t HandicapOf(const plan::PlannedQuery& query) const;
 
   std::map<std::string, Latest> latest_;
   std::map<Window, Contest> contests_;

@@ -29,7 +29,7 @@ void CutDown(SwitchRequest& request, int64_t most) {
   if (request.Cost() <= most) return;
   const double booked = request.Booked();
   request.asks.resize(std::min<int64_t>(std::ssize(request.asks), most));
-  for (pipeline::Ask& ask : request.asks) {
+  for (program::Ask& ask : request.asks) {
     ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(request.asks) - 1);
   }
   request.fill = std::min(booked / static_cast<double>(request.Cost()), 1.0);
@@ -39,7 +39,7 @@ void CutDown(SwitchRequest& request, int64_t most) {
 
 int64_t SwitchRequest::Cost() const {
   int64_t cost = 0;
-  for (const pipeline::Ask& ask : asks) cost += int64_t{ask.limit} + 1;
+  for (const program::Ask& ask : asks) cost += int64_t{ask.limit} + 1;
   return cost;
 }
 
@@ -148,7 +148,7 @@ bool Puller::Yields(const SwitchRequest& request) const {
 
 bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
   Sent sent{.switch_index = switch_index};
-  std::vector<pipeline::Ask> asks;
+  std::vector<program::Ask> asks;
   int64_t cost = 1;
   double booked = 1;
   const auto send = [&] {
@@ -203,7 +203,7 @@ void Puller::Probe(uint32_t switch_index) {
   Send(std::move(probe), {});
 }
 
-void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
+void Puller::Send(Sent sent, std::vector<program::Ask> asks) {
   sent.clock = context_.environment.Now();
   sent.awake = context_.clock.Awake();
   Link& link = links_[sent.switch_index];
@@ -218,8 +218,8 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
   }
   context_.budget.Grant(sent.grant);
   int64_t items = 1;
-  for (const pipeline::Ask& ask : asks) items += ask.Items();
-  messages::Pull pull{next_id_,
+  for (const program::Ask& ask : asks) items += ask.Items();
+  protocol::Pull pull{next_id_,
                       sent.window,
                       sent.clock,
                       sent.clock + context_.timing.pull_life,
@@ -229,7 +229,7 @@ void Puller::Send(Sent sent, std::vector<pipeline::Ask> asks) {
   context_.budget.NoteRequest(items, pull.id % kPullsPerSizeSample == 0
                                          ? kPullsPerSizeSample * wire::Encode(pull).size()
                                          : 0);
-  context_.environment.Send({messages::Role::kSwitch, sent.switch_index}, std::move(pull));
+  context_.environment.Send({protocol::Role::kSwitch, sent.switch_index}, std::move(pull));
   sent_.emplace(next_id_++, std::move(sent));
 }
 
@@ -279,9 +279,9 @@ void Puller::NoteHeardByPeer(uint32_t switch_index) {
   heard = {heard ? heard->first : awake, awake};
 }
 
-void Puller::Receive(uint32_t switch_index, messages::Report report, size_t bytes) {
+void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t bytes) {
   int64_t tuples = 1;
-  for (const pipeline::Section& section : report.sections) tuples += section.Tuples();
+  for (const program::Section& section : report.sections) tuples += section.Tuples();
   context_.budget.Receive(tuples, bytes);
 
   const auto found = sent_.find(report.id);
@@ -293,7 +293,7 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
     if (--round_pulls_ == 0) context_.wake();
   }
   if (context_.roster.IsWitness(switch_index))
-    context_.clock.Compare({messages::Role::kSwitch, switch_index}, sent.clock, report.clock);
+    context_.clock.Compare({protocol::Role::kSwitch, switch_index}, sent.clock, report.clock);
   if (!context_.clock.Agrees(sent.clock, report.clock)) {
     // The switch does answer, and it may be this node that is wrong.
     if (!context_.clock.Trusted()) ForgiveSilence();
@@ -332,16 +332,16 @@ void Puller::Receive(uint32_t switch_index, messages::Report report, size_t byte
   }
 }
 
-void Puller::Deliver(const Sent& sent, messages::Report report) {
-  std::vector<pipeline::Section>& sections = report.sections;
-  std::ranges::stable_sort(sections, {}, &pipeline::Section::ask);
+void Puller::Deliver(const Sent& sent, protocol::Report report) {
+  std::vector<program::Section>& sections = report.sections;
+  std::ranges::stable_sort(sections, {}, &program::Section::ask);
   int64_t asks_done = -int64_t{report.asks_left};
   for (const Sent::Part& part : sent.parts) asks_done += part.asks;
   auto section = sections.begin();
   uint32_t end_ask = 0;
   for (const Sent::Part& part : sent.parts) {
     const uint32_t first_ask = std::exchange(end_ask, end_ask + part.asks);
-    std::vector<pipeline::Section> own;
+    std::vector<program::Section> own;
     for (; section != sections.end() && section->ask < end_ask; ++section) {
       own.push_back(std::move(*section));
       own.back().ask -= first_ask;

@@ -11,10 +11,10 @@ namespace needlepoint::stream {
 
 // One round's asks of one switch. The puller keeps trying until it is answered or destroyed.
 struct SwitchRequest {
-  std::vector<pipeline::Ask> asks;
+  std::vector<program::Ask> asks;
   Window window = 0;
   // Runs once, with `ask` indexes into `asks`. Must not destroy any request.
-  std::function<void(std::vector<pipeline::Section>)> on_answer;
+  std::function<void(std::vector<program::Section>)> on_answer;
   double fill = 1;  // The part of its cost that the answer is expected to come to.
 
   bool assured = false;  // Its run is within its reservation or its usual needs.
@@ -54,7 +54,7 @@ class Puller {
   // Frees lapsed grants, and marks silent switches.
   void Tick();
 
-  void Receive(uint32_t switch_index, messages::Report report, size_t bytes);
+  void Receive(uint32_t switch_index, protocol::Report report, size_t bytes);
 
   // So many tuples are held for the later rounds of assured runs. Answers that turn out larger than
   // was booked for them do not get those, unless they are assured too.
@@ -104,7 +104,7 @@ class Puller {
     std::optional<Nanos> heard;  // Likewise.
     bool doubted = false;        // It is to be probed, though it owes no answer.
     bool silent = false;
-    Window holds_from = messages::Report{}.holds_from;
+    Window holds_from = protocol::Report{}.holds_from;
     // The first and last times, in awake time, that a peer has heard it while it was overdue here.
     std::optional<std::pair<Nanos, Nanos>> heard_by_peers;
   };
@@ -134,8 +134,8 @@ class Puller {
   void SendProbes();
   bool NeedsProbe(const Link& link) const;
   void Probe(uint32_t switch_index);
-  void Send(Sent sent, std::vector<pipeline::Ask> asks);
-  void Deliver(const Sent& sent, messages::Report report);
+  void Send(Sent sent, std::vector<program::Ask> asks);
+  void Deliver(const Sent& sent, protocol::Report report);
 
   const Context& context_;
   std::vector<Link> links_;

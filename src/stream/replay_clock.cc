@@ -39,7 +39,7 @@ void ReplayClock::Remind() const {
   for (const auto& [node, what] : waits_) send_(node, steps_[node]);
 }
 
-void ReplayClock::Receive(uint32_t node, messages::Stepped stepped) {
+void ReplayClock::Receive(uint32_t node, protocol::Stepped stepped) {
   if (stepped.until != now_ || !waits_.contains(node)) return;
   events_[node] = stepped.events;
   if (!stepped.waits_for.empty()) {
@@ -47,13 +47,13 @@ void ReplayClock::Receive(uint32_t node, messages::Stepped stepped) {
     return;
   }
   quiet_until_ = std::min(quiet_until_, stepped.mail.empty() ? stepped.quiet_until : now_);
-  for (messages::Letter& letter : stepped.mail) {
+  for (protocol::Letter& letter : stepped.mail) {
     if (letter.node < mail_.size()) mail_[letter.node].push_back({node, std::move(letter.message)});
   }
   waits_.erase(node);
   if (!Resting()) return;
   // Whichever node was quicker, the mail arrives in one order.
-  for (auto& mail : mail_) std::ranges::stable_sort(mail, {}, &messages::Letter::node);
+  for (auto& mail : mail_) std::ranges::stable_sort(mail, {}, &protocol::Letter::node);
   BeginStep();
 }
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "messages/messages.h"
+#include "protocol/messages.h"
 #include "stream/timing.h"
 
 namespace needlepoint::stream {
@@ -14,7 +14,7 @@ namespace needlepoint::stream {
 // Steps are short while nodes have to do with each other, and otherwise as long as they can be.
 class ReplayClock {
  public:
-  using Sender = std::function<void(uint32_t node, const messages::Step&)>;
+  using Sender = std::function<void(uint32_t node, const protocol::Step&)>;
 
   ReplayClock(Nanos window_length, Window first_window, size_t nodes, Sender send);
 
@@ -32,7 +32,7 @@ class ReplayClock {
   void RunUntil(Nanos time);
   bool Resting() const { return waits_.empty(); }
 
-  void Receive(uint32_t node, messages::Stepped stepped);
+  void Receive(uint32_t node, protocol::Stepped stepped);
 
   // Sends the step again to the nodes that have not taken it.
   void Remind() const;
@@ -50,8 +50,8 @@ class ReplayClock {
   Nanos now_;
   Nanos target_ = 0;
   Nanos quiet_until_;
-  std::vector<messages::Step> steps_;                // By node, like the next two.
-  std::vector<std::vector<messages::Letter>> mail_;  // For the next step.
+  std::vector<protocol::Step> steps_;                // By node, like the next two.
+  std::vector<std::vector<protocol::Letter>> mail_;  // For the next step.
   std::vector<int64_t> events_;
   std::map<uint32_t, std::string> waits_;
 };

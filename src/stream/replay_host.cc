@@ -18,7 +18,7 @@ constexpr int kMostLosses = 2;
 
 }  // namespace
 
-ReplayHost::ReplayHost(const net::Cluster& cluster, uint32_t index, net::Environment& real,
+ReplayHost::ReplayHost(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& real,
                        store::Store& store, RunFactory make_run)
     : timing_(cluster.config.window_length),
       topology_(cluster.topology),
@@ -88,10 +88,10 @@ void ReplayHost::Compact(store::Revision revision, std::function<void(absl::Stat
   });
 }
 
-void ReplayHost::Send(messages::NodeId to, messages::Message message) {
-  if (auto* peer = std::get_if<messages::PeerMessage>(&message)) {
+void ReplayHost::Send(protocol::NodeId to, protocol::Message message) {
+  if (auto* peer = std::get_if<protocol::PeerMessage>(&message)) {
     stepped_.mail.push_back({to.index, std::move(*peer)});
-  } else if (auto* pull = std::get_if<messages::Pull>(&message)) {
+  } else if (auto* pull = std::get_if<protocol::Pull>(&message)) {
     const Nanos answered = std::max(Now() + timing_.one_way, timing_.Close(pull->window));
     const SharedEvent arrival = Schedule(answered + timing_.one_way - Now(), "a switch");
     const uint64_t id = pull->id;
@@ -103,7 +103,7 @@ void ReplayHost::Send(messages::NodeId to, messages::Message message) {
 
 void ReplayHost::Launch(Flight& flight) {
   flight.sent = flight.pull.sent = real_.Now();
-  flight.pull.earliest = messages::Pull{}.earliest;
+  flight.pull.earliest = protocol::Pull{}.earliest;
   flight.pull.expires = flight.sent + kPullLife;
   real_.Send(flight.to, flight.pull);
 }
@@ -120,12 +120,12 @@ void ReplayHost::ProbeLateSwitches() {
   }
   for (const auto& [index, window] : late) {
     const auto probe = probes_.try_emplace(index, real_.Random(), now).first;
-    real_.Send({messages::Role::kSwitch, index},
-               messages::Pull{probe->second.first, window, now, now + kPullLife});
+    real_.Send({protocol::Role::kSwitch, index},
+               protocol::Pull{probe->second.first, window, now, now + kPullLife});
   }
 }
 
-void ReplayHost::Land(messages::NodeId from, messages::Report report, size_t bytes) {
+void ReplayHost::Land(protocol::NodeId from, protocol::Report report, size_t bytes) {
   if (auto landed = flights_.extract(report.id)) {
     report.clock = landed.mapped().answered;
     return Allow(landed.mapped().arrival,
@@ -149,30 +149,30 @@ void ReplayHost::Land(messages::NodeId from, messages::Report report, size_t byt
   Proceed();
 }
 
-void ReplayHost::Receive(messages::NodeId from, messages::Message message, size_t bytes) {
-  if (auto* report = std::get_if<messages::Report>(&message)) {
+void ReplayHost::Receive(protocol::NodeId from, protocol::Message message, size_t bytes) {
+  if (auto* report = std::get_if<protocol::Report>(&message)) {
     Land(from, std::move(*report), bytes);
-  } else if (auto* step = std::get_if<messages::Step>(&message)) {
+  } else if (auto* step = std::get_if<protocol::Step>(&message)) {
     Take(from, std::move(*step));
   }
 }
 
-void ReplayHost::Take(messages::NodeId conductor, messages::Step step) {
+void ReplayHost::Take(protocol::NodeId conductor, protocol::Step step) {
   conductor_ = conductor;
   if (step.until < stepped_.until) return;
   if (step.until == stepped_.until) {
     if (!stepping_) return real_.Send(conductor, stepped_);
-    return real_.Send(conductor, messages::Stepped{step.until, events_.begin()->second->waits_for,
+    return real_.Send(conductor, protocol::Stepped{step.until, events_.begin()->second->waits_for,
                                                    stepped_.events});
   }
   stepped_ = {.until = step.until, .events = stepped_.events};
   stepping_ = true;
   const Nanos margin = kWindowsAroundSkip * std::max(timing_.window, kSecond);
   idle_until_ = step.until - Now() > 3 * margin ? elapsed_ + margin : 0;
-  for (messages::Letter& letter : step.mail) {
+  for (protocol::Letter& letter : step.mail) {
     const size_t bytes = wire::Encode(letter.message).size();
     After(0, [this, bytes, letter = std::move(letter)]() mutable {
-      node_.Receive({messages::Role::kStream, letter.node}, std::move(letter.message), bytes);
+      node_.Receive({protocol::Role::kStream, letter.node}, std::move(letter.message), bytes);
     });
   }
   Proceed();

@@ -12,15 +12,15 @@ namespace needlepoint::stream {
 // The node cannot tell this from a clock. A switch is always `Timing::one_way` away, computing
 // takes no time, and the store answers at once: time stands still until the real answer has come.
 //
-// All the cluster's hosts keep time together, in the conductor's messages::Step.
-class ReplayHost : public net::Node, private net::Environment, private store::Store {
+// All the cluster's hosts keep time together, in the conductor's protocol::Step.
+class ReplayHost : public runtime::Node, private runtime::Environment, private store::Store {
  public:
   // `real` and `store` outlive it.
-  ReplayHost(const net::Cluster& cluster, uint32_t index, net::Environment& real,
-             store::Store& store, RunFactory make_run = dataflow::QueryRun::Create);
+  ReplayHost(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& real,
+             store::Store& store, RunFactory make_run = fetch::QueryRun::Create);
 
   void Start() override;
-  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
+  void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
  private:
   struct Event {
@@ -29,8 +29,8 @@ class ReplayHost : public net::Node, private net::Environment, private store::St
   };
   using SharedEvent = std::shared_ptr<Event>;
   struct Flight {
-    messages::NodeId to;
-    messages::Pull pull;  // Kept, as the real network may lose it.
+    protocol::NodeId to;
+    protocol::Pull pull;  // Kept, as the real network may lose it.
     Nanos answered = 0;   // In virtual time.
     SharedEvent arrival;
     Nanos sent = 0;  // In real time.
@@ -39,7 +39,7 @@ class ReplayHost : public net::Node, private net::Environment, private store::St
 
   Nanos Now() override { return elapsed_ + skipped_; }
   void After(Nanos delay, std::function<void()> callback) override;
-  void Send(messages::NodeId to, messages::Message message) override;
+  void Send(protocol::NodeId to, protocol::Message message) override;
   void Offload(std::function<void()> work, std::function<void()> done) override;
   void OffloadApart(size_t lane, std::function<void()> work, std::function<void()> done) override;
   uint64_t Random() override { return real_.Random(); }
@@ -54,14 +54,14 @@ class ReplayHost : public net::Node, private net::Environment, private store::St
   void Transact(store::Txn txn, bool repeated, const SharedEvent& event,
                 std::function<void(absl::StatusOr<store::TxnResult>)> done);
   void Launch(Flight& flight);
-  void Land(messages::NodeId from, messages::Report report, size_t bytes);
+  void Land(protocol::NodeId from, protocol::Report report, size_t bytes);
   void ProbeLateSwitches();
-  void Take(messages::NodeId conductor, messages::Step step);
+  void Take(protocol::NodeId conductor, protocol::Step step);
   void Proceed();
 
   const Timing timing_;
   const Topology topology_;
-  net::Environment& real_;
+  runtime::Environment& real_;
   store::Store& store_;
   Nanos elapsed_ = 0;  // Timers go by this.
   Nanos skipped_;      // What the clock is ahead of that.
@@ -69,8 +69,8 @@ class ReplayHost : public net::Node, private net::Environment, private store::St
   std::map<uint64_t, Flight> flights_;                     // By the pull's id.
   std::map<uint32_t, std::pair<uint64_t, Nanos>> probes_;  // By switch: the id, and when it left.
 
-  messages::NodeId conductor_;
-  messages::Stepped stepped_;  // The answer to the latest step, once it is taken.
+  protocol::NodeId conductor_;
+  protocol::Stepped stepped_;  // The answer to the latest step, once it is taken.
   bool stepping_ = false;
   Nanos idle_until_ = 0;  // The clock then skips most of the step; 0 if it does not.
   StreamNode node_;

@@ -9,21 +9,20 @@ constexpr int64_t kPartsPerShare = 4;
 constexpr int64_t kPartTuplesPerSwitch = 16;
 
 // The result's own plan stands in for one that is no longer kept. Null while it is being loaded.
-std::shared_ptr<const planning::Plan> PlanIn(Window window, const Context& context,
-                                             store::PlanFollower& plans, const Pending& pending) {
+std::shared_ptr<const plan::Plan> PlanIn(Window window, const Context& context,
+                                         store::PlanFollower& plans, const Pending& pending) {
   const bool own = !context.cluster.timeline.Contains(window) || window >= pending.plan->from ||
                    window < plans.FirstFrom();
   return own ? pending.plan : plans.At(window);
 }
 
-dataflow::Layout LayoutIn(Window window, const Timeline& timeline,
-                          const std::shared_ptr<const planning::Plan>& plan,
-                          const Pending& pending) {
+fetch::Layout LayoutIn(Window window, const Timeline& timeline,
+                       const std::shared_ptr<const plan::Plan>& plan, const Pending& pending) {
   // Without the layout of that window, switches say which views they do not know.
-  dataflow::Layout layout = {{pending.plan, &pending.plan->program},
-                             {pending.plan, &pending.query->split}};
+  fetch::Layout layout = {{pending.plan, &pending.plan->program},
+                          {pending.plan, &pending.query->split}};
   if (plan != pending.plan) {
-    for (const planning::PlannedQuery& query : plan->queries) {
+    for (const plan::PlannedQuery& query : plan->queries) {
       if (query.name == pending.query->name && query.version == pending.query->version) {
         layout = {{plan, &plan->program}, {plan, &query.split}};
       }
@@ -31,7 +30,7 @@ dataflow::Layout LayoutIn(Window window, const Timeline& timeline,
   }
   if (!timeline.Contains(window)) layout.program = nullptr;
   layout.before_start = window < timeline.stretches.front().first;
-  for (const planning::Member& member : pending.plan->members.switches) {
+  for (const plan::Member& member : pending.plan->members.switches) {
     layout.outsiders.push_back(!member.Serves(window));
   }
   for (const uint32_t index : plan->DrainedIn(window)) {
@@ -42,18 +41,17 @@ dataflow::Layout LayoutIn(Window window, const Timeline& timeline,
 
 }  // namespace
 
-std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
-                                           const Pending& pending, bool fallback) {
+std::optional<fetch::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
+                                        const Pending& pending, bool fallback) {
   const Config& config = context.cluster.config;
-  const planning::Members& members = pending.plan->members;
+  const plan::Members& members = pending.plan->members;
   const int64_t own_queries = std::ssize(pending.plan->queries) / pending.succession.size();
-  dataflow::RunSetup setup{
-      .topology = &members.topology,
-      .strategy = config.strategy,
-      .levers = config.levers,
-      .window = pending.window,
-      .coarse = pending.query->coarse || fallback,
-      .sparing = own_queries * context.switches() > context.budget.share() / 2};
+  fetch::RunSetup setup{.topology = &members.topology,
+                        .strategy = config.strategy,
+                        .levers = config.levers,
+                        .window = pending.window,
+                        .coarse = pending.query->coarse || fallback,
+                        .sparing = own_queries * context.switches() > context.budget.share() / 2};
   for (int lag = 0; lag <= Lookback(*pending.query); ++lag) {
     const Window window = pending.window - lag;
     const auto plan = PlanIn(window, context, plans, pending);
@@ -61,7 +59,7 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
     setup.layouts.push_back(LayoutIn(window, context.cluster.timeline, plan, pending));
   }
   if (fallback && pending.query->fallback) {
-    auto coarser = std::make_shared<dataflow::SplitQuery>(pending.query->split);
+    auto coarser = std::make_shared<bounds::SplitQuery>(pending.query->split);
     for (size_t i = 0; i < coarser->leaves.size(); ++i)
       coarser->leaves[i].threshold = pending.query->fallback->at(i);
     setup.layouts[0].query = std::move(coarser);
@@ -75,7 +73,7 @@ std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFo
 
 Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
                       const Pending& pending) {
-  const planning::Plan& plan = *pending.plan;
+  const plan::Plan& plan = *pending.plan;
   Window last = kNever;
   const auto changes_after = [&](Window window) {
     if (window + 1 >= pending.window - Lookback(*pending.query)) last = std::min(last, window);
@@ -89,7 +87,7 @@ Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
   std::ranges::for_each(context.cluster.timeline.stretches, lasts);
   std::ranges::for_each(plan.drains, lasts);
   for (const auto* members : {&plan.members.switches, &plan.members.streams}) {
-    for (const planning::Member& member : *members) std::ranges::for_each(member.terms, lasts);
+    for (const plan::Member& member : *members) std::ranges::for_each(member.terms, lasts);
   }
   return std::max(last, pending.window);
 }

@@ -5,17 +5,17 @@
 #include <memory>
 #include <optional>
 
-#include "dataflow/query_run.h"
+#include "fetch/query_run.h"
 #include "stream/pending_results.h"
 #include "stream/scheduler.h"
 
 namespace needlepoint::stream {
 
-using RunFactory = std::function<std::unique_ptr<dataflow::QueryRun>(dataflow::RunSetup)>;
+using RunFactory = std::function<std::unique_ptr<fetch::QueryRun>(fetch::RunSetup)>;
 
 // For the whole query, without hints. None while a plan is being loaded.
-std::optional<dataflow::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
-                                           const Pending& pending, bool fallback);
+std::optional<fetch::RunSetup> SetUpRun(const Context& context, store::PlanFollower& plans,
+                                        const Pending& pending, bool fallback);
 
 // The last window up to which runs differ from this one's only in their window: no plan, member or
 // drain changes. It is the pending window itself if that looks back to a change, or begins with
@@ -26,7 +26,7 @@ Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
 // A run of more tuples than this is worth dividing. Each part costs some at every switch.
 int64_t PartSize(const Context& context);
 
-inline bool IsLight(const Context& context, const messages::Priority& priority, int64_t price) {
+inline bool IsLight(const Context& context, const protocol::Priority& priority, int64_t price) {
   return IsLight(price, priority.handicap, PartSize(context));
 }
 

@@ -129,7 +129,7 @@ void Runner::CommitBlank(const Pending& pending, Window closed) {
 }
 
 void Runner::Open(const Pending& pending) {
-  const planning::PlannedQuery& query = *pending.query;
+  const plan::PlannedQuery& query = *pending.query;
   // Its parts would take other results' offers, grants and messages, and then get no tuples.
   const bool stays = query.IsLate() && short_in_ && pending.window <= *short_in_ + kShortWindows;
   for (const bool fallback : {true, false}) {
@@ -151,7 +151,7 @@ void Runner::Open(const Pending& pending) {
   }
 }
 
-void Runner::Receive(uint32_t node, messages::PartReport report) {
+void Runner::Receive(uint32_t node, protocol::PartReport report) {
   const auto found = directory_.find(report.id);
   if (found != directory_.end() && found->second->Receive(node, report)) context_.wake();
 }
@@ -176,7 +176,7 @@ void Runner::Conclude(const SlotKey& key, Finished finished) {
   Slot& slot = slots_.at(key);
   if (slot.ended) return;
   priorities_.Note(finished, partitions_.Price(*finished.pending.query), key.fallback);
-  const dataflow::Usage& usage = finished.usage;
+  const fetch::Usage& usage = finished.usage;
   const bool served = !key.fallback && !usage.throttled && (usage.exact || usage.rounds > 0);
   finished.usage.fell_back = FallsBack(*finished.pending.query) && !served;
   if (const auto twin = slots_.find({key.window, key.query, !key.fallback}); twin != slots_.end()) {

@@ -25,7 +25,7 @@ class Runner {
   // Ends what is over, and grants rounds to the rest. Peers' parts are declined unless `can_help`.
   void Advance(Window closed, bool can_help);
 
-  void Receive(uint32_t node, messages::PartReport report);
+  void Receive(uint32_t node, protocol::PartReport report);
   PartRunner& parts() { return parts_; }
 
   void AbandonAll();

@@ -36,7 +36,7 @@ struct Claim {
   bool begun = false;
   bool fruitless = false;  // Its last result was throttled, and had too few rows for its tuples.
   int64_t opening = 0;     // It begins only when so much is available.
-  int64_t handicap = 0;    // See messages::Priority, as for the next.
+  int64_t handicap = 0;    // See protocol::Priority, as for the next.
   bool all_or_nothing = false;
   bool late = false;  // Its query came to a full cluster.
 };

@@ -169,7 +169,7 @@ class CrowdedNodes : public Rig {
   // Of its last six results, after a query was far too dear for two windows.
   int64_t ExactAfterASpikeBeside(uint64_t others_appetite) {
     cluster_.config.budget = 4'000;
-    std::vector<planning::PlannedQuery> queries = {Divisible("spike", 0)};
+    std::vector<plan::PlannedQuery> queries = {Divisible("spike", 0)};
     queries[0].split.leaves[0].view = 12'800;
     for (int i = 0; i < 16; ++i)
       queries.push_back(Query(fmt::format("busy_{}", i), i % 4, others_appetite));
@@ -198,7 +198,7 @@ class FloodedNewcomers : public Rig {
   // Of a running query that takes a fifth of the budget. The newcomers come after six windows.
   void ExpectExactBeside(uint32_t newcomers) {
     cluster_.config.budget = 8'000;
-    std::vector<planning::PlannedQuery> queries = {Divisible("running", 0)};
+    std::vector<plan::PlannedQuery> queries = {Divisible("running", 0)};
     Publish(kFirst, queries);
     for (uint32_t i = 0; i < newcomers; ++i)
       queries.emplace_back(Divisible(fmt::format("new_{}", i), i)).split.leaves[0].view = 12'800;
@@ -227,11 +227,11 @@ TEST_F(ScheduledNode, KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle) {
 
 TEST_F(ScheduledNode, LightResultsThatCrowdOneWindowGetMoreTime) {
   cluster_.config.budget = 2'000;
-  std::vector<planning::PlannedQuery> queries(6);
+  std::vector<plan::PlannedQuery> queries(6);
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0);
   Publish(kFirst, queries);
-  std::vector<planning::PlannedQuery> dearer = queries;
-  for (planning::PlannedQuery& query : dearer) query.split.leaves[0].view = 100;
+  std::vector<plan::PlannedQuery> dearer = queries;
+  for (plan::PlannedQuery& query : dearer) query.split.leaves[0].view = 100;
   Publish(kFirst + 2, dearer);
   Publish(kFirst + 3, queries);
   Launch(1, 10);

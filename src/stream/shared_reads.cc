@@ -4,11 +4,11 @@
 
 namespace needlepoint::stream {
 
-std::optional<LeadingView> LeadingView::Of(const dataflow::RunSetup& setup) {
-  const dataflow::Layout& layout = setup.layouts[0];
-  const dataflow::Leaf* leaf = dataflow::LeafWithThreshold(*layout.query);
+std::optional<LeadingView> LeadingView::Of(const fetch::RunSetup& setup) {
+  const fetch::Layout& layout = setup.layouts[0];
+  const bounds::Leaf* leaf = bounds::LeafWithThreshold(*layout.query);
   if (leaf == nullptr || leaf->lag > 0 || !layout.program) return std::nullopt;
-  const auto view = std::ranges::find(layout.program->views, leaf->view, &pipeline::View::id);
+  const auto view = std::ranges::find(layout.program->views, leaf->view, &program::View::id);
   if (view == layout.program->views.end()) return std::nullopt;
   return LeadingView{layout.program, &*view, setup.window, leaf->threshold->measure, setup.slices};
 }
@@ -18,7 +18,7 @@ bool LeadingView::ReadsLike(const LeadingView& other) const {
          slices == other.slices && HaveSameCells(*view, *other.view);
 }
 
-bool LeadingView::IsAskedBy(const pipeline::Ask& ask) const {
+bool LeadingView::IsAskedBy(const program::Ask& ask) const {
   return ask.view == view->id && ask.window == window && ask.measure == measure &&
          ask.slices == slices;
 }
@@ -52,21 +52,21 @@ void SharedReads::NoteRequest(const std::shared_ptr<SwitchRequest>& request) {
 }
 
 void SharedReads::Record(uint32_t member, uint32_t switch_index,
-                         const std::vector<pipeline::Ask>& asks,
-                         const std::vector<pipeline::Section>& sections) {
+                         const std::vector<program::Ask>& asks,
+                         const std::vector<program::Section>& sections) {
   for (uint32_t i = 0; i < asks.size(); ++i) {
     if (!members_[member].IsAskedBy(asks[i])) continue;
     Answer answer{member, switch_index, asks[i]};
     // The last of several counts, as it does for the asker.
-    for (const pipeline::Section& section : sections) {
+    for (const program::Section& section : sections) {
       if (section.ask == i) answer.sections = {section};
     }
     // A switch that missed the asker's plan may well know the other members' views.
-    if (std::ranges::count(answer.sections, pipeline::Section::State::kUnknown,
-                           &pipeline::Section::state) > 0) {
+    if (std::ranges::count(answer.sections, program::Section::State::kUnknown,
+                           &program::Section::state) > 0) {
       continue;
     }
-    for (pipeline::Section& section : answer.sections) {
+    for (program::Section& section : answer.sections) {
       section.ask = 0;
       tuples_ += section.Tuples();
     }

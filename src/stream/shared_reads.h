@@ -16,16 +16,16 @@ namespace needlepoint::stream {
 // What a query that has a threshold leads from. Views of the same regions of a table differ only in
 // whose pins they own, so an answer about one holds for all.
 struct LeadingView {
-  static std::optional<LeadingView> Of(const dataflow::RunSetup& setup);
+  static std::optional<LeadingView> Of(const fetch::RunSetup& setup);
 
   bool ReadsLike(const LeadingView& other) const;
-  bool IsAskedBy(const pipeline::Ask& ask) const;
+  bool IsAskedBy(const program::Ask& ask) const;
 
-  std::shared_ptr<const pipeline::Program> program;
-  const pipeline::View* view = nullptr;
+  std::shared_ptr<const program::Program> program;
+  const program::View* view = nullptr;
   Window window = 0;
   uint8_t measure = 0;
-  pipeline::Slices slices = pipeline::kAllSlices;
+  program::Slices slices = program::kAllSlices;
 };
 
 class SharedReads {
@@ -33,8 +33,8 @@ class SharedReads {
   struct Answer {
     uint32_t member = 0;  // That asked.
     uint32_t switch_index = 0;
-    pipeline::Ask ask;
-    std::vector<pipeline::Section> sections;  // One, or none for silence.
+    program::Ask ask;
+    std::vector<program::Section> sections;  // One, or none for silence.
   };
 
   explicit SharedReads(const Context& context) : context_(context) {}
@@ -57,8 +57,8 @@ class SharedReads {
   std::shared_ptr<void> BeginTurn(uint32_t member);
   void NoteRequest(const std::shared_ptr<SwitchRequest>& request);
 
-  void Record(uint32_t member, uint32_t switch_index, const std::vector<pipeline::Ask>& asks,
-              const std::vector<pipeline::Section>& sections);
+  void Record(uint32_t member, uint32_t switch_index, const std::vector<program::Ask>& asks,
+              const std::vector<program::Section>& sections);
   const std::deque<Answer>& answers() const { return answers_; }
 
  private:

@@ -1,6 +1,6 @@
 #include "stream/standby.h"
 
-#include "pipeline/limits.h"
+#include "program/limits.h"
 
 namespace needlepoint::stream {
 
@@ -16,7 +16,7 @@ bool Standby::MayBeHeld(const QueryState& state, const Pending& pending) const {
   const Nanos window = context_.timing.window;
   const Nanos since = StuckSince(state, pending);
   const Nanos waited = since - context_.timing.Close(pending.window);
-  return waited > pipeline::kSnapshotsHeld * window &&
+  return waited > program::kSnapshotsHeld * window &&
          context_.clock.Trace() - since < std::min(waited, kMaxOpenWindows * window);
 }
 

@@ -35,14 +35,14 @@ TEST_F(StandbyTest, NodesThatEachLoseAnotherSwitchStillGiveResultsOnTime) {
 }
 
 TEST_F(StandbyTest, ManyNodesThatLoseTheSameSwitchesLeaveResultsToTheFewThatHaveAll) {
-  std::vector<planning::PlannedQuery> queries;
+  std::vector<plan::PlannedQuery> queries;
   for (uint32_t i = 0; i < 32; ++i) queries.push_back(Query(fmt::format("q{:02}", i), i % 16));
   Publish(kFirst, queries);
   Launch(16, 4);
   time_.RunUntil(Close(kFirst + 2));
   for (uint32_t index = 0; index < 14; ++index) hosts_[index].lost_switches = {0, 1};
   time_.RunUntil(Close(kFirst + 14));
-  for (const planning::PlannedQuery& query : queries) {
+  for (const plan::PlannedQuery& query : queries) {
     const std::vector<Delivery> results = Results(query.name);
     ASSERT_GE(results.size(), 13) << query.name;
     for (const Delivery& result : results) EXPECT_LT(result.delay, 2 * kWindow) << query.name;
@@ -53,7 +53,7 @@ TEST_F(StandbyTest, ManyNodesThatLoseTheSameSwitchesLeaveResultsToTheFewThatHave
 
 TEST_F(StandbyTest, AResultThatIsTakenOverGetsAsLongAsItHadWithItsOwner) {
   cluster_.config.budget = 4'000;
-  planning::PlannedQuery query = Query("a", 0, 390);  // Just over two seconds of a share.
+  plan::PlannedQuery query = Query("a", 0, 390);  // Just over two seconds of a share.
   query.expected_tuples = 4'000;
   Publish(kFirst, {query});
   Launch(2, 10);
@@ -74,7 +74,7 @@ TEST_F(StandbyTest, ResultsAreOnTimeThoughMostMembersNeverRan) {
 class StandbyOfManyTest : public Rig, public testing::WithParamInterface<bool> {};
 
 TEST_P(StandbyOfManyTest, NodesThatLoseTheSwitchesOrTheStoreArePassedOverLikeDeadOnes) {
-  std::vector<planning::PlannedQuery> queries;
+  std::vector<plan::PlannedQuery> queries;
   for (uint32_t i = 0; i < 32; ++i) queries.push_back(Query(fmt::format("q{:02}", i), i % 12));
   Publish(kFirst, queries);
   Launch(12, 3);
@@ -83,7 +83,7 @@ TEST_P(StandbyOfManyTest, NodesThatLoseTheSwitchesOrTheStoreArePassedOverLikeDea
     (GetParam() ? hosts_[index].cut_from_switches : hosts_[index].store_down) = true;
   }
   time_.RunUntil(Close(kFirst + 14));
-  for (const planning::PlannedQuery& query : queries) {
+  for (const plan::PlannedQuery& query : queries) {
     const std::vector<Delivery> results = Results(query.name);
     ASSERT_GE(results.size(), 14) << query.name;
     for (const Delivery& result : std::span(results).subspan(4)) {
@@ -95,7 +95,7 @@ TEST_P(StandbyOfManyTest, NodesThatLoseTheSwitchesOrTheStoreArePassedOverLikeDea
 INSTANTIATE_TEST_SUITE_P(, StandbyOfManyTest, testing::Bool());
 
 TEST_F(StandbyTest, ResultsAreOnTimeThoughMostNodesDieAtOnce) {
-  std::vector<planning::PlannedQuery> queries;
+  std::vector<plan::PlannedQuery> queries;
   for (uint32_t owner = 0; owner < 64; ++owner) {
     queries.push_back(Query(fmt::format("q{:02}", owner), owner));
   }
@@ -103,7 +103,7 @@ TEST_F(StandbyTest, ResultsAreOnTimeThoughMostNodesDieAtOnce) {
   Launch(64, 3);
   time_.RunUntil(Close(kFirst + 2));
   for (uint32_t index = 4; index < 64; ++index) hosts_[index].process.reset();
-  for (const planning::PlannedQuery& query : queries) ExpectExact(query.name, 8, 2 * kWindow);
+  for (const plan::PlannedQuery& query : queries) ExpectExact(query.name, 8, 2 * kWindow);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "stream/stream_node.h"
 
 #include "packet/timeline.h"
-#include "planning/witnesses.h"
+#include "plan/witnesses.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -10,15 +10,14 @@ constexpr int kRelayPeriods = 3;    // Without a word, after which switches have
 constexpr Nanos kRestFraction = 4;  // Of a step's time.
 
 // Until a plan names them.
-Roster FirstRoster(const net::Cluster& cluster) {
-  const planning::Members members =
-      planning::FirstMembers(cluster.topology, cluster.config.stream_nodes);
+Roster FirstRoster(const runtime::Cluster& cluster) {
+  const plan::Members members = plan::FirstMembers(cluster.topology, cluster.config.stream_nodes);
   return {members.SwitchesIn(0), members.StreamsIn(0)};
 }
 
 }  // namespace
 
-StreamNode::StreamNode(net::Cluster cluster, uint32_t index, net::Environment& environment,
+StreamNode::StreamNode(runtime::Cluster cluster, uint32_t index, runtime::Environment& environment,
                        store::Store& store, RunFactory make_run)
     : cluster_(std::move(cluster)),
       timing_(cluster_.config.window_length),
@@ -82,39 +81,39 @@ void StreamNode::Wake() {
   });
 }
 
-void StreamNode::Receive(messages::NodeId from, messages::Message message, size_t bytes) {
-  if (auto* report = std::get_if<messages::Report>(&message)) {
-    if (from.role == messages::Role::kSwitch)
+void StreamNode::Receive(protocol::NodeId from, protocol::Message message, size_t bytes) {
+  if (auto* report = std::get_if<protocol::Report>(&message)) {
+    if (from.role == protocol::Role::kSwitch)
       puller_.Receive(from.index, std::move(*report), bytes);
-  } else if (auto* peer = std::get_if<messages::PeerMessage>(&message)) {
-    if (from.role != messages::Role::kStream) return;
-    const auto* part = std::get_if<messages::PartReport>(peer);
+  } else if (auto* peer = std::get_if<protocol::PeerMessage>(&message)) {
+    if (from.role != protocol::Role::kStream) return;
+    const auto* part = std::get_if<protocol::PartReport>(peer);
     budget_.Receive(part != nullptr ? part->Tuples() : 1, bytes);
     ReceiveFromPeer(from.index, std::move(*peer));
-  } else if (std::holds_alternative<messages::WatchPlans>(message) ||
-             std::holds_alternative<messages::FetchPlan>(message)) {
+  } else if (std::holds_alternative<protocol::WatchPlans>(message) ||
+             std::holds_alternative<protocol::FetchPlan>(message)) {
     budget_.Receive(1, bytes);  // The process's plan relay answers it.
-    relays_until_ = clock_.Awake() + kRelayPeriods * messages::kWatchPeriod;
+    relays_until_ = clock_.Awake() + kRelayPeriods * protocol::kWatchPeriod;
   }
 }
 
-void StreamNode::Tell(uint32_t node, messages::PeerMessage message) {
+void StreamNode::Tell(uint32_t node, protocol::PeerMessage message) {
   if (node == context_.index) return ReceiveFromPeer(node, std::move(message));
-  context_.environment.Send({messages::Role::kStream, node}, std::move(message));
+  context_.environment.Send({protocol::Role::kStream, node}, std::move(message));
 }
 
-void StreamNode::ReceiveFromPeer(uint32_t peer, messages::PeerMessage message) {
-  if (const auto* ping = std::get_if<messages::Ping>(&message)) {
+void StreamNode::ReceiveFromPeer(uint32_t peer, protocol::PeerMessage message) {
+  if (const auto* ping = std::get_if<protocol::Ping>(&message)) {
     pings_[peer] = *ping;
     AnswerPings();
-  } else if (const auto* pong = std::get_if<messages::Pong>(&message)) {
+  } else if (const auto* pong = std::get_if<protocol::Pong>(&message)) {
     peers_.Receive(peer, *pong);
-  } else if (auto* assign = std::get_if<messages::Assign>(&message)) {
+  } else if (auto* assign = std::get_if<protocol::Assign>(&message)) {
     runner_.parts().Receive(peer, std::move(*assign));
-  } else if (const auto* collect = std::get_if<messages::Collect>(&message)) {
+  } else if (const auto* collect = std::get_if<protocol::Collect>(&message)) {
     runner_.parts().Receive(peer, *collect);
   } else {
-    runner_.Receive(peer, std::get<messages::PartReport>(std::move(message)));
+    runner_.Receive(peer, std::get<protocol::PartReport>(std::move(message)));
   }
 }
 
@@ -123,7 +122,7 @@ void StreamNode::AnswerPings() {
   const bool reaches = clock_.Trusted() && puller_.ReachesSwitches();
   for (auto& [peer, ping] : std::exchange(pings_, {})) {
     std::erase_if(ping.unheard, [this](uint32_t index) { return puller_.Answers(index) != true; });
-    Tell(peer, messages::Pong{ping.sent, context_.environment.Now(), reaches, reaches && IsAble(),
+    Tell(peer, protocol::Pong{ping.sent, context_.environment.Now(), reaches, reaches && IsAble(),
                               std::move(ping.unheard)});
   }
 }
@@ -137,11 +136,11 @@ Window StreamNode::Closing() const {
 
 void StreamNode::FollowMembers(Window closing) {
   const auto plan = results_.plans().LatestLoaded(closing);
-  const std::pair<Window, const planning::Plan*> source(closing, plan.get());
+  const std::pair<Window, const plan::Plan*> source(closing, plan.get());
   if (plan && std::exchange(roster_of_, source) != source) {
     const Roster before =
         std::exchange(roster_, {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
-                                planning::WitnessesIn(plan->members, plan->drains, closing)});
+                                plan::WitnessesIn(plan->members, plan->drains, closing)});
     // While a switch was out it may have been off, and no peer was asked whether it hears it.
     for (const uint32_t index : roster_.witnesses) {
       if (!before.IsWitness(index)) puller_.ForgiveSilence(index);

@@ -1,7 +1,7 @@
 // The stream role: answers queries from the switches' snapshots, and commits the results.
 #pragma once
 
-#include "net/environment.h"
+#include "runtime/environment.h"
 #include "store/store.h"
 #include "stream/look_ahead.h"
 #include "stream/runner.h"
@@ -9,14 +9,14 @@
 namespace needlepoint::stream {
 
 // Holds nothing that another node cannot rebuild from the store and the snapshots.
-class StreamNode : public net::Node {
+class StreamNode : public runtime::Node {
  public:
   // `environment` and `store` outlive the node.
-  StreamNode(net::Cluster cluster, uint32_t index, net::Environment& environment,
-             store::Store& store, RunFactory make_run = dataflow::QueryRun::Create);
+  StreamNode(runtime::Cluster cluster, uint32_t index, runtime::Environment& environment,
+             store::Store& store, RunFactory make_run = fetch::QueryRun::Create);
 
   void Start() override;
-  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
+  void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
   // Unless it hears from them, it has nothing to say to its peers before this time.
   Nanos QuietUntil() const;
@@ -30,12 +30,12 @@ class StreamNode : public net::Node {
   Window Closing() const;
   void FollowMembers(Window closing);
   void ReportUsageIfDue(Window closing);
-  void Tell(uint32_t node, messages::PeerMessage message);
-  void ReceiveFromPeer(uint32_t peer, messages::PeerMessage message);
+  void Tell(uint32_t node, protocol::PeerMessage message);
+  void ReceiveFromPeer(uint32_t peer, protocol::PeerMessage message);
   void AnswerPings();
   void HoldForEarlierProcess();
 
-  const net::Cluster cluster_;
+  const runtime::Cluster cluster_;
   const Timing timing_;
   NodeClock clock_;
   TupleBudget budget_;
@@ -48,8 +48,8 @@ class StreamNode : public net::Node {
   LookAhead look_ahead_;
   Runner runner_;
 
-  std::pair<Window, const planning::Plan*> roster_of_;
-  std::map<uint32_t, messages::Ping> pings_;  // They wait while the clock is in doubt.
+  std::pair<Window, const plan::Plan*> roster_of_;
+  std::map<uint32_t, protocol::Ping> pings_;  // They wait while the clock is in doubt.
   Nanos relays_until_ = 0;
   bool waking_ = false;
   bool resting_ = false;

@@ -22,7 +22,7 @@ TEST_F(StreamNodeTest, CalmWindowsAreRunOnceByTheirOwner) {
 }
 
 TEST_F(StreamNodeTest, TwoDeathsAtAnyMomentCostNoExactResult) {
-  std::vector<planning::PlannedQuery> queries;
+  std::vector<plan::PlannedQuery> queries;
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) queries.push_back(Query(name, 0));
   Publish(kFirst, queries);
   Launch(4, 10);
@@ -153,7 +153,7 @@ TEST_F(StreamNodeTest, ARunThatComputesForLongerThanAWindowIsNotBegunAgain) {
 
 TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   cluster_.config.budget = 2'000;
-  planning::PlannedQuery modest = Query("modest", 0, 60);
+  plan::PlannedQuery modest = Query("modest", 0, 60);
   modest.reservation = 800;
   Publish(kFirst, {Query("glutton", 0, 100'000), modest});
   Launch(1, 10);
@@ -174,10 +174,10 @@ TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
 
 TEST_F(StreamNodeTest, AQueryWithAFallbackIsWholeUntilAnEarlierOneNeedsTheTuples) {
   cluster_.config.budget = 2'000;
-  planning::PlannedQuery later = Query("later", 0, 250);
+  plan::PlannedQuery later = Query("later", 0, 250);
   later.expected_tuples = 2'500;
   later.reservation = 100;
-  later.fallback = {dataflow::Threshold{.value = 50}};
+  later.fallback = {bounds::Threshold{.value = 50}};
   Publish(kFirst, {Query("earlier", 0), later});
   Publish(kFirst + 3, {Query("earlier", 0, 390), later});
   Publish(kFirst + 8, {Query("earlier", 0), later});
@@ -190,16 +190,16 @@ TEST_F(StreamNodeTest, AQueryWithAFallbackIsWholeUntilAnEarlierOneNeedsTheTuples
   EXPECT_LE(PeakIntake(0), 2'000);
 }
 
-planning::PlannedQuery Late(planning::PlannedQuery query, int64_t expected_tuples) {
+plan::PlannedQuery Late(plan::PlannedQuery query, int64_t expected_tuples) {
   query.expected_tuples = expected_tuples;
-  query.fallback = {dataflow::Threshold{.value = 1'000}};
+  query.fallback = {bounds::Threshold{.value = 1'000}};
   query.taps = {{.late = true}};
   return query;
 }
 
 TEST_F(StreamNodeTest, ALateQueryTakesNothingInASurgesFirstWindow) {
   cluster_.config.budget = 2'000;
-  const planning::PlannedQuery late = Late(Query("late", 0, 360), 3'600);
+  const plan::PlannedQuery late = Late(Query("late", 0, 360), 3'600);
   Publish(kFirst, {Query("earlier", 0), late});
   Publish(kFirst + 3, {Query("earlier", 0, 530), late});
   Launch(1, 10);
@@ -209,8 +209,8 @@ TEST_F(StreamNodeTest, ALateQueryTakesNothingInASurgesFirstWindow) {
 
 TEST_F(StreamNodeTest, ALateQueryOffersNoPartsWhileOthersLackTuples) {
   cluster_.config.budget = 4'000;
-  const planning::PlannedQuery late = Late(Divisible("late", 0), 5'000);
-  std::vector<planning::PlannedQuery> queries = {late};
+  const plan::PlannedQuery late = Late(Divisible("late", 0), 5'000);
+  std::vector<plan::PlannedQuery> queries = {late};
   Publish(kFirst, queries);
   queries.push_back(Query("glutton", 0, 100'000));
   Publish(kFirst + 4, queries);
@@ -228,7 +228,7 @@ TEST_F(StreamNodeTest, ALateQueryOffersNoPartsWhileOthersLackTuples) {
 
 TEST_F(StreamNodeTest, GluttonsLeaveALightQueryWhatItUsuallyNeeds) {
   cluster_.config.budget = 2'000;
-  std::vector<planning::PlannedQuery> queries = {Query("unreserved", 0, 45)};
+  std::vector<plan::PlannedQuery> queries = {Query("unreserved", 0, 45)};
   Publish(kFirst, queries);
   for (int i = 0; i < 12; ++i) queries.push_back(Query(fmt::format("glutton_{}", i), 0, 100'000));
   Publish(kFirst + 1, queries);
@@ -238,7 +238,7 @@ TEST_F(StreamNodeTest, GluttonsLeaveALightQueryWhatItUsuallyNeeds) {
 
 TEST_F(StreamNodeTest, RoomIsKeptForTheQueriesOfANodeThatFallsSilent) {
   cluster_.config.budget = 4'000;
-  planning::PlannedQuery orphan = Query("orphan", 0, 45);
+  plan::PlannedQuery orphan = Query("orphan", 0, 45);
   orphan.reservation = orphan.expected_tuples = 500;
   Publish(kFirst, {orphan, Query("glutton", 1, 100'000)});
   Launch(2, 10);
@@ -262,7 +262,7 @@ TEST_F(StreamNodeTest, LargeReservationsThatAreTakenOverLeaveALightQueryExact) {
 
 TEST_F(StreamNodeTest, AQueryWhoseNeedsJumpGoesBeforeGluttons) {
   cluster_.config.budget = 2'000;
-  std::vector<planning::PlannedQuery> queries = {Query("steady", 0)};
+  std::vector<plan::PlannedQuery> queries = {Query("steady", 0)};
   for (int i = 0; i < 6; ++i) queries.push_back(Query(fmt::format("glutton_{}", i), 0, 100'000));
   Publish(kFirst, queries);
   queries[0] = Query("steady", 0, 150);
@@ -273,7 +273,7 @@ TEST_F(StreamNodeTest, AQueryWhoseNeedsJumpGoesBeforeGluttons) {
 
 TEST_F(StreamNodeTest, AQueryThatTurnsLightAgainRecoversAmongHeavyOnes) {
   cluster_.config.budget = 2'000;
-  std::vector<planning::PlannedQuery> queries = {Query("spike", 0, 100'000)};
+  std::vector<plan::PlannedQuery> queries = {Query("spike", 0, 100'000)};
   for (int i = 0; i < 2; ++i) queries.push_back(Query(fmt::format("heavy_{}", i), 0, 210));
   Publish(kFirst, queries);
   queries[0] = Query("spike", 0, 75);
@@ -330,7 +330,7 @@ TEST_F(StreamNodeTest, PartsAreNotRunAgainForASwitchThatFailsAfterItsFirstAnswer
 
 TEST_F(StreamNodeTest, ASuccessorOffersNoPartToTheNodeThatItStandsInFor) {
   cluster_.config.budget = 3'000;
-  std::vector<planning::PlannedQuery> queries(6);
+  std::vector<plan::PlannedQuery> queries(6);
   for (size_t i = 0; i < queries.size(); ++i) {
     queries[i] = Query(fmt::format("q{}", i), 0, 75);
     queries[i].expected_tuples = 400;
@@ -390,14 +390,14 @@ TEST_F(StreamNodeTest, AShareBelowTheNumberOfSwitchesStillMakesProgress) {
 
 TEST_F(StreamNodeTest, ManyQuietQueriesShareTheirPullsThoughTheirLimitsExceedTheShare) {
   cluster_.config.budget = 3'100;
-  std::vector<planning::PlannedQuery> queries(30);
+  std::vector<plan::PlannedQuery> queries(30);
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0, 21);
   Publish(kFirst + 1, queries);
   Launch(1, 100);
   for (FakeSwitch& fake : switches_) fake.quiet = true;
   switches_[7].quiet = false;  // Its answers overflow the pulls, and take further ones.
   time_.RunUntil(Close(kFirst + 2) - kSecond / 10);
-  for (const planning::PlannedQuery& query : queries) {
+  for (const plan::PlannedQuery& query : queries) {
     ASSERT_EQ(Results(query.name).size(), 1);
     EXPECT_TRUE(Results(query.name)[0].exact) << query.name;
   }
@@ -407,12 +407,12 @@ TEST_F(StreamNodeTest, ManyQuietQueriesShareTheirPullsThoughTheirLimitsExceedThe
 
 TEST_F(StreamNodeTest, OverbookedQueriesThatAllGetAnswersStayWithinTheShare) {
   cluster_.config.budget = 3'100;
-  std::vector<planning::PlannedQuery> queries(10);
+  std::vector<plan::PlannedQuery> queries(10);
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0, 21);
   Publish(kFirst + 1, queries);
   Launch(1, 20);
   time_.RunUntil(Close(kFirst + 2) - kSecond / 10);
-  for (const planning::PlannedQuery& query : queries) EXPECT_TRUE(Results(query.name).at(0).exact);
+  for (const plan::PlannedQuery& query : queries) EXPECT_TRUE(Results(query.name).at(0).exact);
   EXPECT_LE(PeakIntake(0), 3'100);
 }
 
@@ -432,7 +432,7 @@ TEST_F(StreamNodeTest, FewSwitchesAreProbedWhenAllAreSlowButAllWhenAsksAreLost) 
 }
 
 TEST_F(StreamNodeTest, ANameThatMovesGoesAndComesBackKeepsItsOrder) {
-  planning::PlannedQuery again = Query("a", 2);
+  plan::PlannedQuery again = Query("a", 2);
   again.version = 2;
   again.first_window = kFirst + 6;
   Publish(kFirst, {Query("a", 0)});
@@ -457,7 +457,7 @@ TEST_F(StreamNodeTest, AHeavyQueryIsSpreadBeforeItsWindowCloses) {
 
 TEST_F(StreamNodeTest, QueriesThatCrowdOneNodeMoveToOthers) {
   cluster_.config.budget = 8'000;
-  std::vector<planning::PlannedQuery> queries(12);
+  std::vector<plan::PlannedQuery> queries(12);
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), 0, 150);
   Publish(kFirst, queries);
   Launch(8, 4);
@@ -474,7 +474,7 @@ TEST_F(StreamNodeTest, QueriesThatCrowdOneNodeMoveToOthers) {
 }
 
 TEST_F(StreamNodeTest, CursorsReadDoNotGrowWithQueriesTimesNodes) {
-  std::vector<planning::PlannedQuery> queries(200);
+  std::vector<plan::PlannedQuery> queries(200);
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = Query(fmt::format("q{}", i), i % 40, 0);
   Publish(kFirst, queries);
   Launch(40, 1);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "planning/plan.h"
+#include "plan/plan.h"
 
 namespace needlepoint::stream {
 
@@ -22,7 +22,7 @@ class Succession {
   using Nodes = std::shared_ptr<const std::vector<uint32_t>>;
 
   // `nodes` are in order, and there is at least one. If the owner has left, the name picks another.
-  Succession(const planning::PlannedQuery& query, Nodes nodes)
+  Succession(const plan::PlannedQuery& query, Nodes nodes)
       : nodes_(std::move(nodes)),
         owner_(std::ranges::binary_search(*nodes_, query.owner) ? PlaceOf(query.owner)
                                                                 : HashBytes(query.name) % size()),

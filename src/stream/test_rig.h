@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "net/virtual_time.h"
+#include "runtime/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
 #include "stream/replay_clock.h"
@@ -22,9 +22,9 @@ inline constexpr uint64_t kCostly = 2;
 // only leaf's view, and the leaf's tap says whether it is kDivisible or kCostly. A threshold
 // divides the number, and makes the run inexact. An exact run has as many rows as the leaf has
 // keys.
-class ScriptedRun : public dataflow::QueryRun {
+class ScriptedRun : public fetch::QueryRun {
  public:
-  ScriptedRun(const dataflow::RunSetup& setup, std::function<void()> on_round)
+  ScriptedRun(const fetch::RunSetup& setup, std::function<void()> on_round)
       : on_round_(std::move(on_round)),
         leaf_(setup.layouts[0].query->leaves[0]),
         columns_(setup.layouts[0].query->steps.back().columns),
@@ -50,10 +50,10 @@ class ScriptedRun : public dataflow::QueryRun {
     return std::min(wanted, budget);
   }
   bool FallsShort() const override { return falls_short_; }
-  dataflow::Round Next(int64_t grant) override {
+  fetch::Round Next(int64_t grant) override {
     if (on_round_) on_round_();
     ++rounds_;
-    dataflow::Round round;
+    fetch::Round round;
     round.asks.resize(needed_.size());
     int64_t askable = 0;
     for (size_t i = 0; i < needed_.size(); ++i) askable += needed_[i] > 0 && !away_[i] ? 1 : 0;
@@ -66,9 +66,9 @@ class ScriptedRun : public dataflow::QueryRun {
     }
     return round;
   }
-  void Absorb(uint32_t index, const std::vector<pipeline::Ask>& asks,
-              const std::vector<pipeline::Section>& sections) override {
-    if (!sections.empty() && sections[0].state == pipeline::Section::State::kUnknown) {
+  void Absorb(uint32_t index, const std::vector<program::Ask>& asks,
+              const std::vector<program::Section>& sections) override {
+    if (!sections.empty() && sections[0].state == program::Section::State::kUnknown) {
       return GiveUp(index);
     }
     needed_[index] -= sections.empty() ? asks.at(0).limit : std::ssize(sections[0].entries);
@@ -78,21 +78,21 @@ class ScriptedRun : public dataflow::QueryRun {
   }
   void GiveUp(uint32_t index) override { asked_[index] = away_[index] = true; }
   void Withdraw(uint32_t index) override { asked_[index] = away_[index] = false; }
-  dataflow::Demand Outlook() override {
-    const int64_t round = Wanted(dataflow::kAmpleBudget);
+  fetch::Demand Outlook() override {
+    const int64_t round = Wanted(fetch::kAmpleBudget);
     int64_t tuples = 0;
     for (size_t i = 0; i < needed_.size(); ++i) tuples += listed_[i] && !away_[i] ? needed_[i] : 0;
     return {round, tuples, false, leaf_.tap == kDivisible};
   }
-  size_t SliceCount() const override { return leaf_.tap == kDivisible ? pipeline::kSlices : 1; }
+  size_t SliceCount() const override { return leaf_.tap == kDivisible ? program::kSlices : 1; }
   bool IsCostly() const override { return leaf_.tap == kCostly && rounds_ > 0; }
-  dataflow::Conclusion Finish(std::optional<query::Reason> stopped) override {
+  fetch::Conclusion Finish(std::optional<query::Reason> stopped) override {
     const bool exact = std::ranges::max(needed_) <= 0 && !leaf_.threshold;
-    dataflow::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};
-    findings.seen.assign(leaf_.key_count, {.cells = dataflow::Cells(
-                                               columns_.size(), dataflow::Bound::Between(1, 1))});
+    fetch::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};
+    findings.seen.assign(leaf_.key_count,
+                         {.cells = bounds::Cells(columns_.size(), bounds::Bound::Between(1, 1))});
     if (!exact) {
-      findings.seen = {dataflow::AnyRow(columns_)};
+      findings.seen = {bounds::AnyRow(columns_)};
       findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
     }
     for (uint32_t i = 0; i < asked_.size(); ++i) {
@@ -104,17 +104,17 @@ class ScriptedRun : public dataflow::QueryRun {
   }
 
  private:
-  int64_t AppetiteOf(pipeline::Slices slices) const {
+  int64_t AppetiteOf(program::Slices slices) const {
     const int64_t divisor = leaf_.threshold ? leaf_.threshold->value : 1;
-    return static_cast<int64_t>(leaf_.view * std::popcount(slices) / pipeline::kSlices) / divisor;
+    return static_cast<int64_t>(leaf_.view * std::popcount(slices) / program::kSlices) / divisor;
   }
 
   std::function<void()> on_round_;
-  dataflow::Leaf leaf_;
+  bounds::Leaf leaf_;
   std::vector<query::Column> columns_;
   Window window_;
   std::vector<bool> drained_;
-  pipeline::Slices slices_;
+  program::Slices slices_;
   int rounds_ = 0;
   int64_t round_size_;
   std::vector<int64_t> needed_;
@@ -128,7 +128,8 @@ class ScriptedRun : public dataflow::QueryRun {
 // Refuses everything while `down` is set.
 class FallibleStore : public store::MemoryStore {
  public:
-  FallibleStore(net::Environment& environment, store::MemoryDatabase& database, const bool& down)
+  FallibleStore(runtime::Environment& environment, store::MemoryDatabase& database,
+                const bool& down)
       : MemoryStore(environment, database), down_(down) {}
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override {
     ++transactions_;
@@ -155,9 +156,9 @@ class Rig : public testing::Test {
   static constexpr Nanos kOneWay = 40 * kMillisecond;
 
   struct Process {
-    std::unique_ptr<net::VirtualEnvironment> environment;
+    std::unique_ptr<runtime::VirtualEnvironment> environment;
     std::unique_ptr<FallibleStore> store;
-    std::unique_ptr<net::Node> node;
+    std::unique_ptr<runtime::Node> node;
   };
   struct Host {
     std::unique_ptr<Process> process;
@@ -191,7 +192,7 @@ class Rig : public testing::Test {
 
   static Nanos Close(Window window) { return (window + 1) * kWindow; }
 
-  static planning::PlannedQuery Query(std::string name, uint32_t owner, uint64_t appetite = 3) {
+  static plan::PlannedQuery Query(std::string name, uint32_t owner, uint64_t appetite = 3) {
     return {.name = std::move(name),
             .split = {.steps = {{.kind = query::StepKind::kLeaf, .columns = {{"n"}}}},
                       .leaves = {{.view = appetite}}},
@@ -199,20 +200,20 @@ class Rig : public testing::Test {
   }
 
   // It needs five seconds of a share of 1,000 tuples, at four switches.
-  static planning::PlannedQuery Divisible(std::string name, uint32_t owner) {
-    planning::PlannedQuery query = Query(std::move(name), owner, 1'280);
+  static plan::PlannedQuery Divisible(std::string name, uint32_t owner) {
+    plan::PlannedQuery query = Query(std::move(name), owner, 1'280);
     query.split.leaves[0].tap = kDivisible;
     return query;
   }
 
   // Plans that come before Launch wait for it, as they name the members.
-  void Publish(Window from, std::vector<planning::PlannedQuery> queries) {
+  void Publish(Window from, std::vector<plan::PlannedQuery> queries) {
     unpublished_.push_back({.from = from, .queries = std::move(queries)});
     if (!hosts_.empty()) PublishAll();
   }
 
   void PublishAll() {
-    for (planning::Plan& plan : std::exchange(unpublished_, {})) {
+    for (plan::Plan& plan : std::exchange(unpublished_, {})) {
       plan.members = members_;
       const store::Publication publication =
           store::PreparePlan(plan, {}, head_ ? &*head_ : nullptr, plan.from);
@@ -226,13 +227,13 @@ class Rig : public testing::Test {
   void Launch(uint32_t nodes, uint32_t switches) {
     cluster_.config.stream_nodes = nodes;
     cluster_.topology.switches.resize(switches);
-    members_ = planning::FirstMembers(cluster_.topology, nodes);
+    members_ = plan::FirstMembers(cluster_.topology, nodes);
     PublishAll();
     switches_.resize(switches);
     hosts_.resize(nodes);
     for (uint32_t index = 0; index < nodes; ++index) Boot(index);
-    conductor_.emplace(kWindow, kFirst, nodes, [this](uint32_t node, const messages::Step& step) {
-      Post({messages::Role::kConductor}, node, step, 0);
+    conductor_.emplace(kWindow, kFirst, nodes, [this](uint32_t node, const protocol::Step& step) {
+      Post({protocol::Role::kConductor}, node, step, 0);
     });
   }
 
@@ -247,10 +248,10 @@ class Rig : public testing::Test {
     Host& host = hosts_[index];
     host.process = std::make_unique<Process>();
     auto& [environment, store, node] = *host.process;
-    environment = std::make_unique<net::VirtualEnvironment>(
+    environment = std::make_unique<runtime::VirtualEnvironment>(
         time_, std::bind_front(&Rig::Route, this, index), time_.Now());
     store = std::make_unique<FallibleStore>(*environment, database_, host.store_down);
-    const auto make_run = [this, &host](const dataflow::RunSetup& setup) {
+    const auto make_run = [this, &host](const fetch::RunSetup& setup) {
       ++host.runs;
       return std::make_unique<ScriptedRun>(setup, on_round_);
     };
@@ -262,19 +263,19 @@ class Rig : public testing::Test {
     node->Start();
   }
 
-  void Route(uint32_t from, messages::NodeId to, const messages::Message& message) {
-    if (to.role == messages::Role::kStream) {
-      const auto* peer = std::get_if<messages::PeerMessage>(&message);
-      if (peer != nullptr && std::holds_alternative<messages::Assign>(*peer))
+  void Route(uint32_t from, protocol::NodeId to, const protocol::Message& message) {
+    if (to.role == protocol::Role::kStream) {
+      const auto* peer = std::get_if<protocol::PeerMessage>(&message);
+      if (peer != nullptr && std::holds_alternative<protocol::Assign>(*peer))
         ++hosts_[to.index].offers;
-      Post({messages::Role::kStream, from}, to.index, message, 1);
-    } else if (const auto* stepped = std::get_if<messages::Stepped>(&message)) {
+      Post({protocol::Role::kStream, from}, to.index, message, 1);
+    } else if (const auto* stepped = std::get_if<protocol::Stepped>(&message)) {
       conductor_->Receive(from, *stepped);
-    } else if (const auto* usage = std::get_if<messages::UsageReport>(&message)) {
-      if (to.role != messages::Role::kConductor) return;
+    } else if (const auto* usage = std::get_if<protocol::UsageReport>(&message)) {
+      if (to.role != protocol::Role::kConductor) return;
       reported_tuples_ += usage->tuples;
       reported_peak_ = std::max(reported_peak_, usage->peak_tuples_per_second);
-    } else if (const auto* pull = std::get_if<messages::Pull>(&message)) {
+    } else if (const auto* pull = std::get_if<protocol::Pull>(&message)) {
       FakeSwitch& fake = switches_[to.index];
       ++fake.pulls;
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
@@ -290,8 +291,8 @@ class Rig : public testing::Test {
     }
   }
 
-  void Answer(messages::NodeId from, uint32_t to, const messages::Pull& pull) {
-    messages::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
+  void Answer(protocol::NodeId from, uint32_t to, const protocol::Pull& pull) {
+    protocol::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
     report.holds_from = time_.Now() / kWindow - switches_[from.index].windows_held;
     int64_t tuples = 1;
     for (uint32_t ask = 0; ask < pull.asks.size() && !switches_[from.index].quiet; ++ask) {
@@ -303,9 +304,9 @@ class Rig : public testing::Test {
         break;
       }
       if (limit < pull.asks[ask].limit) report.lowered_limits.emplace_back(ask, limit);
-      pipeline::Section& section = report.sections.emplace_back(ask);
+      program::Section& section = report.sections.emplace_back(ask);
       if (pull.asks[ask].window < report.holds_from) {
-        section.state = pipeline::Section::State::kUnknown;
+        section.state = program::Section::State::kUnknown;
       } else {
         section.entries.resize(limit);
       }
@@ -314,7 +315,7 @@ class Rig : public testing::Test {
     if (tuples <= largest_report_) Post(from, to, std::move(report), tuples);
   }
 
-  void Post(messages::NodeId from, uint32_t to, messages::Message message, int64_t tuples) {
+  void Post(protocol::NodeId from, uint32_t to, protocol::Message message, int64_t tuples) {
     time_.After(kOneWay, [=, this] {
       if (!hosts_[to].process) return;
       hosts_[to].process->environment->After(0, [=, this] {
@@ -363,14 +364,14 @@ class Rig : public testing::Test {
     return peak;
   }
 
-  net::VirtualTime time_{kFirst * kWindow};
+  runtime::VirtualTime time_{kFirst * kWindow};
   store::MemoryDatabase database_;
   std::optional<store::PlanHead> head_;
-  net::Cluster cluster_;
+  runtime::Cluster cluster_;
   std::vector<FakeSwitch> switches_;
   std::deque<Host> hosts_;
-  planning::Members members_;
-  std::vector<planning::Plan> unpublished_;
+  plan::Members members_;
+  std::vector<plan::Plan> unpublished_;
   std::optional<ReplayClock> conductor_;
   int64_t reported_tuples_ = 0;  // To the conductor, like the next.
   int64_t reported_peak_ = 0;

@@ -82,6 +82,6 @@ void TupleBudget::Receive(int64_t tuples, size_t bytes) {
   usage_.peak_tuples_per_second = std::max(usage_.peak_tuples_per_second, last_second_.At(now));
 }
 
-messages::UsageReport TupleBudget::TakeUsage() { return std::exchange(usage_, {}); }
+protocol::UsageReport TupleBudget::TakeUsage() { return std::exchange(usage_, {}); }
 
 }  // namespace needlepoint::stream

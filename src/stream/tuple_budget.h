@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "messages/messages.h"
+#include "protocol/messages.h"
 #include "stream/node_clock.h"
 
 namespace needlepoint::stream {
@@ -52,7 +52,7 @@ class TupleBudget {
   void NoteRequest(int64_t items, size_t bytes);
 
   // The intake since the last call.
-  messages::UsageReport TakeUsage();
+  protocol::UsageReport TakeUsage();
 
  private:
   NodeClock& clock_;
@@ -65,7 +65,7 @@ class TupleBudget {
   SlidingSum lapsing_;
 
   SlidingSum last_second_;
-  messages::UsageReport usage_;
+  protocol::UsageReport usage_;
 };
 
 }  // namespace needlepoint::stream

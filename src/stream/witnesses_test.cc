@@ -7,7 +7,7 @@ namespace {
 class WitnessesTest : public Rig {
  protected:
   // Of five switches, the last three are drained.
-  void LaunchWithMostDrained(uint32_t nodes, const planning::PlannedQuery& query) {
+  void LaunchWithMostDrained(uint32_t nodes, const plan::PlannedQuery& query) {
     for (const char* name : {"a", "b", "c", "d", "e"}) cluster_.topology.switches.push_back({name});
     unpublished_.push_back({.from = kFirst, .queries = {query}, .drains = {{"c"}, {"d"}, {"e"}}});
     Launch(nodes, 5);
@@ -31,7 +31,7 @@ TEST_F(WitnessesTest, DrainedSwitchesDoNotVouchForAClock) {
 
 TEST_F(WitnessesTest, NodesStillRunPartsWhenDrainedSwitchesAreOff) {
   cluster_.config.budget = 8'000;
-  planning::PlannedQuery wide = Divisible("wide", 0);
+  plan::PlannedQuery wide = Divisible("wide", 0);
   wide.split.leaves[0].view *= 2;
   LaunchWithMostDrained(8, wide);
   for (FakeSwitch& fake : Drained()) fake.deaf_until = kNever;
@@ -61,7 +61,7 @@ TEST_F(WitnessesTest, ASwitchThatWasOffWhileItWasOutGetsTimeToAnswer) {
 }
 
 TEST_F(WitnessesTest, PreviousNamesRemovedSwitchesThatAreOffWithoutDelay) {
-  planning::PlannedQuery query = Query("q", 0);
+  plan::PlannedQuery query = Query("q", 0);
   query.split.leaves[0].lag = 1;
   Publish(kFirst, {query});
   Launch(2, 5);

@@ -3,7 +3,7 @@
 
 #include <latch>
 
-#include "net/event_loop.h"
+#include "runtime/event_loop.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -17,10 +17,9 @@ class WorkQueueTest : public Rig {
  protected:
   // Their tuples fit, and admission does not price their work. Each is newer than the one before,
   // and comes before it by name, unless they are newcomers. Returns the last.
-  planning::PlannedQuery& Add(int count, uint64_t appetite, uint64_t tap = 0, uint32_t owner = 0) {
+  plan::PlannedQuery& Add(int count, uint64_t appetite, uint64_t tap = 0, uint32_t owner = 0) {
     for (int i = 0; i < count; ++i) {
-      planning::PlannedQuery query =
-          Query(fmt::format("q{}", 99 - queries_.size()), owner, appetite);
+      plan::PlannedQuery query = Query(fmt::format("q{}", 99 - queries_.size()), owner, appetite);
       query.split.leaves[0].tap = tap;
       query.first_window = std::max<Window>(newcomers_from_, std::ssize(queries_));
       queries_.push_back(std::move(query));
@@ -39,7 +38,7 @@ class WorkQueueTest : public Rig {
     Publish(kFirst, queries_);
     Launch(nodes, 3);
     for (Host& host : hosts_) {
-      net::VirtualEnvironment& environment = *host.process->environment;
+      runtime::VirtualEnvironment& environment = *host.process->environment;
       environment.SetLaneTime(static_cast<size_t>(Effort::kOrdinary), steps.ordinary);
       environment.SetLaneTime(static_cast<size_t>(Effort::kCostly), steps.costly);
       environment.SetLaneTime(static_cast<size_t>(Effort::kUnknown), steps.unknown);
@@ -49,7 +48,7 @@ class WorkQueueTest : public Rig {
 
   // One result for each window, in order, and no switch is blamed.
   void ExpectAllOnTime() {
-    for (const planning::PlannedQuery& query : queries_) {
+    for (const plan::PlannedQuery& query : queries_) {
       const std::vector<Delivery> results = Results(query.name);
       ASSERT_FALSE(results.empty()) << query.name;
       EXPECT_GE(results.back().window, kFirst + kWindows - 1) << query.name;
@@ -77,7 +76,7 @@ class WorkQueueTest : public Rig {
   static constexpr int kWindows = 24;
   static constexpr Steps kBesideLongJoins = {30 * kMillisecond, 1'500 * kMillisecond,
                                              200 * kMillisecond};
-  std::vector<planning::PlannedQuery> queries_;
+  std::vector<plan::PlannedQuery> queries_;
   Window newcomers_from_ = 0;  // If set, the first window of the queries that are added next.
 };
 
@@ -120,7 +119,7 @@ TEST_F(WorkQueueTest, WideResultsOfNewerQueriesDoNotDelayAHeavyOne) {
   Add(1, kHeavy);
   newcomers_from_ = kFirst + 4;
   for (int i = 0; i < 12; ++i) {
-    dataflow::SplitQuery& split = Add(1, kLight).split;
+    bounds::SplitQuery& split = Add(1, kLight).split;
     split.leaves[0].key_count = 1'000;
     for (int column = 1; column < 40; ++column)
       split.steps[0].columns.push_back({fmt::format("c{}", column)});
@@ -193,14 +192,14 @@ TEST_F(WorkQueueTest, AResultThatAPauseHasMadeLateIsStillExact) {
 
 TEST(WorkQueue, OrdinaryStepsDoNotWaitForCostlyOnes) {
   std::latch costly_may_end(1);
-  net::EventLoop loop(1);  // As a stream node has.
-  const net::Cluster cluster;
+  runtime::EventLoop loop(1);  // As a stream node has.
+  const runtime::Cluster cluster;
   const Timing timing(cluster.config.window_length);
   NodeClock clock(loop, timing);
   TupleBudget budget(clock, timing, 0);
   const Roster roster;
   const Context context{cluster, 0, loop, timing, clock, budget, roster};
-  const planning::PlannedQuery query;
+  const plan::PlannedQuery query;
   const Pending pending{.query = &query,
                         .succession = {query, std::make_shared<std::vector<uint32_t>>(1)}};
 
@@ -219,28 +218,27 @@ TEST(WorkQueue, OrdinaryStepsDoNotWaitForCostlyOnes) {
 }
 
 TEST(Worker, NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt) {
-  net::VirtualTime time(0);
-  net::VirtualEnvironment environment(time, nullptr, 0);
-  const net::Cluster cluster{.topology = {.switches = {{"a"}}}};
+  runtime::VirtualTime time(0);
+  runtime::VirtualEnvironment environment(time, nullptr, 0);
+  const runtime::Cluster cluster{.topology = {.switches = {{"a"}}}};
   const Timing timing(cluster.config.window_length);
   NodeClock clock(environment, timing);
   TupleBudget budget(clock, timing, 0);
   const Roster roster;
   const Context context{cluster, 0, environment, timing, clock, budget, roster};
-  const planning::PlannedQuery query{
-      .split = {.steps = {{}}, .leaves = {{.view = 3, .tap = kCostly}}}};
+  const plan::PlannedQuery query{.split = {.steps = {{}}, .leaves = {{.view = 3, .tap = kCostly}}}};
   const Pending pending{.query = &query,
                         .succession = {query, std::make_shared<std::vector<uint32_t>>(1)}};
-  const dataflow::RunSetup setup{
+  const fetch::RunSetup setup{
       .topology = &cluster.topology,
-      .layouts = {{.query = std::make_shared<dataflow::SplitQuery>(query.split)}}};
+      .layouts = {{.query = std::make_shared<bounds::SplitQuery>(query.split)}}};
 
   WorkQueue queue(context);
   const auto computes_at_once = [&](Effort expected) {
     Worker worker(context, pending,
                   {queue, std::make_unique<ScriptedRun>(setup, nullptr), expected});
     worker.Compute(
-        false, [](dataflow::QueryRun& run) { return run.Next(10); }, [](const auto&) {});
+        false, [](fetch::QueryRun& run) { return run.Next(10); }, [](const auto&) {});
     return !worker.busy();
   };
   EXPECT_FALSE(computes_at_once(Effort::kCostly));

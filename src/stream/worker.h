@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "dataflow/query_run.h"
+#include "fetch/query_run.h"
 #include "stream/work_queue.h"
 
 namespace needlepoint::stream {
@@ -17,7 +17,7 @@ class Worker {
  public:
   struct Setup {
     WorkQueue& queue;
-    std::unique_ptr<dataflow::QueryRun> run;
+    std::unique_ptr<fetch::QueryRun> run;
     Effort expected = Effort::kUnknown;  // By the last run of the same part on this node.
   };
 
@@ -62,7 +62,7 @@ class Worker {
   }
 
   // Runs a short step on this thread, as soon as the run is free.
-  void Apply(std::function<void(dataflow::QueryRun&)> step) {
+  void Apply(std::function<void(fetch::QueryRun&)> step) {
     busy() ? waiting_.push_back(std::move(step)) : step(*run_);
   }
 
@@ -76,12 +76,12 @@ class Worker {
   const Context& context_;
   const Pending& pending_;
   WorkQueue& queue_;
-  std::shared_ptr<dataflow::QueryRun> run_;
+  std::shared_ptr<fetch::QueryRun> run_;
   const Effort expected_;
   bool proved_costly_ = false;
   std::shared_ptr<WorkQueue::Step> step_;
   Nanos slowest_step_ = 0;
-  std::vector<std::function<void(dataflow::QueryRun&)>> waiting_;  // One for each switch at most.
+  std::vector<std::function<void(fetch::QueryRun&)>> waiting_;  // One for each switch at most.
 };
 
 }  // namespace needlepoint::stream

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "pipeline/limits.h"
+#include "program/limits.h"
 #include "query/limits.h"
 
 namespace needlepoint::switches {
@@ -24,7 +24,7 @@ void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) 
   bytes_ += bytes;
   if (snapshots_.size() > kMaxSnapshots) Erase(snapshots_.begin(), std::next(snapshots_.begin()));
   // The program was checked to leave memory for kSnapshotsHeld.
-  while (bytes_ > memory_bytes_ && std::ssize(snapshots_) > pipeline::kSnapshotsHeld) FreeMemory();
+  while (bytes_ > memory_bytes_ && std::ssize(snapshots_) > program::kSnapshotsHeld) FreeMemory();
   const Nanos left = read_time - std::max<Nanos>(environment_.Now() - swapped, 0);
   if (left <= 0) return;
   being_read_.emplace(window, RegisterReader(swapped));
@@ -37,8 +37,8 @@ void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) 
 // The windows that `previous` can reach lose only their largest tables, so that one query's flood
 // does not take another's past.
 void Archive::FreeMemory() {
-  if (std::ssize(snapshots_) <= pipeline::kSnapshotsHeld + query::kMaxLookbackWindows) {
-    const auto newer = std::prev(snapshots_.end(), pipeline::kSnapshotsHeld);
+  if (std::ssize(snapshots_) <= program::kSnapshotsHeld + query::kMaxLookbackWindows) {
+    const auto newer = std::prev(snapshots_.end(), program::kSnapshotsHeld);
     int64_t largest = 0;
     for (auto held = snapshots_.begin(); held != newer; ++held) {
       largest = std::max(largest, held->second.sealed.snapshot->LargestTableBytes());
@@ -66,7 +66,7 @@ bool Archive::IsReady(Window window) const {
   return window < expected_ && (being_read_.empty() || window < being_read_.begin()->first);
 }
 
-void Archive::Answer(messages::NodeId from, messages::Pull pull) {
+void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
   if (const Nanos now = environment_.Now(); now < pull.earliest || now > pull.expires) {
     return ReportClock(from, pull);
   }
@@ -79,7 +79,7 @@ void Archive::Answer(messages::NodeId from, messages::Pull pull) {
   const uint64_t lifetime = static_cast<uint64_t>(pull.expires) - static_cast<uint64_t>(pull.sent);
   environment_.After(std::min<uint64_t>(lifetime, kLongestWait),
                      [this, arrival = arrivals_] { waiting_.erase(arrival); });
-  const pipeline::Snapshot* snapshot = BeingRead(pull.window);
+  const emulator::Snapshot* snapshot = BeingRead(pull.window);
   waiting_.emplace(arrivals_, Waiting{from, std::move(pull), environment_.Now()});
   if (snapshot != nullptr) LineUp(arrivals_, *snapshot);
   ++arrivals_;
@@ -87,11 +87,11 @@ void Archive::Answer(messages::NodeId from, messages::Pull pull) {
 
 // Silence would look like this switch's failure, though the sender's clock may be the wrong one.
 // Pulls that piled up during a pause get one report in all, as their grants have lapsed.
-void Archive::ReportClock(messages::NodeId to, const messages::Pull& pull) {
+void Archive::ReportClock(protocol::NodeId to, const protocol::Pull& pull) {
   if (!told_clock_.insert(to).second) return;
   environment_.After(kClockReportGap, [this, to] { told_clock_.erase(to); });
   environment_.Send(
-      to, messages::Report{.id = pull.id, .clock = environment_.Now(), .only_clock = true});
+      to, protocol::Report{.id = pull.id, .clock = environment_.Now(), .only_clock = true});
 }
 
 void Archive::AnswerWaiting() {
@@ -104,7 +104,7 @@ void Archive::AnswerWaiting() {
   LineUpWaiting();
 }
 
-const pipeline::Snapshot* Archive::BeingRead(Window window) const {
+const emulator::Snapshot* Archive::BeingRead(Window window) const {
   const auto held = snapshots_.find(window);
   const bool is_first = !being_read_.empty() && being_read_.begin()->first == window;
   return is_first && window < expected_ && held != snapshots_.end()
@@ -115,11 +115,11 @@ const pipeline::Snapshot* Archive::BeingRead(Window window) const {
 // The nodes that need least go first. That is the same order at every switch, so they have all
 // their answers early. One node's pulls keep their order, from which it tells that one was lost.
 void Archive::LineUpWaiting() {
-  const pipeline::Snapshot* snapshot =
+  const emulator::Snapshot* snapshot =
       being_read_.empty() ? nullptr : BeingRead(being_read_.begin()->first);
   if (snapshot == nullptr) return;
-  std::vector<std::pair<messages::NodeId, uint64_t>> arrivals;
-  std::map<messages::NodeId, Nanos> needs;
+  std::vector<std::pair<protocol::NodeId, uint64_t>> arrivals;
+  std::map<protocol::NodeId, Nanos> needs;
   for (const auto& [arrival, waiting] : waiting_) {
     if (waiting.in_line || BeingRead(waiting.pull.window) == nullptr) continue;
     arrivals.emplace_back(waiting.from, arrival);
@@ -130,7 +130,7 @@ void Archive::LineUpWaiting() {
   for (const auto& [from, arrival] : arrivals) LineUp(arrival, *snapshot);
 }
 
-void Archive::LineUp(uint64_t arrival, const pipeline::Snapshot& snapshot) {
+void Archive::LineUp(uint64_t arrival, const emulator::Snapshot& snapshot) {
   Waiting& waiting = waiting_.at(arrival);
   waiting.in_line = true;
   line_.push_back(arrival);
@@ -153,21 +153,20 @@ void Archive::AnswerNext() {
   if (!ready_.empty()) environment_.After(0, [this] { AnswerNext(); });
 }
 
-std::optional<pipeline::Section> Archive::SectionFor(const pipeline::Ask& ask) {
+std::optional<program::Section> Archive::SectionFor(const program::Ask& ask) {
   if (!ask.looks.empty()) {
     const auto& [window, preview] = preview_;
     return preview && window == ask.window ? preview->Answer(ask) : std::nullopt;
   }
   const auto held = snapshots_.find(ask.window);
-  if (held == snapshots_.end())
-    return pipeline::Section{.state = pipeline::Section::State::kUnknown};
+  if (held == snapshots_.end()) return program::Section{.state = program::Section::State::kUnknown};
   last_read_ = std::max(last_read_, ask.window);
   return held->second.sealed.snapshot->Answer(ask);
 }
 
-void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
+void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
   if (environment_.Now() > pull.expires) return;
-  messages::Report report{.id = pull.id, .window = pull.window};
+  protocol::Report report{.id = pull.id, .window = pull.window};
   report.holds_from = snapshots_.empty() ? expected_ : snapshots_.begin()->first;
   if (const auto held = snapshots_.find(pull.window); held != snapshots_.end()) {
     report.plan_from = held->second.sealed.plan_from;
@@ -178,11 +177,11 @@ void Archive::Reply(messages::NodeId to, messages::Pull& pull) {
   int64_t tuples = 0;
   size_t mirrored_bytes = 0;
   for (uint32_t index = 0; index < pull.asks.size(); ++index) {
-    pipeline::Ask& ask = pull.asks[index];
+    program::Ask& ask = pull.asks[index];
     const int64_t room = pull.max_tuples - tuples - 1;
     const bool lowered = room >= kLeastLoweredLimit && room < ask.limit;
     if (lowered) ask.limit = static_cast<uint32_t>(room);
-    std::optional<pipeline::Section> section = SectionFor(ask);
+    std::optional<program::Section> section = SectionFor(ask);
     if (!section) continue;
     tuples += section->Tuples();
     mirrored_bytes += section->mirrored.rows.size();

@@ -10,8 +10,8 @@
 #include <memory>
 #include <set>
 
-#include "net/environment.h"
-#include "pipeline/data_plane.h"
+#include "emulator/data_plane.h"
+#include "runtime/environment.h"
 #include "switch/register_reader.h"
 
 namespace needlepoint::switches {
@@ -22,12 +22,12 @@ class Archive {
   static constexpr size_t kMaxWaitingPulls = 4'096;
 
   struct Sealed {
-    std::unique_ptr<pipeline::Snapshot> snapshot;
+    std::unique_ptr<emulator::Snapshot> snapshot;
     Window plan_from = 0;
     Nanos counting_since = 0;
   };
 
-  Archive(net::Environment& environment, int64_t memory_bytes)
+  Archive(runtime::Environment& environment, int64_t memory_bytes)
       : environment_(environment), memory_bytes_(memory_bytes) {}
 
   // The agent reads the window's totals from `swapped` on, which takes `read_time` in all. A pull
@@ -35,14 +35,14 @@ class Archive {
   void Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time);
 
   // Replaces the last. Looks at any other window find nothing.
-  void SetPreview(Window window, std::unique_ptr<pipeline::Preview> preview) {
+  void SetPreview(Window window, std::unique_ptr<emulator::Preview> preview) {
     preview_ = {window, std::move(preview)};
   }
 
   // No window before this one will be added. Pulls for later ones wait.
   void ExpectFrom(Window window);
 
-  void Answer(messages::NodeId from, messages::Pull pull);
+  void Answer(protocol::NodeId from, protocol::Pull pull);
 
   void ReleaseBefore(Window window);
   void DropFrom(Window window);
@@ -57,8 +57,8 @@ class Archive {
     int64_t bytes = 0;
   };
   struct Waiting {
-    messages::NodeId from;
-    messages::Pull pull;
+    protocol::NodeId from;
+    protocol::Pull pull;
     Nanos arrived = 0;
     bool in_line = false;  // For the registers.
   };
@@ -66,21 +66,21 @@ class Archive {
 
   void FreeMemory();
   bool IsReady(Window window) const;
-  void ReportClock(messages::NodeId to, const messages::Pull& pull);
+  void ReportClock(protocol::NodeId to, const protocol::Pull& pull);
   void AnswerWaiting();
-  const pipeline::Snapshot* BeingRead(Window window) const;
+  const emulator::Snapshot* BeingRead(Window window) const;
   void LineUpWaiting();
-  void LineUp(uint64_t arrival, const pipeline::Snapshot& snapshot);
+  void LineUp(uint64_t arrival, const emulator::Snapshot& snapshot);
   void Enqueue(Waiting ready);
   void AnswerNext();
-  std::optional<pipeline::Section> SectionFor(const pipeline::Ask& ask);
-  void Reply(messages::NodeId to, messages::Pull& pull);
+  std::optional<program::Section> SectionFor(const program::Ask& ask);
+  void Reply(protocol::NodeId to, protocol::Pull& pull);
   void Erase(Snapshots::iterator first, Snapshots::iterator end);
 
-  net::Environment& environment_;
+  runtime::Environment& environment_;
   const int64_t memory_bytes_;
   Snapshots snapshots_;
-  std::pair<Window, std::unique_ptr<pipeline::Preview>> preview_;
+  std::pair<Window, std::unique_ptr<emulator::Preview>> preview_;
   int64_t bytes_ = 0;
   std::map<Window, RegisterReader> being_read_;
   std::deque<uint64_t> line_;  // Arrivals. A timer is due for each, in this order.
@@ -89,7 +89,7 @@ class Archive {
   std::map<uint64_t, Waiting> waiting_;  // In the order of their arrival.
   uint64_t arrivals_ = 0;
   std::deque<Waiting> ready_;              // A call of AnswerNext is due while there are any.
-  std::set<messages::NodeId> told_clock_;  // Just now.
+  std::set<protocol::NodeId> told_clock_;  // Just now.
 };
 
 }  // namespace needlepoint::switches

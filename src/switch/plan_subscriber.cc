@@ -11,8 +11,8 @@
 namespace needlepoint::switches {
 namespace {
 
-using messages::kWatchPeriod;
-using messages::Role;
+using protocol::kWatchPeriod;
+using protocol::Role;
 
 constexpr int64_t kPlannersHeard = 3;
 constexpr Nanos kFirstRetry = 20 * kMillisecond;  // Nodes that start together find each other soon.
@@ -34,21 +34,22 @@ auto InForce(auto& plans, Window window) {
   return after == plans.begin() ? plans.end() : std::prev(after);
 }
 
-absl::StatusOr<store::StoredPlan> Decode(const messages::PlanProgram& program, Window from,
+absl::StatusOr<store::StoredPlan> Decode(const protocol::PlanProgram& program, Window from,
                                          const store::PlanBytes* base) {
   NP_ASSIGN_OR_RETURN(std::string bytes,
                       program.base == 0 ? Decompress(program.packed, program.size)
                                         : ApplyPatch(base->program, program.packed, program.size));
-  planning::Plan plan{.from = from};
+  plan::Plan plan{.from = from};
   NP_RETURN_IF_ERROR(store::DecodeProgramPart(bytes, plan));
   return store::StoredPlan{
-      .plan = std::make_shared<const planning::Plan>(std::move(plan)),
+      .plan = std::make_shared<const plan::Plan>(std::move(plan)),
       .bytes = std::make_shared<const store::PlanBytes>(store::PlanBytes{std::move(bytes)})};
 }
 
 }  // namespace
 
-PlanSubscriber::PlanSubscriber(net::Environment& environment, const Config& config, uint32_t seat)
+PlanSubscriber::PlanSubscriber(runtime::Environment& environment, const Config& config,
+                               uint32_t seat)
     : environment_(environment) {
   for (uint32_t i = 0; i < std::min(kPlannersHeard, config.planner_nodes); ++i) {
     sources_.push_back({Role::kPlanner, Indexes(config.planner_nodes), seat + i});
@@ -76,7 +77,7 @@ void PlanSubscriber::Watch(Source& source) {
     source.turn += is_planner ? sources_.size() - 1 : 1;
     source.silence = kWatchPeriod / 2;
   }
-  environment_.Send(source.id(), messages::WatchPlans{revision_});
+  environment_.Send(source.id(), protocol::WatchPlans{revision_});
   const Nanos gap = is_planner && listed_.empty() && !source.in_touch
                         ? std::clamp(source.silence, kFirstRetry, kWatchPeriod)
                         : kWatchPeriod;
@@ -87,10 +88,10 @@ void PlanSubscriber::Watch(Source& source) {
   });
 }
 
-bool PlanSubscriber::Receive(messages::NodeId from, messages::Message& message) {
-  if (const auto* list = std::get_if<messages::PlanList>(&message)) {
+bool PlanSubscriber::Receive(protocol::NodeId from, protocol::Message& message) {
+  if (const auto* list = std::get_if<protocol::PlanList>(&message)) {
     Note(from, *list);
-  } else if (auto* program = std::get_if<messages::PlanProgram>(&message)) {
+  } else if (auto* program = std::get_if<protocol::PlanProgram>(&message)) {
     Unpack(std::move(*program));
   } else {
     return false;
@@ -98,7 +99,7 @@ bool PlanSubscriber::Receive(messages::NodeId from, messages::Message& message) 
   return true;
 }
 
-void PlanSubscriber::Note(messages::NodeId from, const messages::PlanList& list) {
+void PlanSubscriber::Note(protocol::NodeId from, const protocol::PlanList& list) {
   for (Source& source : sources_) {
     if (source.id() != from) continue;
     source.in_touch |= list.fresh;
@@ -135,7 +136,7 @@ void PlanSubscriber::NeedFrom(Window window) {
   FetchNext();
 }
 
-std::shared_ptr<const planning::Plan> PlanSubscriber::At(Window window) const {
+std::shared_ptr<const plan::Plan> PlanSubscriber::At(Window window) const {
   const auto listed = InForce(listed_, window);
   if (listed == listed_.end()) return nullptr;
   const auto loaded = loaded_.find(listed->first);
@@ -143,7 +144,7 @@ std::shared_ptr<const planning::Plan> PlanSubscriber::At(Window window) const {
                                                                           : nullptr;
 }
 
-std::shared_ptr<const planning::Plan> PlanSubscriber::LatestLoaded(Window window) const {
+std::shared_ptr<const plan::Plan> PlanSubscriber::LatestLoaded(Window window) const {
   if (auto plan = At(window)) return plan;
   const auto loaded = InForce(loaded_, window);
   return loaded == loaded_.end() ? nullptr : loaded->second.plan;
@@ -168,14 +169,14 @@ void PlanSubscriber::FetchNext() {
 // A switch's first planner is asked first even if another was quicker to list the plan, which
 // spreads the load.
 void PlanSubscriber::Fetch(int attempt) {
-  std::vector<messages::NodeId> holders;
+  std::vector<protocol::NodeId> holders;
   for (const Source& source : sources_) {
     const bool is_first = &source == sources_.data() && source.silence == 0;
     if (is_first || source.revision == revision_) holders.push_back(source.id());
   }
   if (!holders.empty()) {
     environment_.Send(holders[attempt % holders.size()],
-                      messages::FetchPlan{fetching_, base_hash_});
+                      protocol::FetchPlan{fetching_, base_hash_});
   }
   const Nanos patience = base_ ? kFetchPatience : kFirstFetchPatience;
   environment_.After(patience << std::min(attempt, kMostFetchDoublings),
@@ -184,7 +185,7 @@ void PlanSubscriber::Fetch(int attempt) {
                      });
 }
 
-void PlanSubscriber::Unpack(messages::PlanProgram program) {
+void PlanSubscriber::Unpack(protocol::PlanProgram program) {
   const bool applies = program.base == 0 || program.base == base_hash_;
   if (unpacking_ || fetching_.empty() || program.body != fetching_ || !applies) return;
   spdlog::debug("got the plan for window {}: {} bytes, {}", NextWanted()->first,

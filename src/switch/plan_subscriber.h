@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "net/environment.h"
+#include "runtime/environment.h"
 #include "store/plan_log.h"
 
 namespace needlepoint::switches {
@@ -16,28 +16,28 @@ namespace needlepoint::switches {
 class PlanSubscriber {
  public:
   // Switches with consecutive `seat`s spread evenly over the relays.
-  PlanSubscriber(net::Environment& environment, const Config& config, uint32_t seat);
+  PlanSubscriber(runtime::Environment& environment, const Config& config, uint32_t seat);
 
   void Start();
 
   // Replaces the last. It runs when a plan is listed or loaded.
   void OnChange(std::function<void()> callback) { on_change_ = std::move(callback); }
   // Gets the members of the latest plan, whenever that has been loaded.
-  void OnMembers(std::function<void(const planning::Members&)> callback) {
+  void OnMembers(std::function<void(const plan::Members&)> callback) {
     on_members_ = std::move(callback);
   }
 
   // False if the message is for someone else.
-  bool Receive(messages::NodeId from, messages::Message& message);
+  bool Receive(protocol::NodeId from, protocol::Message& message);
 
   // Loads the plans for this window and all later ones, and frees the others.
   void NeedFrom(Window window);
 
   // The plan in force in `window`, with only its program and members. Null until it is loaded.
-  std::shared_ptr<const planning::Plan> At(Window window) const;
+  std::shared_ptr<const plan::Plan> At(Window window) const;
 
   // Like At, but until that plan is loaded, gives the latest earlier one that is.
-  std::shared_ptr<const planning::Plan> LatestLoaded(Window window) const;
+  std::shared_ptr<const plan::Plan> LatestLoaded(Window window) const;
 
   // Whether every plan published up to that revision is listed.
   bool HasSeen(store::Revision revision) const { return revision_ >= revision; }
@@ -45,39 +45,39 @@ class PlanSubscriber {
   // Where the oldest plan starts; kNever if none is listed.
   Window FirstFrom() const { return listed_.empty() ? kNever : listed_.begin()->first; }
 
-  const std::optional<messages::Origin>& origin() const { return origin_; }
+  const std::optional<protocol::Origin>& origin() const { return origin_; }
 
  private:
   struct Source {
-    messages::Role role = messages::Role::kStream;
+    protocol::Role role = protocol::Role::kStream;
     std::vector<uint32_t> choices;
     uint32_t turn = 0;
     bool in_touch = false;  // It has said that it reaches the store, since it was last asked.
     Nanos silence = 0;
     store::Revision revision = 0;  // That it listed last.
 
-    messages::NodeId id() const { return {role, choices[turn % choices.size()]}; }
+    protocol::NodeId id() const { return {role, choices[turn % choices.size()]}; }
   };
   struct Loaded {
     std::string body;
-    std::shared_ptr<const planning::Plan> plan;
+    std::shared_ptr<const plan::Plan> plan;
   };
 
   void Watch(Source& source);
   bool HasPlanner() const;
-  void Note(messages::NodeId from, const messages::PlanList& list);
+  void Note(protocol::NodeId from, const protocol::PlanList& list);
   std::map<Window, std::string>::const_iterator NextWanted() const;
   void FetchNext();
   void Fetch(int attempt);
-  void Unpack(messages::PlanProgram program);
+  void Unpack(protocol::PlanProgram program);
   void Keep(const std::string& body, store::StoredPlan stored);
 
-  net::Environment& environment_;
+  runtime::Environment& environment_;
   std::vector<Source> sources_;  // The planners, then a stream node.
   std::function<void()> on_change_ = [] {};
-  std::function<void(const planning::Members&)> on_members_ = [](const planning::Members&) {};
+  std::function<void(const plan::Members&)> on_members_ = [](const plan::Members&) {};
 
-  std::optional<messages::Origin> origin_;
+  std::optional<protocol::Origin> origin_;
   store::Revision revision_ = 0;
   std::map<Window, std::string> listed_;  // Bodies, by their first window.
   std::map<Window, Loaded> loaded_;

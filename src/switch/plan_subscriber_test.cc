@@ -3,15 +3,15 @@
 #include <gtest/gtest.h>
 
 #include "base/dice.h"
-#include "net/virtual_time.h"
+#include "runtime/virtual_time.h"
 #include "store/memory_store.h"
 #include "store/plan_relay.h"
 
 namespace needlepoint::switches {
 namespace {
 
-using messages::NodeId;
-using messages::Role;
+using protocol::NodeId;
+using protocol::Role;
 
 constexpr Nanos kOneWay = 40 * kMillisecond;
 constexpr uint32_t kRelays = 2;  // Of each role.
@@ -19,7 +19,7 @@ constexpr uint32_t kPins = 5'000;
 
 class CountingStore : public store::MemoryStore {
  public:
-  CountingStore(net::Environment& environment, store::MemoryDatabase& database)
+  CountingStore(runtime::Environment& environment, store::MemoryDatabase& database)
       : MemoryStore(environment, database), environment_(environment) {}
 
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override {
@@ -40,13 +40,13 @@ class CountingStore : public store::MemoryStore {
     environment_.After(0, [done] { done(absl::UnavailableError("no route")); });
   }
 
-  net::Environment& environment_;
+  runtime::Environment& environment_;
 };
 
 class PlanSubscriberTest : public testing::Test {
  protected:
   struct Host {
-    std::optional<net::VirtualEnvironment> environment;
+    std::optional<runtime::VirtualEnvironment> environment;
     std::optional<CountingStore> store;
     std::optional<store::PlanRelay> relay;
     std::optional<PlanSubscriber> plans;
@@ -58,7 +58,7 @@ class PlanSubscriberTest : public testing::Test {
     for (uint32_t i = 0; i < kPins; ++i) {
       plan_.program.views[0].first_pins.push_back({static_cast<uint32_t>(dice.Next())});
     }
-    plan_.members = planning::FirstMembers({}, kRelays);
+    plan_.members = plan::FirstMembers({}, kRelays);
     Publish(10);
     StartRelays("");
   }
@@ -90,9 +90,9 @@ class PlanSubscriberTest : public testing::Test {
     return *host.plans;
   }
 
-  void Send(NodeId from, NodeId to, messages::Message message) {
+  void Send(NodeId from, NodeId to, protocol::Message message) {
     to_streams_ += to.role == Role::kStream ? 1 : 0;
-    if (const auto* program = std::get_if<messages::PlanProgram>(&message)) {
+    if (const auto* program = std::get_if<protocol::PlanProgram>(&message)) {
       program_bytes_ += program->packed.size();
     }
     time_.After(kOneWay, [=, this]() mutable {
@@ -120,10 +120,10 @@ class PlanSubscriberTest : public testing::Test {
     return plan && plan->program.views[0].id == plan_.program.views[0].id;
   }
 
-  net::VirtualTime time_{0};
+  runtime::VirtualTime time_{0};
   std::unique_ptr<store::MemoryDatabase> database_ = std::make_unique<store::MemoryDatabase>();
   std::map<NodeId, Host> hosts_;
-  planning::Plan plan_;
+  plan::Plan plan_;
   std::optional<store::PlanHead> head_;
   size_t program_bytes_ = 0;
   int to_streams_ = 0;

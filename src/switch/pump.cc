@@ -51,8 +51,8 @@ struct Pump::Shared {
             std::ranges::all_of(lanes, &PacketSource::CanWait)};
   }
 
-  std::unique_ptr<pipeline::Snapshot> Seal() {
-    std::unique_ptr<pipeline::Snapshot> sealed = plane->Seal();
+  std::unique_ptr<emulator::Snapshot> Seal() {
+    std::unique_ptr<emulator::Snapshot> sealed = plane->Seal();
     const auto lacks = [&](const auto& lane) { return lane->Lacks(window); };
     if (std::ranges::any_of(lanes, lacks)) sealed->MarkPartial();
     return sealed;
@@ -62,7 +62,7 @@ struct Pump::Shared {
   Lanes lanes;
   OpenLanes reopen;
   std::vector<PacketBatch> batches;  // By worker.
-  std::unique_ptr<pipeline::DataPlane> plane;
+  std::unique_ptr<emulator::DataPlane> plane;
   Window window = 0;  // The open one.
   uint64_t lost = 0;
   size_t working = 0;
@@ -72,15 +72,15 @@ struct Pump::Shared {
   absl::Status status;
 };
 
-Pump::Pump(const net::Cluster& cluster, uint32_t index, net::Environment& environment, Lanes lanes,
-           int workers, OpenLanes reopen)
+Pump::Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
+           Lanes lanes, int workers, OpenLanes reopen)
     : environment_(environment), shared_(std::make_shared<Shared>()) {
   workers = std::max(1, workers);
   shared_->unpaced = cluster.unpaced;
   shared_->lanes = std::move(lanes);
   shared_->reopen = std::move(reopen);
   shared_->batches.resize(workers);
-  shared_->plane = pipeline::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
+  shared_->plane = emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
                                                cluster.topology, index, workers);
 }
 
@@ -96,7 +96,7 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
   environment_.Offload(
       [shared = shared_, installed, change = std::move(change), opening] {
         if (change.program) *installed = shared->plane->Install(change.program);
-        for (const pipeline::Focus& focus : change.focus) shared->plane->Apply(focus);
+        for (const program::Focus& focus : change.focus) shared->plane->Apply(focus);
         if (!opening) return shared->plane->Prepare();
         if (opening->reopen) shared->Reopen();
         for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
@@ -122,14 +122,14 @@ void Pump::Run(Nanos until, std::function<void(Slice)> done) {
   }
 }
 
-void Pump::Peek(std::function<void(std::unique_ptr<pipeline::Preview>)> done) {
-  auto preview = std::make_shared<std::unique_ptr<pipeline::Preview>>();
+void Pump::Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done) {
+  auto preview = std::make_shared<std::unique_ptr<emulator::Preview>>();
   environment_.Offload([shared = shared_, preview] { *preview = shared->plane->Peek(); },
                        [preview, done = std::move(done)] { done(std::move(*preview)); });
 }
 
-void Pump::Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done) {
-  auto sealed = std::make_shared<std::unique_ptr<pipeline::Snapshot>>();
+void Pump::Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done) {
+  auto sealed = std::make_shared<std::unique_ptr<emulator::Snapshot>>();
   environment_.Offload([shared = shared_, sealed] { *sealed = shared->Seal(); },
                        [sealed, done = std::move(done)] { done(std::move(*sealed)); });
 }

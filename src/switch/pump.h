@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
-#include "net/environment.h"
+#include "emulator/data_plane.h"
 #include "packet/source.h"
-#include "pipeline/data_plane.h"
+#include "runtime/environment.h"
 
 namespace needlepoint::switches {
 
@@ -18,8 +18,8 @@ using OpenLanes = std::function<absl::StatusOr<Lanes>()>;
 class Pump {
  public:
   struct Change {
-    std::shared_ptr<const pipeline::Program> program;  // Null keeps the last one.
-    std::vector<pipeline::Focus> focus;
+    std::shared_ptr<const program::Program> program;  // Null keeps the last one.
+    std::vector<program::Focus> focus;
   };
   struct Opening {
     Window window = 0;
@@ -32,8 +32,8 @@ class Pump {
     bool can_wait = false;  // All the lanes can.
   };
 
-  Pump(const net::Cluster& cluster, uint32_t index, net::Environment& environment, Lanes lanes,
-       int workers, OpenLanes reopen);
+  Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
+       Lanes lanes, int workers, OpenLanes reopen);
   ~Pump();
 
   bool CanReopen() const;
@@ -47,13 +47,13 @@ class Pump {
   // With no window open, empties the lanes that cannot wait of their packets before `until`.
   void Discard(Nanos until, std::function<void(Slice)> done);
   void Run(Nanos until, std::function<void(Slice)> done);
-  void Peek(std::function<void(std::unique_ptr<pipeline::Preview>)> done);
-  void Seal(std::function<void(std::unique_ptr<pipeline::Snapshot>)> done);
+  void Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done);
+  void Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done);
 
  private:
   struct Shared;  // With work in flight, which may outlive the pump.
 
-  net::Environment& environment_;
+  runtime::Environment& environment_;
   const std::shared_ptr<Shared> shared_;
 };
 

@@ -7,10 +7,10 @@
 #include <ctime>
 #include <thread>
 
+#include "allocate/planner.h"
 #include "base/hash.h"
+#include "emulator/data_plane.h"
 #include "packet/lane_sharer.h"
-#include "pipeline/data_plane.h"
-#include "planning/planner.h"
 #include "traffic/scenario.h"
 
 namespace needlepoint::switches {
@@ -25,7 +25,7 @@ struct Work {
   Clock::duration processing{};
 };
 
-Work Pump(LaneSharer& lanes, pipeline::DataPlane& plane, int worker) {
+Work Pump(LaneSharer& lanes, emulator::DataPlane& plane, int worker) {
   const auto batch = std::make_unique<PacketBatch>();
   Work work;
   for (Clock::time_point start = Clock::now(); lanes.Read(worker, *batch);) {
@@ -39,7 +39,7 @@ Work Pump(LaneSharer& lanes, pipeline::DataPlane& plane, int worker) {
   return work;
 }
 
-Work PumpAll(Lanes& lanes, Nanos until, pipeline::DataPlane& plane, int workers) {
+Work PumpAll(Lanes& lanes, Nanos until, emulator::DataPlane& plane, int workers) {
   std::vector<Work> works(workers);
   LaneSharer sharer(lanes, until, workers);
   std::vector<std::jthread> threads;
@@ -58,19 +58,19 @@ Work PumpAll(Lanes& lanes, Nanos until, pipeline::DataPlane& plane, int workers)
 }
 
 // Lists each view's largest entries, and then probes for them.
-void AskEveryView(const pipeline::Program& program, pipeline::Snapshot& snapshot) {
-  for (const pipeline::View& view : program.views) {
-    const pipeline::Section listed =
+void AskEveryView(const program::Program& program, emulator::Snapshot& snapshot) {
+  for (const program::View& view : program.views) {
+    const program::Section listed =
         snapshot.Answer({.view = view.id, .limit = 10, .summary = true, .cutoff = 100})
-            .value_or(pipeline::Section{});
-    pipeline::Ask ask{.view = view.id, .limit = 10};
-    for (const pipeline::Reading& entry : listed.entries) ask.probes.push_back({entry.key, 0});
+            .value_or(program::Section{});
+    program::Ask ask{.view = view.id, .limit = 10};
+    for (const program::Reading& entry : listed.entries) ask.probes.push_back({entry.key, 0});
     snapshot.Answer(ask);
   }
 }
 
-void RunWindow(const pipeline::Program& program, Window window, Nanos length, Lanes& lanes,
-               pipeline::DataPlane& plane, int workers) {
+void RunWindow(const program::Program& program, Window window, Nanos length, Lanes& lanes,
+               emulator::DataPlane& plane, int workers) {
   Clock::time_point last = Clock::now();
   const auto lap = [&]() -> Milliseconds {
     const Clock::time_point before = std::exchange(last, Clock::now());
@@ -81,7 +81,7 @@ void RunWindow(const pipeline::Program& program, Window window, Nanos length, La
   const Milliseconds begin = lap();
   const Work work = PumpAll(lanes, (window + 1) * length, plane, workers);
   const Milliseconds pump = lap();
-  const std::unique_ptr<pipeline::Snapshot> snapshot = plane.Seal();
+  const std::unique_ptr<emulator::Snapshot> snapshot = plane.Seal();
   const Milliseconds seal = lap();
   AskEveryView(program, *snapshot);
   const Milliseconds answer = lap();
@@ -111,12 +111,12 @@ absl::Status Run(const std::vector<std::string>& args) {
   const Traffic traffic = scenario->traffic();
   if (index >= traffic.topology.switches.size()) return BadInput("there is no switch {}", index);
   const Window first = traffic.timeline.stretches[0].first;
-  const auto program = std::make_shared<const pipeline::Program>(
-      planning::Planner::Create(config, traffic.topology,
+  const auto program = std::make_shared<const program::Program>(
+      allocate::Planner::Create(config, traffic.topology,
                                 scenario->SampleTraining(kMaxTrainingPackets))
           ->Start(queries, first, Mix(1))
           .plan.program);
-  const auto plane = pipeline::DataPlane::Create(config.limits, config.window_length,
+  const auto plane = emulator::DataPlane::Create(config.limits, config.window_length,
                                                  traffic.topology, index, workers);
   const Clock::time_point start = Clock::now();
   NP_RETURN_IF_ERROR(plane->Install(program));

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "packet/timeline.h"
-#include "pipeline/limits.h"
+#include "program/limits.h"
 
 namespace needlepoint::switches {
 namespace {
@@ -30,8 +30,9 @@ constexpr size_t kMaxFocusMessages = 4'096;
 
 }  // namespace
 
-SwitchNode::SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
-                       PlanSubscriber& plans, Lanes lanes, int workers, OpenLanes reopen)
+SwitchNode::SwitchNode(const runtime::Cluster& cluster, uint32_t index,
+                       runtime::Environment& environment, PlanSubscriber& plans, Lanes lanes,
+                       int workers, OpenLanes reopen)
     : cluster_(cluster),
       environment_(environment),
       plans_(plans),
@@ -52,21 +53,21 @@ void SwitchNode::Start() {
   Step();
 }
 
-void SwitchNode::Receive(messages::NodeId from, messages::Message message, size_t /*bytes*/) {
+void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_t /*bytes*/) {
   if (plans_.Receive(from, message)) return;
-  if (auto* pull = std::get_if<messages::Pull>(&message)) {
+  if (auto* pull = std::get_if<protocol::Pull>(&message)) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
     archive_.Answer(from, std::move(*pull));
-  } else if (auto* committed = std::get_if<messages::Committed>(&message)) {
+  } else if (auto* committed = std::get_if<protocol::Committed>(&message)) {
     archive_.ReleaseBefore(committed->oldest_needed);
     if (committed->focus.empty()) return;
     if (focus_.size() == kMaxFocusMessages) focus_.pop_front();
     focus_.push_back(std::move(*committed));
-  } else if (const auto* proceed = std::get_if<messages::Proceed>(&message)) {
+  } else if (const auto* proceed = std::get_if<protocol::Proceed>(&message)) {
     if (!cluster_.unpaced) return;
     conductor_ = from;
     if (proceed->window < window_) {
-      return environment_.Send(from, messages::Done{proceed->window, packets()});
+      return environment_.Send(from, protocol::Done{proceed->window, packets()});
     }
     allowed_ = std::max(allowed_, proceed->window);
     plans_due_ = std::max(plans_due_, proceed->plans);
@@ -166,7 +167,7 @@ void SwitchNode::StepOnClock() {
     return;
   }
   // Packets wait in their lanes, so a plan that is a little late still gets its whole window.
-  std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
+  std::shared_ptr<const plan::Plan> plan = plans_.At(window_);
   if (!plan && now - next_packet >= std::min(kSlicesToAwaitPlan * slice, length / 4)) {
     plan = plans_.LatestLoaded(window_);
     if (!plan) plan = offered_;
@@ -192,14 +193,14 @@ void SwitchNode::StepUnderConductor() {
     idle_ = true;
     return;
   }
-  std::shared_ptr<const planning::Plan> plan = plans_.At(window_);
+  std::shared_ptr<const plan::Plan> plan = plans_.At(window_);
   idle_ = !plan && plans_.FirstFrom() <= window_;
   if (!idle_) Begin(StartOf(window_), plan);
 }
 
-std::vector<pipeline::Focus> SwitchNode::TakeFocus(Window window) {
-  std::vector<pipeline::Focus> due;
-  for (messages::Committed& committed : std::exchange(focus_, {})) {
+std::vector<program::Focus> SwitchNode::TakeFocus(Window window) {
+  std::vector<program::Focus> due;
+  for (protocol::Committed& committed : std::exchange(focus_, {})) {
     if (committed.focus_from <= window) {
       std::ranges::move(committed.focus, std::back_inserter(due));
     } else {
@@ -209,14 +210,14 @@ std::vector<pipeline::Focus> SwitchNode::TakeFocus(Window window) {
   return due;
 }
 
-void SwitchNode::Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan) {
+void SwitchNode::Begin(Nanos from, const std::shared_ptr<const plan::Plan>& plan) {
   const Pump::Opening opening{window_, from, std::exchange(must_reopen_, false)};
   if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
   open_ = {from, packets()};
   Prepare(window_, plan, opening);
 }
 
-void SwitchNode::Prepare(Window window, const std::shared_ptr<const planning::Plan>& plan,
+void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>& plan,
                          std::optional<Pump::Opening> opening) {
   Pump::Change change{.focus = TakeFocus(window)};
   const bool changes = plan != nullptr && std::exchange(offered_, plan) != plan;
@@ -230,7 +231,7 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const planning::Pl
       spdlog::error("refusing the plan from window {}: {}", offered_->from,
                     std::string(installed.message()));
     } else if (changes) {
-      installed_ = {offered_->from, pipeline::ReadTime(offered_->program, cluster_.config.limits)};
+      installed_ = {offered_->from, program::ReadTime(offered_->program, cluster_.config.limits)};
     }
     if (opening) running_ = installed_;
     if (opening || std::exchange(idle_, false)) Step();
@@ -257,12 +258,12 @@ void SwitchNode::Run(Nanos until) {
 }
 
 Nanos SwitchNode::PreviewTime() const {
-  return StartOf(window_ + 1) - pipeline::PreviewLead(cluster_.config.window_length);
+  return StartOf(window_ + 1) - emulator::PreviewLead(cluster_.config.window_length);
 }
 
 void SwitchNode::Peek() {
   open_->previewed = true;
-  pump_.Peek([this](std::unique_ptr<pipeline::Preview> preview) {
+  pump_.Peek([this](std::unique_ptr<emulator::Preview> preview) {
     archive_.SetPreview(window_, std::move(preview));
     Step();
   });
@@ -270,7 +271,7 @@ void SwitchNode::Peek() {
 
 void SwitchNode::Seal(Window next) {
   pump_.Seal(
-      [this, next, swapped = environment_.Now()](std::unique_ptr<pipeline::Snapshot> sealed) {
+      [this, next, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
         const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
         if (!whole) sealed->MarkPartial();
         const Nanos now = environment_.Now();
@@ -287,7 +288,7 @@ void SwitchNode::Seal(Window next) {
         open_.reset();
         MoveTo(next);
         if (cluster_.unpaced && window_ > allowed_) {
-          environment_.Send(conductor_, messages::Done{allowed_, packets()});
+          environment_.Send(conductor_, protocol::Done{allowed_, packets()});
         }
         // The first answers then have the CPU to themselves.
         const Nanos pause =

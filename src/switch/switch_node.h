@@ -14,12 +14,12 @@
 namespace needlepoint::switches {
 
 // A window is answered as complete only if all its packets went through the data plane.
-class SwitchNode : public net::Node {
+class SwitchNode : public runtime::Node {
  public:
   // The environment needs `workers` threads to offload to, and two more. With `reopen`, the
   // switch recovers from a read error, and from a clock that was far ahead. The caller starts
   // `plans`.
-  SwitchNode(const net::Cluster& cluster, uint32_t index, net::Environment& environment,
+  SwitchNode(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
              PlanSubscriber& plans, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr);
 
   // For an interface, whose packets get their times from this host's clock. Call it before Start.
@@ -28,7 +28,7 @@ class SwitchNode : public net::Node {
   }
 
   void Start() override;
-  void Receive(messages::NodeId from, messages::Message message, size_t bytes) override;
+  void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
   // All that went through the data plane.
   int64_t packets() const { return pump_.packets(); }
@@ -58,9 +58,9 @@ class SwitchNode : public net::Node {
   void AwaitWindow(Nanos now, Nanos slice);
   void StepUnderConductor();
   void StepAfter(Nanos delay);
-  void Begin(Nanos from, const std::shared_ptr<const planning::Plan>& plan);
+  void Begin(Nanos from, const std::shared_ptr<const plan::Plan>& plan);
   // Except this one, if it opens no window.
-  void Prepare(Window window, const std::shared_ptr<const planning::Plan>& plan,
+  void Prepare(Window window, const std::shared_ptr<const plan::Plan>& plan,
                std::optional<Pump::Opening> opening);
   void Run(Nanos until);
   void Peek();
@@ -70,14 +70,14 @@ class SwitchNode : public net::Node {
   bool ShouldRewind(Nanos now) const;
   void MoveTo(Window window);
   void MarkGap(Window through);
-  std::vector<pipeline::Focus> TakeFocus(Window window);
+  std::vector<program::Focus> TakeFocus(Window window);
 
   Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
   Nanos PreviewTime() const;
   Window WindowAt(Nanos time) const;
 
-  const net::Cluster cluster_;
-  net::Environment& environment_;
+  const runtime::Cluster cluster_;
+  runtime::Environment& environment_;
   PlanSubscriber& plans_;
   Pump pump_;
   Archive archive_;
@@ -94,15 +94,15 @@ class SwitchNode : public net::Node {
   bool idle_ = false;  // No call of Step is due.
   absl::Status status_;
 
-  std::shared_ptr<const planning::Plan> offered_;  // To the data plane, which may have refused it.
-  Installed installed_;                            // The last that it took.
+  std::shared_ptr<const plan::Plan> offered_;  // To the data plane, which may have refused it.
+  Installed installed_;                        // The last that it took.
   Installed running_;
   bool preparing_ = false;
   Nanos preparing_took_ = 0;  // The last time that it was done ahead.
-  std::deque<messages::Committed> focus_;
+  std::deque<protocol::Committed> focus_;
 
   // Under a conductor.
-  messages::NodeId conductor_;
+  protocol::NodeId conductor_;
   Window allowed_ = kBeforeAll;
   store::Revision plans_due_ = 0;  // With no clock, the word to run can overtake a plan.
 };

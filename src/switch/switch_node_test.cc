@@ -2,20 +2,20 @@
 
 #include <gmock/gmock.h>
 
-#include "net/virtual_time.h"
+#include "emulator/test_programs.h"
 #include "packet/memory_source.h"
-#include "pipeline/test_programs.h"
+#include "runtime/virtual_time.h"
 #include "store/memory_store.h"
 #include "store/plan_relay.h"
 
 namespace needlepoint::switches {
 namespace {
 
-using messages::NodeId;
-using messages::Role;
-using State = pipeline::Section::State;
+using protocol::NodeId;
+using protocol::Role;
+using State = program::Section::State;
 
-constexpr Nanos kLength = pipeline::kTestWindow;
+constexpr Nanos kLength = emulator::kTestWindow;
 constexpr Window kFirst = 10'000;
 constexpr int kWindows = 30;
 constexpr uint64_t kPacketsPerWindow = 30;
@@ -63,20 +63,20 @@ class SwitchNodeTest : public testing::Test {
   SwitchNodeTest() {
     std::vector<MemoryPacket> packets;
     for (Nanos at = 0; at < kWindows * kLength; at += kLength / kPacketsPerWindow) {
-      packets.push_back({0, kFirst * kLength + at, pipeline::TcpTo(kHost)});
+      packets.push_back({0, kFirst * kLength + at, emulator::TcpTo(kHost)});
     }
-    traffic_ = MemoryTraffic(pipeline::kTestTopology, kLength, packets);
+    traffic_ = MemoryTraffic(emulator::kTestTopology, kLength, packets);
     cluster_ = {.topology = traffic_.topology, .timeline = {{{kFirst, kNever}}}};
   }
 
   void Publish(Window from, uint64_t view = 0, uint32_t cells = 4) {
-    pipeline::Program program =
-        pipeline::ProgramOf({pipeline::CountBy({{Field::kIpDst}}, {.cells = cells, .pins = 1})});
+    program::Program program =
+        emulator::ProgramOf({emulator::CountBy({{Field::kIpDst}}, {.cells = cells, .pins = 1})});
     program.views[0].id = view;
     Publish(from, program);
   }
-  void Publish(Window from, const pipeline::Program& program) {
-    const planning::Plan plan{kFirst + from, *Placed(program)};
+  void Publish(Window from, const program::Program& program) {
+    const plan::Plan plan{kFirst + from, *emulator::Placed(program)};
     const store::Publication publication =
         store::PreparePlan(plan, {}, head_ ? &*head_ : nullptr, from + 100);
     for (const store::Txn& txn : publication.body) ASSERT_TRUE(database_.Apply(txn).ok());
@@ -101,27 +101,27 @@ class SwitchNodeTest : public testing::Test {
   void RunTo(double windows) {
     time_.RunUntil(kFirst * kLength + static_cast<Nanos>(windows * kLength));
   }
-  void Tell(messages::Message message) {
+  void Tell(protocol::Message message) {
     node_->Receive({Role::kStream, 0}, std::move(message), 0);
   }
 
   void Pull(Window window, Nanos lifetime, uint64_t view = 0) {
-    const pipeline::Ask ask{
+    const program::Ask ask{
         .view = view, .window = kFirst + window, .limit = 1, .summary = true, .cutoff = 0};
-    Tell(messages::Pull{1, kFirst + window, time_.Now(), time_.Now() + lifetime, {ask}});
+    Tell(protocol::Pull{1, kFirst + window, time_.Now(), time_.Now() + lifetime, {ask}});
   }
-  pipeline::Section Read(Window window, uint64_t view = 0) {
+  program::Section Read(Window window, uint64_t view = 0) {
     sent_.clear();
     Pull(window, kSecond, view);
     time_.RunFor(0);
-    return std::get<messages::Report>(sent_.at(0)).sections.at(0);
+    return std::get<protocol::Report>(sent_.at(0)).sections.at(0);
   }
 
   // A letter for each window: Complete, Partial or Unknown.
   std::string States(Window first, Window last) {
     std::string states;
     for (Window window = first; window <= last; ++window) {
-      const pipeline::Section section = Read(window);
+      const program::Section section = Read(window);
       const uint64_t packets = section.summary ? section.summary->packets : 0;
       EXPECT_LE(packets, kPacketsPerWindow);
       EXPECT_TRUE(section.state != State::kComplete || packets == kPacketsPerWindow);
@@ -130,16 +130,16 @@ class SwitchNodeTest : public testing::Test {
     return states;
   }
 
-  net::VirtualTime time_{kFirst * kLength - kSecond};
-  std::vector<messages::Message> sent_;
-  net::VirtualEnvironment environment_{time_, [this](NodeId, messages::Message message) {
-                                         if (!relay_.Receive({Role::kSwitch, 0}, message))
-                                           sent_.push_back(std::move(message));
-                                       }};
-  net::VirtualEnvironment relay_environment_{time_, [this](NodeId, messages::Message message) {
-                                               environment_.After(
-                                                   0, [this, message] { Tell(message); });
-                                             }};
+  runtime::VirtualTime time_{kFirst * kLength - kSecond};
+  std::vector<protocol::Message> sent_;
+  runtime::VirtualEnvironment environment_{time_, [this](NodeId, protocol::Message message) {
+                                             if (!relay_.Receive({Role::kSwitch, 0}, message))
+                                               sent_.push_back(std::move(message));
+                                           }};
+  runtime::VirtualEnvironment relay_environment_{time_, [this](NodeId, protocol::Message message) {
+                                                   environment_.After(
+                                                       0, [this, message] { Tell(message); });
+                                                 }};
   store::MemoryDatabase database_;
   FlakyStore store_{relay_environment_, database_};
   store::PlanRelay relay_{store_, relay_environment_};
@@ -148,7 +148,7 @@ class SwitchNodeTest : public testing::Test {
   bool live_ = false;
   Faults faults_;
   Traffic traffic_;
-  net::Cluster cluster_;
+  runtime::Cluster cluster_;
   std::optional<SwitchNode> node_;
 };
 
@@ -168,11 +168,11 @@ TEST_F(RunningSwitchTest, IsCompleteFromTheFirstWindow) {
 
 TEST_F(RunningSwitchTest, StopsAtTheFirstSectionThatExceedsThePullsGrant) {
   RunTo(1.01);
-  const pipeline::Ask loud{.window = kFirst, .limit = 5, .cutoff = 0};  // Lists one entry.
-  const pipeline::Ask quiet{.window = kFirst, .limit = 5, .cutoff = kPacketsPerWindow};
-  Tell(messages::Pull{1, kFirst, time_.Now(), kNever, {quiet, loud, quiet, loud, quiet}, 1});
+  const program::Ask loud{.window = kFirst, .limit = 5, .cutoff = 0};  // Lists one entry.
+  const program::Ask quiet{.window = kFirst, .limit = 5, .cutoff = kPacketsPerWindow};
+  Tell(protocol::Pull{1, kFirst, time_.Now(), kNever, {quiet, loud, quiet, loud, quiet}, 1});
   time_.RunFor(0);
-  const auto& report = std::get<messages::Report>(sent_.back());
+  const auto& report = std::get<protocol::Report>(sent_.back());
   ASSERT_EQ(report.sections.size(), 1);
   EXPECT_EQ(report.sections[0].ask, 1);
   EXPECT_EQ(report.asks_left, 2);
@@ -180,10 +180,10 @@ TEST_F(RunningSwitchTest, StopsAtTheFirstSectionThatExceedsThePullsGrant) {
 
 TEST_F(RunningSwitchTest, LowersALimitToWhatTheGrantHasLeftAndSaysSo) {
   RunTo(1.01);
-  const pipeline::Ask loud{.window = kFirst, .limit = 50, .cutoff = 0};
-  Tell(messages::Pull{1, kFirst, time_.Now(), kNever, {loud, loud}, 8});
+  const program::Ask loud{.window = kFirst, .limit = 50, .cutoff = 0};
+  Tell(protocol::Pull{1, kFirst, time_.Now(), kNever, {loud, loud}, 8});
   time_.RunFor(0);
-  const auto& report = std::get<messages::Report>(sent_.back());
+  const auto& report = std::get<protocol::Report>(sent_.back());
   EXPECT_EQ(report.lowered_limits, (std::vector<std::pair<uint32_t, uint32_t>>{{0, 7}, {1, 6}}));
   EXPECT_EQ(report.asks_left, 0);
 }
@@ -204,7 +204,7 @@ TEST_F(RunningSwitchTest, HoldsAnEarlyPullUntilTheSeal) {
   EXPECT_TRUE(sent_.empty());
   RunTo(1.001);
   ASSERT_EQ(sent_.size(), 1);
-  const auto& report = std::get<messages::Report>(sent_[0]);
+  const auto& report = std::get<protocol::Report>(sent_[0]);
   EXPECT_EQ(report.plan_from, kFirst);
   EXPECT_EQ(report.counting_since, kFirst * kLength);
 }
@@ -232,7 +232,7 @@ TEST_F(RunningSwitchTest, PullsThatComeExpiredGetOneReportOfTheClock) {
   for (int i = 0; i < 3; ++i) Pull(0, -1);
   RunTo(3);
   ASSERT_EQ(sent_.size(), 1);
-  const auto& report = std::get<messages::Report>(sent_[0]);
+  const auto& report = std::get<protocol::Report>(sent_[0]);
   EXPECT_TRUE(report.only_clock && report.sections.empty());
   EXPECT_EQ(report.clock, now);
 }
@@ -252,7 +252,7 @@ TEST_F(RunningSwitchTest, APlanThatIsReplacedAfterItWasPreparedNeverRuns) {
   Publish(2, /*view=*/8);
   RunTo(3.01);
   EXPECT_EQ(Read(1).summary.value().packets, kPacketsPerWindow);
-  EXPECT_EQ(std::get<messages::Report>(sent_.at(0)).plan_from, kFirst);
+  EXPECT_EQ(std::get<protocol::Report>(sent_.at(0)).plan_from, kFirst);
   EXPECT_EQ(Read(2, 7).state, State::kUnknown);
   EXPECT_EQ(Read(2, 8).summary.value().packets, kPacketsPerWindow);
 }
@@ -270,7 +270,7 @@ TEST_F(RunningSwitchTest, KeepsCountingWhileTheStoreIsAway) {
 
 TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {
   RunTo(0.5);
-  Tell(messages::Committed{kFirst + 2, {{.tap = 0, .pins = {{kHost}}}}, kFirst});
+  Tell(protocol::Committed{kFirst + 2, {{.tap = 0, .pins = {{kHost}}}}, kFirst});
   RunTo(3.1);
   EXPECT_FALSE(Read(1).entries.at(0).pinned);
   EXPECT_TRUE(Read(2).entries.at(0).pinned);
@@ -279,7 +279,7 @@ TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {
 TEST_F(RunningSwitchTest, KeepsSnapshotsUntilTheyAreReleased) {
   RunTo(9.1);
   EXPECT_EQ(States(0, 3), "CCCC");
-  Tell(messages::Committed{.oldest_needed = kFirst + 2});
+  Tell(protocol::Committed{.oldest_needed = kFirst + 2});
   EXPECT_EQ(States(0, 3), "UUCC");
 }
 
@@ -453,22 +453,22 @@ TEST_F(SwitchNodeTest, TakesTimeToReadRegisters) {
 
 TEST_F(SwitchNodeTest, AnswersEachNodeOnceItsOwnTotalsAreRead) {
   cluster_.config.limits.register_read_bytes_per_second = 900;  // A cell takes 10 ms.
-  pipeline::Program program =
-      pipeline::ProgramOf({pipeline::CountBy({{Field::kIpDst}}, {.cells = 60}),
-                           pipeline::CountBy({{Field::kIpSrc}}, {.cells = 30})});
+  program::Program program =
+      emulator::ProgramOf({emulator::CountBy({{Field::kIpDst}}, {.cells = 60}),
+                           emulator::CountBy({{Field::kIpSrc}}, {.cells = 30})});
   program.views[0].id = 60;
   program.views[1].id = 30;
   Publish(0, program);
   Start();
-  const auto pull = [&](uint64_t id, uint32_t node, std::vector<pipeline::Ask> asks) {
+  const auto pull = [&](uint64_t id, uint32_t node, std::vector<program::Ask> asks) {
     node_->Receive(
         {Role::kStream, node},
-        messages::Pull{id, kFirst, time_.Now(), time_.Now() + 2 * kLength, std::move(asks)}, 0);
+        protocol::Pull{id, kFirst, time_.Now(), time_.Now() + 2 * kLength, std::move(asks)}, 0);
   };
   const auto answered_by = [&](double windows) {
     RunTo(windows);
     std::vector<uint64_t> ids;
-    for (const auto& message : sent_) ids.push_back(std::get<messages::Report>(message).id);
+    for (const auto& message : sent_) ids.push_back(std::get<protocol::Report>(message).id);
     return ids;
   };
   pull(1, 0, {{.view = 60, .window = kFirst}});
@@ -493,12 +493,12 @@ TEST_F(SwitchNodeTest, DropsTheOldestSnapshotsWhenMemoryRunsOut) {
 TEST_F(SwitchNodeTest, ALargeTableDoesNotTakeASmallOnesPastWithIt) {
   std::vector<MemoryPacket> packets;
   for (Nanos at = 0; at < kWindows * kLength; at += kLength / (300 + 10 * (at / kLength))) {
-    packets.push_back({0, kFirst * kLength + at, pipeline::TcpTo(kHost, Mix(packets.size(), 0))});
+    packets.push_back({0, kFirst * kLength + at, emulator::TcpTo(kHost, Mix(packets.size(), 0))});
   }
-  traffic_ = MemoryTraffic(pipeline::kTestTopology, kLength, packets);
+  traffic_ = MemoryTraffic(emulator::kTestTopology, kLength, packets);
   cluster_.config.limits.agent_memory_bytes = 70'000;
-  Publish(0, pipeline::ProgramOf({pipeline::CountBy({{Field::kIpDst}}, {.cells = 4}),
-                                  pipeline::CountBy({{Field::kIpSrc}}, {.cells = 1'024})}));
+  Publish(0, emulator::ProgramOf({emulator::CountBy({{Field::kIpDst}}, {.cells = 4}),
+                                  emulator::CountBy({{Field::kIpSrc}}, {.cells = 1'024})}));
   Start();
   RunTo(20.1);
   for (Window window = 8; window < 20; ++window) EXPECT_EQ(Read(window).state, State::kComplete);
@@ -519,11 +519,11 @@ TEST_F(SwitchNodeTest, UnderAConductorRunsOnlyAsFarAsItIsTold) {
   Publish(5, /*view=*/9);
   for (int repeat = 0; repeat < 2; ++repeat) {
     sent_.clear();
-    Tell(messages::Proceed{kFirst + 5, head_->published});
+    Tell(protocol::Proceed{kFirst + 5, head_->published});
     time_.RunFor(kSecond);
     ASSERT_EQ(sent_.size(), 1);
-    EXPECT_EQ(std::get<messages::Done>(sent_[0]).window, kFirst + 5);
-    EXPECT_EQ(std::get<messages::Done>(sent_[0]).packets, 3 * kPacketsPerWindow);
+    EXPECT_EQ(std::get<protocol::Done>(sent_[0]).window, kFirst + 5);
+    EXPECT_EQ(std::get<protocol::Done>(sent_[0]).packets, 3 * kPacketsPerWindow);
   }
   EXPECT_EQ(States(0, 2), "CCU");
   EXPECT_EQ(Read(5, 9).summary.value().packets, kPacketsPerWindow);

@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 #include "base/parallel.h"
-#include "packet/pcap_writer.h"
+#include "capture/pcap_writer.h"
 #include "packet/timeline.h"
 
 namespace needlepoint::traffic {

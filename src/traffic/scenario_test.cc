@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/file.h"
-#include "packet/captures.h"
+#include "capture/captures.h"
 #include "packet/cut_fields.h"
 #include "packet/test_files.h"
 #include "traffic/kinds.h"

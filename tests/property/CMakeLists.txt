@@ -1,1 +1,1 @@
-needlepoint_module(property USES planning reference)
+needlepoint_module(property USES allocate reference)

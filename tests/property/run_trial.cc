@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "dataflow/local_run.h"
-#include "pipeline/key.h"
-#include "pipeline/limits.h"
-#include "pipeline/match.h"
-#include "planning/planner.h"
+#include "allocate/planner.h"
+#include "fetch/local_run.h"
+#include "program/key.h"
+#include "program/limits.h"
+#include "program/match.h"
 #include "property/shared_runs.h"
 #include "property/whole_price.h"
 #include "query/compile.h"
@@ -16,8 +16,8 @@
 namespace needlepoint::property {
 namespace {
 
-using planning::Plan;
-using planning::PlannedQuery;
+using plan::Plan;
+using plan::PlannedQuery;
 
 constexpr Window kFocusDelay = 2;
 constexpr int64_t kMaxReads = 100'000;     // Of snapshots, by one run.
@@ -36,11 +36,11 @@ class Runner {
   Runner(const Trial& trial, Tally& tally)
       : trial_(trial),
         tally_(tally),
-        planner_(planning::Planner::Create(
+        planner_(allocate::Planner::Create(
             trial.config, trial.topology,
             MemorySample(trial.topology, trial.config.window_length, trial.training))) {
     for (uint32_t i = 0; i < trial.topology.switches.size(); ++i) {
-      planes_.push_back(pipeline::DataPlane::Create(trial.config.limits, trial.config.window_length,
+      planes_.push_back(emulator::DataPlane::Create(trial.config.limits, trial.config.window_length,
                                                     trial.topology, i));
     }
   }
@@ -76,20 +76,20 @@ class Runner {
     return absl::OkStatus();
   }
 
-  absl::Status Adopt(planning::Decision decision, Window window) {
+  absl::Status Adopt(allocate::Decision decision, Window window) {
     current_ = decision.plan;
     if (trial_.squeezed) {
       Dice dice(Mix(trial_.seed, window));
       Squeeze(decision.plan.program, dice);
       if (trial_.helpers > 0) Subdivide(decision.plan.program, dice);
-      for (pipeline::Table& table : decision.plan.program.tables) {
+      for (program::Table& table : decision.plan.program.tables) {
         if (trial_.skipping && !table.elements.empty()) table.skip_entries = dice.Between(1, 12);
       }
-      NP_RETURN_IF_ERROR(pipeline::Place(decision.plan.program, trial_.config.limits));
+      NP_RETURN_IF_ERROR(program::Place(decision.plan.program, trial_.config.limits));
     }
     plans_[window] = std::make_shared<const Plan>(std::move(decision.plan));
-    for (const planning::Verdict& verdict : decision.verdicts) {
-      const bool refused = verdict.kind == planning::Verdict::Kind::kRefused;
+    for (const allocate::Verdict& verdict : decision.verdicts) {
+      const bool refused = verdict.kind == allocate::Verdict::Kind::kRefused;
       if (refused && trial_.must_be_exact)
         return Broken("{} refused: {}", verdict.name, verdict.why);
       ++tally_[refused ? "refused" : "admitted"];
@@ -103,7 +103,7 @@ class Runner {
       return Adopt(planner_->Start({queries_.begin(), late}, window, Mix(trial_.seed)), window);
     }
     if (window == trial_.windows.first + 1 && late != queries_.end()) {
-      std::vector<planning::Change> changes;
+      std::vector<allocate::Change> changes;
       for (auto query = late; query != queries_.end(); ++query) {
         changes.push_back({query->name, *query});
       }
@@ -121,17 +121,17 @@ class Runner {
   // As if the switch had missed some changes of its lists, and got others that no other did.
   void UpsetSkips(uint32_t index, Window window) {
     Dice dice(Mix(Mix(trial_.seed, window), index));
-    const pipeline::Program& program = plans_[window]->program;
+    const program::Program& program = plans_[window]->program;
     const auto batch = std::make_unique<PacketBatch>();
-    for (const pipeline::View& view : program.views) {
-      const pipeline::Table& table = program.tables[view.table];
+    for (const program::View& view : program.views) {
+      const program::Table& table = program.tables[view.table];
       if (table.skip_entries == 0 || trial_.packets.empty() || dice.Percent(60)) continue;
-      std::vector<pipeline::Key> skips;
+      std::vector<program::Key> skips;
       for (int64_t n = dice.Between(0, 3); n > 0; --n) {
         batch->Clear();
         batch->Add(0, dice.Pick(trial_.packets).packet, "");
-        if (pipeline::ReachesTable(table, *batch, 0))
-          skips.push_back(pipeline::PackKey(table.elements, *batch, 0));
+        if (program::ReachesTable(table, *batch, 0))
+          skips.push_back(program::PackKey(table.elements, *batch, 0));
       }
       tally_["odd skips"] += std::ssize(skips);
       planes_[index]->Apply({.tap = view.tap, .skips = skips, .adds_skips = dice.Percent(50)});
@@ -139,13 +139,13 @@ class Runner {
   }
 
   absl::Status Count(uint32_t index, Window window) {
-    pipeline::DataPlane& plane = *planes_[index];
+    emulator::DataPlane& plane = *planes_[index];
     const std::shared_ptr<const Plan>& plan = plans_[window];
     if (plan != plans_[window - 1]) {
       const absl::Status installed = plane.Install({plan, &plan->program});
       if (!installed.ok()) return Broken("a switch refused the plan: {}", installed.ToString());
     }
-    for (const pipeline::Focus& focus : focus_[window]) plane.Apply(focus);
+    for (const program::Focus& focus : focus_[window]) plane.Apply(focus);
     if (trial_.skipping) UpsetSkips(index, window);
 
     const auto outage = trial_.outages.find({index, window});
@@ -162,23 +162,23 @@ class Runner {
         plane.Process(*batch);
       } while (batch->size > 0);
     }
-    std::unique_ptr<pipeline::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
+    std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
     if (failed) snapshot->MarkPartial();
     if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
     return absl::OkStatus();
   }
 
-  dataflow::RunSetup SetUp(const PlannedQuery& planned, Window window) {
-    dataflow::RunSetup setup{.topology = &trial_.topology,
-                             .strategy = trial_.config.strategy,
-                             .levers = trial_.config.levers,
-                             .window = window,
-                             .coarse = planned.coarse,
-                             .hints = hints_[planned.name],
-                             .last_place = int64_t{1} << window % 7 * 2};
+  fetch::RunSetup SetUp(const PlannedQuery& planned, Window window) {
+    fetch::RunSetup setup{.topology = &trial_.topology,
+                          .strategy = trial_.config.strategy,
+                          .levers = trial_.config.levers,
+                          .window = window,
+                          .coarse = planned.coarse,
+                          .hints = hints_[planned.name],
+                          .last_place = int64_t{1} << window % 7 * 2};
     const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
     for (int lag = 0; lag <= query::Lookback(query); ++lag) {
-      dataflow::Layout& layout = setup.layouts.emplace_back();
+      fetch::Layout& layout = setup.layouts.emplace_back();
       const std::shared_ptr<const Plan>& plan = plans_[window - lag];
       layout.before_start = window - lag < trial_.windows.first;
       if (plan == nullptr) continue;
@@ -196,17 +196,17 @@ class Runner {
       return ++reads > kMaxReads ? nullptr : snapshots_[{index, w}].get();
     };
     const bool in_parts = trial_.helpers > 0 && window % 2 == 0;
-    dataflow::LocalOutcome local;
+    fetch::LocalOutcome local;
     if (trial_.shared) {
       Dice dice(Mix(trial_.seed, window));
       local.outcome = RunShared(SetUp(planned, window), snapshot_at, budget,
                                 in_parts ? trial_.helpers : 1, dice, tally_["overheard"]);
     } else {
-      local = (in_parts ? dataflow::RunInParts : dataflow::RunLocally)(
-          SetUp(planned, window), snapshot_at, budget, trial_.grant, trial_.max_rows,
-          trial_.helpers);
+      local = (in_parts ? fetch::RunInParts : fetch::RunLocally)(SetUp(planned, window),
+                                                                 snapshot_at, budget, trial_.grant,
+                                                                 trial_.max_rows, trial_.helpers);
     }
-    dataflow::Outcome& outcome = local.outcome;
+    fetch::Outcome& outcome = local.outcome;
     tally_["parts"] += static_cast<int64_t>(local.parts);
     if (reads > kMaxReads) return Broken("{} never ends in window {}", planned.name, window);
     NoteShapes(planned);
@@ -218,7 +218,7 @@ class Runner {
     }
     hints_[planned.name] = outcome.hints;
     planner_->Observe(planned.name, planned.version, window, outcome.usage);
-    for (pipeline::Focus& focus : outcome.focus) {
+    for (program::Focus& focus : outcome.focus) {
       tally_["pins"] += std::ssize(focus.pins);
       if (focus.skips) ++tally_[focus.skips->empty() ? "skips ended" : "skips chosen"];
       tally_["zooms"] += std::ssize(focus.zooms);
@@ -236,17 +236,17 @@ class Runner {
   }
 
   void NoteShapes(const PlannedQuery& planned) {
-    const auto keys_of = [&](const dataflow::Leaf& leaf) {
-      return std::ranges::find(planned.taps, leaf.tap, &planning::Tap::id)->source.shape.keys;
+    const auto keys_of = [&](const bounds::Leaf& leaf) {
+      return std::ranges::find(planned.taps, leaf.tap, &plan::Tap::id)->source.shape.keys;
     };
-    for (const dataflow::Leaf& leaf : planned.split.leaves) {
+    for (const bounds::Leaf& leaf : planned.split.leaves) {
       if (!leaf.origins.empty()) ++tally_[leaf.threshold ? "leads by origin" : "read by origin"];
-      if (std::ranges::any_of(keys_of(leaf), &pipeline::Operand::shift)) ++tally_["shifted key"];
+      if (std::ranges::any_of(keys_of(leaf), &program::Operand::shift)) ++tally_["shifted key"];
       if (leaf.follows && keys_of(leaf) != keys_of(planned.split.leaves[leaf.follows->leaf])) {
         ++tally_["follows other keys"];
       }
     }
-    for (const planning::Tap& tap : planned.taps) {
+    for (const plan::Tap& tap : planned.taps) {
       if (tap.source.shape.measures[tap.measure].floor > 0) ++tally_["one counter for two"];
     }
     for (const query::Step& step : planned.split.steps) {
@@ -273,13 +273,13 @@ class Runner {
   Tally& tally_;
   std::vector<query::Query> queries_;
   std::map<std::pair<std::string, Window>, query::Result> truths_;
-  std::unique_ptr<planning::Planner> planner_;
+  std::unique_ptr<allocate::Planner> planner_;
   Plan current_;  // As the planner made it.
   std::map<Window, std::shared_ptr<const Plan>> plans_;
-  std::vector<std::unique_ptr<pipeline::DataPlane>> planes_;
-  std::map<std::pair<uint32_t, Window>, std::unique_ptr<pipeline::Snapshot>> snapshots_;
-  std::map<Window, std::vector<pipeline::Focus>> focus_;
-  std::map<std::string, std::shared_ptr<const dataflow::Hints>> hints_;
+  std::vector<std::unique_ptr<emulator::DataPlane>> planes_;
+  std::map<std::pair<uint32_t, Window>, std::unique_ptr<emulator::Snapshot>> snapshots_;
+  std::map<Window, std::vector<program::Focus>> focus_;
+  std::map<std::string, std::shared_ptr<const fetch::Hints>> hints_;
 };
 
 // Removes ever shorter runs of one of the trial's lists, as long as it still fails.

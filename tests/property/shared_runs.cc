@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <array>
 
-#include "dataflow/assemble.h"
-#include "dataflow/parts.h"
+#include "fetch/assemble.h"
+#include "fetch/parts.h"
 
 namespace needlepoint::property {
 namespace {
 
-using dataflow::QueryRun;
-using dataflow::RunSetup;
+using fetch::QueryRun;
+using fetch::RunSetup;
 
 constexpr int kMostTurns = 200;
 constexpr size_t kMostRows = 1'000'000;
@@ -18,9 +18,9 @@ constexpr size_t kMostRows = 1'000'000;
 class SharingPair {
  public:
   // The second has no hints, so it asks other questions than the first.
-  SharingPair(RunSetup setup, const dataflow::SnapshotAt& snapshot_at, int64_t& overheard)
+  SharingPair(RunSetup setup, const fetch::SnapshotAt& snapshot_at, int64_t& overheard)
       : snapshot_at_(snapshot_at), overheard_(overheard), window_(setup.window) {
-    for (const dataflow::Leaf& leaf : setup.layouts[0].query->leaves) {
+    for (const bounds::Leaf& leaf : setup.layouts[0].query->leaves) {
       if (leaf.threshold && leaf.lag == 0) view_ = leaf.view;
     }
     runs_[0] = QueryRun::Create(setup);
@@ -28,9 +28,9 @@ class SharingPair {
     runs_[1] = QueryRun::Create(setup);
   }
 
-  dataflow::Conclusion Run(int64_t budget, Dice& dice) {
+  fetch::Conclusion Run(int64_t budget, Dice& dice) {
     for (int turn = 0; turn < kMostTurns && runs_[0]->Wanted(budget) > 0; ++turn) {
-      std::array<dataflow::Round, 2> rounds;
+      std::array<fetch::Round, 2> rounds;
       const bool at_once = dice.Percent(20);
       const size_t next = dice.Between(0, 1);
       for (size_t i = 0; i < 2; ++i) {
@@ -46,11 +46,11 @@ class SharingPair {
   }
 
  private:
-  void Ask(size_t asker, uint32_t s, const std::vector<pipeline::Ask>& asks) {
-    for (const pipeline::Ask& ask : asks) {
-      pipeline::Snapshot* snapshot = snapshot_at_(s, ask.window);
+  void Ask(size_t asker, uint32_t s, const std::vector<program::Ask>& asks) {
+    for (const program::Ask& ask : asks) {
+      emulator::Snapshot* snapshot = snapshot_at_(s, ask.window);
       if (snapshot == nullptr) return runs_[asker]->GiveUp(s);
-      std::vector<pipeline::Section> sections;
+      std::vector<program::Section> sections;
       if (auto section = snapshot->Answer(ask)) sections.push_back(*std::move(section));
       runs_[asker]->Absorb(s, {ask}, sections);
       if (ask.view != view_ || ask.window != window_) continue;
@@ -59,7 +59,7 @@ class SharingPair {
     }
   }
 
-  const dataflow::SnapshotAt& snapshot_at_;
+  const fetch::SnapshotAt& snapshot_at_;
   int64_t& overheard_;
   const Window window_;
   std::optional<uint64_t> view_;
@@ -68,21 +68,20 @@ class SharingPair {
 
 }  // namespace
 
-dataflow::Outcome RunShared(const RunSetup& setup, const dataflow::SnapshotAt& snapshot_at,
-                            int64_t budget, size_t parts, Dice& dice, int64_t& overheard) {
+fetch::Outcome RunShared(const RunSetup& setup, const fetch::SnapshotAt& snapshot_at,
+                         int64_t budget, size_t parts, Dice& dice, int64_t& overheard) {
   const std::vector<double> weights(QueryRun::Create(setup)->SliceCount());
-  std::vector<dataflow::Findings> findings;
-  std::shared_ptr<const dataflow::Hints> hints;
-  for (const pipeline::Slices slices :
-       dataflow::DivideSlices(pipeline::kAllSlices, weights, parts)) {
+  std::vector<fetch::Findings> findings;
+  std::shared_ptr<const fetch::Hints> hints;
+  for (const program::Slices slices : fetch::DivideSlices(program::kAllSlices, weights, parts)) {
     RunSetup part = setup;
     part.slices = slices;
-    if (slices == pipeline::kAllSlices) part.last_place = 0;
-    dataflow::Conclusion conclusion = SharingPair(part, snapshot_at, overheard).Run(budget, dice);
+    if (slices == program::kAllSlices) part.last_place = 0;
+    fetch::Conclusion conclusion = SharingPair(part, snapshot_at, overheard).Run(budget, dice);
     findings.push_back(std::move(conclusion.findings));
     hints = std::move(conclusion.hints);
   }
-  dataflow::Outcome outcome = dataflow::Assemble(setup, findings, kMostRows);
+  fetch::Outcome outcome = fetch::Assemble(setup, findings, kMostRows);
   outcome.hints = std::move(hints);
   outcome.usage.tuples = 0;  // They keep to no budget.
   return outcome;

@@ -1,7 +1,7 @@
 // Runs that share their reads, as the parts of several queries on one stream node do.
 #pragma once
 
-#include "dataflow/local_run.h"
+#include "fetch/local_run.h"
 #include "property/random_traffic.h"
 
 namespace needlepoint::property {
@@ -9,8 +9,7 @@ namespace needlepoint::property {
 // Answers the query twice, in up to `parts` parts. The two runs of a part get random grants, and
 // take in each other's answers about the leading view. Mostly they take turns, but sometimes both
 // ask at once. Gives the result of one of them, and counts in `overheard` what it did not ask for.
-dataflow::Outcome RunShared(const dataflow::RunSetup& setup,
-                            const dataflow::SnapshotAt& snapshot_at, int64_t budget, size_t parts,
-                            Dice& dice, int64_t& overheard);
+fetch::Outcome RunShared(const fetch::RunSetup& setup, const fetch::SnapshotAt& snapshot_at,
+                         int64_t budget, size_t parts, Dice& dice, int64_t& overheard);
 
 }  // namespace needlepoint::property

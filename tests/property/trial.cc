@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "pipeline/key.h"
+#include "program/key.h"
 #include "property/random_query.h"
 #include "query/result.h"
 
@@ -223,24 +223,24 @@ Trial SkippingTrial(uint64_t seed) {
   return trial;
 }
 
-void Subdivide(pipeline::Program& program, Dice& dice) {
+void Subdivide(program::Program& program, Dice& dice) {
   for (uint32_t t = 0; t < program.tables.size(); ++t) {
-    pipeline::Table& table = program.tables[t];
-    const std::optional<uint32_t> key = pipeline::RoutedKey(table);
+    program::Table& table = program.tables[t];
+    const std::optional<uint32_t> key = program::RoutedKey(table);
     for (int cut = 0; cut < 6 && key && table.zoom_levels.empty(); ++cut) {
       const Prefix host = Host(dice.Magnitude(100), dice.Percent(25));
-      const pipeline::Operand& operand = table.keys[*key];
+      const program::Operand& operand = table.keys[*key];
       const Prefix inner = host.Truncated(
           static_cast<int>(dice.Between(0, host.v6 ? operand.v6_bits : operand.v4_bits)));
-      const uint32_t outer = pipeline::Router(table.routes).RegionOf(inner);
-      if (outer == pipeline::kNoRegion ||
-          std::ranges::count(table.routes, inner, &pipeline::Route::prefix) > 0)
+      const uint32_t outer = program::Router(table.routes).RegionOf(inner);
+      if (outer == program::kNoRegion ||
+          std::ranges::count(table.routes, inner, &program::Route::prefix) > 0)
         continue;
       const auto added = static_cast<uint32_t>(table.regions.size());
       table.regions.push_back(
           {.cells = 8, .pins = 2, .cache_slots = std::min(table.regions[outer].cache_slots, 8U)});
       table.routes.push_back({inner, added});
-      for (pipeline::View& view : program.views) {
+      for (program::View& view : program.views) {
         if (view.table == t && std::ranges::count(view.regions, outer) > 0)
           view.regions.push_back(added);
       }
@@ -248,15 +248,15 @@ void Subdivide(pipeline::Program& program, Dice& dice) {
   }
 }
 
-void Squeeze(pipeline::Program& program, Dice& dice) {
-  for (pipeline::Table& table : program.tables) {
-    for (pipeline::Region& region : table.regions) {
+void Squeeze(program::Program& program, Dice& dice) {
+  for (program::Table& table : program.tables) {
+    for (program::Region& region : table.regions) {
       const auto cut = [&](uint32_t& size, int64_t least, int64_t most) {
         if (dice.Percent(70)) size = std::min<int64_t>(size, least + dice.Magnitude(most));
       };
       cut(region.spill_quota, 0, 300);
       if (table.zoom_levels.empty()) cut(region.cells, 1, 60);
-      if (table.kind != pipeline::TableKind::kDistinct) continue;
+      if (table.kind != program::TableKind::kDistinct) continue;
       cut(region.cache_slots, 1, 60);
       if (dice.Percent(25)) region.sample_shift = dice.Between(1, 2);
       if (dice.Percent(25)) region.thinning = dice.Pick({2, 4});

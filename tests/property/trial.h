@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "pipeline/program.h"
+#include "program/program.h"
 #include "property/random_traffic.h"
 
 namespace needlepoint::property {
@@ -64,10 +64,10 @@ Trial SkippingTrial(uint64_t seed);
 Trial SharedTrial(uint64_t seed);
 
 // Cuts more regions out of the tables that can have several, inside the routes of others.
-void Subdivide(pipeline::Program& program, Dice& dice);
+void Subdivide(program::Program& program, Dice& dice);
 
 // Regions that a planner would hardly choose, but that readers must still bound.
-void Squeeze(pipeline::Program& program, Dice& dice);
+void Squeeze(program::Program& program, Dice& dice);
 
 // For a person who is looking into a failure.
 std::string Describe(const Trial& trial);

@@ -1,47 +1,0 @@
-# With 1,000 switches and 320 stream nodes, results name healthy switches (open)
-
-**Found by** [a run on many machines](delivery-time.md#320-stream-nodes): 23% exact, 6 results late, and switches named in every window.
-
-**Reproduced** on virtual time, with 16 nodes, 1,000 switches, and a queue on each switch's link in which pulls expire.
-
-| one pull from every node takes the link | exact, of 192 | pulls for each node, switch and window | runs, for 224 results |
-|---|---|---|---|
-| 0.4 s | 192 | 1.1 | 224 |
-| 0.8 s | 192 | 1.5 | 236 |
-| 0.9 s | 28 | 3.9 | 352 |
-| 1.4 s | 14 | 2.5 | 417 |
-
-**Cause.** It is a collapse. A node whose pulls are at the back of the queues hears nothing for 0.6 s, and takes itself for cut off. It probes,
-its successors run its queries too, and the queues grow. The guess had been that expired pulls were sent again; that is the smaller part.
-
-| tried | exact at 0.9 s | at 1.1 s |
-|---|---|---|
-| nothing | 28 | 18 |
-| no sweep of probes over switches that already owe an answer, or were heard since | 28 | 20 |
-| that, and a slow probe's answer allows no more probes | 28 | 18 |
-| no sweeps at all | 28 | 18 |
-| pulls live 1.5 s, not 0.8 s | 192 | 36 |
-| pulls live 2.5 s, with the fewer probes | 192 | 42 |
-
-None was kept. A longer life moves the edge by a tenth of a second, and makes every restarted node wait as much longer for its budget.
-The rest needs a node to tell a slow link from a cut one, which would slow every failover, or fewer nodes that ask each switch.
-
-**A second attempt** used the report with only a clock, which a real switch sends for an expired pull, as proof of a slow link. The rig was made to send it too.
-
-| tried, with 400 switches; exact of about 200 | 0.9 s | 1.1 s | 1.5 s |
-|---|---|---|---|
-| nothing | 47 | 27 | 24 |
-| ask again at once on that report | 32 | 27 | 24 |
-| that, and no probes for two windows after it | 208 | 27 | 24 |
-| that, 4 vain probes at a time and not 32, no sweep of links that owe an answer, and each node begins its probes at another switch | 208 | 107 | 44 |
-| that, a wait of 2 s for stragglers after the report, and no debt for a pull whose run has ended | 208 | 208 | 24 |
-
-With 50 switches, even the last row collapses at 1.1 s. Nodes at the front of the queues see no expiry, so they still take over from those at the back.
-Five changes to how a node detects failures, for 0.3 s more, were not kept. One finding stands: all nodes probe the same first switches, whose links clog first.
-
-**What this does not show.** No result was late here: the late ones probably came from stream nodes that were short of CPU, two to a host.
-One machine cannot run 1,320 processes in real time, nor saturate separate hosts' networks.
-
-A switch that is short of CPU is another matter. Once it is over a window behind it skips packets, and results must name it.
-
-**Test.** `CongestionTest.KnownBugResultsAreExactWhileARoundTakesHalfAWindow`, expected to fail.

@@ -1,18 +1,0 @@
-# A surge degraded a query that it misses
-
-**Found by** the simulator, seed 4864.
-
-**How it showed.** With no fault, a query on ACKs was degraded in the first window of a SYN surge, and exact without the surge.
-It was never short of tuples, so the first guess, the scheduler, was wrong.
-
-**Cause.** The plan had no training, so the query had next to no quota of its own. Two thirds of its table's spills lay in the switch's pool, of which the
-flooded tables had taken most.
-
-**Fix.** A table whose usual spills are unknown, as without training or on a small network, keeps its whole pool and stays out of the switch's.
-It costs such a table the spills that it could have borrowed.
-
-**Tests.** `Simulation.AFloodLeavesATableThatItMissesItsSpills`, which is the seed, and `DivideSpills.ATableWhoseUsualSpillsAreUnknown...`.
-
-**Still open** for trained plans of large networks: what a table borrows from the switch's pool, a flood can take first. The result is marked, and pins make
-the next one exact. Without that pool, [a sixth fewer](switch-spill-pool.md) of Kestrel's quiet counts had whole spills, and there was no time to measure
-the full surge. `SpillPool.KnownBugAFloodInOneTableCostsAnotherNoSpills` is expected to fail.

@@ -1,0 +1,366 @@
+#include "allocate/candidates.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "allocate/coarse_forms.h"
+#include "allocate/tuple_prices.h"
+#include "allocate/zooms.h"
+#include "base/wire.h"
+#include "program/key.h"
+#include "split/lineage.h"
+#include "split/split.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+using program::TableKind;
+
+constexpr double kDrift = 0.3;       // The deviation of the logarithm of a key's rate.
+constexpr double kLumpPackets = 50;  // The size of the flow that a typical packet is part of.
+constexpr double kChanceWorthAPin = 0.001;
+constexpr double kCutoffShare = 0.85;  // Of the threshold, as runs divide it among the switches.
+constexpr double kHotShare = 0.1;
+constexpr int64_t kAnonymousBelow = 4'096;  // A higher threshold is sampled.
+constexpr double kAnonymousBelowPerSwitch = 20;
+constexpr uint8_t kAnonymousCountBits = 16;
+constexpr uint8_t kSampledCountBits = 20;  // Far more than any sampled threshold.
+constexpr size_t kCommonElements = 32;
+constexpr int64_t kThresholdPerCommonElement = 3;
+// A leader that spills costs more than one that does not, so it must be this much more selective.
+constexpr double kDistinctHandicap = 2;
+
+struct Method {
+  split::Depth depth = split::Depth::kAggregates;
+  int zoom_step_bits = 0;  // 0 counts whole keys.
+};
+
+std::vector<Method> MethodsOf(Strategy strategy) {
+  switch (strategy) {
+    case Strategy::kNeedlepoint:
+      return {{}, {split::Depth::kFilters}};
+    case Strategy::kAllStream:
+      return {{split::Depth::kNothing}};
+    case Strategy::kFilterOnly:
+    case Strategy::kSampling:
+      return {{split::Depth::kFilters}};
+    case Strategy::kNoRefinement:
+      return {{}};
+    case Strategy::kFixedRefinement:
+      return {{.zoom_step_bits = 8}};
+    case Strategy::kSonata:
+      return {{.zoom_step_bits = 8},
+              {.zoom_step_bits = 4},
+              {.zoom_step_bits = 12},
+              {},
+              {split::Depth::kFilters}};
+  }
+  return {};
+}
+
+struct Leader {
+  uint32_t leaf = 0;
+  uint8_t measure = 0;
+  int64_t threshold = 0;  // To size for.
+  std::optional<int64_t> bound;
+  double cost = 0;
+};
+
+// For `top`, the threshold is whatever the last row has.
+int64_t RankedValue(const Profile& profile, int64_t rank) {
+  if (std::ssize(profile.heaviest) < rank || rank < 1) return 1;
+  return std::max<int64_t>(1, std::llround(profile.heaviest[rank - 1].value));
+}
+
+std::optional<Leader> AsLeader(const split::Split& split, uint32_t leaf, uint8_t measure,
+                               const Training& training) {
+  const split::Source& source = split.sources[leaf];
+  if (source.shape.measures[measure].fold > query::Fold::kSum) return std::nullopt;
+  Leader leader{
+      .leaf = leaf, .measure = measure, .bound = bounds::QuietBound(split.query, leaf, measure)};
+  const split::MeasureUse use = split::TraceMeasure(split.query, leaf, measure);
+  if (!leader.bound && !use.top) return std::nullopt;
+
+  const std::shared_ptr<const Profile> profile = training.ProfileOf(source, measure);
+  leader.threshold = leader.bound.value_or(0);
+  if (use.top) leader.threshold = std::max(leader.threshold, RankedValue(*profile, *use.top));
+  // A threshold of 0 only says that a key must be there, which nearly always holds.
+  const double selectivity = leader.threshold > 0 ? static_cast<double>(leader.threshold) : 1e-9;
+  leader.cost = (profile->volume + 1) / selectivity;
+  if (source.shape.kind == TableKind::kDistinct) leader.cost *= kDistinctHandicap;
+  return leader;
+}
+
+std::optional<Leader> ChooseLeader(const split::Split& split, const Training& training) {
+  std::optional<Leader> best;
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    const bounds::Leaf& leaf = split.query.leaves[i];
+    if (leaf.kind == TableKind::kMirror || leaf.bag) continue;
+    const size_t measures = std::min<size_t>(split.sources[i].shape.measures.size(), UINT8_MAX);
+    for (size_t measure = 0; measure < measures; ++measure) {
+      const std::optional<Leader> leader = AsLeader(split, i, measure, training);
+      if (leader && (!best || leader->cost < best->cost)) best = leader;
+    }
+  }
+  return best;
+}
+
+// Takes a key's value in a window to be log-normal: it drifts, and it comes in whole flows.
+double ChanceOfPassing(const Profile::HeavyKey& key, double threshold) {
+  const double variance = kDrift * kDrift + std::log1p(kLumpPackets / key.packets);
+  const double distance = std::log(threshold / key.value) + variance / 2;
+  return std::erfc(distance / std::sqrt(2 * variance)) / 2;
+}
+
+plan::Load LoadOf(const plan::Tap& tap, const Training& training, const Network& network) {
+  const std::shared_ptr<const Profile> profile = training.ProfileOf(tap.source, tap.measure);
+  const auto keys_in = [&](double share) {
+    return std::min(profile->keys * std::pow(share, profile->key_growth), profile->packets * share);
+  };
+  plan::Load load{.packets = profile->packets,
+                  .volume = profile->volume,
+                  .keys = profile->keys,
+                  .busiest_share = profile->busiest_share,
+                  .busiest_keys = keys_in(profile->busiest_share),
+                  .key_sightings = keys_in(1 / network.Switches()) * network.Switches(),
+                  .hot = profile->table_share > kHotShare,
+                  .small = network.IsSmall(training.busiest_switch_packets())};
+  if (tap.role != plan::Role::kLeader) return load;
+  const auto threshold = static_cast<double>(tap.threshold);
+  const double packets_per_flow = PacketsPerSighting(tap.source.shape);
+  load.listed = profile->SightingsOver(kCutoffShare * threshold / network.Switches());
+  double rank = 0;
+  for (const Profile::HeavyKey& heavy : profile->heaviest) {
+    if (heavy.value <= 0) break;
+    const double chance = ChanceOfPassing(heavy, threshold);
+    ++rank;
+    if (heavy.value * kPinReach > threshold || chance > kChanceWorthAPin) load.heavy_keys = rank;
+    load.rows += chance;
+    const double packets = heavy.packets * std::max(1.0, threshold / heavy.value);
+    load.row_sightings += chance * Sightings(packets / packets_per_flow, network);
+  }
+  if (load.rows < 1) load.rows = 0;
+  return load;
+}
+
+// Where a query only asks whether a distinct count passes, the table may count less.
+void TrimForVerdicts(plan::Tap& tap, const Training& training, const Network& network) {
+  if (tap.source.shape.kind != TableKind::kDistinct || tap.role != plan::Role::kLeader ||
+      tap.exact_counts || network.IsBaseline())
+    return;
+  if (network.config.levers.sampled_distinct) tap.source.shape.measures[0].bits = kSampledCountBits;
+  if (network.IsSmall(training.busiest_switch_packets())) return;
+  program::Table& shape = tap.source.shape;
+  if (tap.threshold >= kThresholdPerCommonElement * int64_t{kCommonElements}) {
+    shape.common_elements = training.CommonElements(shape, kCommonElements);
+  }
+  // With a low threshold over very many keys, a cell that is in doubt has few enough spills to
+  // fetch, and those name its keys.
+  const bool low =
+      tap.threshold < kAnonymousBelow &&
+      static_cast<double>(tap.threshold) < kAnonymousBelowPerSwitch * network.Switches();
+  shape.anonymous = low && split::OnlyOpens(shape) && shape.common_elements.empty();
+  if (shape.anonymous) shape.measures[0].bits = kAnonymousCountBits;
+}
+
+void ChooseFollowers(split::Split& split, uint32_t leader, const Training& training) {
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    const split::Source& source = split.sources[i];
+    bounds::Leaf& leaf = split.query.leaves[i];
+    if (i == leader || leaf.kind == TableKind::kMirror || leaf.bag) continue;
+    // A small table of other keys is exact from the start if it is read whole.
+    if (source.shape.keys != split.sources[leader].shape.keys &&
+        source.shape.kind == TableKind::kReduce && !training.empty() &&
+        training.ProfileOf(source, 0)->keys <= plan::kFewKeys) {
+      continue;
+    }
+    leaf.follows = split::TraceKeys(split.query, leader, i);
+  }
+}
+
+double CountOrigins(const bounds::Leaf& leaf, const Topology& topology) {
+  if (leaf.origins.empty()) return 1;
+  return static_cast<double>(leaf.origins[0] == Field::kSwitch ? topology.switches.size()
+                                                               : topology.sites.size());
+}
+
+// Leaves that differ only in lag read one tap. Returns each leaf's.
+std::vector<size_t> MakeTaps(const split::Split& split, const std::optional<Leader>& leader,
+                             std::vector<plan::Tap>& taps) {
+  std::vector<size_t> tap_of;
+  std::map<std::string, size_t> known;
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    const split::Source& source = split.sources[i];
+    const auto [entry, added] = known.try_emplace(wire::Encode(source), taps.size());
+    tap_of.push_back(entry->second);
+    if (added) taps.push_back({.source = source});
+    if (split.query.leaves[i].follows) taps[tap_of.back()].role = plan::Role::kFollower;
+  }
+  if (leader) {
+    plan::Tap& tap = taps[tap_of[leader->leaf]];
+    tap.role = plan::Role::kLeader;
+    tap.measure = leader->measure;
+    tap.threshold = leader->threshold;
+  }
+  for (uint32_t i = 0; i < split.sources.size(); ++i) {
+    plan::Tap& tap = taps[tap_of[i]];
+    if (tap.source.shape.kind != TableKind::kDistinct) continue;
+    const split::MeasureUse use = split::TraceMeasure(split.query, i, 0);
+    tap.exact_counts |= use.exact;
+    if (tap.role == plan::Role::kFollower) tap.threshold = use.lowest_literal.value_or(0);
+    if (tap.role == plan::Role::kLeader && i != leader->leaf && use.lowest_literal) {
+      tap.threshold = std::min(tap.threshold, *use.lowest_literal);
+    }
+  }
+  return tap_of;
+}
+
+void PriceZooms(plan::PlannedQuery& planned, const Training& training, const Network& network) {
+  const plan::Tap* leader = LeaderOf(planned);
+  if (leader == nullptr || leader->source.shape.zoom_levels.empty()) return;
+  const Zooms zooms = FindZooms(*leader, training, network);
+  for (plan::Tap& tap : planned.taps) {
+    tap.load.heavy_keys = static_cast<double>(zooms.prefixes.size());
+    tap.load.row_sightings = zooms.cell_sightings;
+  }
+}
+
+const bounds::Following& FollowingOf(const plan::PlannedQuery& query, const plan::Tap& follower) {
+  return *std::ranges::find_if(query.split.leaves, [&](const bounds::Leaf& leaf) {
+            return leaf.tap == follower.id && leaf.follows;
+          })->follows;
+}
+
+// Fills in the split, the taps and their sizes.
+plan::PlannedQuery Propose(plan::PlannedQuery planned, const query::Query& query, Method method,
+                           const Training& training, const Network& network) {
+  split::Split split = split::SplitAt(method.depth, query, network.topology);
+  split.query.ceilings = bounds::Ceilings::For(network.config.window_length);
+  const std::optional<Leader> leader = ChooseLeader(split, training);
+  if (leader) ChooseFollowers(split, leader->leaf, training);
+  planned.taps.clear();
+  const std::vector<size_t> tap_of = MakeTaps(split, leader, planned.taps);
+  for (size_t i = 0; i < tap_of.size(); ++i) {
+    planned.taps[tap_of[i]].origins = CountOrigins(split.query.leaves[i], network.topology);
+  }
+  for (plan::Tap& tap : planned.taps) {
+    TrimForVerdicts(tap, training, network);
+    tap.load = LoadOf(tap, training, network);
+    const auto has_leaders_keys = [&] {
+      return tap.source.shape.keys == split.sources[leader->leaf].shape.keys;
+    };
+    if (method.zoom_step_bits > 0 && tap.role != plan::Role::kWhole && has_leaders_keys()) {
+      AddZoomLevels(tap.source, method.zoom_step_bits);
+    }
+    tap.id = wire::Fingerprint(query.name, tap.source, plan::SharingClass(tap));
+    // A running tap keeps its id as switches join, when the same source may mean other packets.
+    if (TestsOrigin(tap.source)) tap.id = Mix(tap.id, network.topology.switches.size());
+  }
+  PriceZooms(planned, training, network);
+
+  planned.split = std::move(split.query);
+  for (size_t i = 0; i < tap_of.size(); ++i)
+    planned.split.leaves[i].tap = planned.taps[tap_of[i]].id;
+  if (leader && leader->bound) {
+    planned.split.leaves[leader->leaf].threshold = {leader->measure, *leader->bound};
+  }
+  Size(planned, network);
+  for (plan::Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
+  return planned;
+}
+
+bool SameButForMatch(split::Source one, const split::Source& other) {
+  one.shape.match = other.shape.match;
+  return wire::Encode(one) == wire::Encode(other);
+}
+
+}  // namespace
+
+plan::PlannedQuery BestCandidate(const query::Query& query, const Training& training,
+                                 const Network& network) {
+  plan::PlannedQuery best = Propose(
+      {.name = query.name, .text = query.text, .labels = query.labels, .meaning = MeaningOf(query)},
+      query, MethodsOf(network.config.strategy).front(), training, network);
+  best.trained_tuples = best.reservation;
+  return best;
+}
+
+std::vector<plan::PlannedQuery> AllCandidates(const query::Query& query,
+                                              const plan::PlannedQuery& best,
+                                              const Training& training, const Network& network) {
+  std::vector<plan::PlannedQuery> candidates = {best};
+  for (const int64_t divisor : {kMostNeedDivisor / 4, kMostNeedDivisor}) {
+    if (!network.IsBaseline()) candidates.push_back(WithLessRoom(best, divisor, network));
+  }
+  const std::vector<Method> methods = MethodsOf(network.config.strategy);
+  for (size_t i = 1; i < methods.size(); ++i) {
+    candidates.push_back(Propose(best, query, methods[i], training, network));
+  }
+  if (network.IsBaseline()) {
+    std::ranges::stable_sort(candidates, {}, &plan::PlannedQuery::expected_tuples);
+  } else {
+    std::vector<plan::PlannedQuery> coarser = CoarserForms(best, network);
+    std::move(coarser.begin() + 1, coarser.end(), std::back_inserter(candidates));
+  }
+  return candidates;
+}
+
+void CountAs(plan::PlannedQuery form, bool alone, plan::PlannedQuery& running) {
+  std::map<uint64_t, uint64_t> ids;
+  for (size_t i = 0; i < running.taps.size(); ++i) {
+    plan::Tap& tap = running.taps[i];
+    plan::Tap& fresh = form.taps[i];
+    if (tap.role != fresh.role || plan::SharingClass(tap) != plan::SharingClass(fresh) ||
+        !SameButForMatch(tap.source, fresh.source)) {
+      fresh.late = tap.late;
+      fresh.first = tap.first;
+      tap = fresh;
+    } else {
+      const bool same = tap.source.shape.match == fresh.source.shape.match;
+      if (!same && !(alone && TestsOrigin(tap.source))) tap.id = fresh.id;
+      tap.source = fresh.source;
+      tap.origins = fresh.origins;
+    }
+    ids[fresh.id] = tap.id;
+  }
+  running.split = std::move(form.split);
+  for (bounds::Leaf& leaf : running.split.leaves) leaf.tap = ids.at(leaf.tap);
+}
+
+void Seed(program::View& view, const plan::PlannedQuery& query, const plan::Tap& tap,
+          size_t max_pins, const Training& training, const Network& network) {
+  if (view.pin_quota == 0) return;
+  // Every key of a whole leaf matters, and two busy ones in a cell would overrun its spills.
+  const bool whole = tap.role == plan::Role::kWhole;
+  const plan::Tap& leader = whole ? tap : *LeaderOf(query);
+  if (!tap.source.shape.zoom_levels.empty()) {
+    view.first_zooms = FindZooms(leader, training, network).prefixes;
+    view.first_zooms.resize(std::min<size_t>(view.first_zooms.size(), view.pin_quota));
+    return;
+  }
+  const size_t count =
+      std::min<size_t>({whole ? max_pins : static_cast<size_t>(leader.load.heavy_keys), max_pins,
+                        view.pin_quota - view.pooled_pins});
+  const std::shared_ptr<const Profile> profile = training.ProfileOf(leader.source, leader.measure);
+  std::set<program::Key> known;
+  for (size_t i = 0; i < std::min(count, profile->heaviest.size()); ++i) {
+    std::optional<program::Key> key = profile->heaviest[i].key;
+    if (tap.role == plan::Role::kFollower) {
+      key = program::ConvertKey(leader.source.shape.keys, *key, tap.source.shape.keys,
+                                FollowingOf(query, tap).keys);
+    }
+    if (key && known.insert(*key).second) view.first_pins.push_back(*std::move(key));
+  }
+}
+
+bool TestsOrigin(const split::Source& source) {
+  return std::ranges::any_of(source.shape.match | std::views::join, [](const program::Test& test) {
+    return Info(test.field).storage == Storage::kOrigin;
+  });
+}
+
+uint64_t MeaningOf(const query::Query& query) { return wire::Fingerprint(query.steps); }
+
+}  // namespace needlepoint::allocate

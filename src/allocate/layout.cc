@@ -1,0 +1,375 @@
+#include "allocate/layout.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "allocate/candidates.h"
+#include "allocate/close_hosts.h"
+#include "allocate/sharing.h"
+#include "allocate/spill_quotas.h"
+#include "allocate/surge_room.h"
+#include "base/wire.h"
+#include "program/limits.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+using program::Program;
+using program::Region;
+using program::Table;
+
+constexpr int64_t kFewestRegionCells = 4;
+constexpr double kGreatWant = 4'096;  // Cells, pins or cache slots.
+constexpr int kSignificantBits = 3;
+constexpr double kPinPriority = 16;  // A pin does far more for exactness than a cell does.
+constexpr double kSurgePriority = 8;
+constexpr double kCloseCachePriority = 8;
+constexpr uint8_t kDeepestCutForDenseSamples = 12;
+constexpr uint8_t kShallowestFirstCut = 4;
+constexpr int64_t kSlackDivisor = 16;  // Late queries leave this part of a stage's tables free.
+constexpr double kRoundingError = 1e-6;
+constexpr double kBusySwitchLoad = 2;  // Times the mean.
+
+constexpr int64_t kLateSpillsDivisor = 50;  // Late queries may need this part of the spills.
+constexpr int64_t kMostSteadySpills = 4'096;
+constexpr int64_t kMostSteadyCollisions = 512;
+
+// A cache with this part of its want lets few repeats through, and the smallest this many times the
+// pairs.
+constexpr double kTightCacheShare = 0.25;
+constexpr double kMostLeak = 3;
+
+// Whole spills make a key exact before it is pinned. That matters most where rows come and go.
+constexpr double kWorthWithRows = 8;
+constexpr double kWorthIfKept = 1'000;
+constexpr double kWorthToFollower = 0.25;
+
+double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 * cut); }
+
+// How far a tap gets from its need towards its want, from 0 to 1.
+double Satisfaction(const plan::Tap& tap, int64_t plan::Room::*part, double spare) {
+  // Each repeat that a cache lets through lifts an upper bound. A hot table has the most repeats,
+  // and they matter near the threshold.
+  const bool close = tap.role == plan::Role::kLeader && tap.load.hot && tap.load.rows > 0;
+  if (part == &plan::Room::cache_slots && close) spare *= kCloseCachePriority;
+  if (part == &plan::Room::pins) spare *= kPinPriority;
+  // Modest wants are cut last, so that a few great ones cannot take everything from the rest.
+  const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
+  const double kept = static_cast<double>(tap.kept.*part - tap.need.*part) / lack;
+  return std::clamp(kept, std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack))), 1.0);
+}
+
+double Granted(const plan::Tap& tap, const Atom::Reader& reader, int64_t plan::Room::*part,
+               double spare) {
+  const double need = reader.share * static_cast<double>(tap.need.*part);
+  const double want = reader.spare_share * static_cast<double>(tap.want.*part);
+  return std::lerp(need, std::max(need, want), Satisfaction(tap, part, spare));
+}
+
+// Rounds up coarsely, so that a small change of plan leaves most regions as they are.
+uint32_t Quantize(double amount) {
+  const auto whole = static_cast<uint32_t>(std::ceil(amount));
+  const uint32_t step = std::max(1U, std::bit_floor(whole) >> kSignificantBits);
+  return (whole + step - 1) / step * step;
+}
+
+uint32_t PinQuota(const plan::Tap& tap, double spare) {
+  return static_cast<uint32_t>(Granted(tap, {}, &plan::Room::pins, spare));
+}
+
+// Of the room that the tap wants for a surge.
+double SurgeShare(const plan::Tap& tap, double priority, double spare) {
+  return std::min(1.0, priority * std::max(spare, tap.kept_spare));
+}
+
+// The pins that a table has beyond its readers' own: for its share of a surge's victims.
+uint32_t PooledPins(const SharedTable& shared, double spare, const Network& network) {
+  double pins = 0;
+  for (const plan::Tap* tap : shared.taps) {
+    pins = std::max(pins, SurgeShare(*tap, kPinPriority, spare) * SurgePins(*tap, network));
+  }
+  double nets = 0;
+  for (const Atom& atom : shared.atoms) nets += atom.net_share;
+  // A narrow scope can get well over its share by chance.
+  return Quantize(std::sqrt(nets) * pins);
+}
+
+// Calls `visit` with each tap that has demands on the atom, and the atom's shares of them.
+void ForEachReader(const SharedTable& shared, const Atom& atom, uint8_t cut, const Network& network,
+                   const auto& visit) {
+  for (const Atom::Reader& reader : atom.readers) visit(*shared.taps[reader.tap], reader);
+  if (!atom.close_for) return;
+  const bool dense = cut <= kDeepestCutForDenseSamples;
+  visit(ForCloseHost(*shared.taps[*atom.close_for], dense, network), Atom::Reader{});
+}
+
+// The most demanding reader decides everything but pins, of which each has its own.
+Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const Network& network) {
+  const double spare = SpareShare(cut);
+  const Table& shape = shared.taps.front()->source.shape;
+  Region region{.sample_shift = program::kMaxSampleShift, .thinning = ~0U};
+  const auto for_surge = [&](const plan::Tap& tap, double amount) {
+    return Quantize(SurgeShare(tap, kSurgePriority, spare) * atom.net_share * amount);
+  };
+  ForEachReader(shared, atom, cut, network, [&](const plan::Tap& tap, const Atom::Reader& reader) {
+    region.cells =
+        std::max(region.cells, Quantize(Granted(tap, reader, &plan::Room::cells, spare)));
+    region.cells = std::max(region.cells, for_surge(tap, SurgeCells(tap, network)));
+    region.cache_slots = std::max({region.cache_slots,
+                                   Quantize(Granted(tap, reader, &plan::Room::cache_slots, spare)),
+                                   for_surge(tap, SurgeCacheSlots(tap, network))});
+    region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
+    region.thinning = std::min(region.thinning, tap.thinning);
+    if (shape.zoom_levels.empty()) {
+      region.pins += static_cast<uint32_t>(std::ceil(reader.share * PinQuota(tap, spare)));
+    }
+  });
+  region.cells = shape.keys.empty() ? 1 : std::max<uint32_t>(region.cells, kFewestRegionCells);
+  return region;
+}
+
+// How many times a pair is spilled, given how far the cache was cut. Measured spills include that.
+double LeakOf(const plan::Tap& tap, double spare) {
+  if (tap.want.cache_slots == 0 || split::OnlyOpens(tap.source.shape) || tap.load.IsLive())
+    return 1;
+  const double kept =
+      Granted(tap, {}, &plan::Room::cache_slots, spare) / static_cast<double>(tap.want.cache_slots);
+  return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
+}
+
+double WorthOfSpills(const plan::Tap& tap) {
+  if (tap.kept.spills > 0 && tap.load.rows > 0) return kWorthIfKept;
+  if (tap.load.struggled || tap.load.rows > 0) return kWorthWithRows;
+  return tap.role == plan::Role::kFollower ? kWorthToFollower : 1;
+}
+
+SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
+                    const Network& network) {
+  const bool reduces = shared.taps.front()->source.shape.kind == program::TableKind::kReduce;
+  SpillClaim claim{.all_or_nothing = reduces, .worth = kRoundingError, .late = shared.late};
+  claim.inherited = true;
+  // All readers of a count estimate the same collisions, and the narrowest knows them best.
+  double narrowest = 0;
+  for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
+  ForEachReader(shared, atom, cut, network, [&](const plan::Tap& tap, const Atom::Reader& reader) {
+    const double leak = LeakOf(tap, SpareShare(cut));
+    const auto part = [](int64_t spills, double share) {
+      return std::llround(share * static_cast<double>(spills));
+    };
+    const double away =
+        std::min(1.0, kBusySwitchLoad / network.Switches() / tap.load.busiest_share);
+    claim.need =
+        std::max<int64_t>(claim.need, part(tap.need.spills, reader.share) + tap.need.burst);
+    const int64_t spills = reduces && reader.share < narrowest ? 0 : tap.want.spills;
+    claim.usual = std::max<int64_t>(claim.usual, part(spills, leak * reader.share * away));
+    claim.peak =
+        std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
+    claim.inherited &= tap.need.spills <= tap.inherited_spills;
+    claim.measured |= tap.load.struggled;
+    claim.guessed |= tap.load.small;
+    // A query with rows reads spills in most windows, and a surge can empty its table's pool.
+    if (tap.load.rows > 0 && (tap.role == plan::Role::kFollower) != reduces) {
+      const int64_t most = reduces ? kMostSteadyCollisions : kMostSteadySpills;
+      claim.steady =
+          std::max<int64_t>(claim.steady, part(std::min(tap.want.spills, most), reader.share));
+    }
+    if (!shared.late)
+      claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
+    // A wide query needs each of its many regions less than a narrow one needs its few.
+    claim.worth += std::sqrt(reader.share) * WorthOfSpills(tap);
+    if (tap.load.small || tap.role == plan::Role::kWhole) claim.all_or_nothing = false;
+  });
+  return claim;
+}
+
+// Keeps within the rate of mirrors, and within the agent's memory for them.
+absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut,
+                            const Network& network, Program& program) {
+  const Config& config = network.config;
+  std::vector<std::vector<SpillClaim>> claims;
+  int64_t late_needs = 0;
+  for (const SharedTable& table : shared) {
+    std::vector<SpillClaim>& of_table = claims.emplace_back();
+    for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, cut, network));
+    for (const SpillClaim& claim : of_table) late_needs += claim.late ? claim.need : 0;
+  }
+  const int64_t memory = config.limits.agent_memory_bytes / program::kSnapshotsHeld -
+                         UsableRegisterBits(config.limits) / program::kBanks / 8;
+  int64_t budget = program::SpillsPerWindow(config.limits, config.window_length);
+  if (late_needs > budget / kLateSpillsDivisor && cut < kDeepestCut)
+    return OverLimit("mirrors_per_second is used up");
+  if (!network.IsBaseline()) NP_RETURN_IF_ERROR(LimitMirrors(claims, memory, program));
+  for (;; budget = budget / 4 * 3) {
+    DivideSpills(claims, budget, program);
+    if (program::MostSpillBytes(program) <= memory || budget == 0) return absl::OkStatus();
+  }
+}
+
+Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network& network) {
+  Program program;
+  for (const SharedTable& from : shared) {
+    Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
+    table.route_field = from.taps.front()->source.scope_field;
+    table.pin_bitmaps =
+        std::ranges::all_of(from.taps, [](const plan::Tap* tap) { return HasPinBitmaps(*tap); });
+    for (const plan::Tap* tap : from.taps) {
+      const double skips =
+          SurgeShare(*tap, kPinPriority, SpareShare(cut)) * SurgeSkips(*tap, network);
+      table.skip_entries = std::max(table.skip_entries, Quantize(skips));
+    }
+    for (const Atom& atom : from.atoms) {
+      for (const Prefix& route : atom.routes) {
+        table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});
+      }
+      Region& region = table.regions.emplace_back(RegionFor(from, atom, cut, network));
+      // Where it thins, only pinned keys would use the cache.
+      if (table.pin_bitmaps && region.thinning > 1) region.cache_slots = 0;
+    }
+    if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, SpareShare(cut), network);
+  }
+  return program;
+}
+
+// A tap keeps its id when a switch joins that its match must take in.
+uint64_t IdOfCounts(const plan::Tap& tap) {
+  return TestsOrigin(tap.source) ? wire::Fingerprint(tap.id, tap.source) : tap.id;
+}
+
+// Two versions of a query can have the same tap, and then read one view.
+void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& program) {
+  absl::flat_hash_map<uint64_t, size_t> by_tap;
+  for (uint32_t t = 0; t < shared.size(); ++t) {
+    for (uint32_t r = 0; r < shared[t].atoms.size(); ++r) {
+      const Region& region = program.tables[t].regions[r];
+      const uint64_t content = wire::Fingerprint(shared[t].atoms[r].routes, region.cells,
+                                                 region.sample_shift, region.thinning);
+      for (const Atom::Reader& reader : shared[t].atoms[r].readers) {
+        const plan::Tap& tap = *shared[t].taps[reader.tap];
+        const auto [entry, added] = by_tap.try_emplace(tap.id, program.views.size());
+        if (added) program.views.push_back({.id = IdOfCounts(tap), .tap = tap.id, .table = t});
+        program::View& view = program.views[entry->second];
+        view.pin_quota = std::max(view.pin_quota, PinQuota(tap, SpareShare(cut)));
+        if (!view.regions.empty() && view.regions.back() == r) continue;
+        view.regions.push_back(r);
+        view.id = Mix(view.id, content);
+      }
+    }
+  }
+  for (program::View& view : program.views) {
+    const Table& table = program.tables[view.table];
+    if (view.pin_quota == 0 || !table.zoom_levels.empty()) continue;
+    uint32_t pins = 0;
+    for (const Region& region : table.regions) pins += region.pins;
+    view.pooled_pins = pins - std::min(pins, view.pin_quota);
+    view.pin_quota += view.pooled_pins;
+  }
+}
+
+// What a tap wants without measurements is only a guess.
+bool KeepsAll(const plan::Tap& tap, const Margin& margin) {
+  return tap.first && !tap.load.small && margin.GivesSpareRoom();
+}
+
+absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t cut,
+                                const Network& network, Margin margin) {
+  const Config& config = network.config;
+  Program program = Build(shared, cut, network);
+  if (cut < kDeepestCut &&
+      RegisterBitsOf(program, config.limits) > UsableRegisterBits(config.limits)) {
+    return OverLimit("register_bits_per_stage is used up");
+  }
+  NP_RETURN_IF_ERROR(SetSpillQuotas(shared, cut, network, program));
+  AddViews(shared, cut, program);
+  NP_RETURN_IF_ERROR(program::Place(program, config.limits));
+  NP_RETURN_IF_ERROR(program::Check(program, config.limits, config.window_length));
+  const bool keeps_all = std::ranges::any_of(shared, [&](const SharedTable& table) {
+    return std::ranges::any_of(table.taps,
+                               [&](const plan::Tap* tap) { return KeepsAll(*tap, margin); });
+  });
+  NP_RETURN_IF_ERROR(margin.Check(program, keeps_all ? SpareShare(cut) : 0));
+  return program;
+}
+
+// Notes what the tap has with that share of spare room, so that later plans leave it that.
+void KeepRegisters(double spare, plan::Tap& tap) {
+  for (const auto part : {&plan::Room::cells, &plan::Room::pins, &plan::Room::cache_slots})
+    tap.kept.*part = static_cast<int64_t>(Granted(tap, {}, part, spare) + kRoundingError);
+  tap.kept_spare = std::max(tap.kept_spare, spare);
+}
+
+void KeepSpills(const program::View& view, const Table& table, plan::Tap& tap) {
+  const auto draws = [&](uint32_t region) { return table.regions[region].pool_draw > 0; };
+  if (!std::ranges::all_of(view.regions, draws)) {
+    tap.kept.spills = 0;
+  } else if (tap.kept.spills == 0 && tap.want.spills <= kPoolParts * table.spill_pool) {
+    tap.kept.spills = tap.want.spills;
+  }
+}
+
+void Adopt(Program program, uint8_t cut, const Margin& margin, plan::Plan& plan) {
+  absl::flat_hash_map<uint64_t, const program::View*> views;
+  for (const program::View& view : program.views) views[view.tap] = &view;
+  for (plan::PlannedQuery& query : plan.queries) {
+    for (bounds::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap)->id;
+    for (plan::Tap& tap : query.taps) {
+      const program::View& view = *views.at(tap.id);
+      const uint8_t lent_under = tap.first ? kShallowestFirstCut : kShallowestKeptCut;
+      KeepRegisters(SpareShare(KeepsAll(tap, margin) ? cut : std::max(lent_under, cut)), tap);
+      KeepSpills(view, program.tables[view.table], tap);
+    }
+  }
+  program.secret = plan.program.secret;
+  plan.program = std::move(program);
+  plan.spare_cut = cut;
+}
+
+}  // namespace
+
+absl::Status LayOut(plan::Plan& plan, const Training& training, const Network& network,
+                    Margin margin) {
+  const std::vector<SharedTable> shared = Share(plan.queries, training, network);
+  for (uint8_t cut = plan.spare_cut;; ++cut) {
+    absl::StatusOr<Program> program =
+        Attempt(shared, cut, network, cut < kDeepestCut ? margin : Margin{});
+    if (program.ok()) {
+      Adopt(*std::move(program), cut, margin, plan);
+      return absl::OkStatus();
+    }
+    if (cut >= kDeepestCut) return program.status();
+  }
+}
+
+absl::Status CheckRoom(const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+                       const Training& training, const Network& network, Margin margin) {
+  return Attempt(Share(queries, training, network), cut, network, margin).status();
+}
+
+absl::Status CheckLeftoverRoom(const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+                               const Training& training, const Network& network, Margin margin) {
+  const std::vector<SharedTable> shared = Share(queries, training, network);
+  NP_RETURN_IF_ERROR(Attempt(shared, cut, network, margin).status());
+  Network smaller = network;
+  int64_t& tables = smaller.config.limits.tables_per_stage;
+  tables -= tables / kSlackDivisor;
+  return Attempt(shared, kDeepestCut, smaller, {}).status();
+}
+
+void KeepShare(plan::PlannedQuery& revised) {
+  for (plan::Tap& tap : revised.taps) KeepRegisters(tap.kept_spare, tap);
+}
+
+bool KeepLess(plan::PlannedQuery& query) {
+  bool less = false;
+  for (plan::Tap& tap : query.taps) {
+    if (tap.kept_spare <= SpareShare(kShallowestKeptCut) + kRoundingError) continue;
+    tap.kept = {.spills = tap.kept.spills};
+    KeepRegisters(std::exchange(tap.kept_spare, 0) * SpareShare(1), tap);
+    less = true;
+  }
+  return less;
+}
+
+}  // namespace needlepoint::allocate

@@ -1,0 +1,185 @@
+// What later queries may and may not take from those that are running.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "allocate/test_cluster.h"
+#include "split/test_inputs.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+constexpr int kWindows = 8;
+
+std::shared_ptr<const traffic::Scenario> Storm() {
+  return Must(traffic::Scenario::Parse(fmt::format(R"(
+    windows = {}
+    training_windows = 1
+    [network]
+    switches = 12
+    sites = 4
+    packets_per_second = 300_000
+    rare_packets_per_second = 100
+    destinations = 400_000
+    sources = 2_000_000
+    customers = 12
+    nested_customers = 1
+    [queries]
+    count = 64
+    network_wide = 16
+    [attacks]
+    per_minute = 6
+    [switch]
+    register_bits_per_stage = 1_200_000
+    mirrors_per_second = 100_000
+    [stream]
+    nodes = 8
+    budget = 16_000)",
+                                                   kWindows),
+                                       "storm.toml"));
+}
+
+// Each wants a table of its own, and much of the registers, the spills or the budget.
+std::vector<query::Query> GreedyQueries() {
+  constexpr std::array kSteps = {
+      "reduce n = count() by ip.src | filter n > 200",
+      "reduce bytes = sum(ip.len) by ip.src, ip.dst | top 30 by bytes",
+      "distinct ip.dst, ip.src | reduce n = count() by ip.dst | filter n > 100",
+      "reduce n = count() by ip.dst", "filter icmp.type == 8"};
+  std::vector<query::Query> queries;
+  for (size_t i = 0; i < 50; ++i) {
+    queries.push_back(query::CompileBody(
+        fmt::format("packets | filter frame.len > {} | {}", 60 + i, kSteps[i % 5]),
+        fmt::format("greedy_{}", i)));
+  }
+  return queries;
+}
+
+struct Record {
+  std::map<std::string, int> inexact;
+  int64_t tuples = 0;
+};
+
+Record RunRest(TestCluster& cluster) {
+  Record record;
+  for (int window = 1; window < kWindows; ++window) {
+    for (const auto& [query, outcome] : cluster.RunWindow()) {
+      if (query->name.starts_with("greedy_")) continue;
+      record.inexact[query->name] += outcome.usage.exact ? 0 : 1;
+      record.tuples += outcome.usage.tuples;
+    }
+  }
+  return record;
+}
+
+TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
+  const auto storm = Storm();
+  const auto start = [&] {
+    return TestCluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
+                       Must(query::Compile({storm->Queries()})));
+  };
+  TestCluster twin = start();
+  TestCluster crowded = start();
+  twin.RunWindow();
+  crowded.RunWindow();
+  const plan::Plan before = crowded.latest_plan();
+  const std::vector<Verdict> verdicts = crowded.Add(GreedyQueries());
+  for (const auto kind :
+       {Verdict::Kind::kAdmitted, Verdict::Kind::kCoarse, Verdict::Kind::kRefused})
+    EXPECT_GT(std::ranges::count(verdicts, kind, &Verdict::kind), 0) << static_cast<int>(kind);
+  for (size_t i = 0; i < before.queries.size(); ++i)
+    EXPECT_EQ(crowded.latest_plan().queries[i].reservation, before.queries[i].reservation);
+
+  const Record alone = RunRest(twin);
+  const Record beside = RunRest(crowded);
+  for (const auto& [name, inexact] : beside.inexact)
+    EXPECT_LE(inexact, alone.inexact.at(name)) << name;
+  EXPECT_LE(beside.tuples, alone.tuples * 3 / 2);
+}
+
+// What the views of the queries that are not late have in the switches.
+std::map<uint64_t, std::array<int64_t, 4>> RoomByTap(const plan::Plan& plan) {
+  std::map<uint64_t, std::array<int64_t, 4>> rooms;
+  for (const plan::PlannedQuery& query : plan.queries) {
+    if (query.IsLate()) continue;
+    for (const plan::Tap& tap : query.taps) {
+      const auto view = std::ranges::find(plan.program.views, tap.id, &program::View::tap);
+      const program::Table& table = plan.program.tables[view->table];
+      int64_t cache_slots = 0;
+      for (const uint32_t region : view->regions) cache_slots += table.regions[region].cache_slots;
+      rooms[tap.id] = {CellsOf(table, *view), view->pin_quota, cache_slots, table.skip_entries};
+    }
+  }
+  return rooms;
+}
+
+TEST(Newcomers, ThoseThatComeToAFullClusterTakeNoRoomFromRunningQueries) {
+  const auto storm = Storm();
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
+                      Must(query::Compile({storm->Queries()})));
+  int late = 0;
+  for (const query::Query& query : GreedyQueries()) {
+    const auto before = RoomByTap(cluster.latest_plan());
+    const Verdict verdict = cluster.Add({query}).at(0);
+    if (verdict.kind == Verdict::Kind::kAdmitted) continue;
+    late += verdict.kind == Verdict::Kind::kCoarse ? 1 : 0;
+    EXPECT_EQ(RoomByTap(cluster.latest_plan()), before) << query.name;
+  }
+  EXPECT_GT(late, 0);
+}
+
+int64_t TapsThatLoseCellsToGreedyQueries(TestCluster& cluster) {
+  cluster.RunWindow();
+  const auto cells_by_tap = [&] {
+    const program::Program& program = cluster.latest_plan().program;
+    std::map<uint64_t, uint32_t> cells;
+    for (const program::View& view : program.views)
+      cells[view.tap] = CellsOf(program.tables[view.table], view);
+    return cells;
+  };
+  const auto before = cells_by_tap();
+  cluster.Add(GreedyQueries());
+  const auto after = cells_by_tap();
+  const auto has_fewer = [&](const auto& tap) { return after.at(tap.first) < tap.second; };
+  return std::ranges::count_if(before, has_fewer);
+}
+
+TEST(Newcomers, ThoseThatMirrorPayloadsLeaveACountItsSpills) {
+  const auto calm = split::SmallScenario(300'000, 4);
+  const query::Query running = query::CompileBody(
+      "packets | distinct ip.dst, ip.src | reduce k = count() by ip.src | filter k > 5", "q");
+  TestCluster cluster(calm->config(), calm->traffic(), calm->SampleTraining(1'000'000), {running});
+  ASSERT_TRUE(cluster.RunWindow().at(0).outcome.usage.exact);
+  std::vector<query::Query> newcomers;
+  for (const char* service :
+       {"udp.length > 0", "tcp.dstport == 80", "tcp.srcport == 80", "udp.dstport == 443"}) {
+    newcomers.push_back(query::CompileBody(
+        fmt::format(R"(packets | filter {} and payload contains "wget" | distinct ip.src)",
+                    service),
+        fmt::format("new_{}", newcomers.size())));
+  }
+  for (const Verdict& verdict : cluster.Add(newcomers)) {
+    EXPECT_NE(verdict.kind, Verdict::Kind::kRefused) << verdict.why;
+  }
+  for (int window = 1; window < 4; ++window) {
+    for (const auto& [query, outcome] : cluster.RunWindow()) {
+      EXPECT_TRUE(query->name != "q" || outcome.usage.exact) << window;
+    }
+  }
+}
+
+TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
+  const auto storm = Storm();
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000),
+                      Must(query::Compile({storm->Queries()})));
+  EXPECT_EQ(TapsThatLoseCellsToGreedyQueries(cluster), 0);
+}
+
+TEST(Newcomers, KnownBugTheyTakeNoCellsFromQueriesThatWereAddedBeforeThem) {
+  const auto storm = Storm();
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000), {});
+  cluster.Add(Must(query::Compile({storm->Queries()})));
+  EXPECT_EQ(TapsThatLoseCellsToGreedyQueries(cluster), 0);
+}
+
+}  // namespace
+}  // namespace needlepoint::allocate

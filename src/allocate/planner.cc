@@ -1,0 +1,169 @@
+#include "allocate/trained_planner.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "allocate/admission.h"
+#include "allocate/budget.h"
+#include "allocate/candidates.h"
+#include "allocate/chooser.h"
+#include "allocate/for_each.h"
+#include "allocate/layout.h"
+#include "allocate/replanner.h"
+#include "allocate/reservations.h"
+#include "allocate/resume.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+constexpr size_t kFirstPinsPerPlan = 120'000;
+constexpr size_t kFirstPinsPerMeanShare = 16;  // What the largest views may take of those.
+
+// How many of the first changes add queries of different names.
+size_t LeadingAdditions(std::span<const Change> changes) {
+  absl::flat_hash_set<std::string_view> names;
+  for (const Change& change : changes) {
+    if (!change.query || !names.insert(change.name).second) break;
+  }
+  return names.size();
+}
+
+class NetworkPlanner : public TrainedPlanner {
+ public:
+  NetworkPlanner(Network network, const Training& training, UsageLog& log)
+      : network_(std::move(network)),
+        training_(training),
+        chooser_(training_, network_),
+        replanner_(training_, network_),
+        log_(log) {}
+
+  Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
+    Decision decision{.plan = {.from = from, .program = {.secret = secret}}};
+    std::vector<plan::PlannedQuery>& running = decision.plan.queries;
+    std::vector<Candidates> candidates(queries.size());
+    ForEach(queries.size(), [&](size_t i) {
+      plan::PlannedQuery& best =
+          candidates[i].emplace_back(BestCandidate(queries[i], training_, network_));
+      best.first_window = from;
+      best.owner = kNoOwner;
+    });
+
+    for (const Candidates& one : candidates) running.push_back(one.front());
+    std::vector<Choice> choices(queries.size(), {.candidate = 0});
+    if (network_.config.strategy == Strategy::kSonata ||
+        !chooser_.Fits(running, 0, kDeepestCut).ok()) {
+      ForEach(queries.size(), [&](size_t i) {
+        candidates[i] = AllCandidates(queries[i], candidates[i].front(), training_, network_);
+      });
+      running.clear();
+      choices = chooser_.AddMany(candidates, running);
+    }
+    std::ranges::transform(candidates, choices, std::back_inserter(decision.verdicts), VerdictOn);
+    const std::vector<std::string> whys = ReserveFirst(running, network_);
+    for (size_t i = 0; i < running.size(); ++i) {
+      if (!running[i].fallback) continue;
+      NoteFallback(running[i], whys[i],
+                   *std::ranges::find(decision.verdicts, running[i].name, &Verdict::name));
+    }
+    for (plan::PlannedQuery& query : running) {
+      for (plan::Tap& tap : query.taps) tap.first = true;
+    }
+    Finish(decision.plan, Margin::Use::kSpareRoom);
+    return decision;
+  }
+
+  absl::StatusOr<plan::Plan> Resume(plan::Plan former) override {
+    NP_ASSIGN_OR_RETURN(plan::Plan plan, ResumePlan(std::move(former), training_, network_));
+    AssignOwners(plan.queries, network_.config);
+    SeedViews({}, plan);
+    return plan;
+  }
+
+  Decision Admit(const plan::Plan& current, const std::vector<Change>& changes,
+                 Window from) override {
+    Decision decision{.plan = current};
+    plan::Plan& plan = decision.plan;
+    plan.from = from;
+    std::erase_if(plan.queries,
+                  [&](const plan::PlannedQuery& old) { return old.last_window < from; });
+    for (std::span<const Change> rest = changes; !rest.empty();) {
+      const size_t additions = LeadingAdditions(rest);
+      const auto adds = [](const Change& change) { return change.query.has_value(); };
+      const size_t removals = std::ranges::find_if(rest, adds) - rest.begin();
+      if (additions > 0) {
+        AddQueries(rest.first(additions), training_, network_, decision);
+      } else {
+        RemoveQueries(rest.first(removals), decision);
+      }
+      rest = rest.subspan(additions + removals);
+      if (additions > 0 && !rest.empty() && !rest.front().query)
+        Finish(plan, Margin::Use::kNewcomers);
+    }
+    Finish(plan, Margin::Use::kNewcomers);
+    Log("admitted", plan);
+    return decision;
+  }
+
+  std::optional<plan::Plan> Replan(const plan::Plan& current) override {
+    std::optional<plan::Plan> plan = replanner_.Improve(current, log_.Of(current));
+    if (plan) SeedViews(current.program.views, *plan);
+    if (plan) Log("replanned", *plan);
+    return plan;
+  }
+
+ private:
+  void Log(std::string_view what, const plan::Plan& plan) const {
+    spdlog::debug("{}: {} queries, {} late; cut {}; {} tuples left to reserve", what,
+                  plan.queries.size(),
+                  std::ranges::count_if(plan.queries, &plan::PlannedQuery::IsLate), plan.spare_cut,
+                  TuplesToReserve(plan.queries, network_.config));
+  }
+
+  // Placement is a heuristic, so it can fail after a removal. The program that is in place then
+  // stays, as it serves all that is left. It cannot fail right after an addition that fitted.
+  void Finish(plan::Plan& plan, Margin::Use use) const {
+    AssignOwners(plan.queries, network_.config);
+    const std::vector<program::View> before = plan.program.views;
+    const Margin margin(use, plan, network_);
+    if (LayOut(plan, training_, network_, margin).ok()) SeedViews(before, plan);
+  }
+
+  void SeedViews(const std::vector<program::View>& before, plan::Plan& plan) const {
+    absl::flat_hash_map<uint64_t, const program::View*> old_views;
+    for (const program::View& view : before) old_views[view.tap] = &view;
+    absl::flat_hash_map<uint64_t, std::pair<const plan::PlannedQuery*, const plan::Tap*>> taps;
+    for (const plan::PlannedQuery& query : plan.queries) {
+      for (const plan::Tap& tap : query.taps) taps[tap.id] = {&query, &tap};
+    }
+    for (program::View& view : plan.program.views) {
+      if (const auto old = old_views.find(view.tap); old != old_views.end()) {
+        view.first_pins = old->second->first_pins;
+        view.first_zooms = old->second->first_zooms;
+      }
+      if (!view.first_pins.empty() || !view.first_zooms.empty()) continue;
+      const auto [query, tap] = taps.at(view.tap);
+      const size_t mean_share = kFirstPinsPerPlan / taps.size();
+      Seed(view, *query, *tap,
+           mean_share * (split::IsNetworkWide(tap->source) ? kFirstPinsPerMeanShare : 1), training_,
+           network_);
+    }
+  }
+
+  const Network network_;
+  const Training& training_;
+  const Chooser chooser_;
+  Replanner replanner_;
+  UsageLog& log_;
+};
+
+}  // namespace
+
+std::unique_ptr<TrainedPlanner> TrainedPlanner::Create(Network network, const Training& training,
+                                                       UsageLog& log) {
+  return std::make_unique<NetworkPlanner>(std::move(network), training, log);
+}
+
+}  // namespace needlepoint::allocate

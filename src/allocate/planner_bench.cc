@@ -1,0 +1,106 @@
+// Plans a scenario's queries, and prints how long that took and what the plan takes of a switch.
+// Usage: planner_bench SCENARIO [CONFIG_TEXT [QUERY_TO_EXPLAIN]]
+#include <chrono>
+
+#include "allocate/planner.h"
+#include "base/compress.h"
+#include "base/wire.h"
+#include "program/limits.h"
+#include "traffic/scenario.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+template <typename Work>
+auto Timed(std::string_view what, Work work) {
+  const auto start = std::chrono::steady_clock::now();
+  auto result = work();
+  const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;
+  fmt::print("{}: {:.3f} s\n", what, took.count());
+  return result;
+}
+
+void PrintTables(const plan::Plan& plan, const SwitchLimits& limits) {
+  fmt::print("views regions arrays   cells    pins   cache  spills    pool    kbit  table\n");
+  for (uint32_t t = 0; t < plan.program.tables.size(); ++t) {
+    const program::Table& table = plan.program.tables[t];
+    program::Region sum{.cells = 0};
+    for (const program::Region& region : table.regions) {
+      sum.cells += region.cells;
+      sum.pins += region.pins;
+      sum.cache_slots += region.cache_slots;
+      sum.spill_quota += region.spill_quota;
+    }
+    const auto view = std::ranges::find(plan.program.views, t, &program::View::table);
+    const auto reader = std::ranges::find_if(plan.queries, [&](const plan::PlannedQuery& query) {
+      return std::ranges::count(query.taps, view->tap, &plan::Tap::id) > 0;
+    });
+    fmt::print("{:5} {:7} {:6} {:7} {:7} {:7} {:7} {:7} {:7}  {}\n",
+               std::ranges::count(plan.program.views, t, &program::View::table),
+               table.regions.size(), program::ArraysOf(table, limits).size(), sum.cells, sum.pins,
+               sum.cache_slots, sum.spill_quota, table.spill_pool,
+               program::PricesOf(table, limits).Of(sum) / 1000, reader->name);
+  }
+}
+
+void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
+  const plan::Plan& plan = decision.plan;
+  std::map<Verdict::Kind, int> verdicts;
+  for (const Verdict& verdict : decision.verdicts) {
+    if (++verdicts[verdict.kind] <= 5 && !verdict.why.empty()) {
+      fmt::print("{}: {}\n", verdict.name, verdict.why);
+    }
+  }
+  std::map<std::string, int64_t> by_kind;
+  int64_t reserved = 0;
+  int64_t expected = 0;
+  for (const plan::PlannedQuery& query : plan.queries) {
+    if (query.labels.contains("kind")) by_kind[query.labels.at("kind")] += query.reservation;
+    reserved += query.reservation;
+    expected += query.expected_tuples;
+  }
+  for (const auto& [kind, tuples] : by_kind)
+    fmt::print("{:9} tuples reserved for {}\n", tuples, kind);
+  const program::ProgramUsage usage = program::UsageOf(plan.program, limits);
+  int64_t units = 0;
+  for (const program::StageUsage& stage : usage.stages) units += stage.units;
+  fmt::print("{} whole, {} coarse, {} refused; {} tuples reserved, {} expected\n",
+             verdicts[Verdict::Kind::kAdmitted], verdicts[Verdict::Kind::kCoarse],
+             verdicts[Verdict::Kind::kRefused], reserved, expected);
+  fmt::print("cut {}, {} units, {} bank bytes, {} spills, {} metadata bits, {} plan bytes\n",
+             plan.spare_cut, units, usage.bank_bytes, usage.spills, usage.metadata_bits,
+             Compress(wire::Encode(plan)).size());
+}
+
+absl::Status Run(const std::vector<std::string>& args) {
+  if (args.empty()) return BadInput("usage: planner_bench SCENARIO [CONFIG_TEXT [QUERY]]");
+  NP_ASSIGN_OR_RETURN(const auto scenario, traffic::Scenario::Load(args[0]));
+  NP_ASSIGN_OR_RETURN(const Config config,
+                      ParseConfig(args.size() > 1 ? args[1] : "", "config", scenario->config()));
+  NP_ASSIGN_OR_RETURN(const auto queries, query::Compile({scenario->Queries()}));
+  TrafficSample sample = scenario->SampleTraining(kMaxTrainingPackets);
+  const auto planner = Timed("create", [&] {
+    return Planner::Create(config, scenario->traffic().topology, std::move(sample));
+  });
+  const Decision decision = Timed("start", [&] { return planner->Start(queries, 0, 1); });
+  query::Query another = queries.back();
+  another.name += "_again";
+  Timed("admit", [&] { return planner->Admit(decision.plan, {{another.name, another}}, 2); });
+  PrintTables(decision.plan, config.limits);
+  PrintTotals(decision, config.limits);
+  for (const plan::PlannedQuery& query : decision.plan.queries) {
+    if (args.size() > 2 && query.name.starts_with(args[2])) {
+      fmt::print("{}", planner->Explain(decision.plan, query));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+}  // namespace needlepoint::allocate
+
+int main(int argc, char** argv) {
+  const absl::Status status = needlepoint::allocate::Run({argv + 1, argv + argc});
+  if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());
+  return status.ok() ? 0 : 1;
+}

@@ -1,0 +1,56 @@
+// Improves a plan from live usage and freed room, without changing what any query computes.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "allocate/margin.h"
+#include "allocate/resizing.h"
+#include "allocate/training.h"
+
+namespace needlepoint::allocate {
+
+// Thread-safe.
+class Replanner {
+ public:
+  Replanner(const Training& training, const Network& network);
+
+  // `histories` has one for each query. The new plan's views have no first pins yet.
+  std::optional<plan::Plan> Improve(const plan::Plan& current,
+                                    const std::vector<History>& histories);
+
+ private:
+  struct Revised {
+    size_t index;  // In the plan.
+    Revision revision;
+  };
+
+  std::vector<Revised> FindRevisions(const plan::Plan& plan,
+                                     const std::vector<History>& histories) const;
+  bool NoteSurge(const plan::Plan& plan, const std::vector<Revised>& revisions, Window now);
+  static void SortByGrowth(plan::Room plan::Tap::*room, const plan::Plan& plan,
+                           std::vector<Revised>& revisions);
+  static std::vector<Revised> WithShares(std::vector<Revised> revisions, size_t count = SIZE_MAX);
+  bool HasRoom(const plan::Plan& plan, const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+               Margin::Use use = Margin::Use::kGrowth) const;
+  bool Fit(const plan::Plan& plan, const std::vector<Revised>& revisions) const;
+  void MakeRoomForFirst(plan::Plan& plan, std::vector<Revised>& revisions) const;
+  void KeepHarmless(const plan::Plan& plan, uint8_t cut, std::vector<Revised>& revisions,
+                    Margin::Use use = Margin::Use::kGrowth) const;
+  void LimitLate(const plan::Plan& plan, std::vector<Revised>& revisions) const;
+  std::optional<plan::Plan> WithRevisions(const plan::Plan& current,
+                                          const std::vector<Revised>& revisions, bool calm) const;
+  static std::vector<plan::PlannedQuery> Grown(const plan::Plan& plan,
+                                               const std::vector<Revised>& revisions, size_t count);
+  bool ApplyRooms(std::vector<Revised> revisions, plan::Plan& plan) const;
+  void ApplyReservations(std::vector<Revised> revisions, plan::Plan& plan) const;
+  bool Refine(plan::Plan& plan) const;
+
+  const Training& training_;
+  const Network& network_;
+  const Network with_headroom_;
+  std::atomic<uint64_t> last_roster_ = 0;   // A hash of the queries that room was last sought for.
+  std::atomic<Window> surge_end_ = kNever;  // When the last is no longer taken for one.
+};
+
+}  // namespace needlepoint::allocate

@@ -1,0 +1,238 @@
+// Plans for the members that a plan names, which may differ from those of the cluster file.
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <mutex>
+
+#include "allocate/budget.h"
+#include "allocate/candidates.h"
+#include "allocate/explain.h"
+#include "allocate/layout.h"
+#include "allocate/trained_planner.h"
+#include "base/wire.h"
+#include "query/compile.h"
+#include "split/split.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+// The rest of planning numbers the serving stream nodes from 0, with no gaps.
+void OwnersToRanks(plan::Plan& plan) {
+  const std::vector<uint32_t> ids = plan.members.StreamsIn(kNever);
+  for (plan::PlannedQuery& query : plan.queries) {
+    const auto found = std::ranges::find(ids, query.owner);
+    query.owner = found == ids.end() ? kNoOwner : found - ids.begin();
+  }
+}
+
+void OwnersToIds(plan::Plan& plan) {
+  const std::vector<uint32_t> ids = plan.members.StreamsIn(kNever);
+  for (plan::PlannedQuery& query : plan.queries) query.owner = ids.at(query.owner);
+}
+
+// Frees enough queries of the fullest nodes for empty ones to get their share.
+void ReleaseSurplus(std::vector<plan::PlannedQuery>& queries, size_t nodes) {
+  std::map<std::string, uint32_t> owners;
+  for (const plan::PlannedQuery& query : queries) owners[query.name] = query.owner;
+  const size_t share = (owners.size() + nodes - 1) / nodes;
+  std::map<uint32_t, size_t> kept;
+  for (auto& [name, owner] : owners) {
+    if (++kept[owner] > share) owner = kNoOwner;
+  }
+  for (plan::PlannedQuery& query : queries) query.owner = owners[query.name];
+}
+
+// A smaller cluster cannot keep every promise, so all reservations shrink alike.
+void FitReservations(std::vector<plan::PlannedQuery>& queries, const Config& config) {
+  double reserved = 0;
+  for (const plan::PlannedQuery& query : queries)
+    reserved += static_cast<double>(query.reservation);
+  const auto room = static_cast<double>(CapacityOf(config).served);
+  if (reserved <= room) return;
+  for (plan::PlannedQuery& query : queries) {
+    query.reservation =
+        static_cast<int64_t>(static_cast<double>(query.reservation) * room / reserved);
+  }
+}
+
+// With more nodes, a reservation that lacks some expected tuples may grow as the budget has.
+void RestoreReservations(std::vector<plan::PlannedQuery>& queries, double growth) {
+  for (plan::PlannedQuery& query : queries) {
+    if (query.fallback) continue;
+    const int64_t most = std::llround(static_cast<double>(query.reservation) * growth);
+    query.reservation = std::max(query.reservation, std::min(most, query.expected_tuples));
+  }
+}
+
+bool SplitsAlike(const query::Query& query, const Topology& one, const Topology& other) {
+  return std::ranges::all_of(std::array{split::Depth::kFilters, split::Depth::kAggregates},
+                             [&](split::Depth depth) {
+                               return wire::Encode(split::SplitAt(depth, query, one)) ==
+                                      wire::Encode(split::SplitAt(depth, query, other));
+                             });
+}
+
+// Whether one can take over from the other, even between a window and its `previous`.
+bool RunsAlike(const plan::PlannedQuery& one, const plan::PlannedQuery& other) {
+  const auto levels = [](const plan::Tap& tap) { return tap.source.shape.zoom_levels; };
+  return one.coarseness == other.coarseness &&
+         wire::Encode(one.split.steps) == wire::Encode(other.split.steps) &&
+         std::ranges::equal(one.taps, other.taps, {}, levels, levels);
+}
+
+class ResizablePlanner : public Planner {
+ public:
+  ResizablePlanner(const Config& config, const Topology& topology, TrafficSample sample)
+      : config_(config),
+        listed_(plan::FirstMembers(topology, config.stream_nodes)),
+        training_(std::move(sample), config.window_length) {}
+
+  Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
+    return StartWith(listed_, queries, from, secret);
+  }
+
+  Decision StartWith(const plan::Members& members, const std::vector<query::Query>& queries,
+                     Window from, uint64_t secret) override {
+    Decision decision = For(members, kNever)->Start(queries, from, secret);
+    decision.plan.members = members;
+    OwnersToIds(decision.plan);
+    return decision;
+  }
+
+  Decision Admit(const plan::Plan& current, const std::vector<Change>& changes,
+                 Window from) override {
+    const std::optional<plan::Plan> ranked = Ranked(current);
+    Decision decision =
+        For(current.members, from)->Admit(ranked ? *ranked : current, changes, from);
+    OwnersToIds(decision.plan);
+    return decision;
+  }
+
+  absl::StatusOr<plan::Plan> ChangeMembers(plan::Plan plan, plan::Members members,
+                                           Window from) override {
+    const plan::Members before = std::exchange(plan.members, std::move(members));
+    const Network network = NetworkOf(plan.members);
+    std::erase_if(plan.queries,
+                  [from](const plan::PlannedQuery& old) { return old.last_window < from; });
+    plan.drains = plan::DrainsFrom(plan::DrainsFrom(plan.drains, before, from), plan.members, from);
+    if (plan.members.switches.size() != before.switches.size()) {
+      NP_RETURN_IF_ERROR(MatchAgain(plan, before.topology, network));
+    }
+    const size_t nodes = network.config.stream_nodes;
+    if (nodes > before.StreamsIn(kNever).size()) ReleaseSurplus(plan.queries, nodes);
+    if (nodes < before.StreamsIn(kNever).size()) FitReservations(plan.queries, network.config);
+    if (const double growth = Served(plan.members, from) / Served(before, from); growth > 1)
+      RestoreReservations(plan.queries, growth);
+    return Admit(plan, {}, from).plan;
+  }
+
+  absl::StatusOr<plan::Plan> Resume(plan::Plan former) override {
+    OwnersToRanks(former);
+    const std::shared_ptr<TrainedPlanner> planner = For(former.members, former.from);
+    NP_ASSIGN_OR_RETURN(plan::Plan plan, planner->Resume(std::move(former)));
+    OwnersToIds(plan);
+    return plan;
+  }
+
+  void Observe(const std::string& name, int64_t version, Window window,
+               const fetch::Usage& usage) override {
+    if (Adapts(config_)) log_.Add(name, version, window, usage);
+  }
+
+  std::optional<plan::Plan> Replan(const plan::Plan& current) override {
+    if (!Adapts(config_)) return std::nullopt;
+    const std::optional<plan::Plan> ranked = Ranked(current);
+    std::optional<plan::Plan> plan =
+        For(current.members, current.from)->Replan(ranked ? *ranked : current);
+    if (plan) OwnersToIds(*plan);
+    return plan;
+  }
+
+  std::string Explain(const plan::Plan& plan, const plan::PlannedQuery& query) override {
+    return Describe(plan, query, NetworkOf(plan.members));
+  }
+
+ private:
+  // The baselines plan once, from training.
+  static bool Adapts(const Config& config) {
+    return config.levers.replan && config.strategy == Strategy::kNeedlepoint;
+  }
+
+  // None if ranks and ids are the same, which spares a copy.
+  static std::optional<plan::Plan> Ranked(const plan::Plan& plan) {
+    if (std::ranges::none_of(plan.members.streams, &plan::Member::IsRemoved)) return std::nullopt;
+    plan::Plan ranked = plan;
+    OwnersToRanks(ranked);
+    return ranked;
+  }
+
+  Network NetworkOf(const plan::Members& members) const {
+    return {plan::ConfigFor(config_, members), members.topology,
+            members.switches.size() - members.SwitchesIn(kNever).size()};
+  }
+
+  // Of the nodes that serve both in that window and for good.
+  double Served(plan::Members members, Window window) const {
+    std::erase_if(members.streams,
+                  [window](const plan::Member& one) { return !one.Serves(window); });
+    if (members.StreamsIn(kNever).empty()) return 1;
+    return static_cast<double>(
+        std::max<int64_t>(1, CapacityOf(plan::ConfigFor(config_, members)).served));
+  }
+
+  // Stream nodes that join after `from` own queries already, but add nothing to the budget yet.
+  std::shared_ptr<TrainedPlanner> For(const plan::Members& members, Window from) {
+    const int64_t serving =
+        std::min(std::ssize(members.StreamsIn(from)), std::ssize(members.StreamsIn(kNever)));
+    const uint64_t fingerprint = wire::Fingerprint(members, serving);
+    const std::scoped_lock lock(mutex_);
+    if (std::exchange(fingerprint_, fingerprint) != fingerprint || !latest_) {
+      Network network = NetworkOf(members);
+      Config& config = network.config;
+      config.budget -= config.budget / config.stream_nodes * (config.stream_nodes - serving);
+      latest_ = TrainedPlanner::Create(std::move(network), training_, log_);
+    }
+    return latest_;
+  }
+
+  // Filters on `switch` and `site` are compiled to lists of ids, which a new switch may belong on.
+  absl::Status MatchAgain(plan::Plan& plan, const Topology& before, const Network& network) const {
+    bool changed = false;
+    for (plan::PlannedQuery& running : plan.queries) {
+      NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
+      const query::Query& query = compiled.at(0);
+      if (SplitsAlike(query, before, network.topology)) continue;
+      std::vector<plan::PlannedQuery> forms =
+          AllCandidates(query, BestCandidate(query, training_, network), training_, network);
+      const auto form = std::ranges::find_if(forms, std::bind_front(RunsAlike, running));
+      if (form == forms.end()) {
+        return BadInput(
+            "query {} would have to be split differently: remove it, and add it again "
+            "afterwards",
+            running.name);
+      }
+      const bool alone =
+          std::ranges::count(plan.queries, running.name, &plan::PlannedQuery::name) == 1;
+      CountAs(std::move(*form), alone, running);
+      changed = true;
+    }
+    return changed ? LayOut(plan, training_, network) : absl::OkStatus();
+  }
+
+  const Config config_;
+  const plan::Members listed_;
+  const Training training_;
+  UsageLog log_;
+  std::mutex mutex_;
+  uint64_t fingerprint_ = 0;
+  std::shared_ptr<TrainedPlanner> latest_;
+};
+
+}  // namespace
+
+std::unique_ptr<Planner> Planner::Create(const Config& config, const Topology& topology,
+                                         TrafficSample training) {
+  return std::make_unique<ResizablePlanner>(config, topology, std::move(training));
+}
+
+}  // namespace needlepoint::allocate

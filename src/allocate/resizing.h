@@ -1,0 +1,23 @@
+// Replaces a query's loads from training with what live usage shows.
+#pragma once
+
+#include <optional>
+
+#include "allocate/sizing.h"
+#include "allocate/usage_log.h"
+
+namespace needlepoint::allocate {
+
+struct Revision {
+  plan::PlannedQuery query;  // Sized anew.
+  bool urgent = false;       // Its results are inexact, or its room was only a guess.
+};
+
+// The most packets that a switch was last seen to count for one of the query's taps.
+double BusiestPackets(const History& history);
+
+// None if the query is laid out well enough. `small` says that the network still is.
+std::optional<Revision> Revise(const plan::PlannedQuery& query, const History& history, bool small,
+                               const program::Program& program, const Network& network);
+
+}  // namespace needlepoint::allocate

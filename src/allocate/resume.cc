@@ -1,0 +1,76 @@
+#include "allocate/resume.h"
+
+#include <algorithm>
+
+#include "allocate/candidates.h"
+#include "allocate/coarse_forms.h"
+#include "allocate/for_each.h"
+#include "allocate/layout.h"
+#include "query/compile.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+bool CountsAlike(const plan::PlannedQuery& one, const plan::PlannedQuery& other) {
+  const auto method = [](const plan::Tap& tap) {
+    return std::tie(tap.role, tap.measure, tap.source.shape.kind, tap.source.shape.zoom_levels);
+  };
+  return one.split.leaves.size() == other.split.leaves.size() &&
+         std::ranges::equal(one.taps, other.taps, {}, method, method);
+}
+
+// The whole candidate that counts as the query did.
+absl::StatusOr<plan::PlannedQuery> FormOf(const plan::PlannedQuery& former,
+                                          const query::Query& query, const Training& training,
+                                          const Network& network) {
+  plan::PlannedQuery best = BestCandidate(query, training, network);
+  if (CountsAlike(former, best)) return best;
+  for (plan::PlannedQuery& form : AllCandidates(query, best, training, network)) {
+    if (CountsAlike(former, form)) return std::move(form);
+  }
+  return BadInput("the query {} is now split differently", former.name);
+}
+
+absl::Status Resume(plan::PlannedQuery& running, const Training& training, const Network& network) {
+  NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
+  if (compiled.size() != 1) return BadInput("the text of {} is not one query", running.name);
+  NP_ASSIGN_OR_RETURN(plan::PlannedQuery form,
+                      FormOf(running, compiled.front(), training, network));
+  running.labels = form.labels;
+  running.meaning = form.meaning;
+  running.trained_tuples = form.trained_tuples;
+  for (size_t i = 0; i < running.taps.size(); ++i) {
+    plan::Tap& tap = running.taps[i];
+    tap.id = form.taps[i].id;
+    tap.first = true;
+    tap.inherited_spills = tap.need.spills;
+  }
+  CountAs(std::move(form), /*alone=*/false, running);
+  if (running.coarse) SetQuietBound(running, network);
+  return absl::OkStatus();
+}
+
+// From the cut that it had on. Placement is a heuristic, so a shallower one may do if none does.
+absl::Status LayOutAsBefore(plan::Plan& plan, const Training& training, const Network& network) {
+  const Margin margin(Margin::Use::kSpareRoom, plan, network);
+  if (LayOut(plan, training, network, margin).ok()) return absl::OkStatus();
+  plan::Plan uncut = plan;
+  uncut.spare_cut = 0;
+  NP_RETURN_IF_ERROR(LayOut(uncut, training, network));
+  plan = std::move(uncut);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<plan::Plan> ResumePlan(plan::Plan former, const Training& training,
+                                      const Network& network) {
+  std::vector<absl::Status> resumed(former.queries.size());
+  ForEach(resumed.size(),
+          [&](size_t i) { resumed[i] = Resume(former.queries[i], training, network); });
+  for (const absl::Status& status : resumed) NP_RETURN_IF_ERROR(status);
+  NP_RETURN_IF_ERROR(LayOutAsBefore(former, training, network));
+  return former;
+}
+
+}  // namespace needlepoint::allocate

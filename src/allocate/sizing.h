@@ -1,0 +1,46 @@
+// Turns a query's loads into the room that it needs and the tuples that it will cost.
+#pragma once
+
+#include "config/config.h"
+#include "plan/plan.h"
+
+namespace needlepoint::allocate {
+
+inline constexpr int64_t kMostNeedDivisor = 16;
+inline constexpr double kPinReach = 8;  // Keys within this factor of the threshold are pinned.
+
+// What all of planning is done for.
+struct Network {
+  Config config;
+  Topology topology;
+  size_t removed_switches = 0;  // They keep their places in the topology.
+
+  double Switches() const {
+    return std::max(1.0, static_cast<double>(topology.switches.size() - removed_switches));
+  }
+  bool IsBaseline() const { return config.strategy != Strategy::kNeedlepoint; }
+
+  double SpillsPerWindow() const;  // At each switch.
+
+  // Whether a switch with so many packets a window can afford to hold them for every table.
+  bool IsSmall(double busiest_packets) const;
+};
+
+// Sets the taps' rooms, sampling and thinning and the query's tuples, from the taps' loads and the
+// query's coarseness.
+void Size(plan::PlannedQuery& query, const Network& network);
+
+// The sized query with needs of a `divisor`th, for switches that are short of registers. Its cells
+// may then be crowded, so it is priced for listing more of them and fetching spills.
+plan::PlannedQuery WithLessRoom(plan::PlannedQuery query, int64_t divisor, const Network& network);
+
+// The regions that a sized tap's scope should be cut into.
+uint32_t PartsFor(const plan::Tap& tap, const Network& network);
+
+// Null if there is none.
+const plan::Tap* LeaderOf(const plan::PlannedQuery& query);
+
+// Of the leaves that read the tap, the one that leads, or else the one of the latest window.
+uint32_t MainLeafOf(const plan::Tap& tap, const plan::PlannedQuery& query);
+
+}  // namespace needlepoint::allocate

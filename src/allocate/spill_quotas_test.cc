@@ -1,0 +1,106 @@
+#include "allocate/spill_quotas.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace needlepoint::allocate {
+namespace {
+
+using program::Region;
+using program::Table;
+using testing::ElementsAre;
+using testing::Field;
+
+program::Program Lay(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+  program::Program program;
+  for (const auto& regions : claims)
+    program.tables.push_back({.regions = std::vector<Region>(regions.size())});
+  DivideSpills(claims, budget, program);
+  return program;
+}
+
+std::vector<Table> Divide(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+  return Lay(claims, budget).tables;
+}
+
+auto Pool(uint32_t size) { return Field(&Table::spill_pool, size); }
+
+TEST(DivideSpills, MeetsNeedsAndSharesTheRestFairly) {
+  const auto tables = Divide({{{100, 5'000, 5'000}}, {{0, 50, 50}}, {{0, 5'000, 5'000}}}, 1'050);
+  EXPECT_THAT(tables, ElementsAre(Pool(450), Pool(50), Pool(450)));
+  EXPECT_EQ(tables[0].regions[0].spill_quota, 100);
+}
+
+TEST(DivideSpills, RegionsShareTheRoomForTheirPeaks) {
+  const auto tables = Divide({std::vector<SpillClaim>(20, {0, 100, 1'100})}, 4'000);
+  EXPECT_THAT(tables, ElementsAre(Pool(20 * 100 + 2 * 1'000)));
+  EXPECT_EQ(tables[0].regions[0].pool_draw, 2'200);
+}
+
+TEST(DivideSpills, WhatNobodyClaimsEnlargesThePoolsAFewTimes) {
+  EXPECT_THAT(Divide({{{0, 100, 100}}, {{0, 300, 300, true}}}, 802),
+              ElementsAre(Pool(200), Pool(600)));
+  EXPECT_THAT(Divide({{{0, 100, 100}}}, 1'000'000), ElementsAre(Pool(1'600)));
+}
+
+TEST(DivideSpills, FillsTheCheapestWholeClaimsAndGivesTheOthersNothing) {
+  const auto tables =
+      Divide({{{0, 900, 900, true}, {0, 150, 150, true}}, {{0, 5'000, 5'000}}}, 1'000);
+  EXPECT_THAT(tables, ElementsAre(Pool(150), Pool(850)));
+  EXPECT_THAT(tables[0].regions,
+              ElementsAre(Field(&Region::pool_draw, 0), Field(&Region::pool_draw, 150)));
+}
+
+TEST(DivideSpills, MeasuredClaimsShareAPoolThatIsSmallerThanTheirMargins) {
+  const SpillClaim measured{.usual = 500, .peak = 500, .all_or_nothing = true, .measured = true};
+  const auto tables = Divide({{measured, measured, measured}, {{0, 5'000, 5'000}}}, 1'000);
+  EXPECT_THAT(tables, ElementsAre(Pool(400), Pool(600)));
+  const auto draws = [](uint32_t spills) { return Field(&Region::pool_draw, spills); };
+  EXPECT_THAT(tables[0].regions, ElementsAre(draws(400), draws(400), draws(0)));
+}
+
+TEST(DivideSpills, ASmallMeasuredClaimGetsAQuotaThatOthersCannotDrain) {
+  const auto tables = Divide({{{.peak = 50, .measured = true}, {0, 5'000, 5'000}}}, 1'000);
+  EXPECT_EQ(tables[0].regions[0].spill_quota, 50);
+  EXPECT_THAT(tables, ElementsAre(Pool(950)));
+}
+
+TEST(DivideSpills, SoDoesASteadyOneAsFarAsThereIsRoom) {
+  const auto tables = Divide({{{.peak = 900, .steady = 900}, {.peak = 90, .steady = 60}}}, 1'000);
+  EXPECT_THAT(tables[0].regions,
+              ElementsAre(Field(&Region::spill_quota, 0), Field(&Region::spill_quota, 60)));
+}
+
+TEST(DivideSpills, WorthOutweighsSize) {
+  EXPECT_THAT(Divide({{{0, 600, 600, true, 1}}, {{0, 900, 900, true, 8}}}, 1'000),
+              ElementsAre(Pool(100), Pool(900)));
+}
+
+TEST(DivideSpills, ManyTablesShareMostOfTheirPoolsAndMayEachDrawMore) {
+  const program::Program program = Lay({10, {{0, 900, 900}}}, 3'000);
+  EXPECT_THAT(program.tables, testing::Each(Pool(100)));
+  EXPECT_EQ(program.tables[0].switch_pool_draw, 500);
+  EXPECT_EQ(program.spill_pool, 2'000);
+  EXPECT_EQ(program.tables[0].regions[0].pool_draw, 600);
+}
+
+TEST(DivideSpills, ATableWhoseUsualSpillsAreUnknownPutsNoneWhereAFloodCouldTakeThem) {
+  const program::Program program = Lay({10, {{.peak = 900, .guessed = true}}}, 3'000);
+  EXPECT_THAT(program.tables, testing::Each(Pool(300)));
+  EXPECT_EQ(program.spill_pool, 0);
+}
+
+TEST(DivideSpills, ALateClaimGetsOnlyWhatIsUnclaimed) {
+  const SpillClaim late{.usual = 500, .peak = 500, .late = true};
+  EXPECT_THAT(Divide({{late}, {{0, 900, 900}}}, 1'000), ElementsAre(Pool(100), Pool(900)));
+  EXPECT_THAT(Divide({{late}, {{0, 5'000, 5'000}}}, 1'000), ElementsAre(Pool(0), Pool(1'000)));
+}
+
+TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {
+  const auto tables = Divide({{{80, 90, 90}, {80, 90, 90}}}, 100);
+  EXPECT_THAT(tables[0].regions, testing::Each(Field(&Region::spill_quota, 80)));
+  EXPECT_THAT(tables, ElementsAre(Pool(0)));
+}
+
+}  // namespace
+}  // namespace needlepoint::allocate

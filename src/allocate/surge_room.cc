@@ -1,0 +1,106 @@
+#include "allocate/surge_room.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "allocate/layout.h"
+#include "program/key.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+using program::TableKind;
+
+// A victim takes about a fifth of this, over all the tables that a flood reaches.
+constexpr double kRegisterBitsPerVictim = 28'000;
+constexpr double kMostVictims = 16'384;
+
+constexpr double kCellsPerVictim = 5;
+constexpr double kLightCellsPerVictim = 2;  // For a follower with little traffic.
+constexpr double kCacheSlotsPerVictim = 8;  // Two victims in one set shut all other pairs out.
+constexpr double kPinsPerVictim = 2;        // Victims come and go.
+// A table behind a narrow filter starts with room for this part, and grows if it is hit.
+constexpr double kShelteredShare = 0.2;
+
+// A victim needs some spills at each switch that sees much of it, and a count of hosts one for each
+// host. Every region has a reserve for a few, and a narrow scope can get well over its share.
+constexpr double kSamplesPerVictim = 20;
+constexpr double kHostsPerVictim = 2;
+constexpr double kLeastSampleReserve = 256;
+constexpr double kLeastHostReserve = 64;
+constexpr double kScopedReserves = 3;
+
+double Victims(const Network& network) {
+  const auto bits = static_cast<double>(UsableRegisterBits(network.config.limits));
+  return std::min(bits / kRegisterBitsPerVictim, kMostVictims);
+}
+
+bool IsDestination(const std::vector<program::Operand>& operands) {
+  return operands.size() == 1 && Info(operands[0].field).word == kDstWord;
+}
+
+bool CountsHosts(const plan::Tap& tap) {
+  const program::Table& shape = tap.source.shape;
+  return tap.thinning > 1 && IsDestination(shape.keys) && IsDestination(shape.elements) &&
+         !HasPinBitmaps(tap);
+}
+
+}  // namespace
+
+bool HasPinBitmaps(const plan::Tap& tap) {
+  return tap.role == plan::Role::kFollower && tap.want.pins > 0 &&
+         program::BitmapMask(tap.source.shape) != 0;
+}
+
+double SurgeCells(const plan::Tap& tap, const Network& network) {
+  const program::Table& shape = tap.source.shape;
+  if (!IsDestination(shape.keys) || !split::IsNetworkWide(tap.source) || tap.load.small ||
+      !shape.zoom_levels.empty()) {
+    return 0;
+  }
+  const bool counts = shape.kind == TableKind::kReduce && shape.measures.size() == 1;
+  // A follower's cells must hold little, to show that a victim has little.
+  if (tap.role == plan::Role::kFollower && counts)
+    return (tap.load.hot ? kCellsPerVictim : kLightCellsPerVictim) * Victims(network);
+  if (tap.role != plan::Role::kLeader) return 0;
+  // Floods of opens are the usual attack on many hosts.
+  return (counts && split::OnlyOpens(shape) ? kCellsPerVictim : 0.5) * Victims(network);
+}
+
+double SurgeCacheSlots(const plan::Tap& tap, const Network& network) {
+  return CountsHosts(tap) ? kCacheSlotsPerVictim * Victims(network) : 0;
+}
+
+double SurgePins(const plan::Tap& tap, const Network& network) {
+  const program::Table& shape = tap.source.shape;
+  const std::optional<uint32_t> key = split::ScopedKey(tap.source);
+  if (network.IsBaseline() || tap.want.pins == 0 || !key || !IsDestination({shape.keys[*key]}))
+    return 0;
+  const bool counts_for_leader =
+      tap.role == plan::Role::kFollower && shape.kind == TableKind::kReduce;
+  const bool exposed =
+      shape.keys.size() == 1 && (tap.load.hot || split::OnlyOpens(shape) || counts_for_leader);
+  return kPinsPerVictim * Victims(network) * (exposed ? 1 : kShelteredShare);
+}
+
+double SurgeSkips(const plan::Tap& tap, const Network& network) {
+  // A skipped element widens every count, so it suits only queries that output none.
+  const program::Table& shape = tap.source.shape;
+  const auto is_destination = [](const program::Operand& key) { return IsDestination({key}); };
+  const bool suits = tap.role == plan::Role::kLeader && !tap.exact_counts && !tap.load.small &&
+                     IsDestination(shape.elements) &&
+                     std::ranges::none_of(shape.keys, is_destination);
+  return suits && !network.IsBaseline() ? kPinsPerVictim * Victims(network) : 0;
+}
+
+int64_t SurgeReserve(const plan::Tap& tap, double net_share, const Network& network) {
+  const double victims = net_share * Victims(network);
+  if (CountsHosts(tap)) return std::llround(kLeastHostReserve + kHostsPerVictim * victims);
+  if (tap.sample_shift == 0 || tap.source.shape.keys.size() != 1 ||
+      split::OnlyOpens(tap.source.shape))
+    return 0;
+  const double slack = split::IsNetworkWide(tap.source) ? 1 : kScopedReserves;
+  return std::llround(kLeastSampleReserve + kSamplesPerVictim * slack * victims);
+}
+
+}  // namespace needlepoint::allocate

@@ -1,0 +1,52 @@
+#include "bounds/split_query.h"
+
+#include <algorithm>
+
+#include "bounds/prober.h"
+
+namespace needlepoint::bounds {
+namespace {
+
+// Stands for whatever the leaf could hold.
+Relation UnknownLeaf(const Leaf& leaf, const std::vector<query::Column>& columns,
+                     Ceilings ceilings) {
+  Relation relation{.columns = columns, .rows = {AnyRow(columns)}};
+  Row& row = relation.rows[0];
+  row.most = ceilings.packets;
+  if (leaf.kind == program::TableKind::kMirror) return relation;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (i < leaf.key_count) {
+      row.cells[i].AssumePresent();
+    } else if (i == leaf.key_count) {
+      row.cells[i] = Bound::Between(1, ceilings.packets);
+    } else {
+      row.cells[i] = Bound::Between(ceilings.sum == kHighest ? kLowest : 0, ceilings.sum);
+    }
+  }
+  if (!leaf.bag) relation.key = FirstColumns(leaf.key_count);
+  return relation;
+}
+
+}  // namespace
+
+const Leaf* LeafWithThreshold(const SplitQuery& query) {
+  const auto leaf =
+      std::ranges::find_if(query.leaves, [](const Leaf& one) { return one.threshold.has_value(); });
+  return leaf != query.leaves.end() ? &*leaf : nullptr;
+}
+
+std::vector<Relation> UnknownLeaves(const SplitQuery& query) {
+  std::vector<Relation> leaves(query.leaves.size());
+  for (const query::Step& step : query.steps) {
+    if (step.kind != query::StepKind::kLeaf) continue;
+    leaves[step.limit] = UnknownLeaf(query.leaves[step.limit], step.columns, query.ceilings);
+  }
+  return leaves;
+}
+
+std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure,
+                                  std::optional<uint8_t> lowest) {
+  return Prober(query).QuietBound(leaf, measure, lowest);
+}
+
+}  // namespace needlepoint::bounds

@@ -1,0 +1,41 @@
+// Takes the input as a capture file.
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/file.h"
+#include "capture/capture_source.h"
+#include "packet/timeline.h"
+
+namespace needlepoint {
+namespace {
+
+// A file that passes indexing yields each of its packets once, even with little memory.
+// It is given twice, as the pieces of a rotated capture.
+void AsCapture(std::string_view bytes) {
+  const Descriptor file(memfd_create("capture", 0));
+  NP_CHECK(write(file.number(), bytes.data(), bytes.size()) == std::ssize(bytes));
+  const std::string path = fmt::format("/proc/self/fd/{}", file.number());
+  const auto index = IndexCapture({{path}, {path}}, kSecond);
+  if (!index.ok()) return;
+
+  int64_t unread = 0;
+  CaptureReader reader = *CaptureReader::Open({path, path});
+  for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
+    if (!(*index)->copies.Has(reader.record())) ++unread;
+  }
+  const auto source = *ReplayCapture(*index, 0, 0, /*max_held_bytes=*/500);
+  for (const auto& [window, span] : (*index)->windows) {
+    NP_CHECK(ReadWindows(*source, {window, window}, kSecond, [&](const PacketBatch& batch) {
+               unread -= batch.size;
+             }).ok());
+  }
+  NP_CHECK(unread == 0);
+}
+
+}  // namespace
+}  // namespace needlepoint
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+  needlepoint::AsCapture({data, size});
+  return 0;
+}

@@ -1,0 +1,42 @@
+// What one pass over a capture finds: where each window's packets lie, and which are missing.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "capture/capture_files.h"
+#include "capture/capture_reader.h"
+#include "capture/copy_finder.h"
+#include "capture/loss_finder.h"
+
+namespace needlepoint {
+
+struct CaptureIndex {
+  struct Span {
+    CaptureReader::Position start;  // No packet of this window or a later one is before it.
+    uint64_t last_record = 0;       // The window's last packet.
+    Nanos last_time = 0;
+  };
+
+  std::vector<std::filesystem::path> pieces;  // In the order of their first packets.
+  // What a replay checks, as files may be replaced or grow: the times of the records at the ends of
+  // the spans and at the starts of the pieces, and the sizes that the files had.
+  std::map<uint64_t, Nanos> known_times;
+  std::map<std::filesystem::path, uintmax_t> sizes;
+  CaptureExtent extent;
+  Nanos window_length = 0;
+  std::map<Window, Span> windows;  // Those with packets.
+  WindowSet lacking;               // Those that are known to lack some.
+  Copies copies;
+  uint32_t ports = 0;  // How many its interfaces give, where frames do not name their own.
+  std::set<uint32_t> named_ports;
+  std::vector<std::string> warnings;
+};
+
+// Reads the whole capture, so any damage is found here. `before` is what an earlier pass found.
+absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
+    std::vector<CapturePiece> pieces, Nanos window_length,
+    const std::vector<uint32_t>& core_ports = {}, const CaptureExtent& before = {});
+
+}  // namespace needlepoint

@@ -1,0 +1,344 @@
+#include <gmock/gmock.h>
+
+#include "planner/test_planners.h"
+
+namespace needlepoint::control {
+namespace {
+
+using allocate::Verdict;
+using protocol::Role;
+using testing::ElementsAre;
+using Kind = Verdict::Kind;
+
+class MembershipTest : public planner::PlannersTest {
+ protected:
+  void SetUp() override { Start(); }
+
+  Verdict Apply(const NodeChange& change) {
+    const Verdict verdict = Submit({.nodes = {change}}).value().verdicts.at(0);
+    time_.RunFor(2 * kLength);
+    return verdict;
+  }
+  Verdict Remove(Role role, const std::string& id) {
+    return Apply({.role = role, .id = id, .remove = true});
+  }
+  void Enroll(const protocol::Enroll& enroll) {
+    Node().Receive({}, enroll, 0);
+    time_.RunFor(2 * kLength);
+  }
+  Verdict Schedule(const NodeChange& change, Window window) {
+    return Submit({.window = window, .nodes = {change}}).value().verdicts.at(0);
+  }
+  // Of the switch that has the seat for a file with that site.
+  std::string SiteFor(const std::string& site) {
+    const plan::Members members = Members();
+    const std::optional<uint32_t> id = members.FindSeat("lon-1", "h:1", site, Latest()->plan->from);
+    if (!id) return "no seat";
+    if (members.switches[*id].IsRemoved()) return "removed";
+    return members.topology.sites[members.topology.switches[*id].site];
+  }
+  plan::Members Members() { return Latest()->plan->members; }
+
+  std::map<uint32_t, int> QueriesByOwner() {
+    std::map<uint32_t, int> counts;
+    for (const auto& query : Latest()->plan->queries) ++counts[query.owner];
+    return counts;
+  }
+};
+
+TEST_F(MembershipTest, ASwitchThatMovesByItselfStillLeavesAsScheduled) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Schedule({.role = Role::kSwitch, .id = "lon-1", .remove = true}, kFirst + 50);
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 49), ElementsAre(0, 1, 3));
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 50), ElementsAre(0, 1));
+}
+
+TEST_F(MembershipTest, AQueryAboutASiteDoesNotKeepItsFirstSwitchOut) {
+  Change(TestChange(R"(query half_open {
+    let here = packets | filter site == "lon";
+    let opens = here | filter tcp.flags & 0x12 == 0x02 | reduce syns = count() by ip.dst;
+    let closes = here | filter tcp.flags & 0x05 != 0 | reduce ends = count() by ip.dst;
+    opens | left join closes on ip.dst | filter syns - ends > 1000
+  })"));
+  const Verdict verdict = Apply({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_EQ(verdict.kind, Kind::kAdmitted) << verdict.why;
+}
+
+TEST_F(MembershipTest, ASwitchWhoseFileAddsASiteStillJoinsAsScheduled) {
+  Schedule({Role::kSwitch, "lon-1", "h:1"}, kFirst + 50);
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 49), ElementsAre(0, 1));
+  EXPECT_THAT(Members().SwitchesIn(kFirst + 50), ElementsAre(0, 1, 3));
+  EXPECT_EQ(SiteFor("lon"), "lon");
+}
+
+TEST_F(MembershipTest, TwoSwitchesCanTradeAddresses) {
+  Apply({Role::kSwitch, "a", "h:1"});
+  Apply({Role::kSwitch, "b", "h:2"});
+  Node().Receive({}, protocol::Enroll{Role::kSwitch, "a", "h:2"}, 0);
+  time_.RunFor(kSecond);
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2, 3));
+  Enroll({Role::kSwitch, "b", "h:1"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 4, 5));
+  EXPECT_EQ(Members().FindSwitchAt("b", "h:1", ""), 4);
+}
+
+TEST_F(MembershipTest, TwoSwitchesCannotBothMoveToAnAddressThatStaysTaken) {
+  Apply({Role::kSwitch, "a", "h:1"});
+  Apply({Role::kSwitch, "b", "h:2"});
+  Apply({Role::kSwitch, "c", "h:3"});
+  const Answer answer =
+      Submit({.nodes = {{Role::kSwitch, "a", "h:2"}, {Role::kSwitch, "b", "h:3"}}}).value();
+  for (const Verdict& verdict : answer.verdicts) EXPECT_EQ(verdict.kind, Kind::kRefused);
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(MembershipTest, AStreamNodesMoveCannotBeScheduled) {
+  Apply({Role::kStream, "5", "h:5"});
+  EXPECT_EQ(Schedule({Role::kStream, "5", "h:9"}, kFirst + 50).kind, Kind::kRefused);
+  EXPECT_EQ(Members().streams[5].address, "h:5");
+  EXPECT_EQ(Apply({Role::kStream, "5", "h:9"}).kind, Kind::kAdmitted);
+}
+
+TEST_F(MembershipTest, ASwitchServesFromItsBoundaryAndKeepsItsIdWhenItReturns) {
+  const NodeChange add{Role::kSwitch, "lon-1", "h:1"};
+  const Window joined = Apply(add).first_window;
+  EXPECT_EQ(Apply(add).kind, Kind::kUnchanged);
+  const Window left = Remove(Role::kSwitch, "lon-1").first_window;
+  EXPECT_EQ(Remove(Role::kSwitch, "lon-1").kind, Kind::kNotFound);
+  EXPECT_TRUE(absl::IsInvalidArgument(Submit({.drain = {"lon-1"}}).status()));
+  const Window back = Apply(add).first_window;
+
+  const plan::Members members = Members();
+  for (const Window window : {joined - 1, left, back - 1}) {
+    EXPECT_THAT(members.SwitchesIn(window), ElementsAre(0, 1));
+  }
+  for (const Window window : {joined, left - 1, back}) {
+    EXPECT_THAT(members.SwitchesIn(window), ElementsAre(0, 1, 2));
+  }
+}
+
+TEST_F(MembershipTest, ASwitchThatMovesIsCountedOnceInEveryWindow) {
+  Apply({Role::kSwitch, "lon-1", "old:1", "lon"});
+  const Window moved = Apply({Role::kSwitch, "lon-1", "new:1"}).first_window;
+  EXPECT_THAT(Members().SwitchesIn(moved - 1), ElementsAre(0, 1, 2));
+  EXPECT_THAT(Members().SwitchesIn(moved), ElementsAre(0, 1, 3));
+  EXPECT_EQ(Members().FindSwitchAt("lon-1", "new:1", "lon"), 3);
+}
+
+TEST_F(MembershipTest, ANodeThatStartsJoinsOnlyIfItWasNeverRemovedOrReplaced) {
+  Enroll({Role::kSwitch, "lon-1", "old:1"});
+  Enroll({Role::kStream, "5", "h:5"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3, 5));
+
+  Apply({Role::kSwitch, "lon-1", "new:1"});
+  Remove(Role::kStream, "5");
+  Enroll({Role::kSwitch, "lon-1", "old:1"});
+  Enroll({Role::kStream, "5", "h:5"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+  EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(MembershipTest, StreamNodesThatAskForTheSameIdAllJoin) {
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    for (const char* address : {"a:1", "b:1", "c:1"}) {
+      Node().Receive({}, protocol::Enroll{Role::kStream, "4", address}, 0);
+    }
+    time_.RunFor(kLength);
+    EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3, 4, 5, 6));
+    EXPECT_EQ(Members().streams[4].address, "a:1");
+  }
+  Enroll({Role::kStream, "4", "d:1", "", "a:1"});
+  EXPECT_EQ(Members().streams[4].address, "d:1");
+  EXPECT_EQ(Members().streams.size(), 7);
+}
+
+TEST_F(MembershipTest, QueriesMoveToNewNodesAndOffRemovedOnes) {
+  for (int i = 0; i < 10; ++i) Change(TestChange(TestSource(fmt::format("q{}", i))));
+  EXPECT_EQ(Apply({.address = "h:1"}).name, "4");
+  EXPECT_EQ(QueriesByOwner(), (std::map<uint32_t, int>{{0, 2}, {1, 2}, {2, 2}, {3, 2}, {4, 2}}));
+  EXPECT_EQ(plan::ConfigFor(cluster_.config, Members()).budget, cluster_.config.budget / 4 * 5);
+
+  for (const char* id : {"0", "1", "3"}) EXPECT_EQ(Remove(Role::kStream, id).kind, Kind::kRemoved);
+  for (const char* name : {"a", "b"}) Change(TestChange(TestSource(name)));
+  EXPECT_EQ(QueriesByOwner(), (std::map<uint32_t, int>{{2, 6}, {4, 6}}));
+  EXPECT_EQ(Apply({.address = "h:2"}).name, "5");
+}
+
+TEST_F(MembershipTest, AFilterOnSwitchesTakesInANewOne) {
+  Change(TestChange(R"(query q { packets | filter switch contains "ams" | reduce n = count() })"));
+  Apply({Role::kSwitch, "ams-2", "h:1"});
+  const SharedSnapshot latest = Latest();
+  EXPECT_EQ(latest->plan->queries.at(0).version, 1);
+  std::vector<uint32_t> matched;
+  for (const auto& range : latest->plan->program.tables.at(0).match.at(0).at(0).ranges) {
+    for (uint32_t id = range.low; id <= range.high; ++id) matched.push_back(id);
+  }
+  EXPECT_THAT(matched, ElementsAre(0, 2));
+}
+
+TEST_F(MembershipTest, RefusesWhatCannotWork) {
+  Apply({.address = "h:1"});
+  EXPECT_EQ(Apply({Role::kSwitch, "lon-1", "h:1"}).kind, Kind::kRefused);
+  EXPECT_EQ(Remove(Role::kSwitch, "ams-1").kind, Kind::kRemoved);
+  EXPECT_EQ(Remove(Role::kSwitch, "fra-1").kind, Kind::kRefused);
+  for (const NodeChange& bad :
+       {NodeChange{.address = "no port"}, NodeChange{.role = Role::kSwitch, .address = "h:2"},
+        NodeChange{.id = "first", .remove = true},
+        NodeChange{.role = Role::kPlanner, .address = "h:2"}}) {
+    EXPECT_TRUE(absl::IsInvalidArgument(Submit({.nodes = {bad}}).status()));
+  }
+}
+
+TEST_F(MembershipTest, ADrainFollowsItsSwitchAndNotItsAddress) {
+  Apply({Role::kSwitch, "lon-1", "old:1"});
+  ASSERT_TRUE(Submit({.drain = {"lon-1"}}).ok());
+  Apply({Role::kSwitch, "lon-1", "new:1"});
+  EXPECT_THAT(Latest()->plan->DrainedIn(kNever), ElementsAre(3));
+  ASSERT_TRUE(Submit({.nodes = {{.role = Role::kSwitch, .id = "lon-1", .remove = true},
+                                {Role::kSwitch, "lon-2", "new:1"}}})
+                  .ok());
+  EXPECT_THAT(Latest()->plan->drains, ElementsAre());
+}
+
+TEST_F(MembershipTest, ASwitchThatClaimsAnothersAddressRemovesNobody) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  for (const std::string name : {"lon-2", "ams-1"}) {
+    EXPECT_EQ(
+        Apply({.role = Role::kSwitch, .id = name, .address = "h:1", .only_if_new = true}).kind,
+        Kind::kRefused);
+  }
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+}
+
+TEST_F(MembershipTest, OneRequestRenamesASwitch) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  ASSERT_TRUE(Submit({.nodes = {{Role::kSwitch, "lon-2", "h:1"},
+                                {.role = Role::kSwitch, .id = "lon-1", .remove = true}}})
+                  .ok());
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
+  Apply({Role::kSwitch, "lon-0", "h:1", "lon"});
+  ASSERT_TRUE(Submit({.drain = {"lon-0"}}).ok());
+  Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+  EXPECT_EQ(Members().switches[2].terms[0].last + 1, Members().switches[3].terms[0].first);
+  EXPECT_EQ(SiteFor(""), "lon");
+  EXPECT_THAT(Latest()->plan->drains, ElementsAre(plan::Drain{"lon-1"}));
+}
+
+TEST_F(MembershipTest, OnlyANewNameAtTheSameAddressReplacesASwitch) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Enroll({Role::kSwitch, "ams-1", "h:1", "", "lon-1"});
+  Enroll({Role::kSwitch, "lon-2", "h:1", "", "fra-1"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+}
+
+TEST_F(MembershipTest, ASwitchFollowsItsFileIntoAndOutOfSites) {
+  for (const std::string site : {"lon", "", "lon", "par", ""}) {
+    EXPECT_EQ(SiteFor(site), "no seat");
+    Enroll({Role::kSwitch, "lon-1", "h:1", site});
+    EXPECT_EQ(SiteFor(site), site.empty() ? "lon-1" : site);
+    EXPECT_EQ(Members().SwitchesIn(kNever).size(), 3);
+  }
+}
+
+TEST_F(MembershipTest, ASiteFromARequestHoldsUntilTheFileHasNamedIt) {
+  Apply({Role::kSwitch, "lon-1", "h:1", "lon"});
+  Enroll({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(SiteFor(""), "lon");
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  Enroll({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(SiteFor(""), "lon-1");
+}
+
+TEST_F(MembershipTest, AMoveByRequestGivesASwitchThatIsItsOwnSiteNoOther) {
+  Enroll({Role::kSwitch, "old", "h:2"});
+  Apply({Role::kSwitch, "old", "h:1"});
+  Enroll({Role::kSwitch, "lon-1", "h:1", "", "old"});
+  EXPECT_EQ(SiteFor(""), "lon-1");
+}
+
+TEST_F(MembershipTest, ASiteFromARequestOutlastsAMove) {
+  Enroll({Role::kSwitch, "lon-1", "h:2", "lon"});
+  Apply({Role::kSwitch, "lon-1", "h:2", "par"});
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_EQ(SiteFor("lon"), "par");
+  EXPECT_EQ(SiteFor("rome"), "no seat");
+}
+
+TEST_F(MembershipTest, AFileUndoesNoRequest) {
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  Apply({Role::kSwitch, "lon-1", "h:1", "par"});
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_EQ(SiteFor("lon"), "par");
+  Enroll({Role::kSwitch, "lon-1", "h:1", "par"});
+  Remove(Role::kSwitch, "lon-1");
+  Enroll({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(SiteFor(""), "removed");
+  Enroll({Role::kSwitch, "lon-1", "h:1", "london"});
+  EXPECT_EQ(SiteFor("london"), "removed");
+}
+
+TEST_F(MembershipTest, AScheduledChangeOfNodesHoldsUpNoOther) {
+  const Window window = kFirst + 90;
+  EXPECT_EQ(Schedule({Role::kSwitch, "lon-1", "h:1"}, window).first_window, window);
+  EXPECT_EQ(Schedule({.role = Role::kSwitch, .id = "ams-1", .remove = true}, window).kind,
+            Kind::kRemoved);
+  EXPECT_EQ(Schedule({.address = "h:2"}, window).name, "4");
+  EXPECT_LE(Change(TestChange(TestSource("urgent"))).first_window, kFirst + 3);
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());
+  EXPECT_THAT(Latest()->plan->DrainedIn(window - 1), ElementsAre(0));
+  EXPECT_THAT(Members().SwitchesIn(window - 1), ElementsAre(0, 1));
+  EXPECT_THAT(Members().SwitchesIn(window), ElementsAre(1, 2));
+  EXPECT_THAT(Members().StreamsIn(window - 1), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(Members().StreamsIn(window), ElementsAre(0, 1, 2, 3, 4));
+}
+
+// A node stops when the oldest plan starts after its last window.
+TEST_F(MembershipTest, APlanFollowsAScheduledRemoval) {
+  Schedule({.role = Role::kSwitch, .id = "ams-1", .remove = true}, kFirst + 5);
+  const int64_t plans = Latest()->head.sequence;
+  for (Window window = kFirst; window < kFirst + 12; ++window) {
+    for (int i = 0; i < 3; ++i) Node(i).Receive({}, protocol::UsageReport{.window = window}, 0);
+    time_.RunFor(kLength);
+  }
+  EXPECT_GE(Latest()->head.from, kFirst + 5);
+  EXPECT_EQ(Latest()->head.sequence, plans + 1);
+}
+
+TEST_F(MembershipTest, AnEarlierChangeTakesThePlaceOfAScheduledOne) {
+  Apply({Role::kSwitch, "lon-1", "old:1"});
+  Schedule({Role::kSwitch, "lon-1", "new:1"}, kFirst + 90);
+  EXPECT_EQ(Apply({Role::kSwitch, "lon-2", "old:1"}).kind, Kind::kRefused);
+  const Window left = Remove(Role::kSwitch, "lon-1").first_window;
+  for (const Window window : {left, kNever}) {
+    EXPECT_THAT(Members().SwitchesIn(window), ElementsAre(0, 1));
+  }
+  Schedule({Role::kSwitch, "lon-1", "new:1"}, kFirst + 90);
+  const Window back = Apply({Role::kSwitch, "lon-1", "new:1"}).first_window;
+  EXPECT_LT(back, kFirst + 20);
+  EXPECT_THAT(Members().SwitchesIn(back), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, NoWindowIsLeftWithoutASwitch) {
+  Schedule({Role::kSwitch, "lon-1", "h:1"}, kFirst + 90);
+  Remove(Role::kSwitch, "ams-1");
+  const NodeChange remove{.role = Role::kSwitch, .id = "fra-1", .remove = true};
+  EXPECT_EQ(Schedule(remove, kFirst + 89).kind, Kind::kRefused);
+  EXPECT_EQ(Schedule(remove, kFirst + 90).kind, Kind::kRemoved);
+}
+
+TEST_F(MembershipTest, TheLastStreamIdUsesUpNoOther) {
+  EXPECT_EQ(Apply({.id = "16383", .address = "h:1"}).kind, Kind::kAdmitted);
+  EXPECT_EQ(Apply({Role::kSwitch, "lon-1", "h:2"}).kind, Kind::kAdmitted);
+  EXPECT_EQ(Apply({.address = "h:3"}).name, "4");
+}
+
+}  // namespace
+}  // namespace needlepoint::control

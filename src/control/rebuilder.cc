@@ -1,0 +1,283 @@
+#include "control/rebuilder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/wire.h"
+#include "control/request.h"
+#include "query/compile.h"
+#include "store/former_plan.h"
+#include "store/keys.h"
+#include "store/result_log.h"
+
+namespace needlepoint::control {
+namespace {
+
+using plan::Plan;
+using plan::PlannedQuery;
+using store::Catalog;
+
+constexpr Nanos kPauseAfterDamage = 60 * kSecond;
+
+// A plan with room for each text of a catalog that can still run.
+struct Rebuilt {
+  Plan all;
+  std::map<std::string, std::string> failures;  // Why a text is not in it.
+};
+
+// Compiles the texts that have been neither planned nor given up.
+std::vector<query::Query> CompileMissing(const std::vector<Catalog::Query>& listed,
+                                         Rebuilt& rebuilt) {
+  std::map<std::string, std::string> names_by_text;
+  for (const Catalog::Query& query : listed) {
+    if (!rebuilt.failures.contains(query.text)) names_by_text[query.text] = query.name;
+  }
+  for (const PlannedQuery& query : rebuilt.all.queries) names_by_text.erase(query.text);
+  std::vector<query::Query> queries;
+  for (const auto& [text, name] : names_by_text) {
+    absl::StatusOr<std::vector<query::Query>> compiled = query::Compile({{name, text}});
+    if (compiled.ok() && compiled->size() != 1) compiled = BadInput("its text is not one query");
+    if (!compiled.ok()) {
+      rebuilt.failures[text] = "it no longer compiles: " + std::string(compiled.status().message());
+      continue;
+    }
+    queries.push_back(std::move(compiled->front()));
+    queries.back().text = text;
+  }
+  return queries;
+}
+
+void Take(allocate::Decision decision, const std::vector<query::Query>& queries, Rebuilt& rebuilt) {
+  for (size_t i = 0; i < queries.size(); ++i) {
+    const allocate::Verdict& verdict = decision.verdicts[i];
+    if (verdict.kind != allocate::Verdict::Kind::kRefused) continue;
+    rebuilt.failures[queries[i].text] = "it no longer fits: " + verdict.why;
+  }
+  rebuilt.all = std::move(decision.plan);
+}
+
+// Plans the queries as a cluster's first ones.
+void PlanAfresh(allocate::Planner& planner, const Catalog& catalog, uint64_t secret,
+                Rebuilt& rebuilt) {
+  const std::vector<query::Query> queries = CompileMissing(catalog.queries, rebuilt);
+  Take(catalog.members ? planner.StartWith(*catalog.members, queries, 0, secret)
+                       : planner.Start(queries, 0, secret),
+       queries, rebuilt);
+}
+
+Rebuilt PlanStanding(allocate::Planner& planner, Catalog catalog, uint64_t secret) {
+  std::erase_if(catalog.queries, [](const auto& query) { return query.last_window != kNever; });
+  Rebuilt rebuilt;
+  PlanAfresh(planner, catalog, secret, rebuilt);
+  return rebuilt;
+}
+
+// Drops the texts that the catalog lacks, and adds those that it has in the room that is left.
+void PlanRest(allocate::Planner& planner, const Catalog& catalog, Window from, Rebuilt& rebuilt) {
+  std::map<std::string_view, Window> ends;
+  for (const Catalog::Query& query : catalog.queries) ends[query.text] = query.last_window;
+  std::erase_if(rebuilt.all.queries, [&](const auto& query) { return !ends.contains(query.text); });
+  const std::vector<query::Query> queries = CompileMissing(catalog.queries, rebuilt);
+  if (queries.empty()) return;
+  std::vector<allocate::Change> changes;
+  changes.reserve(queries.size());
+  for (const query::Query& query : queries) {
+    // Under a name of its own, or it would replace another version.
+    changes.push_back({fmt::format("{:x}", HashBytes(query.text)), query,
+                       ends.at(query.text) == kNever ? 0 : kNever / 2});
+  }
+  Take(planner.Admit(rebuilt.all, changes, from), queries, rebuilt);
+}
+
+// The room that is left is less than the queries had before. So if that drops one that still owes
+// a result in `owed`, they are all planned afresh, provided that they all fit.
+void PlanOwed(allocate::Planner& planner, const Catalog& catalog, Window from,
+              Timeline::Stretch owed, Rebuilt& rebuilt) {
+  const auto earlier = rebuilt.failures;
+  PlanRest(planner, catalog, from, rebuilt);
+  const auto is_dropped = [&](const Catalog::Query& query) {
+    return std::min(query.last_window, owed.last) >= owed.first &&
+           rebuilt.failures.contains(query.text) && !earlier.contains(query.text);
+  };
+  if (std::ranges::none_of(catalog.queries, is_dropped)) return;
+  Rebuilt afresh{.failures = earlier};
+  CompileMissing(catalog.queries, afresh);
+  const size_t failures = afresh.failures.size();
+  PlanAfresh(planner, catalog, rebuilt.all.program.secret, afresh);
+  if (afresh.failures.size() == failures) rebuilt = std::move(afresh);
+  for (const Catalog::Query& query : catalog.queries) {
+    if (!is_dropped(query)) continue;
+    spdlog::error("version {} of the query {} ends early: {}", query.version, query.name,
+                  rebuilt.failures.at(query.text));
+  }
+}
+
+// Takes the queries that cannot run off the catalog's list, and keeps the standing ones as failed.
+Catalog SetAside(Catalog catalog, const std::map<std::string, std::string>& failures) {
+  for (const Catalog::Query& query : catalog.queries) {
+    const auto why = failures.find(query.text);
+    if (why == failures.end() || query.last_window != kNever) continue;
+    catalog.failed[query.name] = {query.version, query.text, why->second};
+  }
+  std::erase_if(catalog.queries, [&](const auto& query) { return failures.contains(query.text); });
+  return catalog;
+}
+
+// The part of `all` that the catalog lists, with its versions and windows.
+Plan Select(const Plan& all, const Catalog& catalog) {
+  Plan plan = all;
+  plan.queries.clear();
+  plan.members = catalog.members.value_or(all.members);
+  for (const Catalog::Query& listed : catalog.queries) {
+    PlannedQuery& query = plan.queries.emplace_back(
+        *std::ranges::find(all.queries, listed.text, &PlannedQuery::text));
+    query.name = listed.name;
+    query.version = listed.version;
+    query.first_window = listed.first_window;
+    query.last_window = listed.last_window;
+    const auto replaces = [&](const Catalog::Query& other) {
+      return other.name == listed.name && other.version > listed.version;
+    };
+    query.expires = listed.last_window != kNever && std::ranges::none_of(catalog.queries, replaces);
+  }
+  plan.drains = catalog.drains;
+  return plan;
+}
+
+// What takes a stored plan's place.
+struct Successor {
+  Plan plan;
+  Catalog catalog;
+};
+using Successors = std::vector<Successor>;
+
+Successors PlanAllAfresh(allocate::Planner& planner, const std::vector<store::PlanHead>& heads,
+                         const std::vector<Catalog>& catalogs, Window settled, uint64_t secret) {
+  // The latest plan goes first, so that no query that has ended takes a running one's room.
+  Rebuilt rebuilt = PlanStanding(planner, catalogs.back(), secret);
+  Successors successors(heads.size());
+  for (size_t i = heads.size(); i-- > 0;) {
+    const Window last = i + 1 < heads.size() ? heads[i + 1].from - 1 : kNever;
+    PlanOwed(planner, catalogs[i], heads[i].from, {settled, last}, rebuilt);
+    Catalog catalog = SetAside(catalogs[i], rebuilt.failures);
+    successors[i] = {planner.Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan,
+                     std::move(catalog)};
+  }
+  return successors;
+}
+
+// All or none, as a version of a query must have one form in every plan.
+absl::StatusOr<Successors> ResumeAll(allocate::Planner& planner,
+                                     const std::vector<store::PlanHead>& heads,
+                                     const std::vector<Catalog>& catalogs,
+                                     const std::vector<std::string>& parts, uint64_t secret) {
+  const plan::Members listed = planner.Start({}, 0, secret).plan.members;
+  Successors successors;
+  for (size_t i = 0; i < heads.size(); ++i) {
+    NP_ASSIGN_OR_RETURN(Plan plan, store::DecodeFormerPlan(heads[i].layout, parts[i]));
+    Rebuilt checked;
+    CompileMissing(catalogs[i].queries, checked);
+    std::erase_if(plan.queries,
+                  [&](const PlannedQuery& query) { return checked.failures.contains(query.text); });
+    plan.from = heads[i].from;
+    plan.program.secret = secret;
+    plan.members = catalogs[i].members.value_or(listed);
+    plan.drains = catalogs[i].drains;
+    NP_ASSIGN_OR_RETURN(plan, planner.Resume(std::move(plan)));
+    successors.push_back({std::move(plan), SetAside(catalogs[i], checked.failures)});
+  }
+  return successors;
+}
+
+}  // namespace
+
+void Rebuilder::Run() {
+  if (std::exchange(busy_, true)) return;
+  const auto on_heads = [this](absl::StatusOr<store::TxnResult> read) {
+    if (!read.ok()) return Stop(read.status(), kBeat);
+    revision_ = read->revision;
+    settled_ = store::WindowMark::Decode(read->entries[1]).value_or(0);
+    for (const store::Entry& entry : read->entries[0]) {
+      const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(entry);
+      if (!head.ok()) return Stop(head.status(), kPauseAfterDamage);
+      heads_.push_back(*head);
+    }
+    if (heads_.empty() || heads_.back().layout == store::PlanLayout()) return Stop({}, kBeat);
+    spdlog::info("another release wrote the plans: compiling its queries again");
+    ReadCatalogs();
+  };
+  context_.store.Run({.then = {store::Get(store::PlanHeads()), store::kSettled.Read()}}, on_heads);
+}
+
+void Rebuilder::ReadCatalogs() {
+  if (catalogs_.size() == heads_.size()) return ReadQueries();
+  store::LoadCatalog(context_.store, heads_[catalogs_.size()],
+                     [this](absl::StatusOr<Catalog> catalog) {
+                       if (!catalog.ok()) return Stop(catalog.status(), kBeat);
+                       if (!catalog->members) catalog->members = context_.cluster.listed;
+                       catalogs_.push_back(*std::move(catalog));
+                       ReadCatalogs();
+                     });
+}
+
+void Rebuilder::ReadQueries() {
+  if (parts_.size() == heads_.size()) return Compile();
+  store::LoadQueriesPart(
+      context_.store, heads_[parts_.size()], [this](absl::StatusOr<std::string> part) {
+        // A part that is lost or damaged only leaves the queries to be planned afresh.
+        const bool lost = absl::IsNotFound(part.status()) || absl::IsDataLoss(part.status());
+        if (!part.ok() && !lost) return Stop(part.status(), kBeat);
+        parts_.push_back(std::move(part).value_or(""));
+        ReadQueries();
+      });
+}
+
+void Rebuilder::Compile() {
+  const auto work = [planner = context_.planner, heads = heads_, catalogs = catalogs_,
+                     parts = parts_, settled = settled_, secret = context_.environment.Random(),
+                     id = context_.environment.Random()] {
+    absl::StatusOr<Successors> successors = ResumeAll(*planner, heads, catalogs, parts, secret);
+    if (!successors.ok()) {
+      spdlog::warn("the queries are planned afresh, as they cannot keep their room: {}",
+                   std::string(successors.status().message()));
+      successors = PlanAllAfresh(*planner, heads, catalogs, settled, secret);
+    }
+    for (const auto& [name, failed] : successors->back().catalog.failed) {
+      spdlog::error("the query {} has failed: {}", name, failed.why);
+    }
+    std::vector<store::Publication> publications;
+    for (const auto& [plan, catalog] : *successors) {
+      publications.push_back(store::PrepareRewrite(plan, catalog, heads[publications.size()], id));
+    }
+    return publications;
+  };
+  context_.Compute(work, [this](std::vector<store::Publication> publications) {
+    publications_ = std::move(publications);
+    Publish(0);
+  });
+}
+
+// In window order and with no rival in between, which the guards of results rely on.
+void Rebuilder::Publish(size_t index) {
+  if (index == publications_.size()) return Stop({}, kBeat);
+  store::Publication& publication = publications_[index];
+  publication.commit.conditions.push_back(store::UnchangedSince(store::PlanHeads(), revision_));
+  store::Publish(context_.store, std::move(publication),
+                 [this, index](absl::StatusOr<store::TxnResult> result) {
+                   if (!result.ok() || !result->succeeded) return Stop(result.status(), kBeat);
+                   revision_ = result->revision;
+                   Publish(index + 1);
+                 });
+}
+
+void Rebuilder::Stop(const absl::Status& why, Nanos pause) {
+  if (!why.ok()) spdlog::error("cannot rebuild the plans: {}", std::string(why.message()));
+  heads_.clear();
+  catalogs_.clear();
+  parts_.clear();
+  publications_.clear();
+  context_.environment.After(pause, [this] { busy_ = false; });
+}
+
+}  // namespace needlepoint::control

@@ -1,0 +1,80 @@
+#include "control/rehearsals.h"
+
+#include <algorithm>
+
+namespace needlepoint::control {
+namespace {
+
+constexpr size_t kMediumChanges = 128;
+
+}  // namespace
+
+Rehearsals::Lane Rehearsals::LaneOf(const Request& request) {
+  return Additions(request) <= kMediumChanges ? kMedium : kLarge;
+}
+
+void Rehearsals::Rehearse(Request request, std::function<void(Request)> done) {
+  const auto shared = std::make_shared<Request>(std::move(request));
+  auto finish = [shared, done = std::move(done)] { done(std::move(*shared)); };
+  const auto work = [planner = context_.planner, shared, finish](const Snapshot& base,
+                                                                 Window from) {
+    KeepDrafts(Revise(*planner, base, {*shared}, from, /*opening=*/false), 0, *shared);
+    return std::function(finish);
+  };
+  Enqueue(LaneOf(*shared), {work, [finish](const absl::Status&) { finish(); }});
+}
+
+void Rehearsals::DryRun(Request request, Callback<Answer> done) {
+  const Lane lane = LaneOf(request);
+  auto work = [planner = context_.planner, requests = std::vector{std::move(request)}, done](
+                  const Snapshot& base, Window from) {
+    Revision revision = Revise(*planner, base, requests, from, /*opening=*/false);
+    return [done, answer = std::move(revision.answers[0])] { done(answer); };
+  };
+  Enqueue(lane, {std::move(work), done});
+}
+
+void Rehearsals::CatchUp(plan::Plan layout,
+                         std::function<void(std::shared_ptr<const plan::Plan>)> done) {
+  auto work = [planner = context_.planner, layout = std::move(layout), done](const Snapshot& base,
+                                                                             Window from) {
+    std::optional<plan::Plan> plan = Rebase(*planner, base, layout, from).plan;
+    return [done, rebased = plan ? std::make_shared<const plan::Plan>(*std::move(plan)) : nullptr] {
+      done(rebased);
+    };
+  };
+  Enqueue(kLayouts, {std::move(work), [done](const absl::Status&) { done(nullptr); }});
+}
+
+void Rehearsals::Enqueue(Lane lane, Task task) {
+  ++waiting_;
+  lanes_[lane].push_back(std::move(task));
+  if (lanes_[lane].size() == 1) Begin(lane);
+}
+
+void Rehearsals::Begin(Lane lane) {
+  latest_.Read([this, lane](absl::StatusOr<SharedSnapshot> base) {
+    if (!base.ok()) {
+      // Each would only wait out a timeout of its own.
+      const std::deque<Task> tasks = std::exchange(lanes_[lane], {});
+      waiting_ -= tasks.size();
+      for (const Task& task : tasks) task.fail(base.status());
+      return;
+    }
+    const Window from = std::max((*base)->head.from, calendar_.FirstOpen(0));
+    context_.Compute([work = std::move(lanes_[lane].front().work), base = *std::move(base),
+                      from] { return work(*base, from); },
+                     [this, lane](const std::function<void()>& then) {
+                       End(lane);
+                       then();
+                     });
+  });
+}
+
+void Rehearsals::End(Lane lane) {
+  --waiting_;
+  lanes_[lane].pop_front();
+  if (!lanes_[lane].empty()) Begin(lane);
+}
+
+}  // namespace needlepoint::control

@@ -1,0 +1,320 @@
+#include "control/revision.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "allocate/admission.h"
+#include "base/wire.h"
+#include "control/membership.h"
+#include "query/compile.h"
+
+namespace needlepoint::control {
+namespace {
+
+using allocate::Change;
+using allocate::Verdict;
+using plan::Plan;
+using plan::PlannedQuery;
+
+bool Installs(const Verdict& verdict) {
+  return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
+}
+
+// The first window whose results show the request's removals, drains or nodes.
+Window StartOf(const Request& request, Window from) {
+  return std::max(from, request.window.value_or(from));
+}
+
+// Pruned queries come first, so that the others get their room.
+std::vector<Change> Expand(const Request& request, const Snapshot& base, Window from) {
+  std::vector<Change> changes;
+  if (request.prune) {
+    std::set<std::string> named;
+    for (const Change& change : request.changes) named.insert(change.name);
+    for (const PlannedQuery& query : base.plan->queries) {
+      if (query.expires || query.last_window < StartOf(request, from)) continue;
+      if (named.insert(query.name).second) changes.push_back({query.name});
+    }
+    for (const auto& [name, failed] : base.catalog.failed) {
+      if (named.insert(name).second) changes.push_back({name});
+    }
+  }
+  changes.insert(changes.end(), request.changes.begin(), request.changes.end());
+  const bool same_members = request.drafted_for == wire::Fingerprint(base.plan->members);
+  for (Change& change : changes) {
+    if (!same_members) change.draft = nullptr;
+    change.not_before = request.window.value_or(0);
+    const auto last = base.catalog.last_versions.find(change.name);
+    change.last_version = last == base.catalog.last_versions.end() ? 0 : last->second;
+  }
+  return changes;
+}
+
+// A query that expires may not replace a standing one, which would then vanish unnoticed.
+allocate::Decision Decide(allocate::Planner& planner, const Snapshot& base,
+                          const std::vector<Change>& changes, Window from) {
+  const Plan& plan = *base.plan;
+  const auto usurps = [&](const Change& change) {
+    if (!change.query || change.windows == 0) return false;
+    const PlannedQuery* running = FindQuery(plan, change.name);
+    return (running != nullptr && !running->expires && running->last_window >= from) ||
+           base.catalog.failed.contains(change.name);
+  };
+  std::vector<Change> allowed;
+  std::ranges::remove_copy_if(changes, std::back_inserter(allowed), usurps);
+  allocate::Decision decision = planner.Admit(plan, allowed, from);
+  for (ptrdiff_t i = 0; i < std::ssize(changes); ++i) {
+    if (!usurps(changes[i])) continue;
+    decision.verdicts.insert(decision.verdicts.begin() + i,
+                             {.name = changes[i].name,
+                              .kind = Verdict::Kind::kRefused,
+                              .why = "a standing query has this name; pick another"});
+    decision.drafts.emplace(decision.drafts.begin() + i);
+  }
+  for (Verdict& verdict : decision.verdicts) {
+    const auto failed = base.catalog.failed.find(verdict.name);
+    if (verdict.kind != Verdict::Kind::kNotFound || failed == base.catalog.failed.end()) continue;
+    verdict = {verdict.name, Verdict::Kind::kRemoved, failed->second.version, from};
+  }
+  return decision;
+}
+
+std::vector<plan::Drain> NextDrains(const Plan& plan, const std::vector<Request>& requests,
+                                    Window from) {
+  std::vector<plan::Drain> drains = plan.drains;
+  for (const Request& request : requests) {
+    const Window start = StartOf(request, from);
+    for (const std::string& name : request.drain) SetDrained(drains, name, true, start);
+    for (const std::string& name : request.undrain) SetDrained(drains, name, false, start);
+  }
+  return DrainsFrom(std::move(drains), plan.members, from);
+}
+
+// A query that is to start later takes its room at once, while one that is to end later keeps its
+// own. If only that refuses a query, none changes: the old ones would end with no successor.
+void RefuseAllIfCrowded(allocate::Planner& planner, const Snapshot& base,
+                        std::vector<Change> changes, Window start, allocate::Decision& decision) {
+  std::vector<Verdict>& verdicts = decision.verdicts;
+  const auto has = [&](Verdict::Kind kind) {
+    return std::ranges::count(verdicts, kind, &Verdict::kind) > 0;
+  };
+  const Window from = decision.plan.from;
+  if (start == from || !has(Verdict::Kind::kRefused) || !has(Verdict::Kind::kRemoved)) return;
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (!decision.drafts[i]) continue;
+    changes[i].draft =
+        std::make_shared<allocate::Draft>(allocate::Draft{decision.drafts[i]->candidates});
+  }
+  const std::vector<Verdict> later = Decide(planner, base, changes, start).verdicts;
+  size_t crowded = 0;
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    if (verdicts[i].kind == Verdict::Kind::kRefused && Installs(later[i])) ++crowded;
+  }
+  if (crowded == 0) return;
+  const std::string why = fmt::format(
+      "{} of the new queries cannot wait for window {} beside those that they replace, so no query "
+      "changes; send the request when it is due, without `window`",
+      crowded, start);
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    if (!Installs(later[i]) && !Installs(verdicts[i]) && later[i].kind != Verdict::Kind::kRemoved)
+      continue;
+    verdicts[i] = {.name = verdicts[i].name, .kind = Verdict::Kind::kRefused, .why = why};
+  }
+  decision.plan = planner.Admit(*base.plan, {}, from).plan;
+}
+
+void SkipWarmUp(allocate::Decision& decision, Window first_window) {
+  for (Verdict& verdict : decision.verdicts) {
+    if (!Installs(verdict) || verdict.first_window <= first_window) continue;
+    verdict.first_window = first_window;
+    for (PlannedQuery& query : decision.plan.queries) {
+      if (query.name != verdict.name) continue;
+      if (query.version == verdict.version) {
+        query.first_window = first_window;
+      } else {
+        query.last_window = std::min(query.last_window, first_window - 1);
+      }
+    }
+  }
+}
+
+// With the text, as earlier releases could give a name's version out again.
+using Versions = std::map<std::tuple<std::string, int64_t, std::string>, const PlannedQuery*>;
+
+Versions VersionsFrom(const Plan& plan, Window from) {
+  Versions versions;
+  for (const PlannedQuery& query : plan.queries) {
+    if (query.last_window >= from) versions[{query.name, query.version, query.text}] = &query;
+  }
+  return versions;
+}
+
+void CopyWindows(const Versions& versions, Window from, Plan& plan) {
+  for (PlannedQuery& query : plan.queries) {
+    const auto found = versions.find({query.name, query.version, query.text});
+    query.last_window = found == versions.end() ? from - 1 : found->second->last_window;
+    if (found == versions.end()) continue;
+    query.first_window = found->second->first_window;
+    query.expires = found->second->expires;
+  }
+}
+
+// The version that differs from this one only in its labels, as the layout has it, or null.
+const PlannedQuery* BeforeRelabel(const PlannedQuery& query, const Plan& layout) {
+  const auto found = std::ranges::find_if(layout.queries, [&](const PlannedQuery& old) {
+    return old.name == query.name && old.meaning == query.meaning && !old.IsCoarse() &&
+           !query.IsCoarse() && old.IsFirst() == query.IsFirst() &&
+           std::ranges::equal(old.taps, query.taps, {}, &plan::Tap::id, &plan::Tap::id);
+  });
+  return found == layout.queries.end() ? nullptr : &*found;
+}
+
+bool IsRunName(std::string_view name) {
+  return name.starts_with(kRunNamePrefix) &&
+         name.size() == kRunNamePrefix.size() + 2 * kRunNameBytes &&
+         name.find_first_not_of("0123456789abcdef", kRunNamePrefix.size()) ==
+             std::string_view::npos;
+}
+
+// Moves what was said of the pruned queries behind the rest.
+template <typename T>
+void PutPrunedLast(const Request& request, std::vector<T>& all) {
+  if (!all.empty()) std::ranges::rotate(all, all.end() - std::ssize(request.changes));
+}
+
+}  // namespace
+
+// The names that `query run` makes up never come again, and would pile up if they were remembered.
+store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
+                           const std::vector<Change>& changes) {
+  store::Catalog catalog = store::MakeCatalog(plan, base.catalog.last_versions);
+  std::set<std::string> standing;
+  for (const Change& change : changes) {
+    if (change.query && change.windows == 0) standing.insert(change.name);
+  }
+  std::erase_if(catalog.last_versions, [&](const auto& entry) {
+    return IsRunName(entry.first) && !standing.contains(entry.first) &&
+           !base.catalog.last_versions.contains(entry.first);
+  });
+  catalog.failed = base.catalog.failed;
+  return catalog;
+}
+
+bool GoesAlone(const Request& request) {
+  return request.prune || request.window || !request.nodes.empty();
+}
+
+int Lookback(const Request& request) {
+  int lookback = 0;
+  for (const Change& change : request.changes) {
+    if (change.query) lookback = std::max(lookback, query::Lookback(*change.query));
+  }
+  return lookback;
+}
+
+size_t Additions(const Request& request) {
+  return std::ranges::count_if(request.changes, [](const Change& one) { return !!one.query; });
+}
+
+void KeepDrafts(const Revision& revision, size_t index, Request& request) {
+  for (size_t i = 0; i < request.changes.size(); ++i) {
+    request.changes[i].draft = revision.drafts[index][i];
+  }
+  request.drafted_for = revision.drafted_for;
+}
+
+Revision Revise(allocate::Planner& planner, const Snapshot& base,
+                const std::vector<Request>& requests, Window from, bool opening) {
+  const Window start = StartOf(requests[0], from);  // One that is scheduled goes alone.
+  if (!requests[0].nodes.empty()) {
+    return ReviseMembers(planner, base, requests[0].nodes, from, start);
+  }
+  std::vector<Change> changes;
+  std::vector<size_t> ends;
+  for (const Request& request : requests) {
+    std::ranges::move(Expand(request, base, from), std::back_inserter(changes));
+    ends.push_back(changes.size());
+  }
+  allocate::Decision decision = Decide(planner, base, changes, from);
+  decision.plan.from = from;
+  RefuseAllIfCrowded(planner, base, changes, start, decision);
+  decision.plan.drains = NextDrains(*base.plan, requests, from);
+  if (opening && requests[0].window) SkipWarmUp(decision, start);
+
+  Revision revision{.answers = std::vector<Answer>(requests.size(), {from}),
+                    .drafted_for = wire::Fingerprint(base.plan->members)};
+  revision.drafts.resize(requests.size());
+  if (!requests[0].drain.empty() || !requests[0].undrain.empty()) revision.answers[0].from = start;
+  bool changed = decision.plan.drains != DrainsFrom(base.plan->drains, base.plan->members, from);
+  for (size_t i = 0, request = 0; i < changes.size(); ++i) {
+    while (i >= ends[request]) ++request;
+    const Verdict& verdict = decision.verdicts[i];
+    changed |= Installs(verdict) || verdict.kind == Verdict::Kind::kRemoved;
+    Answer& answer = revision.answers[request];
+    answer.verdicts.push_back(verdict);
+    revision.drafts[request].push_back(decision.drafts[i]);
+    if (!requests[request].dry_run) continue;
+    const bool runs = Installs(verdict) || verdict.kind == Verdict::Kind::kUnchanged;
+    const PlannedQuery* query = runs ? FindQuery(decision.plan, verdict.name) : nullptr;
+    answer.explanations.push_back(query ? planner.Explain(decision.plan, *query) : "");
+  }
+  PutPrunedLast(requests[0], revision.answers[0].verdicts);
+  PutPrunedLast(requests[0], revision.answers[0].explanations);
+  PutPrunedLast(requests[0], revision.drafts[0]);
+  if (changed && !requests[0].dry_run) {
+    revision.catalog = NextCatalog(decision.plan, base, changes);
+    for (const Verdict& verdict : decision.verdicts) {
+      if (verdict.kind != Verdict::Kind::kRefused) revision.catalog.failed.erase(verdict.name);
+    }
+    revision.plan = std::move(decision.plan);
+  }
+  return revision;
+}
+
+Revision Rebase(allocate::Planner& planner, const Snapshot& base, Plan layout, Window from,
+                size_t max_added) {
+  if (wire::Encode(layout.members) != wire::Encode(base.plan->members)) return {};
+  const Versions wanted = VersionsFrom(*base.plan, from);
+  CopyWindows(wanted, from, layout);
+  layout.from = std::min(layout.from, from);
+
+  const Versions laid_out = VersionsFrom(layout, from);
+  std::vector<Change> added;
+  std::vector<PlannedQuery> relabelled;
+  for (const auto& [id, query] : wanted) {
+    if (laid_out.contains(id)) continue;
+    if (const PlannedQuery* before = BeforeRelabel(*query, layout)) {
+      PlannedQuery& next = relabelled.emplace_back(*before);
+      next.version = query->version;
+      next.text = query->text;
+      next.labels = query->labels;
+      continue;
+    }
+    if (added.size() == max_added) return {};
+    auto compiled = query::Compile({{query->name, query->text}});
+    if (!compiled.ok() || compiled->size() != 1) return {};
+    compiled->front().text = query->text;
+    const int64_t windows = query->last_window == kNever ? 0 : query->last_window - from + 1;
+    added.push_back({query->name, std::move(compiled->front()), windows, query->version - 1});
+  }
+  std::ranges::move(relabelled, std::back_inserter(layout.queries));
+  CopyWindows(wanted, from, layout);
+  Plan plan = planner.Admit(layout, added, from).plan;
+  CopyWindows(wanted, from, plan);
+  plan.from = from;
+  plan.drains = DrainsFrom(base.plan->drains, plan.members, from);
+
+  const Versions kept = VersionsFrom(plan, from);
+  for (const auto& [id, query] : wanted) {
+    const auto found = kept.find(id);
+    if (found == kept.end() || (found->second->IsCoarse() && !query->IsCoarse()) ||
+        wire::Encode(found->second->split.steps) != wire::Encode(query->split.steps)) {
+      return {};
+    }
+  }
+  store::Catalog catalog = NextCatalog(plan, base, {});
+  return {std::move(plan), std::move(catalog)};
+}
+
+}  // namespace needlepoint::control

@@ -1,2 +1,0 @@
-needlepoint_module(dataflow USES pipeline)
-target_link_libraries(dataflow_test np_reference)

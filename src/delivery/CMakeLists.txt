@@ -1,0 +1,2 @@
+needlepoint_module(delivery USES control)
+target_link_libraries(delivery_test np_planner)

@@ -1,0 +1,339 @@
+#include "delivery/alerter.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "control/packed_record.h"
+#include "store/keys.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+const std::string kStatePrefix = "alerts/state/";
+constexpr Window kOverdueWindows = 3;
+constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 1;
+constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
+constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
+
+absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
+  OpenAlerts open;
+  for (const store::Entry& entry : entries) {
+    NP_ASSIGN_OR_RETURN(open[entry.key.substr(kStatePrefix.size())],
+                        control::UnpackRecord<QueryAlerts>(entry.value));
+  }
+  return open;
+}
+
+int64_t SkippedBefore(const Timeline& timeline, Window window) {
+  const auto& stretches = timeline.stretches;
+  const auto begun = std::ranges::find(stretches, window, &Timeline::Stretch::first);
+  return begun == stretches.end() || begun == stretches.begin()
+             ? 0
+             : window - std::prev(begun)->last - 1;
+}
+
+void SkipDeleted(Position& at, Window floor) {
+  if (at.Oldest() >= floor) return;
+  spdlog::error("alerts skip windows {} to {}, whose results were deleted to make room",
+                at.Oldest(), floor - 1);
+  at.low = std::max(at.low, floor);
+  if (at.done < at.through && at.window < floor) at.MoveTo(floor);
+}
+
+std::set<std::string> RunningIn(const store::Catalog& catalog, Window window) {
+  std::set<std::string> names;
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (query.first_window <= window && window <= query.last_window) names.insert(query.name);
+  }
+  return names;
+}
+
+void ReadCatalogOf(store::Store& store, Window window,
+                   const control::Callback<store::Catalog>& done) {
+  const store::KeyRange heads{store::PlanHeads().first, store::PlanHeadKey(window + 1)};
+  store.Run(
+      {.then = {store::GetLast(heads)}}, [&store, done](absl::StatusOr<store::TxnResult> read) {
+        if (!read.ok()) return done(read.status());
+        if (read->entries[0].empty()) return done(absl::NotFoundError("the window has no plan"));
+        const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(read->entries[0][0]);
+        head.ok() ? store::LoadCatalog(store, *head, done) : done(head.status());
+      });
+}
+
+}  // namespace
+
+void ReadOpenAlerts(const control::Context& context, control::Callback<OpenAlerts> done) {
+  const auto decode = [&context, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
+    if (!read.ok()) return done(read.status());
+    size_t bytes = 0;
+    for (const store::Entry& state : read->entries[0]) bytes += state.value.size();
+    if (bytes <= kMaxPackedBytesOnLoop) return done(DecodeStates(read->entries[0]));
+    context.Compute([states = std::move(read->entries[0])] { return DecodeStates(states); }, done);
+  };
+  context.store.Run({.then = {store::Get(store::PrefixRange(kStatePrefix))}}, decode);
+}
+
+void Alerter::SetActive(bool active) {
+  active_ = active;
+  beat_due_ = true;
+  if (!active || std::exchange(running_, true)) return;
+  context_.store.Run(
+      {.then = {store::Get({kAlertCursorKey}), store::Get(store::PrefixRange(kStatePrefix)),
+                kEventLog.settled.Read(), store::kFloor.Read()}},
+      [this](absl::StatusOr<store::TxnResult> read) {
+        if (!read.ok()) return Stop();
+        if (const absl::Status loaded = Load(*read); !loaded.ok()) Fail(loaded);
+      });
+}
+
+absl::Status Alerter::Load(const store::TxnResult& read) {
+  NP_ASSIGN_OR_RETURN(open_, DecodeStates(read.entries[1]));
+  stored_settled_ = DecodeSettled(read.entries[2]);
+  awaited_.clear();
+  for (const auto& [query, alerts] : open_) {
+    Window had = stored_settled_ - 1;
+    for (const auto& [key, alert] : alerts.by_key)
+      had = std::max({had, alert.since, alert.announced});
+    awaited_[query] = WindowAfter(had);
+  }
+  std::optional<Position> position;
+  cursor_revision_ = 0;
+  if (!read.entries[0].empty()) {
+    NP_ASSIGN_OR_RETURN(position, Position::Parse(read.entries[0][0].value));
+    cursor_revision_ = read.entries[0][0].modified;
+    NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[3]));
+    SkipDeleted(*position, floor);
+  }
+  Subscription::Open(results_,
+                     {.position = position, .from = 0, .from_oldest = true, .skips_repeats = true},
+                     [this](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
+                       if (!subscription.ok()) return Fail(subscription.status());
+                       subscription_ = *std::move(subscription);
+                       position_ = subscription_->position();
+                       stored_low_ = position_.Oldest();
+                       unstored_ = true;
+                       Pump();
+                     });
+  return absl::OkStatus();
+}
+
+void Alerter::Pump() {
+  if (!active_) return Stop();
+  Batch batch;
+  TakePending(batch);
+  if (pending_.empty()) position_ = subscription_->position();
+  if (!batch.writes.empty()) return Commit(std::move(batch));
+  if (!pending_.empty() && !FollowsGap(*pending_.front().record))
+    return JudgeOffLoop(pending_.front());
+  if (const auto passed = Passed(); !passed.empty()) return AskResults(passed);
+  if (position_.Oldest() > stored_low_ || Settled() > stored_settled_) return Commit({});
+  if (beat_due_ && std::exchange(unstored_, false)) return Commit({});
+  if (std::exchange(beat_due_, false)) {
+    if (const auto unplanned = Unplanned(); !unplanned.empty()) return AskPlan(unplanned);
+  }
+  subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
+    if (!page.ok()) return Fail(page.status());
+    pending_.assign(page->begin(), page->end());
+    Pump();
+  });
+}
+
+bool Alerter::FollowsGap(const Record& record) const {
+  return open_.contains(record.query) && awaited_.at(record.query) < record.FirstWindow();
+}
+
+QueryAlerts Alerter::AlertsOf(const std::string& query) const {
+  const auto open = open_.find(query);
+  return open == open_.end() ? QueryAlerts{} : open->second;
+}
+
+// A damaged result has no effect.
+Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
+                               int64_t skipped) {
+  Effect effect{std::move(alerts)};
+  if (const auto result = ResultView::Parse(delivery.line()); result.ok()) {
+    effect.events = AdvanceAlerts(config, delivery.record->query, delivery.record->window, *result,
+                                  effect.next, skipped);
+  }
+  return effect;
+}
+
+void Alerter::JudgeOffLoop(const Delivery& delivery) {
+  context_.Compute(
+      std::bind_front(Judge, context_.cluster.config, delivery, AlertsOf(delivery.record->query),
+                      SkippedBefore(context_.cluster.timeline, delivery.record->window)),
+      [this](Effect effect) {
+        judged_ = std::move(effect);
+        Pump();
+      });
+}
+
+// Stops when the batch is full, before a result that may follow a gap in its query's, and before a
+// large one that has yet to be judged on another thread.
+void Alerter::TakePending(Batch& batch) {
+  for (; !pending_.empty(); pending_.pop_front()) {
+    const Record& record = *pending_.front().record;
+    if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
+    Effect effect = judged_
+                        ? *std::exchange(judged_, std::nullopt)
+                        : Judge(context_.cluster.config, pending_.front(), AlertsOf(record.query),
+                                SkippedBefore(context_.cluster.timeline, record.window));
+    if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
+      return;
+    if (open_.contains(record.query)) awaited_[record.query] = WindowAfter(record.window);
+    position_ = pending_.front().after;
+    unstored_ = true;
+  }
+}
+
+// False if the batch has no room; then nothing has changed.
+bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
+                  std::vector<std::string> events) {
+  if (events.empty() && next == AlertsOf(query)) return true;
+  if (batch.writes.contains(query) || batch.writes.size() == kMaxBatchQueries) return false;
+  std::vector<store::Operation> writes = {
+      next.by_key.empty() ? store::Delete({kStatePrefix + query})
+                          : store::Put(kStatePrefix + query, control::PackRecord(next))};
+  if (!events.empty()) {
+    writes.push_back(
+        store::Put(kEventLog.keys.Key(window, query), EncodeEvents(std::move(events))));
+  }
+  size_t bytes = batch.bytes;
+  for (const store::Operation& write : writes) bytes += write.value.size();
+  if (!batch.writes.empty() && bytes > kMaxBatchBytes) return false;
+  batch.bytes = bytes;
+  batch.writes[query] = std::move(writes);
+  if (next.by_key.empty()) {
+    open_.erase(query);
+    awaited_.erase(query);
+  } else {
+    open_[query] = std::move(next);
+  }
+  return true;
+}
+
+Window Alerter::WindowAfter(Window window) const {
+  return context_.cluster.timeline.AtOrAfter(window + 1);
+}
+
+Window Alerter::OldestAwaited() const {
+  Window oldest = kNever;
+  for (const auto& [query, window] : awaited_) oldest = std::min(oldest, window);
+  return oldest;
+}
+
+// The queries whose awaited window the log has passed. Either it has no result, or that was read
+// before this planner took the lead.
+std::vector<std::string> Alerter::Passed() const {
+  std::map<std::string, Window> coming;
+  for (const Delivery& delivery : pending_) {
+    coming.try_emplace(delivery.record->query, delivery.record->FirstWindow());
+  }
+  std::vector<std::string> passed;
+  for (const auto& [query, window] : awaited_) {
+    const auto next = coming.find(query);
+    if (window < (next == coming.end() ? position_.Oldest() : next->second))
+      passed.push_back(query);
+    if (passed.size() == kMaxBatchQueries) break;
+  }
+  return passed;
+}
+
+void Alerter::AskResults(const std::vector<std::string>& queries) {
+  store::Txn txn;
+  for (const std::string& query : queries) {
+    txn.then.push_back(store::GetKeys({kResultLog.keys.Key(awaited_.at(query), query)}));
+  }
+  txn.then.push_back(store::Get(store::kRepeats.From(OldestAwaited())));
+  txn.then.push_back(store::kFloor.Read());
+  context_.store.Run(std::move(txn), [this, queries](absl::StatusOr<store::TxnResult> read) {
+    if (!read.ok()) return Stop();
+    const Window floor = store::WindowMark::Decode(read->entries.back()).value_or(0);
+    std::vector<std::string> ended;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      Window& window = awaited_.at(queries[i]);
+      if (window < floor) {
+        window = context_.cluster.timeline.AtOrAfter(floor);
+      } else if (const auto last =
+                     store::FindRepeated(read->entries[queries.size()], queries[i], window)) {
+        window = WindowAfter(*last);
+      } else if (read->entries[i].empty()) {
+        ended.push_back(queries[i]);
+      } else {
+        window = WindowAfter(window);
+      }
+    }
+    End(ended);
+  });
+}
+
+// When no query is left, nothing moves the log past the first window without results. Only that
+// window's plan can then tell whether they are late, or will never come.
+std::vector<std::string> Alerter::Unplanned() const {
+  const Window window = OldestAwaited();
+  if (!latest_.Cached() || window > calendar_.Current() - kOverdueWindows) return {};
+  const std::set<std::string> running = RunningIn(latest_.Cached()->catalog, window);
+  std::vector<std::string> unplanned;
+  for (const auto& [query, awaited] : awaited_) {
+    if (awaited == window && !running.contains(query)) unplanned.push_back(query);
+  }
+  return unplanned;
+}
+
+void Alerter::AskPlan(const std::vector<std::string>& queries) {
+  const Window window = awaited_.at(queries.front());
+  ReadCatalogOf(context_.store, window, [=, this](const absl::StatusOr<store::Catalog>& catalog) {
+    if (!catalog.ok()) return Pump();
+    std::vector<std::string> ended;
+    std::ranges::set_difference(queries, RunningIn(*catalog, window), std::back_inserter(ended));
+    End(ended);
+  });
+}
+
+// Those that do not fit in one transaction are found again.
+void Alerter::End(const std::vector<std::string>& queries) {
+  Batch batch;
+  for (const std::string& query : queries) {
+    const Window window = awaited_.at(query);
+    const bool failed = latest_.Cached() && latest_.Cached()->catalog.failed.contains(query);
+    QueryAlerts next = open_.at(query);
+    auto events = EndAlerts(context_.cluster.config, query, window,
+                            failed ? "query_failed" : "query_removed", next);
+    if (!Add(batch, query, window, std::move(next), std::move(events))) break;
+  }
+  batch.writes.empty() ? Pump() : Commit(std::move(batch));
+}
+
+void Alerter::Commit(Batch batch) {
+  store::Txn txn{.conditions = {{.range = {kAlertCursorKey}, .revision = cursor_revision_}},
+                 .then = {store::Put(kAlertCursorKey, position_.ToString()),
+                          kEventLog.settled.Put(Settled())}};
+  for (auto& [query, writes] : batch.writes) {
+    std::ranges::move(writes, std::back_inserter(txn.then));
+  }
+  context_.store.Run(std::move(txn), [this](absl::StatusOr<store::TxnResult> result) {
+    if (!result.ok()) return Fail(result.status());
+    if (!result->succeeded) return Stop();
+    stored_settled_ = Settled();
+    cursor_revision_ = result->revision;
+    stored_low_ = position_.Oldest();
+    unstored_ = position_.done < position_.through;
+    beat_due_ &= !unstored_;
+    Pump();
+  });
+}
+
+void Alerter::Fail(const absl::Status& status) {
+  spdlog::error("alerts are stopped: {}", std::string(status.message()));
+  Stop();
+}
+
+void Alerter::Stop() {
+  running_ = false;
+  subscription_.reset();
+  pending_.clear();
+  judged_.reset();
+}
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,92 @@
+// Runs committed results through the alert rules, on the leading planner.
+//
+//   alerts/cursor          its position in the result log
+//   alerts/state/<query>   the query's open alerts
+//
+// Events, states and the cursor are written in one transaction that checks the cursor, so each
+// event is stored exactly once, however planners crash or overlap.
+//
+// A query's alerts end at the first window that has no result of it. The event log's settled mark
+// stays at or before that window until they have, so the `end` events have a key of their own.
+#pragma once
+
+#include <deque>
+
+#include "control/calendar.h"
+#include "control/latest_plan.h"
+#include "delivery/alerts.h"
+#include "delivery/subscription.h"
+
+namespace needlepoint::delivery {
+
+inline constexpr const char* kAlertCursorKey = "alerts/cursor";
+
+using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
+
+void ReadOpenAlerts(const control::Context& context, control::Callback<OpenAlerts> done);
+
+class Alerter {
+ public:
+  Alerter(const control::Context& context, const control::Calendar& calendar,
+          const control::LatestPlan& latest, Feed& results)
+      : context_(context), calendar_(calendar), latest_(latest), results_(results) {}
+
+  // Call every beat. After a failure, the next call starts again from what the store holds.
+  void SetActive(bool active);
+
+ private:
+  // The writes of one transaction. Its results are of different queries, so no key comes twice.
+  struct Batch {
+    std::map<std::string, std::vector<store::Operation>> writes;
+    size_t bytes = 0;
+  };
+
+  // What one result does to its query's alerts.
+  struct Effect {
+    QueryAlerts next;
+    std::vector<std::string> events;
+  };
+
+  absl::Status Load(const store::TxnResult& read);
+  void Pump();
+  void TakePending(Batch& batch);
+  bool FollowsGap(const Record& record) const;
+  QueryAlerts AlertsOf(const std::string& query) const;
+  static Effect Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
+                      int64_t skipped);
+  void JudgeOffLoop(const Delivery& delivery);
+  bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
+           std::vector<std::string> events);
+  Window WindowAfter(Window window) const;
+  Window OldestAwaited() const;
+  Window Settled() const { return std::min(position_.Oldest(), OldestAwaited()); }
+  std::vector<std::string> Passed() const;
+  std::vector<std::string> Unplanned() const;
+  void AskResults(const std::vector<std::string>& queries);
+  void AskPlan(const std::vector<std::string>& queries);
+  void End(const std::vector<std::string>& queries);
+  void Commit(Batch batch);
+  void Stop();
+  void Fail(const absl::Status& status);
+
+  const control::Context& context_;
+  const control::Calendar& calendar_;
+  const control::LatestPlan& latest_;
+  Feed& results_;
+  bool active_ = false;
+  bool beat_due_ = false;
+  bool running_ = false;
+  std::shared_ptr<Subscription> subscription_;
+  std::deque<Delivery> pending_;
+  std::optional<Effect> judged_;  // Of the first of those, if it is large.
+  OpenAlerts open_;
+  // For each of those, its first window that is not known to have a result.
+  std::map<std::string, Window> awaited_;
+  Position position_;
+  Window stored_settled_ = 0;
+  Window stored_low_ = 0;
+  bool unstored_ = false;  // The stored cursor does not yet cover every result that was read.
+  store::Revision cursor_revision_ = 0;
+};
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,171 @@
+#include <random>
+
+#include "planner/test_planners.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+using testing::ElementsAre;
+
+const std::map<std::string, int64_t> kFlood = {{"192.0.2.7", 1'000}};
+
+class AlerterTest : public planner::PlannersTest {
+ protected:
+  void Commit(Window window, const std::map<std::string, int64_t>& rows) {
+    time_.RunUntil((window + 1) * kLength);
+    control::PutResults(database_, {control::TestResult("q", window, rows)}, window);
+  }
+  std::vector<Json> Events() {
+    time_.RunFor(10 * kLength);
+    std::vector<Json> events;
+    for (const store::Entry& entry : Stored(kEventLog.keys.From(0))) {
+      const Record record = kEventLog.Decode(entry).value();
+      for (const std::string& line : record.lines) events.push_back(Json::parse(line));
+    }
+    return events;
+  }
+  // Each event's reason or kind, and its window.
+  std::vector<std::string> Story() {
+    std::vector<std::string> story;
+    for (const Json& event : Events()) {
+      story.push_back(fmt::format("{} {}", event.value<std::string>("reason", event["event"]),
+                                  event["window"].get<Window>() - kFirst));
+    }
+    return story;
+  }
+};
+
+TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  int writes = 0;
+  const auto count = std::make_shared<store::MemoryDatabase::Listener>(
+      [&](const store::Entry& entry) { writes += entry.key.starts_with("events/") ? 1 : 0; });
+  database_.Listen(count);
+  planners_[0]->store.lose_reply_to = "events/";
+  for (Window window = kFirst + 1; window < kFirst + 20; ++window) {
+    Commit(window, window < kFirst + 12 ? kFlood : decltype(kFlood){});
+    if (window == kFirst + 4) Restart(0), Restart(1), Restart(2);
+    if (window == kFirst + 12) planners_[0]->environment.Pause();
+    if (window == kFirst + 16) planners_[0]->environment.Resume();
+  }
+  EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 13"));
+  EXPECT_EQ(writes, 2);
+}
+
+TEST_F(AlerterTest, AnAlertOutlastsTheWindowsOfARepeatedResult) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  time_.RunFor(2 * control::kBeat);
+  for (auto& planner : planners_) planner.reset();
+  control::PutRepeated(database_, kFirst + 2,
+                       control::TestResult("q", kFirst + 99, {}, {"0.0.0.0/0"}), kLength);
+  Commit(kFirst + 100, kFlood);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+
+  control::PutRepeated(database_, kFirst + 101,
+                       control::TestResult("q", kFirst + 199, {}, {"0.0.0.0/0"}), kLength);
+  for (Window window = kFirst + 200; window < kFirst + 203; ++window) Commit(window, {});
+  EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 201"));
+}
+
+TEST_F(AlerterTest, RemovingAQueryEndsItsAlerts) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  ASSERT_EQ(Change({"q"}).first_window, kFirst + 3);
+  Commit(kFirst + 2, kFlood);
+  EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3"));
+}
+
+TEST_F(AlerterTest, TheLastQuerysAlertsEndOnlyAfterItsLateResults) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  ASSERT_EQ(Change({"q"}).first_window, kFirst + 3);
+  time_.RunFor(2 * kLength);
+  ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());  // A later plan, which says nothing of the query.
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+  control::PutResults(database_, {control::TestResult("q", kFirst + 2, kFlood)}, kFirst + 3);
+  EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3"));
+}
+
+TEST_F(AlerterTest, AQueryThatComesBackBeginsNewAlertsEvenIfNoPlannerSawItGo) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  Commit(kFirst + 1, kFlood);
+  Commit(kFirst + 2, kFlood);
+  time_.RunFor(2 * control::kBeat);
+  for (auto& planner : planners_) planner.reset();
+  Commit(kFirst + 4, kFlood);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3", "start 4"));
+}
+
+TEST_F(AlerterTest, ANewQuerysAlertsOutlastTheLeaderWhileOtherResultsAreLate) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  control::PutResults(database_, {control::TestResult("q", kFirst + 1, kFlood)}, kFirst);
+  time_.RunFor(2 * control::kBeat);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  Commit(kFirst + 2, kFlood);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+}
+
+TEST_F(AlerterTest, ASilenceThatIsSkippedClearsAlerts) {
+  cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5}}};
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  for (const Window window : {kFirst + 1, kFirst + 5, kFirst + 6}) Commit(window, kFlood);
+  EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 5", "start 5"));
+}
+
+TEST_F(AlerterTest, ALargeResultIsReadOffTheEventLoop) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  time_.RunFor(2 * kLength);
+  query::Result result = control::TestResult("q", kFirst + 1);
+  for (uint32_t i = 0; i < 20'000; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  planners_[0]->environment.next_work_takes = kMillisecond;
+  control::PutResults(database_, {result});
+  time_.RunFor(control::kBeat);
+  EXPECT_EQ(planners_[0]->environment.next_work_takes, 0);
+  EXPECT_EQ(Events().size(), kMaxAlertsPerQuery + 1);
+}
+
+TEST_F(AlerterTest, KnownBugALargeResultIsUnpackedOffTheEventLoop) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  time_.RunFor(2 * kLength);
+  bool unpacked = false;
+  Node().results().Observe([&](const SharedRecord& record) { unpacked |= record->IsLarge(); });
+  query::Result result = control::TestResult("q", kFirst + 1);
+  for (uint32_t i = 0; i < 20'000; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  planners_[0]->environment.next_work_takes = 4 * control::kBeat;
+  control::PutResults(database_, {result});
+  time_.RunFor(control::kBeat);
+  EXPECT_FALSE(unpacked);
+  time_.RunFor(4 * control::kBeat);
+  EXPECT_TRUE(unpacked);
+}
+
+TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  query::Result result = control::TestResult("q", kFirst + 1);
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+  for (int i = 0; i < 16; ++i) {
+    std::string& label = result.labels[fmt::format("note{}", i)];
+    while (label.size() < 1'024) label += static_cast<char>(random() % 128);
+  }
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  control::PutResults(database_, {result});
+  const std::vector<Json> events = Events();
+  ASSERT_EQ(events.size(), kMaxAlertsPerQuery);
+  EXPECT_EQ(events.back()["labels"], Json::parse(query::FormatResult(result))["labels"]);
+}
+
+}  // namespace
+}  // namespace needlepoint::delivery

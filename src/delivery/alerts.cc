@@ -1,0 +1,208 @@
+#include "delivery/alerts.h"
+
+#include "base/time_format.h"
+#include "base/wire.h"
+#include "store/store.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+constexpr const char* kOverflowKey = "null";
+constexpr const char* kSwitchLabel = "alerts";
+// Values get longer after their alert has begun. Past this, an alert keeps those that it has.
+constexpr size_t kMaxGrownBytes = 2 * kMaxAlertBytesPerQuery;
+static_assert(2 * (kMaxGrownBytes + kMaxAlertBytesPerQuery) < store::kMaxTxnBytes,
+              "One transaction holds a query's alerts and their events");
+
+std::string StartOf(const Config& config, Window window) {
+  return FormatInstant(window * config.window_length);
+}
+
+// Keys, values and labels are JSON text already, and a surge has thousands of events.
+std::string MembersOf(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                      const std::string& key, const Alert& alert) {
+  return fmt::format(R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
+                     R"("exact":{},"since_window":{},"since":"{}")",
+                     wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
+                     alerts.labels, key, alert.values, alert.exact, alert.since,
+                     StartOf(config, alert.since));
+}
+
+bool Doubled(const std::string& before, const Json& now) {
+  const Json old = Json::parse(before, nullptr, false);
+  for (const auto& [column, value] : now.items()) {
+    if (!value.is_number() || !old.contains(column)) continue;
+    const double was = old[column].is_number() ? old[column].get<double>() : 0;
+    if (was >= 0 && value > was && value >= 2 * was) return true;
+  }
+  return false;
+}
+
+bool InDoubt(const ResultView& result, const CoveredKeys& covered, const std::string& key) {
+  if (key == kOverflowKey || result.exact()) return !result.exact();
+  // A key from an earlier version, with other columns, can be in none of this one's rows.
+  const Json columns = Json::parse(key);
+  return result.KeyOf(columns) == columns && covered.Contains(columns);
+}
+
+// One query's step over one window.
+class Step {
+ public:
+  Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts)
+      : config_(config), query_(query), window_(window), alerts_(alerts) {}
+
+  void Take(const ResultView& result) {
+    std::map<std::string, Json> present = Present(result);
+    if (present.contains(kOverflowKey)) {
+      // Keys that only wait in doubt make way for those that are in the rows.
+      std::erase_if(alerts_.by_key, [&](const auto& entry) {
+        return !entry.second.started && !present.contains(entry.first);
+      });
+      present = Present(result);
+    }
+    bytes_ = KeptBytes();
+    if (present.empty() && alerts_.by_key.empty()) return;
+    const CoveredKeys covered(result);
+    for (const auto& [key, values] : present) See(key, values, !InDoubt(result, covered, key));
+    DropIf([&](const std::string& key, Alert& alert) {
+      return !present.contains(key) && Miss(key, alert, InDoubt(result, covered, key));
+    });
+  }
+
+  // The windows from `first` up to this one had no packets, and so no results.
+  void TakeSilence(Window first) {
+    DropIf([&](const std::string& key, Alert& alert) {
+      alert.absent_since = std::min(alert.absent_since, first);
+      return Miss(key, alert, /*in_doubt=*/false);
+    });
+  }
+
+  void EndAll(std::string_view reason) {
+    for (auto& [key, alert] : alerts_.by_key) {
+      if (alert.started) Emit("end", key, alert, reason);
+    }
+    alerts_.by_key.clear();
+  }
+
+  std::vector<std::string> events;
+
+ private:
+  void DropIf(const std::function<bool(const std::string& key, Alert&)>& over) {
+    for (auto entry = alerts_.by_key.begin(); entry != alerts_.by_key.end();) {
+      entry = over(entry->first, entry->second) ? alerts_.by_key.erase(entry) : std::next(entry);
+    }
+  }
+
+  size_t KeptBytes() const {
+    size_t bytes = 0;
+    for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
+    return bytes;
+  }
+
+  // Keys that already have an alert keep it; new ones get what room is left.
+  std::map<std::string, Json> Present(const ResultView& result) const {
+    size_t count = alerts_.by_key.size();
+    size_t bytes = KeptBytes();
+    std::map<std::string, Json> present;
+    int64_t left_out = 0;
+    for (const Json& row : result.rows()) {
+      std::string key = result.KeyOf(row).dump();
+      if (!alerts_.by_key.contains(key) && !present.contains(key)) {
+        bytes += row.dump().size();
+        if (++count > kMaxAlertsPerQuery || bytes > kMaxAlertBytesPerQuery) {
+          ++left_out;
+          continue;
+        }
+      }
+      present.emplace(std::move(key), result.ValuesOf(row));
+    }
+    if (left_out > 0) present[kOverflowKey] = {{"rows_without_alert", left_out}};
+    return present;
+  }
+
+  void See(const std::string& key, const Json& values, bool exact) {
+    const auto [entry, added] = alerts_.by_key.try_emplace(key, Alert{.since = window_});
+    Alert& alert = entry->second;
+    alert.absent_since = kNever;
+    const bool due = alert.started ? Doubled(alert.values, values) ||
+                                         Span(alert.announced) > kAlertReminderInterval
+                                   : Span(alert.since) >= config_.alert_start_hold;
+    if (!due && !added) return;
+    std::string text = values.dump();
+    const size_t bytes = bytes_ + (added ? key.size() : 0) + text.size() - alert.values.size();
+    if (added || bytes <= kMaxGrownBytes) {
+      bytes_ = bytes;
+      alert.values = std::move(text);
+      alert.exact = exact;
+    } else if (alert.started) {
+      return;
+    }
+    if (due) Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
+  }
+
+  // True if the alert is over.
+  bool Miss(const std::string& key, Alert& alert, bool in_doubt) {
+    if (in_doubt) {
+      alert.absent_since = kNever;
+      return false;
+    }
+    if (!alert.started) return true;
+    alert.absent_since = std::min(alert.absent_since, window_);
+    if (Span(alert.absent_since) < config_.alert_end_hold) return false;
+    Emit("end", key, alert, "cleared");
+    return true;
+  }
+
+  // From the start of `first` to the close of this window.
+  Nanos Span(Window first) const { return (window_ - first + 1) * config_.window_length; }
+
+  void Emit(std::string_view type, const std::string& key, Alert& alert,
+            std::string_view reason = {}) {
+    alert.announced = window_;
+    std::string& event = events.emplace_back(
+        fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_, start_,
+                    MembersOf(config_, query_, alerts_, key, alert)));
+    event += reason.empty() ? "}" : fmt::format(R"(,"reason":"{}"}})", reason);
+  }
+
+  const Config& config_;
+  const std::string& query_;
+  const Window window_;
+  const std::string start_ = StartOf(config_, window_);
+  QueryAlerts& alerts_;
+  size_t bytes_ = 0;  // Of its keys and values.
+};
+
+}  // namespace
+
+Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                   const std::string& key, const Alert& alert) {
+  return Json::parse('{' + MembersOf(config, query, alerts, key, alert) + '}');
+}
+
+std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
+                                       Window window, const ResultView& result, QueryAlerts& alerts,
+                                       int64_t skipped) {
+  Step step(config, query, window, alerts);
+  const Json labels = result.json().value("labels", Json::object());
+  alerts.version = result.json().value("version", 0);
+  alerts.labels = labels.dump();
+  if (labels.value(kSwitchLabel, "") == "off") {
+    step.EndAll("turned_off");
+  } else {
+    if (skipped > 0) step.TakeSilence(window - skipped);
+    step.Take(result);
+  }
+  if (alerts.by_key.empty()) alerts = {};
+  return std::move(step.events);
+}
+
+std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
+                                   std::string_view reason, QueryAlerts& alerts) {
+  Step step(config, query, window, alerts);
+  step.EndAll(reason);
+  alerts = {};
+  return std::move(step.events);
+}
+
+}  // namespace needlepoint::delivery

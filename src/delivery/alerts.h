@@ -1,0 +1,55 @@
+// Turns one query's results into alert events. A pure function of the results, so whichever planner
+// runs it makes the same events with the same ids.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "delivery/result_view.h"
+
+namespace needlepoint::delivery {
+
+// Rows past this many raise one alert between them, which has no key.
+inline constexpr size_t kMaxAlertsPerQuery = 1'000;
+inline constexpr size_t kMaxAlertBytesPerQuery = 200'000;  // Of keys and values, as JSON.
+inline constexpr Nanos kAlertReminderInterval = 300 * kSecond;
+
+struct Alert {
+  Window since = 0;              // The first window that had the key.
+  Window announced = 0;          // Of its latest event.
+  bool started = false;          // Or else it is waiting out the start hold.
+  Window absent_since = kNever;  // The first of an unbroken run of windows certainly without it.
+  std::string values;            // As of its latest event.
+  bool exact = false;            // Or else those are lower bounds.
+  bool operator==(const Alert&) const = default;
+};
+
+// Changes only when something happens, so that steady results cost no writes.
+struct QueryAlerts {
+  int64_t version = 0;
+  std::string labels = "{}";
+  std::map<std::string, Alert> by_key;  // Keys, values and labels are JSON text.
+  bool operator==(const QueryAlerts&) const = default;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
+                                                values, exact)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryAlerts, version, labels, by_key)
+
+// Takes the query's next result, and returns the events that it causes, as JSON lines.
+// `skipped` is the number of empty windows that a replay has left out just before it.
+std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
+                                       Window window, const ResultView& result, QueryAlerts& alerts,
+                                       int64_t skipped = 0);
+
+// Ends every alert of a query that no longer runs.
+std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
+                                   std::string_view reason, QueryAlerts& alerts);
+
+// What all of an alert's events share: its id, query, labels, key and start, and its values.
+Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                   const std::string& key, const Alert& alert);
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,165 @@
+#include "delivery/alerts.h"
+
+#include <gmock/gmock.h>
+
+#include <ctime>
+
+#include "control/test_support.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const std::map<std::string, int64_t> kFlood = {{"192.0.2.7", 1'000}};
+
+ResultView View(const query::Result& result) {
+  return ResultView::Parse(query::FormatResult(result)).value();
+}
+
+class AlertRulesTest : public testing::Test {
+ protected:
+  // One window a letter: Present, Doubled, absent (.), or covered by `affected` (?).
+  std::vector<std::string> Play(std::string_view script) {
+    std::vector<std::string> story;
+    for (Window window = 0; window < std::ssize(script); ++window) {
+      query::Result result = control::TestResult("q", window);
+      if (script[window] == 'P') result = control::TestResult("q", window, kFlood);
+      if (script[window] == 'D') result = control::TestResult("q", window, {{"192.0.2.7", 2'000}});
+      if (script[window] == '?') result = control::TestResult("q", window, {}, {"192.0.2.0/24"});
+      if (script[window] == '.') result = control::TestResult("q", window, {}, {"198.51.100.0/24"});
+      for (const std::string& line : AdvanceAlerts(config_, "q", window, View(result), alerts_)) {
+        const Json event = Json::parse(line);
+        story.push_back(fmt::format("{} {}", event["event"].get<std::string>(), window));
+        ids_.insert(event["id"]);
+      }
+    }
+    return story;
+  }
+
+  Config config_;
+  QueryAlerts alerts_;
+  std::set<std::string> ids_;
+};
+
+TEST_F(AlertRulesTest, OneIdCarriesAFloodThroughAShortLull) {
+  EXPECT_THAT(Play(".PP.PDD.."), ElementsAre("start 1", "update 5", "end 8"));
+  EXPECT_EQ(ids_.size(), 1);
+  EXPECT_EQ(alerts_, QueryAlerts{});
+}
+
+TEST_F(AlertRulesTest, ASecondFloodHasItsOwnId) {
+  EXPECT_THAT(Play("P..P"), ElementsAre("start 0", "end 2", "start 3"));
+  EXPECT_EQ(ids_.size(), 2);
+}
+
+TEST_F(AlertRulesTest, ACoveredKeyNeverEndsItsAlert) {
+  EXPECT_THAT(Play("P.?????.?.."), ElementsAre("start 0", "end 10"));
+}
+
+TEST_F(AlertRulesTest, AnAlertEndsUnderADegradedVersionWithOtherKeys) {
+  ASSERT_THAT(Play("P"), ElementsAre("start 0"));
+  const ResultView other =
+      ResultView::Parse(R"({"keys": ["ip.src"], "rows": [], "affected": [{"keys": {}}]})").value();
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, other, alerts_), IsEmpty());
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 2, other, alerts_),
+              ElementsAre(testing::HasSubstr("cleared")));
+}
+
+TEST_F(AlertRulesTest, TheStartHoldHidesAPulse) {
+  config_.alert_start_hold = 9 * kSecond;
+  EXPECT_THAT(Play("PP..P?P"), ElementsAre("start 6"));
+}
+
+TEST_F(AlertRulesTest, ALongFloodIsRecalled) {
+  EXPECT_THAT(Play(std::string(150, 'P')), ElementsAre("start 0", "update 100"));
+}
+
+TEST_F(AlertRulesTest, RowsPastTheLimitShareOneAlert) {
+  query::Result result = control::TestResult("q", 0);
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery + 7; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  const auto events = AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  ASSERT_EQ(events.size(), kMaxAlertsPerQuery + 1);
+  EXPECT_EQ(std::ranges::count_if(events,
+                                  [](const std::string& line) {
+                                    return Json::parse(line)["values"].value("rows_without_alert",
+                                                                             0) == 7;
+                                  }),
+            1);
+}
+
+TEST_F(AlertRulesTest, ALabelTurnsThemOff) {
+  query::Result result = control::TestResult("q", 0, kFlood);
+  result.labels["alerts"] = "off";
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 0, View(result), alerts_), IsEmpty());
+}
+
+TEST_F(AlertRulesTest, KeysThatWaitInDoubtLeaveRoomForAnAttack) {
+  config_.alert_start_hold = 6 * kSecond;
+  query::Result pulses = control::TestResult("q", 0, {}, {"0.0.0.0/0"});
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) pulses.rows.push_back({Prefix::V4(i), 1});
+  ASSERT_THAT(AdvanceAlerts(config_, "q", 0, View(pulses), alerts_), IsEmpty());
+  const ResultView attack = View(control::TestResult("q", 1, kFlood, {"0.0.0.0/0"}));
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, attack, alerts_), IsEmpty());
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 2, attack, alerts_),
+              ElementsAre(testing::HasSubstr("192.0.2.7")));
+}
+
+// Judging takes about as much CPU as reading the result, and not that for each alert.
+TEST_F(AlertRulesTest, ManyAlertsAreJudgedAgainstManyEntries) {
+  config_.alert_end_hold = 0;
+  query::Result result = control::TestResult("q", 0);
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  result = control::TestResult("q", 1, {}, {"0.0.0.0/25", "0.0.1.0/24", "0.0.2.7", "::/8"});
+  for (uint32_t i = 0; i < 30'000; ++i) {
+    result.affected.push_back({.keys = {{"ip.dst", Value(Prefix::V4(1'000'000 + i))}}});
+  }
+  const ResultView view = View(result);
+  const std::clock_t began = std::clock();
+  View(result);
+  const std::clock_t reading = std::clock() - began;
+  AdvanceAlerts(config_, "q", 1, view, alerts_);
+  EXPECT_LT(std::clock() - began, 10 * reading);
+  EXPECT_EQ(alerts_.by_key.size(), 128 + 256 + 1);
+}
+
+TEST_F(AlertRulesTest, AnEventSaysWhetherItsValuesAreExact) {
+  const query::Result result =
+      control::TestResult("q", 0, {{"192.0.2.7", 1}, {"198.51.100.7", 1}}, {"192.0.2.0/24"});
+  const auto events = AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  EXPECT_EQ(Json::parse(events.at(0))["exact"], false);
+  EXPECT_EQ(Json::parse(events.at(1))["exact"], true);
+}
+
+TEST_F(AlertRulesTest, AValueThatBeganAsZeroOrUnknownIsUpdated) {
+  for (const Value& first : {Value(int64_t{0}), Value()}) {
+    alerts_ = {};
+    query::Result result = control::TestResult("q", 0, kFlood);
+    result.rows[0][1] = first;
+    ASSERT_EQ(AdvanceAlerts(config_, "q", 0, View(result), alerts_).size(), 1);
+    EXPECT_THAT(AdvanceAlerts(config_, "q", 1, View(result), alerts_), IsEmpty());
+    EXPECT_THAT(AdvanceAlerts(config_, "q", 2, View(control::TestResult("q", 2, kFlood)), alerts_),
+                ElementsAre(testing::HasSubstr("update")));
+  }
+}
+
+TEST_F(AlertRulesTest, ValuesThatGrowStayWithinWhatTheStoreTakes) {
+  query::Result result = control::TestResult("q", 0);
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  for (query::Row& row : result.rows) row[1] = int64_t{2};
+  for (int i = 0; i < 60; ++i) {
+    result.columns.push_back({fmt::format("n{}", i), Type::kNumber, true});
+    for (query::Row& row : result.rows) row.emplace_back(INT64_MAX);
+  }
+  AdvanceAlerts(config_, "q", 1, View(result), alerts_);
+  size_t bytes = 0;
+  for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
+  EXPECT_EQ(alerts_.by_key.size(), kMaxAlertsPerQuery);
+  EXPECT_LE(bytes, 2 * kMaxAlertBytesPerQuery);
+}
+
+}  // namespace
+}  // namespace needlepoint::delivery

@@ -1,0 +1,113 @@
+#include "delivery/feed.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "store/keys.h"
+
+namespace needlepoint::delivery {
+
+void Feed::Start() { ReadMark(); }
+
+std::vector<store::Operation> Feed::MarkReads() const {
+  return {store::kFloor.Read(), log_.settled.Read(), store::Get({store::kEpochKey})};
+}
+
+void Feed::TakeMarks(const store::TxnResult& read) {
+  if (read.revision < read_) return;
+  read_ = read.revision;
+  // A scan meets a damaged floor itself.
+  floor_ = store::WindowMark::Decode(read.entries[0]).value_or(0);
+  if (const std::vector<store::Entry>& found = read.entries[1]; !found.empty()) {
+    settled_[found[0].modified] = DecodeSettled(found);
+  }
+  while (settled_.size() > 1) {
+    const auto [revision, window] = *std::next(settled_.begin());
+    if (revision > start_ && window > floor_) break;
+    settled_.erase(settled_.begin());
+  }
+  epoch_ = read.entries[2].empty() ? "" : read.entries[2][0].value;
+}
+
+Window Feed::SettledAt(store::Revision revision) const {
+  const auto later = settled_.upper_bound(revision);
+  return later == settled_.begin() ? 0 : std::prev(later)->second;
+}
+
+// The first read also gives the revision that the tail starts from.
+void Feed::ReadMark() {
+  store_.Run({.then = MarkReads()}, [this](absl::StatusOr<store::TxnResult> read) {
+    if (read.ok()) {
+      TakeMarks(*read);
+      if (through_ == 0) {
+        start_ = through_ = read->revision;
+        ++tails_;
+        Tail();
+      }
+    }
+    environment_.After(control::kBeat, [this] { ReadMark(); });
+    Wake();
+  });
+}
+
+void Feed::Tail() {
+  store_.Wait(log_.keys.From(0), through_, [this](absl::StatusOr<store::Changes> changes) {
+    if (absl::IsOutOfRange(changes.status())) {
+      recent_.clear();
+      recent_bytes_ = 0;
+      start_ = through_ = 0;
+      return;
+    }
+    if (!changes.ok()) return environment_.After(control::kRetryDelay, [this] { Tail(); });
+    Take(*std::move(changes));
+    Tail();
+    Wake();
+  });
+}
+
+void Feed::Take(store::Changes changes) {
+  std::ranges::sort(changes.puts, {},
+                    [](const store::Entry& put) { return std::tie(put.modified, put.key); });
+  for (const store::Entry& entry : changes.puts) {
+    absl::StatusOr<Record> decoded = log_.Decode(entry);
+    if (!decoded.ok()) {
+      // Readers then go to the store for this revision, and meet the error themselves.
+      spdlog::error("{}", std::string(decoded.status().message()));
+      start_ = entry.modified;
+      continue;
+    }
+    const SharedRecord& record =
+        recent_.emplace_back(std::make_shared<const Record>(*std::move(decoded)));
+    recent_bytes_ += record->Bytes();
+    for (const auto& observer : observers_) observer(record);
+  }
+  through_ = std::max(through_, changes.through);
+  for (; recent_bytes_ > kMaxRecentBytes; recent_.pop_front()) {
+    recent_bytes_ -= recent_.front()->Bytes();
+    start_ = std::max(start_, recent_.front()->revision);
+  }
+}
+
+void Feed::Wake() {
+  for (const auto& sleeper : std::exchange(sleepers_, {})) sleeper();
+}
+
+void Feed::Read(store::Txn txn, control::Callback<store::TxnResult> done) {
+  if (reads_ == kMaxReadsAtOnce) {
+    waiting_reads_.emplace_back(std::move(txn), std::move(done));
+    return;
+  }
+  ++reads_;
+  store_.Run(std::move(txn), [this, done](absl::StatusOr<store::TxnResult> result) {
+    --reads_;
+    if (!waiting_reads_.empty()) {
+      auto [next, next_done] = std::move(waiting_reads_.front());
+      waiting_reads_.pop_front();
+      Read(std::move(next), std::move(next_done));
+    }
+    done(std::move(result));
+  });
+}
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,217 @@
+#include "delivery/janitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "control/request.h"
+#include "delivery/webhook_cursor.h"
+#include "query/limits.h"
+#include "store/keys.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+constexpr Window kSpareWindows = 4;            // Plans outlive their use by this much.
+constexpr Window kMaxWindowsPerDeletion = 50;  // A long deletion would stall commits.
+constexpr int kMaxDeletionsPerSweep = 40;
+constexpr size_t kHistorySweeps = 3;  // A watch that is further behind must read the keys again.
+
+// The first of so many windows before `end`, leaving out those that a replay skips.
+Window CountBack(const Timeline& timeline, Window end, Window windows) {
+  for (size_t i = timeline.stretches.size() - 1; i > 0; --i) {
+    if (end - windows >= timeline.stretches[i].first) break;
+    windows -= std::max<Window>(0, end - timeline.stretches[i].first);
+    end = std::min(end, timeline.stretches[i - 1].last + 1);
+  }
+  return end - windows;
+}
+
+// A stretch that is stored as one result uses up no retention either. Readers that waited it out
+// are still before its first window until they have read every query's.
+Window CountPastStretches(const std::vector<store::Entry>& repeats, Window horizon) {
+  Window counted = kNever;  // Many queries have the same stretch.
+  for (const store::Entry& entry : std::views::reverse(repeats)) {
+    const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
+    if (!one || one->last < horizon || one->first >= counted) continue;
+    horizon -= std::min(one->last, counted) - one->first;
+    counted = one->first;
+  }
+  return horizon;
+}
+
+}  // namespace
+
+void Janitor::Sweep() {
+  if (survey_) return;
+  survey_ = Survey{};
+  store::Txn read{.then = store::CursorReads()};
+  read.then.insert(read.then.end(),
+                   {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
+                    store::GetKeys(control::Receipts()), store::Get(WebhookCursors()),
+                    store::Get(store::kRepeats.From(0)), store::Get({store::kCrowdedKey})});
+  context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
+    if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
+    DeletePlans();
+  });
+}
+
+absl::Status Janitor::Read(store::TxnResult result) {
+  NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
+  const auto found = std::span(result.entries).last(6);
+  for (const store::Entry& entry : found[0]) {
+    NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
+  }
+  if (survey_->heads.empty()) return absl::UnavailableError("there is no plan yet");
+  survey_->alerted = DecodeSettled(found[1]);
+  survey_->receipts = std::move(found[2]);
+  survey_->repeats = std::move(found[4]);
+  survey_->crowded = !found[5].empty();
+  for (const Position& position : WebhookPositions(context_.cluster.config, found[3])) {
+    survey_->posted = std::min(survey_->posted, position.Oldest());
+  }
+  sweeps_.push_back(result.revision);
+  if (sweeps_.size() > InRealTime(kReceiptLifeSweeps)) sweeps_.pop_front();
+  CountIdleSweep();
+  return absl::OkStatus();
+}
+
+// With no query, the settled mark stands still. Sweeps then tell the time, as they cannot leap.
+void Janitor::CountIdleSweep() {
+  const Window settled = survey_->cursors.settled;
+  const control::SharedSnapshot& latest = latest_.Cached();
+  const bool stands = std::exchange(idle_mark_, settled) == settled;
+  const bool idle = stands && latest && !context_.cluster.unpaced &&
+                    std::ranges::all_of(latest->plan->queries, [&](const auto& query) {
+                      return query.last_window < settled;
+                    });
+  idle_sweeps_ = idle ? idle_sweeps_ + 1 : 0;
+}
+
+void Janitor::DeletePlans() {
+  store::Txn txn;
+  const std::vector<store::PlanHead>& heads = survey_->heads;
+  const Window needed = survey_->cursors.settled - query::kMaxLookbackWindows - kSpareWindows;
+  auto kept = std::ranges::upper_bound(heads, needed, {}, &store::PlanHead::from);
+  if (kept != heads.begin()) --kept;
+  txn.then.push_back(store::Delete({store::PlanHeads().first, store::PlanHeadKey(kept->from)}));
+  // This takes the bodies of lost races too: none of them can be published any more.
+  txn.then.push_back(store::Delete(store::PlanBodiesBefore(kept->sequence)));
+  if (survey_->crowded) txn.then.push_back(store::kSwept.Put(survey_->cursors.settled));
+  Run(std::move(txn), [this] { DeleteReceipts(); });
+}
+
+// Sweeps follow trace time, and clients do not.
+size_t Janitor::InRealTime(int sweeps) const {
+  return static_cast<size_t>(std::ceil(sweeps * std::max(1.0, context_.cluster.speed)));
+}
+
+void Janitor::DeleteReceipts() {
+  store::Txn txn;
+  std::vector<store::Entry>& receipts = survey_->receipts;
+  for (; !receipts.empty() && txn.then.size() + 2 < store::kMaxTxnOperations; receipts.pop_back()) {
+    if (sweeps_.size() == InRealTime(kReceiptLifeSweeps) &&
+        receipts.back().modified < sweeps_.front()) {
+      txn.then.push_back(store::Delete({receipts.back().key}));
+    }
+  }
+  if (txn.then.empty()) return DeleteResults();
+  const std::string cutoff =
+      control::CutoffsFrom(sweeps_[sweeps_.size() - 1 - InRealTime(kRequestLifeSweeps)]).first;
+  txn.then.push_back(store::Delete({control::CutoffsFrom(0).first, cutoff}));
+  txn.then.push_back(store::Put(cutoff, ""));
+  Run(std::move(txn), [this] { DeleteReceipts(); });
+}
+
+// Judged by commits and sweeps, so that a wrong clock deletes nothing.
+Window Janitor::Horizon() const {
+  const Nanos length = context_.WindowLength();
+  // Either the stream nodes' clocks or this one may be far ahead.
+  const Window now =
+      context_.cluster.unpaced ? kNever : context_.WindowAt(context_.environment.Now());
+  const Window end = survey_->cursors.settled + idle_sweeps_ * kSweepInterval / length;
+  Window horizon = CountBack(context_.cluster.timeline, std::min(end, now),
+                             (context_.cluster.config.retention + length - 1) / length);
+  horizon = CountPastStretches(survey_->repeats, horizon);
+  // A replay can run through the retention faster than any receiver takes its events.
+  const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
+  if (replay) horizon = std::min(horizon, survey_->posted);
+  horizon = std::min(horizon, survey_->alerted);
+  size_t bytes = 0;
+  for (auto window = scales_.bytes().rbegin();
+       window != scales_.bytes().rend() && window->first >= horizon; ++window) {
+    bytes += window->second;
+    if (bytes <= max_retained_bytes_) continue;
+    horizon = window->first + 1;
+    spdlog::warn("results fill {} bytes: keeping fewer than the retention asks for", bytes);
+  }
+  // Past the cap, alerts that lag must skip ahead: a full store would stop all results.
+  return std::min({horizon, survey_->cursors.settled, replay ? survey_->alerted : kNever});
+}
+
+void Janitor::DeleteResults() {
+  Window oldest = kNever;
+  Window latest = 0;
+  for (const auto& [name, cursor] : survey_->cursors.by_query) {
+    oldest = std::min(oldest, std::max(cursor.first, survey_->cursors.floor));
+    latest = std::max(latest, cursor.last);
+  }
+  if (oldest == kNever) return Compact();
+  scales_.CatchUp(oldest, latest, [this, oldest] {
+    Run(scales_.StoreWeights(survey_->alerted), [this, oldest] {
+      const Window horizon = Horizon();
+      if (horizon <= oldest) return Compact();
+      DeleteFromFirstKey(oldest, horizon);
+    });
+  });
+}
+
+// After a long stop, most windows have no key. Looking for the first visits them all, so it is done
+// only if the sweep would otherwise fall short.
+void Janitor::DeleteFromFirstKey(Window oldest, Window horizon) {
+  if (horizon - oldest <= kMaxWindowsPerDeletion * kMaxDeletionsPerSweep) {
+    return DeleteUpTo(oldest, horizon, kMaxDeletionsPerSweep);
+  }
+  const store::Operation first{
+      .range = store::kResults.Before(horizon), .limit = 1, .keys_only = true};
+  context_.store.Run({.then = {first}}, [=, this](const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok()) return Compact();
+    const std::vector<store::Entry>& found = read->entries[0];
+    const Window keyed =
+        found.empty() ? horizon
+                      : store::kResults.Parse(found[0].key).value_or(store::ResultId{}).window;
+    DeleteUpTo(std::max(oldest, keyed), horizon, kMaxDeletionsPerSweep);
+  });
+}
+
+void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {
+  oldest = std::min(horizon, context_.cluster.timeline.AtOrAfter(oldest));
+  const Window floor = std::min(horizon, oldest + kMaxWindowsPerDeletion);
+  store::DeleteResultsBefore(
+      context_.store, floor, [=, this](const absl::StatusOr<store::Revision>& deleted) {
+        if (!deleted.ok()) return Compact();
+        const store::Txn rest{.then = {store::Delete(kEventLog.keys.Before(floor)),
+                                       store::Delete(kWeights.Before(floor))}};
+        Run(rest, [=, this] {
+          if (floor == horizon || deletions_left == 1) return Compact();
+          DeleteUpTo(floor, horizon, deletions_left - 1);
+        });
+      });
+}
+
+void Janitor::Compact() {
+  if (sweeps_.size() <= kHistorySweeps) return survey_.reset();
+  context_.store.Compact(sweeps_[sweeps_.size() - 1 - kHistorySweeps],
+                         [this](const absl::Status&) { survey_.reset(); });
+}
+
+// A store that is full refuses writes, and compacting is what frees it.
+void Janitor::Run(store::Txn txn, std::function<void()> then) {
+  context_.store.Run(std::move(txn), [this, then](const absl::StatusOr<store::TxnResult>& result) {
+    result.ok() ? then() : Compact();
+  });
+}
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,67 @@
+// The leader's housekeeping: deletes what nobody can still need, and compacts the store.
+#pragma once
+
+#include <deque>
+
+#include "control/context.h"
+#include "control/latest_plan.h"
+#include "delivery/scales.h"
+#include "store/plan_log.h"
+#include "store/result_log.h"
+
+namespace needlepoint::delivery {
+
+// Results are deleted early rather than let them fill the store's quota.
+inline constexpr size_t kMaxRetainedBytes = size_t{2} << 30;
+inline constexpr Nanos kSweepInterval = 5 * kSecond;
+inline constexpr int kRetrySweeps = 120;       // For so long a client may repeat a request.
+inline constexpr int kRequestLifeSweeps = 24;  // For so long the last repeat can still commit.
+// Two more, as sweeps fall anywhere in those spans.
+inline constexpr int kReceiptLifeSweeps = kRetrySweeps + kRequestLifeSweeps + 2;
+
+class Janitor {
+ public:
+  Janitor(const control::Context& context, const control::LatestPlan& latest,
+          size_t max_retained_bytes)
+      : context_(context), latest_(latest), max_retained_bytes_(max_retained_bytes) {}
+
+  // Every planner weighs what is committed, so that it can take over.
+  Scales& scales() { return scales_; }
+
+  // Does nothing while a sweep is under way. Stops at the first failure; the next one catches up.
+  void Sweep();
+
+ private:
+  struct Survey {
+    store::Cursors cursors;
+    std::vector<store::PlanHead> heads;
+    Window alerted = 0;      // Alerts have seen every result of an earlier window.
+    Window posted = kNever;  // Every webhook has had the events of earlier windows.
+    std::vector<store::Entry> receipts;
+    std::vector<store::Entry> repeats;
+    bool crowded = false;
+  };
+
+  absl::Status Read(store::TxnResult result);
+  void CountIdleSweep();
+  void DeletePlans();
+  size_t InRealTime(int sweeps) const;
+  void DeleteReceipts();
+  void DeleteResults();
+  void DeleteFromFirstKey(Window oldest, Window horizon);
+  void DeleteUpTo(Window oldest, Window horizon, int deletions_left);
+  Window Horizon() const;
+  void Compact();
+  void Run(store::Txn txn, std::function<void()> then);
+
+  const control::Context& context_;
+  const control::LatestPlan& latest_;
+  const size_t max_retained_bytes_;
+  std::optional<Survey> survey_;  // Of the sweep under way.
+  Scales scales_{context_};
+  std::deque<store::Revision> sweeps_;  // Where the last few began.
+  int64_t idle_sweeps_ = 0;             // In a row, that found no query and this settled mark.
+  Window idle_mark_ = 0;
+};
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,123 @@
+#include "delivery/log.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "control/packed_record.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+constexpr const char* kNoLabels = "{}";
+
+// All of a record's events have the same labels, which can be far longer than the rest of one. So
+// they are stored once. In a record without `labels`, each event has its own.
+struct EventLines {
+  std::vector<std::string> events;
+  std::string labels = kNoLabels;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventLines, events, labels)
+
+void ReplaceLabels(std::vector<std::string>& events, const std::string& from,
+                   const std::string& to) {
+  const std::string member = R"("labels":)";
+  for (std::string& event : events) {
+    boost::replace_first(event, member + from, member + to);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<Record> Log::DecodeKey(const store::Entry& entry) const {
+  std::optional<store::ResultId> id = keys.Parse(entry.key);
+  if (!id) return absl::DataLossError(fmt::format("stray key in the store: {}", entry.key));
+  return Record{.revision = entry.modified,
+                .window = id->window,
+                .query = std::move(id->query),
+                .stored_bytes = entry.key.size() + entry.value.size()};
+}
+
+absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
+  NP_ASSIGN_OR_RETURN(Record record, DecodeKey(entry));
+  if (entry.key.starts_with(kEventLog.keys.prefix)) {
+    NP_ASSIGN_OR_RETURN(EventLines lines, control::UnpackRecord<EventLines>(entry.value));
+    ReplaceLabels(lines.events, kNoLabels, lines.labels);
+    record.lines = std::move(lines.events);
+  } else {
+    NP_ASSIGN_OR_RETURN(store::StoredResult result, store::DecodeResult(entry));
+    record.committed = result.committed;
+    record.repeats = result.repeats;
+    record.lines.push_back(std::move(result.line));
+  }
+  return record;
+}
+
+std::string EncodeEvents(std::vector<std::string> lines) {
+  const std::string labels = nlohmann::ordered_json::parse(lines.front()).at("labels").dump();
+  ReplaceLabels(lines, labels, kNoLabels);
+  return control::PackRecord(EventLines{std::move(lines), labels});
+}
+
+size_t Record::Bytes() const {
+  size_t bytes = sizeof(Record) + query.size();
+  for (const std::string& line : lines) bytes += sizeof(std::string) + line.size();
+  return bytes;
+}
+
+bool Record::IsLarge() const {
+  constexpr size_t kLargeBytes = 100'000;  // A few milliseconds' worth.
+  return Bytes() > kLargeBytes;
+}
+
+Window DecodeSettled(const std::vector<store::Entry>& found) {
+  return store::WindowMark::Decode(found).value_or(0);
+}
+
+absl::Status PastRetention(Window window, Window oldest_kept) {
+  return absl::OutOfRangeError(
+      fmt::format("window {} is past the retention; the oldest kept is {}", window, oldest_kept));
+}
+
+absl::Status FromAnotherStore() {
+  return BadInput(
+      "that event id is from another cluster, or from before a restore: start again from a window");
+}
+
+void Position::MoveTo(Window record_window, std::string record_query) {
+  window = record_window;
+  query = std::move(record_query);
+  lines = 0;
+}
+
+size_t Position::LinesHad(const Record& record) const {
+  if (record.revision <= done) return record.LineCount();
+  const size_t unwanted = std::clamp<Window>(from - record.FirstWindow(), 0, record.repeats.count);
+  if (record.revision > through) return record.window < low ? record.LineCount() : unwanted;
+  const auto order = std::tie(record.window, record.query) <=> std::tie(window, query);
+  return order < 0 ? record.LineCount() : std::max(order == 0 ? lines : 0, unwanted);
+}
+
+std::string Position::ToString() const {
+  const std::string bounds = from > 0 ? fmt::format("{}.{}", low, from) : std::to_string(low);
+  return fmt::format("{}-{}-{}-{}-{}-{}", bounds, done, through, window, lines, query);
+}
+
+absl::StatusOr<Position> Position::Parse(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits('-', 5));
+  const std::vector<std::string> bounds = absl::StrSplit(parts[0], absl::MaxSplits('.', 1));
+  Position at;
+  if (parts.size() != 6 || !absl::SimpleAtoi(bounds[0], &at.low) ||
+      (bounds.size() > 1 && !absl::SimpleAtoi(bounds[1], &at.from)) ||
+      !absl::SimpleAtoi(parts[1], &at.done) || !absl::SimpleAtoi(parts[2], &at.through) ||
+      !absl::SimpleAtoi(parts[3], &at.window) || !absl::SimpleAtoi(parts[4], &at.lines) ||
+      at.done > at.through || !std::ranges::all_of(parts[5], absl::ascii_isgraph)) {
+    return BadInput("that is not the id of an event from this API");
+  }
+  at.query = parts[5];
+  return at;
+}
+
+}  // namespace needlepoint::delivery

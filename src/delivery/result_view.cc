@@ -1,0 +1,222 @@
+#include "delivery/result_view.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <set>
+
+#include "delivery/typed_key.h"
+#include "packet/field.h"
+#include "packet/prefix.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+std::optional<Prefix> AsPrefix(const Json& value) {
+  return value.is_string() ? ParsePrefix(value.get_ref<const std::string&>()) : std::nullopt;
+}
+
+// A key that a person typed is text, whatever the column holds.
+std::optional<int64_t> AsNumber(const Json& value) {
+  int64_t number = 0;
+  if (value.is_number_integer()) return value.get<int64_t>();
+  if (value.is_string() && absl::SimpleAtoi(value.get<std::string>(), &number)) return number;
+  return std::nullopt;
+}
+
+bool Same(const Json& cell, const Json& value) {
+  if (cell.is_number()) return AsNumber(cell) == AsNumber(value);
+  if (cell.is_null()) return value.is_null() || value == "null";
+  const std::optional<Prefix> prefix = AsPrefix(cell);
+  return cell == value || (prefix && prefix == AsPrefix(value));
+}
+
+// `pattern` is a value, a prefix or a range; so is `inner` when two entries are compared.
+bool Holds(const Json& pattern, const Json& inner) {
+  if (pattern.is_array() && pattern.size() == 2) {
+    const bool is_range = inner.is_array() && inner.size() == 2;
+    const std::optional<int64_t> low = AsNumber(is_range ? inner[0] : inner);
+    const std::optional<int64_t> high = AsNumber(is_range ? inner[1] : inner);
+    return (pattern[0].is_null() || (low && pattern[0] <= *low)) &&
+           (pattern[1].is_null() || (high && pattern[1] >= *high));
+  }
+  const std::optional<Prefix> outer = AsPrefix(pattern);
+  const std::optional<Prefix> prefix = AsPrefix(inner);
+  return outer && prefix ? outer->Contains(*prefix) : Same(pattern, inner);
+}
+
+// A person may type an address for a column of prefixes, or a prefix for one of addresses.
+bool Meets(const Json& pattern, const Json& typed) {
+  const std::optional<Prefix> a = AsPrefix(pattern);
+  const std::optional<Prefix> b = AsPrefix(typed);
+  return a && b ? a->Overlaps(*b) : Holds(pattern, typed);
+}
+
+bool MayCover(const Json& patterns, const Json& key) {
+  for (const auto& [column, pattern] : patterns.items()) {
+    if (key.contains(column) && !Meets(pattern, key[column])) return false;
+  }
+  return true;
+}
+
+bool AllHold(const Json& patterns, const Json& inner) {
+  for (const auto& [column, pattern] : patterns.items()) {
+    if (!inner.contains(column) || !Holds(pattern, inner[column])) return false;
+  }
+  return true;
+}
+
+// Each column has [low, high], where null is open.
+void Widen(Json& bounds, const Json& others) {
+  for (auto& [column, range] : bounds.items()) {
+    const Json other = others.value(column, Json{nullptr, nullptr});
+    for (const int end : {0, 1}) {
+      if (range[end].is_null()) continue;
+      if (other[end].is_null() || (end == 0 ? other[end] < range[end] : other[end] > range[end])) {
+        range[end] = other[end];
+      }
+    }
+  }
+}
+
+std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells) {
+  std::string values;
+  for (const auto& [column, length] : shape) {
+    const Json cell = cells.value(column, Json());
+    const std::optional<Prefix> prefix = AsPrefix(cell);
+    values += (prefix ? FormatPrefix(prefix->Truncated(length)) : cell.dump()) + ',';
+  }
+  return values;
+}
+
+}  // namespace
+
+absl::StatusOr<ResultView> ResultView::Parse(const std::string& line) {
+  Json json = Json::parse(line, nullptr, false);
+  const auto all = [&](const char* name, const auto& test) {
+    return json.contains(name) && json[name].is_array() && std::ranges::all_of(json[name], test);
+  };
+  if (!all("keys", std::mem_fn(&Json::is_string)) || !all("rows", std::mem_fn(&Json::is_object)) ||
+      !all("affected", [](const Json& entry) { return entry.contains("keys"); })) {
+    return absl::DataLossError("a stored result is damaged");
+  }
+  return ResultView(std::move(json));
+}
+
+Json ResultView::KeyOf(const Json& row) const {
+  Json key = Json::object();
+  for (const std::string column : json_["keys"]) key[column] = row.value(column, Json());
+  return key;
+}
+
+Json ResultView::ValuesOf(const Json& row) const {
+  Json values = row;
+  for (const std::string column : json_["keys"]) values.erase(column);
+  return values;
+}
+
+std::optional<Json> ResultView::Covering(const Json& key) const {
+  std::vector<const Json*> entries;
+  std::vector<const Json*> whole;  // The keys of those that cover all that the key can mean.
+  for (const Json& entry : json_["affected"]) {
+    if (MayCover(entry["keys"], key)) entries.push_back(&entry);
+    if (AllHold(entry["keys"], key)) whole.push_back(&entry["keys"]);
+  }
+  std::optional<Json> joined;
+  for (const Json* entry : entries) {
+    const Json& keys = (*entry)["keys"];
+    const auto is_narrower = [&](const Json* other) {
+      return AllHold(keys, *other) && !AllHold(*other, keys);
+    };
+    if (std::ranges::any_of(whole, is_narrower)) continue;
+    if (!joined) joined = *entry;
+    Widen((*joined)["bounds"], entry->value("bounds", Json::object()));
+  }
+  return joined;
+}
+
+// Text can hold anything, so it stands for an unknown type.
+Type ResultView::TypeOf(const std::string& column) const {
+  const auto known = std::ranges::find(columns_, column, &query::Column::name);
+  if (known != columns_.end()) return known->type;
+  if (const std::optional<Field> field = FindField(column)) return Info(*field).type;
+  std::set<Type> types;
+  const auto note = [&](const Json& cells) {
+    const Json cell = cells.value(column, Json());
+    if (cell.is_null()) return;
+    types.insert(!cell.is_string() ? Type::kNumber : AsPrefix(cell) ? Type::kPrefix : Type::kText);
+  };
+  for (const Json& row : rows()) note(row);
+  for (const Json& row : json_.value("suspects", Json::array())) note(row);
+  for (const Json& entry : json_["affected"]) note(entry["keys"]);
+  return types.size() == 1 ? *types.begin() : Type::kText;
+}
+
+Json ResultView::RowsWith(const Json& rows, const Json& key) const {
+  std::set<std::string> texts;
+  for (const auto& [column, value] : key.items()) {
+    if (TypeOf(column) == Type::kText) texts.insert(column);
+  }
+  Json found = Json::array();
+  for (const Json& row : rows) {
+    bool same = true;
+    for (const auto& [column, value] : key.items()) {
+      const Json cell = row.value(column, Json());
+      same &= cell.is_string() && texts.contains(column) ? cell == value : Meets(cell, value);
+    }
+    if (same) found.push_back(row);
+  }
+  return found;
+}
+
+absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
+  std::vector<query::Column> columns;
+  for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(name)});
+  NP_ASSIGN_OR_RETURN(std::vector<Json> readings, ReadingsOfKey(columns, text));
+  for (const char* list : {"rows", "suspects"}) {
+    for (const Json& key : readings) {
+      if (json_.contains(list) && !RowsWith(json_[list], key).empty()) return key;
+    }
+  }
+  std::ranges::stable_sort(readings, {}, [](const Json& key) { return key.dump().size(); });
+  const auto covered =
+      std::ranges::find_if(readings, [this](const Json& key) { return Covering(key).has_value(); });
+  return covered == readings.end() ? readings.front() : *covered;
+}
+
+Json ResultView::Why(const Json& key) const {
+  Json rows = RowsWith(json_["rows"], key);
+  const std::optional<Json> entry = Covering(key);
+  Json why = {{"query", json_.value("query", Json())},
+              {"version", json_.value("version", Json())},
+              {"window", json_.value("window", Json())},
+              {"key", key},
+              {"answer", !rows.empty() ? "present"
+                         : entry       ? "unknown"
+                                       : "absent"},
+              {"exact", !entry},
+              {"rows", std::move(rows)}};
+  if (entry) why["affected"] = *entry;
+  if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], key);
+  return why;
+}
+
+CoveredKeys::CoveredKeys(const ResultView& result) {
+  for (const Json& entry : result.json()["affected"]) {
+    const Json& patterns = entry["keys"];
+    Shape shape;
+    for (const auto& [column, pattern] : patterns.items()) {
+      if (!pattern.is_array()) shape[column] = AsPrefix(pattern).value_or(Prefix()).length;
+    }
+    entries_[shape].emplace(ValuesIn(shape, patterns), &patterns);
+  }
+}
+
+bool CoveredKeys::Contains(const Json& key) const {
+  return std::ranges::any_of(entries_, [&](const auto& alike) {
+    const auto [first, end] = alike.second.equal_range(ValuesIn(alike.first, key));
+    return std::any_of(first, end, [&](const auto& entry) { return MayCover(*entry.second, key); });
+  });
+}
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,71 @@
+// Asks a stored result about one key. It needs only the JSON, so it works on any version's results.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "query/query.h"
+
+namespace needlepoint::delivery {
+
+using Json = nlohmann::ordered_json;
+
+class ResultView {
+ public:
+  static absl::StatusOr<ResultView> Parse(const std::string& line);
+
+  // A result does not give its columns' types. Until they are set, they are told from the values.
+  void SetColumns(std::vector<query::Column> columns) { columns_ = std::move(columns); }
+
+  const Json& json() const { return json_; }
+  const Json& rows() const { return json_["rows"]; }
+  bool exact() const { return json_["affected"].empty(); }
+  bool IsOf(const std::string& query, int64_t version) const {
+    return json_.value("query", Json()) == query && json_.value("version", Json()) == version;
+  }
+
+  // A row's key columns, and the others.
+  Json KeyOf(const Json& row) const;
+  Json ValuesOf(const Json& row) const;
+
+  // A narrowest `affected` entry that may cover the key, with the bounds of all such joined. A
+  // column that the key lacks may be anything.
+  std::optional<Json> Covering(const Json& key) const;
+
+  // Reads "192.0.2.7", "192.0.2.7,53" or "ip.dst=192.0.2.7,udp.srcport=53" as a whole key. If
+  // the text can be read in several ways, it is the key that is present, or else one in doubt.
+  absl::StatusOr<Json> ParseKey(const std::string& text) const;
+
+  // {"answer": "present", "absent" or "unknown", ...} with the rows and the bounds.
+  Json Why(const Json& key) const;
+
+ private:
+  explicit ResultView(Json json) : json_(std::move(json)) {}
+
+  Type TypeOf(const std::string& column) const;
+  Json RowsWith(const Json& rows, const Json& key) const;
+
+  Json json_;
+  std::vector<query::Column> columns_;
+};
+
+// Says of many keys whether an `affected` entry covers them, without a look at every entry.
+class CoveredKeys {
+ public:
+  explicit CoveredKeys(const ResultView& result);  // Which must outlive it.
+
+  // `key` is as KeyOf gives it.
+  bool Contains(const Json& key) const;
+
+ private:
+  // The columns in which an entry has a value, each with its prefix length if it has one.
+  using Shape = std::map<std::string, int>;
+
+  std::map<Shape, std::multimap<std::string, const Json*>> entries_;  // By their values there.
+};
+
+}  // namespace needlepoint::delivery

@@ -1,0 +1,240 @@
+#include "delivery/subscription.h"
+
+#include <algorithm>
+
+#include "store/result_log.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+constexpr int64_t kPageRecords = 128;
+constexpr int64_t kPassRecords = 16 * kPageRecords;  // In memory, where each page sorts its pass.
+// etcd visits every key of a range, whatever the limit, so a scan reads few windows at a time and
+// lengthens its stride over empty stretches.
+constexpr Window kSpanGrowth = 16;
+constexpr Window kOpenEndedSpan = 1'000;
+constexpr size_t kScanBytes = 1 << 20;  // As stored.
+constexpr int64_t kFirstScanRecords = 16;
+constexpr int64_t kLeastScanRecords = 2;  // The first may be the last of the page before.
+// A page ends with the record that takes it past this, as it is made and sent on the event loop.
+constexpr size_t kPageBytes = 1 << 20;
+
+// Each reading visits a whole window's keys, so small records are read in larger pages.
+int64_t ScanLimitAfter(const std::vector<store::Entry>& entries, int64_t limit) {
+  size_t bytes = 0;
+  for (const store::Entry& entry : entries) bytes += entry.value.size();
+  if (bytes > kScanBytes) return std::max(limit / 2, kLeastScanRecords);
+  const bool has_room = std::ssize(entries) == limit && 2 * bytes <= kScanBytes;
+  return has_room ? std::min(2 * limit, kPassRecords) : limit;
+}
+
+absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_entry) {
+  NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(floor_entry));
+  return needed >= floor ? absl::OkStatus() : PastRetention(needed, floor);
+}
+
+// The result of one of the windows that repeat the record, counted from the first.
+SharedRecord EarlierResult(const Record& record, int64_t index) {
+  const Window window = record.FirstWindow() + index;
+  return std::make_shared<const Record>(
+      Record{record.revision,
+             window,
+             record.query,
+             record.committed,
+             {record.repeats.MoveLine(record.lines[0], record.window, window)}});
+}
+
+absl::StatusOr<Position> StartOf(const Subscription::Options& options,
+                                 const store::TxnResult& read) {
+  NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[0]));
+  Position at{std::max(floor, DecodeSettled(read.entries[1])), read.revision, read.revision};
+  if (options.position) {
+    at = *options.position;
+    if (at.through > read.revision) return FromAnotherStore();
+  } else if (options.from) {
+    // Its first pass begins at once, so that the next sweep takes nothing from it.
+    const Window first = std::max<Window>(*options.from, options.from_oldest ? floor : 0);
+    at = {.low = std::max(at.low, first), .through = read.revision, .window = first, .from = first};
+  }
+  NP_RETURN_IF_ERROR(CheckKept(at.Oldest(), read.entries[0]));
+  return at;
+}
+
+}  // namespace
+
+void Subscription::Open(Feed& feed, Options options,
+                        control::Callback<std::shared_ptr<Subscription>> done) {
+  // The ids of earlier releases do not hold the first window that was asked for.
+  if (options.position && options.position->from == 0) {
+    options.position->from = options.from.value_or(0);
+  }
+  // A reader that moves here has often lost its planner together with a member of the store, and
+  // has no time for an election. The floor may have risen since it was read, but a scan checks it.
+  if (const std::optional<Position>& at = options.position;
+      at && feed.through_ > 0 && at->through <= std::max(feed.through_, feed.read_) &&
+      at->Oldest() >= feed.floor_) {
+    return feed.environment_.After(
+        0, [done, resumed = std::make_shared<Subscription>(feed, *at, options)] { done(resumed); });
+  }
+  feed.store_.Run({.then = feed.MarkReads()},
+                  [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
+                    if (!read.ok()) return done(read.status());
+                    feed.TakeMarks(*read);
+                    const absl::StatusOr<Position> at = StartOf(options, *read);
+                    if (!at.ok()) return done(at.status());
+                    done(std::make_shared<Subscription>(feed, *at, options));
+                  });
+}
+
+bool Subscription::InRecent() const {
+  return feed_.through_ > 0 && at_.done >= feed_.start_ &&
+         (at_.done == at_.through || at_.through <= feed_.through_);
+}
+
+bool Subscription::HasPageInMemory() const { return InRecent() && at_.done < feed_.through_; }
+
+void Subscription::Next(control::Callback<Page> done) {
+  if (!InRecent() && at_.done < at_.through) return ContinueScan(done);
+  if (!InRecent() && feed_.through_ > 0) return BeginScan(done);
+  auto resume = [weak = weak_from_this(), done = std::move(done)] {
+    if (const auto self = weak.lock()) self->InRecent() ? self->FromRecent(done) : done(Page{});
+  };
+  if (HasPageInMemory()) {
+    feed_.environment_.After(0, std::move(resume));
+  } else {
+    feed_.sleepers_.push_back(std::move(resume));
+  }
+}
+
+// Like a scan, it goes in key order. So a reader that is behind first gets what is due first, and
+// a pass can go on at any planner, from memory or from the store.
+void Subscription::FromRecent(const control::Callback<Page>& done) {
+  const std::deque<SharedRecord>& recent = feed_.recent_;
+  const auto after = [&](store::Revision revision) {
+    return std::ranges::upper_bound(recent, revision, {}, &Record::revision);
+  };
+  const auto first = after(at_.done);
+  if (at_.done == at_.through && first != recent.end()) {
+    const SharedRecord& last = first[std::min<int64_t>(kPassRecords, recent.end() - first) - 1];
+    at_.through = last->revision;
+    at_.MoveTo(at_.low);
+  }
+  std::vector<SharedRecord> owed;
+  std::copy_if(first, after(at_.through), std::back_inserter(owed), [&](const auto& record) {
+    return Wants(record->query) && at_.LinesHad(*record) < record->LineCount();
+  });
+  const auto sorted_end = owed.begin() + std::min(kPageRecords, std::ssize(owed));
+  std::ranges::partial_sort(owed, sorted_end, {}, [](const SharedRecord& record) {
+    return std::tie(record->window, record->query);
+  });
+  Page page;
+  auto page_end = owed.begin();
+  for (size_t bytes = 0; page_end != sorted_end && Deliver(*page_end, page, bytes);) ++page_end;
+  if (page_end == owed.end()) {
+    if (after(at_.through) == recent.end()) at_.through = std::max(at_.through, feed_.through_);
+    EndPass();
+  }
+  at_.low = std::max(at_.low, feed_.SettledAt(at_.through));
+  done(std::move(page));
+}
+
+void Subscription::BeginScan(const control::Callback<Page>& done) {
+  Read({.then = {feed_.log_.settled.Read()}}, done, [this, done](const store::TxnResult& read) {
+    at_.MoveTo(at_.low);
+    at_.low = std::max(at_.low, DecodeSettled(read.entries[0]));
+    at_.through = read.revision;
+    span_ = 1;
+    ContinueScan(done);
+  });
+}
+
+// Records are written once, so leaving out those committed after the pass began makes its pages
+// one snapshot.
+void Subscription::ContinueScan(const control::Callback<Page>& done) {
+  if (scan_limit_ == 0) scan_limit_ = kFirstScanRecords;
+  store::KeyRange range = feed_.log_.keys.From(0);
+  range.first = feed_.log_.keys.Key(at_.window, at_.query);
+  const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
+  const Window end = open ? kNever : at_.window + span_;
+  if (!open) range.end = feed_.log_.keys.Key(end, "");
+  const store::Txn txn{.then = {store::kFloor.Read(), {.range = range, .limit = scan_limit_}}};
+  Read(txn, done, [=, this](const store::TxnResult& read) {
+    const absl::Status kept = CheckKept(at_.window, read.entries[0]);
+    if (kept.ok()) return done(TakeScanned(read, end));
+    // A sweep has passed the reader, but the store remembers what it held for a few sweeps more.
+    store::Txn earlier = txn;
+    for (store::Operation& get : earlier.then) get.as_of = at_.through;
+    feed_.Read(std::move(earlier), [=, weak = weak_from_this()](const auto& then) {
+      if (const auto self = weak.lock()) done(then.ok() ? self->TakeScanned(*then, end) : kept);
+    });
+  });
+}
+
+absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnResult& read,
+                                                             Window end) {
+  NP_RETURN_IF_ERROR(CheckKept(at_.window, read.entries[0]));
+  Page page;
+  size_t bytes = 0;
+  const int64_t limit = std::exchange(scan_limit_, ScanLimitAfter(read.entries[1], scan_limit_));
+  for (const store::Entry& entry : read.entries[1]) {
+    NP_ASSIGN_OR_RETURN(Record record, feed_.log_.DecodeKey(entry));
+    if (record.revision <= at_.done || record.revision > at_.through || !Wants(record.query)) {
+      at_.MoveTo(record.window, record.query);
+      continue;
+    }
+    NP_ASSIGN_OR_RETURN(record, feed_.log_.Decode(entry));
+    if (!Deliver(std::make_shared<const Record>(std::move(record)), page, bytes)) {
+      span_ = 1;
+      return page;
+    }
+  }
+  if (std::ssize(read.entries[1]) == limit) {
+    span_ = 1;
+  } else if (end == kNever) {
+    EndPass();
+  } else {
+    at_.MoveTo(end);
+    if (std::ssize(read.entries[1]) < kPageRecords / kSpanGrowth) span_ *= kSpanGrowth;
+  }
+  return page;
+}
+
+void Subscription::Read(store::Txn txn, const control::Callback<Page>& done,
+                        std::function<void(const store::TxnResult&)> then) {
+  feed_.Read(std::move(txn),
+             [weak = weak_from_this(), done, then](absl::StatusOr<store::TxnResult> read) {
+               const auto self = weak.lock();
+               if (!self) return;
+               if (read.ok()) return then(*read);
+               self->feed_.sleepers_.emplace_back([weak, done] {
+                 if (const auto awake = weak.lock()) done(Page{});
+               });
+             });
+}
+
+bool Subscription::Deliver(const SharedRecord& record, Page& page, size_t& bytes) {
+  if (bytes >= kPageBytes) return false;
+  const size_t had = at_.LinesHad(*record);
+  const size_t repeats = record->repeats.count;
+  at_.MoveTo(record->window, record->query);
+  at_.lines = skips_repeats_ ? std::max(had, repeats) : had;
+  while (at_.lines < repeats) {
+    const SharedRecord earlier = EarlierResult(*record, static_cast<int64_t>(at_.lines++));
+    page.push_back({earlier, 0, at_});
+    bytes += earlier->Bytes();
+    if (bytes >= kPageBytes) return false;
+  }
+  if (at_.lines < record->LineCount()) bytes += record->Bytes();
+  while (at_.lines < record->LineCount()) {
+    const size_t index = at_.lines++ - repeats;
+    page.push_back({record, index, at_});
+  }
+  return true;
+}
+
+void Subscription::EndPass() {
+  at_.done = at_.through;
+  at_.MoveTo(0);
+}
+
+}  // namespace needlepoint::delivery

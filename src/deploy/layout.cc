@@ -1,0 +1,126 @@
+#include "deploy/layout.h"
+
+#include <boost/locale/encoding_utf.hpp>
+
+#include "base/process.h"
+#include "capture/captures.h"
+#include "net/credentials.h"
+#include "net/local_peer.h"
+
+namespace needlepoint::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kLoopback[] = "127.0.0.1";
+constexpr char kLocalCredentials[] = "store-credentials";
+constexpr size_t kIdBytes = 8;
+
+std::string Absolute(const std::string& path) {
+  return path.empty() ? path : fs::absolute(path).lexically_normal().string();
+}
+
+// A cluster file is TOML, which holds no other text.
+absl::Status CheckPathsAreUtf8(const ClusterFile& cluster) {
+  std::vector<std::string> paths = {cluster.inputs.queries, cluster.inputs.train,
+                                    cluster.inputs.scenario};
+  for (const SwitchEntry& node : cluster.switches) paths.push_back(node.capture);
+  for (const std::string& path : paths) {
+    if (boost::locale::conv::utf_to_utf<char>(path) != path) {
+      return BadInput("the name {} is not UTF-8; rename it", path);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+PortPicker PortsFrom(uint16_t base) {
+  return [base, used = std::map<std::string, int>()](
+             const std::string& host) mutable -> absl::StatusOr<uint16_t> {
+    const int port = base + used[host]++;
+    if (port > UINT16_MAX) return BadInput("{} needs more ports than follow {}", host, base);
+    return static_cast<uint16_t>(port);
+  };
+}
+
+absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const Inputs& inputs,
+                                            bool standing) {
+  ClusterFile cluster{.id = net::RandomHex(kIdBytes),
+                      .config = inputs.config,
+                      .inputs = {.queries = Absolute(options.queries),
+                                 .train = Absolute(options.train),
+                                 .scenario = Absolute(options.scenario),
+                                 .windows = options.windows,
+                                 .seed = options.seed},
+                      .timeline = inputs.traffic.timeline};
+  if (cluster.config.store_nodes == 0) cluster.config.store_nodes = standing ? 3 : 1;
+  for (const Topology::Switch& node : inputs.traffic.topology.switches) {
+    cluster.switches.push_back({node.name});
+  }
+  if (!options.traces.empty()) {
+    NP_ASSIGN_OR_RETURN(const auto captures, ListCaptures(options.traces));
+    if (captures.size() != cluster.switches.size()) {
+      return BadInput("{} changed while it was being read", options.traces);
+    }
+    for (size_t i = 0; i < captures.size(); ++i) {
+      cluster.switches[i].capture = Absolute(captures[i].path);
+      cluster.switches[i].captured = inputs.extents.at(i);
+    }
+  }
+  NP_RETURN_IF_ERROR(CheckPathsAreUtf8(cluster));
+  if (standing && inputs.scenario && !options.first_window) cluster.timeline = {};
+  if (standing && !options.windows && !cluster.timeline.stretches.empty()) {
+    cluster.timeline.stretches.back().last = kNever;
+  }
+  return cluster;
+}
+
+absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPicker& pick_port) {
+  absl::Status status;
+  const auto place = [&](auto& nodes, const std::vector<std::string>& on, const auto& addresses) {
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      const std::string host = net::WithoutFinalDot(on[i * on.size() / nodes.size()]);
+      for (net::Address* address : addresses(nodes[i])) {
+        const absl::StatusOr<uint16_t> port = status.ok() ? pick_port(host) : status;
+        status = port.status();
+        *address = {host, port.value_or(0)};
+      }
+    }
+  };
+  cluster.etcd.resize(cluster.config.store_nodes);
+  cluster.planners.resize(cluster.config.planner_nodes);
+  cluster.streams.resize(cluster.config.stream_nodes);
+  place(cluster.etcd, hosts.etcd, [](etcd::EtcdMember& node) {
+    return std::array{&node.address, &node.peer, &node.guard};
+  });
+  place(cluster.planners, hosts.planners, [](PlannerEntry& node) {
+    return std::array{&node.api, &node.address};
+  });
+  place(cluster.streams, hosts.streams, [](net::Address& node) { return std::array{&node}; });
+  place(cluster.switches, hosts.switches,
+        [](SwitchEntry& node) { return std::array{&node.address}; });
+  return status;
+}
+
+bool IsLocalCluster(const ClusterFile& cluster) {
+  if (!std::ranges::all_of(cluster.StoreAddresses(), &net::Address::IsLoopback)) return false;
+  return !cluster.store_credentials.empty() ||
+         fs::path(cluster.credentials).filename() == kLocalCredentials;
+}
+
+absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,
+                                net::PortReservations& ports) {
+  NP_RETURN_IF_ERROR(cluster.RaiseOpenFileLimitForStore());
+  const std::vector<std::string> here = {kLoopback};
+  NP_RETURN_IF_ERROR(PlaceNodes(cluster, {here, here, here, here},
+                                [&](const std::string&) { return ports.Reserve(); }));
+  (net::CanTellUsersApart() ? cluster.store_credentials : cluster.credentials) = kLocalCredentials;
+  NP_RETURN_IF_ERROR(cluster.Validate());
+  NP_RETURN_IF_ERROR(net::IssueCredentials(dir / cluster.StoreCredentials(), {}));
+  NP_RETURN_IF_ERROR(WriteClusterFile(cluster, dir / kClusterFileName));
+  NP_ASSIGN_OR_RETURN(cluster, ReadClusterFile(dir / kClusterFileName));
+  return absl::OkStatus();
+}
+
+}  // namespace needlepoint::deploy

@@ -1,0 +1,1 @@
+needlepoint_module(emulator USES program LIBRARIES hwy)

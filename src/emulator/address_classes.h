@@ -1,0 +1,35 @@
+// One longest-prefix lookup for all the tables that read an address field.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "emulator/column_scan.h"
+
+namespace needlepoint::emulator {
+
+// An address's class is the index of the longest of `prefixes()` that holds it.
+class AddressClasses {
+ public:
+  explicit AddressClasses(std::vector<Prefix> prefixes);
+
+  // Sorted, and with those that hold all addresses.
+  const std::vector<Prefix>& prefixes() const { return prefixes_; }
+
+  // `address` has one word for IPv4 and four for IPv6.
+  uint32_t Find(bool v6, const uint32_t* address) const;
+
+  // Sets the class of each packet of the mask. It may set other packets' too.
+  void FindAll(const PacketBatch& batch, const Columns& columns, Word field, const PacketMask& mask,
+               Column& scratch, Column& classes) const;
+
+ private:
+  void Insert(const Prefix& prefix, uint32_t value);
+
+  std::vector<Prefix> prefixes_;
+  // A trie: a root for each IP version, then nodes. An entry is a class, or kTrieNode and where a
+  // node starts.
+  std::vector<uint32_t> entries_;
+};
+
+}  // namespace needlepoint::emulator

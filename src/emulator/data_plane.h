@@ -1,0 +1,67 @@
+// The emulated pipeline: runs one program over one window's packets.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "config/config.h"
+#include "emulator/preview.h"
+#include "packet/packet.h"
+
+namespace needlepoint::emulator {
+
+// The totals of one region's cells and pins.
+struct RegisterRun {
+  uint64_t id = 0;  // Unique in its snapshot.
+  Nanos read_time = 0;
+};
+
+// A sealed window: its registers and its spills. Not thread-safe.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  // Safe on any ask; one that makes no sense gets kUnknown. `ask.window` is not looked at.
+  virtual std::optional<program::Section> Answer(const program::Ask& ask) = 0;
+
+  // What the agent must have read before it answers an ask about the view.
+  virtual std::vector<RegisterRun> TotalsOf(uint64_t /*view*/) const { return {}; }
+
+  // Makes every later answer kPartial.
+  virtual void MarkPartial() = 0;
+
+  virtual int64_t LargestTableBytes() const { return 0; }
+  virtual void DropLargestTable() {}  // Asks about it then get kUnknown.
+
+  virtual int64_t Bytes() const = 0;
+};
+
+// Call Begin, Process and Seal in turn for each window. Only Process may run on several threads at
+// once, each with a `worker` number of its own. One more thread may call Install, Apply and Prepare
+// at any time between two calls of Begin.
+class DataPlane {
+ public:
+  static std::unique_ptr<DataPlane> Create(const SwitchLimits& limits, Nanos window_length,
+                                           const Topology& topology, uint32_t switch_index,
+                                           int workers = 1);
+  virtual ~DataPlane() = default;
+
+  // Stages a program for the next Begin. Refuses one that breaks a limit, and keeps the old one.
+  virtual absl::Status Install(std::shared_ptr<const program::Program> program) = 0;
+
+  // Takes effect at the next Begin, as far as the rate of table writes allows.
+  virtual void Apply(const program::Focus& focus) = 0;
+
+  // Does ahead what the next Begin would do for the program and the focus so far. The open window
+  // is not affected.
+  virtual void Prepare() = 0;
+
+  virtual void Begin(Window window) = 0;
+  virtual void Process(const PacketBatch& batch, int worker = 0) = 0;
+  // Of the open window so far. Null if the agent has no time to read its registers twice a window.
+  virtual std::unique_ptr<Preview> Peek() = 0;
+  virtual std::unique_ptr<Snapshot> Seal() = 0;
+};
+
+}  // namespace needlepoint::emulator

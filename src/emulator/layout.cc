@@ -1,0 +1,128 @@
+#include "emulator/layout.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "program/key.h"
+#include "program/readout.h"
+#include "program/resources.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+// Against one for any other key. With one each, equal rivals would keep ousting each other, and
+// neither would have much counted under its name. Sums keep one each, as they come in bursts: a
+// large flow must oust a small one at once.
+constexpr uint32_t kIncumbentVotes = 4;
+
+uint32_t TopBits(int bits) { return bits <= 0 ? 0 : ~0U << (32 - std::min(bits, 32)); }
+
+void AddSources(const program::Operand& operand, const Origin& origin,
+                std::vector<WordSource>& sources) {
+  const FieldInfo& info = Info(operand.field);
+  if (info.storage == Storage::kOrigin) {
+    sources.push_back({.constant = origin.ValueOf(operand.field)});
+    return;
+  }
+  if (info.storage == Storage::kBits) {
+    const uint32_t mask = operand.mask & (~0U >> (32 - info.width));
+    sources.push_back({info.word, info.shift, {mask, mask}});
+    return;
+  }
+  if (info.present == kHasIp) {
+    sources.push_back({kPresentWord, std::countr_zero<uint32_t>(kHasIpv6), {1, 1}});
+  }
+  for (int i = 0; i < info.width / 32; ++i) {
+    const uint32_t v6_mask = TopBits(operand.v6_bits - 32 * i);
+    const uint32_t v4_mask = i == 0 ? TopBits(operand.v4_bits) : v6_mask;  // Later words are 0.
+    const auto word = static_cast<uint8_t>(info.word + i);
+    sources.push_back({word,
+                       0,
+                       {info.present == kHasIpv6 ? v6_mask : v4_mask,
+                        info.present == kHasIpv4 ? v4_mask : v6_mask}});
+  }
+}
+
+}  // namespace
+
+TableLayout::TableLayout(const program::Table& table, const Classifier& classifier,
+                         const Origin& origin, const SwitchLimits& limits, uint64_t secret)
+    : table(table),
+      secret(secret),
+      key_words(program::WordsOf(table.keys)),
+      measures(table.measures.size()),
+      voting_measure(program::VotingMeasure(table)),
+      incumbent_votes(voting_measure == 0 ? kIncumbentVotes : 1),
+      most_votes((uint64_t{1} << program::VoteBits(table, limits)) - 1) {
+  for (const program::Operand& operand : table.keys) AddSources(operand, origin, sources);
+  for (const program::Operand& operand : table.elements) AddSources(operand, origin, sources);
+  for (const program::Measure& measure : std::span(table.measures).subspan(1)) {
+    if (measure.fold == query::Fold::kCount) {
+      sources.push_back({.constant = 1});
+    } else {
+      AddSources(measure.operand, origin, sources);
+      sources.back().constant = measure.floor;
+    }
+  }
+  for (const program::Region& region : table.regions) {
+    regions.push_back({0, region.cells, sets, region.cache_slots / 2, 0, region.spill_quota,
+                       region.pool_draw, region.thinning, region.sample_shift,
+                       region.spill_reserve});
+    pins += region.pins;
+    slots += region.cells + region.pins;
+    sets += regions.back().sets;
+    spills |= regions.back().MostSpills() > 0;
+    thins |= region.thinning > 1;
+    thinnest_shift = std::max<uint32_t>(thinnest_shift, region.sample_shift);
+  }
+  const auto route_to = [&](uint32_t region) {
+    return region == program::kNoRegion
+               ? region
+               : region | regions[region].sample_shift << program::kRegionBits;
+  };
+  if (!table.route_field) {
+    route_of_class = {route_to(0)};
+    return;
+  }
+  classes = &classifier.ClassesOf(*table.route_field);
+  const program::Router router(table.routes);
+  for (const Prefix& prefix : classes->prefixes()) {
+    route_of_class.push_back(route_to(router.RegionOf(prefix)));
+  }
+  if (const std::optional<uint32_t> key = program::RoutedKey(table)) {
+    routed_word = program::WordsOf(std::span(table.keys).first(*key));
+  }
+}
+
+uint32_t TableLayout::RegionFor(const program::View& view, Words key) const {
+  if (view.regions.empty()) return program::kNoRegion;
+  if (!routed_word) return view.regions[0];
+  const uint32_t* address = &key[*routed_word];
+  const uint32_t versions = Info(*table.route_field).present;
+  const bool v6 = versions == kHasIp ? *address++ != 0 : versions == kHasIpv6;
+  const uint32_t region = RegionOfClass(classes->Find(v6, address));
+  return std::ranges::find(view.regions, region) == view.regions.end() ? program::kNoRegion
+                                                                       : region;
+}
+
+uint64_t TableLayout::Ceiling(uint32_t measure) const {
+  return program::Adds(table.measures[measure]) ? (uint64_t{1} << table.measures[measure].bits) - 1
+                                                : program::kUnbounded;
+}
+
+ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,
+                             const Topology& topology, uint32_t switch_index,
+                             const SwitchLimits& limits)
+    : program(std::move(checked)),
+      origin{switch_index, topology.switches[switch_index].site,
+             topology.switches[switch_index].core_ports},
+      names{{topology.switches[switch_index]}, topology.sites},
+      classifier(*program, origin) {
+  tables.reserve(program->tables.size());
+  for (const program::Table& table : program->tables) {
+    tables.emplace_back(table, classifier, origin, limits, program->secret);
+  }
+  for (const program::View& view : program->views) views.try_emplace(view.id, &view);
+}
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,109 @@
+// A program as one switch runs it. Immutable, and shared by the windows that run under it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <limits>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/hash.h"
+#include "config/config.h"
+#include "emulator/classifier.h"
+#include "program/limits.h"
+
+namespace needlepoint::emulator {
+
+using Words = std::span<const uint32_t>;
+
+// Where one word of a key, an element or a measure comes from.
+struct WordSource {
+  uint8_t word = 0;
+  uint8_t shift = 0;
+  std::array<uint32_t, 2> masks{};  // For IPv4 and for IPv6.
+  uint32_t constant = 0;            // The word is at least this.
+};
+
+inline constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
+
+// A table's registers are slots: each region's cells, then its pins. As regions pool their pins,
+// where they start is settled for each window, by its Refinement.
+struct RegionLayout {
+  // Vectors read the first eight words four at a time, so their order matters.
+  uint32_t first_slot = 0;
+  uint32_t cells = 0;
+  uint32_t first_set = 0;  // The cache has sets of two ways.
+  uint32_t sets = 0;
+  uint32_t pins = 0;
+  uint32_t spill_quota = 0;
+  uint32_t pool_draw = 0;
+  uint32_t thinning = 1;
+  uint32_t sample_shift = 0;
+  uint32_t spill_reserve = 0;
+
+  int64_t MostSpills() const { return int64_t{spill_quota} + pool_draw; }
+  // How many of a window's spills are worth a look at the meters.
+  int64_t Credit() const {
+    return spill_reserve > 0 ? std::numeric_limits<int64_t>::max() : MostSpills();
+  }
+  uint32_t FirstPin() const { return first_slot + cells; }
+  uint32_t EndSlot() const { return FirstPin() + pins; }
+  bool ThinsOut(uint64_t& draws) const {
+    return thinning > 1 && Spread(Mix(++draws), thinning) != 0;
+  }
+};
+
+struct TableLayout {
+  TableLayout(const program::Table& table, const Classifier& classifier, const Origin& origin,
+              const SwitchLimits& limits, uint64_t secret);
+
+  uint32_t RegionOfClass(uint32_t address_class) const {
+    const uint32_t route = route_of_class[address_class];
+    return route == program::kNoRegion ? program::kNoRegion
+                                       : route & ((1U << program::kRegionBits) - 1);
+  }
+
+  // The region that counts the key for the view, or kNoRegion.
+  uint32_t RegionFor(const program::View& view, Words key) const;
+
+  // Where a counter stops. Minima and maxima never do.
+  uint64_t Ceiling(uint32_t measure) const;
+
+  const program::Table& table;
+  const uint64_t secret;
+  const uint32_t key_words;
+  const uint32_t measures;
+  // The key's, then the elements' or those of the measures after the count.
+  std::vector<WordSource> sources;
+  std::vector<RegionLayout> regions;  // With no slots yet.
+  uint32_t pins = 0;
+  uint32_t slots = 0;
+  uint32_t sets = 0;
+  uint32_t thinnest_shift = 0;
+  bool thins = false;
+  bool spills = false;
+  const uint32_t voting_measure;
+  const uint32_t incumbent_votes;  // For each of its packets. Above 1 only if the count votes.
+  const uint32_t most_votes;
+
+  const AddressClasses* classes = nullptr;  // If it has routes.
+  // kNoRegion, or a region with its sample shift above it. Without routes there is one class.
+  std::vector<uint32_t> route_of_class;
+  std::optional<uint32_t> routed_word;  // Where in a key the routed address starts, if it is there.
+};
+
+struct ProgramLayout {
+  // The program has passed Check.
+  ProgramLayout(std::shared_ptr<const program::Program> checked, const Topology& topology,
+                uint32_t switch_index, const SwitchLimits& limits);
+
+  const std::shared_ptr<const program::Program> program;
+  const Origin origin;
+  const Topology names;  // Of this switch alone.
+  const Classifier classifier;
+  std::vector<TableLayout> tables;
+  absl::flat_hash_map<uint64_t, const program::View*> views;
+};
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,98 @@
+#include "emulator/mirror_rate.h"
+
+#include <cstring>
+#include <map>
+#include <vector>
+
+#include "program/resources.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+// One region's spills of one second.
+struct Queue {
+  // Spreads the losses evenly.
+  bool PassesNext() {
+    progress += passed;
+    if (progress < offered) return false;
+    progress -= offered;
+    return true;
+  }
+
+  int64_t offered = 0;
+  int64_t passed = 0;
+  int64_t progress = 0;
+};
+
+// Gives each an equal share, and what a short one leaves to the others. False if all fit.
+bool ShareOut(int64_t room, std::vector<Queue>& queues) {
+  std::vector<Queue*> busy;
+  for (Queue& queue : queues) {
+    if (queue.offered > 0) busy.push_back(&queue);
+  }
+  std::ranges::stable_sort(busy, {}, &Queue::offered);
+  int64_t left = std::ssize(busy);
+  for (Queue* queue : busy) {
+    queue->passed = std::min(queue->offered, room / left--);
+    room -= queue->passed;
+  }
+  return std::ranges::any_of(busy, [](const Queue* one) { return one->passed < one->offered; });
+}
+
+template <typename Keep>
+void KeepSpills(Registers& registers, size_t words, Keep keep) {
+  size_t kept = 0;
+  for (size_t i = 0; i < registers.origins.size(); ++i) {
+    if (!keep(registers.origins[i])) continue;
+    std::memmove(&registers.spills[kept * words], &registers.spills[i * words],
+                 words * sizeof(uint32_t));
+    registers.origins[kept++] = registers.origins[i];
+  }
+  registers.origins.resize(kept);
+  registers.spills.resize(kept * words);
+}
+
+}  // namespace
+
+int64_t MirrorRate::RoomIn(uint32_t second) const {
+  const Nanos start = second * kSecond;
+  return program::PerWindow(per_second_, std::min(start + kSecond, window_length_)) -
+         program::PerWindow(per_second_, start);
+}
+
+void MirrorRate::DropExcess(std::deque<TableState>& tables) const {
+  // Calls visit(registers, words of a spill, the number of the table's first queue).
+  const auto for_each_holder = [&](auto visit) {
+    size_t first = 0;
+    for (TableState& table : tables) {
+      for (Registers* registers : table.AllRegisters())
+        visit(*registers, SpillWords(table.layout), first);
+      first += table.layout.regions.size();
+    }
+    return first;
+  };
+  int64_t spills = 0;
+  const size_t regions = for_each_holder(
+      [&](const Registers& registers, size_t, size_t) { spills += std::ssize(registers.origins); });
+  if (spills <= RoomIn((window_length_ - 1) / kSecond)) return;
+
+  std::map<uint32_t, std::vector<Queue>> by_second;
+  const auto queue_of = [&](SpillOrigin origin, size_t first) -> Queue& {
+    return by_second.try_emplace(origin.second, regions).first->second[first + origin.region];
+  };
+  for_each_holder([&](const Registers& registers, size_t, size_t first) {
+    for (const SpillOrigin origin : registers.origins) {
+      if (origin.IsMirrored()) ++queue_of(origin, first).offered;
+    }
+  });
+  bool drops = false;
+  for (auto& [second, queues] : by_second) drops |= ShareOut(RoomIn(second), queues);
+  if (!drops) return;
+  for_each_holder([&](Registers& registers, size_t words, size_t first) {
+    KeepSpills(registers, words, [&](SpillOrigin origin) {
+      return !origin.IsMirrored() || queue_of(origin, first).PassesNext();
+    });
+  });
+}
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,36 @@
+// Holds a switch's spills to `mirrors_per_second` in each second of a window.
+//
+// Each region has its own queue to the agent, and the longest queues lose first, so a flood in one
+// region costs the quiet ones nothing. Workers read their lanes at their own pace, so the queues
+// are judged only when the agent looks, by the packets' times.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "emulator/table_state.h"
+
+namespace needlepoint::emulator {
+
+class MirrorRate {
+ public:
+  MirrorRate(int64_t per_second, Nanos window_length)
+      : per_second_(per_second), window_length_(window_length) {}
+
+  // From 0 on. A packet from outside the window is taken for its first or last.
+  uint32_t SecondOf(Nanos time, Window window) const {
+    return std::clamp<Nanos>(time - window * window_length_, 0, window_length_ - 1) / kSecond;
+  }
+
+  // No worker may be running.
+  void DropExcess(std::deque<TableState>& tables) const;
+
+ private:
+  // A window's last second may be a short one.
+  int64_t RoomIn(uint32_t second) const;
+
+  const int64_t per_second_;
+  const Nanos window_length_;
+};
+
+}  // namespace needlepoint::emulator

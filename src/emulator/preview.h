@@ -1,0 +1,59 @@
+// An early reading of the open window. It names keys that have become heavy, in time to pin them
+// for the next window. It proves nothing, so no result rests on it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "emulator/refinement.h"
+#include "program/readout.h"
+
+namespace needlepoint::emulator {
+
+// So long before a window's close.
+constexpr Nanos PreviewLead(Nanos window_length) { return window_length / 10 * 3; }
+
+// An entry with fewer packets tells too little about the rest of the window.
+inline constexpr uint64_t kFewestPreviewedPackets = 8;
+// A flood drains a table's meters at once, so the latest spills are those that show it.
+inline constexpr size_t kPreviewedSpills = 32'768;
+
+// What one table's pins counted in a window.
+struct PinnedPackets {
+  std::shared_ptr<const Refinement> refinement;
+  std::vector<std::pair<uint32_t, uint64_t>> by_slot;  // In order. Those that a packet reached.
+};
+
+// The cells and pins of one table that have enough packets, in the order of their slots.
+struct TablePreview {
+  std::shared_ptr<const Refinement> refinement;
+  std::vector<uint32_t> slots;
+  std::vector<uint64_t> totals;   // By cell, then measure.
+  std::vector<uint64_t> counted;  // The incumbent's, likewise.
+  std::vector<uint32_t> keys;     // The incumbent's.
+  std::vector<uint32_t> spills;   // The latest; see SpillWords.
+  std::vector<uint64_t> pairs;    // By region, if it has skip entries; see TableState::Pairs.
+  std::shared_ptr<const PinnedPackets> last_pins;  // None in a program's first window.
+};
+
+// The packets in each view's cells in the last window. If it can skip elements, those count too.
+using PairsByTap = absl::flat_hash_map<uint64_t, uint64_t>;
+
+class Preview {
+ public:
+  Preview(std::shared_ptr<const ProgramLayout> layout, std::vector<TablePreview> tables,
+          PairsByTap last_pairs)
+      : layout_(std::move(layout)),
+        tables_(std::move(tables)),
+        last_pairs_(std::move(last_pairs)) {}
+
+  // Answers the ask's looks. Safe on any ask; a look that makes no sense finds nothing.
+  std::optional<program::Section> Answer(const program::Ask& ask) const;
+
+ private:
+  std::shared_ptr<const ProgramLayout> layout_;
+  std::vector<TablePreview> tables_;
+  PairsByTap last_pairs_;
+};
+
+}  // namespace needlepoint::emulator

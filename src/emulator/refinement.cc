@@ -1,0 +1,108 @@
+#include "emulator/refinement.h"
+
+#include <bit>
+#include <functional>
+#include <numeric>
+
+#include "program/key.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+constexpr size_t kBucketsPerPin = 4;
+constexpr size_t kPinsPerFilterWord = 2;
+
+// Up to 32 bits of an address, from bit `from` to before bit `to`.
+uint32_t BitsBetween(const uint32_t* address, int from, int to) {
+  if (from == to) return 0;
+  const uint64_t both = uint64_t{address[from / 32]} << 32 | address[(to - 1) / 32];
+  return (both << from % 32) >> (64 - (to - from));
+}
+
+}  // namespace
+
+Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
+                       std::span<const Prefix> zooms, SkipList skips)
+    : layout_(layout), regions_(layout.regions), skips_(std::move(skips)) {
+  AddPins(pins);
+  const program::Table& table = layout.table;
+  if (table.zoom_levels.empty()) return;
+  zoom_word_ = program::WordsOf(std::span(table.keys).first(table.zoom_key));
+  cells_taken_ = 1U << table.zoom_levels[0];
+  blocks_.resize(regions_[0].cells);
+  for (const Prefix& prefix : zooms) Zoom(prefix);
+}
+
+void Refinement::AddPins(std::span<const Pin> pins) {
+  const size_t most = std::min<size_t>(pins.size(), layout_.pins);
+  buckets_ = 1 + kBucketsPerPin * most;
+  filter_.resize(std::bit_ceil(most / kPinsPerFilterWord));
+  entries_.resize((buckets_ + most) * (kEntryHeader + layout_.key_words), kNoSlot);
+  std::vector<uint32_t*> added;
+  for (const auto& [region, key] : pins) {
+    if (added.size() == most) break;
+    const uint32_t tag = TagOf(program::HashKey(key, layout_.secret));
+    uint32_t* entry = &entries_[Probe(region, key, tag)];
+    if (entry[0] != kNoSlot) continue;
+    entry[0] = regions_[region].pins++;
+    entry[1] = region;
+    std::ranges::copy(key, entry + kEntryHeader);
+    filter_[tag >> kFilterWordShift & (filter_.size() - 1)] |= 1U << tag % 32 | 1U << tag / 32 % 32;
+    added.push_back(entry);
+  }
+  for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();
+  std::vector<uint32_t> pins_before(regions_.size());
+  std::transform_exclusive_scan(regions_.begin(), regions_.end(), pins_before.begin(), 0U,
+                                std::plus(), std::mem_fn(&RegionLayout::pins));
+  pin_slots_.resize(added.size());
+  pin_keys_.resize(added.size());
+  for (uint32_t* entry : added) {
+    const uint32_t place = pins_before[entry[1]] + entry[0];
+    pin_slots_[place] = entry[0] += regions_[entry[1]].FirstPin();
+    pin_keys_[place] = entry + kEntryHeader;
+  }
+}
+
+Words Refinement::KeyOfPin(uint32_t slot) const {
+  const auto pin = std::ranges::lower_bound(pin_slots_, slot);
+  if (pin == pin_slots_.end() || *pin != slot) return {};
+  return {pin_keys_[pin - pin_slots_.begin()], layout_.key_words};
+}
+
+void Refinement::Zoom(const Prefix& prefix) {
+  const program::Table& table = layout_.table;
+  const auto next = std::ranges::upper_bound(table.zoom_levels, prefix.length);
+  if (next == table.zoom_levels.end()) return;
+  if (prefix.v6 != (Info(table.keys[table.zoom_key].field).present == kHasIpv6)) return;
+  Packet holder{};
+  holder.SetAddress(Field::kNetSrc, prefix);
+  const Cell cell = Descend(&holder.words[kSrcWord], prefix.length);
+  if (cell.zoom_length != prefix.length || blocks_[cell.slot] != 0) return;
+  const uint32_t cells = 1U << (*next - prefix.length);
+  if (cells > blocks_.size() - cells_taken_) return;
+  blocks_[cell.slot] = cells_taken_;
+  cells_taken_ += cells;
+}
+
+Refinement::Cell Refinement::Descend(const uint32_t* address, int length) const {
+  const std::vector<uint8_t>& levels = layout_.table.zoom_levels;
+  uint32_t slot = BitsBetween(address, 0, levels[0]);
+  size_t level = 0;
+  for (; blocks_[slot] != 0 && levels[level] < length; ++level) {
+    slot = blocks_[slot] + BitsBetween(address, levels[level], levels[level + 1]);
+  }
+  return {slot, levels[level]};
+}
+
+Refinement::Cell Refinement::CellOf(uint32_t region, Words key, uint64_t key_hash) const {
+  if (Zooms()) return ZoomedCellOf(key);
+  return {regions_[region].first_slot + program::CellOf(key_hash, layout_.table.regions[region])};
+}
+
+int64_t Refinement::Bytes() const {
+  return skips_.Bytes() +
+         static_cast<int64_t>(std::span(entries_).size_bytes() + std::span(filter_).size_bytes() +
+                              std::span(blocks_).size_bytes() + std::span(regions_).size_bytes());
+}
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,161 @@
+#include "emulator/sealed_table.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "program/key.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+uint64_t CountAt(Words tail, size_t measure) {
+  return tail[2 * measure] | uint64_t{tail[2 * measure + 1]} << 32;
+}
+
+}  // namespace
+
+uint32_t SpillWords(const TableLayout& layout) {
+  if (layout.table.kind == program::TableKind::kMirror) return 1 + kPacketWords + 2;
+  if (layout.table.kind == program::TableKind::kDistinct) return 1 + layout.sources.size();
+  return 1 + layout.key_words + 2 * layout.measures;
+}
+
+SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refinement> refinement,
+                         Contents contents, std::vector<uint32_t>& scratch)
+    : layout_(layout),
+      refinement_(std::move(refinement)),
+      contents_(std::move(contents)),
+      spill_words_(SpillWords(layout)),
+      first_spill_(contents_.slots.size() + 1),
+      by_entry_(contents_.spills.size() / spill_words_),
+      all_held_(contents_.slots.size()) {
+  const uint32_t entries = contents_.slots.size();
+  std::vector<uint32_t>& entry_of_slot = scratch;
+  if (entries > 0 && entry_of_slot.size() < layout.slots) entry_of_slot.resize(layout.slots);
+  for (uint32_t entry = 0; entry < entries; ++entry) entry_of_slot[SlotOf(entry)] = entry;
+
+  // The meter comes after the registers, so no cell can record that one of its spills was dropped.
+  // The agent finds that out by checking off the packets that the spills stand for.
+  const bool reduces = layout.table.kind == program::TableKind::kReduce;
+  std::vector<uint64_t> packets_held(entries);
+  for (uint32_t serial = 0; serial < by_entry_.size(); ++serial) {
+    const uint32_t entry = entry_of_slot[Row(serial)[0]];
+    ++first_spill_[entry];
+    packets_held[entry] += reduces ? CountAt(TailOfSpill(serial), 0) : 1;
+  }
+  for (uint32_t entry = 0; entry < entries; ++entry) {
+    all_held_[entry] = packets_held[entry] == Total(entry, 0) - (reduces ? Counted(entry, 0) : 0);
+  }
+  std::partial_sum(first_spill_.begin(), first_spill_.end(), first_spill_.begin());
+  for (uint32_t serial = by_entry_.size(); serial-- > 0;) {
+    by_entry_[--first_spill_[entry_of_slot[Row(serial)[0]]]] = serial;
+  }
+}
+
+SealedTable::Entries SealedTable::EntriesOf(uint32_t region) const {
+  const RegionLayout& slots = refinement_->regions()[region];
+  return EntriesIn(slots.first_slot, slots.EndSlot());
+}
+
+SealedTable::Entries SealedTable::EntriesIn(uint32_t first_slot, uint32_t end_slot) const {
+  const auto from = [&](uint32_t slot) -> uint32_t {
+    return std::ranges::lower_bound(contents_.slots, slot) - contents_.slots.begin();
+  };
+  return {from(first_slot), from(end_slot)};
+}
+
+void SealedTable::AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t end_cell,
+                               std::vector<Entries>& runs) {
+  const auto [found, is_new] = by_cell_.try_emplace(region);
+  std::vector<PinInCell>& pins = found->second;
+  if (is_new) {
+    const RegionLayout& slots = refinement_->regions()[region];
+    const auto [first, end] = EntriesIn(slots.FirstPin(), slots.EndSlot());
+    for (uint32_t entry = first; entry < end; ++entry) {
+      const uint64_t hash = program::HashKey(KeyOf(entry), layout_.secret);
+      pins.push_back({program::CellOf(hash, layout_.table.regions[region]), entry});
+    }
+    std::ranges::sort(pins, {}, &PinInCell::cell);
+  }
+  auto pin = std::ranges::lower_bound(pins, first_cell, {}, &PinInCell::cell);
+  for (; pin != pins.end() && pin->cell < end_cell; ++pin)
+    runs.push_back({pin->entry, pin->entry + 1});
+}
+
+std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {
+  const auto found = std::ranges::lower_bound(contents_.slots, slot);
+  if (found == contents_.slots.end() || *found != slot) return std::nullopt;
+  return found - contents_.slots.begin();
+}
+
+bool SealedTable::IsWhole(uint32_t entry) const {
+  for (uint32_t measure = 0; measure < layout_.measures; ++measure) {
+    if (Total(entry, measure) == layout_.Ceiling(measure)) return false;
+  }
+  return all_held_[entry];
+}
+
+Words SealedTable::SpillsOf(Entries entries) const {
+  const uint32_t first = first_spill_[entries.first];
+  return Words(by_entry_).subspan(first, first_spill_[entries.end] - first);
+}
+
+Words SealedTable::SpillsOf(uint32_t entry, Words key) {
+  const Words all = SpillsOf({entry, entry + 1});
+  if (all.empty() || std::ranges::equal(refinement_->KeyOfPin(SlotOf(entry)), key)) return all;
+  const auto key_of = [this](uint32_t serial) { return KeyOfSpill(serial); };
+  const auto less = [](Words a, Words b) { return std::ranges::lexicographical_compare(a, b); };
+  const auto [sorted, is_new] = by_key_.try_emplace(entry, all.begin(), all.end());
+  if (is_new) std::ranges::stable_sort(sorted->second, less, key_of);
+  return {std::ranges::lower_bound(sorted->second, key, less, key_of),
+          std::ranges::upper_bound(sorted->second, key, less, key_of)};
+}
+
+bool SealedTable::IsInSample(uint32_t serial, int sample_shift) const {
+  return program::IsSampled(HashWords(Row(serial).subspan(1), contents_.sample_seed), sample_shift);
+}
+
+program::Spill SealedTable::ReadSpill(uint32_t serial) const {
+  const Words key = KeyOfSpill(serial);
+  const Words tail = TailOfSpill(serial);
+  program::Spill spill{.serial = serial,
+                       .key = program::Key(key.begin(), key.end()),
+                       .pinned = !refinement_->KeyOfPin(Row(serial)[0]).empty()};
+  if (layout_.table.kind == program::TableKind::kDistinct) {
+    spill.element.assign(tail.begin(), tail.end());
+  } else {
+    for (size_t m = 0; m < layout_.measures; ++m) spill.counts.push_back(CountAt(tail, m));
+  }
+  return spill;
+}
+
+program::CarriedValues SealedTable::ReadMirrored(uint32_t serial, const Topology& names) const {
+  const Words tail = TailOfSpill(serial);
+  Packet packet;
+  std::ranges::copy(tail.first(kPacketWords), packet.words.begin());
+  const std::string_view payload =
+      std::string_view(contents_.payloads).substr(tail[kPacketWords], tail[kPacketWords + 1]);
+  const Topology::Switch& self = names.switches[0];
+  program::CarriedValues values;
+  for (const Field field : layout_.table.carried) {
+    if (Info(field).storage == Storage::kOrigin) {
+      values.emplace_back(field == Field::kSwitch ? self.name : names.sites[self.site]);
+    } else {
+      values.push_back(ReadField(field, packet, payload));
+    }
+  }
+  return values;
+}
+
+int64_t SealedTable::Bytes() const {
+  const auto bytes = [](const auto&... lists) { return (std::span(lists).size_bytes() + ...); };
+  // `by_key_` can grow to the size of `by_entry_`.
+  return refinement_->Bytes() +
+         static_cast<int64_t>(sizeof(*this) + bytes(contents_.slots, contents_.totals,
+                                                    contents_.counted, contents_.keys,
+                                                    contents_.spills, contents_.payloads,
+                                                    contents_.spills_wanted, contents_.skip_hits,
+                                                    first_spill_, by_entry_, by_entry_));
+}
+
+}  // namespace needlepoint::emulator

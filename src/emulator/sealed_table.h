@@ -1,0 +1,102 @@
+// One table's registers and spills, as the agent keeps them after the window.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "emulator/refinement.h"
+#include "program/readout.h"
+
+namespace needlepoint::emulator {
+
+// A spill is a row of words: its slot, its key, and then by the table's kind its counts (two words
+// each), its element, or its packet with the offset and length of its payload.
+uint32_t SpillWords(const TableLayout& layout);
+
+// Holds only the slots that a packet reached, called entries, in the order of their slots.
+class SealedTable {
+ public:
+  struct Contents {
+    std::vector<uint32_t> slots;
+    std::vector<uint64_t> totals;   // By entry, then measure. A counter stops at its ceiling.
+    std::vector<uint64_t> counted;  // The incumbent's, likewise, unless the table is anonymous.
+    std::vector<uint32_t> keys;     // The incumbent's.
+    std::vector<uint32_t> spills;   // Oldest first; a spill's serial is its row.
+    std::string payloads;
+    uint64_t sample_seed = 0;
+    std::vector<uint64_t> spills_wanted;  // By region; empty if there is no entry.
+    std::vector<uint64_t> skip_hits;      // By entry of the skip list.
+  };
+  struct Entries {
+    uint32_t first = 0;
+    uint32_t end = 0;
+  };
+
+  // `scratch` is only borrowed, to spare an allocation.
+  SealedTable(const TableLayout& layout, std::shared_ptr<const Refinement> refinement,
+              Contents contents, std::vector<uint32_t>& scratch);
+
+  const TableLayout& layout() const { return layout_; }
+  const Refinement& refinement() const { return *refinement_; }
+
+  Entries EntriesOf(uint32_t region) const;
+  Entries EntriesIn(uint32_t first_slot, uint32_t end_slot) const;
+  // The region's pinned entries whose keys hash to these cells, counted from the region's first.
+  void AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t end_cell,
+                    std::vector<Entries>& runs);
+  std::optional<uint32_t> EntryAt(uint32_t slot) const;
+
+  uint32_t SlotOf(uint32_t entry) const { return contents_.slots[entry]; }
+  // Empty for an anonymous cell.
+  Words KeyOf(uint32_t entry) const {
+    if (layout_.table.anonymous) return refinement_->KeyOfPin(SlotOf(entry));
+    return Words(contents_.keys).subspan(size_t{entry} * layout_.key_words, layout_.key_words);
+  }
+  uint64_t Total(uint32_t entry, uint32_t measure) const {
+    return contents_.totals[size_t{entry} * layout_.measures + measure];
+  }
+  uint64_t Counted(uint32_t entry, uint32_t measure) const {
+    if (layout_.table.anonymous) return KeyOf(entry).empty() ? 0 : Total(entry, measure);
+    return contents_.counted[size_t{entry} * layout_.measures + measure];
+  }
+  bool IsWhole(uint32_t entry) const;
+  uint64_t SpillsWanted(uint32_t region) const {
+    return contents_.spills_wanted.empty() ? 0 : contents_.spills_wanted[region];
+  }
+  std::span<const uint64_t> skip_hits() const { return contents_.skip_hits; }
+
+  // Serials, entry after entry, and in each the oldest first.
+  Words SpillsOf(Entries entries) const;
+  Words SpillsOf(uint32_t entry, Words key);
+  Words KeyOfSpill(uint32_t serial) const { return Row(serial).subspan(1, layout_.key_words); }
+  Words TailOfSpill(uint32_t serial) const { return Row(serial).subspan(1 + layout_.key_words); }
+  bool IsInSample(uint32_t serial, int sample_shift) const;  // Of a kDistinct table.
+  program::Spill ReadSpill(uint32_t serial) const;
+  program::CarriedValues ReadMirrored(uint32_t serial, const Topology& names) const;
+
+  int64_t Bytes() const;
+
+ private:
+  struct PinInCell {
+    uint32_t cell;
+    uint32_t entry;
+  };
+
+  Words Row(uint32_t serial) const {
+    return Words(contents_.spills).subspan(size_t{serial} * spill_words_, spill_words_);
+  }
+
+  const TableLayout& layout_;
+  std::shared_ptr<const Refinement> refinement_;
+  Contents contents_;
+  uint32_t spill_words_;
+  std::vector<uint32_t> first_spill_;  // By entry, and one more: where it starts in `by_entry_`.
+  std::vector<uint32_t> by_entry_;
+  std::vector<bool> all_held_;  // By entry: the spills account for all that was meant to spill.
+  absl::flat_hash_map<uint32_t, std::vector<uint32_t>> by_key_;    // An entry's, sorted on demand.
+  absl::flat_hash_map<uint32_t, std::vector<PinInCell>> by_cell_;  // A region's, likewise.
+};
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,308 @@
+#include "emulator/table_state.h"
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+
+#include "program/key.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
+
+size_t SlotBytes(const TableLayout& layout) {
+  const size_t each = layout.table.anonymous ? sizeof(uint64_t)
+                                             : SlotView::Bytes(layout.key_words, layout.measures);
+  return WholeLines(layout.slots * each);
+}
+
+size_t CacheBytes(const TableLayout& layout) {
+  return WholeLines(layout.sets * SetWords(layout.sources.size()) * sizeof(uint32_t));
+}
+
+size_t CopiesFor(size_t workers) { return workers > 1 ? workers : 0; }
+
+}  // namespace
+
+bool TouchLog::MoveTo(std::vector<uint32_t>& all) {
+  all.insert(all.end(), indexes_.begin(), indexes_.end());
+  indexes_.clear();
+  return !std::exchange(overflowed_, false);
+}
+
+size_t TableState::BytesOf(const TableLayout& layout, size_t workers) {
+  return SlotBytes(layout) * (1 + CopiesFor(workers)) + CacheBytes(layout);
+}
+
+TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers)
+    : layout(layout),
+      spill_room(layout.regions.size()),
+      reserve_room(layout.regions.size()),
+      shared{.slots = memory.Take(SlotBytes(layout)),
+             .spill_credit = std::vector<int64_t>(layout.regions.size())},
+      cache(reinterpret_cast<uint32_t*>(memory.Take(CacheBytes(layout)))),
+      memory_(memory),
+      copies_(CopiesFor(workers)) {}
+
+void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
+                       std::atomic<int64_t>& switch_pool) {
+  refinement = std::move(refined);
+  skip_hits.assign(refinement->skips().entries().size(), 0);
+  sample_seed = program::SampleSeed(layout.secret, window);
+  pool_room = layout.table.spill_pool;
+  switch_pool_ = &switch_pool;
+  borrowed_ = 0;
+  for (size_t region = 0; region < layout.regions.size(); ++region) {
+    const RegionLayout& limits = layout.regions[region];
+    spill_room[region].store(limits.MostSpills(), std::memory_order_relaxed);
+    reserve_room[region].store(limits.spill_reserve, std::memory_order_relaxed);
+    shared.spill_credit[region] = limits.Credit();
+  }
+}
+
+std::vector<Registers*> TableState::AllRegisters() {
+  std::vector<Registers*> all = {&shared};
+  for (Copy& copy : copies_) all.push_back(&copy);
+  return all;
+}
+
+// What a kDistinct table spills is the update itself, whatever its slot holds.
+int64_t TableState::FirstCreditOfCopy(size_t region) const {
+  return layout.table.kind == program::TableKind::kDistinct ? layout.regions[region].Credit() : 0;
+}
+
+Copy* TableState::CopyFor(int worker, uint32_t updates) {
+  if (HasOneWorker()) return nullptr;
+  Copy& copy = copies_[worker];
+  if (InUse(copy)) return &copy;
+  copy.offered += updates;
+  if (!InUse(copy)) return nullptr;
+
+  if (copy.slots == nullptr) copy.slots = memory_.Take(SlotBytes(layout));
+  copy.touched.GiveUp();
+  copy.spill_credit.clear();
+  copy.shared_below.clear();
+  copy.sharing_regions = 0;
+  for (const RegionLayout& region : refinement->regions()) {
+    const int64_t credit = FirstCreditOfCopy(copy.spill_credit.size());
+    const bool shares = credit < region.MostSpills();
+    copy.spill_credit.push_back(credit);
+    copy.shared_below.push_back(shares ? region.FirstPin() : 0);
+    copy.sharing_regions += shares;
+  }
+  return &copy;
+}
+
+void TableState::ReleaseSpent(Words regions, Copy& copy) const {
+  for (const uint32_t marked : regions) {
+    const uint32_t region = marked & ~kMuted;
+    if (shared.spill_credit[region] > 0 || copy.shared_below[region] == 0) continue;
+    copy.shared_below[region] = 0;
+    --copy.sharing_regions;
+  }
+}
+
+// Returns the room that there was.
+int64_t TableState::TakeOne(std::atomic<int64_t>& room) const {
+  const int64_t left = room.load(std::memory_order_relaxed);
+  // A spent meter is only read, so that workers do not fight over its line.
+  if (left <= 0) return left;
+  if (!HasOneWorker()) return room.fetch_sub(1, std::memory_order_relaxed);
+  room.store(left - 1, std::memory_order_relaxed);
+  return left;
+}
+
+bool TableState::MayBorrow() const {
+  return borrowed_.load(std::memory_order_relaxed) <
+         std::min<int64_t>(layout.table.switch_pool_draw,
+                           switch_pool_->load(std::memory_order_relaxed));
+}
+
+bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
+  std::atomic<int64_t>& room = reserve_room[region];
+  const int64_t left = room.load(std::memory_order_relaxed);
+  if (left <= 0) return false;
+  const RegionLayout& slots = refinement->regions()[region];
+  const uint32_t shift = program::kThinnestReserveDivisor * left > slots.spill_reserve
+                             ? slots.sample_shift
+                             : layout.thinnest_shift;
+  const bool eligible = slots.sample_shift > 0 ? program::IsSampled(HashWords(pair, sample_seed),
+                                                                    shift + program::kReserveShift)
+                                               : slot >= slots.FirstPin();
+  return eligible && TakeOne(room) > 0;
+}
+
+bool TableState::SpillsOnlyNewcomers(uint32_t region) const {
+  const RegionLayout& limits = layout.regions[region];
+  if (limits.spill_reserve == 0 || limits.sample_shift > 0) return false;
+  const int64_t room = spill_room[region].load(std::memory_order_relaxed);
+  return room <= 0 || (room <= limits.pool_draw && pool_room.load(std::memory_order_relaxed) <= 0 &&
+                       !MayBorrow());
+}
+
+bool TableState::PassMeter(uint32_t region) {
+  const int64_t room = TakeOne(spill_room[region]);
+  if (room > layout.regions[region].pool_draw) return true;
+  if (room <= 0) return false;
+  if (TakeOne(pool_room) > 0) return true;
+  if (!MayBorrow() || TakeOne(*switch_pool_) <= 0) return false;
+  borrowed_.fetch_add(1, std::memory_order_relaxed);
+  return true;
+}
+
+// Two incumbents meet as a packet meets one: votes cancel, and the loser's counts lose their name.
+void TableState::MergeSlot(SlotView from, SlotView into) const {
+  uint32_t differs = 0;
+  for (uint32_t w = 0; w < layout.key_words; ++w) differs |= from.key[w] ^ into.key[w];
+  const bool same = differs == 0;
+  const uint64_t theirs = from.elector->votes;
+  const uint64_t ours = into.elector->votes;
+  const uint64_t seats = AllIf((into.totals[0] == 0) | (!same & (theirs > ours)));
+  const uint64_t named = seats | AllIf(same);
+  const uint64_t left = std::max(ours, theirs) - std::min(ours, theirs);
+  into.elector->votes =
+      std::min<uint64_t>(left + (2 * std::min(ours, theirs) & AllIf(same)), layout.most_votes);
+  into.elector->fingerprint ^= (into.elector->fingerprint ^ from.elector->fingerprint) & seats;
+  for (uint32_t w = 0; w < layout.key_words; ++w)
+    into.key[w] ^= (into.key[w] ^ from.key[w]) & seats;
+  for (uint32_t m = 0; m < layout.measures; ++m) {
+    const query::Fold fold = layout.table.measures[m].fold;
+    into.totals[m] = FoldStored(fold, into.totals[m], from.totals[m]);
+    into.counted[m] = FoldStored(fold, into.counted[m] & ~seats, from.counted[m] & named);
+  }
+}
+
+void TableState::Merge(Copy& copy) {
+  shared.touched.GiveUp();
+  for (uint32_t slot = 0; slot < layout.slots; ++slot) {
+    if (layout.table.anonymous) {
+      shared.Counters()[slot] += copy.Counters()[slot];
+    } else if (const SlotView from(copy.slots, slot, layout.key_words, layout.measures);
+               from.totals[0] > 0) {
+      MergeSlot(from, {shared.slots, slot, layout.key_words, layout.measures});
+    }
+  }
+  std::memset(copy.slots, 0, SlotBytes(layout));
+  shared.spills.insert(shared.spills.end(), copy.spills.begin(), copy.spills.end());
+  copy.spills.clear();
+  shared.origins.insert(shared.origins.end(), copy.origins.begin(), copy.origins.end());
+  copy.origins.clear();
+  for (size_t region = 0; region < layout.regions.size(); ++region) {
+    shared.spill_credit[region] -= FirstCreditOfCopy(region) - copy.spill_credit[region];
+  }
+}
+
+void TableState::MoveSlot(uint32_t index, SealedTable::Contents& contents) const {
+  if (layout.table.anonymous) {
+    if (shared.Counters()[index] == 0) return;
+    contents.slots.push_back(index);
+    contents.totals.push_back(ReadCounter(layout, 0, std::exchange(shared.Counters()[index], 0)));
+    return;
+  }
+  const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
+  if (slot.totals[0] == 0) return;
+  contents.slots.push_back(index);
+  for (uint32_t m = 0; m < layout.measures; ++m) {
+    contents.totals.push_back(ReadCounter(layout, m, slot.totals[m]));
+    contents.counted.push_back(ReadCounter(layout, m, slot.counted[m]));
+  }
+  contents.keys.insert(contents.keys.end(), slot.key, slot.key + layout.key_words);
+  std::memset(slot.start, 0, SlotView::Bytes(layout.key_words, layout.measures));
+}
+
+void TableState::ClearCache() {
+  const size_t words = SetWords(layout.sources.size());
+  std::vector<uint32_t> touched;
+  if (!touched_sets.MoveTo(touched)) std::fill_n(cache, layout.sets * words, 0);
+  for (const uint32_t set : touched) std::fill_n(cache + set * words, words, 0);
+}
+
+void TableState::MergeCopies() {
+  for (Copy& copy : copies_) {
+    if (InUse(copy)) Merge(copy);
+    copy.offered = 0;
+  }
+}
+
+TablePreview TableState::Peek() {
+  TablePreview preview{.refinement = refinement, .last_pins = last_pins_};
+  const bool names_keys = layout.key_words > 0 && !layout.table.anonymous;
+  const bool skips = layout.table.skip_entries > 0;
+  if (!names_keys && !skips) return preview;
+  MergeCopies();
+  // Elements are counted among all the spills, as a flood may have drained any region's early.
+  const size_t words = std::min(
+      shared.spills.size(), skips ? shared.spills.size() : kPreviewedSpills * SpillWords(layout));
+  preview.spills.assign(shared.spills.end() - static_cast<std::ptrdiff_t>(words),
+                        shared.spills.end());
+  for (uint32_t region = 0; skips && region < layout.regions.size(); ++region)
+    preview.pairs.push_back(Pairs(region));
+  if (!names_keys) return preview;
+  const auto read = [&](uint32_t index) {
+    const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
+    if (slot.totals[0] < kFewestPreviewedPackets) return;
+    preview.slots.push_back(index);
+    preview.totals.insert(preview.totals.end(), slot.totals, slot.totals + layout.measures);
+    preview.counted.insert(preview.counted.end(), slot.counted, slot.counted + layout.measures);
+    preview.keys.insert(preview.keys.end(), slot.key, slot.key + layout.key_words);
+  };
+  if (const std::vector<uint32_t>* touched = shared.touched.indexes()) {
+    std::ranges::for_each(std::set<uint32_t>(touched->begin(), touched->end()), read);
+  } else {
+    for (uint32_t index = 0; index < layout.slots; ++index) read(index);
+  }
+  return preview;
+}
+
+uint64_t TableState::Pairs(uint32_t region) const {
+  const RegionLayout& limits = layout.regions[region];
+  return static_cast<uint64_t>(limits.Credit() - shared.spill_credit[region])
+         << limits.sample_shift;
+}
+
+void TableState::NotePins(const SealedTable::Contents& contents) {
+  if (layout.table.anonymous) return;  // Previews name none of its keys.
+  auto pins = std::make_shared<PinnedPackets>(PinnedPackets{refinement});
+  for (const RegionLayout& region : refinement->regions()) {
+    size_t entry =
+        std::ranges::lower_bound(contents.slots, region.FirstPin()) - contents.slots.begin();
+    for (; entry < contents.slots.size() && contents.slots[entry] < region.EndSlot(); ++entry)
+      pins->by_slot.emplace_back(contents.slots[entry], contents.totals[entry * layout.measures]);
+  }
+  last_pins_ = std::move(pins);
+}
+
+SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
+  MergeCopies();
+  ClearCache();
+  bitmaps.Clear();
+  std::vector<uint32_t> touched;
+  const bool listed = shared.touched.MoveTo(touched);
+  SealedTable::Contents contents;
+  if (listed) {
+    std::ranges::sort(touched);
+    for (const uint32_t slot : touched) MoveSlot(slot, contents);
+  } else {
+    for (uint32_t slot = 0; slot < layout.slots; ++slot) MoveSlot(slot, contents);
+  }
+  NotePins(contents);
+  contents.slots.shrink_to_fit();
+  contents.totals.shrink_to_fit();
+  contents.counted.shrink_to_fit();
+  contents.keys.shrink_to_fit();
+  contents.sample_seed = sample_seed;
+  contents.skip_hits = skip_hits;
+  contents.payloads = payloads;
+  payloads.clear();
+  if (!contents.slots.empty()) contents.spills_wanted.resize(layout.regions.size());
+  contents.spills = shared.spills;
+  shared.spills.clear();
+  shared.origins.clear();
+  for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {
+    contents.spills_wanted[region] = layout.regions[region].Credit() - shared.spill_credit[region];
+  }
+  return {layout, refinement, std::move(contents), scratch};
+}
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,55 @@
+#include "emulator/tallies.h"
+
+#include "program/key.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+// Each key costs a pass over the updates that are left.
+constexpr uint32_t kMostPins = 64;
+
+}  // namespace
+
+bool Tallies::Suit(const TableLayout& layout) {
+  return layout.table.kind == program::TableKind::kReduce && layout.regions.size() == 1 &&
+         layout.key_words <= 1 && layout.pins <= kMostPins && layout.measures <= 2 &&
+         program::Adds(layout.table.measures.back());
+}
+
+Tallies::Tally* Tallies::Find(uint32_t key_word) {
+  if (const auto known = by_key_.find(key_word); known != by_key_.end()) return &known->second;
+  const Words key(&key_word, state_.layout.key_words == 0 ? 0 : 1);
+  const uint64_t hash = program::HashKey(key, state_.layout.secret);
+  const Refinement& refinement = *state_.refinement;
+  const uint32_t slot =
+      key.empty() ? refinement.CellOf(0, key, hash).slot : refinement.PinOf(0, key, TagOf(hash));
+  if (slot == kNoSlot) return nullptr;
+  return &by_key_.try_emplace(key_word, Tally{slot, TagOf(hash)}).first->second;
+}
+
+void Tallies::Take(Updates& updates) {
+  const TableLayout& layout = state_.layout;
+  while (updates.count > 0) {
+    Tally* const tally = Find(layout.key_words == 0 ? 0 : updates.words[kUpdateKey][0]);
+    if (tally == nullptr) return;
+    TakeFirstKey(layout, updates, tally->sums);
+  }
+}
+
+void Tallies::Flush() {
+  const TableLayout& layout = state_.layout;
+  Registers& registers = state_.shared;
+  for (const auto& [key_word, tally] : by_key_) {
+    if (registers.touched.Admits(1)) registers.touched.Add(tally.slot);
+    const SlotView slot(registers.slots, tally.slot, layout.key_words, layout.measures);
+    slot.elector->fingerprint = tally.tag >> (32 - program::kFingerprintBits);
+    std::fill_n(slot.key, layout.key_words, key_word);
+    for (uint32_t m = 0; m < layout.measures; ++m) {
+      slot.totals[m] += tally.sums[m];
+      slot.counted[m] += tally.sums[m];
+    }
+  }
+  by_key_.clear();
+}
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,244 @@
+#include "emulator/taps.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "program/key.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+// A pooled pin outlasts a few lost or late requests.
+constexpr int64_t kPooledPinWindows = 4;
+
+// Puts `asked` in front, and cuts the list to its quota.
+template <typename Wish, typename T>
+void Promote(const std::vector<T>& asked, int64_t now, size_t quota, std::vector<Wish>& wishes) {
+  if (asked.empty()) return;
+  std::vector<Wish> merged;
+  absl::flat_hash_map<T, size_t> places;
+  merged.reserve(std::min(quota, asked.size() + wishes.size()));
+  places.reserve(std::min(quota, asked.size()));
+  for (const T& what : asked) {
+    if (merged.size() < quota && places.try_emplace(what, merged.size()).second)
+      merged.push_back({what, now});
+  }
+  for (Wish& wish : wishes) {  // They differ from each other.
+    if (const auto known = places.find(wish.what); known != places.end()) {
+      merged[known->second].written = wish.written;
+    } else if (merged.size() < quota) {
+      merged.push_back(std::move(wish));
+    }
+  }
+  wishes = std::move(merged);
+}
+
+// Something that a tap wants, and how much: every tap's first wish comes before any second one.
+template <typename T>
+struct Ranked {
+  size_t rank;
+  T what;
+};
+
+template <typename T>
+std::vector<T> Unranked(const std::vector<Ranked<T>>& ranked) {
+  std::vector<T> plain(ranked.size());
+  std::ranges::transform(ranked, plain.begin(), &Ranked<T>::what);
+  return plain;
+}
+
+}  // namespace
+
+void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
+  layout_ = std::move(layout);
+  refinements_.assign(layout_->tables.size(), nullptr);
+  std::map<uint64_t, Tap> before = std::exchange(taps_, {});
+  for (const program::View& view : layout_->program->views) {
+    Tap& tap = taps_[view.tap];
+    tap.views.push_back(&view);
+    tap.layout_id = Mix(tap.layout_id, view.id);
+    tap.quota = std::max<size_t>(tap.quota, view.pin_quota);
+    const uint32_t reserved = view.pin_quota - std::min(view.pin_quota, view.pooled_pins);
+    tap.reserved = std::max<size_t>(tap.reserved, reserved);
+  }
+  for (auto& [id, tap] : taps_) {
+    const auto old = before.find(id);
+    if (old == before.end()) {
+      for (const program::View* view : tap.views) Wishes(tap, view->first_pins, view->first_zooms);
+      continue;
+    }
+    const auto inherit = [&, &tap = tap](auto& from, auto& to) {
+      to = std::move(from);
+      if (to.size() > tap.quota) to.resize(tap.quota);
+      for (auto& wish : to) wish.written &= tap.layout_id == old->second.layout_id;
+    };
+    inherit(old->second.pins, tap.pins);
+    inherit(old->second.zooms, tap.zooms);
+    if (tap.layout_id == old->second.layout_id) tap.skips = old->second.skips;
+    WantSkips(tap, old->second.unwritten_skips.value_or(old->second.skips));
+  }
+  has_unwritten_ = true;
+}
+
+void Taps::Apply(const program::Focus& focus) {
+  const auto tap = taps_.find(focus.tap);
+  if (tap == taps_.end()) return;
+  Wishes(tap->second, focus.pins, focus.zooms);
+  if (!focus.skips) return;
+  std::vector<program::Key> skips = *focus.skips;
+  if (focus.adds_skips) {
+    std::ranges::copy(tap->second.unwritten_skips.value_or(tap->second.skips),
+                      std::back_inserter(skips));
+  }
+  WantSkips(tap->second, std::move(skips));
+}
+
+void Taps::WantSkips(Tap& tap, std::vector<program::Key> elements) const {
+  const program::Table& table = layout_->program->tables[tap.views[0]->table];
+  const uint32_t words = program::WordsOf(table.elements);
+  absl::flat_hash_set<program::Key> seen;
+  std::erase_if(elements, [&](const program::Key& element) {
+    return element.size() != words || !seen.insert(element).second;
+  });
+  elements.resize(std::min<size_t>(elements.size(), table.skip_entries));
+  tap.unwritten_skips = elements == tap.skips ? std::nullopt : std::optional(std::move(elements));
+}
+
+// A list is written whole or waits, as lists that differ between switches loosen the bounds.
+int64_t Taps::WriteSkips(int64_t writes) {
+  int64_t written = 0;
+  for (auto& [id, tap] : taps_) {
+    if (!tap.unwritten_skips) continue;
+    const int64_t price = std::ssize(*tap.unwritten_skips);
+    if (price > 0 && written + price > writes) continue;
+    written += price;
+    tap.skips = *std::exchange(tap.unwritten_skips, std::nullopt);
+    MarkStale(tap);
+  }
+  return written;
+}
+
+SkipList Taps::BuildSkips(uint32_t table) const {
+  if (layout_->program->tables[table].skip_entries == 0) return {};
+  std::vector<SkipList::Wish> wishes;
+  for (const program::View& view : layout_->program->views) {
+    if (view.table == table) wishes.push_back({&view, taps_.at(view.tap).skips});
+  }
+  return {layout_->tables[table], std::move(wishes)};
+}
+
+void Taps::Wishes(Tap& tap, const std::vector<program::Key>& pins,
+                  const std::vector<Prefix>& zooms) {
+  const uint32_t key_words = layout_->tables[tap.views[0]->table].key_words;
+  std::vector<program::Key> fitting = pins;
+  std::erase_if(fitting, [&](const program::Key& key) { return key.size() != key_words; });
+  Promote(fitting, age_, tap.quota, tap.pins);
+  Promote(zooms, age_, tap.quota, tap.zooms);
+  has_unwritten_ = true;
+  // Their order decides who gets the room, if the table has too little.
+  if (!fitting.empty() || !zooms.empty()) MarkStale(tap);
+}
+
+void Taps::Age() {
+  ++age_;
+  for (auto& [id, tap] : taps_) {
+    const size_t before = tap.pins.size();
+    while (tap.pins.size() > tap.reserved && tap.pins.back().asked_at + kPooledPinWindows <= age_)
+      tap.pins.pop_back();
+    if (tap.pins.size() < before) MarkStale(tap);
+  }
+}
+
+// Drops the wishes that the table has no room for. After their reserved pins, the taps take turns.
+void Taps::DividePool(uint32_t table) {
+  std::vector<Tap*> borrowers;
+  absl::flat_hash_set<program::Key> pinned;
+  const size_t room = layout_->tables[table].pins;
+  std::vector<Tap*> all;
+  size_t wishes = 0;
+  for (const program::View& view : layout_->program->views) {
+    if (view.table == table) wishes += all.emplace_back(&taps_.at(view.tap))->pins.size();
+  }
+  if (wishes <= room) return;
+  for (Tap* tap : all) {
+    for (size_t i = 0; i < std::min(tap->reserved, tap->pins.size()); ++i)
+      pinned.insert(tap->pins[i].what);
+    if (tap->pins.size() > tap->reserved) borrowers.push_back(tap);
+  }
+  for (size_t turn = 0; !borrowers.empty(); ++turn) {
+    std::erase_if(borrowers, [&](Tap* tap) {
+      const size_t next = tap->reserved + turn;
+      if (next >= tap->pins.size()) return true;
+      const program::Key& key = tap->pins[next].what;
+      if (pinned.size() < room) pinned.insert(key);
+      if (!pinned.contains(key)) tap->pins.resize(next);
+      return false;
+    });
+  }
+}
+
+void Taps::MarkStale(const Tap& tap) {
+  for (const program::View* view : tap.views) refinements_[view->table] = nullptr;
+}
+
+int64_t Taps::Write(int64_t writes) {
+  std::vector<Ranked<std::pair<Tap*, bool*>>> unwritten;
+  for (auto& [id, tap] : taps_) {
+    const auto collect = [&, &tap = tap](auto& wishes) {
+      for (size_t rank = 0; rank < wishes.size(); ++rank) {
+        if (!wishes[rank].written) unwritten.push_back({rank, {&tap, &wishes[rank].written}});
+      }
+    };
+    collect(tap.pins);
+    collect(tap.zooms);
+  }
+  has_unwritten_ = std::ssize(unwritten) > writes;
+  if (has_unwritten_) {
+    std::ranges::stable_sort(unwritten, {}, [](const auto& wish) { return wish.rank; });
+    unwritten.resize(std::max<int64_t>(0, writes));
+  }
+  for (const auto& wish : unwritten) {
+    MarkStale(*wish.what.first);
+    *wish.what.second = true;
+  }
+  return std::ssize(unwritten);
+}
+
+std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
+  const TableLayout& layout = layout_->tables[table];
+  std::vector<Ranked<Refinement::Pin>> pins;
+  std::vector<Ranked<Prefix>> zooms;
+  for (const program::View& view : layout_->program->views) {
+    if (view.table != table || layout.key_words == 0) continue;
+    const Tap& tap = taps_.at(view.tap);
+    for (size_t rank = 0; rank < tap.pins.size(); ++rank) {
+      const auto& [key, asked_at, written] = tap.pins[rank];
+      if (!written || key.size() != layout.key_words) continue;
+      const uint32_t region = layout.RegionFor(view, key);
+      if (region != program::kNoRegion) pins.push_back({rank, {region, key}});
+    }
+    for (size_t rank = 0; rank < tap.zooms.size(); ++rank) {
+      if (tap.zooms[rank].written) zooms.push_back({rank, tap.zooms[rank].what});
+    }
+  }
+  std::ranges::stable_sort(pins, {}, [](const auto& pin) { return pin.rank; });
+  std::ranges::stable_sort(zooms, {},
+                           [](const auto& zoom) { return std::pair(zoom.what.length, zoom.rank); });
+  return std::make_shared<Refinement>(layout, Unranked(pins), Unranked(zooms), BuildSkips(table));
+}
+
+int64_t Taps::Refine(int64_t writes) {
+  for (uint32_t table = 0; table < refinements_.size(); ++table) {
+    if (refinements_[table] == nullptr) DividePool(table);
+  }
+  int64_t written = WriteSkips(writes);
+  if (has_unwritten_) written += Write(writes - written);
+  for (uint32_t table = 0; table < refinements_.size(); ++table) {
+    if (refinements_[table] == nullptr) refinements_[table] = Build(table);
+  }
+  return written;
+}
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,373 @@
+#include "emulator/updates.h"
+
+#include <algorithm>
+
+// Highway includes this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "emulator/updates.cc"
+#include <hwy/foreach_target.h>
+
+#include "emulator/hash_inl.h"
+#include "emulator/simd_inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace needlepoint::emulator::HWY_NAMESPACE {
+namespace {
+
+// From this many packets on, squeezing a whole column is quicker than fetching each packet's word.
+constexpr uint32_t kFewestToSqueeze = PacketBatch::kCapacity / kLanes;
+
+// Likewise, when under one update in so many is chosen.
+constexpr uint32_t kShareToCopyOneByOne = 2 * kLanes;
+
+// The words of the blocks that a vector of indexes picks, among those that lie kStepBytes apart.
+template <size_t kStepBytes>
+HWY_INLINE Square LookUpBlocks(const std::byte* blocks, const uint32_t* indexes) {
+  std::array<uint32_t, kLanes> offsets;
+#pragma GCC unroll 16
+  for (uint32_t i = 0; i < kLanes; ++i) offsets[i] = indexes[i] * kStepBytes;
+  return LoadWords(blocks, offsets.data());
+}
+
+template <size_t kOffset>
+HWY_INLINE Square RegionWords(const Refinement& refinement, const uint32_t* regions) {
+  static_assert(kOffset + kBlockBytes <= sizeof(RegionLayout));
+  const auto* first = reinterpret_cast<const std::byte*>(refinement.regions().data());
+  return LookUpBlocks<sizeof(RegionLayout)>(first + kOffset, regions);
+}
+
+// Lists the lanes of the mask that hold one of `count` updates, and returns the list's new end.
+HWY_INLINE uint32_t* ListLanes(Mask mask, uint32_t first, uint32_t count, uint32_t* out) {
+  const Vector indexes = Numbered(first);
+  return StoreChosen(indexes, BitsOf(hn::And(mask, hn::Lt(indexes, Broadcast(count)))), out);
+}
+
+// A bit for each of `count` updates. `passes` takes the index of a vector's first.
+HWY_INLINE PacketMask Where(uint32_t count, auto passes) {
+  PacketMask mask;
+  for (uint32_t first = 0; first < count; first += 64) {
+    const uint32_t size = std::min(64U, count - first);
+    uint64_t bits = 0;
+    for (uint32_t i = 0; i < size; i += kLanes) bits |= BitsOf(passes(first + i)) << i;
+    mask.words[first / 64] = bits & (~0ULL >> (64 - size));
+  }
+  return mask;
+}
+
+// Keeps the words that the mask chooses among the first `size`. Can work in place.
+void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t* out) {
+  for (uint32_t first = 0; first < size; first += 64) {
+    const uint64_t bits = mask.words[first / 64];
+#pragma GCC unroll 8
+    for (uint32_t i = 0; i < 64; i += kLanes)
+      out = StoreChosen(Load(&from[first + i]), bits >> i, out);
+  }
+}
+
+// Can work in place.
+void CopyChosen(const PacketMask& chosen, size_t words, const Updates& from, Updates& to) {
+  const uint32_t size = from.count;
+  const uint32_t count = to.count = chosen.Count();
+  if (count == 0 || (count == size && &from == &to)) return;
+  if (count > size / kShareToCopyOneByOne) {
+    for (size_t w = 0; w < words; ++w) Squeeze(from.words[w], chosen, size, to.words[w].data());
+    return;
+  }
+  Column indexes;
+  emulator::Select(chosen, indexes);
+  for (uint32_t i = 0; i < count; ++i) {
+    for (size_t w = 0; w < words; ++w) to.words[w][i] = from.words[w][indexes[i]];
+  }
+}
+
+// Reads words of the packets that a mask chooses.
+class Picker {
+ public:
+  Picker(const PacketBatch& batch, const PacketMask& mask, const Columns& columns, Column& scratch)
+      : batch_(batch), mask_(mask), columns_(columns), selection_(scratch), count_(mask.Count()) {}
+
+  uint32_t count() const { return count_; }
+
+  // Goes on with some of the packets, by their places among those picked so far.
+  void Narrow(const PacketMask& kept) {
+    List();
+    Squeeze(selection_, kept, count_, selection_.data());
+    count_ = kept.Count();
+    EndIndexes(&selection_[count_]);
+    narrowed_ = true;
+  }
+
+  void FromColumn(const Column& from, Column& to) {
+    if (count_ >= kFewestToSqueeze && !narrowed_)
+      return Squeeze(from, mask_, batch_.size, to.data());
+    List();
+    LookUp(from.data(), selection_.data(), count_, to.data());
+  }
+
+  void Clear() { count_ = 0; }
+
+  // Needs a word that has a column.
+  void FromPackets(uint32_t word, Column& to) { FromColumn(columns_[word], to); }
+
+  // Fills a column for each of its words.
+  void Ipv6Address(uint32_t word, Column* to) {
+    List();
+    const auto* blocks = reinterpret_cast<const std::byte*>(&batch_.packets[0].words[word]);
+    for (uint32_t i = 0; i < count_; i += kLanes) {
+      const Square address = LookUpBlocks<sizeof(Packet)>(blocks, &selection_[i]);
+#pragma GCC unroll 4
+      for (uint32_t w = 0; w < kBlockWords; ++w) Store(address[w], &to[w][i]);
+    }
+  }
+
+ private:
+  void List() {
+    if (!std::exchange(listed_, true)) EndIndexes(&selection_[emulator::Select(mask_, selection_)]);
+  }
+
+  const PacketBatch& batch_;
+  const PacketMask& mask_;
+  const Columns& columns_;
+  Column& selection_;
+  uint32_t count_;
+  bool listed_ = false;
+  bool narrowed_ = false;
+};
+
+// Cuts a word that was picked down to the operand.
+void CutOperand(const WordSource& source, Picker& picker, Column& scratch, Column& to) {
+  const auto [v4_mask, v6_mask] = source.masks;
+  if ((v4_mask & v6_mask) == ~0U && source.constant == 0) return;
+  if (v4_mask != v6_mask) picker.FromPackets(kPresentWord, scratch);
+  for (uint32_t i = 0; i < picker.count(); i += kLanes) {
+    const Mask is_v6 = hn::TestBit(Load(&scratch[i]), Broadcast(kHasIpv6));
+    const Vector kept = hn::IfThenElse(is_v6, Broadcast(v6_mask), Broadcast(v4_mask));
+    const Vector field = hn::And(hn::ShiftRightSame(Load(&to[i]), source.shift), kept);
+    Store(hn::Max(field, Broadcast(source.constant)), &to[i]);
+  }
+}
+
+// Sets each packet's entry of route_of_class, and drops those that have no region.
+void Route(const TableLayout& layout, const Classified& classified, Picker& picker,
+           Column& routes) {
+  const uint32_t count = picker.count();
+  const uint32_t* route_of_class = layout.route_of_class.data();
+  if (layout.classes == nullptr) {
+    std::fill_n(routes.begin(), count, route_of_class[0]);
+    return;
+  }
+  picker.FromColumn(classified.classes[SideOf(*layout.table.route_field)], routes);
+  EndIndexes(&routes[count]);
+  LookUp(route_of_class, routes.data(), count, routes.data());
+  const PacketMask kept = Where(count, [&](uint32_t i) HWY_ATTR {
+    return hn::Ne(Load(&routes[i]), Broadcast(program::kNoRegion));
+  });
+  const uint32_t left = kept.Count();
+  if (left == count) return;
+  if (left == 0) return picker.Clear();
+  picker.Narrow(kept);
+  Squeeze(routes, kept, count, routes.data());
+}
+
+// Also cuts routes down to their regions.
+void Sample(size_t pair_words, uint64_t seed, Updates& updates) {
+  Column* words = updates.words.data();
+  Column& high_halves = words[kUpdateSlot];
+  const uint32_t count = updates.count;
+  Hash(words + kUpdateKey, pair_words, count, seed, words[kUpdateTag], high_halves);
+  const PacketMask kept = Where(count, [&](uint32_t i) HWY_ATTR {
+    const Vector route = Load(&words[kUpdateRegion][i]);
+    Store(hn::And(route, Broadcast((1U << program::kRegionBits) - 1)), &words[kUpdateRegion][i]);
+    const Vector highest = hn::Shr(Broadcast(~0U), hn::ShiftRight<program::kRegionBits>(route));
+    return hn::Not(hn::Lt(highest, Load(&high_halves[i])));
+  });
+  CopyChosen(kept, kUpdateKey + pair_words, updates, updates);
+}
+
+}  // namespace
+
+void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
+                 const PacketMask& mask, const Classified& classified, Updates& updates) {
+  Column* words = updates.words.data();
+  // Until they are filled, the columns of tags and slots serve as scratch.
+  Picker picker(batch, mask, classified.columns, words[kUpdateTag]);
+  Route(layout, classified, picker, words[kUpdateRegion]);
+  updates.count = picker.count();
+  if (updates.count == 0) return;
+  const size_t operands = layout.sources.size();
+  for (size_t w = 0, picked = 0; w < operands; ++w) {
+    const WordSource& source = layout.sources[w];
+    if (w == picked) {
+      // Only an IPv6 address has a second word, and then it has all four.
+      const bool starts_ipv6 = w + 1 < operands && !HasColumn(layout.sources[w + 1].word);
+      picked += starts_ipv6 ? kBlockWords : 1;
+      if (starts_ipv6) {
+        picker.Ipv6Address(source.word, &words[kUpdateKey + w]);
+      } else {
+        picker.FromPackets(source.word, words[kUpdateKey + w]);
+      }
+    }
+    CutOperand(source, picker, words[kUpdateSlot], words[kUpdateKey + w]);
+  }
+  if (layout.table.kind == program::TableKind::kDistinct) Sample(operands, sample_seed, updates);
+}
+
+uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
+                     Column& maybe_pinned) {
+  Column* words = updates.words.data();
+  const uint32_t count = updates.count;
+  Column& slots = words[kUpdateSlot];
+  Hash(words + kUpdateKey, layout.key_words, count, layout.secret, slots, words[kUpdateTag]);
+  EndIndexes(&words[kUpdateRegion][count]);
+  const Words filter = refinement.pin_filter();
+  const Vector last_word = Broadcast(filter.size() - 1);
+  Column filter_words;
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const auto [first_slot, cells, first_set, sets] =
+        RegionWords<offsetof(RegionLayout, first_slot)>(refinement, &words[kUpdateRegion][i]);
+    Store(hn::Add(first_slot, SpreadEach(Load(&slots[i]), cells)), &slots[i]);
+    const Vector tag = hn::Max(Load(&words[kUpdateTag][i]), Broadcast(kLowestTag));
+    Store(tag, &words[kUpdateTag][i]);
+    Store(hn::And(hn::ShiftRight<Refinement::kFilterWordShift>(tag), last_word), &filter_words[i]);
+  }
+  EndIndexes(&filter_words[count]);
+  LookUp(filter.data(), filter_words.data(), count, filter_words.data());
+  uint32_t* out = maybe_pinned.data();
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector tag = Load(&words[kUpdateTag][i]);
+    const Vector bits = Load(&filter_words[i]);
+    const Vector first = hn::Shr(bits, hn::And(tag, Broadcast(31)));
+    const Vector second = hn::Shr(bits, hn::And(hn::ShiftRight<5>(tag), Broadcast(31)));
+    const Mask listed = hn::TestBit(hn::And(first, second), Broadcast(1));
+    out = ListLanes(listed, i, count, out);
+  }
+  return out - maybe_pinned.data();
+}
+
+uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,
+              Column& cached) {
+  Column& regions = updates.words[kUpdateRegion];
+  const uint32_t count = updates.count;
+  const uint64_t seed = Mix(++draws);
+  const Vector zero = Broadcast(0);
+  EndIndexes(&regions[count]);
+  uint32_t* out = cached.data();
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const auto [first_slot, cells, first_set, sets] =
+        RegionWords<offsetof(RegionLayout, first_slot)>(refinement, &regions[i]);
+    const auto [pins, spill_quota, pool_draw, thinning] =
+        RegionWords<offsetof(RegionLayout, pins)>(refinement, &regions[i]);
+    const Mask in_cell = hn::Lt(Load(&updates.words[kUpdateSlot][i]), hn::Add(first_slot, cells));
+    const Mask thinned = hn::And(in_cell, hn::Lt(Broadcast(1), thinning));
+    const Vector draw = Stir(Stir({Numbered(seed + i), Broadcast(seed >> 32)})).high;
+    const Mask muted = hn::And(thinned, hn::Ne(SpreadEach(draw, thinning), zero));
+    Store(hn::Or(Load(&regions[i]), hn::IfThenElseZero(muted, Broadcast(kMuted))), &regions[i]);
+    Store(hn::Add(first_set, SpreadEach(Load(&pair_tags[i]), sets)), &pair_tags[i]);
+    out = ListLanes(hn::AndNot(thinned, hn::Ne(sets, zero)), i, count, out);
+  }
+  return out - cached.data();
+}
+
+void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {
+  CopyChosen(kept, words, updates, updates);
+}
+
+void SetAside(Words limits, size_t words, Updates& updates, Updates& aside) {
+  Column& regions = updates.words[kUpdateRegion];
+  EndIndexes(&regions[updates.count]);
+  const PacketMask below = Where(updates.count, [&](uint32_t i) HWY_ATTR {
+    const Vector limit = Gather(limits.data(), hn::AndNot(Broadcast(kMuted), Load(&regions[i])));
+    return hn::Lt(Load(&updates.words[kUpdateSlot][i]), limit);
+  });
+  CopyChosen(below, words, updates, aside);
+  PacketMask others = PacketMask::First(updates.count);
+  for (uint32_t w = 0; w < PacketMask::kWords; ++w) others.words[w] ^= below.words[w];
+  CopyChosen(others, words, updates, updates);
+}
+
+void TakeFirstKey(const TableLayout& layout, Updates& updates, Sums& sums) {
+  const uint32_t count = updates.count;
+  const bool has_sum = layout.measures > 1;
+  // Every region is 0, so that column stands in for one that the table lacks, and needs no moving.
+  Column& keys = updates.words[layout.key_words > 0 ? kUpdateKey : kUpdateRegion];
+  Column& values = updates.words[has_sum ? kUpdateKey + layout.key_words : size_t{kUpdateRegion}];
+  const Vector wanted = Broadcast(keys[0]);
+  Vector lows = Broadcast(0);  // In halves, which a batch cannot overflow.
+  Vector highs = Broadcast(0);
+  uint32_t left = 0;
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector key = Load(&keys[i]);
+    const Vector value = Load(&values[i]);
+    const Mask present = hn::Lt(Numbered(i), Broadcast(count));
+    const Mask same = hn::Eq(key, wanted);
+    const Vector added = hn::IfThenElseZero(hn::And(same, present), value);
+    lows = hn::Add(lows, hn::And(added, Broadcast(0xffff)));
+    highs = hn::Add(highs, hn::ShiftRight<16>(added));
+    const uint64_t others = BitsOf(hn::AndNot(same, present));
+    if (has_sum) StoreChosen(value, others, &values[left]);
+    left = StoreChosen(key, others, &keys[left]) - keys.data();
+  }
+  const auto total = [](Vector lanes)
+                         HWY_ATTR { return uint64_t{hn::GetLane(hn::SumOfLanes(Tag(), lanes))}; };
+  sums[0] += count - left;
+  sums[1] += total(lows) + (total(highs) << 16);
+  updates.count = left;
+}
+
+void AppendUpdates(const Updates& from, Updates& to) {
+  const uint32_t count = from.count;
+  const uint32_t end = std::exchange(to.count, to.count + count);
+  const Column* column = from.words.data();
+  for (Column& longer : to.words) {
+    for (uint32_t i = 0; i < count; i += kLanes) Store(Load(&(*column)[i]), &longer[end + i]);
+    ++column;
+  }
+}
+
+}  // namespace needlepoint::emulator::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace needlepoint::emulator {
+
+HWY_EXPORT(ReadUpdates);
+HWY_EXPORT(HashUpdates);
+HWY_EXPORT(Sift);
+HWY_EXPORT(KeepUpdates);
+HWY_EXPORT(SetAside);
+HWY_EXPORT(TakeFirstKey);
+HWY_EXPORT(AppendUpdates);
+
+void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
+                 const PacketMask& mask, const Classified& classified, Updates& updates) {
+  HWY_DYNAMIC_DISPATCH(ReadUpdates)(layout, sample_seed, batch, mask, classified, updates);
+}
+
+uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
+                     Column& maybe_pinned) {
+  return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
+}
+
+uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,
+              Column& cached) {
+  return HWY_DYNAMIC_DISPATCH(Sift)(refinement, draws, updates, pair_tags, cached);
+}
+
+void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates) {
+  HWY_DYNAMIC_DISPATCH(KeepUpdates)(kept, words, updates);
+}
+
+void SetAside(Words limits, size_t words, Updates& updates, Updates& aside) {
+  HWY_DYNAMIC_DISPATCH(SetAside)(limits, words, updates, aside);
+}
+
+void TakeFirstKey(const TableLayout& layout, Updates& updates, Sums& sums) {
+  HWY_DYNAMIC_DISPATCH(TakeFirstKey)(layout, updates, sums);
+}
+
+void AppendUpdates(const Updates& from, Updates& to) {
+  HWY_DYNAMIC_DISPATCH(AppendUpdates)(from, to);
+}
+
+}  // namespace needlepoint::emulator
+#endif

@@ -1,0 +1,1 @@
+needlepoint_module(etcd WALL_CLOCK USES store)

@@ -1,0 +1,231 @@
+#include "etcd/etcd_admin.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "etcd/etcd_store.h"
+#include "net/credentials.h"
+#include "store/keys.h"
+#include "store/result_log.h"
+
+namespace needlepoint::etcd {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kElectionsOfPatience = 4;
+constexpr Nanos kMaintenancePatience = 600 * kSecond;
+constexpr size_t kEpochBytes = 8;
+// Of the quota.
+constexpr double kRoomyShare = 0.8;
+constexpr double kCrowdedShare = 0.9;
+constexpr double kFullShare = 0.99;  // Of etcd's own limit.
+
+EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
+  EtcdEndpoints endpoints{.tls = tls};
+  for (const EtcdMember& member : options.members) endpoints.members.push_back(member.address);
+  return endpoints;
+}
+
+// The sum of a Prometheus counter's series for etcd's Snapshot call.
+uint64_t CountOfCopies(const std::string& metrics, const char* metric) {
+  double total = 0;
+  for (const absl::string_view line : absl::StrSplit(metrics, '\n')) {
+    if (!absl::StartsWith(line, metric) || !absl::StrContains(line, "method=\"Snapshot\""))
+      continue;
+    if (double value = 0; absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value))
+      total += value;
+  }
+  return static_cast<uint64_t>(total);
+}
+
+}  // namespace
+
+EtcdAdmin::EtcdAdmin(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
+    : loop_(loop),
+      options_(options),
+      client_(loop, EndpointsOf(options, tls)),
+      peer_port_(loop.io(), options.members[options.self].peer, tls),
+      health_(loop, options, tls) {}
+
+absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json& body,
+                                     Nanos patience) {
+  return Send(member, GatewayRequest(std::move(path), body), patience);
+}
+
+absl::StatusOr<json> EtcdAdmin::Send(size_t member, net::HttpRequest request, Nanos patience) {
+  patience = std::max({patience, kSecond, kElectionsOfPatience * options_.election_timeout});
+  return GatewayAnswer(loop_.Await<absl::StatusOr<net::HttpResponse>>(
+      [&](auto done) { client_.member(member).Send(std::move(request), patience, done); }));
+}
+
+std::optional<uint64_t> EtcdAdmin::QuorumTerm(size_t member) {
+  const absl::StatusOr<json> answer = Send(member, QuorumProbe());
+  if (!answer.ok()) return std::nullopt;
+  healthy_ = member;
+  return NumberField(Child(*answer, "header"), "raft_term");
+}
+
+GuardStates EtcdAdmin::AskGuards() {
+  return loop_.Await<absl::StatusOr<GuardStates>>([&](auto done) { health_.AskGuards(done); })
+      .value_or(GuardStates(options_.members.size()));
+}
+
+std::vector<MemberHealth> EtcdAdmin::Health() {
+  return loop_
+      .Await<absl::StatusOr<std::vector<MemberHealth>>>([&](auto done) { health_.Check(done); })
+      .value_or(std::vector(options_.members.size(), MemberHealth::kDown));
+}
+
+bool EtcdAdmin::IsAt(const json& listed, size_t member) const {
+  return Child(listed, "peerURLs") == json::array({options_.PeerUrl(member)});
+}
+
+absl::StatusOr<json> EtcdAdmin::Find(size_t member) {
+  NP_ASSIGN_OR_RETURN(const json list, Call(healthy_, "/v3/cluster/member/list"));
+  for (const json& listed : Child(list, "members")) {
+    if (IsAt(listed, member)) return listed;
+  }
+  return json();
+}
+
+bool EtcdAdmin::IsLeader() {
+  const json status = Call(options_.self, "/v3/maintenance/status").value_or(json());
+  return status.contains("leader") &&
+         status["leader"] == Child(Child(status, "header"), "member_id");
+}
+
+bool EtcdAdmin::TellsPeersOf(uint64_t id) {
+  const auto response = loop_.Await<absl::StatusOr<net::HttpResponse>>(
+      [&](auto done) { peer_port_.Send({.method = "GET", .target = "/members"}, kSecond, done); });
+  if (!response.ok()) return false;
+  const json members = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  return std::ranges::any_of(members,
+                             [&](const json& member) { return NumberField(member, "id") == id; });
+}
+
+absl::StatusOr<size_t> EtcdAdmin::CountVoters() {
+  NP_ASSIGN_OR_RETURN(const json list, Call(healthy_, "/v3/cluster/member/list"));
+  return std::ranges::count_if(Child(list, "members"), [](const json& listed) {
+    return Child(listed, "isLearner") != true;
+  });
+}
+
+absl::StatusOr<bool> EtcdAdmin::IsVoter(size_t member) {
+  NP_ASSIGN_OR_RETURN(const json listed, Find(member));
+  return !listed.is_null() && Child(listed, "isLearner") != true;
+}
+
+absl::Status EtcdAdmin::Remove(size_t member) {
+  NP_ASSIGN_OR_RETURN(const json listed, Find(member));
+  if (listed.is_null()) return absl::OkStatus();
+  NP_RETURN_IF_ERROR(
+      Call(healthy_, "/v3/cluster/member/remove", {{"ID", Child(listed, "ID")}}).status());
+  // A log records that an entry was committed only with the next one. This deletes nothing.
+  return Call(healthy_, "/v3/kv/deleterange", {{"key", "AA=="}}).status();
+}
+
+absl::StatusOr<std::vector<size_t>> EtcdAdmin::Add(size_t member, bool as_learner) {
+  const json urls = json::array({options_.PeerUrl(member)});
+  NP_ASSIGN_OR_RETURN(const json added, Call(healthy_, "/v3/cluster/member/add",
+                                             {{"peerURLs", urls}, {"isLearner", as_learner}}));
+  std::vector<size_t> members;
+  for (const json& listed : Child(added, "members")) {
+    for (size_t index = 0; index < options_.members.size(); ++index) {
+      if (IsAt(listed, index)) members.push_back(index);
+    }
+  }
+  return members;
+}
+
+absl::Status EtcdAdmin::PromoteSelf() {
+  NP_ASSIGN_OR_RETURN(const json self, Find(options_.self));
+  // It has a name once it has started and applied the log as far as its own arrival.
+  if (Child(self, "isLearner") != true || !self.contains("name")) {
+    return absl::FailedPreconditionError("it is no learner that has started");
+  }
+  return Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(self, "ID")}}).status();
+}
+
+absl::Status EtcdAdmin::BeginEpoch() { return Put(store::kEpochKey, net::RandomHex(kEpochBytes)); }
+
+absl::Status EtcdAdmin::Put(const std::string& key, const std::string& value) {
+  const json put = {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}};
+  return Call(options_.self, "/v3/kv/put", put).status();
+}
+
+void EtcdAdmin::ClearSpaceAlarm() {
+  const size_t self = options_.self;
+  const auto status = [&] { return Call(self, "/v3/maintenance/status").value_or(json()); };
+  const json before = status();
+  if (Child(before, "errors").dump().find("NOSPACE") == std::string::npos) return;
+  // Only defragmenting shows what is free: etcd's figure for the size in use goes stale while
+  // nothing is written. It is slow, so it is done once for each revision.
+  const uint64_t revision = NumberField(Child(before, "header"), "revision");
+  if (revision != defragmented_at_) {
+    spdlog::error("the store is far past store_quota_bytes, and takes no write until it has room");
+    const json compaction = {{"revision", std::to_string(revision)}, {"physical", true}};
+    Call(self, "/v3/kv/compaction", compaction, kMaintenancePatience).IgnoreError();
+    if (!Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience).ok())
+      return;
+    defragmented_at_ = revision;
+  }
+  const auto size = static_cast<double>(NumberField(status(), "dbSize"));
+  if (size == 0 || size >= kFullShare * static_cast<double>(options_.LimitBytes())) return;
+  LiftSpaceAlarm();
+  if (size >= kCrowdedShare * static_cast<double>(options_.quota_bytes)) {
+    Put(store::kCrowdedKey, "").IgnoreError();
+  }
+}
+
+std::optional<int64_t> EtcdAdmin::BytesInUse(size_t member) {
+  const absl::StatusOr<json> status = Call(member, "/v3/maintenance/status");
+  if (!status.ok()) return std::nullopt;
+  return static_cast<int64_t>(NumberField(*status, "dbSizeInUse"));
+}
+
+std::optional<uint64_t> EtcdAdmin::CopyProgress() {
+  const auto metrics = loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
+    client_.member(options_.self).Send({.method = "GET", .target = "/metrics"}, kSecond, done);
+  });
+  if (!metrics.ok()) return std::nullopt;
+  const auto total = [&](const char* metric) { return CountOfCopies(metrics->body, metric); };
+  if (total("grpc_server_started_total") <= total("grpc_server_handled_total")) return std::nullopt;
+  return total("grpc_server_msg_sent_total");
+}
+
+void EtcdAdmin::RationSpace() {
+  const size_t self = options_.self;
+  const json key = {{"key", absl::Base64Escape(store::kCrowdedKey)}};
+  const std::optional<int64_t> bytes = BytesInUse(self);
+  const absl::StatusOr<json> found = Call(self, "/v3/kv/range", key);
+  if (!bytes || !found.ok()) return;
+  const bool was_crowded = found->contains("kvs");
+  const double share = static_cast<double>(*bytes) / static_cast<double>(options_.quota_bytes);
+  if (share >= (was_crowded ? kRoomyShare : kCrowdedShare)) {
+    // Each time, as only a write brings the size in use up to date.
+    if (!Put(store::kCrowdedKey, "").ok() || was_crowded) return;
+    spdlog::error("the store is near store_quota_bytes: results wait until a planner deletes some");
+  } else if (was_crowded && Call(self, "/v3/kv/deleterange", key).ok()) {
+    spdlog::info("the store takes results again");
+  }
+}
+
+void EtcdAdmin::LiftSpaceAlarm() {
+  const size_t self = options_.self;
+  // An alarm may name a member that has since been replaced. One that is still full raises it anew.
+  const json raised = Call(self, "/v3/maintenance/alarm", {{"action", "GET"}}).value_or(json());
+  for (json alarm : Child(raised, "alarms")) {
+    if (Child(alarm, "alarm") != "NOSPACE") continue;
+    alarm["action"] = "DEACTIVATE";
+    if (Call(self, "/v3/maintenance/alarm", alarm).ok())
+      spdlog::info("the store takes writes again");
+  }
+}
+
+}  // namespace needlepoint::etcd

@@ -1,0 +1,68 @@
+// Questions and orders to etcd's members and their guards: health, membership and space.
+#pragma once
+
+#include "etcd/etcd_client.h"
+#include "etcd/etcd_health.h"
+
+namespace needlepoint::etcd {
+
+// Each call runs the loop until it has its answer. "Self" is the guard's own member.
+class EtcdAdmin {
+ public:
+  EtcdAdmin(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls);
+
+  // Whether the member can serve a linearizable read.
+  bool HasQuorum(size_t member) { return QuorumTerm(member).has_value(); }
+  std::optional<uint64_t> QuorumTerm(size_t member);  // The term in which it has served one.
+
+  // Every member's guard, in order.
+  GuardStates AskGuards();
+  std::vector<MemberHealth> Health();
+
+  bool WasRefusedBy(size_t member) const { return health_.WasRefusedBy(member); }
+  bool IsLeader();
+  // Whether this member would list that one to a peer that joins. It needs no quorum.
+  bool TellsPeersOf(uint64_t id);
+
+  // These go through the member that last had a quorum.
+  absl::StatusOr<size_t> CountVoters();
+  absl::StatusOr<bool> IsVoter(size_t member);
+  absl::Status Remove(size_t member);
+  absl::StatusOr<std::vector<size_t>> Add(size_t member, bool as_learner);  // Gives the members.
+  absl::Status PromoteSelf();  // Fails until it has caught up.
+
+  // Makes every node that knew the store before start again.
+  absl::Status BeginEpoch();
+
+  // If this member has hit its quota: frees what it can, and lifts the alarm once there is room.
+  void ClearSpaceAlarm();
+  void LiftSpaceAlarm();  // Whether there is room or not.
+
+  std::optional<int64_t> BytesInUse(size_t member);  // Of its file.
+
+  // Rises as this member sends copies of its file. None unless one is under way.
+  std::optional<uint64_t> CopyProgress();
+
+  // Puts kCrowdedKey when the data nears the quota, and deletes it once there is room again.
+  void RationSpace();
+
+ private:
+  absl::StatusOr<nlohmann::json> Send(size_t member, net::HttpRequest request, Nanos patience = 0);
+  absl::StatusOr<nlohmann::json> Call(size_t member, std::string path,
+                                      const nlohmann::json& body = nlohmann::json::object(),
+                                      Nanos patience = 0);
+  absl::Status Put(const std::string& key, const std::string& value);
+  bool IsAt(const nlohmann::json& listed, size_t member) const;
+  // Null if it is not a member.
+  absl::StatusOr<nlohmann::json> Find(size_t member);
+
+  runtime::EventLoop& loop_;
+  const EtcdOptions options_;
+  EtcdClient client_;
+  net::HttpClient peer_port_;
+  EtcdHealth health_;
+  size_t healthy_ = 0;
+  uint64_t defragmented_at_ = 0;  // A revision.
+};
+
+}  // namespace needlepoint::etcd

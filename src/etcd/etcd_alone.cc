@@ -1,0 +1,90 @@
+#include "etcd/etcd_alone.h"
+
+#include <numeric>
+
+#include "etcd/etcd_folder.h"
+#include "net/credentials.h"
+#include "net/port_reservations.h"
+
+namespace needlepoint::etcd {
+namespace {
+
+constexpr Nanos kPollPeriod = 20 * kMillisecond;
+constexpr Nanos kLongestElectionTimeout = 50 * kSecond;  // That etcd takes.
+constexpr size_t kTokenBytes = 8;
+
+}  // namespace
+
+absl::Status LoneEtcd::PairWith(size_t partner) {
+  NP_RETURN_IF_ERROR(MarkPartner(options_, partner));
+  NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder()));
+  return Run(EtcdStart::kAlone,
+             [&](EtcdAdmin& admin) { return admin.Add(partner, /*as_learner=*/false).status(); });
+}
+
+absl::Status LoneEtcd::Supersede(uint64_t term) {
+  NP_RETURN_IF_ERROR(MarkPartner(options_, std::nullopt));
+  NP_RETURN_IF_ERROR(MarkEpochOwed(options_));
+  NP_RETURN_IF_ERROR(CommitWholeLog(options_.DataFolder(), term));
+  NP_RETURN_IF_ERROR(Run(EtcdStart::kAlone, [](EtcdAdmin& admin) { return admin.BeginEpoch(); }));
+  MarkEpochBegun(options_);
+  return absl::OkStatus();
+}
+
+absl::Status LoneEtcd::Found() {
+  // A member that joined by replaying the new log would lack all that the database had before it.
+  const int usual = std::exchange(options_.entries_between_snapshots, 1);
+  absl::Status founded = Run(EtcdStart::kAsIs, [this](EtcdAdmin& admin) {
+    while (!ReadLog(options_.DataFolder()).has_snapshot) NP_RETURN_IF_ERROR(admin.BeginEpoch());
+    return absl::OkStatus();
+  });
+  options_.entries_between_snapshots = usual;
+  return founded;
+}
+
+absl::Status LoneEtcd::BeginLog(uint64_t term) {
+  std::vector<size_t> founders(options_.members.size());
+  std::iota(founders.begin(), founders.end(), 0);
+  EtcdOptions patient = options_;
+  patient.election_timeout = kLongestElectionTimeout;
+  {
+    NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(patient, EtcdStart::kAsIs, founders));
+    while (ReadLog(options_.DataFolder()).members.size() < founders.size()) {
+      if (const std::optional<Exit> exit = etcd.Poll()) {
+        return absl::AbortedError(fmt::format("etcd cannot start: it {}", exit->ToString()));
+      }
+      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+    }
+  }
+  // The other founders may have been quicker, and have a leader.
+  if (ReadLog(options_.DataFolder()).end.HasData()) return absl::OkStatus();
+  return CommitWholeLog(options_.DataFolder(), term);
+}
+
+absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work) {
+  net::PortReservations ports;
+  NP_ASSIGN_OR_RETURN(const uint16_t port, ports.Reserve());
+  EtcdOptions hidden = options_;
+  hidden.members[hidden.self].address = {"127.0.0.1", port};
+  hidden.cluster_id = net::RandomHex(kTokenBytes);  // A founder's identity comes from it.
+  // A store that is full, or larger than today's quota, must still take this work's few writes.
+  std::error_code missing;
+  const auto bytes = static_cast<int64_t>(std::filesystem::file_size(hidden.Database(), missing));
+  hidden.quota_bytes += missing ? 0 : bytes;
+  NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(hidden, how, {hidden.self}));
+  EtcdAdmin& admin = admins_.emplace_back(loop_, hidden, tls_);
+  while (!admin.HasQuorum(hidden.self)) {
+    if (const std::optional<Exit> exit = etcd.Poll()) {
+      return absl::AbortedError(fmt::format("etcd cannot start alone: it {}", exit->ToString()));
+    }
+    NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+  }
+  admin.LiftSpaceAlarm();
+  // etcd has removed only the voters.
+  for (size_t member = 0; member < hidden.members.size(); ++member) {
+    if (member != hidden.self) NP_RETURN_IF_ERROR(admin.Remove(member));
+  }
+  return work(admin);
+}
+
+}  // namespace needlepoint::etcd

@@ -1,0 +1,392 @@
+#include "etcd/etcd_guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "base/wire.h"
+#include "etcd/etcd_admin.h"
+#include "etcd/etcd_alone.h"
+#include "etcd/etcd_folder.h"
+#include "etcd/etcd_guard_rules.h"
+#include "net/connection.h"
+
+namespace needlepoint::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Nanos kPollPeriod = 100 * kMillisecond;
+constexpr Nanos kTendPeriod = kSecond;
+constexpr Nanos kRestartDelay = kSecond;
+constexpr Nanos kNoticeGap = 10 * kSecond;
+// A member that is removed must copy the whole store again, so a pause or a cut gets this long.
+constexpr int kElectionsBeforeRemoval = 60;
+// For voters that run and still form no quorum. Being slow is no reason to stop.
+constexpr int kElectionsBeforeStopping = 256;
+constexpr int kMaxStopDoublings = 5;
+constexpr uint64_t kAttemptsBeforeRebuilding = 2;
+constexpr uint64_t kMaxFailedStarts = 4;
+static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
+constexpr int kSwollenRoundsBeforeStopping = 10;  // Members compact at different moments.
+constexpr Nanos kScratchStartTimeout = 60 * kSecond;
+constexpr size_t kQuorum = 2;
+
+class Guard {
+ public:
+  Guard(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
+      : loop_(loop),
+        options_(options),
+        tls_(tls),
+        admin_(loop, options, tls),
+        alone_(loop, options, tls) {
+    state_.cluster_id = options.cluster_id;
+    for (size_t member = 0; member < options.members.size(); ++member) {
+      everyone_.push_back(member);
+      peer_urls_.push_back(options.PeerUrl(member));
+    }
+  }
+
+  absl::Status Run(Override override) {
+    NP_ASSIGN_OR_RETURN(const auto listener,
+                        net::Listener::Open(loop_.io(), options_.members[options_.self].guard, tls_,
+                                            [this](auto socket) { Answer(std::move(socket)); }));
+    while (true) {
+      NP_ASSIGN_OR_RETURN(Process etcd, Start(std::exchange(override, Override::kNone)));
+      NP_RETURN_IF_ERROR(Tend(etcd));
+      state_.serving = state_.voting = false;
+    }
+  }
+
+ private:
+  void NoteStarted(bool voting) {
+    state_.stop_id = 0;
+    state_.voting = voting;
+  }
+
+  absl::StatusOr<Process> Start(Override override) {
+    // An etcd whose guard was killed may take a moment to follow it.
+    while (LockHolder(EtcdLock(options_.folder))) NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+    if (override != Override::kNone && !ReadLog(options_.DataFolder()).end.HasData()) {
+      return BadInput("{} holds no data to start from", options_.DataFolder().string());
+    }
+    trusted_ |= override == Override::kTrustDisk;
+    if (override != Override::kStartAlone && everyone_.size() > 1) return StartSafely();
+    while (!HasRoom()) NP_RETURN_IF_ERROR(loop_.Sleep(kRestartDelay));
+    NoteStarted(/*voting=*/true);
+    if (override != Override::kNone) NP_RETURN_IF_ERROR(Supersede());
+    return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
+  }
+
+  absl::Status Supersede() {
+    for (const size_t other : everyone_) {
+      if (other == options_.self || !admin_.HasQuorum(other)) continue;
+      return BadInput(
+          "etcd {} serves the store: stop the other members, or leave out --start-alone", other);
+    }
+    uint64_t old_term = ReadLog(options_.DataFolder()).end.term;
+    for (const std::optional<GuardState>& state : admin_.AskGuards()) {
+      if (state) old_term = std::max(old_term, state->term);
+    }
+    state_.term = SupersedingTerm(net::WallNow(), old_term, options_.self);
+    return alone_.Supersede(state_.term);
+  }
+
+  absl::StatusOr<Process> StartSafely() {
+    NoteStopped();
+    last_notice_ = net::SteadyNow();
+    for (GuardStates earlier;;) {
+      if (state_.disk.full == HasRoom()) NoteStopped();
+      GuardStates states = admin_.AskGuards();
+      const Recovery recovery =
+          PlanRecovery(states, earlier, peer_urls_, failed_attempts_ >= kAttemptsBeforeRebuilding);
+      if (!recovery.members.empty() && recovery.members.front() == options_.self &&
+          !state_.disk.full && HasRoom()) {
+        if (recovery.rebuild) return Rebuild(recovery, *states[recovery.members[1]]);
+        if (!state_.disk.log.end.HasData()) state_.term = SupersedingTerm(net::WallNow(), 0, 0);
+        for (const size_t member : recovery.members)
+          state_.invited.push_back(states[member]->stop_id);
+      }
+      states[options_.self] = state_;
+      // The others take a stop with a full disk to last, even if it is called.
+      const auto caller = state_.disk.full ? std::nullopt : CallerOf(state_.stop_id, states);
+      if (caller && HasRoom()) {
+        return StartAsCalled(*caller, *states[*caller]);
+      }
+      if (const std::optional<uint64_t> term = QuorumOfOthers(states)) {
+        const absl::StatusOr<std::vector<size_t>> members = Enlist(states, *term);
+        if (members.ok()) return StartEtcd(options_, EtcdStart::kJoin, *members);
+        Notice(fmt::format("cannot rejoin yet: {}", std::string(members.status().message())));
+      } else if (!recovery.obstacle.empty()) {
+        Notice(fmt::format("there is no quorum: {}. This disk's log ends at term {}, index {}",
+                           recovery.obstacle, state_.disk.log.end.term, state_.disk.log.end.index));
+      }
+      earlier = std::move(states);
+      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+    }
+  }
+
+  void NoteStopped() {
+    Disk disk = ReadDisk(options_);
+    disk.trusted = trusted_;
+    disk.full = !HasRoom();
+    disk.failed = failed_starts_ > 0;
+    state_ = {.cluster_id = options_.cluster_id,
+              .stop_id = loop_.Random() | 1,
+              .disk = disk,
+              .term = disk.log.end.term};
+  }
+
+  // To take a copy of the store that has this term. Another store's writes are in no such copy, so
+  // they are kept.
+  void Wipe(uint64_t term) {
+    if (HoldsAnotherStore(state_.disk, term)) {
+      spdlog::warn("this disk holds another store: moving its data to `replaced`");
+      SetDataAside(options_);
+    }
+    fs::remove_all(options_.DataFolder());
+  }
+
+  absl::StatusOr<Process> StartAsCalled(size_t caller, const GuardState& caller_state) {
+    const bool joins = caller_state.admitted == state_.stop_id;
+    const LogEnd end = state_.disk.log.end;
+    NoteStarted(/*voting=*/true);
+    state_.term = caller_state.term;
+    if (joins) {
+      spdlog::info("joining member {}, whose disk has every acknowledged write", caller);
+      if (end.HasData() || state_.disk.rejoining) {
+        NP_RETURN_IF_ERROR(MarkRejoining(options_, caller_state.disk.log.end));
+      }
+      Wipe(state_.term);
+      return StartEtcd(options_, EtcdStart::kJoin, {caller, options_.self});
+    }
+    spdlog::info("starting on this disk, whose log ends at term {}, index {}", end.term, end.index);
+    if (!end.HasData()) {
+      Wipe(state_.term);
+      NP_RETURN_IF_ERROR(alone_.BeginLog(state_.term));
+    }
+    return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
+  }
+
+  absl::StatusOr<Process> Rebuild(const Recovery& recovery, const GuardState& partner_state) {
+    const size_t partner = recovery.members[1];
+    spdlog::warn("no other disk can vote beside this one: copying it to member {}", partner);
+    NoteStarted(/*voting=*/true);
+    if (recovery.on_trust) NP_RETURN_IF_ERROR(Supersede());
+    NP_RETURN_IF_ERROR(alone_.PairWith(partner));
+    NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(options_, EtcdStart::kAsIs, everyone_));
+    const LogState log = ReadLog(options_.DataFolder());
+    // The partner would fail if it asked before etcd has replayed its log.
+    while (!etcd.Poll() && !log.members.empty() && !admin_.TellsPeersOf(log.members.back().id)) {
+      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+    }
+    if (!etcd.Poll()) state_.admitted = partner_state.stop_id;
+    return etcd;
+  }
+
+  // Its term, unless there is none or a later store supersedes it. A guard of another release
+  // cannot be understood, so a silent one's member may serve.
+  std::optional<uint64_t> QuorumOfOthers(const GuardStates& states) {
+    const auto stopped =
+        std::ranges::count_if(states, IsStopped) - IsStopped(states[options_.self]);
+    for (const size_t other : everyone_) {
+      const bool may_serve = states[other] ? states[other]->serving : stopped == 0;
+      if (other == options_.self || !may_serve) continue;
+      const std::optional<uint64_t> term = admin_.QuorumTerm(other);
+      if (term && !IsSuperseded(*term, states)) return term;
+    }
+    return std::nullopt;
+  }
+
+  // The disk is wiped only after the others have committed the removal, and so all before it.
+  absl::StatusOr<std::vector<size_t>> Enlist(const GuardStates& states, uint64_t term) {
+    NP_ASSIGN_OR_RETURN(const bool votes, admin_.IsVoter(options_.self));
+    if (votes && !MayRemoveVoter(states, options_.self, options_.self)) {
+      return absl::UnavailableError("another guard is silent, or may be removing a member");
+    }
+    NP_RETURN_IF_ERROR(admin_.Remove(options_.self));
+    NP_RETURN_IF_ERROR(MarkRejoining(options_, std::nullopt));
+    Wipe(term);
+    trusted_ = false;
+    NoteStopped();
+    if (!HasRoom()) return absl::ResourceExhaustedError("the disk is full");
+    spdlog::info("the others have a quorum: rejoining as a learner");
+    NP_ASSIGN_OR_RETURN(auto members, admin_.Add(options_.self, /*as_learner=*/true));
+    NoteStarted(/*voting=*/false);
+    state_.term = term;
+    return members;
+  }
+
+  // Returns OK when etcd has to be started over.
+  absl::Status Tend(Process& etcd) {
+    for (Nanos last_quorum = net::SteadyNow();;) {
+      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+      if (const std::optional<Exit> exit = etcd.Poll()) return NoteExit(*exit);
+      if (state_.serving && net::SteadyNow() - last_quorum < kTendPeriod) continue;
+      const std::optional<uint64_t> term = admin_.QuorumTerm(options_.self);
+      state_.term = std::max(state_.term, term.value_or(0));
+      const GuardStates states = everyone_.size() > 1 ? admin_.AskGuards() : GuardStates(1);
+      if (IsSuperseded(state_.term, states)) {
+        spdlog::warn("another member was restored or started alone: stopping, to copy its store");
+        return absl::OkStatus();
+      }
+      if (term) {
+        if (!state_.serving) last_whole_ = net::SteadyNow();
+        TendInQuorum();
+        if (IsHeldByAReader()) {
+          spdlog::warn("this member cannot free space, as if a backup had stalled: starting over");
+          return absl::OkStatus();
+        }
+        last_quorum = net::SteadyNow();
+        continue;
+      }
+      const Nanos without = net::SteadyNow() - last_quorum;
+      if (options_.scratch && !state_.serving && without > kScratchStartTimeout) {
+        return absl::DeadlineExceededError("etcd has started, but does not answer");
+      }
+      if (everyone_.size() == 1) continue;
+      const auto read_log = [this] { return ReadLog(options_.DataFolder()); };
+      if (!state_.serving && QuorumOfOthers(states)) {
+        last_quorum = net::SteadyNow();
+        Promote();
+      } else if (const bool stuck = without > QuorumPatience();
+                 MustStop(states, options_.self, read_log, peer_urls_, stuck)) {
+        spdlog::warn("there is no quorum: stopping, to compare disks with the others");
+        if (stuck && !state_.serving) ++failed_attempts_;
+        return absl::OkStatus();
+      }
+    }
+  }
+
+  absl::Status NoteExit(const Exit& exit) {
+    if (exit.signal != 0) return absl::AbortedError("etcd " + exit.ToString());
+    if (!state_.serving && ++failed_starts_ == kMaxFailedStarts) {
+      return absl::AbortedError(fmt::format("etcd cannot start: it {}, as above", exit.ToString()));
+    }
+    spdlog::error("etcd {}; starting over", exit.ToString());
+    if (!state_.serving) ++failed_attempts_;
+    state_.serving = state_.voting = false;
+    return loop_.Sleep(kRestartDelay);
+  }
+
+  void Promote() {
+    // Said first: the others must never take a voter for less.
+    const bool voted = std::exchange(state_.voting, true);
+    const absl::Status promoted = admin_.PromoteSelf();
+    if (promoted.ok()) spdlog::info("caught up, and promoted to a voter");
+    if (absl::IsFailedPrecondition(promoted)) state_.voting = voted;
+  }
+
+  void TendInQuorum() {
+    if (!state_.serving) MarkRejoined(options_);
+    trusted_ = state_.removing = false;
+    state_.serving = state_.voting = true;
+    failed_attempts_ = failed_starts_ = 0;
+    if (OwesEpoch(options_) && admin_.BeginEpoch().ok()) MarkEpochBegun(options_);
+    admin_.ClearSpaceAlarm();
+    if (admin_.IsLeader()) admin_.RationSpace();
+    if (everyone_.size() > kQuorum) RemoveLostMember();
+  }
+
+  // etcd reuses no page while it sends a copy of its file, and waits for the reader for ever.
+  bool IsHeldByAReader() {
+    const auto bytes_of = [this](size_t member) { return admin_.BytesInUse(member); };
+    const auto may_vote = [this](size_t member) { return admin_.IsVoter(member).value_or(true); };
+    const bool swollen =
+        everyone_.size() > 1 ? IsSwollen(options_, bytes_of, may_vote) : IsLargeAndStalled();
+    swollen_rounds_ = swollen ? swollen_rounds_ + 1 : 0;
+    return swollen_rounds_ >= kSwollenRoundsBeforeStopping;
+  }
+
+  // A lone member has no other file to compare its own with.
+  bool IsLargeAndStalled() {
+    if (admin_.BytesInUse(options_.self).value_or(0) < options_.quota_bytes / 2) return false;
+    const std::optional<uint64_t> sent = admin_.CopyProgress();
+    return std::exchange(copy_progress_, sent) == sent && sent.has_value();
+  }
+
+  // Only at the leader, or two members that cannot see each other would remove each other.
+  void RemoveLostMember() {
+    const auto may_remove = [this] {
+      return admin_.IsLeader() && admin_.CountVoters().value_or(0) > kQuorum;
+    };
+    std::vector<MemberHealth> health;
+    if (may_remove()) health = admin_.Health();
+    const auto lost = std::ranges::find(health, MemberHealth::kDown);
+    if (lost == health.end() || std::ranges::count(health, MemberHealth::kUp) != kQuorum) {
+      last_whole_ = net::SteadyNow();
+      return;
+    }
+    const size_t member = lost - health.begin();
+    // One whose guard has ended has to rejoin anyway.
+    const bool due =
+        admin_.WasRefusedBy(member) ||
+        net::SteadyNow() - last_whole_ > kElectionsBeforeRemoval * options_.election_timeout;
+    if (!due) return;
+    // If the call fails it may still take effect, so this stays until the next round in a quorum.
+    state_.removing = true;
+    if (!MayRemoveVoter(admin_.AskGuards(), options_.self, member) || !may_remove()) {
+      state_.removing = false;
+    } else if (admin_.Remove(member).ok()) {
+      spdlog::warn("member {} is lost: removed it until it returns", member);
+      state_.removing = false;
+    }
+  }
+
+  // It grows, as a large store is slow to start.
+  Nanos QuorumPatience() const {
+    return kElectionsBeforeStopping * options_.election_timeout
+           << std::min<uint64_t>(failed_attempts_, kMaxStopDoublings);
+  }
+
+  bool HasRoom() {
+    if (fs::space(options_.folder).available >= kMinFreeBytes) return true;
+    Notice(fmt::format("waiting for {} MB of free space in {}", kMinFreeBytes >> 20,
+                       options_.folder.string()));
+    return false;
+  }
+
+  void Answer(const std::shared_ptr<net::Socket>& socket) {
+    const std::optional<pid_t> etcd = LockHolder(EtcdLock(options_.folder));
+    state_.use = etcd ? ResourceUseOf(*etcd) : ResourceUse{};
+    std::string frame;
+    net::AppendFrame(frame, wire::Encode(state_));
+    const auto connection = std::make_shared<net::Connection>(
+        socket, net::Connection::Handlers{[](auto&, auto) {}, [](auto&) {}}, 0);
+    connection->Start();
+    connection->Write(std::move(frame));
+  }
+
+  void Notice(const std::string& text) {
+    if (net::SteadyNow() - last_notice_ < kNoticeGap) return;
+    last_notice_ = net::SteadyNow();
+    spdlog::warn("{}", text);
+  }
+
+  runtime::EventLoop& loop_;
+  const EtcdOptions options_;
+  const net::Tls tls_;
+  EtcdAdmin admin_;
+  LoneEtcd alone_;
+  std::vector<size_t> everyone_;
+  std::vector<std::string> peer_urls_;
+  GuardState state_;
+  uint64_t failed_attempts_ = 0;
+  uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
+  int swollen_rounds_ = 0;
+  std::optional<uint64_t> copy_progress_;
+  bool trusted_ = false;                 // By --trust-disk, until the member serves.
+  Nanos last_whole_ = net::SteadyNow();  // When no member was last found to be lost.
+  Nanos last_notice_ = 0;
+};
+
+}  // namespace
+
+absl::Status GuardEtcd(runtime::EventLoop& loop, const EtcdOptions& options, Override override) {
+  NP_RETURN_IF_ERROR(ClaimEtcdFolder(options));
+  NP_ASSIGN_OR_RETURN(const net::Tls tls, net::LoadTls(options.credentials, net::TlsUse::kMutual));
+  return Guard(loop, options, tls).Run(override);
+}
+
+}  // namespace needlepoint::etcd

@@ -1,0 +1,116 @@
+#include "etcd/etcd_health.h"
+
+#include <array>
+
+#include "base/wire.h"
+#include "etcd/etcd_client.h"
+#include "net/connection.h"
+
+namespace needlepoint::etcd {
+namespace {
+
+constexpr int kElectionsOfPatience = 4;
+constexpr Nanos kAskTimeout = 2 * kSecond;
+constexpr size_t kMaxStateBytes = 16'384;
+
+// Calls `ask(member, answer)` for each member, and `done` once all have answered.
+template <typename T, typename Ask>
+void Gather(size_t members, const Ask& ask, std::function<void(std::vector<T>)> done) {
+  struct Round {
+    std::vector<T> answers;
+    size_t pending;
+    std::function<void(std::vector<T>)> done;
+  };
+  const auto round =
+      std::make_shared<Round>(Round{std::vector<T>(members), members, std::move(done)});
+  for (size_t member = 0; member < members; ++member) {
+    ask(member, [round, member](T answer) {
+      round->answers[member] = std::move(answer);
+      if (--round->pending == 0) round->done(std::move(round->answers));
+    });
+  }
+}
+
+}  // namespace
+
+std::string_view HealthName(MemberHealth health) {
+  static constexpr std::array kNames = {"up", "no quorum", "unresponsive", "down"};
+  return kNames[static_cast<size_t>(health)];
+}
+
+EtcdHealth::EtcdHealth(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
+    : loop_(loop), options_(options), tls_(tls) {
+  for (const EtcdMember& member : options.members) {
+    members_.push_back({{loop.io(), member.address, tls}});
+  }
+}
+
+void EtcdHealth::Check(std::function<void(std::vector<MemberHealth>)> done) {
+  Gather(members_.size(), std::bind_front(&EtcdHealth::CheckMember, this), std::move(done));
+}
+
+void EtcdHealth::AskGuards(std::function<void(GuardStates)> done) {
+  const auto ask = [this](size_t member,
+                          const std::function<void(std::optional<GuardState>)>& answer) {
+    if (!members_[member].silent) return AskGuard(member, answer);
+    if (!members_[member].asking) AskGuard(member, [](const auto&) {});
+    loop_.AfterWall(0, [answer] { answer(std::nullopt); });
+  };
+  Gather(members_.size(), ask, std::move(done));
+}
+
+void EtcdHealth::CheckMember(size_t member, std::function<void(MemberHealth)> done) {
+  const Nanos patience = std::max(kSecond, kElectionsOfPatience * options_.election_timeout);
+  members_[member].http.Send(
+      QuorumProbe(), patience,
+      [this, member, done = std::move(done)](const absl::StatusOr<net::HttpResponse>& response) {
+        if (GatewayAnswer(response).ok()) return done(MemberHealth::kUp);
+        if (response.ok()) return done(MemberHealth::kNoQuorum);
+        AskGuard(member, [done](const std::optional<GuardState>& guard) {
+          // etcd answers nobody until it has joined a quorum.
+          done(!guard           ? MemberHealth::kDown
+               : guard->serving ? MemberHealth::kUnresponsive
+                                : MemberHealth::kNoQuorum);
+        });
+      });
+}
+
+// A guard sends its state as soon as it accepts a connection.
+void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done) {
+  struct Question {
+    void Answer(std::optional<GuardState> state) {
+      if (const auto live = connection.lock()) live->Close();
+      if (done) std::exchange(done, nullptr)(std::move(state));
+    }
+
+    std::function<void(std::optional<GuardState>)> done;
+    std::weak_ptr<net::Connection> connection;
+  };
+  Member& asked = members_[member];
+  asked.asking = true;
+  const auto question = std::make_shared<Question>(
+      Question{[&asked, done = std::move(done)](std::optional<GuardState> state) {
+        asked.asking = false;
+        asked.silent = !state && !asked.refused;
+        done(std::move(state));
+      }});
+  const net::Connection::Handlers handlers = {
+      [question, id = options_.cluster_id](net::Connection&, std::string_view payload) {
+        const auto state = wire::Decode<GuardState>(payload);
+        question->Answer(state.ok() && state->cluster_id == id ? std::optional(*state)
+                                                               : std::nullopt);
+      },
+      [question](net::Connection&) { question->Answer(std::nullopt); }};
+  net::Dial(loop_.io(), options_.members[member].guard, tls_, kAskTimeout,
+            [question, handlers, &asked](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+              asked.refused = net::IsRefused(socket.status());
+              if (!socket.ok() || !question->done) return question->Answer(std::nullopt);
+              const auto connection =
+                  std::make_shared<net::Connection>(*socket, handlers, kMaxStateBytes);
+              question->connection = connection;
+              connection->Start();
+            });
+  loop_.AfterWall(kAskTimeout, [question] { question->Answer(std::nullopt); });
+}
+
+}  // namespace needlepoint::etcd

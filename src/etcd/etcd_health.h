@@ -1,0 +1,72 @@
+// Asks etcd's members and their guards how they are, all at once.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "etcd/etcd_recovery.h"
+#include "etcd/etcd_server.h"
+#include "net/http_client.h"
+#include "runtime/event_loop.h"
+
+namespace needlepoint::etcd {
+
+// What a guard tells the others.
+struct GuardState {
+  std::string cluster_id;
+  // Not 0 while etcd is stopped. It differs each time, and the log stays as it is meanwhile.
+  uint64_t stop_id = 0;
+  Disk disk;
+  std::vector<uint64_t> invited;  // The stops that this guard has decided may end.
+  uint64_t admitted = 0;  // The stop of the member that is to join this one, with an empty disk.
+  ResourceUse use;        // Of the etcd process.
+  bool voting = false;    // That process votes, or will once it has a leader.
+  bool serving = false;   // That process has been part of a quorum.
+  // The latest that it knows of the store that its disk, or that process, belongs to.
+  uint64_t term = 0;
+  bool removing = false;  // It may be about to remove a member.
+};
+
+using GuardStates = std::vector<std::optional<GuardState>>;  // None for a guard that is silent.
+
+enum class MemberHealth : uint8_t {
+  kUp,            // It serves a linearizable read.
+  kNoQuorum,      // It is alive, and waits for other members or is catching up.
+  kUnresponsive,  // Its guard runs etcd, which says nothing: it is paused or overloaded.
+  kDown,          // Neither etcd nor its guard answers.
+};
+
+std::string_view HealthName(MemberHealth health);
+
+// Answers are in the order of the members, and come within a few seconds. It must outlive the
+// running of its loop.
+class EtcdHealth {
+ public:
+  EtcdHealth(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls);
+
+  void Check(std::function<void(std::vector<MemberHealth>)> done);
+  // Does not wait for a guard that was silent the last time, but asks it for the next.
+  void AskGuards(std::function<void(GuardStates)> done);
+
+  // Whether the member's host said, when it was last asked, that no guard runs there.
+  bool WasRefusedBy(size_t member) const { return members_[member].refused; }
+
+ private:
+  struct Member {
+    net::HttpClient http;
+    bool silent = false;
+    bool refused = false;
+    bool asking = false;
+  };
+
+  void CheckMember(size_t member, std::function<void(MemberHealth)> done);
+  void AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done);
+
+  runtime::EventLoop& loop_;
+  const EtcdOptions options_;
+  const net::Tls tls_;
+  std::vector<Member> members_;
+};
+
+}  // namespace needlepoint::etcd

@@ -1,0 +1,272 @@
+#include "etcd/etcd_log.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <charconv>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/file.h"
+#include "base/wire.h"
+
+namespace needlepoint::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using Standing = LoggedMember::Standing;
+
+// A segment of the write-ahead log is a series of protobuf records, each behind a 64-bit word that
+// holds its length and its padding. A record has a type, a running checksum and data.
+constexpr size_t kMaxSegmentBytes = 1 << 30;
+constexpr size_t kWordBytes = 8;
+enum RecordType : uint8_t { kOwner = 1, kEntry, kProgress, kChecksumSeed, kSnapshot };
+constexpr uint64_t kMemberChangeEntry = 1;
+enum ChangeType : uint8_t { kAddVoter = 0, kRemove = 1, kAddLearner = 3 };
+
+// CRC-32C, carried on from an earlier value.
+uint32_t ExtendChecksum(uint32_t checksum, std::string_view bytes) {
+  static constexpr auto kTable = [] {
+    std::array<uint32_t, 256> table{};
+    for (uint32_t i = 0; i < table.size(); ++i) {
+      table[i] = i;
+      for (int bit = 0; bit < 8; ++bit) table[i] = table[i] >> 1 ^ (table[i] & 1) * 0x82f63b78U;
+    }
+    return table;
+  }();
+  checksum = ~checksum;
+  for (const char byte : bytes) checksum = kTable[(checksum ^ byte) & 0xff] ^ checksum >> 8;
+  return ~checksum;
+}
+
+// A protobuf message's numbers by field, and its first field of bytes.
+struct Fields {
+  std::array<uint64_t, 8> numbers{};
+  std::string_view bytes;
+};
+
+// Throws cereal::Exception if the message is cut short.
+Fields ParseFields(std::string_view message) {
+  Fields fields;
+  for (wire::Reader in(message); !in.bytes.empty();) {
+    const uint64_t tag = in.Varint();
+    if (tag % 8 == 0) {
+      fields.numbers[tag / 8 % fields.numbers.size()] = in.Varint();
+    } else {
+      const size_t length = in.Length();
+      if (fields.bytes.empty()) fields.bytes = in.bytes.substr(0, length);
+      in.bytes.remove_prefix(length);
+    }
+  }
+  return fields;
+}
+
+// What the records say, so far.
+struct Replay {
+  LogEnd end;
+  uint64_t id = 0;
+  uint64_t term = 0;
+  uint64_t vote = 0;
+  uint64_t committed = 0;
+  bool has_snapshot = false;
+  std::map<uint64_t, std::string> changes;  // Of the members, by index.
+
+  fs::path segment;  // The last one,
+  size_t intact_bytes = 0;
+  uint32_t checksum = 0;  // and where it ends.
+
+  void Take(uint64_t type, std::string_view data) {
+    const Fields fields = ParseFields(data);
+    const auto& numbers = fields.numbers;
+    if (type == kOwner) {
+      id = numbers[1];
+    } else if (type == kEntry) {
+      end = {.term = numbers[2], .index = numbers[3]};  // It replaces any later ones.
+      changes.erase(changes.lower_bound(end.index), changes.end());
+      if (numbers[1] == kMemberChangeEntry) changes[end.index] = fields.bytes;
+    } else if (type == kProgress) {
+      std::tie(term, vote, committed) = std::tie(numbers[1], numbers[2], numbers[3]);
+    } else if (type == kSnapshot) {
+      has_snapshot |= numbers[1] > 0;
+      end = std::max(end, {.term = numbers[2], .index = numbers[1]});
+    }
+  }
+};
+
+// Stops at the first record that is torn or damaged, as etcd does.
+void ReadSegment(std::string_view segment, Replay& replay) {
+  replay.intact_bytes = 0;
+  try {
+    while (segment.size() >= kWordBytes) {
+      const uint64_t word =
+          boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(segment.data()));
+      const uint64_t length = word & ((uint64_t{1} << 56) - 1);
+      const uint64_t framed = kWordBytes + length + (word >> 56 & 7);
+      if (length == 0 || framed > segment.size()) break;
+      const Fields record = ParseFields(segment.substr(kWordBytes, length));
+      segment.remove_prefix(framed);
+      const uint64_t type = record.numbers[1];
+      if (type != kChecksumSeed &&
+          ExtendChecksum(replay.checksum, record.bytes) != record.numbers[2])
+        break;
+      replay.Take(type, record.bytes);
+      replay.checksum = record.numbers[2];
+      replay.intact_bytes += framed;
+    }
+  } catch (const cereal::Exception&) {
+    return;  // The last record is torn.
+  }
+}
+
+uint64_t ParseHex(std::string_view text) {
+  uint64_t number = 0;
+  std::from_chars(text.begin(), text.end(), number, 16);
+  return number;
+}
+
+// Segments and snapshots have names such as "0000000000000002-00000000000027a4.wal", which end in
+// the index that they start at or stand for.
+std::map<uint64_t, fs::path> FilesByIndex(const fs::path& folder, std::string_view extension) {
+  std::map<uint64_t, fs::path> files;
+  if (!fs::exists(folder)) return files;
+  for (const auto& file : fs::directory_iterator(folder)) {
+    const std::string name = file.path().stem();
+    if (file.path().extension() != extension) continue;
+    fs::path& newest = files[ParseHex(name.substr(name.find('-') + 1))];
+    newest = std::max(newest, file.path());
+  }
+  return files;
+}
+
+// Empty if a running etcd has just deleted it.
+std::string ReadLogFile(const fs::path& path) {
+  absl::StatusOr<std::string> bytes = ReadFile(path, kMaxSegmentBytes);
+  const std::error_code error(errno, std::generic_category());
+  if (!bytes.ok() && fs::exists(path)) throw fs::filesystem_error("cannot read", path, error);
+  return std::move(bytes).value_or("");
+}
+
+// From the segment that holds the entry after `index`, or an earlier one.
+Replay ReplayAfter(const fs::path& data_folder, uint64_t index) {
+  const auto by_index = FilesByIndex(data_folder / "member" / "wal", ".wal");
+  std::set<fs::path> segments;
+  auto first = by_index.lower_bound(index);
+  if (first != by_index.begin()) --first;
+  // The last segment may have only just been begun.
+  if (first != by_index.begin() && std::next(first) == by_index.end()) --first;
+  for (; first != by_index.end(); ++first) segments.insert(first->second);
+  Replay replay;
+  for (const fs::path& segment : segments) {
+    replay.segment = segment;
+    ReadSegment(ReadLogFile(segment), replay);
+  }
+  return replay;
+}
+
+LoggedMember ParseMember(uint64_t id, std::string_view attributes) {
+  const json parsed = json::parse(attributes);
+  return {id, parsed.at("peerURLs").at(0),
+          parsed.value("isLearner", false) ? Standing::kLearner : Standing::kVoter};
+}
+
+// A snapshot holds the members in a tree of JSON. Throws if it is damaged.
+std::vector<LoggedMember> ReadMembers(std::string_view snapshot) {
+  const json tree = json::parse(ParseFields(ParseFields(snapshot).bytes).bytes);
+  std::vector<LoggedMember> members;
+  for (const auto& [id, node] :
+       tree.at("/Root/Children/0/Children/members/Children"_json_pointer).items()) {
+    const std::string attributes = node.at("/Children/raftAttributes/Value"_json_pointer);
+    members.push_back(ParseMember(ParseHex(id), attributes));
+  }
+  return members;
+}
+
+void ApplyChange(std::string_view data, bool committed, std::vector<LoggedMember>& members) {
+  const Fields change = ParseFields(data);
+  const uint64_t type = change.numbers[2];
+  const uint64_t id = change.numbers[3];
+  const Standing voter = committed ? Standing::kVoter : Standing::kJoining;
+  const auto member = std::ranges::find(members, id, &LoggedMember::id);
+  if (member == members.end()) {
+    if (type != kAddVoter && type != kAddLearner) return;
+    // etcd logs a change before it checks it. This one promotes a member that is gone.
+    if (json::parse(change.bytes).value("isPromote", false)) return;
+    members.push_back(ParseMember(id, change.bytes));
+    if (type == kAddVoter) members.back().standing = voter;
+  } else if (type == kRemove && (committed || member->standing == Standing::kLearner)) {
+    members.erase(member);
+  } else if (type == kRemove) {
+    member->standing = Standing::kLeaving;
+  } else if (type == kAddVoter && member->standing == Standing::kLearner) {
+    member->standing = voter;
+  }
+}
+
+std::string ProgressRecord(const Replay& replay) {
+  const auto put = [](wire::Writer& out, uint64_t field, uint64_t number) {
+    out.Varint(field * 8);
+    out.Varint(number);
+  };
+  wire::Writer progress;
+  put(progress, 1, replay.term);
+  put(progress, 2, replay.vote);
+  put(progress, 3, replay.committed);
+  wire::Writer record;
+  put(record, 1, kProgress);
+  put(record, 2, ExtendChecksum(replay.checksum, progress.bytes));
+  record.Varint(3 * 8 + 2);
+  record.Varint(progress.bytes.size());
+  record.bytes += progress.bytes;
+  const uint64_t padding = (kWordBytes - record.bytes.size() % kWordBytes) % kWordBytes;
+  std::array<unsigned char, kWordBytes> word{};
+  boost::endian::store_little_u64(
+      word.data(), record.bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56));
+  return std::string(word.begin(), word.end()) + record.bytes + std::string(padding, '\0');
+}
+
+}  // namespace
+
+const LoggedMember* LogState::Find(uint64_t member) const {
+  const auto found = std::ranges::find(members, member, &LoggedMember::id);
+  return found == members.end() ? nullptr : &*found;
+}
+
+LogState ReadLog(const fs::path& data_folder) {
+  const auto snapshots = FilesByIndex(data_folder / "member" / "snap", ".snap");
+  const uint64_t snapshot = snapshots.empty() ? 0 : snapshots.rbegin()->first;
+  const Replay replay = ReplayAfter(data_folder, snapshot);
+  LogState log{.end = replay.end, .id = replay.id, .has_snapshot = replay.has_snapshot};
+  log.damaged = !log.end.HasData() && (snapshot > 0 || (!replay.segment.empty() && log.id == 0));
+  const std::string members = snapshot > 0 ? ReadLogFile(snapshots.at(snapshot)) : "";
+  try {
+    if (snapshot > 0) log.members = ReadMembers(members);
+    for (const auto& [index, change] : replay.changes) {
+      if (index > snapshot) ApplyChange(change, index <= replay.committed, log.members);
+    }
+  } catch (const std::exception&) {
+    log.members.clear();
+  }
+  return log;
+}
+
+absl::Status CommitWholeLog(const fs::path& data_folder, uint64_t least_term) {
+  Replay replay = ReplayAfter(data_folder, UINT64_MAX);
+  replay.committed = std::max(replay.committed, replay.end.index);
+  if (const uint64_t term = std::max(least_term, replay.end.term); term > replay.term) {
+    replay.term = term;
+    replay.vote = 0;
+  }
+  const std::string record = ProgressRecord(replay);
+  const Descriptor file(open(replay.segment.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  const bool written = ftruncate(file.number(), static_cast<off_t>(replay.intact_bytes)) == 0 &&
+                       write(file.number(), record.data(), record.size()) == std::ssize(record) &&
+                       fsync(file.number()) == 0;
+  return written ? absl::OkStatus() : SystemError("cannot write " + replay.segment.string());
+}
+
+}  // namespace needlepoint::etcd

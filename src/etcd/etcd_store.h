@@ -1,0 +1,56 @@
+// The Store, on etcd.
+#pragma once
+
+#include <list>
+
+#include "etcd/etcd_client.h"
+#include "store/store.h"
+
+namespace needlepoint::etcd {
+
+// How often a member must be set to tell its watchers that it is alive. On a member that is not,
+// watches are merely reopened more often.
+inline constexpr Nanos kWatchProgressPeriod = kSecond;
+
+// An EtcdStore adds conditions and reads for that key and kCrowdedKey to a transaction.
+inline constexpr size_t kAddedOperations = 2;
+
+// Whether this is what an EtcdStore stopped its loop with, on meeting a new epoch.
+bool IsRestoredStore(const absl::Status& status);
+
+// No transaction succeeds in another epoch than the first that it saw. It stops the loop instead,
+// and its owner must start again from nothing. So it does if the revisions go back.
+//
+// It must outlive the running of its loop.
+class EtcdStore : public store::Store {
+ public:
+  static constexpr Nanos kWaitTimeout = 3 * kSecond;
+
+  EtcdStore(runtime::EventLoop& loop, const EtcdEndpoints& endpoints);
+  ~EtcdStore() override;
+
+  void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override;
+  void Wait(store::KeyRange range, store::Revision after,
+            std::function<void(absl::StatusOr<store::Changes>)> done) override;
+  void Compact(store::Revision revision, std::function<void(absl::Status)> done) override;
+
+  // Empty if the store was never restored, or has not answered yet.
+  std::string epoch() const { return epoch_.value_or(""); }
+
+ private:
+  class Watch;
+
+  // Removes the read of the epoch from the result.
+  absl::Status TakeEpoch(store::TxnResult& result);
+  absl::Status StartAgain();
+  void NoteOutcome(const absl::Status& status);
+
+  runtime::EventLoop& loop_;
+  EtcdClient client_;
+  std::list<std::shared_ptr<Watch>> watches_;
+  std::optional<std::string> epoch_;
+  store::Revision latest_ = 0;  // Of the answers so far.
+  bool cut_off_ = false;        // The latest transaction got no answer.
+};
+
+}  // namespace needlepoint::etcd

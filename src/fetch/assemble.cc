@@ -1,0 +1,277 @@
+#include "fetch/assemble.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "bounds/operators.h"
+#include "bounds/render.h"
+#include "fetch/parts.h"
+#include "fetch/reader_set.h"
+
+namespace needlepoint::fetch {
+namespace {
+
+using query::Reason;
+
+// Certain rows are kept first.
+void MergeExcess(std::vector<bounds::Row>& rows, size_t most) {
+  if (rows.size() <= most) return;
+  std::stable_partition(rows.begin(), rows.end(),
+                        [](const bounds::Row& row) { return row.fewest > 0; });
+  std::vector<const bounds::Row*> excess;
+  for (const bounds::Row& row : std::span(rows).subspan(most - 1)) excess.push_back(&row);
+  bounds::Row hull = bounds::Hull(excess);
+  hull.doubts = {hull.doubts.begin(), hull.doubts.begin() + (hull.doubts.empty() ? 0 : 1)};
+  rows.resize(most - 1);
+  rows.push_back(std::move(hull));
+}
+
+// Takes from each list in turn, as each has its most important keys first.
+std::vector<program::Key> Interleave(const std::vector<const program::Focus*>& lists, size_t most) {
+  std::vector<program::Key> pins;
+  std::set<program::Key> present;
+  for (size_t i = 0, left = lists.size(); left > 0; ++i) {
+    left = 0;
+    for (const program::Focus* list : lists) {
+      if (i >= list->pins.size() || pins.size() == most) continue;
+      ++left;
+      if (present.insert(list->pins[i]).second) pins.push_back(list->pins[i]);
+    }
+  }
+  return pins;
+}
+
+// What the parts want pinned, as far as the program's quotas go.
+std::vector<program::Focus> MergeFocus(std::span<const Findings* const> parts,
+                                       const program::Program& program) {
+  if (parts.size() == 1) return parts[0]->focus;
+  std::map<uint64_t, std::vector<const program::Focus*>> by_tap;
+  for (const Findings* part : parts) {
+    for (const program::Focus& focus : part->focus) by_tap[focus.tap].push_back(&focus);
+  }
+  std::vector<program::Focus> all;
+  for (const auto& [tap, lists] : by_tap) {
+    const auto view = std::ranges::find(program.views, tap, &program::View::tap);
+    if (view == program.views.end()) continue;
+    all.push_back({tap, Interleave(lists, view->pin_quota)});
+    for (const program::Focus* list : lists) all.back().TakeSkips(*list);
+  }
+  return all;
+}
+
+Usage MergeUsage(std::span<const Findings* const> parts) {
+  Usage all = parts[0]->usage;
+  for (const Findings* part : parts.subspan(1)) {
+    all.tuples += part->usage.tuples;
+    all.rounds = std::max(all.rounds, part->usage.rounds);
+    for (size_t i = 0; i < std::min(all.leaves.size(), part->usage.leaves.size()); ++i) {
+      all.leaves[i].AddDoubts(part->usage.leaves[i]);
+      if (i == part->divided_leaf) all.leaves[i].AddLoad(part->usage.leaves[i]);
+    }
+  }
+  return all;
+}
+
+uint32_t RankColumn(const query::Step& top) {
+  return std::ranges::find(top.columns, top.on[0], &query::Column::name) - top.columns.begin();
+}
+
+int64_t HighestFloor(const auto& parts) {
+  int64_t floor = 0;
+  for (const auto& part : parts)
+    floor = std::max(floor, std::invoke(&Findings::top_floor, part).value_or(0));
+  return floor;
+}
+
+// Parts leave out the rows that are not over the floor, and raise the lower bounds of those that
+// may not be. Unless the list fills without them, such a row may be in it with a lower rank.
+void AllowForRowsUnder(int64_t floor, const query::Step& top, bounds::Relation& all) {
+  const uint32_t rank = RankColumn(top);
+  const auto is_over = [&](const bounds::Row& row) {
+    return row.fewest > 0 && row.cells[rank].low() > floor;
+  };
+  if (std::ranges::count_if(all.rows, is_over) >= top.limit) return;
+  const bounds::Bound under = bounds::Bound::Between(bounds::kLowest, floor);
+  for (bounds::Row& row : all.rows) {
+    if (row.fewest == 0 && row.cells[rank].low() <= floor + 1) row.cells[rank].Widen(under);
+  }
+  all.rows.push_back(bounds::AnyRow(all.columns));
+  all.rows.back().cells[rank] = under;
+}
+
+class Assembly {
+ public:
+  Assembly(const RunSetup& setup, std::span<const Findings> parts)
+      : setup_(setup), query_(*setup.layouts[0].query) {
+    program::Slices covered = 0;
+    for (const Findings& part : parts) {
+      if ((covered & part.slices) != 0) continue;
+      covered |= part.slices;
+      parts_.push_back(&part);
+    }
+    if (covered != program::kAllSlices) {
+      RunSetup rest = setup;
+      rest.slices = ~covered;
+      unknown_ = QueryRun::Create(std::move(rest))->Finish(Reason::kThrottled).findings;
+      parts_.push_back(&unknown_);
+    }
+    if (parts_[0]->slices != program::kAllSlices) {
+      division_ = DivideSteps(query_, parts_[0]->divided_leaf);
+    }
+    for (const Findings* part : parts_) {
+      missing_.insert(part->missing.begin(), part->missing.end());
+      if (!stopped_) stopped_ = part->stopped;
+    }
+  }
+
+  Outcome Conclude(size_t max_rows) const {
+    const bounds::Relation seen = Answer(false);
+    Outcome outcome{.result = Describe(seen, max_rows), .usage = MergeUsage(parts_)};
+    if (const auto& program = setup_.layouts[0].program) {
+      outcome.focus = MergeFocus(parts_, *program);
+    }
+    outcome.usage.exact = std::ranges::all_of(seen.rows, &bounds::Row::IsExact);
+    outcome.usage.throttled = !outcome.usage.exact && stopped_ == Reason::kThrottled;
+    outcome.result.window = setup_.window;
+    for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
+      if (setup_.drained[s]) outcome.result.drained.push_back(setup_.topology->switches[s].name);
+    }
+    return outcome;
+  }
+
+ private:
+  // `bounded`: whatever the missing switches saw. Otherwise as if they had no traffic.
+  bounds::Relation Answer(bool bounded) const {
+    bounds::Relation all{.columns = (division_ ? division_->part : query_.steps).back().columns,
+                         .key = parts_[0]->key};
+    for (const Findings* part : parts_) {
+      const std::vector<bounds::Row>& rows =
+          bounded && !part->missing.empty() ? part->bounded : part->seen;
+      all.rows.insert(all.rows.end(), rows.begin(), rows.end());
+      if (all.key != part->key) all.key.reset();
+    }
+    if (!division_) return all;
+    if (const int64_t floor = HighestFloor(parts_); floor > 0 && division_->Top() != nullptr)
+      AllowForRowsUnder(floor, *division_->Top(), all);
+    std::vector<bounds::Relation> leaves;
+    leaves.push_back(std::move(all));
+    return bounds::Evaluate(division_->owner, std::move(leaves));
+  }
+
+  Reason Why(bool too_costly, const bounds::Row& row) const {
+    if (stopped_) return *stopped_;
+    if (setup_.coarse) return Reason::kCoarse;
+    return too_costly || ReaderSet::HasOverflow(row) ? Reason::kOverflow : Reason::kRefining;
+  }
+
+  query::Result Describe(const bounds::Relation& answer, size_t max_rows) const {
+    query::Result seen =
+        bounds::Render(answer, std::bind_front(&Assembly::Why, this, answer.too_costly), max_rows);
+    if (setup_.strategy == Strategy::kSampling) {
+      return {.columns = seen.columns,
+              .affected = {{.reason = Reason::kCoarse}},
+              .suspects = std::move(seen.rows)};
+    }
+    if (missing_.empty()) return seen;
+    // Each entry names them all.
+    query::Result result = bounds::Render(
+        Answer(true), [](const bounds::Row&) { return Reason::kSwitchMissing; },
+        std::min(max_rows, bounds::kMaxRenderedCells / missing_.size()));
+    std::vector<std::string> names;
+    for (const uint32_t s : missing_) names.push_back(setup_.topology->switches[s].name);
+    for (query::Affected& entry : result.affected) entry.switches = names;
+    if (!result.affected.empty()) result.suspects = std::move(seen.rows);
+    return result;
+  }
+
+  const RunSetup& setup_;
+  const bounds::SplitQuery& query_;
+  Findings unknown_;
+  std::vector<const Findings*> parts_;
+  std::optional<Division> division_;
+  std::set<uint32_t> missing_;
+  std::optional<Reason> stopped_;
+};
+
+}  // namespace
+
+Outcome Assemble(const RunSetup& setup, std::span<const Findings> parts, size_t max_rows) {
+  return Assembly(setup, parts).Conclude(max_rows);
+}
+
+Findings NothingFound(RunSetup setup) {
+  Findings findings{.seen = {bounds::AnyRow(setup.layouts[0].query->steps.back().columns)}};
+  // A part's rows have other columns, and stand only for its own keys.
+  if (setup.slices != program::kAllSlices)
+    findings = QueryRun::Create(std::move(setup))->Finish(Reason::kDeadline).findings;
+  findings.stopped = Reason::kDeadline;
+  findings.focus.clear();
+  return findings;
+}
+
+std::optional<LastPlace> FindLastPlace(const RunSetup& setup, std::span<const Findings> parts) {
+  if (parts.empty() || !parts[0].top_floor) return std::nullopt;
+  const std::optional<Division> division =
+      DivideSteps(*setup.layouts[0].query, parts[0].divided_leaf);
+  const query::Step* top = division ? division->Top() : nullptr;
+  if (top == nullptr) return std::nullopt;
+  std::vector<int64_t> certain;
+  int64_t possible = 0;
+  for (const Findings& part : parts) {
+    for (const bounds::Row& row : part.seen) {
+      possible = bounds::AddCounts(possible, row.most);
+      if (row.fewest > 0) certain.push_back(row.cells[RankColumn(*top)].low());
+    }
+  }
+  std::ranges::sort(certain, std::greater());
+  if (std::ssize(certain) >= top->limit) return LastPlace{certain[top->limit - 1]};
+  if (possible >= top->limit) return LastPlace{setup.last_place};
+  // As if the rows over a value went by its inverse.
+  const int64_t floor = HighestFloor(parts);
+  return LastPlace{floor / top->limit * possible, floor > 0};
+}
+
+int64_t Findings::Tuples() const {
+  size_t tuples = 1 + seen.size() + bounded.size();
+  for (const program::Focus& one : focus) tuples += one.Items();
+  return static_cast<int64_t>(tuples);
+}
+
+void Abridge(Findings& part, int64_t max_tuples) {
+  const int64_t relations = part.missing.empty() ? 1 : 2;
+  const auto rows = static_cast<size_t>(std::max<int64_t>(1, (max_tuples - 1) / relations));
+  if (std::max(part.seen.size(), part.bounded.size()) > rows) part.stopped = Reason::kThrottled;
+  MergeExcess(part.seen, rows);
+  MergeExcess(part.bounded, rows);
+  const int64_t left = max_tuples - 1 - std::ssize(part.seen) - std::ssize(part.bounded);
+  for (program::Focus& focus : part.focus) {
+    const int64_t share = std::max<int64_t>(left, 0) / std::ssize(part.focus);
+    if (focus.skips && std::ssize(*focus.skips) > share) focus.skips->resize(share);
+    focus.pins.resize(std::ssize(focus.pins) - std::max<int64_t>(focus.Items() - share, 0));
+  }
+}
+
+bool Fits(const Findings& part, const RunSetup& setup) {
+  const bounds::SplitQuery& query = *setup.layouts[0].query;
+  size_t columns = query.steps.back().columns.size();
+  if (part.slices != program::kAllSlices) {
+    if (part.divided_leaf >= query.leaves.size()) return false;
+    const std::optional<Division> division = DivideSteps(query, part.divided_leaf);
+    if (!division) return false;
+    columns = division->part.back().columns.size();
+  }
+  const auto fits = [&](const bounds::Row& row) {
+    return row.cells.size() == columns && std::ranges::all_of(row.doubts, [](uint64_t doubt) {
+             return doubt <= bounds::kMaxDoubt;
+           });
+  };
+  const auto under = [](size_t count) { return [count](uint32_t index) { return index < count; }; };
+  return part.slices == setup.slices && std::ranges::all_of(part.seen, fits) &&
+         std::ranges::all_of(part.bounded, fits) &&
+         std::ranges::all_of(part.key.value_or(bounds::ColumnSet{}), under(columns)) &&
+         std::ranges::all_of(part.missing, under(setup.topology->switches.size()));
+}
+
+}  // namespace needlepoint::fetch

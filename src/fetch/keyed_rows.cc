@@ -1,0 +1,195 @@
+// A ledger's knowledge as a relation: a row for each key that matters, and rows for all the others.
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "fetch/keyed_reader.h"
+#include "fetch/sampling.h"
+
+namespace needlepoint::fetch {
+namespace {
+
+// In a crowded cell, a key with less than this part of the quiet bound is not worth a row.
+constexpr int64_t kBystanderDivisor = 4;
+
+constexpr size_t kSpareRows = 16;  // For the keys with no name, as a rule.
+
+// A leaf has a row for the unnamed keys of each prefix at each origin, which no tuple pays for.
+constexpr size_t kMaxPatternsOfAllOrigins = 16'384;
+
+}  // namespace
+
+bool KeyedReader::IsCrowded(const CellRecord& cell) const {
+  return style_.scans && cell.unnamed[0] > 0 && Size(cell.unnamed) > QuietIn(cell);
+}
+
+class KeyedReader::RowMaker {
+ public:
+  RowMaker(const KeyedReader& reader, const bounds::Leaf& leaf, bool blind)
+      : reader_(reader),
+        ledger_(reader.ledger_),
+        tally_(ledger_.tally()),
+        map_(reader.map_),
+        bag_(leaf.bag),
+        blind_(blind),
+        keyless_(map_.table().keys.empty()) {
+    if (!bag_) relation_.key = bounds::FirstColumns(map_.table().keys.size());
+  }
+
+  bounds::Relation Run(std::map<uint32_t, std::vector<uint32_t>>& members) && {
+    for (const CellRecord& cell : ledger_.cells()) {
+      // A cell that is no worse than those never mentioned needs no row of its own.
+      if (!reader_.IsCrowded(cell) || !reader_.Sees(&cell)) continue;
+      if (cell.unnamed == ledger_.Unrecorded(cell.shift)) continue;
+      AddToCrowd(cell, cell.unnamed);
+    }
+    if (!reader_.quiet_) relation_.rows.reserve(ledger_.table().size() + kSpareRows);
+    for (const KeyRecord& key : ledger_.keys()) {
+      if (reader_.Sees(key.cell)) AddKey(key);
+    }
+    if (!reader_.quiet_) AddExactKeys();
+    if (keyless_) return std::move(relation_);
+    for (const auto& [index, crowd] : crowds_) {
+      members[index].assign(crowd.cells.begin(), crowd.cells.end());
+      if (blind_) continue;
+      AddRows(map_.Patterns(crowd.cell->id, MostPatterns()),
+              Values({tally_.none(), crowd.most}, crowd.cell->shift),
+              {reader_.About(Doubt::About::kCrowd, index).Pack()});
+    }
+    AddRemainder();
+    return std::move(relation_);
+  }
+
+ private:
+  // The crowded cells of a region share a row, as users cannot tell them apart.
+  struct Crowd {
+    const CellRecord* cell = nullptr;
+    Counts most;
+    std::set<uint32_t> cells;
+  };
+
+  size_t MostPatterns() const {
+    const size_t switches = std::max<size_t>(reader_.setup_.run->topology->switches.size(), 1);
+    return std::max<size_t>(kMaxPatternsOfAllOrigins * reader_.switch_ids().size() / switches, 1);
+  }
+
+  void AddToCrowd(const CellRecord& cell, const Counts& most) {
+    Crowd& crowd = crowds_[reader_.CrowdOf(cell)];
+    if (crowd.cell == nullptr) crowd = {&cell, most};
+    tally_.Loosen(crowd.most, most);
+    crowd.cells.insert(cell.index);
+  }
+
+  bounds::Cells Values(Estimate estimate, int shift) const {
+    if (blind_) estimate.unseen = tally_.unknown();
+    bounds::Cells values;
+    for (size_t i = 0; i < estimate.seen.size(); ++i) values.push_back(tally_.BoundOf(estimate, i));
+    if (ledger_.IsDistinct()) {
+      const int64_t most = MostElements(values[0].high(), shift) + reader_.skipper_.Uncounted();
+      const int64_t fewest = FewestElements(static_cast<int64_t>(estimate.seen[0]), shift);
+      values[0] = bounds::Bound::Between(std::min(std::max<int64_t>(fewest, 1), most), most);
+    }
+    return values;
+  }
+
+  // Whether a row for other keys can stand for this one. If so, it now does.
+  bool Fold(const KeyRecord& key) {
+    if (!reader_.quiet_ || keyless_ || key.cell == nullptr) return false;
+    Counts most = key.estimate.seen;
+    tally_.Add(most, key.estimate.unseen);
+    const int64_t quiet = reader_.QuietIn(key);
+    if (reader_.Size(most) <= quiet) return true;
+    if (std::cmp_greater(key.weight, quiet / kBystanderDivisor) || key.sample_shift > 0)
+      return false;
+    const CellRecord* crowded = reader_.IsCrowded(*key.cell) ? key.cell : nullptr;
+    for (const CellRecord* parent : key.cell->parents) {
+      if (crowded == nullptr && reader_.IsCrowded(*parent)) crowded = parent;
+    }
+    if (crowded != nullptr) AddToCrowd(*crowded, most);
+    return crowded != nullptr;
+  }
+
+  void AddKey(const KeyRecord& key) {
+    if (Fold(key)) return;
+    bounds::Cells values = Values(key.estimate, key.shift);
+    if (key.sample_shift > 0) {
+      values[0] = bounds::Bound::Between(std::clamp(key.fewest, values[0].low(), values[0].high()),
+                                         values[0].high());
+    }
+    bounds::Row& row = AddKey(key.key, values, key.occurs);
+    if (key.cell == nullptr) row.fewest = row.most = 0;
+    row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
+  }
+
+  // Those that needed no record.
+  void AddExactKeys() {
+    const KeyTable& table = ledger_.table();
+    Estimate estimate{tally_.none(), tally_.none()};
+    for (uint32_t row = 0; row < table.size(); ++row) {
+      if (table.RecordAt(row) != nullptr) continue;
+      std::ranges::copy(table.SumsAt(row), estimate.seen.begin());
+      AddKey(table.KeyAt(row), Values(estimate, 0), true);
+    }
+  }
+
+  bounds::Row& AddKey(KeyTable::Words key, const bounds::Cells& values, bool occurs) {
+    bounds::Row& row = relation_.rows.emplace_back();
+    for (const Value& value : map_.Unpack(key)) row.cells.push_back(bounds::Bound::Of(value));
+    if (bag_) {
+      row.fewest = occurs ? values[0].low() : 0;
+      row.most = values[0].high();
+      return row;
+    }
+    for (const bounds::Bound& value : values) row.cells.push_back(value);
+    row.most = values[0].high() > 0 ? 1 : 0;
+    row.fewest = occurs ? row.most : 0;
+    return row;
+  }
+
+  void AddRemainder() {
+    bounds::Cells values;
+    for (const int shift : map_.shifts()) {
+      Counts most = ledger_.Unrecorded(shift);
+      if (const int64_t quiet = reader_.quiet_by_shift_.at(shift); quiet >= 0) {
+        const int64_t size = std::max(reader_.Size(most), quiet);
+        most = tally_.unknown();
+        most[ledger_.measure()] = size;
+      }
+      const bounds::Cells these = Values({tally_.none(), most}, shift);
+      if (values.empty()) values = these;
+      for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
+    }
+    if (values.empty() || values[0].high() == 0) return;
+    AddRows(map_.Patterns(reader_.slices(), MostPatterns()), values,
+            {reader_.About(Doubt::About::kRemainder).Pack()});
+  }
+
+  void AddRows(const std::vector<std::vector<bounds::Bound>>& patterns, const bounds::Cells& values,
+               const bounds::Doubts& doubts) {
+    for (const std::vector<bounds::Bound>& pattern : patterns) {
+      bounds::Cells cells(pattern.begin(), pattern.end());
+      if (!bag_) cells.insert(cells.end(), values.begin(), values.end());
+      relation_.rows.push_back(
+          {std::move(cells), 0, static_cast<int64_t>(tally_.unknown()[0]), doubts});
+    }
+  }
+
+  const KeyedReader& reader_;
+  const Ledger& ledger_;
+  const Tally& tally_;
+  const ViewMap& map_;
+  const bool bag_;
+  const bool blind_;  // A switch is missing, so there are no upper bounds.
+  const bool keyless_;
+  std::map<uint32_t, Crowd> crowds_;
+  bounds::Relation relation_;
+};
+
+bounds::Relation KeyedReader::Rows(const bounds::Leaf& leaf, Assume assume) {
+  Refresh();
+  crowds_.clear();
+  crowd_remedies_.clear();
+  return RowMaker(*this, leaf, assume == Assume::kNothing && !Missing().empty()).Run(crowds_);
+}
+
+}  // namespace needlepoint::fetch

@@ -1,0 +1,133 @@
+// Answers one query for one window, by asking switches round after round until the bounds decide.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "bounds/relation.h"
+#include "bounds/split_query.h"
+#include "config/config.h"
+#include "fetch/usage.h"
+#include "program/readout.h"
+#include "query/result.h"
+
+namespace needlepoint::fetch {
+
+// A query as it was laid out in one window. The pointers share ownership of the plan.
+struct Layout {
+  std::shared_ptr<const program::Program> program;
+  std::shared_ptr<const bounds::SplitQuery> query;
+  std::vector<bool> outsiders;  // By switch, or empty: drained, or not members, in that window.
+  bool before_start = false;    // The window is earlier than the timeline's first.
+};
+
+// What one run leaves for the next run of the same version. It only saves tuples: a run with an
+// empty one is just as right.
+class Hints;
+
+struct RunSetup {
+  const Topology* topology = nullptr;  // Outlives the run.
+  Strategy strategy = Strategy::kNeedlepoint;
+  Levers levers;
+  Window window = 0;
+  // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline, and
+  // had no packets.
+  std::vector<Layout> layouts;
+  std::vector<bool> drained;  // By switch, or empty. In the window itself, which leaves them out.
+  bool coarse = false;        // Admitted at coarser refinement.
+  // The node cannot afford a summary from every switch for all its queries at once.
+  bool sparing = false;
+  std::shared_ptr<const Hints> hints;
+  program::Slices slices = program::kAllSlices;  // Fewer make the run a part: see parts.h.
+  int64_t last_place = 0;  // Of a part: a guess at the rank of the last row of a `top`.
+};
+
+struct Round {
+  std::vector<std::vector<program::Ask>> asks;  // By switch; empty if there are none at all.
+  int64_t granted = 0;  // The most tuples that the sections can hold: each ask's limit, plus one.
+};
+
+struct Outcome {
+  query::Result result;               // The caller sets query, version, start and labels.
+  std::vector<program::Focus> focus;  // For every switch, from window + 2, once committed.
+  Usage usage;
+  std::shared_ptr<const Hints> hints;
+};
+
+// What a run found: the rows of its last step, within bounds. See assemble.h.
+struct Findings {
+  program::Slices slices = program::kAllSlices;
+  uint32_t divided_leaf = 0;         // Of a part, like the next.
+  std::optional<int64_t> top_floor;  // If the owner applies `top`: see TopFloor.
+
+  std::vector<bounds::Row> seen;         // As if the missing switches had no traffic.
+  std::vector<uint32_t> missing;         // Switches.
+  std::vector<bounds::Row> bounded;      // If any are missing: what holds whatever they saw.
+  std::optional<bounds::ColumnSet> key;  // See Relation.
+  std::optional<query::Reason> stopped;
+  std::vector<program::Focus> focus;
+  Usage usage;
+
+  int64_t Tuples() const;  // When it is sent to another node.
+};
+
+struct Conclusion {
+  Findings findings;
+  std::shared_ptr<const Hints> hints;
+};
+
+inline constexpr int64_t kAmpleBudget = int64_t{1} << 40;
+
+// What an exact result would still take.
+struct Demand {
+  int64_t round = 0;       // What Wanted gives for kAmpleBudget.
+  int64_t withheld = 0;    // Tuples for the entries that switches had no room to list.
+  bool futile = false;     // Its cells are full of small keys, which no question can rule out.
+  bool divisible = false;  // It is about many keys, so parts would each take less.
+  int64_t held = 0;        // Of `round`: spills and packets that switches have said they hold.
+  int64_t least = 0;       // Of `round`: its first sample, which proves nothing if it is cut off.
+};
+
+// No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that
+// does not, until Wanted is 0 or time or budget runs out; then Finish.
+class QueryRun {
+ public:
+  static std::unique_ptr<QueryRun> Create(RunSetup setup);
+  virtual ~QueryRun() = default;
+
+  // The grant that the next round would like; 0 when asking more cannot help. `budget` is all that
+  // the run may still spend: it does not begin what it cannot finish within that.
+  virtual int64_t Wanted(int64_t budget) = 0;
+
+  // Whether the budget that Wanted was last given is too little for the run to end exact.
+  virtual bool FallsShort() const = 0;
+
+  // The round that Wanted just priced, cut down to `grant` if need be, most useful parts first. A
+  // grant of under two tuples a switch may buy no asks.
+  virtual Round Next(int64_t grant) = 0;
+
+  // Sections' `ask` indexes are into `asks`. Safe on any sections, and at any time before Finish: a
+  // late answer brings a switch back.
+  virtual void Absorb(uint32_t switch_index, const std::vector<program::Ask>& asks,
+                      const std::vector<program::Section>& sections) = 0;
+
+  // The switch is asked no more. If it never answered, the result names it.
+  virtual void GiveUp(uint32_t switch_index) = 0;
+
+  // The last asks of the switch are taken back, so it is not to blame for their lack of an answer.
+  virtual void Withdraw(uint32_t switch_index) = 0;
+
+  // Between rounds. A rough guess, from what switches have withheld and the rows still in doubt.
+  virtual Demand Outlook() = 0;
+
+  // Into how many parts the query can be divided; 1 if it cannot be.
+  virtual size_t SliceCount() const = 0;
+
+  // Whether its steps have been slow, however few tuples it has taken.
+  virtual bool IsCostly() const { return false; }
+
+  // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline.
+  virtual Conclusion Finish(std::optional<query::Reason> stopped) = 0;
+};
+
+}  // namespace needlepoint::fetch

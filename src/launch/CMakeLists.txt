@@ -1,1 +1,0 @@
-needlepoint_module(launch USES traffic switch stream api)

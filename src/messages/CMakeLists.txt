@@ -1,1 +1,0 @@
-needlepoint_module(messages USES planning)

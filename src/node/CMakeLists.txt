@@ -1,0 +1,1 @@
+needlepoint_module(node USES live switch stream api deploy)

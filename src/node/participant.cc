@@ -1,0 +1,199 @@
+#include "node/participant.h"
+
+#include <unistd.h>
+
+#include "base/process.h"
+#include "net/local_peer.h"
+#include "node/fixed_settings.h"
+
+namespace needlepoint::node {
+namespace {
+
+using protocol::NodeId;
+using protocol::Role;
+
+constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
+constexpr Nanos kMaxProbeGap = 250 * kMillisecond;
+
+}  // namespace
+
+std::map<NodeId, net::Address> NodeAddresses(const deploy::ClusterFile& cluster) {
+  std::map<NodeId, net::Address> addresses;
+  for (uint32_t i = 0; i < cluster.switches.size(); ++i) {
+    addresses[{Role::kSwitch, i}] = cluster.switches[i].address;
+  }
+  for (uint32_t i = 0; i < cluster.streams.size(); ++i) {
+    addresses[{Role::kStream, i}] = cluster.streams[i];
+  }
+  for (uint32_t i = 0; i < cluster.planners.size(); ++i) {
+    addresses[{Role::kPlanner, i}] = cluster.planners[i].address;
+  }
+  std::erase_if(addresses, [](const auto& node) { return node.second.port == 0; });
+  return addresses;
+}
+
+absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(deploy::ClusterFile cluster,
+                                                               NodeId self, size_t pool_threads) {
+  RaiseOpenFileLimit();
+  if (cluster.credentials.empty() && !net::CanTellUsersApart()) {
+    return BadInput(
+        "this kernel lacks CONFIG_INET_DIAG, so only credentials can keep other users out: in the "
+        "cluster file, rename `store_credentials` to `credentials`");
+  }
+  net::Tls store_tls;  // A switch never calls the store.
+  if (self.role != Role::kSwitch) {
+    NP_ASSIGN_OR_RETURN(store_tls, net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual));
+  }
+  NP_ASSIGN_OR_RETURN(net::Tls node_tls, net::LoadTls(cluster.credentials, net::TlsUse::kNodes));
+  std::unique_ptr<Participant> joined(
+      new Participant(std::move(cluster), self, pool_threads, std::move(node_tls), store_tls));
+  if (self.role != Role::kConductor) NP_RETURN_IF_ERROR(joined->transport_.Listen());
+  return joined;
+}
+
+absl::StatusOr<std::unique_ptr<Participant>> Participant::Observe(deploy::ClusterFile cluster) {
+  return Join(std::move(cluster), runtime::NewObserver());
+}
+
+Participant::Participant(deploy::ClusterFile cluster, NodeId self, size_t pool_threads,
+                         net::Tls node_tls, const net::Tls& store_tls)
+    : cluster_(std::move(cluster)),
+      self_(self),
+      nodes_(NodeAddresses(cluster_)),
+      loop_(pool_threads),
+      transport_(
+          loop_,
+          {cluster_.id, self, nodes_, std::move(node_tls),
+           self.role == Role::kSwitch ? std::optional(runtime::NewObserver()) : std::nullopt},
+          std::bind_front(&Participant::Receive, this)),
+      store_(loop_, {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout}),
+      store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
+      vitals_{.incarnation = loop_.Random(), .pid = getpid()} {
+  if (self.role != Role::kStream && self.role != Role::kPlanner) return;
+  relay_ =
+      std::make_unique<store::PlanRelay>(store_, loop_, std::bind_front(&Participant::Learn, this));
+  relay_->Start();
+}
+
+void Participant::Identify(NodeId self) {
+  self_ = self;
+  transport_.Identify(self);
+}
+
+void Participant::Learn(const plan::Members& members) {
+  const auto before = nodes_;
+  std::erase_if(nodes_, [](const auto& node) { return node.first.role != Role::kPlanner; });
+  for (const Role role : {Role::kSwitch, Role::kStream}) {
+    const auto& listed = role == Role::kSwitch ? members.switches : members.streams;
+    for (uint32_t index = 0; index < listed.size(); ++index) {
+      const NodeId node{role, index};
+      const absl::StatusOr<net::Address> address = net::Address::Parse(listed[index].address);
+      if (!address.ok()) continue;
+      transport_.SetAddress(node, *address);
+      if (listed[index].IsRemoved()) {
+        transport_.Release(node);
+        continue;
+      }
+      nodes_[node] = *address;
+      if (connected_roles_.contains(role) && !before.contains(node)) transport_.Connect(node);
+    }
+  }
+}
+
+absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves moves) {
+  const Nanos began = net::SteadyNow();
+  while (true) {
+    struct Read {
+      std::optional<absl::StatusOr<store::Catalog>> catalog;
+      absl::StatusOr<store::TxnResult> present;
+    };
+    const auto read = std::make_shared<Read>();
+    store::LoadLatestCatalog(store_, [this, read](auto catalog) {
+      store_.Run(PresentWindowReads(), [read, catalog = std::move(catalog)](auto present) {
+        *read = {catalog, std::move(present)};
+      });
+    });
+    const Nanos left = std::max<Nanos>(0, timeout - (net::SteadyNow() - began));
+    NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return read->catalog.has_value(); }, left));
+    const absl::StatusOr<store::Catalog> catalog = read->catalog.value_or(absl::UnknownError(""));
+    if (absl::IsUnavailable(catalog.status()) || absl::IsNotFound(catalog.status()) ||
+        !read->present.ok()) {
+      NP_RETURN_IF_ERROR(loop_.Sleep(kFirstProbeGap));
+      continue;
+    }
+    NP_RETURN_IF_ERROR(catalog.status());
+    NP_ASSIGN_OR_RETURN(const Window present, PresentWindow(cluster_, *read->present));
+    if (const auto& members = catalog->members) cluster_.Follow(*members, present, moves);
+    nodes_ = NodeAddresses(cluster_);
+    for (const NodeId node : cluster_.removed) nodes_.erase(node);
+    for (const auto& [node, address] : nodes_) transport_.SetAddress(node, address);
+    return absl::OkStatus();
+  }
+}
+
+void Participant::ConnectToAll(Role role) {
+  connected_roles_.insert(role);
+  for (const auto& [node, address] : nodes_) {
+    if (node.role == role) transport_.Connect(node);
+  }
+}
+
+void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) {
+  if (relay_) relay_->Receive(from, message);
+  if (std::holds_alternative<protocol::Probe>(message)) {
+    const ResourceUse use = ResourceUseOf(getpid());
+    vitals_.cpu = use.cpu;
+    vitals_.peak_memory_bytes = use.peak_memory_bytes;
+    if (before_answering_) before_answering_(vitals_);
+    transport_.Send(from, vitals_);
+  } else if (const auto* vitals = std::get_if<protocol::Vitals>(&message)) {
+    answers_[vitals->incarnation] = {from, *vitals, net::SteadyNow()};
+    if (on_stage_) on_stage_(from, vitals->stage);
+  } else if (receiver_) {
+    receiver_(from, std::move(message), bytes);
+  }
+}
+
+void Participant::ProbeAll() {
+  for (const auto& [node, address] : nodes_) transport_.Send(node, protocol::Probe{});
+}
+
+absl::StatusOr<std::vector<NodeId>> Participant::AwaitStage(Stage stage, Nanos timeout) {
+  std::set<NodeId> behind;
+  for (const auto& [node, address] : nodes_) {
+    if (node != self_) behind.insert(node);
+  }
+  on_stage_ = [&](NodeId node, Stage reached) {
+    if (reached >= stage) behind.erase(node);
+  };
+  absl::Status waited = absl::DeadlineExceededError("");
+  const Nanos began = net::SteadyNow();
+  while (absl::IsDeadlineExceeded(waited) && net::SteadyNow() - began < timeout) {
+    for (const NodeId node : behind) transport_.Send(node, protocol::Probe{});
+    const Nanos gap = std::clamp((net::SteadyNow() - began) / 8, kFirstProbeGap, kMaxProbeGap);
+    waited = loop_.RunUntil([&] { return behind.empty(); }, gap);
+  }
+  on_stage_ = nullptr;
+  if (!absl::IsDeadlineExceeded(waited)) NP_RETURN_IF_ERROR(waited);
+  return std::vector(behind.begin(), behind.end());
+}
+
+absl::StatusOr<runtime::Cluster> Participant::AwaitCluster() {
+  MarkReady();
+  NP_ASSIGN_OR_RETURN(StartRecord start, AwaitStart(loop_, store_));
+  NP_RETURN_IF_ERROR(CheckFixedSettings(loop_, store_, cluster_, start));
+  if (self_.role == Role::kPlanner) AdoptFixedSettings(store_, cluster_);
+  if (relay_)
+    relay_->SetOrigin(
+        {start.first_window, start.wall, store_.epoch(), DescribeFixedSettings(cluster_)});
+  return TakeStart(std::move(start));
+}
+
+runtime::Cluster Participant::TakeStart(StartRecord start) {
+  start_ = std::move(start);
+  loop_.SetClock(start_.ClockOf(cluster_));
+  return runtime::Cluster{cluster_.config,     cluster_.MakeTopology(), start_.TimelineOf(cluster_),
+                          cluster_.speed == 0, cluster_.MakeMembers(),  cluster_.speed};
+}
+
+}  // namespace needlepoint::node

@@ -1,0 +1,109 @@
+// A process's place in a cluster: its event loop, its connections and its view of the store.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "etcd/etcd_admin.h"
+#include "etcd/etcd_store.h"
+#include "node/start_record.h"
+#include "runtime/transport.h"
+#include "store/plan_relay.h"
+
+namespace needlepoint::node {
+
+// Every switch, stream node and planner.
+std::map<protocol::NodeId, net::Address> NodeAddresses(const deploy::ClusterFile& cluster);
+
+class Participant {
+ public:
+  using Stage = protocol::Vitals::Stage;
+
+  // A node listens on its address. A conductor has none. A switch's index is its place in the
+  // cluster file, until Identify.
+  static absl::StatusOr<std::unique_ptr<Participant>> Join(deploy::ClusterFile cluster,
+                                                           protocol::NodeId self,
+                                                           size_t pool_threads = 1);
+
+  // Joins under a number of its own, beside conductor 0 and any other observer.
+  static absl::StatusOr<std::unique_ptr<Participant>> Observe(deploy::ClusterFile cluster);
+
+  const deploy::ClusterFile& cluster() const { return cluster_; }
+  runtime::EventLoop& loop() { return loop_; }
+  store::Store& store() { return store_; }
+  const store::PlanRelay& relay() const { return *relay_; }  // Of a planner or a stream node.
+  etcd::EtcdAdmin& store_admin() { return store_admin_; }
+
+  void Identify(protocol::NodeId self);
+  bool WasDialedAs(protocol::NodeId node) const { return transport_.WasDialedAs(node); }
+
+  // Takes the nodes and their addresses from a plan, in place of those in the cluster file.
+  void Learn(const plan::Members& members);
+
+  // For an observer: brings cluster() up to date with the latest plan, if there is one. Runs the
+  // loop. kDeadlineExceeded if the store does not answer in time.
+  absl::Status FollowPlans(Nanos timeout,
+                           deploy::ClusterFile::Moves moves = deploy::ClusterFile::Moves::kPending);
+
+  // Also to those that join later.
+  void ConnectToAll(protocol::Role role);
+
+  // Gets every message but Probe and Vitals. Those that come earlier are
+  // dropped.
+  void OnMessage(runtime::Transport::Receiver receiver) { receiver_ = std::move(receiver); }
+
+  void MarkReady() { vitals_.stage = Stage::kReady; }
+
+  void MarkStoreReached(bool reached) { vitals_.reaches_store = reached; }
+
+  // From now on, probes are told that the role runs. `fill` adds the role's own counts.
+  void MarkRunning(std::function<void(protocol::Vitals&)> fill = nullptr) {
+    vitals_.stage = Stage::kRunning;
+    before_answering_ = std::move(fill);
+  }
+
+  // The latest answer of each process that has ever been a node, by its incarnation.
+  struct Answer {
+    protocol::NodeId node;
+    protocol::Vitals vitals;
+    Nanos received = 0;  // On the steady clock.
+  };
+  const std::map<uint64_t, Answer>& answers() const { return answers_; }
+
+  void ProbeAll();
+
+  // Probes until every other node has answered anew that it is at `stage` or later. Gives those
+  // that had not by the timeout.
+  absl::StatusOr<std::vector<protocol::NodeId>> AwaitStage(Stage stage, Nanos timeout);
+
+  // Waits for the cluster's start, and sets the loop's clock by it. Bad input if the file
+  // has other fixed settings than the store.
+  absl::StatusOr<runtime::Cluster> AwaitCluster();
+  // The same for a node that has heard of the start from another.
+  runtime::Cluster TakeStart(StartRecord start);
+  const StartRecord& start() const { return start_; }
+
+ private:
+  Participant(deploy::ClusterFile cluster, protocol::NodeId self, size_t pool_threads,
+              net::Tls node_tls, const net::Tls& store_tls);
+  void Receive(protocol::NodeId from, protocol::Message message, size_t bytes);
+
+  deploy::ClusterFile cluster_;
+  protocol::NodeId self_;
+  std::map<protocol::NodeId, net::Address> nodes_;  // Without those that were removed.
+  std::set<protocol::Role> connected_roles_;
+  runtime::EventLoop loop_;
+  runtime::Transport transport_;
+  etcd::EtcdStore store_;
+  etcd::EtcdAdmin store_admin_;
+  std::unique_ptr<store::PlanRelay> relay_;
+  runtime::Transport::Receiver receiver_;
+  StartRecord start_;
+  protocol::Vitals vitals_;
+  std::function<void(protocol::Vitals&)> before_answering_;
+  std::map<uint64_t, Answer> answers_;
+  std::function<void(protocol::NodeId, Stage)> on_stage_;
+};
+
+}  // namespace needlepoint::node

@@ -1,0 +1,221 @@
+#include "node/roles.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "api/server.h"
+#include "capture/captures.h"
+#include "deploy/state_folder.h"
+#include "etcd/etcd_store.h"
+#include "live/live_source.h"
+#include "net/credentials.h"
+#include "node/change_player.h"
+#include "node/first_plan.h"
+#include "node/node_watch.h"
+#include "node/participant.h"
+#include "node/seat.h"
+#include "packet/timeline.h"
+#include "stream/replay_host.h"
+#include "switch/switch_node.h"
+
+namespace needlepoint::node {
+namespace {
+
+using protocol::Role;
+
+constexpr size_t kPlannerThreads = 12;   // Planning can hold eight at once.
+constexpr size_t kSpareThreads = 1;      // Plans are decoded off the role's thread.
+constexpr size_t kPreparingThreads = 1;  // A switch builds the next window's tables beside packets.
+// A store at its quota refuses any transaction with a put, and deleting results takes one.
+constexpr int64_t kQuotaPerRetainedByte = 4;
+// In an ordinary start the store comes sooner, and the API's port opens only once all of it works.
+constexpr Nanos kStorePatience = 5 * kSecond;
+constexpr Nanos kHealthPeriod = 100 * kMillisecond;
+
+// The scenario, moved to where the cluster's windows are.
+absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
+    deploy::InputOptions inputs, const Timeline& timeline) {
+  inputs.first_window = timeline.AtOrAfter(0);
+  inputs.windows = CountWindows(timeline);
+  return deploy::LoadScenario(inputs);
+}
+
+// The batches' switch and site do not matter: the data plane knows its own.
+absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
+                                 const Timeline& timeline, CaptureExtent& known) {
+  const Topology::Switch origin = MakeTopology(file.config, {node.name}).switches[0];
+  if (!node.capture.empty())
+    return OpenCapture(node.capture, file.config.window_length, origin, known);
+  NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(origin));
+  if (!node.interface.empty()) {
+    Lanes lanes(1);
+    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface}));
+    return lanes;
+  }
+  NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, timeline));
+  const Traffic traffic = scenario->traffic();
+  const std::optional<uint32_t> index = plan::FindSwitch(traffic.topology, node.name);
+  if (!index) return BadInput("{} has no switch named {}", file.inputs.scenario, node.name);
+  return traffic.open(*index);
+}
+
+absl::Status Serve(Participant& self, runtime::Node& node,
+                   std::function<void(protocol::Vitals&)> fill = nullptr) {
+  const absl::Cleanup drain = [&] { self.loop().Drain(); };
+  self.OnMessage(std::bind_front(&runtime::Node::Receive, &node));
+  node.Start();
+  self.MarkRunning(std::move(fill));
+  return self.loop().Run();
+}
+
+// In an unpaced replay, a planner hears that a window is finished only after the changes that must
+// precede its next plan.
+class ReplayedPlanner : public runtime::Node {
+ public:
+  ReplayedPlanner(planner::PlannerNode& node, ChangePlayer& player)
+      : node_(node), player_(player) {}
+
+  void Start() override {}
+  void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override {
+    const auto* proceed = std::get_if<protocol::Proceed>(&message);
+    if (proceed == nullptr) return node_.Receive(from, std::move(message), bytes);
+    if (std::exchange(playing_, true)) return;
+    player_.PlayThrough(proceed->window + control::kReplayLead, [=, this] {
+      playing_ = false;
+      node_.Receive(from, message, bytes);
+    });
+  }
+
+ private:
+  planner::PlannerNode& node_;
+  ChangePlayer& player_;
+  bool playing_ = false;
+};
+
+// Changes `seat` if the plans give the node another id.
+absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat) {
+  const uint32_t index = seat;
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
+  WatchStreamSeat(*self, seat);
+  self->ConnectToAll(Role::kSwitch);
+  NP_ASSIGN_OR_RETURN(const runtime::Cluster cluster, self->AwaitCluster());
+  self->ConnectToAll(Role::kSwitch);  // Those that were not up then are due another try now.
+  self->ConnectToAll(Role::kPlanner);
+  self->ConnectToAll(Role::kStream);  // A surge or a takeover leaves no time for a handshake.
+  if (cluster.unpaced) {
+    stream::ReplayHost host(cluster, index, self->loop(), self->store());
+    return Serve(*self, host);
+  }
+  stream::StreamNode node(cluster, index, self->loop(), self->store());
+  return Serve(*self, node);
+}
+
+}  // namespace
+
+absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index) {
+  const auto threads = static_cast<size_t>(file.switches[index].threads);
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kSwitch, index},
+                                        threads + kSpareThreads + kPreparingThreads));
+  const deploy::SwitchEntry& entry = self->cluster().switches[index];
+  switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
+  Timeline timeline;
+  CaptureExtent known = entry.captured.value_or(CaptureExtent{});
+  const auto open = [&] { return OpenSource(self->cluster(), entry, timeline, known); };
+  // This can be slow, or fail, so a new switch does it before it asks to join. A capture needs no
+  // timeline, and is read before the switch is ready, so that the clock does not start without it.
+  Lanes lanes;
+  if (!entry.capture.empty()) {
+    NP_ASSIGN_OR_RETURN(lanes, open());
+  }
+  NP_ASSIGN_OR_RETURN(runtime::Cluster cluster, AwaitOrigin(*self, plans));
+  timeline = cluster.timeline;
+  if (lanes.empty()) {
+    NP_ASSIGN_OR_RETURN(lanes, open());
+  }
+  NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
+  cluster.topology = seat.topology;
+  switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
+                            static_cast<int>(threads), open);
+  if (!entry.interface.empty()) node.WatchClock(switches::RawNow);
+  // On a clock the switch recovers by itself, and results name the windows that it missed.
+  if (cluster.unpaced) {
+    self->loop().Every(kHealthPeriod, [&] {
+      if (!node.status().ok()) self->loop().Stop(node.status());
+    });
+  }
+  WatchSeat(*self, entry, seat.id, plans);
+  return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
+}
+
+absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index) {
+  NP_ASSIGN_OR_RETURN(const net::Address address, FindStreamAddress(file, index));
+  if (!file.credentials.empty())
+    NP_RETURN_IF_ERROR(net::CheckNamesHost(file.credentials, address.host));
+  while (true) {
+    deploy::ClusterFile own = file;
+    std::ranges::replace(own.streams, address, net::Address{});
+    own.streams.resize(std::max<size_t>(own.streams.size(), index + 1));
+    own.streams[index] = address;
+    absl::Status ended = RunStreamAs(std::move(own), index);
+    // After a restore, the plans may lack an address that only they gave. It then joins again.
+    if (etcd::IsRestoredStore(ended) && std::ranges::count(file.streams, address) == 0) continue;
+    if (!IsReseated(ended)) return ended;
+    spdlog::info("this node is stream {}, whatever its place in the cluster file", index);
+  }
+}
+
+absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index) {
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kPlanner, index}, kPlannerThreads));
+  const deploy::ClusterFile& own = self->cluster();
+  NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
+                      net::LoadTls(own.StoreCredentials(), net::TlsUse::kMutual));
+  NodeWatch watch(*self, index, store_tls);
+  NP_ASSIGN_OR_RETURN(
+      auto server, api::Server::Create(self->loop().io(), own.planners[index].api, own.credentials,
+                                       own.store_credentials, [&watch] { return watch.Nodes(); }));
+  self->loop().Every(kStorePatience, [&] {
+    // If the port is taken, that shows when the planner starts.
+    if (api::LacksStore(watch.Nodes())) server->ServeEarly(index).IgnoreError();
+  });
+  NP_ASSIGN_OR_RETURN(const auto trained, TrainAndStart(*self, /*may_start=*/index == 0));
+  NP_ASSIGN_OR_RETURN(const runtime::Cluster cluster, self->AwaitCluster());
+  NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(own.inputs, cluster.timeline));
+  planner::PlannerNode node(
+      cluster, index, self->loop(), self->store(), trained,
+      std::min<size_t>(delivery::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte));
+  watch.Follow(node.latest());
+  const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.
+  NP_RETURN_IF_ERROR(server->Serve(node));
+  const Window first = self->start().first_window;
+  ChangePlayer player(node, own.inputs, scenario, first);
+  const auto fill = [&](protocol::Vitals& vitals) { vitals.refusals = player.refusals(); };
+  if (scenario && cluster.unpaced && index == 0) {
+    node.Start();
+    const absl::Cleanup drain = [&] { self->loop().Drain(); };
+    NP_RETURN_IF_ERROR(self->loop().Await<absl::Status>([&](auto done) {
+      player.PlayThrough(first + control::kReplayLead - 1, [done] { done(absl::OkStatus()); });
+    }));
+    ReplayedPlanner replayed(node, player);
+    return Serve(*self, replayed, fill);
+  }
+  if (scenario && !cluster.unpaced) player.PlayOnClock();
+  return Serve(*self, node, fill);
+}
+
+absl::Status RunEtcd(const deploy::ClusterFile& cluster, uint32_t index,
+                     const std::filesystem::path& dir, etcd::Override override) {
+  NP_RETURN_IF_ERROR(cluster.RaiseOpenFileLimitForStore());
+  // The files of one that is started by hand must be readable to the usual service afterwards.
+  if (override != etcd::Override::kNone || geteuid() == 0) {
+    NP_RETURN_IF_ERROR(deploy::StateFolder{dir}.CheckRunsEtcd(index));
+  }
+  runtime::EventLoop loop;
+  return etcd::GuardEtcd(loop, cluster.EtcdOptionsOf(index, deploy::EtcdFolder(dir, index)),
+                         override);
+}
+
+}  // namespace needlepoint::node

@@ -1,0 +1,21 @@
+// The four roles as processes. Each returns only if it fails.
+#pragma once
+
+#include <filesystem>
+
+#include "deploy/cluster_file.h"
+#include "etcd/etcd_guard.h"
+
+namespace needlepoint::node {
+
+absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index);
+absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index);
+
+// Planner 0 also makes the first plan and starts the cluster, if that has not been done.
+absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index);
+
+// Keeps its data in EtcdFolder.
+absl::Status RunEtcd(const deploy::ClusterFile& cluster, uint32_t index,
+                     const std::filesystem::path& dir, etcd::Override override);
+
+}  // namespace needlepoint::node

@@ -1,0 +1,1 @@
+needlepoint_module(plan USES split)

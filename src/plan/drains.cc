@@ -1,0 +1,45 @@
+#include "plan/drains.h"
+
+#include <algorithm>
+
+namespace needlepoint::plan {
+
+bool IsDrained(const std::vector<Drain>& drains, std::string_view name, Window window) {
+  return std::ranges::any_of(
+      std::ranges::equal_range(drains, name, std::less(), &Drain::name),
+      [window](const Drain& drain) { return drain.first <= window && window <= drain.last; });
+}
+
+void SetDrained(std::vector<Drain>& drains, const std::string& name, bool drained, Window from) {
+  std::erase_if(drains, [&](const Drain& old) { return old.name == name && old.first >= from; });
+  bool extended = false;
+  for (Drain& old : drains) {
+    if (old.name != name || old.last < from - 1) continue;
+    old.last = drained ? kNever : from - 1;
+    extended = true;
+  }
+  if (drained && !extended) drains.push_back({name, from});
+  std::ranges::sort(drains);
+}
+
+std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from) {
+  std::erase_if(drains, [&](const Drain& drain) {
+    return drain.last < from || members.SwitchesNamed(drain.name, from).empty();
+  });
+  for (Drain& drain : drains) {
+    if (drain.first <= from) drain.first = 0;
+  }
+  return drains;
+}
+
+std::vector<uint32_t> DrainedIn(const std::vector<Drain>& drains, const Members& members,
+                                Window window) {
+  if (drains.empty()) return {};
+  std::vector<uint32_t> ids = members.SwitchesIn(window);
+  std::erase_if(ids, [&](uint32_t id) {
+    return !IsDrained(drains, members.topology.switches[id].name, window);
+  });
+  return ids;
+}
+
+}  // namespace needlepoint::plan

@@ -1,0 +1,31 @@
+// The windows in which results leave a switch's packets out.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "plan/members.h"
+
+namespace needlepoint::plan {
+
+// By name, so that it follows a switch that moves. Lists of them are in order.
+struct Drain {
+  std::string name;
+  Window first = 0;  // 0 once it is in force at its plan's start.
+  Window last = kNever;
+  auto operator<=>(const Drain&) const = default;
+};
+
+bool IsDrained(const std::vector<Drain>& drains, std::string_view name, Window window);
+
+// From that window on, in place of what was scheduled for the switch then or later.
+void SetDrained(std::vector<Drain>& drains, const std::string& name, bool drained, Window from);
+
+// For a plan that starts at `from`: without those that are over, or whose switch has left.
+std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from);
+
+// The ids of the window's members that are drained in it, in order.
+std::vector<uint32_t> DrainedIn(const std::vector<Drain>& drains, const Members& members,
+                                Window window);
+
+}  // namespace needlepoint::plan

@@ -1,0 +1,81 @@
+#include "plan/members.h"
+
+#include <algorithm>
+
+namespace needlepoint::plan {
+namespace {
+
+std::vector<uint32_t> Serving(const std::vector<Member>& members, Window window) {
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < members.size(); ++id) {
+    if (members[id].Serves(window)) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+bool Member::Serves(Window window) const {
+  return std::ranges::any_of(
+      terms, [window](const Term& term) { return term.first <= window && window <= term.last; });
+}
+
+std::vector<uint32_t> Members::SwitchesIn(Window window) const { return Serving(switches, window); }
+std::vector<uint32_t> Members::StreamsIn(Window window) const { return Serving(streams, window); }
+
+std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name) {
+  for (uint32_t id = topology.switches.size(); id-- > 0;) {
+    if (topology.switches[id].name == name) return id;
+  }
+  return std::nullopt;
+}
+
+std::optional<uint32_t> Members::FindSwitchAt(std::string_view name, std::string_view address,
+                                              std::string_view site) const {
+  for (uint32_t id = switches.size(); id-- > 0;) {
+    const Topology::Switch& entry = topology.switches[id];
+    if (entry.name != name || switches[id].address != address) continue;
+    if (site.empty() || topology.sites[entry.site] == site) return id;
+  }
+  return std::nullopt;
+}
+
+std::vector<uint32_t> Members::SwitchesNamed(std::string_view name, Window from) const {
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < switches.size(); ++id) {
+    if (topology.switches[id].name == name && switches[id].ServesFrom(from)) ids.push_back(id);
+  }
+  return ids;
+}
+
+// A file cannot undo a request. Otherwise it alone says where the switch is.
+std::optional<uint32_t> Members::FindSeat(std::string_view name, std::string_view address,
+                                          std::string_view site, Window from) const {
+  const std::optional<uint32_t> last = FindSwitchAt(name, address, "");
+  if (!last || !switches[*last].ServesFrom(from)) return last;
+  if (switches[*last].IsRemoved() || switches[*last].site_by_request) {
+    return site.empty() || HasBeenIn(topology, name, site) ? last : std::nullopt;
+  }
+  const bool stays = SiteOf(*last) == (site.empty() ? name : site);
+  return stays ? last : std::nullopt;
+}
+
+bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site) {
+  return std::ranges::any_of(topology.switches, [&](const Topology::Switch& entry) {
+    return entry.name == name && topology.sites[entry.site] == site;
+  });
+}
+
+Config ConfigFor(Config config, const Members& members) {
+  const int64_t nodes = std::ssize(members.StreamsIn(kNever));
+  config.budget += config.budget / config.stream_nodes * (nodes - config.stream_nodes);
+  config.stream_nodes = nodes;
+  return config;
+}
+
+Members FirstMembers(const Topology& topology, int64_t stream_nodes) {
+  return {topology, std::vector<Member>(topology.switches.size()),
+          std::vector<Member>(stream_nodes)};
+}
+
+}  // namespace needlepoint::plan

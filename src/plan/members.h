@@ -1,0 +1,70 @@
+// The switches and stream nodes of a cluster, as a plan names them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace needlepoint::plan {
+
+struct Member {
+  struct Term {
+    Window first = 0;
+    Window last = kNever;
+    bool operator==(const Term&) const = default;
+  };
+  std::string address;                 // "host:port"
+  std::vector<Term> terms = {Term{}};  // The windows in which it belongs to the cluster, in order.
+  // For a switch: a request gave it its site, and its own cluster file has never named that.
+  bool site_by_request = false;
+
+  bool Serves(Window window) const;
+  // Whether it serves in that window or a later one.
+  bool ServesFrom(Window window) const { return !terms.empty() && terms.back().last >= window; }
+  bool IsRemoved() const { return terms.empty() || terms.back().last != kNever; }
+  bool operator==(const Member&) const = default;
+};
+
+// A member's id is its index. The lists only grow, and a removed member keeps its place, so an id
+// means the same in every plan. A plan also knows who served in the windows before it.
+struct Members {
+  Topology topology;  // The switches' names and sites.
+  std::vector<Member> switches;
+  std::vector<Member> streams;
+
+  // The ids of those that serve in the window, in order.
+  std::vector<uint32_t> SwitchesIn(Window window) const;
+  std::vector<uint32_t> StreamsIn(Window window) const;
+
+  const std::string& SiteOf(uint32_t id) const {
+    return topology.sites[topology.switches[id].site];
+  }
+
+  // The ids under which a switch serves in that window or later. It has several if it is to move.
+  std::vector<uint32_t> SwitchesNamed(std::string_view name, Window from) const;
+
+  // The id for a switch whose own file gives it that address, and that site or none. It may be one
+  // that has left by window `from`. None if the switch has to ask to join.
+  std::optional<uint32_t> FindSeat(std::string_view name, std::string_view address,
+                                   std::string_view site, Window from) const;
+
+  // The last switch with that name and address, and that site unless it is empty.
+  std::optional<uint32_t> FindSwitchAt(std::string_view name, std::string_view address,
+                                       std::string_view site) const;
+};
+
+// The last of that name: a switch that moves to another address or site gets a new id.
+std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name);
+
+// Whether a switch of that name has had that site, under any id.
+bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site);
+
+// Each stream node keeps its share of the configured budget, so the budget follows the nodes.
+Config ConfigFor(Config config, const Members& members);
+
+// With no addresses.
+Members FirstMembers(const Topology& topology, int64_t stream_nodes);
+
+}  // namespace needlepoint::plan

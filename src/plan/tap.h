@@ -1,0 +1,95 @@
+// A source that one query reads, with the traffic expected of it and the room that it asks for.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "split/source.h"
+
+namespace needlepoint::plan {
+
+// For one window, over the whole network. From training at first, and later from live usage.
+struct Load {
+  double packets = 0;
+  double volume = 0;      // In the tap's measure; for kDistinct, key-element pairs.
+  double cell_share = 1;  // Of the volume, outside pins.
+  double keys = 0;
+  double busiest_share = 1;  // Of the packets, at the switch that sees most.
+  double busiest_keys = 0;
+  double key_sightings = 0;  // Keys, once for each switch that sees them.
+  double heavy_keys = 0;     // Near enough to the threshold to be pinned; or prefixes zoomed into.
+  double rows = 0;           // Keys over the threshold.
+  double row_sightings = 0;  // Those, or the cells of zoomed prefixes, once for each switch.
+  std::optional<double> listed;  // Keys over a switch's cutoff, at all switches, if training shows.
+  double crowding = 1;           // How many times more cells it has turned out to need.
+  std::optional<double> spills;  // That the busiest switch wanted; only known live.
+  bool struggled = false;        // Its results were inexact for several windows.
+  // Pins do not settle it, as its keys change too fast: each key should have a cell to itself.
+  bool restless = false;
+  bool hot = false;  // Its table counts a large share of all packets.
+  // The network is small or was never measured, so there may be room to hold every packet.
+  bool small = true;
+
+  bool IsLive() const { return spills.has_value(); }
+};
+
+// In one switch, for the tap's whole scope.
+struct Room {
+  int64_t cells = 1;
+  int64_t pins = 0;  // Or zoomed prefixes.
+  int64_t cache_slots = 0;
+  int64_t spills = 0;
+  int64_t burst = 0;  // More spills, in each region, as an attack can fall in any.
+  bool operator==(const Room&) const = default;
+};
+
+inline constexpr std::array kRoomParts = {&Room::cells, &Room::pins, &Room::cache_slots,
+                                          &Room::spills, &Room::burst};
+
+// A table of at most so many keys can give each a pin.
+inline constexpr double kFewKeys = 1'024;
+
+enum class Role : uint8_t {
+  kLeader,    // Switches keep quiet below their share of its threshold.
+  kFollower,  // Read only for the keys that the leader leaves in doubt.
+  kWhole,     // Every key is read.
+};
+
+struct Tap {
+  uint64_t id = 0;
+  split::Source source;
+  Role role = Role::kWhole;
+  uint8_t measure = 0;
+  int64_t threshold = 0;      // The lowest value that the query tells its keys apart at, if known.
+  bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
+  double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
+  Load load;
+  bool late = false;   // See PlannedQuery::IsLate.
+  bool first = false;  // Its query is of the first plan.
+
+  Room need;              // Reserved: no later query takes from it.
+  Room kept;              // What it has had while running. Later queries leave it that too.
+  double kept_spare = 0;  // Likewise, its share of the room for a surge; see layout.cc.
+  Room want;              // Given as far as there is room to spare.
+  // What it needed in an earlier release's plan, where mirrors could take all the agent's memory.
+  std::optional<int64_t> inherited_spills;
+
+  bool isolated = false;  // It wants several cells for each key.
+  uint8_t sample_shift = 0;
+  uint32_t thinning = 1;
+  uint32_t parts = 1;  // Regions of equal traffic that its scope is cut into, at least.
+  // Routes that need more than their share: they carry more traffic than training showed, or are
+  // hosts close to a sampled threshold.
+  std::vector<Prefix> crowded;
+};
+
+// Only taps of one class share a table: a region samples and thins no more than any of its readers
+// allows, so one reader that allows none would swamp the others.
+inline int SharingClass(const Tap& tap) {
+  if (tap.source.shape.kind != program::TableKind::kDistinct) return 0;
+  if (tap.role == Role::kFollower) return 1;
+  return tap.role == Role::kLeader && !tap.exact_counts ? 2 : 0;
+}
+
+}  // namespace needlepoint::plan

@@ -1,0 +1,15 @@
+// The switches by which a node judges its own clock and its own links.
+#pragma once
+
+#include <vector>
+
+#include "plan/drains.h"
+
+namespace needlepoint::plan {
+
+// The ids of the window's members, in order. Drained ones may be off or have any time, so they are
+// left out, unless there are no others.
+std::vector<uint32_t> WitnessesIn(const Members& members, const std::vector<Drain>& drains,
+                                  Window window);
+
+}  // namespace needlepoint::plan

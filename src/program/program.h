@@ -1,0 +1,190 @@
+// What a switch runs: tables that count packets in registers. It knows nothing of queries.
+//
+// A packet that matches a table is routed by address to one region of it, and counted there in one
+// place: its key's own counter if the key is pinned, or else the cell that the key hashes to. A
+// cell always has room. Besides its totals it holds one whole key, the incumbent, with what that
+// key has added since it was elected; a majority vote keeps the heaviest key in that seat. What a
+// cell cannot put under its incumbent's name is spilled to the agent, while the meter allows.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "packet/field.h"
+#include "query/query.h"
+
+namespace needlepoint::program {
+
+// Passes if the packet has the field, and the field under `mask` is in one of `ranges` (for an
+// address, in one of `prefixes`). `negated` inverts the outcome, also for a missing field.
+struct Test {
+  struct Range {
+    uint32_t low = 0;
+    uint32_t high = ~0U;
+    auto operator<=>(const Range&) const = default;
+  };
+  Field field = Field::kFrameLen;
+  uint32_t mask = ~0U;
+  std::vector<Range> ranges;
+  std::vector<Prefix> prefixes;
+  bool negated = false;
+  auto operator<=>(const Test&) const = default;
+};
+using Rule = std::vector<Test>;   // All must pass.
+using Match = std::vector<Rule>;  // One must pass.
+
+// A field that is not deep: a number under `mask`, or an address cut to a prefix.
+struct Operand {
+  Field field = Field::kFrameLen;
+  uint32_t mask = ~0U;
+  uint8_t v4_bits = 32;
+  uint8_t v6_bits = 128;
+  // Keys and elements only. `mask` clears at least so many low bits, and readers shift them out.
+  uint8_t shift = 0;
+  auto operator<=>(const Operand&) const = default;
+};
+
+// Operands end to end; see key.h.
+using Key = absl::InlinedVector<uint32_t, 6>;  // Holds an address of either version in place.
+
+struct Measure {
+  query::Fold fold = query::Fold::kCount;
+  Operand operand;     // Unused by kCount.
+  uint8_t bits = 32;   // Up to 62. The counter saturates, and says so.
+  uint16_t floor = 0;  // kSum: each packet adds at least this.
+  auto operator<=>(const Measure&) const = default;
+};
+
+// Counts and sums add up, and can saturate. A minimum or maximum has room for its whole field.
+constexpr bool Adds(const Measure& measure) { return measure.fold <= query::Fold::kSum; }
+
+inline constexpr int kReserveShift = 4;
+inline constexpr int kThinnestReserveDivisor = 3;
+
+struct Region {
+  uint32_t cells = 1;
+  uint32_t pins = 0;         // Counters for pinned keys. A table's regions pool them.
+  uint32_t spill_quota = 0;  // Records a window.
+  // kDistinct: only key-element pairs whose secret hash, new each window, falls in a share of
+  // 2^-sample_shift go on.
+  uint8_t sample_shift = 0;
+  // kDistinct: remembers whole pairs, so that a repeat is dropped. It may forget a pair, which then
+  // counts again; it never drops a new one. With 0 slots every packet counts.
+  uint32_t cache_slots = 0;
+  // Above 1, the packets of keys that are not pinned bypass the cache, all count, and only one in
+  // `thinning`, picked at random, is spilled.
+  uint32_t thinning = 1;
+  // Once its quota is spent, it may spill this many more out of its table's pool and then the
+  // program's.
+  uint32_t pool_draw = 0;
+  // kDistinct: when both are spent, it may spill this many more. If it samples, they are of a
+  // sample that is 2^kReserveShift times thinner, which still proves counts far over a threshold.
+  // A third are kept for one that much thinner than the table's thinnest, which a wider view may
+  // need. If it does not sample, they are pinned keys' pairs that evicted none from the cache, so
+  // none is a repeat.
+  uint32_t spill_reserve = 0;
+  auto operator<=>(const Region&) const = default;
+};
+
+inline constexpr uint32_t kNoRegion = ~0U;
+
+struct Route {
+  Prefix prefix;
+  uint32_t region = kNoRegion;
+  auto operator<=>(const Route&) const = default;
+};
+
+enum class TableKind : uint8_t {
+  kReduce,    // Spills packets of other keys than the incumbent, and the counts of an ousted one.
+  kDistinct,  // Counts, and spills, each key-element pair that seems new.
+  kMirror,    // Counts and spills every packet. No keys; one cell a region.
+};
+
+// Where one of a table's register arrays lies. Arrays whose tables no packet can both match may
+// share a unit.
+struct Seat {
+  uint16_t stage = 0;
+  uint16_t unit = 0;
+};
+
+// A packet that lacks a field of `keys`, `measures` or `elements`, or the route field, is skipped.
+struct Table {
+  TableKind kind = TableKind::kReduce;
+  Match match;
+  std::vector<Operand> keys;
+  std::vector<Measure> measures;  // The first is the count; kDistinct and kMirror have no other.
+  std::vector<Operand> elements;  // kDistinct
+  // kDistinct with one numeric element: packets with one of these values are skipped, as nearly
+  // every key has them. Readers add their number to each upper bound.
+  std::vector<uint32_t> common_elements;
+  std::vector<Field> carried;  // kMirror: what the agent sends of each packet; may be deep.
+
+  // The longest matching route picks the region; with no match the packet is skipped. Without a
+  // route field there is one region.
+  std::optional<Field> route_field;
+  std::vector<Route> routes;
+  std::vector<Region> regions;
+
+  // If set, cells are prefixes of keys[zoom_key] rather than hashes, in a table of one region. A
+  // packet counts at the first of these ascending lengths whose prefix is not zoomed into. The
+  // first level's block and each zoomed prefix's block take their cells from the region's.
+  std::vector<uint8_t> zoom_levels;
+  uint8_t zoom_key = 0;
+
+  uint32_t spill_pool = 0;  // Records a window, first come first served; see Region::pool_draw.
+  uint32_t switch_pool_draw = 0;  // The most that it takes from Program::spill_pool after those.
+  // kDistinct: a cell is a bare counter with no incumbent, as spills name the keys. It is read
+  // under a name of its own; see CellName.
+  bool anonymous = false;
+  // kDistinct, where a key can have only a few elements (see BitmapMask): a pinned key has a bit
+  // for each, in place of the cache. The agent reads those as spills, so none is lost to a meter.
+  bool pin_bitmaps = false;
+  // kDistinct: room for the elements that readers ask it to skip (see Focus::skips), in all regions
+  // together. Each has a counter of the sampled packets that hit it.
+  uint32_t skip_entries = 0;
+
+  std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
+};
+
+// The part of a table that one query reads.
+struct View {
+  // A hash of all that decides what the view counts and in which cells (not of seats or quotas), so
+  // that a switch on another program either answers it correctly or does not know it.
+  uint64_t id = 0;
+  uint64_t tap = 0;  // Owns pins and zooms. Stays the same when the table is laid out anew.
+  uint32_t table = 0;
+  // Several only if the table is a kMirror or its route field is among its keys, whole enough to
+  // tell the region.
+  std::vector<uint32_t> regions;
+  uint32_t pin_quota = 0;  // Keys, or zoomed prefixes.
+  // From training, most important first. They apply when a switch first sees the tap.
+  std::vector<Key> first_pins;
+  std::vector<Prefix> first_zooms;
+  // Of `pin_quota`, those that it gets only as far as the table's other views leave them free, and
+  // only while it keeps asking for them. The rest are reserved.
+  uint32_t pooled_pins = 0;
+};
+
+inline bool HaveSameCells(const View& one, const View& other) {
+  return one.table == other.table && one.regions == other.regions;
+}
+
+inline uint32_t CellsOf(const Table& table, const View& view) {
+  uint32_t cells = 0;
+  for (const uint32_t region : view.regions) cells += table.regions[region].cells;
+  return cells;
+}
+
+struct Program {
+  uint64_t secret = 0;  // Seeds every hash. The same in all of a cluster's programs.
+  std::vector<Table> tables;
+  std::vector<View> views;
+  // Records a window, for tables whose own pools are spent. A table gets one only while it has had
+  // fewer than are left, so that a few flooded tables cannot take them all.
+  uint32_t spill_pool = 0;
+};
+
+}  // namespace needlepoint::program

@@ -1,0 +1,58 @@
+// What tables need besides registers. The placer and the checker both count with this.
+#pragma once
+
+#include <vector>
+
+#include "program/limits.h"
+
+namespace needlepoint::program {
+
+// One match-action table of a stage.
+struct Lookup {
+  int64_t ternary_entries = 0;
+  int64_t exact_entries = 0;
+  bool is_meter = false;  // Comes after all the table's arrays; the others come no later than any.
+};
+
+void Add(const Lookup& lookup, StageUsage& stage);
+
+struct TableNeeds {
+  std::vector<Array> arrays;
+  // The region's, then any for skips, zooms and pins, then any meter that takes no unit.
+  std::vector<Lookup> lookups;
+  int64_t first_stage = 0;  // After the field lookups that it reads.
+  int64_t fixed_entries = 0;
+};
+
+struct ProgramNeeds {
+  // The shared lookups, one for each field that is tested or routed on, from stage 0 on.
+  std::vector<StageUsage> field_stages;
+  std::vector<TableNeeds> tables;
+  int64_t test_and_class_bits = 0;  // What the field lookups write.
+};
+
+// Needs a well-formed program.
+ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits);
+
+// kInvalidArgument unless the program means something. Does not look at seats.
+absl::Status CheckForm(const Program& program);
+
+// The table is a mirror that carries a deep field.
+bool KeepsPayloads(const Table& table);
+inline constexpr int64_t kTypicalPayloadBytes = 256;
+
+int64_t BitsOf(const std::vector<Operand>& operands);
+
+// The width of the elector's vote counter, or 0 if the table has no keys to elect.
+int64_t VoteBits(const Table& table, const SwitchLimits& limits);
+
+// The measure that weighs votes: the last sum, or else the count.
+uint32_t VotingMeasure(const Table& table);
+
+// For all its totals.
+Nanos ReadTime(const Table& table, const SwitchLimits& limits);
+
+// How much of something that is limited by the second fits in one window.
+int64_t PerWindow(int64_t per_second, Nanos window_length);
+
+}  // namespace needlepoint::program

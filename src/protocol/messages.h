@@ -1,0 +1,272 @@
+// What nodes say to each other. Any message may be lost, delayed, reordered or repeated.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <limits>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "fetch/query_run.h"
+#include "program/readout.h"
+
+namespace needlepoint::protocol {
+
+// The protocol's version follows the types inside Message by itself. Raise this when only their
+// meaning changes.
+inline constexpr int kProtocolRevision = 3;
+
+enum class Role : uint8_t { kSwitch, kStream, kPlanner, kConductor };
+
+struct NodeId {
+  Role role = Role::kSwitch;
+  uint32_t index = 0;
+  auto operator<=>(const NodeId&) const = default;
+};
+
+// "switch", "stream", "planner" or "conductor".
+constexpr std::string_view RoleName(Role role) {
+  constexpr std::array<std::string_view, 4> kNames = {"switch", "stream", "planner", "conductor"};
+  return static_cast<size_t>(role) < kNames.size() ? kNames[static_cast<size_t>(role)] : "unknown";
+}
+
+// Stream node to switch. One that comes before `window` is sealed waits for that, until it expires.
+struct Pull {
+  uint64_t id = 0;
+  Window window = 0;  // The latest that is asked about.
+  Nanos sent = 0;
+  Nanos expires = 0;  // The grant lapses then, so no answer may leave later.
+  std::vector<program::Ask> asks;
+  // Of all the sections. Most asks get silence, so this may be far less than their limits add up
+  // to.
+  int64_t max_tuples = std::numeric_limits<int64_t>::max();
+  // If the switch's clock is before this or past `expires` on arrival, it reports only its clock.
+  Nanos earliest = std::numeric_limits<Nanos>::min();
+};
+
+// One tuple, besides its sections.
+struct Report {
+  uint64_t id = 0;
+  Window window = 0;
+  Nanos clock = 0;           // The switch's, on sending.
+  Nanos counting_since = 0;  // Without a gap.
+  Window plan_from = 0;      // Of the plan that `window` ran under.
+  std::vector<program::Section> sections;
+  // Asks that were answered as if they had this lower limit, which was all that the grant had left.
+  std::vector<std::pair<uint32_t, uint32_t>> lowered_limits;
+  uint32_t asks_left = 0;   // The last ones, from the first whose section did not fit.
+  bool only_clock = false;  // The pull came too early or too late, and gets no other answer.
+  Window holds_from = std::numeric_limits<Window>::min();  // It has no earlier window, for good.
+};
+
+// Stream node to switch, after a window's runs or an audit.
+struct Committed {
+  Window focus_from = 0;
+  std::vector<program::Focus> focus;
+  Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
+};
+
+// Between stream nodes; each counts as one tuple. A node whose clock is suspect does not answer.
+// Planners ask each other the time with them too.
+struct Ping {
+  Nanos sent = 0;
+  std::vector<uint32_t> unheard;  // Some of the switches that do not answer the sender.
+};
+struct Pong {
+  Nanos sent = 0;                 // The ping's.
+  Nanos clock = 0;                // The answering node's.
+  bool reaches_switches = false;  // Most of them, and any that a peer does.
+  bool able = false;              // And the store too.
+  std::vector<uint32_t> heard;    // Those of the ping's switches that answer this node.
+};
+
+// How a run stands in the contest for tuples.
+struct Priority {
+  int64_t reserved = 0;
+  // Above 0: beyond its reservation it gets only what runs without one leave, and its price counts
+  // so many times.
+  int64_t handicap = 0;
+  bool all_or_nothing = false;  // It gets no tuples unless it can finish.
+  bool fallback = false;        // It has the thresholds of the query's fallback.
+};
+
+// A result's owner asks a node to run a part of it. The node answers at once, and when it is done.
+struct Assign {
+  uint64_t id = 0;
+  std::string query;
+  Window window = 0;
+  int64_t plans = 0;  // The store's revision of the plans up to `window`.
+  program::Slices slices = program::kAllSlices;
+  int64_t last_place = 0;  // See RunSetup.
+  Priority priority;
+  // In tuples.
+  int64_t expected = 0;
+  int64_t price = 0;        // Of the whole result. The cheapest goes first.
+  int64_t max_load = 0;     // The node declines if the part would take its load over this.
+  bool steady = false;      // The query's last result was not throttled.
+  bool names = false;       // Short of an exact result, its tuples are likely to buy rows.
+  bool may_divide = false;  // It hands the part back if that proves to be worth dividing.
+  bool may_move = false;    // Or if it finds that it has no room.
+  int64_t max_tuples = 0;   // Like a Collect's.
+  Nanos expires = 0;
+  bool follows_failure = false;  // Of a node that had the result or one of its parts.
+};
+
+// Asks how a part stands, and grants its findings. A part that is not asked for is dropped.
+struct Collect {
+  uint64_t id = 0;
+  int64_t max_tuples = 0;
+  Nanos expires = 0;     // As a Pull's.
+  bool stop = false;     // The result cannot be exact, so the part is to end with what it has.
+  bool abridge = false;  // No larger grant will follow.
+};
+
+// The tuples that a window's parts take at one node.
+struct Load {
+  int64_t light = 0;  // Of light results. Those go first, so no others are in their way.
+  int64_t all = 0;
+  int64_t For(bool is_light) const { return is_light ? light : all; }
+  void Add(int64_t tuples, bool is_light) {
+    all += tuples;
+    light += is_light ? tuples : 0;
+  }
+};
+
+struct PartReport {
+  enum class State : uint8_t {
+    kRunning,
+    kReady,     // Its findings need a grant of `size` tuples.
+    kDone,      // They are here. They are sent only once.
+    kReturned,  // The node declined the part, gave it up, or does not know it.
+  };
+  uint64_t id = 0;
+  State state = State::kReturned;
+  std::optional<Load> load;  // None if the node can run no part.
+  int64_t spent = 0;
+  int64_t unmet = 0;      // What an exact result would still take.
+  bool divisible = true;  // Whether parts of it would each take less.
+  int64_t size = 0;
+  std::optional<fetch::Findings> findings;
+  std::vector<uint32_t> unheard;  // Switches that it asked in vain.
+
+  int64_t Tuples() const { return findings ? findings->Tuples() : 1; }
+};
+
+using PeerMessage = std::variant<Ping, Pong, Assign, Collect, PartReport>;
+
+// Stream node to every planner, after its commits for a window.
+struct UsageReport {
+  struct Entry {
+    std::string query;
+    int64_t version = 0;
+    fetch::Usage usage;
+    Nanos delay = 0;  // From the window's close to the commit.
+  };
+  Window window = 0;
+  std::vector<Entry> entries;
+  int64_t tuples = 0;  // All that the node took in since its last report.
+  int64_t tuple_bytes = 0;
+  std::map<int64_t, int64_t> tuples_by_tenth;  // The same, by tenth of a second of trace time.
+  int64_t peak_tuples_per_second = 0;          // Over any one-second span.
+  int64_t request_items = 0;                   // In its messages to switches.
+  int64_t request_bytes = 0;
+};
+
+// An unpaced replay has a conductor in place of a clock. It lets switches run a window only once
+// the stream nodes' time has come to the window's start.
+// Repeated until it is answered; a node that is already done answers again.
+struct Proceed {
+  Window window = 0;
+  // The store's revision of the latest plan that can matter to it, which spares nodes a reading of
+  // the store. 0 if it is not known.
+  int64_t plans = 0;
+};
+struct Done {
+  Window window = 0;
+  int64_t packets = 0;  // From a switch: all that it has processed.
+  int64_t plans = 0;    // From a planner: as in Proceed, as far as it knows.
+};
+
+// Switch to a planner or a stream node, once in this period. It is answered at once, and again
+// when the plans change.
+inline constexpr Nanos kWatchPeriod = kSecond;
+struct WatchPlans {
+  int64_t revision = 0;  // Of the list that the switch has.
+};
+struct Origin {
+  Window first_window = 0;
+  Nanos wall = 0;        // When that window begins.
+  std::string epoch;     // Changes when the store is restored.
+  std::string settings;  // Those that every node's cluster file must have.
+  bool operator==(const Origin&) const = default;
+};
+struct PlanList {
+  bool fresh = false;            // The sender reaches the store.
+  std::optional<Origin> origin;  // None until the cluster has started.
+  int64_t revision = 0;          // The store's, of the plan that was published last.
+  Window oldest = 0;             // Where the oldest plan that the store keeps starts.
+  // The first window and the body's name of each. Empty if the switch has this revision.
+  std::vector<std::pair<Window, std::string>> plans;
+};
+
+struct FetchPlan {
+  std::string body;
+  uint64_t base = 0;  // A hash of the program that the switch loaded last; 0 if there is none.
+};
+struct PlanProgram {
+  std::string body;
+  uint64_t base = 0;  // What `packed` is a patch for; 0 if it is whole.
+  uint64_t size = 0;  // When unpacked.
+  std::string packed;
+};
+
+// To a planner, from a node whose entry in its own cluster file is not in the plans. Repeated.
+struct Enroll {
+  Role role = Role::kSwitch;
+  std::string id;  // A switch's name, or a stream node's number.
+  std::string address;
+  std::string site;  // Empty if the file gives none.
+  // Its old self, if it has seen that gone: a switch's former name, or a stream node's address.
+  std::string replaces;
+  bool returns = false;  // It was a member until a restore undid that.
+};
+
+// In an unpaced replay, stream nodes keep virtual time, in steps that they all take together. Their
+// messages to each other go through the conductor, and arrive with the next step.
+struct Letter {
+  uint32_t node = 0;  // The sender in a Step, and the receiver in a Stepped.
+  PeerMessage message;
+};
+struct Step {
+  Nanos until = 0;  // Repeated until it is taken.
+  std::vector<Letter> mail;
+};
+struct Stepped {
+  Nanos until = 0;
+  std::string waits_for;  // Empty if the step is taken.
+  int64_t events = 0;     // That the node has run so far.
+  Nanos quiet_until = 0;  // It has nothing to do with its peers before then.
+  std::vector<Letter> mail;
+};
+
+// Answered by a node's process, not by its role, and so also before the role has started.
+struct Probe {};
+struct Vitals {
+  enum class Stage : uint8_t { kLoading, kReady, kRunning };
+  Stage stage = Stage::kLoading;
+  uint64_t incarnation = 0;  // The counts below start again when it changes.
+  int64_t pid = 0;
+  Nanos cpu = 0;
+  int64_t peak_memory_bytes = 0;
+  int64_t packets = 0;
+  std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
+  bool reaches_store = false;         // A planner's latest check found a member with a quorum.
+};
+
+using Message =
+    std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
+                 Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll>;
+
+}  // namespace needlepoint::protocol

@@ -1,0 +1,1 @@
+needlepoint_module(replay USES node)

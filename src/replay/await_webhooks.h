@@ -1,0 +1,11 @@
+// Keeps a replay's cluster up until its alerts have reached the webhooks.
+#pragma once
+
+#include "node/participant.h"
+
+namespace needlepoint::replay {
+
+// Call it once the last result is committed. Fails if a receiver takes no event for a long time.
+absl::Status AwaitWebhooks(node::Participant& self);
+
+}  // namespace needlepoint::replay

@@ -1,0 +1,1 @@
+needlepoint_module(runtime WALL_CLOCK USES plan protocol net)

@@ -1,0 +1,348 @@
+#include "runtime/transport.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/wire_layout.h"
+#include "net/local_peer.h"
+
+namespace needlepoint::runtime {
+namespace {
+
+using protocol::NodeId;
+
+constexpr Nanos kSweepPeriod = 100 * kMillisecond;
+constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
+constexpr Nanos kHelloTimeout = net::Socket::kSilenceLimit;
+// Sweeps come later while the loop is busy, so a thousand handshakes do not hold up all else.
+constexpr size_t kMaxDialsPerSweep = 128;
+constexpr Nanos kStallLimit = kSecond;
+constexpr Nanos kComplaintGap = 10 * kSecond;
+constexpr size_t kMaxHelloBytes = 1'024;
+
+uint32_t ProtocolVersion() {
+  static const uint32_t kVersion = wire::LayoutOf<protocol::Message>(protocol::kProtocolRevision);
+  return kVersion;
+}
+
+// The dialer's first frame. Its layout never changes, so that any two releases can tell why they
+// cannot talk.
+struct Hello {
+  uint32_t version = ProtocolVersion();
+  std::string cluster_id;
+  NodeId from;
+  NodeId to;
+};
+
+std::string Frame(const std::string& payload) {
+  std::string frame;
+  net::AppendFrame(frame, payload);
+  return frame;
+}
+
+// A switch whose id was lost in a restore learns that only from the plans.
+bool SeeksSeat(const protocol::Message& message) {
+  return std::holds_alternative<protocol::Enroll>(message) ||
+         std::holds_alternative<protocol::WatchPlans>(message) ||
+         std::holds_alternative<protocol::FetchPlan>(message);
+}
+
+// Until it has its id, a switch calls as an observer.
+bool MayBeSwitch(NodeId node) {
+  return node.role == protocol::Role::kSwitch ||
+         (node.role == protocol::Role::kConductor && node.index != 0);
+}
+
+bool SwitchesSend(const protocol::Message& message) {
+  const auto* enroll = std::get_if<protocol::Enroll>(&message);
+  if (enroll != nullptr) return enroll->role == protocol::Role::kSwitch;
+  return SeeksSeat(message) || std::holds_alternative<protocol::Report>(message) ||
+         std::holds_alternative<protocol::Done>(message) ||
+         std::holds_alternative<protocol::Vitals>(message);
+}
+
+absl::Status ExceedsCertificate() { return BadInput("its certificate is only a switch's"); }
+
+}  // namespace
+
+NodeId NewObserver() { return {protocol::Role::kConductor, std::random_device()() | 1U}; }
+
+Transport::Transport(EventLoop& loop, Options options, Receiver receiver)
+    : loop_(loop), options_(std::move(options)), receiver_(std::move(receiver)) {
+  loop_.SetSender([this](NodeId to, protocol::Message message) { Send(to, std::move(message)); });
+}
+
+Transport::~Transport() {
+  loop_.SetSender(nullptr);
+  for (auto& [id, peer] : peers_) {
+    if (peer.dialed) peer.dialed->Close();
+    if (peer.accepted) peer.accepted->Close();
+  }
+}
+
+void Transport::Identify(NodeId self) {
+  const bool mistaken = std::exchange(options_.self, self) != self;
+  options_.alias.reset();
+  for (auto& [id, peer] : peers_) {
+    if (peer.dialed) std::exchange(peer.dialed, nullptr)->Close();
+    if (peer.accepted && mistaken) std::exchange(peer.accepted, nullptr)->Close();
+    Watch(id);
+  }
+}
+
+void Transport::SetAddress(NodeId node, const net::Address& address) {
+  if (std::exchange(options_.addresses[node], address) == address || !peers_.contains(node)) return;
+  if (Peer& peer = Watch(node); peer.dialed) std::exchange(peer.dialed, nullptr)->Close();
+}
+
+absl::Status Transport::Listen() {
+  NP_ASSIGN_OR_RETURN(
+      listener_, net::Listener::Open(
+                     loop_.io(), options_.addresses.at(options_.self), options_.tls,
+                     [this](std::shared_ptr<net::Socket> socket) { Accepted(std::move(socket)); }));
+  return absl::OkStatus();
+}
+
+Transport::Peer& Transport::Watch(NodeId id) {
+  Peer& peer = peers_[id];
+  if (std::exchange(peer.watched, true)) return peer;
+  if (watched_.empty()) loop_.AfterWall(kSweepPeriod, [this] { Sweep(); });
+  watched_.push_back(id);
+  return peer;
+}
+
+void Transport::Connect(NodeId to) {
+  if (to == options_.self || !options_.addresses.contains(to)) return;
+  Peer& peer = Watch(to);
+  peer.wanted = true;
+  peer.next_dial = 0;
+  DialIfDue(to, peer);
+}
+
+void Transport::Release(NodeId node) {
+  if (peers_.contains(node)) Watch(node).wanted = false;
+}
+
+// A peer with anything queued is watched.
+size_t Transport::QueuedBytes() const {
+  size_t bytes = 0;
+  for (const NodeId id : watched_) {
+    const Peer& peer = peers_.at(id);
+    bytes += peer.waiting.size() + (peer.dialed ? peer.dialed->queued_bytes() : 0) +
+             (peer.accepted ? peer.accepted->queued_bytes() : 0);
+  }
+  return bytes;
+}
+
+void Transport::Send(NodeId to, protocol::Message message) {
+  const std::string payload = wire::Encode(message);
+  if (payload.size() > net::kMaxMessageBytes) {
+    return spdlog::error("dropped a message of {} bytes: the limit is {}", payload.size(),
+                         net::kMaxMessageBytes);
+  }
+  if (to == options_.self) {
+    return loop_.AfterWall(0, [this, message = std::move(message), bytes = payload.size()] {
+      receiver_(options_.self, message, bytes);
+    });
+  }
+  if (queued_at_most_ + payload.size() > kMaxTotalQueuedBytes) queued_at_most_ = QueuedBytes();
+  if (queued_at_most_ + payload.size() > kMaxTotalQueuedBytes) {
+    return Complain("dropped a message: the queues to other nodes are full");
+  }
+  queued_at_most_ += payload.size();
+  Peer& peer = Watch(to);
+  if (net::Connection* connection = peer.Current()) return connection->Write(Frame(payload));
+  peer.wanted = options_.addresses.contains(to);
+  DialIfDue(to, peer);
+  if (peer.wanted && peer.waiting.size() < net::kMaxQueuedBytes)
+    net::AppendFrame(peer.waiting, payload);
+}
+
+void Transport::DialIfDue(NodeId to, Peer& peer) {
+  if (!peer.wanted || peer.dialing || peer.Current() != nullptr) return;
+  const Nanos now = net::SteadyNow();
+  // An observer has nothing else to do, and would take a node that it had not dialed for down.
+  const bool paced = options_.self.role != protocol::Role::kConductor;
+  if (now < peer.next_dial || (paced && dials_since_sweep_ >= kMaxDialsPerSweep)) return;
+  ++dials_since_sweep_;
+  peer.dialing = true;
+  peer.last_dial = now;
+  peer.next_dial = now + peer.backoff.Next(now, loop_.Random());
+  net::Dial(loop_.io(), options_.addresses.at(to), options_.tls, kDialTimeout,
+            [this, to](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+              Dialed(to, std::move(socket));
+            });
+}
+
+void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+  Peer& peer = Watch(to);
+  peer.dialing = false;
+  const std::string waiting = std::exchange(peer.waiting, {});
+  if (!socket.ok()) return spdlog::debug("{}", std::string(socket.status().message()));
+  // Anyone may take the port of a node that is down. But root may look at any user's cluster.
+  const bool inspects = geteuid() == 0 && options_.self.role == protocol::Role::kConductor;
+  if (!inspects && net::IsToAnotherUser(**socket, geteuid())) return;
+  if ((*socket)->HasSwitchCertificate() && !MayBeSwitch(to)) {
+    return Complain("dropped a connection: " + std::string(ExceedsCertificate().message()));
+  }
+  peer.dialed = std::make_shared<net::Connection>(
+      *std::move(socket),
+      net::Connection::Handlers{
+          [this, to](net::Connection& via, std::string_view payload) { Deliver(to, via, payload); },
+          [this, to](net::Connection& lost) { Forget(to, lost); }},
+      net::kMaxMessageBytes);
+  peer.prefer_accepted = false;
+  peer.dialed->Start();
+  const Hello hello{
+      .cluster_id = options_.cluster_id, .from = options_.alias.value_or(options_.self), .to = to};
+  peer.dialed->Write(Frame(wire::Encode(hello)) + waiting);
+}
+
+void Transport::Accepted(std::shared_ptr<net::Socket> socket) {
+  if (net::IsFromAnotherUser(*socket)) return;
+  if (!HasRoom(unnamed_))
+    return Complain("dropped a connection: too many have not said who they are");
+  const auto from = std::make_shared<std::optional<NodeId>>();
+  const auto kind = std::make_shared<std::shared_ptr<bool>>(unnamed_);
+  const auto unlisted = std::make_shared<std::optional<NodeId>>();
+  const auto on_frame = [this, from, kind, unlisted](net::Connection& via,
+                                                     std::string_view payload) {
+    if (*unlisted && options_.addresses.contains(**unlisted)) {
+      Forget(**from, via);
+      *kind = nullptr;
+      *from = std::exchange(*unlisted, std::nullopt);
+      Adopt(**from, via);
+    }
+    if (*from) return Deliver(**from, via, payload, /*listed=*/!*unlisted);
+    const absl::StatusOr<NodeId> sender = ReadHello(payload);
+    if (!sender.ok()) return Refuse(via, sender.status());
+    if (via.has_switch_certificate() && !MayBeSwitch(*sender))
+      return Refuse(via, ExceedsCertificate());
+    const bool observes = sender->role == protocol::Role::kConductor;
+    const bool listed = !observes && options_.addresses.contains(*sender);
+    if (!listed && !HasRoom(observers_))
+      return Refuse(via, OverLimit("there are too many observers"));
+    *kind = listed ? nullptr : observers_;
+    // Roles index their tables by the sender, so a node passes for an observer until it is listed.
+    if (!listed && !observes) *unlisted = *sender;
+    *from = *unlisted ? NewObserver() : *sender;
+    Adopt(**from, via);
+  };
+  const auto on_lost = [this, from](net::Connection& lost) {
+    if (*from) Forget(**from, lost);
+  };
+  const auto connection = std::make_shared<net::Connection>(
+      std::move(socket), net::Connection::Handlers{on_frame, on_lost}, kMaxHelloBytes);
+  connection->Start();
+  loop_.AfterWall(kHelloTimeout, [from, weak = std::weak_ptr(connection)] {
+    if (const auto silent = weak.lock(); silent && !*from) silent->Close();
+  });
+}
+
+void Transport::Adopt(NodeId from, net::Connection& connection) {
+  connection.set_max_frame_bytes(net::kMaxMessageBytes);
+  Peer& peer = Watch(from);
+  if (peer.accepted) peer.accepted->Close();  // Its dialer has given it up.
+  peer.accepted = connection.shared_from_this();
+  peer.prefer_accepted = true;
+  connection.Write(std::exchange(peer.waiting, {}));
+}
+
+absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
+  NP_ASSIGN_OR_RETURN(const Hello hello, wire::Decode<Hello>(payload));
+  if (hello.version != ProtocolVersion()) {
+    return BadInput("it speaks protocol version {}, and this node {}", hello.version,
+                    ProtocolVersion());
+  }
+  if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
+  if (options_.alias && hello.from.role != protocol::Role::kConductor) dialed_as_.insert(hello.to);
+  // An observer may number the nodes as its own cluster file does.
+  const bool may_join =
+      hello.from.role != protocol::Role::kPlanner && hello.to.role == protocol::Role::kPlanner;
+  const bool agrees =
+      hello.from.role == protocol::Role::kConductor
+          ? hello.to.role == options_.self.role
+          : hello.to == options_.self && (may_join || options_.addresses.contains(hello.from));
+  if (!agrees) return BadInput("it has another list of the cluster's nodes");
+  return hello.from;
+}
+
+void Transport::Deliver(NodeId from, net::Connection& connection, std::string_view payload,
+                        bool listed) {
+  absl::StatusOr<protocol::Message> message = wire::Decode<protocol::Message>(payload);
+  if (message.ok() && connection.has_switch_certificate() && !SwitchesSend(*message))
+    message = ExceedsCertificate();
+  if (message.ok()) {
+    peers_[from].backoff.Reset();
+    if (listed || SeeksSeat(*message)) receiver_(from, *std::move(message), payload.size());
+    return;
+  }
+  Refuse(connection, message.status());
+  Forget(from, connection);
+}
+
+void Transport::Forget(NodeId id, const net::Connection& connection) {
+  Peer& peer = Watch(id);
+  if (peer.dialed.get() == &connection) peer.dialed.reset();
+  if (peer.accepted.get() == &connection) peer.accepted.reset();
+}
+
+bool Transport::HasRoom(const std::shared_ptr<bool>& kind) const {
+  return std::cmp_less_equal(kind.use_count(), options_.addresses.size() + kSpareConnections);
+}
+
+void Transport::Refuse(net::Connection& connection, const absl::Status& why) {
+  connection.Close();
+  Complain("dropped a connection: " + std::string(why.message()));
+}
+
+void Transport::Complain(std::string_view text) {
+  if (net::SteadyNow() - last_complaint_ < kComplaintGap) return;
+  last_complaint_ = net::SteadyNow();
+  spdlog::warn("{}", text);
+}
+
+void Transport::DropStalled(NodeId id, Peer& peer) {
+  const Nanos now = net::SteadyNow();
+  if (peer.dialing && now - peer.last_dial > kStallLimit) std::string().swap(peer.waiting);
+  for (const auto& connection : {peer.dialed, peer.accepted}) {
+    if (!connection || connection->queued_bytes() == 0) continue;
+    if (now - connection->last_progress() <= kStallLimit) continue;
+    Refuse(*connection, OverLimit("its peer has stopped reading, and the queues are filling"));
+    Forget(id, *connection);
+  }
+}
+
+// Visits only the peers with something afoot: a node may have a thousand, most of them idle.
+void Transport::Sweep() {
+  queued_at_most_ = QueuedBytes();
+  const bool crowded = queued_at_most_ > kMaxTotalQueuedBytes / 2;
+  dials_since_sweep_ = 0;
+  const Nanos now = net::SteadyNow();
+  std::multimap<Nanos, NodeId> to_dial;
+  for (const NodeId id : std::exchange(watched_, {})) {
+    Peer& peer = peers_.at(id);
+    if (crowded) DropStalled(id, peer);
+    bool in_flight = false;
+    for (const auto& connection : {peer.dialed, peer.accepted}) {
+      if (!connection) continue;
+      connection->CheckPath(now);
+      in_flight |= connection->NeedsCheck();
+    }
+    peer.watched = false;
+    const bool connected = peer.Current() != nullptr;
+    if (peer.wanted && !connected) to_dial.emplace(peer.last_dial, id);
+    if (in_flight || (peer.wanted && !connected)) {
+      Watch(id);
+    } else if (!connected) {
+      peers_.erase(id);  // Observers come and go under ever new numbers.
+    }
+  }
+  // Those that have waited longest dial first, so that dead peers cannot take every turn.
+  for (const auto& [last_dial, id] : to_dial) DialIfDue(id, peers_.at(id));
+}
+
+}  // namespace needlepoint::runtime

@@ -1,0 +1,127 @@
+// Messages between nodes, over TCP. A connection is made when it is first needed, serves both
+// ways, and is made again for as long as the node that dialed it lives.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "net/backoff.h"
+#include "net/connection.h"
+#include "protocol/messages.h"
+#include "runtime/event_loop.h"
+
+namespace needlepoint::runtime {
+
+inline constexpr size_t kMaxTotalQueuedBytes = 128 << 20;  // For all peers together.
+inline constexpr size_t kSpareConnections = 256;
+
+// Under a number of its own, beside conductor 0 and any other observer.
+protocol::NodeId NewObserver();
+
+// Once half of the total is queued, peers that have stopped reading lose their connections, so
+// that they do not crowd out the others. Beyond the total, messages are dropped.
+//
+// Each listed node has one accepted connection. Observers, and callers that have not said who they
+// are, each get as many again and kSpareConnections. A node that is not listed may only ask
+// a planner for the plans, or to join. A peer with the switches' certificate may only be a switch,
+// and say what switches say.
+//
+// It must outlive the running of its loop.
+class Transport {
+ public:
+  struct Options {
+    std::string cluster_id;
+    protocol::NodeId self;
+    // A node that is not listed cannot be dialed, only answered.
+    std::map<protocol::NodeId, net::Address> addresses;
+    net::Tls tls;
+    // For a node that is not yet sure of its id: it dials under this one until Identify.
+    std::optional<protocol::NodeId> alias;
+  };
+  using Receiver =
+      std::function<void(protocol::NodeId from, protocol::Message message, size_t bytes)>;
+
+  // Becomes the loop's sender.
+  Transport(EventLoop& loop, Options options, Receiver receiver);
+  ~Transport();
+  Transport(const Transport&) = delete;
+  Transport& operator=(const Transport&) = delete;
+
+  // Settles who this node is. Connections made under another id are made again.
+  void Identify(protocol::NodeId self);
+
+  // Lists a node, or moves it.
+  void SetAddress(protocol::NodeId node, const net::Address& address);
+
+  // On this node's own address.
+  absl::Status Listen();
+
+  // Ahead of the first message, so that it is not late. Dials now, whatever failed before.
+  void Connect(protocol::NodeId to);
+
+  // Stops dialing the node, until the next Connect or Send.
+  void Release(protocol::NodeId node);
+
+  void Send(protocol::NodeId to, protocol::Message message);
+
+  size_t QueuedBytes() const;
+
+  // Whether a member has called this node under that id while it had an alias.
+  bool WasDialedAs(protocol::NodeId node) const { return dialed_as_.contains(node); }
+
+ private:
+  static constexpr Nanos kMaxDialDelay = 640 * kMillisecond;
+
+  struct Peer {
+    // Both may exist, if each side dialed at once. Messages leave by the newer.
+    std::shared_ptr<net::Connection> dialed;
+    std::shared_ptr<net::Connection> accepted;
+    bool prefer_accepted = false;
+
+    bool wanted = false;  // This side keeps the connection up.
+    bool dialing = false;
+    bool watched = false;  // It is due a sweep.
+    Nanos last_dial = 0;
+    Nanos next_dial = 0;
+    net::Backoff backoff{kMaxDialDelay};  // Only a message shows that a dial was of any use.
+    std::string waiting;                  // Frames for the dial in progress, or the next.
+
+    net::Connection* Current() const {
+      return (accepted && (prefer_accepted || !dialed) ? accepted : dialed).get();
+    }
+  };
+
+  // The peer, which the next sweep will look at.
+  Peer& Watch(protocol::NodeId id);
+  void DialIfDue(protocol::NodeId to, Peer& peer);
+  void Dialed(protocol::NodeId to, absl::StatusOr<std::shared_ptr<net::Socket>> socket);
+  void Accepted(std::shared_ptr<net::Socket> socket);
+  absl::StatusOr<protocol::NodeId> ReadHello(std::string_view payload);
+  void Adopt(protocol::NodeId from, net::Connection& connection);
+  void Deliver(protocol::NodeId from, net::Connection& connection, std::string_view payload,
+               bool listed = true);
+  void Forget(protocol::NodeId id, const net::Connection& connection);
+  bool HasRoom(const std::shared_ptr<bool>& kind) const;
+  void Complain(std::string_view text);
+  void Refuse(net::Connection& connection, const absl::Status& why);
+  void DropStalled(protocol::NodeId id, Peer& peer);
+  void Sweep();
+
+  EventLoop& loop_;
+  Options options_;
+  const Receiver receiver_;
+  std::shared_ptr<net::Listener> listener_;
+  std::map<protocol::NodeId, Peer> peers_;
+  std::vector<protocol::NodeId> watched_;
+  std::set<protocol::NodeId> dialed_as_;
+  size_t dials_since_sweep_ = 0;
+  size_t queued_at_most_ = 0;  // At the last count, and all that was sent since.
+  // Each such connection holds a copy.
+  const std::shared_ptr<bool> unnamed_ = std::make_shared<bool>();
+  const std::shared_ptr<bool> observers_ = std::make_shared<bool>();
+  Nanos last_complaint_ = 0;
+};
+
+}  // namespace needlepoint::runtime

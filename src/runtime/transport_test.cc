@@ -1,0 +1,343 @@
+#include "runtime/transport.h"
+
+#include <gtest/gtest.h>
+#include <openssl/x509v3.h>
+
+#include "net/credentials.h"
+#include "net/port_reservations.h"
+#include "net/test_users.h"
+
+namespace needlepoint::runtime {
+namespace {
+
+using protocol::NodeId;
+using protocol::Role;
+
+constexpr NodeId kSwitch{Role::kSwitch, 0};
+constexpr NodeId kStream{Role::kStream, 0};
+constexpr NodeId kConductor{Role::kConductor, 0};
+constexpr Nanos kSlice = kMillisecond;
+constexpr int kMaxSlices = 20'000;
+
+// Stands for a process: it has a loop of its own, which runs only when told to.
+struct Endpoint {
+  explicit Endpoint(Transport::Options options)
+      : transport(loop, std::move(options), [this](NodeId from, protocol::Message message, size_t) {
+          last_sender = from;
+          received.push_back(std::move(message));
+        }) {}
+
+  void RunSlice() {
+    std::optional<net::AsAnotherUser> user;
+    if (of_another_user) user.emplace();  // A socket belongs to whoever accepts it.
+    loop.Sleep(kSlice).IgnoreError();
+  }
+
+  bool of_another_user = false;
+  NodeId last_sender;
+  EventLoop loop;
+  Transport transport;
+  std::vector<protocol::Message> received;
+};
+
+class TransportTest : public testing::Test {
+ protected:
+  std::unique_ptr<Endpoint> Start(NodeId self, net::Tls tls = nullptr,
+                                  std::string cluster = "ours") {
+    auto made = std::make_unique<Endpoint>(
+        Transport::Options{std::move(cluster), self, addresses_, std::move(tls)});
+    if (addresses_.contains(self)) {
+      EXPECT_TRUE(made->transport.Listen().ok());
+    }
+    return made;
+  }
+
+  static bool RunUntil(Endpoint& a, Endpoint& b, const std::function<bool()>& condition) {
+    for (int slice = 0; slice < kMaxSlices && !condition(); ++slice) {
+      a.RunSlice();
+      b.RunSlice();
+    }
+    return condition();
+  }
+
+  // Sends again and again, as roles do.
+  static bool Reaches(Endpoint& from, Endpoint& to, NodeId id, int tries = kMaxSlices,
+                      const protocol::Message& message = protocol::Proceed{}) {
+    RunUntil(from, to, [&] {
+      from.loop.Send(id, message);
+      return !to.received.empty() || --tries <= 0;
+    });
+    return !std::exchange(to.received, {}).empty();
+  }
+
+  net::Tls Credentials(const std::string& name, net::TlsUse use = net::TlsUse::kNodes) {
+    EXPECT_TRUE(net::IssueCredentials(folder_.path() / name, {}).ok());
+    return *net::LoadTls(folder_.path() / name, use);
+  }
+
+  net::Tls SwitchCredentials(const std::string& name) {
+    Credentials(name);
+    return *net::LoadTls(folder_.path() / name / net::kSwitchFolder, net::TlsUse::kNodes);
+  }
+
+  static constexpr int kTriesOfStranger = 100;
+  TemporaryFolder folder_;
+  net::PortReservations ports_;
+  std::map<NodeId, net::Address> addresses_ = {{kSwitch, {"127.0.0.1", *ports_.Reserve()}},
+                                               {kStream, {"127.0.0.1", *ports_.Reserve()}}};
+};
+
+protocol::Message Bulky(size_t bytes) {
+  return protocol::Vitals{.refusals = {std::string(bytes, 'x')}};
+}
+
+TEST_F(TransportTest, DeliversSmallAndLargeMessagesInOrder) {
+  const auto stream = Start(kStream);
+  const auto target = Start(kSwitch);
+  const std::vector<size_t> sizes = {0, 4'090, 3'000'000, 1, 4'096};
+  for (const size_t size : sizes) stream->loop.Send(kSwitch, Bulky(size));
+  ASSERT_TRUE(RunUntil(*stream, *target, [&] { return target->received.size() == sizes.size(); }));
+  for (size_t i = 0; i < sizes.size(); ++i) {
+    EXPECT_EQ(std::get<protocol::Vitals>(target->received[i]).refusals[0].size(), sizes[i]);
+  }
+}
+
+TEST_F(TransportTest, AnswersANodeThatHasNoAddress) {
+  const auto conductor = Start(kConductor);
+  const auto target = Start(kSwitch);
+  ASSERT_TRUE(Reaches(*conductor, *target, kSwitch));
+  EXPECT_TRUE(Reaches(*target, *conductor, kConductor));
+}
+
+TEST_F(TransportTest, FindsARestartedNodeWithoutBeingAsked) {
+  const auto conductor = Start(kConductor);
+  auto target = Start(kSwitch);
+  ASSERT_TRUE(Reaches(*conductor, *target, kSwitch));
+  target.reset();
+  target = Start(kSwitch);
+  EXPECT_TRUE(Reaches(*target, *conductor, kConductor));
+}
+
+TEST_F(TransportTest, DropsMessagesForAPeerThatDoesNotRead) {
+  const auto stream = Start(kStream);
+  const auto target = Start(kSwitch);
+  ASSERT_TRUE(Reaches(*stream, *target, kSwitch));
+  constexpr size_t kBytes = 1 << 20;
+  constexpr size_t kFit = net::kMaxQueuedBytes / kBytes;
+  for (size_t i = 0; i < 3 * kFit; ++i) stream->loop.Send(kSwitch, Bulky(kBytes));
+  ASSERT_TRUE(RunUntil(*stream, *target, [&] {
+    stream->loop.Send(kSwitch, protocol::Probe{});
+    return !target->received.empty() &&
+           std::holds_alternative<protocol::Probe>(target->received.back());
+  }));
+  const auto bulky = std::ranges::count_if(target->received, [](const auto& message) {
+    return std::holds_alternative<protocol::Vitals>(message);
+  });
+  EXPECT_GE(bulky, kFit);
+  EXPECT_LE(bulky, kFit + 1);
+}
+
+TEST_F(TransportTest, PeersThatDoNotReadNeitherFillMemoryNorCrowdOutOneThatDoes) {
+  constexpr uint32_t kStalled = 3 * kMaxTotalQueuedBytes / net::kMaxQueuedBytes / 2;
+  for (uint32_t i = 1; i <= kStalled; ++i)
+    addresses_[{Role::kSwitch, i}] = {"127.0.0.1", *ports_.Reserve()};
+  const auto sender = Start(kStream);
+  const auto reader = Start(kSwitch);
+  std::vector<std::unique_ptr<Endpoint>> stalled;
+  for (uint32_t i = 1; i <= kStalled; ++i) {
+    stalled.push_back(Start({Role::kSwitch, i}));
+    ASSERT_TRUE(Reaches(*sender, *stalled.back(), {Role::kSwitch, i}));
+  }
+  for (uint32_t i = 1; i <= kStalled; ++i)
+    sender->loop.Send({Role::kSwitch, i}, Bulky(net::kMaxQueuedBytes));
+  EXPECT_GT(sender->transport.QueuedBytes(), kMaxTotalQueuedBytes / 2);
+  EXPECT_LE(sender->transport.QueuedBytes(), kMaxTotalQueuedBytes);
+  ASSERT_TRUE(RunUntil(*sender, *reader, [&] {
+    return sender->transport.QueuedBytes() <= kMaxTotalQueuedBytes / 2;
+  }));
+  sender->loop.Send(kSwitch, Bulky(net::kMaxQueuedBytes));
+  EXPECT_TRUE(RunUntil(*sender, *reader, [&] { return !reader->received.empty(); }));
+}
+
+TEST_F(TransportTest, TakesOnlySoManyCallersThatSayNothing) {
+  const auto node = Start(kSwitch);
+  EventLoop callers;
+  const size_t limit = addresses_.size() + kSpareConnections;
+  std::vector<std::shared_ptr<net::Socket>> sockets;
+  for (size_t i = 0; i < limit + 10; ++i) {
+    sockets.push_back(*callers.Await<absl::StatusOr<std::shared_ptr<net::Socket>>>([&](auto done) {
+      net::Dial(callers.io(), addresses_[kSwitch], nullptr, 60 * kSecond, done);
+    }));
+  }
+  const auto open = [&] {
+    return std::ranges::count(sockets, false, &net::Socket::IsClosedByPeer);
+  };
+  RunUntil(*node, *node, [&] { return std::cmp_less_equal(open(), limit); });
+  EXPECT_EQ(open(), limit);
+  sockets.clear();
+  EXPECT_TRUE(Reaches(*Start(kStream), *node, kSwitch));
+}
+
+TEST_F(TransportTest, SendingDoesNotHastenTheDialing) {
+  const auto sender = Start(kStream);
+  int dials = 0;
+  const auto hangs_up =
+      net::Listener::Open(sender->loop.io(), addresses_[kSwitch], nullptr, [&](auto) { ++dials; });
+  for (const Nanos began = net::SteadyNow(); net::SteadyNow() - began < 3 * kSecond;) {
+    sender->loop.Send(kSwitch, protocol::Proceed{});
+    sender->loop.Sleep(kSlice).IgnoreError();
+  }
+  EXPECT_GT(dials, 1);
+  EXPECT_LT(dials, 70);  // One every 20 ms would make 150.
+}
+
+TEST_F(TransportTest, ANodeWithAnAliasKnowsWhomMembersSeekAtItsAddress) {
+  constexpr NodeId kNewcomer{Role::kSwitch, 7};
+  Endpoint newcomer({"ours", kNewcomer, {{kNewcomer, addresses_[kSwitch]}}, nullptr, kConductor});
+  ASSERT_TRUE(newcomer.transport.Listen().ok());
+  const auto sought = [&] { return newcomer.transport.WasDialedAs(kSwitch); };
+  Reaches(*Start(kConductor), newcomer, kSwitch, kTriesOfStranger);
+  Reaches(*Start(kStream, nullptr, "theirs"), newcomer, kSwitch, kTriesOfStranger);
+  EXPECT_FALSE(sought());
+  const auto member = Start(kStream);
+  member->transport.Connect(kSwitch);
+  EXPECT_TRUE(RunUntil(*member, newcomer, sought));
+}
+
+TEST_F(TransportTest, ASwitchThatIsNotListedMayOnlyAskAPlannerForThePlans) {
+  constexpr NodeId kPlanner{Role::kPlanner, 0};
+  addresses_[kPlanner] = {"127.0.0.1", *ports_.Reserve()};
+  const auto stray = Start(kSwitch);
+  const net::Address address = addresses_.extract(kSwitch).mapped();
+  const auto planner = Start(kPlanner);
+  EXPECT_FALSE(Reaches(*stray, *planner, kPlanner, kTriesOfStranger));
+  stray->loop.Send(kPlanner, protocol::WatchPlans{});
+  ASSERT_TRUE(RunUntil(*stray, *planner, [&] { return !planner->received.empty(); }));
+  planner->received.clear();
+  EXPECT_EQ(planner->last_sender.role, Role::kConductor);
+  EXPECT_TRUE(Reaches(*planner, *stray, planner->last_sender));
+
+  planner->transport.SetAddress(kSwitch, address);
+  EXPECT_TRUE(Reaches(*stray, *planner, kPlanner));
+  EXPECT_EQ(planner->last_sender, kSwitch);
+}
+
+TEST_F(TransportTest, RefusesAnotherCluster) {
+  const auto target = Start(kSwitch);
+  EXPECT_FALSE(Reaches(*Start(kStream, nullptr, "theirs"), *target, kSwitch, kTriesOfStranger));
+  EXPECT_TRUE(Reaches(*Start(kStream), *target, kSwitch));
+}
+
+TEST_F(TransportTest, RefusesAnotherUserWithoutCredentials) {
+  if (!net::AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  const auto target = Start(kSwitch);
+  const net::AsAnotherUser stranger;
+  EXPECT_FALSE(Reaches(*Start(kConductor), *target, kSwitch, kTriesOfStranger));
+}
+
+TEST_F(TransportTest, SendsNothingToAnotherUserOnAPeersPort) {
+  if (!net::AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  std::optional<net::AsAnotherUser> stranger(std::in_place);
+  const auto impostor = Start(kSwitch);
+  stranger.reset();
+  impostor->of_another_user = true;
+  EXPECT_FALSE(Reaches(*Start(kStream), *impostor, kSwitch, kTriesOfStranger));
+  EXPECT_TRUE(Reaches(*Start(kConductor), *impostor, kSwitch));  // Root's `status`.
+}
+
+TEST_F(TransportTest, AdmitsOnlyHoldersOfItsOwnCertificates) {
+  const net::Tls ours = Credentials("ours");
+  const net::Tls theirs = Credentials("theirs");
+  theirs->set_verify_mode(net::asio::ssl::verify_none);
+  const auto target = Start(kSwitch, ours);
+  for (const net::Tls& stranger :
+       {net::Tls(), theirs, Credentials("ours", net::TlsUse::kApiClient)}) {
+    EXPECT_FALSE(Reaches(*Start(kStream, stranger), *target, kSwitch, kTriesOfStranger));
+  }
+  // Issued anew, by the same authority.
+  EXPECT_TRUE(Reaches(*Start(kStream, Credentials("ours")), *target, kSwitch));
+}
+
+TEST_F(TransportTest, TheSwitchesCertificateServesASwitchOnAnyHost) {
+  addresses_[kSwitch].host = "127.0.0.2";
+  const net::Tls lesser = SwitchCredentials("ours");
+  const net::Tls full = Credentials("ours");
+  EXPECT_TRUE(Reaches(*Start(kStream, full), *Start(kSwitch, lesser), kSwitch));
+  EXPECT_TRUE(Reaches(*Start(kSwitch, lesser), *Start(kStream, full), kStream, kMaxSlices,
+                      protocol::Report{}));
+}
+
+TEST_F(TransportTest, TheSwitchesCertificateServesNoOtherRole) {
+  const net::Tls lesser = SwitchCredentials("ours");
+  const net::Tls full = Credentials("ours");
+  const auto reaches = [&](NodeId from, const net::Tls& own, NodeId to, const net::Tls& its,
+                           const protocol::Message& message) {
+    return Reaches(*Start(from, own), *Start(to, its), to, kTriesOfStranger, message);
+  };
+  EXPECT_FALSE(reaches(kStream, lesser, kSwitch, full, protocol::Vitals{}));
+  EXPECT_FALSE(reaches(kSwitch, full, kStream, lesser, protocol::Report{}));
+  EXPECT_FALSE(reaches(NewObserver(), lesser, kSwitch, lesser, protocol::Pull{}));
+  EXPECT_FALSE(reaches(kSwitch, lesser, kStream, full, protocol::Enroll{.role = Role::kStream}));
+  EXPECT_FALSE(
+      net::LoadTls(folder_.path() / "ours" / net::kSwitchFolder, net::TlsUse::kMutual).ok());
+}
+
+TEST_F(TransportTest, AnotherClustersSwitchCertificateIsRefused) {
+  const net::Tls ours = Credentials("ours");
+  const net::Tls theirs = SwitchCredentials("theirs");
+  theirs->set_verify_mode(net::asio::ssl::verify_none);
+  EXPECT_FALSE(Reaches(*Start(kStream, ours), *Start(kSwitch, theirs), kSwitch, kTriesOfStranger));
+  EXPECT_FALSE(Reaches(*Start(kSwitch, theirs), *Start(kStream, ours), kStream, kTriesOfStranger,
+                       protocol::Report{}));
+}
+
+TEST_F(TransportTest, KnownBugASwitchCannotAnswerAsAnother) {
+  constexpr NodeId kElsewhere{Role::kSwitch, 1};
+  addresses_[kElsewhere] = {"127.0.0.2", *ports_.Reserve()};
+  Endpoint impostor({"ours", kElsewhere, addresses_, SwitchCredentials("ours")});
+  EXPECT_FALSE(Reaches(impostor, *Start(kStream, Credentials("ours")), kStream, kMaxSlices,
+                       protocol::Report{}));
+}
+
+TEST_F(TransportTest, ChecksThatTheCertificateNamesTheHost) {
+  addresses_[kSwitch].host = "127.0.0.2";
+  const net::Tls tls = Credentials("ours");
+  EXPECT_FALSE(Reaches(*Start(kStream, tls), *Start(kSwitch, tls), kSwitch, kTriesOfStranger));
+}
+
+TEST_F(TransportTest, ARenewedCertificateKeepsItsHosts) {
+  addresses_[kSwitch].host = "127.0.0.2";
+  ASSERT_TRUE(
+      net::IssueCredentials(folder_.path() / "ours", {"127.0.0.2", "2001:db8::1", "a.test"}).ok());
+  const net::Tls tls = Credentials("ours");
+  EXPECT_TRUE(Reaches(*Start(kStream, tls), *Start(kSwitch, tls), kSwitch));
+  X509* certificate = SSL_CTX_get0_certificate(tls->native_handle());
+  EXPECT_EQ(X509_check_ip_asc(certificate, "2001:db8::1", 0), 1);
+  EXPECT_EQ(X509_check_host(certificate, "a.test", 0, 0, nullptr), 1);
+}
+
+TEST_F(TransportTest, AHostWithANameListensOnBothIpVersions) {
+  net::asio::io_context io;
+  net::ErrorCode error;
+  net::asio::ip::tcp::socket probe(io);
+  if (probe.open(net::asio::ip::tcp::v6(), error) ||
+      probe.bind({net::asio::ip::address_v6::loopback(), 0}, error)) {
+    GTEST_SKIP() << "needs IPv6";
+  }
+  const auto listener =
+      net::Listener::Open(io, {"switch.test", 0}, Credentials("ours"), nullptr).value();
+  for (const char* ip : {"127.0.0.1", "::1"}) {
+    EXPECT_FALSE(net::asio::ip::tcp::socket(io).connect(
+        {net::asio::ip::make_address(ip), listener->port()}, error))
+        << ip;
+  }
+}
+
+TEST_F(TransportTest, WillNotListenOffLoopbackWithoutCredentials) {
+  addresses_[kSwitch].host = "switch.example";
+  Endpoint exposed({"ours", kSwitch, addresses_, nullptr});
+  EXPECT_TRUE(absl::IsInvalidArgument(exposed.transport.Listen()));
+}
+
+}  // namespace
+}  // namespace needlepoint::runtime

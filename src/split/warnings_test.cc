@@ -1,0 +1,77 @@
+#include "split/warnings.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "split/test_inputs.h"
+
+namespace needlepoint::split {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::vector<std::string> Warnings(const std::string& steps) {
+  return WarningsFor(CompileBody("packets | " + steps));
+}
+
+TEST(Warnings, PointOutAQueryThatCanNeverGiveARow) {
+  for (const char* steps :
+       {"filter tcp.flags.syn | reduce n = count() by udp.dstport", "filter ip.ttl > 300",
+        "filter tcp.dstport == 80 and tcp.dstport == 443",
+        "filter tcp.flags & 0x12 == 0x04 | map net.dst", "filter ip.dst in 2001:db8::/32",
+        "filter ip.proto == 17 and tcp.len > 0", "filter ip.ttl & 0xf0 == 1",
+        "filter ip.dst in 10.0.0.0/8 | reduce n = count() by ipv6.src",
+        "filter tcp.len > 0 and dns.qry.type == 1", "reduce n = count() by ip.dst | filter n == 0",
+        "reduce n = count() by ip.dst | filter n > 10 | filter n < 5"}) {
+    EXPECT_THAT(Warnings(steps), Contains(HasSubstr("never give a row"))) << steps;
+  }
+}
+
+// Linux's interface numbers do go past 65,535.
+TEST(Warnings, ALargeInterfaceNumberIsNotRuledOut) {
+  EXPECT_TRUE(Warnings("filter in_port == 70000").empty());
+}
+
+TEST(Warnings, PointOutAnAlertThatCannotFireAtZeroTraffic) {
+  for (const char* steps :
+       {"reduce n = count() | filter n < 100",
+        "reduce b = sum(frame.len) by switch | map switch, bits = 8 * b | filter not bits > 99"}) {
+    EXPECT_THAT(Warnings(steps), ElementsAre(HasSubstr("traffic stops"))) << steps;
+  }
+}
+
+TEST(Warnings, PointOutTestsThatMissWhatTheyName) {
+  EXPECT_THAT(Warnings("filter ip.dst in {10.0.0.0/8, 2001:db8::/32}"),
+              ElementsAre(HasSubstr("`ip.dst` is never in 2001:db8::/32. `net.dst`")));
+  EXPECT_THAT(Warnings("filter suffix(dns.qry.name, 2) in {\"example.com\"}"),
+              ElementsAre(HasSubstr("lower(dns.qry.name)")));
+  EXPECT_THAT(Warnings("filter lower(dns.qry.name) in {\"example.com.\"}"),
+              ElementsAre(HasSubstr("final dot")));
+  EXPECT_THAT(Warnings("filter lower(dns.qry.name) contains \"www.\""), IsEmpty());
+  EXPECT_THAT(Warnings("filter lower(dns.qry.name) == \"Example.com\""),
+              ElementsAre(HasSubstr("capitals")));
+  EXPECT_THAT(WarningsFor(CompileText("query q [alerts = \"no\"] { packets }")[0]),
+              ElementsAre(HasSubstr("raises alerts")));
+}
+
+TEST(Warnings, LeaveSoundQueriesAlone) {
+  for (const char* steps :
+       {"filter switch == \"a\" and site != \"a\" | reduce n = count()",
+        "filter switch contains \"a\" and switch contains \"b\"",
+        "reduce n = count(), b = sum(ip.len) by ip.dst | filter n > 99 and b / n < 100",
+        "reduce t = min(ip.ttl) by ip.dst | filter t < 5",
+        "filter lower(dns.qry.name) contains \"example\""}) {
+    EXPECT_THAT(Warnings(steps), IsEmpty()) << steps;
+  }
+  std::vector<query::SourceFile> stock = query::StockSources();
+  stock.push_back({"own", "query q = silent_port(\"edge\", {1, 2});"});
+  for (const query::Query& query : Must(query::Compile(stock))) {
+    EXPECT_THAT(WarningsFor(query), IsEmpty()) << query.name;
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::split

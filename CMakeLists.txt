@@ -33,6 +33,7 @@ find_package(ZLIB REQUIRED)
 find_package(GTest REQUIRED)
 
 enable_testing()
+include(cmake/BuildSpeed.cmake)
 include(cmake/Module.cmake)
 
 # A folder may depend only on folders before it in this list.

@@ -47,7 +47,8 @@ fuzz: configure
 
 lint: configure
 	@packaging/install-packages test lint
-	.ci/lint $(BUILD) $(JOBS) $(SINCE)
+	cmake -B $(BUILD)-lint -G Ninja -DCMAKE_UNITY_BUILD=OFF
+	.ci/lint $(BUILD)-lint $(JOBS) $(SINCE)
 
 format:
 	git ls-files '*.h' '*.cc' | xargs clang-format -i
@@ -61,4 +62,4 @@ bench: all
 	NEEDLEPOINT=$(abspath $(BUILD))/needlepoint /usr/bin/python3 bench/run.py $(ARGS)
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-address-undefined $(BUILD)-thread $(BUILD)-fuzz dist
+	rm -rf $(BUILD) $(BUILD)-address-undefined $(BUILD)-thread $(BUILD)-fuzz $(BUILD)-lint dist

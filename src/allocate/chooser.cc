@@ -40,7 +40,7 @@ program::Table AloneInTable(const plan::Tap& tap) {
   return table;
 }
 
-double RegisterBitsOf(const plan::PlannedQuery& candidate, const Config& config) {
+double CandidateRegisterBits(const plan::PlannedQuery& candidate, const Config& config) {
   double bits = 0;
   for (const plan::Tap& tap : candidate.taps) {
     for (const program::Array& array : program::ArraysOf(AloneInTable(tap), config.limits)) {
@@ -90,7 +90,7 @@ bool IsModest(const plan::PlannedQuery& candidate, int64_t left, int64_t among,
               const Config& config) {
   if (!candidate.coarse || candidate.coarseness == kCoarsest) return true;
   return candidate.reservation <= left / among &&
-         RegisterBitsOf(candidate, config) <=
+         CandidateRegisterBits(candidate, config) <=
              kMostCoarseRegisters * static_cast<double>(UsableRegisterBits(config.limits));
 }
 
@@ -101,8 +101,8 @@ double CostOf(const plan::PlannedQuery& candidate, const Network& network) {
   const double tuples = static_cast<double>(candidate.reservation) /
                         static_cast<double>(std::max<int64_t>(CapacityOf(config).cluster, 1));
   if (network.IsBaseline()) return tuples;
-  const double registers =
-      RegisterBitsOf(candidate, config) / static_cast<double>(UsableRegisterBits(config.limits));
+  const double registers = CandidateRegisterBits(candidate, config) /
+                           static_cast<double>(UsableRegisterBits(config.limits));
   return (tuples + registers) / WorthOf(candidate);
 }
 
@@ -122,7 +122,7 @@ size_t Chooser::AddEvenly(Progress& progress) const {
     const plan::PlannedQuery lean =
         WithLessRoom(progress.queries[i].front(), kMostNeedDivisor, network_);
     if (CheckBudget({lean}, 0, config).ok() &&
-        RegisterBitsOf(lean, config) <=
+        CandidateRegisterBits(lean, config) <=
             static_cast<double>(config.limits.register_bits_per_stage)) {
       modest.push_back(i);
     }
@@ -217,7 +217,7 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
     // Fewer tuples break ties.
     Option option{.worth = WorthOf(candidate) * (1 - 0.5 * std::min(share, 1.0))};
     option.uses[kTuples] = tuples;
-    option.uses[kRegisterBits] = RegisterBitsOf(candidate, config);
+    option.uses[kRegisterBits] = CandidateRegisterBits(candidate, config);
     if (candidate.reservation > MostTuplesOf(candidate, config)) option.worth = -1;
     for (const plan::Tap& tap : candidate.taps) {
       const auto arrays = program::ArraysOf(AloneInTable(tap), config.limits);

@@ -24,7 +24,7 @@ bool CanLead(const plan::Tap& tap, const plan::PlannedQuery& query) {
 }
 
 // The leader, or in a query that has none, the tap with most to read. Null if none can lead.
-plan::Tap* ChooseLeader(std::vector<plan::Tap>& taps, const plan::PlannedQuery& query) {
+plan::Tap* ChooseLeadingTap(std::vector<plan::Tap>& taps, const plan::PlannedQuery& query) {
   plan::Tap* dearest = nullptr;
   for (plan::Tap& tap : taps) {
     if (tap.role == plan::Role::kLeader) return &tap;
@@ -68,7 +68,7 @@ bool Saves(int64_t before, int64_t after) {
 
 std::vector<plan::Tap> SetQuietBound(plan::PlannedQuery& query, const Network& network) {
   std::vector<plan::Tap> taps = query.taps;
-  plan::Tap* leader = ChooseLeader(taps, query);
+  plan::Tap* leader = ChooseLeadingTap(taps, query);
   const uint32_t index = leader != nullptr ? MainLeafOf(*leader, query) : 0;
   for (bounds::Leaf& leaf : query.split.leaves) leaf.threshold.reset();
   if (leader == nullptr) return taps;

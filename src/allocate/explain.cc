@@ -33,7 +33,7 @@ std::string Join(const List& list, std::string_view separator, Format format) {
 }
 
 template <typename List>
-std::string NamesOf(const List& list) {
+std::string JoinedNames(const List& list) {
   return Join(list, ", ", [](const auto& item) { return split::NameOf(item); });
 }
 
@@ -59,9 +59,9 @@ std::string FormatWork(const Table& table) {
   if (table.kind == TableKind::kMirror) {
     return "mirror " + Join(table.carried, ", ", [](Field field) { return Info(field).name; });
   }
-  return (table.kind == TableKind::kDistinct ? "count distinct " + NamesOf(table.elements)
-                                             : NamesOf(table.measures)) +
-         (table.keys.empty() ? "" : " by " + NamesOf(table.keys));
+  return (table.kind == TableKind::kDistinct ? "count distinct " + JoinedNames(table.elements)
+                                             : JoinedNames(table.measures)) +
+         (table.keys.empty() ? "" : " by " + JoinedNames(table.keys));
 }
 
 std::string FormatRole(const bounds::Leaf& leaf, const plan::Tap& tap) {

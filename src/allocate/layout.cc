@@ -43,7 +43,7 @@ constexpr double kTightCacheShare = 0.25;
 constexpr double kMostLeak = 3;
 
 // Whole spills make a key exact before it is pinned. That matters most where rows come and go.
-constexpr double kWorthWithRows = 8;
+constexpr double kTapWorthWithRows = 8;
 constexpr double kWorthIfKept = 1'000;
 constexpr double kWorthToFollower = 0.25;
 
@@ -142,7 +142,7 @@ double LeakOf(const plan::Tap& tap, double spare) {
 
 double WorthOfSpills(const plan::Tap& tap) {
   if (tap.kept.spills > 0 && tap.load.rows > 0) return kWorthIfKept;
-  if (tap.load.struggled || tap.load.rows > 0) return kWorthWithRows;
+  if (tap.load.struggled || tap.load.rows > 0) return kTapWorthWithRows;
   return tap.role == plan::Role::kFollower ? kWorthToFollower : 1;
 }
 

@@ -11,8 +11,8 @@ namespace {
 constexpr double kGrowthShare = 2.0 / 64;
 constexpr double kMarginShare = kGrowthShare + 1.0 / 64;
 constexpr double kFreeShare = kMarginShare + 1.0 / 64;
-constexpr double kRoomyFreeShare = 1.0 / 3;  // If queries get all that they want.
-constexpr double kSmallShare = 1.0 / 512;    // The most that a small newcomer adds.
+constexpr double kRoomyFreeShare = 1.0 / 3;        // If queries get all that they want.
+constexpr double kSmallNewcomerShare = 1.0 / 512;  // The most that a small newcomer adds.
 
 }  // namespace
 
@@ -42,7 +42,7 @@ absl::Status Margin::Check(const program::Program& changed, double kept_spare) c
   if (GivesSpareRoom())
     return CheckLeaves(changed, std::max(kFreeShare, kept_spare * kRoomyFreeShare));
   if (use_ == Use::kGrowth && added <= for_growth) return absl::OkStatus();
-  const bool small = use_ == Use::kNewcomers && added <= kSmallShare;
+  const bool small = use_ == Use::kNewcomers && added <= kSmallNewcomerShare;
   return CheckLeaves(changed, small ? for_growth : kMarginShare);
 }
 

@@ -35,14 +35,14 @@ double Victims(const Network& network) {
   return std::min(bits / kRegisterBitsPerVictim, kMostVictims);
 }
 
-bool IsDestination(const std::vector<program::Operand>& operands) {
+bool IsKeyedByDestination(const std::vector<program::Operand>& operands) {
   return operands.size() == 1 && Info(operands[0].field).word == kDstWord;
 }
 
 bool CountsHosts(const plan::Tap& tap) {
   const program::Table& shape = tap.source.shape;
-  return tap.thinning > 1 && IsDestination(shape.keys) && IsDestination(shape.elements) &&
-         !HasPinBitmaps(tap);
+  return tap.thinning > 1 && IsKeyedByDestination(shape.keys) &&
+         IsKeyedByDestination(shape.elements) && !HasPinBitmaps(tap);
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ bool HasPinBitmaps(const plan::Tap& tap) {
 
 double SurgeCells(const plan::Tap& tap, const Network& network) {
   const program::Table& shape = tap.source.shape;
-  if (!IsDestination(shape.keys) || !split::IsNetworkWide(tap.source) || tap.load.small ||
+  if (!IsKeyedByDestination(shape.keys) || !split::IsNetworkWide(tap.source) || tap.load.small ||
       !shape.zoom_levels.empty()) {
     return 0;
   }
@@ -74,7 +74,8 @@ double SurgeCacheSlots(const plan::Tap& tap, const Network& network) {
 double SurgePins(const plan::Tap& tap, const Network& network) {
   const program::Table& shape = tap.source.shape;
   const std::optional<uint32_t> key = split::ScopedKey(tap.source);
-  if (network.IsBaseline() || tap.want.pins == 0 || !key || !IsDestination({shape.keys[*key]}))
+  if (network.IsBaseline() || tap.want.pins == 0 || !key ||
+      !IsKeyedByDestination({shape.keys[*key]}))
     return 0;
   const bool counts_for_leader =
       tap.role == plan::Role::kFollower && shape.kind == TableKind::kReduce;
@@ -86,9 +87,11 @@ double SurgePins(const plan::Tap& tap, const Network& network) {
 double SurgeSkips(const plan::Tap& tap, const Network& network) {
   // A skipped element widens every count, so it suits only queries that output none.
   const program::Table& shape = tap.source.shape;
-  const auto is_destination = [](const program::Operand& key) { return IsDestination({key}); };
+  const auto is_destination = [](const program::Operand& key) {
+    return IsKeyedByDestination({key});
+  };
   const bool suits = tap.role == plan::Role::kLeader && !tap.exact_counts && !tap.load.small &&
-                     IsDestination(shape.elements) &&
+                     IsKeyedByDestination(shape.elements) &&
                      std::ranges::none_of(shape.keys, is_destination);
   return suits && !network.IsBaseline() ? kPinsPerVictim * Victims(network) : 0;
 }

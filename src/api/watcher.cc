@@ -11,7 +11,7 @@ namespace {
 
 // It doubles with each round of silent planners, as they may only be busy. It also does with each
 // stall in the middle of a line, as a link with a long queue would else never carry that line.
-constexpr Nanos kFirstPatience = 4 * kHeartbeatInterval;
+constexpr Nanos kFirstWatchPatience = 4 * kHeartbeatInterval;
 constexpr size_t kMostDoublings = 3;
 constexpr Nanos kOutageNotice = 5 * kSecond;
 constexpr Nanos kPauseBetweenSpares = kSecond;
@@ -58,7 +58,7 @@ void Watcher::Open(Stream& stream, size_t planner) {
   stream.planner = planner;
   const size_t doublings = std::min(stalls_ + timeouts_ / planners_.size(), kMostDoublings);
   stream.cancel = planners_[planner].Send(
-      std::move(request), kFirstPatience << doublings,
+      std::move(request), kFirstWatchPatience << doublings,
       [&stream](auto response) { stream.ended = BodyOf(std::move(response)).status(); },
       [&stream](std::string_view bytes) { stream.unread += bytes; });
 }

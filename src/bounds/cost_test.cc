@@ -19,7 +19,7 @@ void AddHosts(uint32_t count, int64_t low, int64_t high, Relation& hosts) {
   }
 }
 
-Relation Answer(const std::string& tail, Relation hosts) {
+Relation AnswerOfTail(const std::string& tail, Relation hosts) {
   std::vector<Relation> leaves;
   leaves.push_back(std::move(hosts));
   return Evaluate(SplitAtReduces("let a = packets | reduce n = count() by ip.dst;" + tail).steps,
@@ -36,7 +36,7 @@ TEST(Cost, TopDoesNotCopyEveryRivalsDoubtsToEveryRow) {
   Relation hosts;
   AddHosts(200, 2, 2, hosts);
   AddHosts(10'000, 1, 2, hosts);
-  const Relation answer = Answer("a | top 200 by n", std::move(hosts));
+  const Relation answer = AnswerOfTail("a | top 200 by n", std::move(hosts));
   EXPECT_LT(CountDoubts(answer), 1'100'000);
 
   // Each unsure row still has a rival to ask about, and no rival is forgotten.
@@ -53,9 +53,9 @@ TEST(Cost, AJoinToATotalDoesNotCopyEveryHostsDoubtsToEveryRow) {
     Relation hosts;
     AddHosts(count, 1, 2, hosts);
     return CountDoubts(
-        Answer("let b = a | map ip.dst, n, all = 1; let c = b | reduce total = sum(n) by all;"
-               "b | join c on all",
-               std::move(hosts)));
+        AnswerOfTail("let b = a | map ip.dst, n, all = 1; let c = b | reduce total = sum(n) by all;"
+                     "b | join c on all",
+                     std::move(hosts)));
   };
   EXPECT_LT(doubts_of(600), 3 * doubts_of(300));
 }
@@ -66,7 +66,7 @@ TEST(Cost, RowsThatOutlastAFilterHaveAllTheDoubtsOfTheirTotal) {
   Relation hosts;
   AddHosts(2'000, 1, 2, hosts);
   AddHosts(3, 1'000, 1'000, hosts);
-  const Relation answer = Answer(
+  const Relation answer = AnswerOfTail(
       "let b = a | map ip.dst, n, all = 1; let c = b | reduce total = sum(n) by all;"
       "b | join c on all | filter n > total / 100",
       std::move(hosts));
@@ -77,7 +77,7 @@ TEST(Cost, RowsThatOutlastAFilterHaveAllTheDoubtsOfTheirTotal) {
 TEST(Cost, AJoinPastItsLimitsLeavesSomethingToAskAbout) {
   Relation hosts;
   AddHosts(1'000, 1, 2, hosts);
-  const Relation answer = Answer(kPairs, std::move(hosts));
+  const Relation answer = AnswerOfTail(kPairs, std::move(hosts));
   EXPECT_TRUE(answer.too_costly);
   EXPECT_EQ(CountDoubts(answer), 1'000);
 }
@@ -85,7 +85,7 @@ TEST(Cost, AJoinPastItsLimitsLeavesSomethingToAskAbout) {
 TEST(Cost, StepsAfterAJoinCountAgainstTheSameLimit) {
   Relation hosts;
   AddHosts(400, 1, 1, hosts);
-  EXPECT_EQ(Answer(kPairs, hosts).rows.size(), 160'000);
+  EXPECT_EQ(AnswerOfTail(kPairs, hosts).rows.size(), 160'000);
 
   std::string wide = std::string(kPairs) + " | map ip.dst, other";
   for (int i = 0; i < 40; ++i) wide += fmt::format(", c{} = n", i);
@@ -93,7 +93,7 @@ TEST(Cost, StepsAfterAJoinCountAgainstTheSameLimit) {
   for (int i = 0; i < 40; ++i) long_chain += " | map ip.dst, other, n = n * 3 + 1";
   for (const std::string& tail : {wide, long_chain}) {
     const query::Result result = Render(
-        Answer(tail, hosts), [](const Row&) { return query::Reason::kOverflow; }, 1'000);
+        AnswerOfTail(tail, hosts), [](const Row&) { return query::Reason::kOverflow; }, 1'000);
     EXPECT_TRUE(result.rows.empty());
     ASSERT_EQ(result.affected.size(), 1);
     EXPECT_TRUE(result.affected[0].keys.empty());
@@ -105,8 +105,8 @@ TEST(Cost, NewTextsCountByTheirLength) {
   Relation hosts;
   AddHosts(400, 1, 1, hosts);
   const std::string tail = fmt::format("{} | map note = \"{}\"", kPairs, std::string(1'000, 'X'));
-  EXPECT_FALSE(Answer(tail + " | map copy = note", hosts).too_costly);
-  EXPECT_TRUE(Answer(tail + " | map copy = lower(note)", hosts).too_costly);
+  EXPECT_FALSE(AnswerOfTail(tail + " | map copy = note", hosts).too_costly);
+  EXPECT_TRUE(AnswerOfTail(tail + " | map copy = lower(note)", hosts).too_costly);
 }
 
 // Tests each of so many rows, which have the same text, with 90 conditions.

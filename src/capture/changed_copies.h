@@ -34,8 +34,8 @@ class ChangedCopies {
 
   bool FindOrKeep(const Sighting& seen);
 
-  absl::flat_hash_set<std::pair<Flow, uint64_t>> fragmented_copies_;    // With their numbers.
-  std::array<absl::flat_hash_map<uint64_t, Original>, 2> generations_;  // The newer first.
+  absl::flat_hash_set<std::pair<LaneFlow, uint64_t>> fragmented_copies_;  // With their numbers.
+  std::array<absl::flat_hash_map<uint64_t, Original>, 2> generations_;    // The newer first.
 };
 
 }  // namespace needlepoint

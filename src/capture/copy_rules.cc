@@ -266,7 +266,7 @@ void BoundQueues(Group sightings) {
     int64_t queued = 0;
     int64_t credited = 0;  // Of `entered`.
   };
-  absl::flat_hash_map<Flow, Balance> balances;
+  absl::flat_hash_map<LaneFlow, Balance> balances;
   int64_t entered = 0;
   for (Sighting* seen : sightings) {
     if (seen->place.is_tunnel) {
@@ -291,7 +291,7 @@ bool QueueHasRunDry(const Sighting& seen) {
 // holds some of a flow, the flow does not pause, and the queue was fed not too long ago.
 template <typename Doubt>
 void FollowQueues(Group sightings, Doubt doubt) {
-  absl::flat_hash_map<Flow, const Sighting*> last_queued;
+  absl::flat_hash_map<LaneFlow, const Sighting*> last_queued;
   absl::flat_hash_map<uint64_t, const Sighting*> last_fed;  // By feeder.
   for (size_t i = 0; i < sightings.size(); ++i) {
     Sighting* const seen = sightings[i];

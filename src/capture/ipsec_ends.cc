@@ -13,12 +13,12 @@ namespace {
 using Group = std::span<Sighting* const>;
 using Doubt = std::function<void(Sighting&)>;
 
-constexpr Nanos kLongestCiphering = kMillisecond;
+constexpr Nanos kLongestEspCiphering = kMillisecond;
 
-bool MayHold(const Sighting& esp, const Sighting& next) {
+bool EspMayHold(const Sighting& esp, const Sighting& next) {
   constexpr uint32_t kLeastOverhead = 16, kMostOverhead = 130;
-  return next.time - esp.time <= kLongestCiphering && next.length + kLeastOverhead <= esp.length &&
-         esp.length <= next.length + kMostOverhead;
+  return next.time - esp.time <= kLongestEspCiphering &&
+         next.length + kLeastOverhead <= esp.length && esp.length <= next.length + kMostOverhead;
 }
 
 // ESP that only passes through may be followed by a shorter packet too, but not as a rule.
@@ -37,7 +37,7 @@ void FindDecrypted(Group sightings, const Doubt& doubt) {
     if (seen->carried.is_esp && !seen->place.went_out) {
       from.last_esp = seen;
       --from.lead;
-    } else if (esp != nullptr && MayHold(*esp, *seen)) {
+    } else if (esp != nullptr && EspMayHold(*esp, *seen)) {
       from.followers.push_back(seen);
       from.lead += 1 + (seen->time == esp->time ? kLeastLead : 1);
     }

@@ -62,7 +62,7 @@ void SealedFlows::Enter(Group sightings) {
   near_.resize(lanes_.size());
 }
 
-LengthEvidence& SealedFlows::EvidenceOn(const Flow& flow) {
+LengthEvidence& SealedFlows::EvidenceOn(const LaneFlow& flow) {
   if (remembered_ >= kMostRemembered) {
     suspects_[1] = std::exchange(suspects_[0], {});
     remembered_ = 0;
@@ -105,7 +105,7 @@ const Sighting* SealedFlows::FindInner(size_t outer, bool later, LengthEvidence&
 
 void SealedFlows::Examine(size_t outer) {
   const Sighting& seen = *entries_[outer].seen;
-  const Flow flow = FlowOf(seen);
+  const LaneFlow flow = FlowOf(seen);
   if (tunnels_.contains(flow)) return;
   LengthEvidence& evidence = EvidenceOn(flow);
   const size_t guesses = evidence.guesses();

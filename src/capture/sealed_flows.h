@@ -37,7 +37,7 @@ class SealedFlows {
   };
 
   void Enter(std::span<Sighting* const> sightings);
-  LengthEvidence& EvidenceOn(const Flow& flow);
+  LengthEvidence& EvidenceOn(const LaneFlow& flow);
   void Examine(size_t outer);
   // The packet on that side which completes the evidence, or null.
   const Sighting* FindInner(size_t outer, bool later, LengthEvidence& evidence);
@@ -47,9 +47,9 @@ class SealedFlows {
   std::vector<Entry> entries_;
   std::vector<Neighbors> near_;  // By lane, during a search.
   std::vector<const Entry*> candidates_;
-  std::array<absl::flat_hash_map<Flow, LengthEvidence>, 2> suspects_;  // The newer first.
-  size_t remembered_ = 0;                                              // By the newer.
-  absl::flat_hash_map<Flow, bool> tunnels_;  // Whether it ends in one of these:
+  std::array<absl::flat_hash_map<LaneFlow, LengthEvidence>, 2> suspects_;  // The newer first.
+  size_t remembered_ = 0;                                                  // By the newer.
+  absl::flat_hash_map<LaneFlow, bool> tunnels_;  // Whether it ends in one of these:
   absl::flat_hash_set<Lane> exits_;
 };
 

@@ -28,9 +28,9 @@ using Lane = std::pair<LinkId, uint64_t>;
 inline Lane LaneOf(const Place& place) { return {LinkIdOf(place), place.sender}; }
 
 // A lane's packets from one address to another.
-using Flow = std::pair<Lane, uint64_t>;
+using LaneFlow = std::pair<Lane, uint64_t>;
 
-inline Flow FlowOf(const Sighting& seen) { return {LaneOf(seen.place), seen.addresses}; }
+inline LaneFlow FlowOf(const Sighting& seen) { return {LaneOf(seen.place), seen.addresses}; }
 
 // Those where a good part of the packets each have an unreadable one that may hold them. Takes
 // sightings in the order of time, and those among them whose outer packet is known.

@@ -18,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Options {
+struct BackupOptions {
   ClusterChoice cluster;
   std::string file;
   std::optional<size_t> member;
@@ -28,7 +28,7 @@ absl::StatusOr<net::Tls> StoreTls(const deploy::ClusterFile& cluster) {
   return net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual);
 }
 
-absl::Status Backup(const Options& options) {
+absl::Status Backup(const BackupOptions& options) {
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   NP_ASSIGN_OR_RETURN(std::string text, ReadFile(options.cluster.Path(), kMaxConfigBytes));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
@@ -45,7 +45,7 @@ absl::Status Backup(const Options& options) {
 }
 
 // The earlier data stays. Each member needs room for a copy and its log, and then more to start.
-absl::Status CheckRoom(const Options& options, const fs::path& folder, size_t members) {
+absl::Status CheckRoom(const BackupOptions& options, const fs::path& folder, size_t members) {
   const uint64_t needed =
       members * (fs::file_size(options.file) + etcd::kMinFreeBytes) + etcd::kMinFreeBytes;
   const fs::path disk = fs::exists(folder) ? folder : folder.parent_path();
@@ -56,7 +56,7 @@ absl::Status CheckRoom(const Options& options, const fs::path& folder, size_t me
                   needed >> 20, options.cluster.dir));
 }
 
-absl::Status RestoreMember(const Options& options, const deploy::ClusterFile& cluster,
+absl::Status RestoreMember(const BackupOptions& options, const deploy::ClusterFile& cluster,
                            size_t member) {
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
   const etcd::EtcdOptions etcd =
@@ -82,7 +82,7 @@ absl::Status CheckPlace(const fs::path& dir, size_t member) {
       member, dir.string(), folder.string());
 }
 
-absl::Status RestoreDeployment(const Options& options, const etcd::BackupHeader& header) {
+absl::Status RestoreDeployment(const BackupOptions& options, const etcd::BackupHeader& header) {
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   if (cluster.id != header.cluster_id) {
     return BadInput("{} is of another cluster; its first line holds that cluster's file",
@@ -102,7 +102,7 @@ absl::Status RestoreDeployment(const Options& options, const etcd::BackupHeader&
 }
 
 // The folder must be empty, or hold the backup's own cluster.
-absl::Status CheckFolder(const Options& options, const etcd::BackupHeader& header) {
+absl::Status CheckFolder(const BackupOptions& options, const etcd::BackupHeader& header) {
   const deploy::StateFolder folder{options.cluster.dir};
   const bool has_file = fs::exists(options.cluster.Path());
   if (!has_file && !header.local) {
@@ -153,7 +153,7 @@ absl::Status RestoreSwitches(const fs::path& path, deploy::ClusterFile cluster,
   return deploy::WriteClusterFile(std::move(cluster), path);
 }
 
-absl::Status RestoreLocal(const Options& options, const etcd::BackupHeader& header) {
+absl::Status RestoreLocal(const BackupOptions& options, const etcd::BackupHeader& header) {
   const deploy::StateFolder folder{options.cluster.dir};
   if (header.local) NP_RETURN_IF_ERROR(MakeFolder(folder.path));
   if (!fs::exists(folder.path)) return CheckFolder(options, header);
@@ -184,7 +184,7 @@ absl::Status RestoreLocal(const Options& options, const etcd::BackupHeader& head
   return SystemError("cannot run `needlepoint up`");
 }
 
-absl::Status Restore(const Options& options) {
+absl::Status Restore(const BackupOptions& options) {
   NP_ASSIGN_OR_RETURN(const etcd::BackupHeader header, etcd::CheckBackup(options.file));
   return options.cluster.file.empty() ? RestoreLocal(options, header)
                                       : RestoreDeployment(options, header);
@@ -193,7 +193,7 @@ absl::Status Restore(const Options& options) {
 }  // namespace
 
 void AddBackupCommands(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<BackupOptions>();
   CLI::App& backup = AddCommand(
       program, "backup", "Save a running cluster's queries, results and alerts to a file",
       "needlepoint backup monday.backup\nneedlepoint backup monday.backup --cluster cluster.toml",

@@ -4,12 +4,12 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct CertsOptions {
   std::string out;
   std::vector<std::string> hosts;
 };
 
-absl::Status Certs(const Options& options) {
+absl::Status Certs(const CertsOptions& options) {
   NP_RETURN_IF_ERROR(net::IssueCredentials(options.out, options.hosts));
   fmt::print(
       "Wrote credentials to {}. Keep {} off the hosts; copy the rest to each of them.\n"
@@ -21,7 +21,7 @@ absl::Status Certs(const Options& options) {
 }  // namespace
 
 void AddCertsCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CertsOptions>();
   CLI::App& command = AddCommand(
       program, "certs", "Make a cluster's certificates and API tokens, or renew its certificate",
       "needlepoint certs --out credentials ams-1.example.net 192.0.2.7\n"

@@ -12,7 +12,7 @@ using Lines = std::vector<std::string>;
 
 constexpr int64_t kLiveChangeDelayWindows = 4;
 
-struct Options {
+struct CheckOptions {
   TruthOptions truth;
   std::string results;
   std::vector<std::string> truth_files;
@@ -94,7 +94,7 @@ std::vector<Assignment> AddUndecided(std::vector<Assignment> wanted,
   return wanted;
 }
 
-absl::Status Verdict(const reference::Report& report) {
+absl::Status PassOrFail(const reference::Report& report) {
   if (report.faults.Total() > 0) {
     return absl::DataLossError(fmt::format("the results have faults: {}", report.faults.Total()));
   }
@@ -102,7 +102,7 @@ absl::Status Verdict(const reference::Report& report) {
   return absl::OkStatus();
 }
 
-absl::Status Check(const Options& options) {
+absl::Status Check(const CheckOptions& options) {
   NP_ASSIGN_OR_RETURN(const Lines results, ReadLines(options.results));
   NP_ASSIGN_OR_RETURN(Workload workload, LoadWorkload(options.truth.inputs));
   const reference::Answered answered = FindAnswered(results);
@@ -146,13 +146,13 @@ absl::Status Check(const Options& options) {
                         MeasureFloor(workload, sampled, evaluation));
   }
   NP_RETURN_IF_ERROR(Print(options.json ? FormatReportAsJson(report) : FormatReport(report)));
-  return Verdict(report);
+  return PassOrFail(report);
 }
 
 }  // namespace
 
 void AddCheckCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CheckOptions>();
   CLI::App& command =
       AddCommand(program, "check", "Score a run's results against the true ones",
                  "needlepoint check results.jsonl --queries queries --traces captures\n"

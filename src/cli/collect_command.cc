@@ -5,13 +5,13 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct CollectOptions {
   ClusterChoice cluster;
   RecordingOptions recording;
   int64_t windows = kNever;
 };
 
-absl::Status Collect(const Options& options) {
+absl::Status Collect(const CollectOptions& options) {
   const Nanos began = net::SteadyNow();
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   NP_RETURN_IF_ERROR(CheckApart(options.recording.out, options.cluster.Path()));
@@ -29,7 +29,7 @@ absl::Status Collect(const Options& options) {
 }  // namespace
 
 void AddCollectCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CollectOptions>();
   CLI::App& command = AddCommand(program, "collect",
                                  "Record a running cluster's results and statistics, as `run` does",
                                  "needlepoint collect --cluster cluster.toml --windows 100 --out "

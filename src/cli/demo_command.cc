@@ -7,7 +7,7 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct DemoOptions {
   ClusterOptions cluster{.speed = 1};
   RecordingOptions recording;
 };
@@ -23,7 +23,7 @@ void Narrate(const traffic::Scenario& scenario, Window window) {
   }
 }
 
-absl::Status Demo(Options options) {
+absl::Status Demo(DemoOptions options) {
   const TemporaryFolder folder;
   options.cluster.inputs.scenario = folder.path() / "demo.toml";
   NP_RETURN_IF_ERROR(ReplaceFile(options.cluster.inputs.scenario, kDemoScenario));
@@ -39,7 +39,7 @@ absl::Status Demo(Options options) {
 }  // namespace
 
 void AddDemoCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<DemoOptions>();
   CLI::App& command = AddCommand(
       program, "demo", "Watch a small cluster find three generated attacks",
       "needlepoint demo\nneedlepoint demo --speed 4", [options] { return Demo(*options); });

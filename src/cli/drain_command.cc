@@ -5,12 +5,12 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct DrainOptions {
   Remote remote;
   api::ChangeRequest request;
 };
 
-absl::Status Drain(const Options& options) {
+absl::Status Drain(const DrainOptions& options) {
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(options.request));
   const auto& [drain, undrain] = std::tie(options.request.drain, options.request.undrain);
@@ -27,9 +27,9 @@ absl::Status Drain(const Options& options) {
                   absl::StrJoin(drain, ", "), answer.from, answer.from - 1));
 }
 
-void Add(CLI::App& program, const std::string& name, const std::string& description,
-         std::vector<std::string> api::ChangeRequest::*switches) {
-  const auto options = std::make_shared<Options>();
+void AddDrainVerb(CLI::App& program, const std::string& name, const std::string& description,
+                  std::vector<std::string> api::ChangeRequest::*switches) {
+  const auto options = std::make_shared<DrainOptions>();
   CLI::App& command = AddCommand(program, name, description, "needlepoint " + name + " ams-1 ams-2",
                                  [options] { return Drain(*options); });
   command.add_option("switches", options->request.*switches, "Switch names")
@@ -41,9 +41,11 @@ void Add(CLI::App& program, const std::string& name, const std::string& descript
 }  // namespace
 
 void AddDrainCommands(CLI::App& program) {
-  Add(program, "drain", "Take switches out of service, so that results stay exact without them",
-      &api::ChangeRequest::drain);
-  Add(program, "undrain", "Put drained switches back in service", &api::ChangeRequest::undrain);
+  AddDrainVerb(program, "drain",
+               "Take switches out of service, so that results stay exact without them",
+               &api::ChangeRequest::drain);
+  AddDrainVerb(program, "undrain", "Put drained switches back in service",
+               &api::ChangeRequest::undrain);
 }
 
 }  // namespace needlepoint::cli

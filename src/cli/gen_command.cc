@@ -6,7 +6,7 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct GenOptions {
   std::string scenario;
   std::string out;
   traffic::ScenarioOptions changes;
@@ -15,7 +15,7 @@ struct Options {
 
 // Only traces/ marks a folder as earlier output, and its captures are checked when they are
 // replaced. Any other queries.npq or config.toml may be the user's own work.
-absl::Status CheckNothingIsLost(const Options& options, const traffic::Scenario& scenario) {
+absl::Status CheckNothingIsLost(const GenOptions& options, const traffic::Scenario& scenario) {
   const std::filesystem::path folder = options.out;
   if (!options.queries_only && is_directory(folder / "traces")) return absl::OkStatus();
   const auto check = [](const std::filesystem::path& path, const std::string& text) {
@@ -27,7 +27,7 @@ absl::Status CheckNothingIsLost(const Options& options, const traffic::Scenario&
   return check(folder / "config.toml", FormatConfig(scenario.config()));
 }
 
-absl::Status Gen(const Options& options) {
+absl::Status Gen(const GenOptions& options) {
   NP_ASSIGN_OR_RETURN(const auto scenario,
                       traffic::Scenario::Load(options.scenario, options.changes));
   NP_RETURN_IF_ERROR(CheckNothingIsLost(options, *scenario));
@@ -48,7 +48,7 @@ absl::Status Gen(const Options& options) {
 }  // namespace
 
 void AddGenCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<GenOptions>();
   CLI::App& command = AddCommand(
       program, "gen", "Write a scenario as files: traces/, train/, queries.npq and config.toml",
       "needlepoint gen --scenario scenarios/demo.toml --out demo\n"

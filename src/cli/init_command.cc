@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr char kCredentialsFolder[] = "credentials";
 
-struct Options {
+struct InitOptions {
   ClusterOptions cluster{.speed = 1, .threads = 1};
   std::string out;
   deploy::Hosts hosts;
@@ -28,7 +28,7 @@ struct Options {
 };
 
 // Fills in the switches' hosts too.
-absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(Options& options) {
+absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(InitOptions& options) {
   NP_RETURN_IF_ERROR(deploy::LoadQueries(options.cluster.inputs, nullptr).status());
   deploy::Inputs inputs;
   NP_ASSIGN_OR_RETURN(inputs.config, deploy::LoadConfig(options.cluster.inputs, nullptr));
@@ -51,7 +51,7 @@ absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(Options& options) {
   return cluster;
 }
 
-absl::Status PackSwitches(Options& options, deploy::ClusterFile& cluster) {
+absl::Status PackSwitches(InitOptions& options, deploy::ClusterFile& cluster) {
   NP_ASSIGN_OR_RETURN(const auto scenario, deploy::LoadScenario(options.cluster.inputs));
   if (!scenario) return BadInput("--pack needs a scenario, as only that tells the switches' loads");
   std::vector<double> loads = deploy::PeakLoads(*scenario);
@@ -80,7 +80,7 @@ void MakePathsRelative(deploy::ClusterFile& cluster, const fs::path& folder) {
   for (deploy::SwitchEntry& node : cluster.switches) shorten(node.capture);
 }
 
-absl::Status Init(Options options) {
+absl::Status Init(InitOptions options) {
   if (fs::exists(options.out)) return BadInput("{} already exists", options.out);
   if (options.live.empty() == options.hosts.switches.empty()) {
     return BadInput("give either --switch-hosts, with a scenario or captures, or --switch");
@@ -118,7 +118,7 @@ absl::Status Init(Options options) {
 }  // namespace
 
 void AddInitCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<InitOptions>();
   CLI::App& command = AddCommand(
       program, "init", "Write the cluster file and credentials for a list of hosts",
       "needlepoint init --out site/cluster.toml --switch ams-1=tap1/eth1 --switch ams-2=tap2/eth1 "

@@ -9,7 +9,7 @@ using protocol::Role;
 
 constexpr int64_t kMaxCount = 1'024;
 
-struct Options {
+struct NodeOptions {
   Remote remote;
   std::string role;
   std::vector<std::string> words;
@@ -17,11 +17,11 @@ struct Options {
   int64_t count = 1;
 };
 
-Role RoleOf(const Options& options) {
+Role RoleOf(const NodeOptions& options) {
   return options.role == RoleName(Role::kSwitch) ? Role::kSwitch : Role::kStream;
 }
 
-std::string Describe(const std::string& role, const Verdict& verdict) {
+std::string DescribeVerdict(const std::string& role, const Verdict& verdict) {
   if (verdict.kind == Verdict::Kind::kRemoved) {
     return fmt::format("{} {}: removed from window {}; it stops once no result needs it\n", role,
                        verdict.name, verdict.first_window);
@@ -31,7 +31,7 @@ std::string Describe(const std::string& role, const Verdict& verdict) {
 }
 
 // Fails if a node was refused or not found; the others take effect.
-absl::Status Report(const Options& options, const control::Answer& answer) {
+absl::Status Report(const NodeOptions& options, const control::Answer& answer) {
   absl::Status status;
   std::string text;
   for (const Verdict& verdict : answer.verdicts) {
@@ -40,14 +40,14 @@ absl::Status Report(const Options& options, const control::Answer& answer) {
     } else if (verdict.kind == Verdict::Kind::kRefused) {
       status.Update(BadInput("{} {}: {}", options.role, verdict.name, verdict.why));
     } else {
-      text += Describe(options.role, verdict);
+      text += DescribeVerdict(options.role, verdict);
     }
   }
   NP_RETURN_IF_ERROR(Print(options.remote.json ? api::Dump(api::AnswerJson(answer)) + '\n' : text));
   return status;
 }
 
-absl::StatusOr<control::Answer> AddHere(const Options& options, const SubmitNodes& submit) {
+absl::StatusOr<control::Answer> AddHere(const NodeOptions& options, const SubmitNodes& submit) {
   const std::optional<std::string> dir = options.remote.LocalDir();
   if (!dir) return BadInput("give the new node's address, as HOST:PORT");
   if (RoleOf(options) == Role::kStream) return AddLocalStreams(*dir, options.count, submit);
@@ -56,7 +56,7 @@ absl::StatusOr<control::Answer> AddHere(const Options& options, const SubmitNode
   return AddLocalSwitch(*dir, entry, submit);
 }
 
-absl::Status Add(const Options& options) {
+absl::Status Add(const NodeOptions& options) {
   const bool is_switch = RoleOf(options) == Role::kSwitch;
   const std::vector<std::string>& words = options.words;
   const bool here = words.size() == (is_switch ? 1 : 0);
@@ -82,7 +82,7 @@ absl::Status Add(const Options& options) {
   return Report(options, answer);
 }
 
-absl::Status Remove(const Options& options) {
+absl::Status Remove(const NodeOptions& options) {
   api::ChangeRequest request;
   for (const std::string& id : options.words) {
     request.nodes.push_back({.role = RoleOf(options), .id = id, .remove = true});
@@ -92,7 +92,7 @@ absl::Status Remove(const Options& options) {
   return Report(options, answer);
 }
 
-void AddRoleWord(CLI::App& command, Options& options) {
+void AddRoleWord(CLI::App& command, NodeOptions& options) {
   command.add_option("role", options.role, "switch or stream")
       ->type_name("ROLE")
       ->check(CLI::IsMember({"switch", "stream"}).description(""))
@@ -102,7 +102,7 @@ void AddRoleWord(CLI::App& command, Options& options) {
 }  // namespace
 
 void AddNodeCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<NodeOptions>();
   CLI::App& node = *program.add_subcommand("node", "Add or remove a switch or a stream node");
   node.require_subcommand(1);
   node.footer("Examples:\n  needlepoint node add stream\n  needlepoint node rm switch ams-3");

@@ -60,7 +60,7 @@ absl::Status Why(const ReadOptions& options) {
   return Show(options.remote, options.remote.Get({"queries", options.name, "why"}, query), WhyText);
 }
 
-absl::Status Check(const ChangeOptions& options) {
+absl::Status CheckQueries(const ChangeOptions& options) {
   NP_ASSIGN_OR_RETURN(const LoadedQueries loaded, LoadQueryFiles(options.paths));
   Json list = Json::array();
   std::string warnings;
@@ -122,7 +122,7 @@ void AddChangeCommands(CLI::App& query) {
 
   CLI::App& check =
       AddCommand(query, "check", "Check query files, without a cluster",
-                 "needlepoint query check queries/", [options] { return Check(*options); });
+                 "needlepoint query check queries/", [options] { return CheckQueries(*options); });
   AddPaths(check, *options);
   check.add_flag("--json", options->remote.json, "Print JSON");
 }

@@ -8,7 +8,7 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct ReferenceOptions {
   TruthOptions truth;
   std::string out;
   bool floor = false;
@@ -16,7 +16,7 @@ struct Options {
   std::pair<uint32_t, uint32_t> shard = {0, 1};
 };
 
-absl::Status Reference(const Options& options) {
+absl::Status Reference(const ReferenceOptions& options) {
   const auto [shard, shards] = options.shard;
   if (shard >= shards) return BadInput("--shard I/N needs I from 0 to N - 1");
   NP_ASSIGN_OR_RETURN(const Workload workload, LoadWorkload(options.truth.inputs));
@@ -57,7 +57,7 @@ absl::Status Reference(const Options& options) {
 }  // namespace
 
 void AddReferenceCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ReferenceOptions>();
   CLI::App& command = AddCommand(
       program, "reference", "Compute the true results of a run, in one process",
       "needlepoint reference --queries queries --traces captures\n"

@@ -14,7 +14,7 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct RoleOptions {
   ClusterChoice cluster;
   std::string id;
   bool trust_disk = false;
@@ -23,7 +23,7 @@ struct Options {
 
 using Runner = std::function<absl::Status(deploy::ClusterFile, uint32_t index)>;
 
-absl::Status RunOnce(const std::string& role, const Options& options, const Runner& run) {
+absl::Status RunOnce(const std::string& role, const RoleOptions& options, const Runner& run) {
   NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster, options.cluster.Read());
   for (const deploy::NodeName& node : deploy::ListNodes(cluster)) {
     if (node.role == role && node.id == options.id) return run(std::move(cluster), node.index);
@@ -35,7 +35,7 @@ absl::Status RunOnce(const std::string& role, const Options& options, const Runn
   return BadInput("{} has no {} {}", options.cluster.Path().string(), role, options.id);
 }
 
-absl::Status RunRole(const std::string& role, const Options& options, const Runner& run) {
+absl::Status RunRole(const std::string& role, const RoleOptions& options, const Runner& run) {
   while (true) {
     absl::Status ended = RunOnce(role, options, run);
     if (node::IsRetired(ended)) {
@@ -68,7 +68,7 @@ absl::Status RunStream(const deploy::ClusterFile& cluster, uint32_t index) {
 }
 
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,
-                  const std::string& example_id, const std::shared_ptr<Options>& options,
+                  const std::string& example_id, const std::shared_ptr<RoleOptions>& options,
                   const Runner& run) {
   CLI::App& command =
       AddCommand(program, role, description,
@@ -84,7 +84,7 @@ CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string&
 }  // namespace
 
 void AddRoleCommands(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RoleOptions>();
   AddRole(program, "planner", "Run one planner in the foreground", "0", options, node::RunPlanner);
   AddRole(program, "stream", "Run one stream node in the foreground", "17", options, RunStream);
   AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options, RunSwitch);

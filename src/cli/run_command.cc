@@ -3,7 +3,7 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct RunOptions {
   ClusterOptions cluster;
   RecordingOptions recording;
   std::string dir;
@@ -12,7 +12,7 @@ struct Options {
 }  // namespace
 
 void AddRunCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RunOptions>();
   CLI::App& command = AddCommand(
       program, "run", "Replay captures or a scenario on a local cluster, then stop it",
       "needlepoint run --queries floods.npq --traces captures --out results.jsonl\n"

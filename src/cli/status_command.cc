@@ -23,10 +23,10 @@ using Stage = node::Participant::Stage;
 
 constexpr Nanos kProbeTimeout = 600 * kMillisecond;
 constexpr Nanos kRemoteProbeTimeout = 2 * kSecond;
-constexpr Nanos kStoreTimeout = 4 * kSecond;
+constexpr Nanos kStoreProbeTimeout = 4 * kSecond;
 constexpr int64_t kSampledResults = 4;
 
-struct Options {
+struct StatusOptions {
   ClusterChoice cluster;
   bool json = false;
 };
@@ -100,7 +100,8 @@ absl::StatusOr<store::Catalog> ReadCatalog(node::Participant& self, const store:
 absl::Status ReadProgress(node::Participant& self, Progress& progress) {
   const deploy::ClusterFile& cluster = self.cluster();
   runtime::EventLoop& loop = self.loop();
-  loop.AfterWall(kStoreTimeout, [&loop] { loop.Stop(absl::DeadlineExceededError("no answer")); });
+  loop.AfterWall(kStoreProbeTimeout,
+                 [&loop] { loop.Stop(absl::DeadlineExceededError("no answer")); });
   NP_ASSIGN_OR_RETURN(const auto start, node::ReadStart(loop, self.store()));
   if (start) NP_RETURN_IF_ERROR(node::CheckFixedSettings(loop, self.store(), cluster, *start));
   if (!start || cluster.speed == 0) return absl::OkStatus();
@@ -144,7 +145,7 @@ std::string Describe(const ordered_json& status) {
   return fmt::format("Window {}\n\n{}", Plain(status["window"]), FormatTable(rows));
 }
 
-absl::Status Status(const Options& options) {
+absl::Status Status(const StatusOptions& options) {
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
   const Nanos timeout = cluster.credentials.empty() ? kProbeTimeout : kRemoteProbeTimeout;
@@ -175,7 +176,7 @@ absl::Status Status(const Options& options) {
 }
 
 // The store may be replaced while it is read.
-absl::Status StatusOfOneStore(const Options& options) {
+absl::Status StatusOfOneStore(const StatusOptions& options) {
   while (true) {
     absl::Status shown = Status(options);
     if (!etcd::IsRestoredStore(shown)) return shown;
@@ -185,7 +186,7 @@ absl::Status StatusOfOneStore(const Options& options) {
 }  // namespace
 
 void AddStatusCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<StatusOptions>();
   CLI::App& command =
       AddCommand(program, "status", "Show a cluster's processes; exits with 1 if any need repair",
                  "needlepoint status\nneedlepoint status --cluster cluster.toml --json",

@@ -38,7 +38,7 @@ reference::Injection ToInjection(const traffic::Attack& attack) {
   return injection;
 }
 
-absl::Status AddChange(const traffic::QueryChange& change, Workload& workload) {
+absl::Status AddToWorkload(const traffic::QueryChange& change, Workload& workload) {
   reference::Submission& submission = workload.submissions.emplace_back(
       reference::Submission{.window = change.window, .name = change.name});
   if (change.text.empty()) return absl::OkStatus();
@@ -145,7 +145,7 @@ absl::StatusOr<Workload> LoadWorkload(const deploy::InputOptions& options) {
     workload.windows.push_back(window);
     if (scenario == nullptr) continue;
     for (const traffic::QueryChange& change : deploy::ChangesAt(options, scenario, window)) {
-      NP_RETURN_IF_ERROR(AddChange(change, workload));
+      NP_RETURN_IF_ERROR(AddToWorkload(change, workload));
     }
     for (const traffic::Attack& attack : scenario->AttacksIn(window)) {
       if (window == first || WindowOf(attack.start, inputs.traffic.window_length) == window) {

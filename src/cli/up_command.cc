@@ -7,7 +7,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Options {
+struct UpOptions {
   ClusterOptions wanted{.speed = 1};
   ClusterChoice cluster;
   bool speed_given = false;
@@ -21,7 +21,7 @@ std::vector<std::string> FixedInputs(const deploy::ClusterFile& cluster) {
   return inputs;
 }
 
-absl::Status CheckSameInputs(const Options& options, const deploy::ClusterFile& existing) {
+absl::Status CheckSameInputs(const UpOptions& options, const deploy::ClusterFile& existing) {
   const deploy::InputOptions& inputs = options.wanted.inputs;
   if (!inputs.queries.empty()) {
     fmt::print(stderr, "The cluster keeps the queries that it has; `query add` changes them.\n");
@@ -59,7 +59,7 @@ absl::Status Start(const deploy::StateFolder& folder, bool is_new) {
   return is_new ? ReportAdmission(self.start().refusals, self.start().coarse) : absl::OkStatus();
 }
 
-absl::Status Up(const Options& options) {
+absl::Status Up(const UpOptions& options) {
   const deploy::StateFolder folder{options.cluster.dir};
   std::optional<deploy::ClusterFile> fresh;
   const auto prepare = [&]() -> absl::Status {
@@ -107,7 +107,7 @@ absl::Status Down(const ClusterChoice& cluster, bool purge) {
 }  // namespace
 
 void AddUpCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<UpOptions>();
   CLI::App& command =
       AddCommand(program, "up", "Start a standing local cluster, or restart whatever is down",
                  "needlepoint up --scenario scenarios/demo.toml\nneedlepoint up --dir lab",

@@ -7,7 +7,7 @@
 namespace needlepoint::cli {
 namespace {
 
-struct Options {
+struct WatchOptions {
   Remote remote;
   std::vector<std::string> names;
   std::string from;
@@ -17,7 +17,7 @@ struct Options {
 };
 
 // A name may be meant for a query that is yet to come, so this is no error.
-void WarnOfUnknownNames(const Options& options) {
+void WarnOfUnknownNames(const WatchOptions& options) {
   if (options.names.empty() || !options.from.empty() || !IsTerminal(stderr)) return;
   for (const std::string& name : options.names) {
     const absl::Status found = options.remote.Get({"queries", name}).status();
@@ -34,7 +34,7 @@ bool EndsInsideALine(const std::string& path) {
   return last != '\n';
 }
 
-absl::Status Watch(const Options& options) {
+absl::Status Watch(const WatchOptions& options) {
   api::QueryString query;
   for (const std::string& name : options.names) query.emplace_back("query", name);
   if (!options.from.empty()) query.emplace_back("from", options.from);
@@ -52,7 +52,7 @@ absl::Status Watch(const Options& options) {
 }  // namespace
 
 void AddWatchCommand(CLI::App& program) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<WatchOptions>();
   CLI::App& command = AddCommand(program, "watch",
                                  "Stream results or alerts, with no gap or repeat across failures",
                                  "needlepoint watch\n"

@@ -8,20 +8,20 @@
 namespace needlepoint::control {
 namespace {
 
-constexpr const char* kPrefix = "planners/turns/";
+constexpr const char* kTurnPrefix = "planners/turns/";
 constexpr const char* kWorkingKey = "planners/working";
 constexpr Nanos kLookGap = 15 * kMillisecond;
 constexpr int kLooksBeforePassing = 30;
 constexpr Nanos kSignGap = 150 * kMillisecond;
 
 std::vector<store::Operation> Look() {
-  return {store::Get({kWorkingKey}), store::Get(store::PrefixRange(kPrefix))};
+  return {store::Get({kWorkingKey}), store::Get(store::PrefixRange(kTurnPrefix))};
 }
 
 }  // namespace
 
 Turn::Turn(const Context& context)
-    : context_(context), key_(kPrefix + std::to_string(context.index)) {}
+    : context_(context), key_(kTurnPrefix + std::to_string(context.index)) {}
 
 void Turn::Take(std::function<void(absl::Status)> done) {
   ++turns_;

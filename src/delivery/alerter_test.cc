@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-const std::map<std::string, int64_t> kFlood = {{"192.0.2.7", 1'000}};
+const std::map<std::string, int64_t> kOneVictim = {{"192.0.2.7", 1'000}};
 
 class AlerterTest : public planner::PlannersTest {
  protected:
@@ -44,7 +44,7 @@ TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
   database_.Listen(count);
   planners_[0]->store.lose_reply_to = "events/";
   for (Window window = kFirst + 1; window < kFirst + 20; ++window) {
-    Commit(window, window < kFirst + 12 ? kFlood : decltype(kFlood){});
+    Commit(window, window < kFirst + 12 ? kOneVictim : decltype(kOneVictim){});
     if (window == kFirst + 4) Restart(0), Restart(1), Restart(2);
     if (window == kFirst + 12) planners_[0]->environment.Pause();
     if (window == kFirst + 16) planners_[0]->environment.Resume();
@@ -56,12 +56,12 @@ TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
 TEST_F(AlerterTest, AnAlertOutlastsTheWindowsOfARepeatedResult) {
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  Commit(kFirst + 1, kFlood);
+  Commit(kFirst + 1, kOneVictim);
   time_.RunFor(2 * control::kBeat);
   for (auto& planner : planners_) planner.reset();
   control::PutRepeated(database_, kFirst + 2,
                        control::TestResult("q", kFirst + 99, {}, {"0.0.0.0/0"}), kLength);
-  Commit(kFirst + 100, kFlood);
+  Commit(kFirst + 100, kOneVictim);
   for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
   EXPECT_THAT(Story(), ElementsAre("start 1"));
 
@@ -74,32 +74,32 @@ TEST_F(AlerterTest, AnAlertOutlastsTheWindowsOfARepeatedResult) {
 TEST_F(AlerterTest, RemovingAQueryEndsItsAlerts) {
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  Commit(kFirst + 1, kFlood);
+  Commit(kFirst + 1, kOneVictim);
   ASSERT_EQ(Change({"q"}).first_window, kFirst + 3);
-  Commit(kFirst + 2, kFlood);
+  Commit(kFirst + 2, kOneVictim);
   EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3"));
 }
 
 TEST_F(AlerterTest, TheLastQuerysAlertsEndOnlyAfterItsLateResults) {
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  Commit(kFirst + 1, kFlood);
+  Commit(kFirst + 1, kOneVictim);
   ASSERT_EQ(Change({"q"}).first_window, kFirst + 3);
   time_.RunFor(2 * kLength);
   ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());  // A later plan, which says nothing of the query.
   EXPECT_THAT(Story(), ElementsAre("start 1"));
-  control::PutResults(database_, {control::TestResult("q", kFirst + 2, kFlood)}, kFirst + 3);
+  control::PutResults(database_, {control::TestResult("q", kFirst + 2, kOneVictim)}, kFirst + 3);
   EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3"));
 }
 
 TEST_F(AlerterTest, AQueryThatComesBackBeginsNewAlertsEvenIfNoPlannerSawItGo) {
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  Commit(kFirst + 1, kFlood);
-  Commit(kFirst + 2, kFlood);
+  Commit(kFirst + 1, kOneVictim);
+  Commit(kFirst + 2, kOneVictim);
   time_.RunFor(2 * control::kBeat);
   for (auto& planner : planners_) planner.reset();
-  Commit(kFirst + 4, kFlood);
+  Commit(kFirst + 4, kOneVictim);
   for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
   EXPECT_THAT(Story(), ElementsAre("start 1", "query_removed 3", "start 4"));
 }
@@ -107,10 +107,10 @@ TEST_F(AlerterTest, AQueryThatComesBackBeginsNewAlertsEvenIfNoPlannerSawItGo) {
 TEST_F(AlerterTest, ANewQuerysAlertsOutlastTheLeaderWhileOtherResultsAreLate) {
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  control::PutResults(database_, {control::TestResult("q", kFirst + 1, kFlood)}, kFirst);
+  control::PutResults(database_, {control::TestResult("q", kFirst + 1, kOneVictim)}, kFirst);
   time_.RunFor(2 * control::kBeat);
   for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
-  Commit(kFirst + 2, kFlood);
+  Commit(kFirst + 2, kOneVictim);
   EXPECT_THAT(Story(), ElementsAre("start 1"));
 }
 
@@ -118,7 +118,7 @@ TEST_F(AlerterTest, ASilenceThatIsSkippedClearsAlerts) {
   cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5}}};
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  for (const Window window : {kFirst + 1, kFirst + 5, kFirst + 6}) Commit(window, kFlood);
+  for (const Window window : {kFirst + 1, kFirst + 5, kFirst + 6}) Commit(window, kOneVictim);
   EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 5", "start 5"));
 }
 

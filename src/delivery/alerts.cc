@@ -14,7 +14,7 @@ constexpr size_t kMaxGrownBytes = 2 * kMaxAlertBytesPerQuery;
 static_assert(2 * (kMaxGrownBytes + kMaxAlertBytesPerQuery) < store::kMaxTxnBytes,
               "One transaction holds a query's alerts and their events");
 
-std::string StartOf(const Config& config, Window window) {
+std::string StartTimeOf(const Config& config, Window window) {
   return FormatInstant(window * config.window_length);
 }
 
@@ -25,7 +25,7 @@ std::string MembersOf(const Config& config, const std::string& query, const Quer
                      R"("exact":{},"since_window":{},"since":"{}")",
                      wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
                      alerts.labels, key, alert.values, alert.exact, alert.since,
-                     StartOf(config, alert.since));
+                     StartTimeOf(config, alert.since));
 }
 
 bool Doubled(const std::string& before, const Json& now) {
@@ -168,7 +168,7 @@ class Step {
   const Config& config_;
   const std::string& query_;
   const Window window_;
-  const std::string start_ = StartOf(config_, window_);
+  const std::string start_ = StartTimeOf(config_, window_);
   QueryAlerts& alerts_;
   size_t bytes_ = 0;  // Of its keys and values.
 };

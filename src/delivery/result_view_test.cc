@@ -7,19 +7,20 @@
 namespace needlepoint::delivery {
 namespace {
 
-ResultView View(const query::Result& result) {
+ResultView ViewOf(const query::Result& result) {
   return ResultView::Parse(query::FormatResult(result)).value();
 }
 
 std::string Ask(const query::Result& result, const std::string& typed) {
-  const ResultView view = View(result);
+  const ResultView view = ViewOf(result);
   const absl::StatusOr<Json> key = view.ParseKey(typed);
   return key.ok() ? view.Why(*key)["answer"] : "error";
 }
 
 TEST(WhyTest, AnswersPresentAbsentOrUnknownWithTheNarrowestBounds) {
-  const ResultView result = View(control::TestResult("q", 0, {{"192.0.2.7", 5}, {"2001:db8::1", 6}},
-                                                     {"10.0.0.0/8", "10.1.2.0/24", "10.1.0.0/16"}));
+  const ResultView result =
+      ViewOf(control::TestResult("q", 0, {{"192.0.2.7", 5}, {"2001:db8::1", 6}},
+                                 {"10.0.0.0/8", "10.1.2.0/24", "10.1.0.0/16"}));
   const auto why = [&](const std::string& key) { return result.Why(result.ParseKey(key).value()); };
   EXPECT_EQ(why("192.0.2.7")["rows"][0]["n"], 5);
   EXPECT_EQ(why("ip.dst=2001:DB8:0::1")["answer"], "present");
@@ -34,7 +35,7 @@ TEST(WhyTest, AnswersPresentAbsentOrUnknownWithTheNarrowestBounds) {
 
 TEST(WhyTest, JoinsTheBoundsOfAllEntriesThatMayHoldTheRow) {
   const auto bounds = [](const std::string& typed, const std::vector<std::string>& entries) {
-    Json json = View(control::TestResult("q", 0, {}, entries)).json();
+    Json json = ViewOf(control::TestResult("q", 0, {}, entries)).json();
     json["affected"][0]["bounds"]["n"] = {500, 900};
     json["affected"][1]["bounds"]["n"] = {1, 80};
     const ResultView view = ResultView::Parse(json.dump()).value();
@@ -89,20 +90,20 @@ TEST(WhyTest, FindsATextThatLooksLikeANamedColumn) {
   for (const std::string typed : {"user=bob,80", "port=1,81", "port=81,user=port=1"}) {
     EXPECT_EQ(Ask(result, typed), "present") << typed;
   }
-  EXPECT_EQ(View(result).ParseKey("user=eve, 80").value()["user"], "eve");
+  EXPECT_EQ(ViewOf(result).ParseKey("user=eve, 80").value()["user"], "eve");
 }
 
 TEST(WhyTest, PrefersTheTextAsItWasTyped) {
-  const ResultView result = View({.columns = {{"word", Type::kText}}, .rows = {{" x"}, {"x"}}});
+  const ResultView result = ViewOf({.columns = {{"word", Type::kText}}, .rows = {{" x"}, {"x"}}});
   EXPECT_EQ(result.ParseKey(" x").value()["word"], " x");
   EXPECT_EQ(result.ParseKey("x").value()["word"], "x");
-  const ResultView in_doubt = View({.columns = {{"word", Type::kText}}, .affected = {{}}});
+  const ResultView in_doubt = ViewOf({.columns = {{"word", Type::kText}}, .affected = {{}}});
   EXPECT_EQ(in_doubt.ParseKey(" x").value()["word"], "x");
 }
 
 TEST(WhyTest, TakesNoTextForAnAddress) {
   const query::Result result{.columns = {{"host", Type::kText}}, .rows = {{"10.1.1.1"}}};
-  ResultView view = View(result);
+  ResultView view = ViewOf(result);
   view.SetColumns(result.columns);
   const auto ask = [&](const std::string& key) { return view.Why(view.ParseKey(key).value()); };
   EXPECT_EQ(ask("10.1.1.1")["answer"], "present");

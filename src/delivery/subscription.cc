@@ -44,8 +44,8 @@ SharedRecord EarlierResult(const Record& record, int64_t index) {
              {record.repeats.MoveLine(record.lines[0], record.window, window)}});
 }
 
-absl::StatusOr<Position> StartOf(const Subscription::Options& options,
-                                 const store::TxnResult& read) {
+absl::StatusOr<Position> FirstPositionOf(const Subscription::Options& options,
+                                         const store::TxnResult& read) {
   NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[0]));
   Position at{std::max(floor, DecodeSettled(read.entries[1])), read.revision, read.revision};
   if (options.position) {
@@ -80,7 +80,7 @@ void Subscription::Open(Feed& feed, Options options,
                   [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
                     if (!read.ok()) return done(read.status());
                     feed.TakeMarks(*read);
-                    const absl::StatusOr<Position> at = StartOf(options, *read);
+                    const absl::StatusOr<Position> at = FirstPositionOf(options, *read);
                     if (!at.ok()) return done(at.status());
                     done(std::make_shared<Subscription>(feed, *at, options));
                   });

@@ -8,11 +8,11 @@
 namespace needlepoint::delivery {
 namespace {
 
-constexpr const char* kPrefix = "webhooks/";
+constexpr const char* kCursorPrefix = "webhooks/";
 
 // URLs often hold secrets.
 std::string KeyOf(const std::string& url) {
-  return fmt::format("{}{:016x}", kPrefix, HashBytes(url));
+  return fmt::format("{}{:016x}", kCursorPrefix, HashBytes(url));
 }
 
 std::optional<Position> Find(const std::vector<store::Entry>& entries, const std::string& key) {
@@ -30,7 +30,7 @@ std::set<std::string> WebhookUrls(const Config& config) {
   return urls;
 }
 
-store::KeyRange WebhookCursors() { return store::PrefixRange(kPrefix); }
+store::KeyRange WebhookCursors() { return store::PrefixRange(kCursorPrefix); }
 
 std::vector<Position> WebhookPositions(const Config& config,
                                        const std::vector<store::Entry>& entries) {

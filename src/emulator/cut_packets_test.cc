@@ -24,8 +24,8 @@ program::Table CountIf(program::Rule rule) {
 }
 
 // For each table its count, with "+" if that is only a lower bound.
-std::string Counts(DataPlane& plane, size_t tables, Window window,
-                   const std::vector<Packet>& packets) {
+std::string CountsIn(DataPlane& plane, size_t tables, Window window,
+                     const std::vector<Packet>& packets) {
   const auto snapshot = RunWindow(plane, window, packets);
   std::string counts;
   for (uint64_t view = 0; view < tables; ++view) {
@@ -49,10 +49,10 @@ TEST(CutPackets, OnlyTablesThatCouldReadWhatWasCutArePartial) {
                                               MirrorOf({Field::kTcpWindow}, {})};
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
-  EXPECT_EQ(Counts(*plane, tables.size(), 0, {TcpTo(1), Snapped(TcpTo(1), kUpToPorts)}),
+  EXPECT_EQ(CountsIn(*plane, tables.size(), 0, {TcpTo(1), Snapped(TcpTo(1), kUpToPorts)}),
             "2 1+ 0+ 0 0 1+ 1+ ");
   // Nor does the next window suffer, or a packet from a core port matter.
-  EXPECT_EQ(Counts(*plane, tables.size(), 1, {TcpTo(1), Snapped(TcpTo(1), kUpToPorts, 7)}),
+  EXPECT_EQ(CountsIn(*plane, tables.size(), 1, {TcpTo(1), Snapped(TcpTo(1), kUpToPorts, 7)}),
             "1 1 0 0 0 1 1 ");
 }
 
@@ -61,8 +61,8 @@ TEST(CutPackets, APortNumberMayBeAsLargeAsLinuxs) {
                                               CountIf({Equals(Field::kInPort, kHighestPort)})};
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
-  EXPECT_EQ(Counts(*plane, tables.size(), 0, {Snapped(TcpTo(1), 999, 65'543)}), "1 0 ");
-  EXPECT_EQ(Counts(*plane, tables.size(), 1, {Snapped(TcpTo(1), 999, kHighestPort)}), "0 1 ");
+  EXPECT_EQ(CountsIn(*plane, tables.size(), 0, {Snapped(TcpTo(1), 999, 65'543)}), "1 0 ");
+  EXPECT_EQ(CountsIn(*plane, tables.size(), 1, {Snapped(TcpTo(1), 999, kHighestPort)}), "0 1 ");
 }
 
 TEST(CutPackets, TheSwitchsOwnPacketCountsAtACorePort) {
@@ -70,8 +70,8 @@ TEST(CutPackets, TheSwitchsOwnPacketCountsAtACorePort) {
                                               CountIf({Equals(Field::kTcpFlagsAck, 1)})};
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
-  EXPECT_EQ(Counts(*plane, tables.size(), 0,
-                   {Snapped(TcpTo(1), 999, 7), Snapped(TcpTo(1), kUpToPorts, 7 | kOwnPacket)}),
+  EXPECT_EQ(CountsIn(*plane, tables.size(), 0,
+                     {Snapped(TcpTo(1), 999, 7), Snapped(TcpTo(1), kUpToPorts, 7 | kOwnPacket)}),
             "1 0+ ");
 }
 
@@ -83,7 +83,7 @@ TEST(CutPackets, TheSwitchAndSiteAreThoseOfThePlane) {
                                               CountIf({Equals(Field::kSwitch, 0), ack})};
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
-  EXPECT_EQ(Counts(*plane, tables.size(), 0, {Snapped(TcpTo(1), 40)}), "0+ 0+ 0 ");
+  EXPECT_EQ(CountsIn(*plane, tables.size(), 0, {Snapped(TcpTo(1), 40)}), "0+ 0+ 0 ");
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ namespace {
 using query::Fold;
 using Batches = std::vector<std::unique_ptr<PacketBatch>>;
 constexpr uint32_t kSwitch = 1;
-constexpr uint32_t kAll = ~0U;
+constexpr uint32_t kAllBits = ~0U;
 
 class Dice {
  public:
@@ -60,11 +60,11 @@ class Dice {
     }
     test.field = Of({Field::kTcpFlags, Field::kTcpFlagsSyn, Field::kTcpDstPort, Field::kUdpSrcPort,
                      Field::kFrameLen, Field::kSite, Field::kIpTtl});
-    test.mask = Of({kAll, kAll, 0x12U});
+    test.mask = Of({kAllBits, kAllBits, 0x12U});
     const bool many = OneIn(6);
     for (uint32_t n = many ? 90 : Below(4); n > 0; --n) {
       const uint32_t low = Below(many ? 100 : Of({2, 60}));
-      test.ranges.push_back({low, many ? low : Of({low, low + Below(40), kAll})});
+      test.ranges.push_back({low, many ? low : Of({low, low + Below(40), kAllBits})});
     }
     return test;
   }
@@ -246,10 +246,10 @@ void ExpectSummary(const program::Table& table, const program::View& view,
                    const std::map<program::Key, KeyTruth>& truth, Snapshot& snapshot) {
   const program::Section all = snapshot
                                    .Answer({.view = view.id,
-                                            .limit = kAll,
+                                            .limit = kAllBits,
                                             .summary = true,
                                             .cutoff = 0,
-                                            .fetches = {{.limit = kAll}}})
+                                            .fetches = {{.limit = kAllBits}}})
                                    .value_or(program::Section{});
   const program::Summary summary = all.summary.value_or(program::Summary{});
   EXPECT_EQ(all.entries.size(), summary.entries_used);
@@ -286,11 +286,11 @@ std::vector<program::Key> ExpectSound(const program::Program& program, const pro
   std::vector<program::Key> keys;
   for (const auto& [key, one] : truth) {
     keys.push_back(key);
-    const std::optional<program::Section> section =
-        snapshot.Answer({.view = view.id,
-                         .limit = kAll,
-                         .probes = {{key, 0}},
-                         .fetches = {{.of = program::Fetch::Of::kKey, .key = key, .limit = kAll}}});
+    const std::optional<program::Section> section = snapshot.Answer(
+        {.view = view.id,
+         .limit = kAllBits,
+         .probes = {{key, 0}},
+         .fetches = {{.of = program::Fetch::Of::kKey, .key = key, .limit = kAllBits}}});
     if (!section || section->keys.size() != 1) {
       ADD_FAILURE() << "a key that was seen is left out";
       break;
@@ -307,7 +307,7 @@ std::vector<program::Key> ExpectSound(const program::Program& program, const pro
 }
 
 program::Program AnyProgram(Dice& dice) {
-  program::Program program{.secret = Mix(dice.Below(kAll))};
+  program::Program program{.secret = Mix(dice.Below(kAllBits))};
   for (uint32_t t = 0; t < 5; ++t) {
     const program::Table& table = program.tables.emplace_back(dice.AnyTable());
     std::vector<uint32_t> regions;

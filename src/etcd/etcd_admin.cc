@@ -18,7 +18,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kElectionsOfPatience = 4;
+constexpr int kElectionsPerAdminCall = 4;
 constexpr Nanos kMaintenancePatience = 600 * kSecond;
 constexpr size_t kEpochBytes = 8;
 // Of the quota.
@@ -59,7 +59,7 @@ absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json
 }
 
 absl::StatusOr<json> EtcdAdmin::Send(size_t member, net::HttpRequest request, Nanos patience) {
-  patience = std::max({patience, kSecond, kElectionsOfPatience * options_.election_timeout});
+  patience = std::max({patience, kSecond, kElectionsPerAdminCall * options_.election_timeout});
   return GatewayAnswer(loop_.Await<absl::StatusOr<net::HttpResponse>>(
       [&](auto done) { client_.member(member).Send(std::move(request), patience, done); }));
 }

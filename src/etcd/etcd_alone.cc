@@ -9,7 +9,7 @@
 namespace needlepoint::etcd {
 namespace {
 
-constexpr Nanos kPollPeriod = 20 * kMillisecond;
+constexpr Nanos kStartPollPeriod = 20 * kMillisecond;
 constexpr Nanos kLongestElectionTimeout = 50 * kSecond;  // That etcd takes.
 constexpr size_t kTokenBytes = 8;
 
@@ -53,7 +53,7 @@ absl::Status LoneEtcd::BeginLog(uint64_t term) {
       if (const std::optional<Exit> exit = etcd.Poll()) {
         return absl::AbortedError(fmt::format("etcd cannot start: it {}", exit->ToString()));
       }
-      NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+      NP_RETURN_IF_ERROR(loop_.Sleep(kStartPollPeriod));
     }
   }
   // The other founders may have been quicker, and have a leader.
@@ -77,7 +77,7 @@ absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdA
     if (const std::optional<Exit> exit = etcd.Poll()) {
       return absl::AbortedError(fmt::format("etcd cannot start alone: it {}", exit->ToString()));
     }
-    NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
+    NP_RETURN_IF_ERROR(loop_.Sleep(kStartPollPeriod));
   }
   admin.LiftSpaceAlarm();
   // etcd has removed only the voters.

@@ -31,7 +31,7 @@ constexpr uint64_t kMaxFailedStarts = 4;
 static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
 constexpr int kSwollenRoundsBeforeStopping = 10;  // Members compact at different moments.
 constexpr Nanos kScratchStartTimeout = 60 * kSecond;
-constexpr size_t kQuorum = 2;
+constexpr size_t kMembersOfQuorum = 2;
 
 class Guard {
  public:
@@ -286,7 +286,7 @@ class Guard {
     if (OwesEpoch(options_) && admin_.BeginEpoch().ok()) MarkEpochBegun(options_);
     admin_.ClearSpaceAlarm();
     if (admin_.IsLeader()) admin_.RationSpace();
-    if (everyone_.size() > kQuorum) RemoveLostMember();
+    if (everyone_.size() > kMembersOfQuorum) RemoveLostMember();
   }
 
   // etcd reuses no page while it sends a copy of its file, and waits for the reader for ever.
@@ -309,12 +309,12 @@ class Guard {
   // Only at the leader, or two members that cannot see each other would remove each other.
   void RemoveLostMember() {
     const auto may_remove = [this] {
-      return admin_.IsLeader() && admin_.CountVoters().value_or(0) > kQuorum;
+      return admin_.IsLeader() && admin_.CountVoters().value_or(0) > kMembersOfQuorum;
     };
     std::vector<MemberHealth> health;
     if (may_remove()) health = admin_.Health();
     const auto lost = std::ranges::find(health, MemberHealth::kDown);
-    if (lost == health.end() || std::ranges::count(health, MemberHealth::kUp) != kQuorum) {
+    if (lost == health.end() || std::ranges::count(health, MemberHealth::kUp) != kMembersOfQuorum) {
       last_whole_ = net::SteadyNow();
       return;
     }

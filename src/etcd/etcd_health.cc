@@ -9,7 +9,7 @@
 namespace needlepoint::etcd {
 namespace {
 
-constexpr int kElectionsOfPatience = 4;
+constexpr int kElectionsPerProbe = 4;
 constexpr Nanos kAskTimeout = 2 * kSecond;
 constexpr size_t kMaxStateBytes = 16'384;
 
@@ -60,7 +60,7 @@ void EtcdHealth::AskGuards(std::function<void(GuardStates)> done) {
 }
 
 void EtcdHealth::CheckMember(size_t member, std::function<void(MemberHealth)> done) {
-  const Nanos patience = std::max(kSecond, kElectionsOfPatience * options_.election_timeout);
+  const Nanos patience = std::max(kSecond, kElectionsPerProbe * options_.election_timeout);
   members_[member].http.Send(
       QuorumProbe(), patience,
       [this, member, done = std::move(done)](const absl::StatusOr<net::HttpResponse>& response) {

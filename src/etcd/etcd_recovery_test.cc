@@ -11,11 +11,11 @@ namespace {
 using Members = std::vector<size_t>;
 using Standing = LoggedMember::Standing;
 
-const std::vector<LoggedMember> kThree = {{10, "a"}, {11, "b"}, {12, "c"}};
+const std::vector<LoggedMember> kThreeMembers = {{10, "a"}, {11, "b"}, {12, "c"}};
 const std::vector<LoggedMember> kTwo = {{10, "a"}, {11, "b"}};
 const Disk kEmpty;
 
-Disk DiskOf(uint64_t id, LogEnd end, const std::vector<LoggedMember>& members = kThree) {
+Disk DiskOf(uint64_t id, LogEnd end, const std::vector<LoggedMember>& members = kThreeMembers) {
   return {{end, id, members}};
 }
 
@@ -91,7 +91,7 @@ TEST(RecoveryTest, NoQuorumCanFormWithoutTheFurthestLog) {
 
 TEST(RecoveryTest, TwoSufficeOnlyOnceTheThirdsRemovalIsCommitted) {
   const auto with_third = [](Standing standing) {
-    std::vector<LoggedMember> members = kThree;
+    std::vector<LoggedMember> members = kThreeMembers;
     members[2].standing = standing;
     return Plan({DiskOf(10, {3, 9}, members), DiskOf(11, {3, 5}, kTwo), std::nullopt}).members;
   };

@@ -60,8 +60,8 @@ class LocalRun {
 };
 
 // The parts' answers come to at most `answer_tuples`.
-LocalOutcome Divide(const RunSetup& whole, const SnapshotAt& snapshot_at, int64_t budget,
-                    int64_t grant, size_t max_rows, size_t count, int64_t answer_tuples) {
+LocalOutcome RunInParts(const RunSetup& whole, const SnapshotAt& snapshot_at, int64_t budget,
+                        int64_t grant, size_t max_rows, size_t count, int64_t answer_tuples) {
   const std::unique_ptr<QueryRun> shape = QueryRun::Create(whole);
   const std::vector<program::Slices> sets =
       DivideSlices(program::kAllSlices, std::vector<double>(shape->SliceCount()),
@@ -114,7 +114,7 @@ LocalOutcome RunLocally(const RunSetup& setup, const SnapshotAt& snapshot_at, in
     local.outcome.usage.tuples = 0;
     local.outcome.hints = std::move(whole->hints);
   } else {
-    local = Divide(setup, snapshot_at, budget, grant, max_rows, helpers, budget - run.spent());
+    local = RunInParts(setup, snapshot_at, budget, grant, max_rows, helpers, budget - run.spent());
   }
   local.rounds += run.rounds();
   local.outcome.usage.tuples += run.spent();
@@ -126,7 +126,7 @@ LocalOutcome RunInParts(const RunSetup& setup, const SnapshotAt& snapshot_at, in
   if (parts < 2 || budget < 2 * kFewestAnswerTuples || QueryRun::Create(setup)->SliceCount() < 2) {
     return RunLocally(setup, snapshot_at, budget, grant, max_rows);
   }
-  return Divide(setup, snapshot_at, budget, grant, max_rows, parts, budget);
+  return RunInParts(setup, snapshot_at, budget, grant, max_rows, parts, budget);
 }
 
 LocalLook LookLocally(const program::Program& program,

@@ -9,8 +9,9 @@ namespace {
 
 constexpr uint32_t kFirstSightings = 2;  // From each switch.
 
-// Switches see the same flood, so each round asks only 2^kWideningBits times as many as the last.
-constexpr int kWideningBits = 2;
+// Switches see the same flood, so each round asks only 2^kLookoutWideningBits times as many as the
+// last.
+constexpr int kLookoutWideningBits = 2;
 constexpr int kMostRounds = 4;
 
 }  // namespace
@@ -33,7 +34,8 @@ std::vector<std::pair<uint32_t, program::Ask>> Lookout::Next(int64_t room) {
     return asks;
   }
   std::ranges::sort(withheld_);
-  for (int64_t left = 1 << kWideningBits * (rounds_ - 2); left > 0 && !withheld_.empty(); --left) {
+  for (int64_t left = 1 << kLookoutWideningBits * (rounds_ - 2); left > 0 && !withheld_.empty();
+       --left) {
     const auto [sightings, s] = withheld_.back();
     ask.limit = std::clamp<int64_t>(room / std::min(left, std::ssize(withheld_)) - 2, 0, sightings);
     if (ask.limit == 0) continue;

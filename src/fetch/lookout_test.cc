@@ -16,7 +16,7 @@ using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 using testing::UnorderedElementsAreArray;
 
-constexpr uint32_t kSwitches = 8;
+constexpr uint32_t kLookoutSwitches = 8;
 constexpr int64_t kThreshold = 800;
 enum Tap : uint8_t { kOpens, kCloses, kAll, kOtherPort };
 
@@ -44,7 +44,7 @@ class LookoutTest : public testing::Test {
   void Count(const std::map<uint32_t, int>& packets, const std::vector<Key>& pins = {}) {
     previews_.clear();
     const auto batch = std::make_unique<PacketBatch>();
-    for (uint32_t s = 0; s < kSwitches; ++s) {
+    for (uint32_t s = 0; s < kLookoutSwitches; ++s) {
       const auto plane =
           emulator::DataPlane::Create(limits_, emulator::kTestWindow, emulator::kTestTopology, 0);
       ASSERT_EQ(plane->Install(program_), absl::OkStatus());

@@ -13,7 +13,7 @@
 namespace needlepoint::fetch {
 namespace {
 
-constexpr uint32_t kSwitches = 20;
+constexpr uint32_t kSwitchesOfAllParts = 20;
 constexpr uint32_t kRegions = 8;
 constexpr uint32_t kVictims = 400;
 constexpr program::Slices kFirstHalf = 0xffff'ffff;
@@ -63,10 +63,11 @@ class SurgeTest : public testing::Test {
       program->views[0].first_pins.push_back({Victim(victim)});
     ASSERT_EQ(program::Place(*program, {}), absl::OkStatus());
     layout_.program = program;
-    for (uint32_t s = 0; s < kSwitches; ++s) topology_.switches.push_back({fmt::format("s{}", s)});
+    for (uint32_t s = 0; s < kSwitchesOfAllParts; ++s)
+      topology_.switches.push_back({fmt::format("s{}", s)});
     topology_.sites = {"site"};
     const auto batch = std::make_unique<PacketBatch>();
-    for (uint32_t s = 0; s < kSwitches; ++s) {
+    for (uint32_t s = 0; s < kSwitchesOfAllParts; ++s) {
       const auto plane = emulator::DataPlane::Create({}, 3 * kSecond, topology_, s);
       ASSERT_EQ(plane->Install(program), absl::OkStatus());
       plane->Begin(0);
@@ -95,7 +96,8 @@ class SurgeTest : public testing::Test {
   }
 
   // Switches from `heard` on never answer, and are not blamed for it.
-  Findings Find(program::Slices slices, int64_t last_place = 0, uint32_t heard = kSwitches) {
+  Findings Find(program::Slices slices, int64_t last_place = 0,
+                uint32_t heard = kSwitchesOfAllParts) {
     const auto run = QueryRun::Create(
         {.topology = &topology_, .layouts = {layout_}, .slices = slices, .last_place = last_place});
     while (const int64_t wanted = run->Wanted(100'000)) {
@@ -111,7 +113,7 @@ class SurgeTest : public testing::Test {
                     section ? std::vector{*section} : std::vector<program::Section>{});
       }
     }
-    for (uint32_t s = heard; s < kSwitches; ++s) run->Withdraw(s);
+    for (uint32_t s = heard; s < kSwitchesOfAllParts; ++s) run->Withdraw(s);
     return run->Finish(std::nullopt).findings;
   }
 
@@ -124,7 +126,7 @@ TEST_F(SurgeTest, ARunThatCannotBeExactNamesEveryVictimFromTheBusiestSwitches) {
   const Outcome outcome = Answer(4'000, 0).outcome;
   EXPECT_EQ(outcome.result.rows.size(), kVictims);
   EXPECT_TRUE(outcome.usage.throttled);
-  EXPECT_LT(outcome.usage.tuples, kVictims * kSwitches / 3);
+  EXPECT_LT(outcome.usage.tuples, kVictims * kSwitchesOfAllParts / 3);
 }
 
 TEST_F(SurgeTest, PartsMakeItExact) {
@@ -177,7 +179,7 @@ TEST_F(SurgeTest, ARowThatMayBeUnderTheFloorIsNotBoundedByIt) {
   Ask("top 20 by n");
   const query::Result truth = Answer(100'000, 0).outcome.result;
   const RunSetup setup{.topology = &topology_, .layouts = {layout_}, .last_place = 410};
-  for (uint32_t heard = 3; heard < kSwitches; ++heard) {
+  for (uint32_t heard = 3; heard < kSwitchesOfAllParts; ++heard) {
     const std::vector parts{Find(kFirstHalf, setup.last_place, heard),
                             Find(~kFirstHalf, setup.last_place, heard)};
     const query::Result result = Assemble(setup, parts, 1'000).result;

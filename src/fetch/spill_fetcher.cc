@@ -43,7 +43,7 @@ double InSample(const Held& spills, int extra) {
 }
 
 // Elements to aim at, if a sample at `shift` is to prove more than `bound`.
-double Aim(int64_t bound, int shift, bool thinned) {
+double ElementsToAimAt(int64_t bound, int shift, bool thinned) {
   const auto proof = static_cast<double>(SampledProvingMoreThan(bound, shift));
   return kRepeatMargin * proof + (thinned ? kSampleDeviations * std::sqrt(proof) : 0);
 }
@@ -121,10 +121,10 @@ std::optional<int> SpillFetcher::CheapestLikelyShift(const KeyRecord& key, int64
   double least = 0;
   const int thinnest = may_sample_ ? program::kMaxSampleShift : key.shift;
   for (int shift = key.shift; shift <= thinnest; ++shift) {
-    const double aim = Aim(bound, shift, shift > key.shift);
+    const double aim = ElementsToAimAt(bound, shift, shift > key.shift);
     const bool likely = HeldInSample(key, shift) >= aim;
     // Switches repeat each other's elements, so a sample that saves little is a poor bet.
-    const bool saves = shift == key.shift || 2 * aim < Aim(bound, key.shift, false);
+    const bool saves = shift == key.shift || 2 * aim < ElementsToAimAt(bound, key.shift, false);
     if (likely && saves && (!best || aim < least)) {
       best = shift;
       least = aim;
@@ -141,7 +141,7 @@ std::optional<FetchStep> SpillFetcher::FromLargest(const KeyRecord& key, int64_t
   // After a sample that was unlucky, or too little for the query, only a denser one can help.
   if (!afresh && key.sample_shift > 0) shift = std::min(*shift, key.sample_shift - 1);
   const bool thinned = *shift > key.shift;
-  double lacking = Aim(bound, *shift, thinned);
+  double lacking = ElementsToAimAt(bound, *shift, thinned);
   if (!afresh) {
     lacking -= static_cast<double>(thinned ? key.in_sample : std::ssize(key.elements));
     lacking = std::ldexp(std::max(lacking, 1.0), thinned ? 0 : key.fetches);
@@ -205,7 +205,8 @@ std::optional<FetchStep> SpillFetcher::WideSample(const KeyRecord& key, int64_t 
     const double hoped = grown(have + kSampleDeviations * std::sqrt(have), densest);
     if (hoped < static_cast<double>(SampledProvingMoreThan(bound, densest))) return std::nullopt;
     shift = key.sample_shift - 1;
-    while (shift > densest && grown(have, shift) * kRepeatMargin < Aim(bound, shift, false))
+    while (shift > densest &&
+           grown(have, shift) * kRepeatMargin < ElementsToAimAt(bound, shift, false))
       --shift;
     expected = grown(have, shift) - have;
   }

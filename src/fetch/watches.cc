@@ -17,7 +17,7 @@ using program::View;
 constexpr int64_t kCutoffDivisor = 8;
 
 // A leap in a view's pairs is a flood if one switch's adds this part of the threshold to each cell.
-constexpr uint64_t kFloodDivisor = 1'024;
+constexpr uint64_t kLeapFloodDivisor = 1'024;
 
 constexpr uint32_t kKeysPerPart = 1'024;
 
@@ -122,7 +122,7 @@ class WatchList {
   void WatchElements(const View& view, int64_t threshold, Watch& watch) const {
     const program::Table& table = TableOf(view);
     const uint64_t cells = CellsOf(table, view);
-    const uint64_t cutoff = std::min<uint64_t>(threshold, ~0U) * cells / kFloodDivisor;
+    const uint64_t cutoff = std::min<uint64_t>(threshold, ~0U) * cells / kLeapFloodDivisor;
     if (cutoff >= watch.look.cutoff) return;
     watch = {.view = &view,
              .look = {.view = view.id, .cutoff = cutoff, .for_elements = true},

@@ -25,7 +25,7 @@ absl::Status Failure(const std::string& interface, const absl::Status& cause) {
   return Failure(interface, std::string(cause.message()));
 }
 
-Link LinkOf(uint16_t hardware_type) {
+Link LinkOfHardware(uint16_t hardware_type) {
   switch (hardware_type) {
     case ARPHRD_ETHER:
     case ARPHRD_LOOPBACK:
@@ -175,7 +175,7 @@ absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface&
   if (!state.ok()) return Failure(interface.name, state.status());
   const absl::StatusOr<std::vector<LinkState>> below = watcher.Below(*state);
   if (!below.ok()) return Failure(interface.name, below.status());
-  const Link link = LinkOf(state->hardware_type);
+  const Link link = LinkOfHardware(state->hardware_type);
   if (link == Link::kUnknown) return Failure(interface.name, "its link type is not supported");
   // The loopback interface always claims receive offload, and never uses it.
   if (state->hardware_type != ARPHRD_LOOPBACK) {

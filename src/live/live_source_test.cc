@@ -61,7 +61,7 @@ void SetReceiveOffload(std::string_view interface, bool on) {
   ASSERT_EQ(ioctl(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), SIOCETHTOOL, &request), 0);
 }
 
-void Ip(const std::string& arguments) {
+void RunIp(const std::string& arguments) {
   // NOLINTNEXTLINE(bugprone-command-processor): the commands are constants.
   ASSERT_EQ(std::system(("ip " + arguments).c_str()), 0) << arguments;
 }
@@ -75,8 +75,8 @@ void OnAPairOfItsOwn(const std::function<void(PacketSource&)>& test) {
     if (std::system("ip link add near type veth peer name far") != 0) {
       GTEST_SKIP() << "needs iproute2";
     }
-    Ip("link set near up");
-    Ip("link set far up");
+    RunIp("link set near up");
+    RunIp("link set far up");
     const auto source = OpenInterface({.name = "near", .in_port = 7});
     ASSERT_TRUE(source.ok()) << source.status();
     test(**source);
@@ -143,18 +143,18 @@ TEST(LiveSource, KeepsTheVlanTagThatTheKernelTakesOff) {
 TEST(LiveSource, LosesPacketsWhileTheLinkIsDownHoweverBriefly) {
   OnAPairOfItsOwn([](PacketSource& source) {
     for (const std::string end : {"far", "near"}) {
-      Ip("link set " + end + " down");
+      RunIp("link set " + end + " down");
       EXPECT_TRUE(LosesPackets(source));
       EXPECT_TRUE(LosesPackets(source));
-      Ip("link set " + end + " up");
+      RunIp("link set " + end + " up");
       EXPECT_TRUE(LosesPackets(source));
       EXPECT_FALSE(LosesPackets(source));
-      Ip("link set " + end + " down");
-      Ip("link set " + end + " up");
+      RunIp("link set " + end + " down");
+      RunIp("link set " + end + " up");
       EXPECT_TRUE(LosesPackets(source));
       EXPECT_FALSE(LosesPackets(source));
     }
-    Ip("link delete near");
+    RunIp("link delete near");
     const auto batch = std::make_unique<PacketBatch>();
     EXPECT_FALSE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
   });
@@ -169,12 +169,12 @@ TEST(LiveSource, FailsOnceItsInterfaceHasLeftEvenIfThatIsBack) {
       EXPECT_EQ(unshare(CLONE_NEWNET), 0);
       away.set_value(gettid());
       moved.get_future().wait();
-      Ip(fmt::format("link set near netns {}", home));
+      RunIp(fmt::format("link set near netns {}", home));
     });
-    Ip(fmt::format("link set near netns {}", away.get_future().get()));
+    RunIp(fmt::format("link set near netns {}", away.get_future().get()));
     moved.set_value();
     other.join();
-    Ip("link set near up");
+    RunIp("link set near up");
     const auto batch = std::make_unique<PacketBatch>();
     EXPECT_FALSE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
   });
@@ -190,7 +190,7 @@ TEST(LiveSource, HasLostWhatCameBeforeItWasOpen) {
 
 // Like a frame that finds the kernel's backlog full, one that is too long counts only as dropped.
 void SendTooLongAFrame() {
-  Ip("link set near mtu 500");
+  RunIp("link set near mtu 500");
   const std::string payload(1'000, 'x');
   const std::string frame = WriteFrame(MakeUdp(kFlow, payload), payload);
   const Descriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
@@ -215,7 +215,7 @@ void OnAnUpperInterface(const std::vector<std::string>& commands,
     if (std::system("ip link add x type bridge && ip link add y type vxlan id 1 dstport 1") != 0) {
       GTEST_SKIP() << "needs bridges and VXLAN";
     }
-    for (const std::string& command : commands) Ip("link " + command);
+    for (const std::string& command : commands) RunIp("link " + command);
     SetReceiveOffload("upper", false);
     const auto source = OpenInterface({.name = "upper", .in_port = 7});
     ASSERT_TRUE(source.ok()) << source.status();
@@ -237,7 +237,7 @@ TEST(LiveSource, HasTheLossesOfTheLinksBelowIt) {
     OnAnUpperInterface(commands, [](PacketSource& source) {
       SendTooLongAFrame();
       EXPECT_TRUE(LosesPackets(source));
-      Ip("link set far down");
+      RunIp("link set far down");
       EXPECT_TRUE(LosesPackets(source));
       EXPECT_TRUE(LosesPackets(source));
     });
@@ -253,8 +253,8 @@ TEST(LiveSource, WhatALowerLinkDoesNotUnderstandIsNoLoss) {
                            Inject("far", std::string(12, '\x02') + type + std::string(50, 'x'));
                        }
                        EXPECT_FALSE(LosesPackets(source));
-                       Ip("link set far down");
-                       Ip("link set far up");
+                       RunIp("link set far down");
+                       RunIp("link set far up");
                        EXPECT_TRUE(LosesPackets(source));
                        EXPECT_FALSE(LosesPackets(source));
                      });
@@ -263,7 +263,7 @@ TEST(LiveSource, WhatALowerLinkDoesNotUnderstandIsNoLoss) {
 // Its frames may come by any link.
 TEST(LiveSource, KnownBugATunnelThatNamesNoLinkHasNoLossesBelowIt) {
   OnAnUpperInterface({"add name upper up type vxlan id 5 dstport 4789"}, [](PacketSource& source) {
-    Ip("link set far down");
+    RunIp("link set far down");
     EXPECT_TRUE(LosesPackets(source));
   });
 }
@@ -295,8 +295,8 @@ TEST(LiveSource, KnownBugAnMplsFrameHidesADrop) {
 // Ten datagrams in one frame, which is smaller than the link's largest.
 TEST(LiveSource, AMergedFrameIsALossWhateverItsSize) {
   OnAPairOfItsOwn([](PacketSource& source) {
-    Ip("address add 192.0.2.1/24 dev far");
-    Ip("neighbor add 192.0.2.2 lladdr 02:00:00:00:00:01 dev far");
+    RunIp("address add 192.0.2.1/24 dev far");
+    RunIp("neighbor add 192.0.2.2 lladdr 02:00:00:00:00:01 dev far");
     const Descriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
     const int segment_bytes = 10;
     ASSERT_EQ(setsockopt(sender.number(), SOL_UDP, UDP_SEGMENT, &segment_bytes, sizeof(int)), 0);

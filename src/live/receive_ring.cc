@@ -20,11 +20,12 @@ namespace needlepoint {
 namespace {
 
 constexpr size_t kRingBytes = 64 << 20;
-constexpr size_t kBlockBytes = 64 << 10;
+constexpr size_t kRingBlockBytes = 64 << 10;
 constexpr size_t kSlotsPerBlock = 7;
 // Holds a jumbo frame of 9,216 bytes, after the kernel's headers.
-constexpr size_t kSlotBytes = kBlockBytes / kSlotsPerBlock / TPACKET_ALIGNMENT * TPACKET_ALIGNMENT;
-constexpr size_t kSlots = kRingBytes / kBlockBytes * kSlotsPerBlock;
+constexpr size_t kSlotBytes =
+    kRingBlockBytes / kSlotsPerBlock / TPACKET_ALIGNMENT * TPACKET_ALIGNMENT;
+constexpr size_t kSlots = kRingBytes / kRingBlockBytes * kSlotsPerBlock;
 // A virtio_net_hdr comes just before each frame. Its second byte is the kind of merging.
 constexpr size_t kOffloadHeaderBytes = 10;
 constexpr std::array kHandledProtocols = {ETH_P_IP, ETH_P_IPV6, ETH_P_ARP};
@@ -48,7 +49,7 @@ std::optional<tpacket_stats> TakeCounts(const Descriptor& socket) {
 
 tpacket2_hdr& SlotAt(char* slots, uint64_t frame) {
   const size_t slot = frame % kSlots;
-  return *reinterpret_cast<tpacket2_hdr*>(slots + slot / kSlotsPerBlock * kBlockBytes +
+  return *reinterpret_cast<tpacket2_hdr*>(slots + slot / kSlotsPerBlock * kRingBlockBytes +
                                           slot % kSlotsPerBlock * kSlotBytes);
 }
 
@@ -71,7 +72,7 @@ void RestoreVlanTag(const tpacket2_hdr& slot, char* bytes, Frame& frame) {
 absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(int interface_index, Link link) {
   Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return SystemError("a packet socket, which needs CAP_NET_RAW");
-  const tpacket_req ring = {kBlockBytes, kRingBytes / kBlockBytes, kSlotBytes, kSlots};
+  const tpacket_req ring = {kRingBlockBytes, kRingBytes / kRingBlockBytes, kSlotBytes, kSlots};
   const packet_mreq promiscuous = {interface_index, PACKET_MR_PROMISC};
   if (!SetOption<int>(socket, PACKET_VERSION, TPACKET_V2) ||
       !SetOption(socket, PACKET_VNET_HDR, 1) || !SetOption(socket, PACKET_IGNORE_OUTGOING, 1) ||

@@ -11,7 +11,7 @@ namespace {
 
 // After this, the cluster starts without the missing nodes, and results name the missing switches.
 constexpr Nanos kReadinessTimeout = 60 * kSecond;
-constexpr Nanos kRetryDelay = 200 * kMillisecond;
+constexpr Nanos kReadinessRetryDelay = 200 * kMillisecond;
 constexpr size_t kMaxNoteBytes = 200'000;  // For each list in the start record.
 
 // Runs `work` on the pool, so that the loop goes on answering probes.
@@ -65,7 +65,7 @@ absl::Status Commit(Participant& self, allocate::Decision decision) {
                    (start.wall - net::WallNow()) / kMillisecond);
     }
     if (!absl::IsUnavailable(published.status())) return published.status();
-    NP_RETURN_IF_ERROR(loop.Sleep(kRetryDelay));
+    NP_RETURN_IF_ERROR(loop.Sleep(kReadinessRetryDelay));
   }
 }
 

@@ -12,8 +12,8 @@ namespace {
 
 using protocol::Role;
 
-constexpr Nanos kNoticeGap = 15 * kSecond;
-constexpr Nanos kCheckPeriod = 500 * kMillisecond;
+constexpr Nanos kSeatNoticeGap = 15 * kSecond;
+constexpr Nanos kSeatCheckPeriod = 500 * kMillisecond;
 constexpr Nanos kDialTimeout = 2 * kSecond;
 constexpr Window kWindowsToReseat = 3;  // A change that is not scheduled starts within so many.
 constexpr Nanos kTimeToReseat =
@@ -24,7 +24,7 @@ constexpr char kReseated[] = "the plans have given this node a new id";
 // Runs the loop until `obstacle` gives nothing, and logs what it gives now and then.
 absl::Status AwaitClear(runtime::EventLoop& loop, const std::function<std::string()>& obstacle) {
   while (true) {
-    absl::Status waited = loop.RunUntil([&] { return obstacle().empty(); }, kNoticeGap);
+    absl::Status waited = loop.RunUntil([&] { return obstacle().empty(); }, kSeatNoticeGap);
     if (!absl::IsDeadlineExceeded(waited)) return waited;
     spdlog::warn("{}", obstacle());
   }
@@ -238,7 +238,7 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
                                const switches::PlanSubscriber& plans) {
   const deploy::ClusterFile& file = self.cluster();
   Seat seat;
-  self.loop().Every(kCheckPeriod, [&self, &entry, &plans] { EnrollIfDue(self, entry, plans); });
+  self.loop().Every(kSeatCheckPeriod, [&self, &entry, &plans] { EnrollIfDue(self, entry, plans); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
     const std::optional<uint32_t> id = FindSeat(self, entry, plans);
     if (!id) return "waiting for a plan that lists this switch; the planners' logs may say why";
@@ -260,7 +260,7 @@ absl::StatusOr<net::Address> FindStreamAddress(const deploy::ClusterFile& file, 
   without.streams.clear();
   NP_ASSIGN_OR_RETURN(const auto observer, Participant::Observe(std::move(without)));
   while (true) {
-    absl::Status followed = observer->FollowPlans(kNoticeGap);
+    absl::Status followed = observer->FollowPlans(kSeatNoticeGap);
     if (followed.ok()) break;
     if (!absl::IsDeadlineExceeded(followed)) return followed;
     spdlog::warn("waiting for the store to give this node's address");
@@ -288,7 +288,7 @@ void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
                const switches::PlanSubscriber& plans) {
   const auto retirement = std::make_shared<Retirement>();
   const auto homecoming = std::make_shared<Homecoming>();
-  self.loop().Every(kCheckPeriod, [=, &self, &entry, &plans] {
+  self.loop().Every(kSeatCheckPeriod, [=, &self, &entry, &plans] {
     const auto plan = plans.At(kNever);
     if (!plan) return;
     const std::optional<uint32_t> last = LastSeat(self, entry, *plan);
@@ -301,7 +301,7 @@ void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
 }
 
 void WatchStreamSeat(Participant& self, uint32_t& id) {
-  self.loop().Every(kCheckPeriod,
+  self.loop().Every(kSeatCheckPeriod,
                     [seat = std::make_shared<StreamSeat>(self, id)] { seat->Check(); });
 }
 

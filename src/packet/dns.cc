@@ -22,13 +22,13 @@ constexpr size_t kRecordTailBytes = 10;   // Those, the time to live and the dat
 constexpr uint32_t kTypeA = 1;
 constexpr uint32_t kUpdateOpcode = 5;
 
-struct Name {
+struct DnsName {
   std::string text;
   size_t end = 0;  // The offset of what follows it.
 };
 
-std::optional<Name> ReadName(std::string_view message, size_t at) {
-  Name name;
+std::optional<DnsName> ReadName(std::string_view message, size_t at) {
+  DnsName name;
   int pointers = 0;
   while (at < message.size()) {
     if (pointers > 0 && name.text.size() > kMaxNameBytes) return name;
@@ -52,14 +52,14 @@ std::optional<Name> ReadName(std::string_view message, size_t at) {
   return std::nullopt;
 }
 
-std::optional<Name> ReadQuestion(std::string_view message, size_t at) {
-  std::optional<Name> name = ReadName(message, at);
+std::optional<DnsName> ReadQuestion(std::string_view message, size_t at) {
+  std::optional<DnsName> name = ReadName(message, at);
   if (name && name->end + kQuestionTailBytes > message.size()) return std::nullopt;
   return name;
 }
 
 // An update's first section names zones, which Wireshark reads as questions too.
-std::optional<Name> FirstQuestion(std::string_view message) {
+std::optional<DnsName> FirstQuestion(std::string_view message) {
   if (message.size() < kDnsHeaderBytes || Load16(message, 4) == 0) return std::nullopt;
   return ReadQuestion(message, kDnsHeaderBytes);
 }
@@ -99,12 +99,12 @@ void ParseDnsHeader(std::string_view payload, Packet& packet) {
 }
 
 Value DnsQueryName(std::string_view message) {
-  const std::optional<Name> question = FirstQuestion(message);
+  const std::optional<DnsName> question = FirstQuestion(message);
   return question ? Value(Printable(question->text)) : Value();
 }
 
 Value DnsQueryType(std::string_view message) {
-  const std::optional<Name> question = FirstQuestion(message);
+  const std::optional<DnsName> question = FirstQuestion(message);
   return question ? Value(int64_t{Load16(message, question->end)}) : Value();
 }
 
@@ -112,13 +112,13 @@ Value DnsFirstAddress(std::string_view message) {
   if (message.size() < kDnsHeaderBytes) return {};
   size_t at = kDnsHeaderBytes;
   for (uint32_t left = Load16(message, 4); left > 0; --left) {
-    const std::optional<Name> question = ReadQuestion(message, at);
+    const std::optional<DnsName> question = ReadQuestion(message, at);
     if (!question) return {};
     at = question->end + kQuestionTailBytes;
   }
   for (uint32_t left = Load16(message, 6) + Load16(message, 8) + Load16(message, 10); left > 0;
        --left) {
-    const std::optional<Name> owner = ReadName(message, at);
+    const std::optional<DnsName> owner = ReadName(message, at);
     if (!owner || owner->end + kRecordTailBytes > message.size()) return {};
     const size_t data = owner->end + kRecordTailBytes;
     const uint32_t length = Load16(message, data - 2);

@@ -11,13 +11,14 @@
 namespace needlepoint {
 namespace {
 
-const std::string kMacs = "020000000001 020000000002";
+const std::string kEthernetAddresses = "020000000001 020000000002";
 const std::string kV4Addresses = "c0000201 c6336407";
 const std::string kV6Addresses =
     "20010db8000000000000000000000001 20010db8000000000000000000000002";
-const std::string kSyn = "04d2 0050 00000000 00000000 50c2 2000 0000 0000";  // With ECN's bits.
-const std::string kIpv4Syn = "4500 002a 0000 0000 4006 0000" + kV4Addresses + kSyn + "6869";
-const std::string kIpv6Syn = "60000000 0016 06 40" + kV6Addresses + kSyn + "6869";
+const std::string kSynHeader =
+    "04d2 0050 00000000 00000000 50c2 2000 0000 0000";  // With ECN's bits.
+const std::string kIpv4Syn = "4500 002a 0000 0000 4006 0000" + kV4Addresses + kSynHeader + "6869";
+const std::string kIpv6Syn = "60000000 0016 06 40" + kV6Addresses + kSynHeader + "6869";
 
 struct Parsed {
   explicit Parsed(const std::string& hex, Link link = Link::kRawIp, size_t snap_length = SIZE_MAX) {
@@ -35,7 +36,7 @@ struct Parsed {
 Value Address(std::string_view text) { return *ParsePrefix(text); }
 
 TEST(ParseFrame, ReadsTcpOverIpv4WithoutThePadding) {
-  const Parsed frame(kMacs + "0800" + kIpv4Syn + "00000000", Link::kEthernet);
+  const Parsed frame(kEthernetAddresses + "0800" + kIpv4Syn + "00000000", Link::kEthernet);
   EXPECT_EQ(frame["frame.len"], Value(60));
   EXPECT_EQ(frame["ip.src"], Address("192.0.2.1"));
   EXPECT_EQ(frame["net.dst"], Address("198.51.100.7"));
@@ -54,7 +55,7 @@ TEST(ParseFrame, ReadsTcpOverIpv4WithoutThePadding) {
 
 // By link type. Each has a SYN with the payload "hi".
 std::vector<std::pair<uint32_t, std::string>> WrappedSyns() {
-  const std::string ethernet = kMacs + "0800" + kIpv4Syn;
+  const std::string ethernet = kEthernetAddresses + "0800" + kIpv4Syn;
   const std::string label = "00020140";
   std::vector<std::pair<uint32_t, std::string>> frames = {
       {0, "02000000" + kIpv4Syn},
@@ -74,8 +75,8 @@ std::vector<std::pair<uint32_t, std::string>> WrappedSyns() {
       {239, "0a000001 0005 000a 00000000 0042 0009" + kIpv6Syn},
       {192, "0000 0800 01000000" + ethernet},
       {1, "01000c000000 020000000002 0050 aaaa03 00000c 000a 0000 0000" + ethernet},
-      {1, kMacs + "0800 4500 0036 0000 0000 4033 0000" + kV4Addresses +
-              "0601 0000 00000001 00000001" + kSyn + "6869"}};
+      {1, kEthernetAddresses + "0800 4500 0036 0000 0000 4033 0000" + kV4Addresses +
+              "0601 0000 00000001 00000001" + kSynHeader + "6869"}};
   const std::vector<std::string> after_macs = {
       "8847 00010040" + label + kIpv6Syn,
       "8100 0005 8847" + label + kIpv4Syn,
@@ -96,7 +97,7 @@ std::vector<std::pair<uint32_t, std::string>> WrappedSyns() {
       "894f 0fc2 0201 00000101" + kIpv4Syn,
       "0800" + kIpv6Syn,
   };
-  for (const std::string& rest : after_macs) frames.emplace_back(1, kMacs + rest);
+  for (const std::string& rest : after_macs) frames.emplace_back(1, kEthernetAddresses + rest);
   return frames;
 }
 
@@ -111,7 +112,7 @@ TEST(ParseFrame, FindsIpBehindEveryLinkHeaderAndWrapper) {
 
 TEST(ParseFrame, AFieldIsKnownToBeCutOrHasItsTrueValue) {
   auto frames = WrappedSyns();
-  frames.emplace_back(101, "60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSyn);
+  frames.emplace_back(101, "60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSynHeader);
   frames.emplace_back(101, "4700 001c 0000 0000 40fd 0000" + kV4Addresses + "01 8307 04 0a000001");
   frames.emplace_back(
       101,
@@ -155,31 +156,33 @@ TEST(ParseFrame, AFrameThatIsShorterThanItsIpLengthWasCutBeforeTheCapture) {
 TEST(ParseFrame, AFrameThatCannotBeReadMayHoldAnyPacket) {
   for (const std::string& rest :
        {"1234" + kIpv4Syn, "88e5 2c00 00000001" + kIpv4Syn, std::string("0800 45")}) {
-    const Parsed frame(kMacs + rest, Link::kEthernet);
+    const Parsed frame(kEthernetAddresses + rest, Link::kEthernet);
     EXPECT_TRUE(IsCut(Field::kTcpDstPort, frame.packet, {})) << rest;
     EXPECT_FALSE(IsCut(Field::kFrameLen, frame.packet, {})) << rest;
   }
-  EXPECT_FALSE(IsCut(Field::kIpSrc, Parsed(kMacs + "0806 0001", Link::kEthernet).packet, {}));
+  EXPECT_FALSE(
+      IsCut(Field::kIpSrc, Parsed(kEthernetAddresses + "0806 0001", Link::kEthernet).packet, {}));
 }
 
 TEST(ParseFrame, AnIpv6LengthLeftToOffloadIsThatOnTheWire) {
-  const Parsed frame("60000000 0000 06 40" + kV6Addresses + kSyn + std::string(140'000, '0'));
+  const Parsed frame("60000000 0000 06 40" + kV6Addresses + kSynHeader + std::string(140'000, '0'));
   EXPECT_EQ(frame["ipv6.plen"], Value(0));
   EXPECT_EQ(frame["net.len"], Value(70'060));
   EXPECT_EQ(frame["tcp.len"], Value(70'000));
 }
 
 TEST(ParseFrame, GivesTheOuterVlanAlsoWithoutIp) {
-  const Parsed frame(kMacs + "88a8 e07b 8100 0005 0806 0001", Link::kEthernet);
+  const Parsed frame(kEthernetAddresses + "88a8 e07b 8100 0005 0806 0001", Link::kEthernet);
   EXPECT_EQ(frame["vlan.id"], Value(123));
   EXPECT_TRUE(IsAbsent(frame["net.src"]));
 }
 
 TEST(ParseFrame, SkipsIpv4OptionsAndIpv6ExtensionHeaders) {
-  EXPECT_EQ(Parsed("4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSyn)["tcp.len"],
-            Value(0));
+  EXPECT_EQ(
+      Parsed("4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSynHeader)["tcp.len"],
+      Value(0));
   const Parsed frame("60000000 0024 00 40" + kV6Addresses + "2c00 000000000000" +
-                     "0600 0000 00000001" + kSyn);
+                     "0600 0000 00000001" + kSynHeader);
   EXPECT_EQ(frame["ipv6.nxt"], Value(0));
   EXPECT_EQ(frame["net.proto"], Value(6));
   EXPECT_EQ(frame["net.len"], Value(76));
@@ -194,13 +197,13 @@ TEST(ParseFrame, TheDestinationIsTheEndOfAnUnfinishedSourceRoute) {
 }
 
 TEST(ParseFrame, OnlyTheFirstFragmentHasTransportFields) {
-  const Parsed first("4500 0028 0000 2000 4006 0000" + kV4Addresses + kSyn);
+  const Parsed first("4500 0028 0000 2000 4006 0000" + kV4Addresses + kSynHeader);
   EXPECT_EQ(first["net.fragment"], Value(1));
   EXPECT_EQ(first["tcp.flags.syn"], Value(1));
   EXPECT_TRUE(IsAbsent(first["tcp.len"]));
   const std::vector<Parsed> later = {
-      Parsed("4500 0028 0000 00b9 4006 0000" + kV4Addresses + kSyn),
-      Parsed("60000000 001c 2c 40" + kV6Addresses + "0600 05c8 00000001" + kSyn)};
+      Parsed("4500 0028 0000 00b9 4006 0000" + kV4Addresses + kSynHeader),
+      Parsed("60000000 001c 2c 40" + kV6Addresses + "0600 05c8 00000001" + kSynHeader)};
   for (const Parsed& last : later) {
     EXPECT_EQ(last["net.fragment"], Value(1));
     EXPECT_EQ(last["net.proto"], Value(6));
@@ -274,15 +277,15 @@ TEST(WriteFrame, IsTheInverseOfParsing) {
   const std::vector<std::string> frames = {
       "8100 0005 0800" + kIpv4Syn,
       "0806 0001",
-      "0800 4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSyn,
-      "0800 4500 0028 0000 20b9 4011 0000" + kV4Addresses + kSyn,
+      "0800 4600 002c 0000 0000 4006 0000" + kV4Addresses + "01010101" + kSynHeader,
+      "0800 4500 0028 0000 20b9 4011 0000" + kV4Addresses + kSynHeader,
       "0800 4500 001c 0000 0000 4001 0000" + kV4Addresses + "0800 0000 00000000",
-      "86dd 60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSyn,
+      "86dd 60000000 001c 3c 40" + kV6Addresses + "0600 000000000000" + kSynHeader,
       "86dd 60000000 0010 2c 40" + kV6Addresses + "1100 0001 00000001 0001 0002 0800 0000",
-      "86dd 60000000 001c 2c 40" + kV6Addresses + "1100 05c8 00000001" + kSyn};
+      "86dd 60000000 001c 2c 40" + kV6Addresses + "1100 05c8 00000001" + kSynHeader};
   for (const std::string& hex : frames) {
     SCOPED_TRACE(hex);
-    const Parsed frame(kMacs + hex, Link::kEthernet);
+    const Parsed frame(kEthernetAddresses + hex, Link::kEthernet);
     ExpectRoundTrip(frame.packet, frame.payload);
   }
 }

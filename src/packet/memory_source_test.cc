@@ -11,15 +11,16 @@ namespace {
 
 const Topology kTwoSwitches = {{{"a", 0, {}}, {"b", 0, {7}}}, {"site"}};
 
-MemoryPacket At(uint32_t switch_index, Nanos time, uint32_t in_port = 0) {
+MemoryPacket PacketAt(uint32_t switch_index, Nanos time, uint32_t in_port = 0) {
   Packet packet = MakeUdp({Prefix::V4(1), Prefix::V4(2), 3, 4}, "data");
   packet.SetBits(Field::kInPort, in_port);
   return {switch_index, time, packet, "data"};
 }
 
 TEST(MemoryTraffic, YieldsOneSwitchsPacketsOfOneWindow) {
-  const Traffic traffic =
-      MemoryTraffic(kTwoSwitches, 10, {At(1, 25), At(1, 19), At(0, 12), At(1, 10), At(1, 9)});
+  const Traffic traffic = MemoryTraffic(
+      kTwoSwitches, 10,
+      {PacketAt(1, 25), PacketAt(1, 19), PacketAt(0, 12), PacketAt(1, 10), PacketAt(1, 9)});
   std::vector<Nanos> times;
   ASSERT_TRUE(ReadWindows(*traffic.open(1)->at(0), {1, 1}, 10, [&](const PacketBatch& batch) {
                 times.insert(times.end(), batch.times.begin(), batch.times.begin() + batch.size);
@@ -37,7 +38,7 @@ TEST(ReplayTimeline, SkipsOnlyMoreThanAThousandEmptyWindows) {
 
 TEST(SampleTraffic, LeavesOutCorePortsAndSkippedWindows) {
   const TrafficSample sample =
-      MemorySample(kTwoSwitches, 10, {At(1, 0, 7), At(1, 10), At(1, 1'000'000)});
+      MemorySample(kTwoSwitches, 10, {PacketAt(1, 0, 7), PacketAt(1, 10), PacketAt(1, 1'000'000)});
   ASSERT_EQ(sample.batches.size(), 1);
   EXPECT_EQ(sample.batches[0]->size, 2);
   EXPECT_EQ(sample.windows, 3);
@@ -45,7 +46,7 @@ TEST(SampleTraffic, LeavesOutCorePortsAndSkippedWindows) {
 
 TEST(SampleTraffic, DrawsEvenlyAndScalesItsWindows) {
   std::vector<MemoryPacket> packets(20'000);
-  for (int i = 0; i < 20'000; ++i) packets[i] = At(i % 4 == 0 ? 1 : 0, i);
+  for (int i = 0; i < 20'000; ++i) packets[i] = PacketAt(i % 4 == 0 ? 1 : 0, i);
   const auto sample = SampleTraffic(MemoryTraffic(kTwoSwitches, 1'000, packets), 2'000);
   ASSERT_TRUE(sample.ok());
   std::array<int, 2> kept = {};

@@ -29,15 +29,15 @@ int64_t CounterBits(const Measure& measure) {
   return Adds(measure) ? measure.bits : std::max(measure.bits, Info(measure.operand.field).width);
 }
 
-using Widths = std::vector<int64_t>;  // Of fields, in bits.
+using FieldWidths = std::vector<int64_t>;  // Of fields, in bits.
 
-Widths CounterWidths(const Table& table) {
-  Widths widths;
+FieldWidths CounterWidths(const Table& table) {
+  FieldWidths widths;
   for (const Measure& measure : table.measures) widths.push_back(CounterBits(measure));
   return widths;
 }
 
-Widths Joined(Widths first, const Widths& second) {
+FieldWidths Joined(FieldWidths first, const FieldWidths& second) {
   first.insert(first.end(), second.begin(), second.end());
   return first;
 }
@@ -61,7 +61,7 @@ class ArrayList {
   explicit ArrayList(const SwitchLimits& limits) : limits_(limits) {}
 
   // Packs the fields, in order, into as few cells as hold them. A field is never split.
-  Group Pack(Array::Holds holds, const Widths& fields, int64_t cells, const Group& after) {
+  Group Pack(Array::Holds holds, const FieldWidths& fields, int64_t cells, const Group& after) {
     Group group;
     for (std::span rest(fields); !rest.empty();) {
       size_t count = 1;
@@ -80,9 +80,9 @@ class ArrayList {
   }
 
   // Cuts a key into pieces that fit a cell.
-  Widths Pieces(int64_t bits) const {
+  FieldWidths Pieces(int64_t bits) const {
     const int64_t cell_bits = std::max<int64_t>(1, limits_.cell_bits);
-    Widths pieces(bits / cell_bits, cell_bits);
+    FieldWidths pieces(bits / cell_bits, cell_bits);
     if (bits % cell_bits != 0) pieces.push_back(bits % cell_bits);
     return pieces;
   }
@@ -98,9 +98,9 @@ class ArrayList {
     return Pack(Array::Holds::kCache, Pieces(bits), sets, kept);
   }
 
-  void AddIncumbent(int64_t key_bits, Widths counters, int64_t cells, const Group& elector) {
-    Widths pieces = Pieces(key_bits);
-    const Widths last_and_counters = Joined({pieces.back()}, counters);
+  void AddIncumbent(int64_t key_bits, FieldWidths counters, int64_t cells, const Group& elector) {
+    FieldWidths pieces = Pieces(key_bits);
+    const FieldWidths last_and_counters = Joined({pieces.back()}, counters);
     const bool together = FitInACell(last_and_counters, limits_);
     if (together) {
       counters = last_and_counters;
@@ -131,14 +131,14 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
       is_new.push_back(array);
   }
 
-  const Widths counters = CounterWidths(table);
+  const FieldWidths counters = CounterWidths(table);
   if (key_bits == 0 || table.anonymous) {
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
     return list.Take();
   }
-  const Widths electing = {kFingerprintBits, VoteBits(table, limits)};
+  const FieldWidths electing = {kFingerprintBits, VoteBits(table, limits)};
   ArrayList::Group elector;
-  if (const Widths all = Joined(counters, electing); FitInACell(all, limits)) {
+  if (const FieldWidths all = Joined(counters, electing); FitInACell(all, limits)) {
     elector = list.Pack(Array::Holds::kTotals, all, cells + pins, is_new);
   } else {
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);

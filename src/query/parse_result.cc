@@ -21,7 +21,7 @@ void Require(bool holds, std::string_view problem) {
 const Json::array_t& ReadList(const Json& json) { return json.get_ref<const Json::array_t&>(); }
 const Json::object_t& ReadObject(const Json& json) { return json.get_ref<const Json::object_t&>(); }
 
-std::string ReadText(const Json& json) {
+std::string TextOf(const Json& json) {
   const std::string_view text = json.get_ref<const std::string&>();
   std::string bytes;
   for (size_t i = 0; i < text.size(); ++i) {
@@ -38,7 +38,7 @@ std::string ReadText(const Json& json) {
   return bytes;
 }
 
-int64_t ReadNumber(const Json& json) {
+int64_t NumberOf(const Json& json) {
   Require(json.is_number_integer() && (!json.is_number_unsigned() || json.get<int64_t>() >= 0),
           "expected a signed 64-bit integer");
   return json.get<int64_t>();
@@ -46,8 +46,8 @@ int64_t ReadNumber(const Json& json) {
 
 Value ReadValue(const Json& json, Type type) {
   if (json.is_null()) return Absent{};
-  if (type == Type::kNumber) return ReadNumber(json);
-  if (type == Type::kText) return ReadText(json);
+  if (type == Type::kNumber) return NumberOf(json);
+  if (type == Type::kText) return TextOf(json);
   const std::optional<Prefix> prefix = ParsePrefix(json.get<std::string>());
   if (!prefix) throw std::runtime_error("expected an address or a prefix");
   return *prefix;
@@ -56,7 +56,7 @@ Value ReadValue(const Json& json, Type type) {
 Range ReadRange(const Json& json) {
   Require(ReadList(json).size() == 2, "a range has two ends");
   const auto end = [](const Json& number) {
-    return number.is_null() ? std::nullopt : std::optional(ReadNumber(number));
+    return number.is_null() ? std::nullopt : std::optional(NumberOf(number));
   };
   return {end(json[0]), end(json[1])};
 }
@@ -64,7 +64,7 @@ Range ReadRange(const Json& json) {
 std::vector<std::string> ReadNames(const Json& parent, const char* key) {
   std::vector<std::string> names;
   if (!parent.contains(key)) return names;
-  for (const Json& name : ReadList(parent[key])) names.push_back(ReadText(name));
+  for (const Json& name : ReadList(parent[key])) names.push_back(TextOf(name));
   return names;
 }
 
@@ -112,15 +112,14 @@ Affected ReadAffected(const Json& json, const Columns& columns) {
 Result ReadResult(const Json& json, const Columns& columns) {
   Result result;
   result.query = json.at("query").get<std::string>();
-  result.version = ReadNumber(json.at("version"));
-  result.window = ReadNumber(json.at("window"));
+  result.version = NumberOf(json.at("version"));
+  result.window = NumberOf(json.at("window"));
   absl::Time start;
   Require(absl::ParseTime(absl::RFC3339_full, json.at("start").get<std::string>(), &start, nullptr),
           "`start` is not a time");
   result.start = absl::ToUnixNanos(start);
   if (json.contains("labels")) {
-    for (const auto& [name, text] : ReadObject(json["labels"]))
-      result.labels[name] = ReadText(text);
+    for (const auto& [name, text] : ReadObject(json["labels"])) result.labels[name] = TextOf(text);
   }
   result.columns = columns;
   if (json.contains("keys")) {

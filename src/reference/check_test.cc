@@ -20,7 +20,7 @@ using testing::ElementsAre;
 const Prefix kVictim = *ParsePrefix("10.0.0.1");
 const Packet kSyn = MakeTcp({Prefix::V4(1), kVictim, 9, 80}, 2);
 
-std::string Show(const Share& share) { return fmt::format("{}/{}", share.count, share.of); }
+std::string ShowShare(const Share& share) { return fmt::format("{}/{}", share.count, share.of); }
 
 // Five windows. A flood starts in the middle of window 1, where it is 1.5 times the threshold,
 // and is 3 times it after that. The query `udp` never has a row.
@@ -72,10 +72,10 @@ class CheckTest : public testing::Test {
 TEST_F(CheckTest, TheTruthScoresPerfectly) {
   const Report report = Check();
   EXPECT_EQ(report.faults.Total(), 0);
-  EXPECT_EQ(Show(report.exact.all), "10/10");
-  EXPECT_EQ(Show(report.attack_rows_named), "4/4");
-  EXPECT_EQ(Show(report.attack_rows_named_at_twice), "3/3");
-  EXPECT_EQ(Show(report.attack_rows_exact), "2/2");
+  EXPECT_EQ(ShowShare(report.exact.all), "10/10");
+  EXPECT_EQ(ShowShare(report.attack_rows_named), "4/4");
+  EXPECT_EQ(ShowShare(report.attack_rows_named_at_twice), "3/3");
+  EXPECT_EQ(ShowShare(report.attack_rows_exact), "2/2");
   EXPECT_THAT(report.detection_by_size.at("2x to 5x").seconds, ElementsAre(0.5));
   EXPECT_EQ(nlohmann::json::parse(FormatReportAsJson(report))["exact"]["share"], 1);
   EXPECT_THAT(FormatReport(report), testing::HasSubstr("100.00% (10 of 10)"));
@@ -84,7 +84,7 @@ TEST_F(CheckTest, TheTruthScoresPerfectly) {
 TEST_F(CheckTest, CatchesAnUndercountWhichIsThenNotExact) {
   Flood(2).rows[0][1] = 5;
   EXPECT_EQ(Faults(), "wrong 1 missing 0 doubled 0 order 0");
-  EXPECT_EQ(Show(Check().exact.Lower()), "3/4");
+  EXPECT_EQ(ShowShare(Check().exact.Lower()), "3/4");
 }
 
 TEST_F(CheckTest, CatchesMissingDoubledAndReorderedResults) {
@@ -122,13 +122,13 @@ TEST_F(CheckTest, DegradedResultsCostExactnessAndNaming) {
   Degrade(Udp(0), "0.0.0.0/0");
   const Report report = Check();
   EXPECT_EQ(report.faults.Total(), 0);
-  EXPECT_EQ(Show(report.exact.all), "6/10");
-  EXPECT_EQ(Show(report.exact.Lower()), "1/4");
+  EXPECT_EQ(ShowShare(report.exact.all), "6/10");
+  EXPECT_EQ(ShowShare(report.exact.Lower()), "1/4");
   EXPECT_EQ(report.worst_query, "flood");
-  EXPECT_EQ(Show(report.narrow_entries), "2/4");
+  EXPECT_EQ(ShowShare(report.narrow_entries), "2/4");
   EXPECT_EQ(report.entries_covering_all, 1);
-  EXPECT_EQ(Show(report.attack_rows_named_at_twice), "2/3");
-  EXPECT_EQ(Show(report.attack_rows_exact), "1/2");
+  EXPECT_EQ(ShowShare(report.attack_rows_named_at_twice), "2/3");
+  EXPECT_EQ(ShowShare(report.attack_rows_exact), "1/2");
 }
 
 TEST_F(CheckTest, SaysWhichQueriesAndWindowsMiss) {
@@ -147,14 +147,14 @@ TEST_F(CheckTest, SizesARowWithoutValuesByItsAttackOrItsTests) {
     assignments_[0].query = CompileBody(
         "packets | reduce n = count() by ip.dst | filter " + tests + " | map ip.dst", "flood");
     truth_ = results_ = *EvaluateAll(traffic_, {assignments_[0].query, assignments_[1].query});
-    return Show(Check().attack_rows_named_at_twice);
+    return ShowShare(Check().attack_rows_named_at_twice);
   };
   EXPECT_EQ(at_twice("n > 2"), "3/3");
   attacks_[0].abrupt = true;
   EXPECT_EQ(at_twice("n > 2"), "4/4");
   attacks_[0].query = "another";
   EXPECT_EQ(at_twice("n > 2"), "0/0");
-  EXPECT_EQ(Show(Check().attack_rows_named_of_unknown_size), "4/4");
+  EXPECT_EQ(ShowShare(Check().attack_rows_named_of_unknown_size), "4/4");
   EXPECT_EQ(at_twice("n > 2 | filter n > 4"), "3/3");
   attacks_[0].packets_per_victim = 6;
   EXPECT_EQ(at_twice("n > 2"), "4/4");
@@ -166,14 +166,14 @@ TEST_F(CheckTest, ARefusedQueryCountsAgainstTheExactShare) {
   const Report report = Check();
   EXPECT_EQ(report.faults.Total(), 0);
   EXPECT_EQ(report.refused, 1);
-  EXPECT_EQ(Show(report.exact.all), "5/10");
+  EXPECT_EQ(ShowShare(report.exact.all), "5/10");
 }
 
 TEST_F(CheckTest, WindowsWithASwitchMissingAreScoredApart) {
   Flood(2).affected = {{.reason = query::Reason::kSwitchMissing, .switches = {"a"}}};
   const Report report = Check();
-  EXPECT_EQ(Show(report.exact.all), "8/8");
-  EXPECT_EQ(Show(report.exact_with_switch_missing.all), "1/2");
+  EXPECT_EQ(ShowShare(report.exact.all), "8/8");
+  EXPECT_EQ(ShowShare(report.exact_with_switch_missing.all), "1/2");
 }
 
 TEST_F(CheckTest, EstimatesFindAttacksAndRaiseFalseAlarmsButNameNothing) {
@@ -186,16 +186,16 @@ TEST_F(CheckTest, EstimatesFindAttacksAndRaiseFalseAlarmsButNameNothing) {
   EXPECT_EQ(report.faults.Total(), 0);
   EXPECT_EQ(report.false_alarms, 1);
   EXPECT_THAT(report.detection.seconds, ElementsAre(1.5));
-  EXPECT_EQ(Show(report.attack_rows_named), "0/4");
+  EXPECT_EQ(ShowShare(report.attack_rows_named), "0/4");
 }
 
 TEST_F(CheckTest, SaysHowMuchWasChecked) {
   std::erase_if(truth_, [](const Result& truth) { return truth.query == "udp"; });
   Degrade(Udp(0), "10.0.0.1");
   const Report report = Check();
-  EXPECT_EQ(Show(report.queries_checked), "1/2");
-  EXPECT_EQ(Show(report.results_checked), "5/10");
-  EXPECT_EQ(Show(report.exact.not_empty), "4/5");
+  EXPECT_EQ(ShowShare(report.queries_checked), "1/2");
+  EXPECT_EQ(ShowShare(report.results_checked), "5/10");
+  EXPECT_EQ(ShowShare(report.exact.not_empty), "4/5");
 }
 
 TEST_F(CheckTest, TheTruthOfAnUndecidedResultMayComeLater) {
@@ -205,7 +205,7 @@ TEST_F(CheckTest, TheTruthOfAnUndecidedResultMayComeLater) {
   OwedResults owed_results(assignments_, traffic_.timeline, kSecond);
   for (const Result& result : results_) owed_results.AddResultLine(FormatResult(result));
   EXPECT_EQ(Score(owed_results, attacks_).undecided, 4);
-  EXPECT_EQ(Show(Score(owed_results, attacks_).exact.not_empty), "3/7");
+  EXPECT_EQ(ShowShare(Score(owed_results, attacks_).exact.not_empty), "3/7");
 
   const std::vector<Assignment> undecided = owed_results.Undecided();
   EXPECT_EQ(undecided.size(), 3);
@@ -215,7 +215,7 @@ TEST_F(CheckTest, TheTruthOfAnUndecidedResultMayComeLater) {
               }).ok());
   const Report report = Score(owed_results, attacks_);
   EXPECT_EQ(report.undecided, 0);
-  EXPECT_EQ(Show(report.exact.not_empty), "3/4");
+  EXPECT_EQ(ShowShare(report.exact.not_empty), "3/4");
   EXPECT_EQ(report.faults.wrong, 1);  // The flood's row is outside what was said to be affected.
 }
 
@@ -228,14 +228,14 @@ TEST_F(CheckTest, ScoresASurgesWindowsAndItsFirstApart) {
   Flood(1).rows.clear();
   for (const Window window : {1, 3}) Degrade(Flood(window), "0.0.0.0/0");
   const Report report = Check();
-  EXPECT_EQ(Show(report.exact_in_surge.all), "4/6");
-  EXPECT_EQ(Show(report.exact_in_surge.Lower()), "1/3");
-  EXPECT_EQ(Show(report.attack_rows_named_first), "0/1");
-  EXPECT_EQ(Show(report.attack_rows_named_later), "2/2");
+  EXPECT_EQ(ShowShare(report.exact_in_surge.all), "4/6");
+  EXPECT_EQ(ShowShare(report.exact_in_surge.Lower()), "1/3");
+  EXPECT_EQ(ShowShare(report.attack_rows_named_first), "0/1");
+  EXPECT_EQ(ShowShare(report.attack_rows_named_later), "2/2");
   EXPECT_EQ(report.entries_covering_all, 2);
   EXPECT_EQ(report.entries_covering_all_later, 1);
-  EXPECT_EQ(Show(report.by_window.at(3).exact.all), "1/2");
-  EXPECT_EQ(Show(report.by_kind.at("flood").exact_from_third_window), "2/3");
+  EXPECT_EQ(ShowShare(report.by_window.at(3).exact.all), "1/2");
+  EXPECT_EQ(ShowShare(report.by_kind.at("flood").exact_from_third_window), "2/3");
   EXPECT_EQ(report.by_kind.at("flood").reasons.at("refining"), 2);
 }
 
@@ -247,10 +247,10 @@ TEST_F(CheckTest, TellsWhichQueriesASurgeMisses) {
                .packets = {kSyn}}};
   Degrade(Flood(3), "10.0.0.1");
   const Report report = Check();
-  EXPECT_EQ(Show(report.exact_missed_by_surge.all), "3/3");
-  EXPECT_EQ(Show(report.attack_rows_named), "3/3");
-  EXPECT_EQ(Show(report.attack_rows_exact), "0/1");
-  EXPECT_EQ(Show(report.attack_rows_exact_outside_surge), "0/0");
+  EXPECT_EQ(ShowShare(report.exact_missed_by_surge.all), "3/3");
+  EXPECT_EQ(ShowShare(report.attack_rows_named), "3/3");
+  EXPECT_EQ(ShowShare(report.attack_rows_exact), "0/1");
+  EXPECT_EQ(ShowShare(report.attack_rows_exact_outside_surge), "0/0");
 }
 
 }  // namespace

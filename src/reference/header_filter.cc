@@ -10,7 +10,7 @@ using query::Op;
 using Kind = HeaderCondition::Kind;
 
 constexpr size_t kMaxSetMembers = 16;  // Each is a test of its own.
-constexpr int kWordBits = 32;
+constexpr int kHeaderWordBits = 32;
 
 const FieldInfo* FieldOf(const Expr& expr, Storage storage) {
   const std::optional<Field> field = expr.op == Op::kColumn ? FindField(expr.column) : std::nullopt;
@@ -19,7 +19,7 @@ const FieldInfo* FieldOf(const Expr& expr, Storage storage) {
 
 // `field & mask` is from `low` to `high`.
 HeaderCondition NumberRange(const FieldInfo& field, int64_t mask, __int128 low, __int128 high) {
-  const uint32_t largest = ~0U >> (kWordBits - field.width);
+  const uint32_t largest = ~0U >> (kHeaderWordBits - field.width);
   if (low > high || low > largest || high < 0) return {Kind::kAny};
   return {.present = field.present,
           .word = field.word,
@@ -52,18 +52,20 @@ std::optional<HeaderCondition> FromMember(const Expr& value, const Value& member
     return NumberRange(*field, -1, std::get<int64_t>(member), std::get<int64_t>(member));
   }
   const FieldInfo* field = FieldOf(value, Storage::kAddress);
-  if (field == nullptr || std::get<Prefix>(member).length > kWordBits) return std::nullopt;
+  if (field == nullptr || std::get<Prefix>(member).length > kHeaderWordBits) return std::nullopt;
   const auto& prefix = std::get<Prefix>(member);
-  const auto first = static_cast<uint32_t>(prefix.high >> kWordBits);
-  return HeaderCondition{.present = field->present & (prefix.v6 ? kHasIpv6 : kHasIpv4),
-                         .word = field->word,
-                         .bits = static_cast<uint32_t>(~uint64_t{0} << (kWordBits - prefix.length)),
-                         .low = first,
-                         .high = first};
+  const auto first = static_cast<uint32_t>(prefix.high >> kHeaderWordBits);
+  return HeaderCondition{
+      .present = field->present & (prefix.v6 ? kHasIpv6 : kHasIpv4),
+      .word = field->word,
+      .bits = static_cast<uint32_t>(~uint64_t{0} << (kHeaderWordBits - prefix.length)),
+      .low = first,
+      .high = first};
 }
 
 // None if `convert` gives none for any of them.
-std::optional<HeaderCondition> Combine(Kind kind, const auto& parts, const auto& convert) {
+std::optional<HeaderCondition> CombineConditions(Kind kind, const auto& parts,
+                                                 const auto& convert) {
   HeaderCondition combined = {kind};
   for (const auto& part : parts) {
     std::optional<HeaderCondition> converted = convert(part);
@@ -94,15 +96,16 @@ Mask Test(const HeaderCondition& condition, WordColumns& words) {
 std::optional<HeaderCondition> AsHeaderCondition(const Expr& condition) {
   switch (condition.op) {
     case Op::kAnd:
-      return Combine(Kind::kAll, condition.args, AsHeaderCondition);
+      return CombineConditions(Kind::kAll, condition.args, AsHeaderCondition);
     case Op::kOr:
-      return Combine(Kind::kAny, condition.args, AsHeaderCondition);
+      return CombineConditions(Kind::kAny, condition.args, AsHeaderCondition);
     case Op::kNot:
-      return Combine(Kind::kNone, condition.args, AsHeaderCondition);
+      return CombineConditions(Kind::kNone, condition.args, AsHeaderCondition);
     case Op::kIn:
       if (condition.literals.size() > kMaxSetMembers) return std::nullopt;
-      return Combine(Kind::kAny, condition.literals,
-                     [&](const Value& member) { return FromMember(condition.args[0], member); });
+      return CombineConditions(Kind::kAny, condition.literals, [&](const Value& member) {
+        return FromMember(condition.args[0], member);
+      });
     case Op::kEqual:
     case Op::kNotEqual:
     case Op::kLess:

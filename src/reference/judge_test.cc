@@ -23,25 +23,25 @@ Affected Under(const char* prefix, Range n = {}) {
   return {.keys = {{"ip.dst", Value(*ParsePrefix(prefix))}}, .bounds = {{"n", n}}};
 }
 
-const Row kFirst = At("10.0.0.1", 100);
-const Row kSecond = At("10.0.1.1", 200);
+const Row kFirstRow = At("10.0.0.1", 100);
+const Row kSecondRow = At("10.0.1.1", 200);
 
 std::string Verdict(const std::vector<Row>& rows, const std::vector<Affected>& affected = {},
-                    const std::vector<Row>& truth = {kFirst, kSecond}) {
+                    const std::vector<Row>& truth = {kFirstRow, kSecondRow}) {
   return FindFault({.columns = kColumns, .rows = rows, .affected = affected},
                    {.columns = kColumns, .rows = truth})
       .value_or("sound");
 }
 
 TEST(FindFault, AnExactResultIsTheTrueBagInAnyOrder) {
-  EXPECT_EQ(Verdict({kSecond, kFirst}), "sound");
-  EXPECT_THAT(Verdict({kFirst}), HasSubstr("n: 200, m: 0} is left out"));
-  EXPECT_THAT(Verdict({kFirst, kSecond, kSecond}), HasSubstr("is not in the true answer"));
-  EXPECT_THAT(Verdict({kFirst, At("10.0.1.1", 199)}), HasSubstr("should be"));
+  EXPECT_EQ(Verdict({kSecondRow, kFirstRow}), "sound");
+  EXPECT_THAT(Verdict({kFirstRow}), HasSubstr("n: 200, m: 0} is left out"));
+  EXPECT_THAT(Verdict({kFirstRow, kSecondRow, kSecondRow}), HasSubstr("is not in the true answer"));
+  EXPECT_THAT(Verdict({kFirstRow, At("10.0.1.1", 199)}), HasSubstr("should be"));
 }
 
 TEST(FindFault, RowsOutsideTheAffectedKeysMustBeExact) {
-  EXPECT_EQ(Verdict({kFirst}, {Under("10.0.1.0/24")}), "sound");
+  EXPECT_EQ(Verdict({kFirstRow}, {Under("10.0.1.0/24")}), "sound");
   EXPECT_THAT(Verdict({}, {Under("10.0.1.0/24")}), HasSubstr("left out"));
   EXPECT_THAT(Verdict({At("10.0.0.1", 99)}, {Under("10.0.1.0/24")}), HasSubstr("should be"));
   EXPECT_EQ(Verdict({}, {{.keys = {{"port", Range{80, 90}}}}}), "sound");
@@ -52,7 +52,7 @@ TEST(FindFault, AnAffectedRowIsCertainAndNeverTooLarge) {
   EXPECT_EQ(Verdict({At("10.0.0.1", 100, Absent()), At("10.0.1.1", 150)}, {{}}), "sound");
   EXPECT_THAT(Verdict({At("10.0.0.1", 101)}, {{}}), HasSubstr("given as certain"));
   EXPECT_THAT(Verdict({At("10.0.0.2", 0)}, {{}}), HasSubstr("no such row"));
-  EXPECT_THAT(Verdict({kFirst, kFirst}, {{}}), HasSubstr("given as certain"));
+  EXPECT_THAT(Verdict({kFirstRow, kFirstRow}, {{}}), HasSubstr("given as certain"));
 }
 
 TEST(FindFault, RowsWithOneKeyArePairedInWhateverWayFits) {

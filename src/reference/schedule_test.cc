@@ -16,7 +16,7 @@ Submission Submit(Window window, int port) {
           CompileBody(fmt::format("packets | filter tcp.dstport == {} | map ip.dst", port))};
 }
 
-std::vector<std::string> Show(const std::vector<Assignment>& assignments) {
+std::vector<std::string> ShowAssignments(const std::vector<Assignment>& assignments) {
   std::vector<std::string> lines;
   lines.reserve(assignments.size());
   for (const Assignment& each : assignments) {
@@ -28,13 +28,14 @@ std::vector<std::string> Show(const std::vector<Assignment>& assignments) {
 }
 
 TEST(Schedule, VersionsRiseWithRealChangesAndAcrossRemoval) {
-  EXPECT_THAT(Show(Schedule({Submit(0, 1), Submit(2, 1), Submit(4, 2), {6, "q"}, Submit(8, 2)})),
-              ElementsAre("v1 0-3", "v2 4-5", "v3 8-99"));
+  EXPECT_THAT(
+      ShowAssignments(Schedule({Submit(0, 1), Submit(2, 1), Submit(4, 2), {6, "q"}, Submit(8, 2)})),
+      ElementsAre("v1 0-3", "v2 4-5", "v3 8-99"));
 }
 
 TEST(Schedule, ARefusedReplacementLeavesTheOldVersionRunning) {
   const auto admitted = [](const Assignment& each) { return each.windows.first != 4; };
-  EXPECT_THAT(Show(Schedule({Submit(0, 1), Submit(4, 2), Submit(8, 3)}, admitted)),
+  EXPECT_THAT(ShowAssignments(Schedule({Submit(0, 1), Submit(4, 2), Submit(8, 3)}, admitted)),
               ElementsAre("v1 0-7", "v2 4-7 refused", "v2 8-99"));
 }
 
@@ -45,7 +46,7 @@ std::vector<std::string> AsRun(std::vector<Submission> submissions, std::vector<
     if (versions[i] > 0) answered["q"][i] = versions[i];
   }
   DelayAsRun(answered, {0, 9}, /*max_delay=*/2, submissions);
-  return Show(Schedule(submissions));
+  return ShowAssignments(Schedule(submissions));
 }
 
 TEST(DelayAsRun, FollowsChangesThatLandedLate) {

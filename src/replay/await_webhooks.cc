@@ -10,7 +10,8 @@ namespace {
 using delivery::Position;
 
 constexpr Nanos kPollGap = 50 * kMillisecond;
-constexpr Nanos kStallLimit = 40 * kSecond;  // Longer than the longest pause between two tries.
+constexpr Nanos kWebhookStallLimit =
+    40 * kSecond;  // Longer than the longest pause between two tries.
 
 struct Progress {
   bool done = false;
@@ -49,7 +50,7 @@ absl::StatusOr<Progress> ReadProgress(node::Participant& self) {
 absl::Status AwaitWebhooks(node::Participant& self) {
   if (delivery::WebhookUrls(self.cluster().config).empty()) return absl::OkStatus();
   std::string positions;
-  for (Nanos moved = net::SteadyNow(); net::SteadyNow() - moved < kStallLimit;) {
+  for (Nanos moved = net::SteadyNow(); net::SteadyNow() - moved < kWebhookStallLimit;) {
     if (const absl::StatusOr<Progress> progress = ReadProgress(self); progress.ok()) {
       if (progress->done) return absl::OkStatus();
       if (positions != progress->positions) moved = net::SteadyNow();
@@ -60,7 +61,7 @@ absl::Status AwaitWebhooks(node::Participant& self) {
   return absl::UnavailableError(
       fmt::format("the results are whole, but some alerts were not posted: a webhook took no "
                   "event for {} s. With --dir, the planners' logs say why",
-                  kStallLimit / kSecond));
+                  kWebhookStallLimit / kSecond));
 }
 
 }  // namespace needlepoint::replay

@@ -9,7 +9,7 @@
 namespace needlepoint::sim {
 namespace {
 
-constexpr size_t kSeeds = 100 / kSanitizerSlowdown;
+constexpr size_t kMembershipSeeds = 100 / kSanitizerSlowdown;
 constexpr uint32_t kSpares = 2;       // Of each role.
 constexpr size_t kFewestServing = 3;  // Two may fail at once.
 constexpr Nanos kRequestTimeout = 1'500 * kMillisecond;
@@ -122,12 +122,12 @@ Counters ExpectPromisesKept(uint64_t seed) {
 
 TEST(Membership, EveryPromiseHoldsWhileNodesComeAndGo) {
   spdlog::set_level(spdlog::level::off);
-  std::vector<Counters> runs(kSeeds);
+  std::vector<Counters> runs(kMembershipSeeds);
   const auto simulate = [&](size_t seed, size_t /*thread*/) {
     runs[seed] = ExpectPromisesKept(seed);
     return absl::OkStatus();
   };
-  ASSERT_TRUE(ParallelFor(kSeeds, CoreCount(), simulate).ok());
+  ASSERT_TRUE(ParallelFor(kMembershipSeeds, CoreCount(), simulate).ok());
   for (const char* change : {"switch added", "switch removed", "stream added", "stream removed"}) {
     EXPECT_TRUE(std::ranges::any_of(runs, [&](auto& run) { return run.contains(change); }))
         << change;

@@ -61,8 +61,8 @@ struct HeldKeys {
 };
 using KeysByColumn = std::map<std::string, HeldKeys>;
 
-HeldKeys HeldBy(const Expr& expr, KeysByColumn& input) {
-  if (expr.op == Op::kPrefix) return {.leader = HeldBy(expr.args[0], input).leader};
+HeldKeys KeysHeldBy(const Expr& expr, KeysByColumn& input) {
+  if (expr.op == Op::kPrefix) return {.leader = KeysHeldBy(expr.args[0], input).leader};
   return expr.op == Op::kColumn ? input[expr.column] : HeldKeys{};
 }
 
@@ -75,7 +75,7 @@ std::optional<bounds::Following> TraceKeys(const bounds::SplitQuery& query, uint
   for (const query::Step& step : query.steps) {
     KeysByColumn input = step.inputs.empty() ? KeysByColumn{} : held[step.inputs[0]];
     KeysByColumn columns = DefinesColumns(step) ? KeysByColumn{} : input;
-    for (const query::Item& item : step.items) columns[item.name] = HeldBy(item.expr, input);
+    for (const query::Item& item : step.items) columns[item.name] = KeysHeldBy(item.expr, input);
     if (step.kind == StepKind::kLeaf && (step.limit == leader || step.limit == follower)) {
       const bounds::Leaf& leaf = query.leaves[step.limit];
       for (uint32_t i = leaf.origins.size(); i < leaf.key_count; ++i) {

@@ -28,10 +28,10 @@ constexpr int64_t kFirstLook = 16;  // Tuples a switch.
 // Of what a run has spent, the most that its next round is expected to take.
 constexpr int64_t kRoundGrowth = 4;
 
-constexpr int64_t kNamingFraction = 2;    // Of what an exact result takes.
-constexpr int64_t kMostGrowth = 2;        // Of what a run has shown so far.
-constexpr int64_t kMostUsualSeconds = 4;  // Of the share. Dearer results do not keep their place.
-constexpr int64_t kMarginFraction = 4;    // Of what a run is expected to take.
+constexpr int64_t kNamingCostFraction = 2;  // Of what an exact result takes.
+constexpr int64_t kMostGrowth = 2;          // Of what a run has shown so far.
+constexpr int64_t kMostUsualSeconds = 4;    // Of the share. Dearer results do not keep their place.
+constexpr int64_t kRunMarginFraction = 4;   // Of what a run is expected to take.
 
 constexpr int64_t kSharingPrecedence = 4;
 // What a distinct count has listed calls for many times as much in samples, so it gives way sooner.
@@ -150,7 +150,7 @@ int64_t Job::Unmet() const {
 // A fetch of what the switches have counted needs no margin.
 int64_t Job::Need() const {
   if (WantsNothing() || demand_.held > 0 || priority_.all_or_nothing) return Unmet();
-  return std::max(Expected() + Expected() / kMarginFraction - spent_, Unmet());
+  return std::max(Expected() + Expected() / kRunMarginFraction - spent_, Unmet());
 }
 
 // Before any answer, only the query's history tells anything.
@@ -222,9 +222,10 @@ int64_t Job::InFlight() const {
 
 // What the node's budget has to set aside for the next round.
 int64_t Job::Booking() const {
-  return std::min(demand_.round,
-                  std::max({Need() + (priority_.all_or_nothing ? Expected() / kMarginFraction : 0),
-                            context_.switches() / 8 + 1, least_useful_}));
+  return std::min(
+      demand_.round,
+      std::max({Need() + (priority_.all_or_nothing ? Expected() / kRunMarginFraction : 0),
+                context_.switches() / 8 + 1, least_useful_}));
 }
 
 // Parts that share rank by what they have had so far for each result, as if a
@@ -276,12 +277,13 @@ Claim Job::MakeClaim() const {
               .all_or_nothing = priority_.all_or_nothing,
               .late = pending_.query->IsLate()};
   // A reservation has no margin of its own.
-  if (claim.reserved > 0) claim.reserved += priority_.reserved / kMarginFraction;
+  if (claim.reserved > 0) claim.reserved += priority_.reserved / kRunMarginFraction;
   if (steady_ && !late_ && price_ <= kMostUsualSeconds * context_.budget.share())
     claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
   if (Names() && !late_ && !Futile())
     claim.naming = std::max<int64_t>(
-        std::min(spent_ / Sharers() + need, claim.capacity * kNamingFraction) / kNamingFraction -
+        std::min(spent_ / Sharers() + need, claim.capacity * kNamingCostFraction) /
+                kNamingCostFraction -
             spent_ / Sharers(),
         0);
   if (!late_ && !Futile() && priority_.handicap == 0)
@@ -309,7 +311,7 @@ Claim Job::MakeClaim() const {
   // Each piece of a round costs a header or two at every switch, so a run that can wait begins only
   // once there is room for nearly all of it.
   if (claim.all_or_nothing && !claim.begun)
-    claim.opening = std::min(need - need / (kMarginFraction + 1), context_.budget.share() / 2);
+    claim.opening = std::min(need - need / (kRunMarginFraction + 1), context_.budget.share() / 2);
   return claim;
 }
 
@@ -317,7 +319,8 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   finishes_ = ration.finishes;
   assured_ = ration.assured;
   throttled_ |= !finishes_;
-  if (parked_at_ && (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kMarginFraction)) {
+  if (parked_at_ &&
+      (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kRunMarginFraction)) {
     parked_at_.reset();
     context_.wake();
   }

@@ -12,14 +12,14 @@ namespace {
 
 using State = protocol::PartReport::State;
 
-constexpr Window kMemoryWindows = 10;
+constexpr Window kPartMemoryWindows = 10;
 
 // In a node's load, a part counts for at most so many seconds of the share.
 constexpr int64_t kMostLoadSeconds = 2;
 
 // A part is begun again in pieces if it needs this many times what it has spent or was expected to,
 // and this many usual parts' worth.
-constexpr int64_t kOutgrowth = 2;
+constexpr int64_t kPartOutgrowth = 2;
 constexpr int64_t kOutgrownParts = 3;
 
 }  // namespace
@@ -71,10 +71,11 @@ void PartRunner::Advance(Window closed, bool able) {
   parts_.remove_if(
       [this](const Part& part) { return part.gone && by_id_.erase(part.terms.id) > 0; });
   std::erase_if(shared_, [&](const auto& reads) { return reads->ViewOf(0).window < closed - 1; });
-  if (spent_.empty() || spent_.begin()->first + kMemoryWindows >= closed) return;
+  if (spent_.empty() || spent_.begin()->first + kPartMemoryWindows >= closed) return;
   spent_.erase(spent_.begin());
-  std::erase_if(memories_,
-                [&](const auto& entry) { return entry.second.window + kMemoryWindows < closed; });
+  std::erase_if(memories_, [&](const auto& entry) {
+    return entry.second.window + kPartMemoryWindows < closed;
+  });
 }
 
 PartRunner::MemoryKey PartRunner::MemoryKeyOf(const Pending& pending,
@@ -171,7 +172,7 @@ bool PartRunner::ShouldReturn(const Part& part) const {
   const int64_t need = job.Need();
   if (part.terms.may_divide && part.slices > 1 && job.divisible() &&
       need > kOutgrownParts * PartSize(context_) &&
-      need > kOutgrowth * std::max(job.spent(), part.terms.expected)) {
+      need > kPartOutgrowth * std::max(job.spent(), part.terms.expected)) {
     return true;
   }
   return part.terms.may_move && !job.finishes() && job.spent() < need &&

@@ -10,7 +10,7 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr Window kMemoryWindows = 10;
+constexpr Window kPartitionMemoryWindows = 10;
 
 // How far a piece's size, or their number, may be off before the query is divided anew.
 constexpr int64_t kTolerance = 2;
@@ -177,7 +177,7 @@ std::vector<Piece> Partitions::Subdivide(const Pending& pending, const Piece& pi
 void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices,
                           Record record, std::optional<int64_t> last_place) {
   std::erase_if(memories_, [&](const auto& entry) {
-    return entry.second.window + kMemoryWindows < pending.window;
+    return entry.second.window + kPartitionMemoryWindows < pending.window;
   });
   Memory& memory = memories_[pending.query->name];
   if (pending.window < memory.window) return;

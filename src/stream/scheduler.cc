@@ -24,8 +24,8 @@ bool MayFitReservation(const Claim& claim) {
          claim.had + claim.need <= 2 * (claim.had + claim.reserved);
 }
 
-bool IsLight(const Claim& claim, const Supply& supply) {
-  return stream::IsLight(claim.price, claim.handicap, supply.most_held);
+bool IsLightClaim(const Claim& claim, const Supply& supply) {
+  return IsLight(claim.price, claim.handicap, supply.most_held);
 }
 
 // What a run has spent would be lost if it gave way.
@@ -50,7 +50,7 @@ std::pair<int, int64_t> TurnOf(const Claim& claim, const Ration& ration, const S
     if (FitsReservation(claim) || (claim.all_or_nothing && claim.begun)) return {0, claim.price};
     if (MayFitReservation(claim)) return {1, 0};
     const bool early = ration.assured && claim.price <= kEarlyRuns * supply.most_held;
-    if (early || IsLight(claim, supply)) return {1, claim.price};
+    if (early || IsLightClaim(claim, supply)) return {1, claim.price};
   }
   if (!ration.finishes && IsOwed(claim) && !claim.begun)
     return {1, kLightRuns * supply.most_held + 1};
@@ -72,7 +72,7 @@ class Allotment {
     Assure(cheapest_first, MayFitReservation);
     const auto unhindered = static_cast<size_t>(std::ranges::count(claims_, 0, &Claim::handicap));
     const std::span<const size_t> first = cheapest_first.first(unhindered);
-    Assure(first, [this](const Claim& claim) { return IsLight(claim, supply_); });
+    Assure(first, [this](const Claim& claim) { return IsLightClaim(claim, supply_); });
     Assure(first, [](const Claim& claim) { return claim.need <= claim.usual; });
     ReserveForTheRest();
     for (const std::span<const size_t> some : {first, cheapest_first.subspan(unhindered)}) {
@@ -211,7 +211,7 @@ std::vector<Ration> Divide(std::span<const Claim> claims, const Supply& supply) 
       const bool yields = claim.fruitless && !ration.assured && claim.handicap == 0;
       const int64_t room = available - (yields ? unheld_needs : 0);
       const int64_t grant =
-          std::min(claim.round, room + (IsLight(claim, supply) ? supply.placing / 2 : 0));
+          std::min(claim.round, room + (IsLightClaim(claim, supply) ? supply.placing / 2 : 0));
       if (grant >= claim.least && (claim.opening == 0 || room >= claim.opening))
         ration.grant = grant;
       const int64_t later = firm[i] - claim.in_flight - ration.grant;
